@@ -10,6 +10,14 @@ from typing import Any
 from support.cluster import BINARY, Cluster, Node
 
 
+def reserve_port(stack: contextlib.ExitStack) -> int:
+    """A node can bind the port with SO_REUSEADDR, but until stack closes no one else gets it."""
+    reservation = stack.enter_context(socket.socket())
+    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    reservation.bind(("127.0.0.1", 0))
+    return int(reservation.getsockname()[1])
+
+
 class Administrator(contextlib.ExitStack):
     """Works on a copy of the cluster file. The nodes that it starts end with its `with` block."""
 
@@ -37,16 +45,9 @@ class Administrator(contextlib.ExitStack):
     def get_voter_names(self) -> list[str]:
         return [node["name"] for node in self.get_status()["nodes"] if node["voter"]]
 
-    def _reserve_port(self) -> int:
-        """The node can bind the port with SO_REUSEADDR, but the kernel gives it to no one else."""
-        reservation = self.enter_context(socket.socket())
-        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        reservation.bind(("127.0.0.1", 0))
-        return int(reservation.getsockname()[1])
-
     def add_node_table(self, name: str, is_voter: bool = True) -> Node:
         """Adds a node to the file, in the site named by its first letter. Needs --no-emulation."""
-        sql_port, peer_port, http_port = (self._reserve_port() for _ in range(3))
+        sql_port, peer_port, http_port = (reserve_port(self) for _ in range(3))
         with self.config_file.open("a") as file:
             file.write(f'\n[[nodes]]\nname = "{name}"\nsite = "{name[0]}"\nvoter = {str(is_voter).lower()}\n'
                        f'sql_address = "127.0.0.1:{sql_port}"\npeer_address = "127.0.0.1:{peer_port}"\n'

@@ -1,0 +1,69 @@
+"""A cluster as an operator deploys it: a cluster file, and `quorate serve` for each node."""
+
+import contextlib
+import os
+import subprocess
+from pathlib import Path
+from typing import Sequence
+
+from support.administration import reserve_port
+from support.cluster import BINARY, Node
+from support.waiting import wait_until
+
+PASSWORD = "deployment-password"
+
+
+def run_quorate(*arguments: object, expected_exit_code: int = 0) -> str:
+    """Returns the subcommand's standard output, followed by its standard error."""
+    result = subprocess.run([str(BINARY), *map(str, arguments)], capture_output=True, text=True, timeout=120)
+    assert result.returncode == expected_exit_code, result.stdout + result.stderr
+    return result.stdout + result.stderr
+
+
+class Deployment(contextlib.ExitStack):
+    """A node's site is the first letter of its name. The nodes end with the `with` block."""
+
+    def __init__(self, directory: Path, node_names: Sequence[str] = ("a1",)) -> None:
+        super().__init__()
+        directory.mkdir(exist_ok=True)
+        self.config_file = directory / "cluster.toml"
+        self.nodes: list[Node] = []
+        self._processes: dict[str, subprocess.Popen[bytes]] = {}
+        for name, contents in (("cluster.secret", os.urandom(32).hex()), ("admin.password", PASSWORD)):
+            (directory / name).touch(mode=0o600)
+            (directory / name).write_text(contents)
+        text = ('name = "ledger"\nsecret_file = "cluster.secret"\nadmin_password_file = "admin.password"\n'
+                f'memory_limit = "512MiB"\nallow_single_site = {str(len(node_names) == 1).lower()}\n')
+        for name in node_names:
+            sql_port, peer_port, http_port = (reserve_port(self) for _ in range(3))
+            text += (f'\n[[nodes]]\nname = "{name}"\nsite = "{name[0]}"\n'
+                     f'sql_address = "127.0.0.1:{sql_port}"\npeer_address = "127.0.0.1:{peer_port}"\n'
+                     f'http_address = "127.0.0.1:{http_port}"\n')
+            connection_string = f"postgresql://admin:{PASSWORD}@127.0.0.1:{sql_port}/ledger"
+            self.nodes.append(Node(name, name[0], True, sql_port, http_port, connection_string,
+                                   directory / name, directory / f"{name}.log"))
+        self.config_file.write_text(text)
+
+    def start_node(self, node: Node) -> "subprocess.Popen[bytes]":
+        command = [str(BINARY), "serve", "--config", str(self.config_file), "--node", node.name,
+                   "--data-dir", str(node.data_directory)]
+        with node.log_file.open("a") as log_file:
+            process = self.enter_context(subprocess.Popen(command, stderr=log_file))
+        self._processes[node.name] = process
+        self.callback(process.kill)
+        return process
+
+    def kill_node(self, node: Node) -> None:
+        self._processes[node.name].kill()
+        self._processes[node.name].wait()
+
+    def start_nodes(self) -> None:
+        """Returns once every node can serve."""
+        processes = [self.start_node(node) for node in self.nodes]
+
+        def are_all_healthy() -> bool:
+            for node, process in zip(self.nodes, processes):
+                assert process.poll() is None, node.read_log()
+            return all(node.is_healthy() for node in self.nodes)
+
+        wait_until(are_all_healthy, "every node can serve")
