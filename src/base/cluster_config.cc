@@ -18,21 +18,6 @@
 namespace quorate {
 namespace {
 
-std::string read_config_file(const std::filesystem::path& path) {
-  std::ifstream file(path, std::ios::binary);
-  std::string contents(limits::kMaxConfigFileBytes + 1, '\0');
-  file.read(contents.data(), static_cast<std::streamsize>(contents.size()));
-  if (!file.is_open() || file.bad()) {
-    throw ConfigError(
-        fmt::format("cannot read {}: {}", path.string(), std::generic_category().message(errno)));
-  }
-  contents.resize(file.gcount());
-  if (contents.size() > limits::kMaxConfigFileBytes) {
-    throw ConfigError(fmt::format("{} is larger than {} bytes", path.string(), limits::kMaxConfigFileBytes));
-  }
-  return contents;
-}
-
 bool is_name_character(char character) {
   return absl::ascii_isalnum(character) || character == '_' || character == '-' || character == '.';
 }
@@ -123,12 +108,19 @@ toml::table parse_toml(const std::filesystem::path& path) {
   }
 }
 
-void read_credentials(const TableReader& root, ClusterConfig& config) {
-  config.secret = root.read_file("secret_file");
-  if (config.secret.size() < limits::kMinSecretBytes) {
-    root.throw_error("secret_file", fmt::format("the secret has {} bytes; at least {} are required",
-                                                config.secret.size(), limits::kMinSecretBytes));
+std::string read_secret(const TableReader& root, std::string_view key) {
+  std::string secret = root.read_file(key);
+  if (secret.size() < limits::kMinSecretBytes) {
+    root.throw_error(key, fmt::format("the secret has {} bytes; at least {} are required", secret.size(),
+                                      limits::kMinSecretBytes));
   }
+  return secret;
+}
+
+void read_credentials(const TableReader& root, ClusterConfig& config) {
+  config.secret = read_secret(root, "secret_file");
+  if (root.has_key("accepted_secret_file"))
+    config.accepted_secret = read_secret(root, "accepted_secret_file");
   config.admin_password =
       std::string(absl::StripSuffix(absl::StripSuffix(root.read_file("admin_password_file"), "\n"), "\r"));
   if (config.admin_password.empty()) root.throw_error("admin_password_file", "the password is empty");
@@ -206,6 +198,21 @@ void read_placement(const TableReader& root, ClusterConfig& config) {
 
 }  // namespace
 
+std::string read_config_file(const std::filesystem::path& path) {
+  std::ifstream file(path, std::ios::binary);
+  std::string contents(limits::kMaxConfigFileBytes + 1, '\0');
+  file.read(contents.data(), static_cast<std::streamsize>(contents.size()));
+  if (!file.is_open() || file.bad()) {
+    throw ConfigError(
+        fmt::format("cannot read {}: {}", path.string(), std::generic_category().message(errno)));
+  }
+  contents.resize(file.gcount());
+  if (contents.size() > limits::kMaxConfigFileBytes) {
+    throw ConfigError(fmt::format("{} is larger than {} bytes", path.string(), limits::kMaxConfigFileBytes));
+  }
+  return contents;
+}
+
 std::string parse_name(const std::string& text) {
   if (text.empty() || text.size() > limits::kMaxConfigNameBytes ||
       !std::ranges::all_of(text, is_name_character)) {
@@ -223,10 +230,11 @@ const NodeConfig& ClusterConfig::get_node(std::string_view node_name) const {
 
 ClusterConfig load_cluster_config(const std::filesystem::path& path) {
   const toml::table table = parse_toml(path);
-  const TableReader root(path, table,
-                         {"name", "secret_file", "admin_password_file", "tls_certificate_file",
-                          "tls_key_file", "allow_plaintext_clients", "allow_single_site",
-                          "preferred_master_site", "memory_limit", "log_retention", "nodes"});
+  const TableReader root(
+      path, table,
+      {"name", "secret_file", "accepted_secret_file", "admin_password_file", "tls_certificate_file",
+       "tls_key_file", "allow_plaintext_clients", "allow_single_site", "preferred_master_site",
+       "memory_limit", "log_retention", "nodes"});
   ClusterConfig config;
   config.name = root.parse_string("name", parse_name);
   read_credentials(root, config);

@@ -31,8 +31,9 @@ struct NodeConfig {
 
 struct ClusterConfig {
   std::string name;
-  std::string secret;          // Contents of secret_file.
-  std::string admin_password;  // Contents of admin_password_file.
+  std::string secret;                          // Contents of secret_file.
+  std::optional<std::string> accepted_secret;  // Contents of accepted_secret_file.
+  std::string admin_password;                  // Contents of admin_password_file.
   std::filesystem::path tls_certificate_file;
   std::filesystem::path tls_key_file;
   bool allow_plaintext_clients = false;
@@ -53,6 +54,9 @@ class ConfigError : public std::runtime_error {
 
 // Throws ConfigError, naming the file, the line and the key.
 ClusterConfig load_cluster_config(const std::filesystem::path& path);
+
+// Returns the contents of a small file. Throws ConfigError.
+std::string read_config_file(const std::filesystem::path& path);
 
 // Parses "host:port" or "[IPv6]:port". Throws ConfigError.
 Address parse_address(std::string_view text);

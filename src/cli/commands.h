@@ -7,6 +7,7 @@ namespace quorate::cli {
 
 // `arguments` is main's argv, with which the node restarts itself.
 void add_serve_command(CLI::App& app, char** arguments);
+void add_setup_commands(CLI::App& app);
 void add_status_command(CLI::App& app);
 void add_cluster_change_commands(CLI::App& app);
 void add_dev_command(CLI::App& app);

@@ -31,6 +31,7 @@ int main(int argument_count, char** arguments) {
   app.footer("Example:\n  quorate dev");
   app.set_version_flag("--version", "quorate " QUORATE_VERSION);
   app.require_subcommand(0, 1);
+  quorate::cli::add_setup_commands(app);
   quorate::cli::add_serve_command(app, arguments);
   quorate::cli::add_status_command(app);
   quorate::cli::add_cluster_change_commands(app);

@@ -1,0 +1,1 @@
+add_module(setup DEPENDS quorate_base OpenSSL::Crypto)
