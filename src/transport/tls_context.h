@@ -1,12 +1,14 @@
 #pragma once
 
 #include <boost/asio/ssl/context.hpp>
-#include <string_view>
+
+#include "base/cluster_config.h"
 
 namespace quorate::transport {
 
 // Returns a context for both roles that allows only TLS 1.3 with ECDHE and a pre-shared key, which is
-// derived from `cluster_name` and `secret`. A client must also set verify_peer.
-boost::asio::ssl::context make_tls_context(std::string_view cluster_name, std::string_view secret);
+// derived from the cluster's name and secret. A server also admits a client that has the accepted secret. A
+// client must also set verify_peer.
+boost::asio::ssl::context make_tls_context(const ClusterConfig& cluster);
 
 }  // namespace quorate::transport

@@ -51,8 +51,7 @@ class Transport::Implementation final : public std::enable_shared_from_this<Impl
  public:
   Implementation(asio::io_context& io_context, const ClusterConfig& config, const NodeConfig& self,
                  Handlers handlers)
-      : local_node_{io_context, config.name, self.name, make_tls_context(config.name, config.secret),
-                    std::move(handlers)},
+      : local_node_{io_context, config.name, self.name, make_tls_context(config), std::move(handlers)},
         acceptor_(listen_on(io_context, self.peer_address)),
         timer_(io_context) {}
 

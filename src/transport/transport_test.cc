@@ -52,7 +52,8 @@ struct TestNode {
 class RawClient {
  public:
   RawClient(asio::io_context& io_context, const NodeConfig& server, std::string_view secret = kCluster.secret)
-      : tls_context_(make_tls_context(kCluster.name, secret)), stream_(io_context, tls_context_) {
+      : tls_context_(make_tls_context({.name = kCluster.name, .secret = std::string(secret)})),
+        stream_(io_context, tls_context_) {
     stream_.next_layer().connect(get_endpoint(server));
   }
 
