@@ -8,6 +8,8 @@ JOB_COUNT ?= $(shell awk '/^MemAvailable/ { jobs = int($$2 / 1500000); \
 TEST_JOB_COUNT ?= $(shell echo $$(( ($(CORE_COUNT) + 3) / 4 )))
 FUZZ_SECONDS ?= 20
 
+PREFIX ?= /usr/local
+
 BUILD_DIRECTORY ?= build/release
 CMAKE := cmake -G Ninja -DCMAKE_BUILD_TYPE=Release -DCMAKE_CXX_COMPILER_LAUNCHER=ccache --log-level=WARNING
 # SQLite's sqllogictest corpus. Without it, those tests are skipped.
@@ -15,7 +17,7 @@ export QUORATE_SQLLOGICTEST_DIRECTORY ?= $(wildcard ../shared/sqllogictest)
 PYTHON := /usr/bin/python3
 CXX_FILES = $(shell find src tools tests -name '*.cc' -o -name '*.h')
 
-.PHONY: all configure demo test lint format fuzz clean
+.PHONY: all configure install uninstall package demo test lint format fuzz clean
 
 all: configure
 	ninja -C $(BUILD_DIRECTORY) -j $(JOB_COUNT) quorate
@@ -23,6 +25,16 @@ all: configure
 configure:
 	@scripts/install_packages.sh Tests
 	@test -f $(BUILD_DIRECTORY)/build.ninja || $(CMAKE) -B $(BUILD_DIRECTORY)
+
+install: all
+	cmake --install $(BUILD_DIRECTORY) --prefix $(PREFIX) --strip
+
+uninstall:
+	sed 's|^|$(DESTDIR)|' $(BUILD_DIRECTORY)/install_manifest.txt | xargs -d '\n' rm -f
+
+# Writes build/quorate_<version>_<architecture>.deb.
+package: all
+	cpack --config $(BUILD_DIRECTORY)/CPackConfig.cmake -B build
 
 demo: all
 	$(BUILD_DIRECTORY)/quorate demo

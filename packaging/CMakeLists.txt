@@ -1,0 +1,23 @@
+# What `make install` and the Debian package contain.
+include(GNUInstallDirs)
+
+install(TARGETS quorate)
+install(FILES quorate@.service DESTINATION lib/systemd/system)
+install(FILES sysusers.conf DESTINATION lib/sysusers.d RENAME quorate.conf)
+install(FILES alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/quorate)
+install(DIRECTORY ../docs/ DESTINATION ${CMAKE_INSTALL_DOCDIR})
+install(FILES ../CHANGELOG.md DESTINATION ${CMAKE_INSTALL_DOCDIR})
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_PACKAGE_CONTACT "Quorate maintainers")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "replicated SQL database that survives the loss of a site")
+set(CPACK_PACKAGE_DESCRIPTION "Clients use PostgreSQL drivers, and the SQL is SQLite's.")
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION database)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "systemd | systemd-sysusers, tzdata")
+set(CPACK_DEBIAN_PACKAGE_RECOMMENDS postgresql-client)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/postinst ${CMAKE_CURRENT_SOURCE_DIR}/prerm)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
+set(CPACK_STRIP_FILES ON)
+include(CPack)
