@@ -351,6 +351,10 @@ Index Core::get_commit_index() const {
   return components_->context.log.get_commit_index();
 }
 
+Index Core::get_cluster_commit_index() const {
+  return components_->context.log.get_cluster_commit_index();
+}
+
 ClusterId Core::get_cluster_id() const {
   return components_->context.durable.cluster_id;
 }

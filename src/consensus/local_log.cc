@@ -70,6 +70,7 @@ void LocalLog::commit_through(Index index) {
 
 void LocalLog::learn_commit(LogPosition position) {
   if (position.index <= commit_index_) return;
+  reported_commit_index_ = std::max(reported_commit_index_, position.index);
   if (const auto index = find_shared_index(shape_, position)) commit_through(*index);
 }
 

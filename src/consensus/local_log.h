@@ -41,6 +41,8 @@ class LocalLog {
   LogPosition get_end() const { return shape_.end; }
   Term get_term_at(Index index) const { return get_position(shape_, index).term; }
   Index get_commit_index() const { return commit_index_; }
+  // The highest that learn_commit has seen. It may be beyond the end of this log.
+  Index get_cluster_commit_index() const { return std::max(commit_index_, reported_commit_index_); }
   LogPosition get_committed() const { return get_position(shape_, commit_index_); }
   Index get_flushed_index() const { return flushed_index_; }
   Index get_voted_index() const { return std::min(flushed_index_, executed_index_); }
@@ -62,6 +64,7 @@ class LocalLog {
   MembershipLog memberships_;
   LogEpoch epoch_;
   Index commit_index_;
+  Index reported_commit_index_;
   Index flushed_index_;
   Index executed_index_;
   ByteWindow unflushed_;

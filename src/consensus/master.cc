@@ -16,6 +16,7 @@ Master::Master(Context& context, const PeerMonitor& peers, const std::optional<R
       heartbeats_(context, peers, replicator_, term_start_index_),
       placement_(context, peers, replicator_,
                  context.now + (was_handed_over ? kPlacementCooldown : Duration())) {
+  announce_term();
   start_sequencer();
 }
 
@@ -28,6 +29,17 @@ Index Master::open_term(const std::optional<Refusal>& dropped) {
   }
   append_membership(log.get_memberships().get_latest().membership, dropped_command);
   return log.get_end().index;
+}
+
+// A follower resends its clients' writes once it has executed the term's first batch. Most logs already end
+// just before it, so sending it ahead of the probes saves a round trip. Any other follower ignores it.
+void Master::announce_term() {
+  LocalLog& log = context_.log;
+  const Append append{.master = context_.self,
+                      .previous_term = log.get_term_at(term_start_index_ - 1),
+                      .batches = *log.read_batches(term_start_index_, term_start_index_, 0),
+                      .committed = log.get_committed()};
+  for (const Progress& follower : replicator_.get_followers()) context_.send_message(follower.id, append);
 }
 
 void Master::append_membership(Membership membership, std::optional<LogPosition> dropped_command) {

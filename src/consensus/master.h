@@ -42,6 +42,7 @@ class Master {
   };
 
   Index open_term(const std::optional<Refusal>& dropped);
+  void announce_term();
   void append_membership(Membership membership, std::optional<LogPosition> dropped_command);
   void start_sequencer();
   void pause_sequencer();

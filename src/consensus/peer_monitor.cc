@@ -8,6 +8,8 @@ namespace {
 
 constexpr Duration kRoundTripPeriod = 20s;
 constexpr int kMissedPingLimit = 3;
+// Above the noise in round trips, and below the gain that moves a master.
+constexpr Duration kMaxReturnDiscount = 2ms;
 // Each outweighs any round trip.
 constexpr Duration kUnpreferredSitePenalty = 10s;
 constexpr Duration kRefusalPenalty = 100s;
@@ -83,18 +85,33 @@ PeerStatus PeerMonitor::make_status() const {
           .placement_cost_us = get_placement_cost_us(context_.self)};
 }
 
+// Returns the round trip to the nearest quorum. An unreachable peer counts with its last round trip, or not.
+std::optional<Duration> PeerMonitor::find_quorum_round_trip(bool includes_unreachable) const {
+  const auto is_reached_within = [&](Duration limit) {
+    return context_.get_quorum().is_reached([&](NodeId id) {
+      const auto entry = peers_.find(id);
+      if (entry == peers_.end()) return id == context_.self;
+      return entry->second.get_least_round_trip() <= limit &&
+             (includes_unreachable || find_reachable_peer(id));
+    });
+  };
+  if (is_reached_within(Duration::min())) return Duration();
+  Duration best = Duration::max();
+  for (const auto& [id, peer] : peers_) {
+    const Duration round_trip = peer.get_least_round_trip();
+    if (round_trip < best && is_reached_within(round_trip)) best = round_trip;
+  }
+  return best == Duration::max() ? std::nullopt : std::optional(best);
+}
+
 std::optional<uint64_t> PeerMonitor::compute_placement_cost_us() const {
   if (!context_.can_be_master()) return std::nullopt;
-  const std::vector<NodeId> peers = get_peers_by_distance();
-  auto nearest_end = peers.begin();
-  const auto is_near = [&](NodeId id) {
-    return id == context_.self || std::find(peers.begin(), nearest_end, id) != nearest_end;
-  };
-  Duration cost{};
-  while (!context_.get_quorum().is_reached(is_near)) {
-    if (nearest_end == peers.end()) return std::nullopt;
-    cost = *get_round_trip(*nearest_end++);
-  }
+  const std::optional<Duration> round_trip = find_quorum_round_trip(/*includes_unreachable=*/false);
+  if (!round_trip) return std::nullopt;
+  // While a site is down, a tie goes to the node that need not hand over when that site returns.
+  Duration cost =
+      *round_trip - std::min((*round_trip - *find_quorum_round_trip(/*includes_unreachable=*/true)) / 8,
+                             kMaxReturnDiscount);
   const auto& preferred_site = context_.options.preferred_master_site;
   if (preferred_site && *preferred_site != own_config_.site) cost += kUnpreferredSitePenalty;
   if (context_.log.get_refusal()) cost += kRefusalPenalty;
@@ -123,7 +140,7 @@ bool PeerMonitor::is_in_own_site(NodeId id) const {
 std::optional<Duration> PeerMonitor::get_round_trip(NodeId id) const {
   const Peer* peer = find_reachable_peer(id);
   if (peer == nullptr) return std::nullopt;
-  return std::min(peer->round_trip, peer->previous_round_trip);
+  return peer->get_least_round_trip();
 }
 
 const PeerStatus* PeerMonitor::find_status(NodeId id) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <optional>
 #include <string>
@@ -46,9 +47,12 @@ class PeerMonitor {
     Duration round_trip = Duration::max();           // The least in the current period.
     Duration previous_round_trip = Duration::max();  // The least in the period before.
     TimePoint period_start;
+
+    Duration get_least_round_trip() const { return std::min(round_trip, previous_round_trip); }
   };
 
   PeerStatus make_status() const;
+  std::optional<Duration> find_quorum_round_trip(bool includes_unreachable) const;
   std::optional<uint64_t> compute_placement_cost_us() const;
   const Peer* find_reachable_peer(NodeId id) const;
 

@@ -18,10 +18,14 @@ bool Placement::can_succeed(NodeId id) const {
 }
 
 std::optional<NodeId> Placement::choose_successor(NodePredicate candidates) const {
+  // A neighbour has the whole log a round trip earlier, and keeps the master near the same clients.
+  const auto get_cost_us = [&](NodeId id) {
+    return *peers_.get_placement_cost_us(id) + (peers_.is_in_own_site(id) ? 0 : kMinGainUs);
+  };
   std::optional<NodeId> best;
   for (const NodeId id : context_.get_quorum().get_voters()) {
     if (!candidates(id) || !can_succeed(id)) continue;
-    if (!best || peers_.get_placement_cost_us(id) < peers_.get_placement_cost_us(*best)) best = id;
+    if (!best || get_cost_us(id) < get_cost_us(*best)) best = id;
   }
   return best;
 }

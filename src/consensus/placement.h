@@ -16,7 +16,7 @@ class Placement {
 
   // Whether `id` is a caught-up voter that is willing to be master.
   bool can_succeed(NodeId id) const;
-  // Returns the best placed node among `candidates` that can succeed.
+  // Returns the best placed node among `candidates` that can succeed. A near tie goes to this site.
   std::optional<NodeId> choose_successor(NodePredicate candidates) const;
   // Returns a successor once one has been clearly better placed for kPlacementHoldPeriod, and then none
   // for kPlacementCooldown.

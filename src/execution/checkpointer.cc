@@ -14,6 +14,7 @@ constexpr double kDueEntryCount = 1'500'000;
 constexpr Duration kDueInterval = std::chrono::seconds(60);
 
 constexpr double kBaseBytesPerSecond = 64.0 * kMiB;
+constexpr double kStoppingBytesPerSecond = 512.0 * kMiB;
 
 double draw_threshold_scale() {
   std::random_device device;
@@ -48,6 +49,11 @@ void Checkpointer::start_if_due(const storage::CheckpointMetadata& committed) {
   wakeup_.notify();
 }
 
+void Checkpointer::request_final_checkpoint() {
+  is_stopping_ = true;
+  request_checkpoint();
+}
+
 bool Checkpointer::is_due(Index commit_index) const {
   const Index checkpoint_index = checkpoint_index_;
   if (started_index_.load() > checkpoint_index || commit_index == checkpoint_index) return false;
@@ -63,10 +69,7 @@ void Checkpointer::write_checkpoint() {
   records_.flush();  // Replay starts at the checkpoint, so the records must not be behind it.
   TimePoint next_write_at = Clock::now();
   pages_.write_checkpoint([&](size_t byte_count) {
-    // The rate doubles with each further tenth of the cache that is dirty.
-    const double pressure = std::max(0.0, get_dirty_fraction() - kDueDirtyFraction);
-    const std::chrono::duration<double> delay(static_cast<double>(byte_count) / kBaseBytesPerSecond /
-                                              std::exp2(pressure * 10));
+    const std::chrono::duration<double> delay(static_cast<double>(byte_count) / get_bytes_per_second());
     next_write_at = std::max(next_write_at, Clock::now() - std::chrono::milliseconds(2)) +
                     std::chrono::duration_cast<Duration>(delay);
     std::this_thread::sleep_until(next_write_at);
@@ -75,6 +78,12 @@ void Checkpointer::write_checkpoint() {
   step_started_at_ = TimePoint::max();
   checkpoint_index_ = started_index_.load();
   phase.observe(Clock::now() - started_at);
+}
+
+// The rate doubles with each further tenth of the cache that is dirty.
+double Checkpointer::get_bytes_per_second() const {
+  const double pressure = std::max(0.0, get_dirty_fraction() - kDueDirtyFraction);
+  return (is_stopping_ ? kStoppingBytesPerSecond : kBaseBytesPerSecond) * std::exp2(pressure * 10);
 }
 
 double Checkpointer::get_dirty_fraction() const {

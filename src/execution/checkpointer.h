@@ -20,6 +20,8 @@ class Checkpointer {
   void start_if_due(const storage::CheckpointMetadata& committed);
   // Makes the next checkpoint due at once.
   void request_checkpoint() { is_requested_ = true; }
+  // Also raises the pace of this and all later checkpoints, for a node that is about to stop.
+  void request_final_checkpoint();
 
   Index get_checkpoint_index() const { return checkpoint_index_; }
   // How long the running checkpoint has been in one step, or zero.
@@ -28,6 +30,7 @@ class Checkpointer {
  private:
   bool is_due(Index commit_index) const;
   void write_checkpoint();
+  double get_bytes_per_second() const;
   double get_dirty_fraction() const;
 
   storage::PageStore& pages_;
@@ -39,6 +42,7 @@ class Checkpointer {
   std::atomic<Index> checkpoint_index_;
   std::atomic<Index> started_index_;  // Above checkpoint_index_ while a checkpoint runs.
   std::atomic<bool> is_requested_ = false;
+  std::atomic<bool> is_stopping_ = false;
   std::atomic<TimePoint> step_started_at_ = TimePoint::max();
   TimePoint started_at_ = Clock::now();
 

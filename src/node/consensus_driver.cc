@@ -85,7 +85,8 @@ void ConsensusDriver::schedule_wake() {
 void ConsensusDriver::update_clients() {
   parts_.writes.get_tracker().complete_through(core_.get_commit_index(), Clock::now());
   const std::optional<NodeId> master = core_.get_master();
-  const bool has_target = master && executed_.term == core_.get_term() && !is_fetching_snapshot_;
+  const bool has_target =
+      master && executed_.term == core_.get_term() && !is_fetching_snapshot_ && !parts_.lag.is_lagging();
   parts_.writes.set_target(has_target ? std::optional(WriteRouter::Target{*master, executed_.term})
                                       : std::nullopt);
   parts_.set_can_serve_reads(core_.can_serve_reads());

@@ -2,6 +2,7 @@
 
 #include "consensus/core.h"
 #include "node/data_directory.h"
+#include "node/lag_detector.h"
 #include "node/log_writer.h"
 #include "node/read_barrier.h"
 #include "node/write_router.h"
@@ -24,6 +25,7 @@ class ConsensusDriver {
     transport::Transport& transport;
     WriteRouter& writes;
     ReadBarrier& reads;
+    const LagDetector& lag;
     std::function<void(const consensus::FetchSnapshot&)> fetch_snapshot;
     std::function<void(bool)> set_can_serve_reads;
   };

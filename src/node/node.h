@@ -30,7 +30,7 @@ class Node {
   Status get_status() const;
 
   // Prepares a clean stop: gives up any mastership, then refuses new writes and finishes those that it
-  // has accepted. Blocks for two seconds at most.
+  // has accepted, then writes a checkpoint. Blocks for nine seconds at most.
   void hand_over();
 
  private:

@@ -66,13 +66,13 @@ void ReadBarrier::release_reads(std::unique_lock<std::mutex> lock) {
   }
 }
 
-void ReadBarrier::expire_reads(TimePoint now) {
+void ReadBarrier::expire_reads(TimePoint now, bool is_lagging) {
   std::vector<std::pair<OnPassed, Error>> expired;
   // Returns true if no read is left.
   const auto take_expired = [&](Reads& reads) {
     std::erase_if(reads, [&](Read& read) {
       std::optional<Error> error = poll_interrupt(read.request.interrupt, now);
-      if (!error && now - read.arrived_at > limits::kMaxMasterWait) {
+      if (!error && (is_lagging || now - read.arrived_at > limits::kMaxMasterWait)) {
         error = {
             sqlstate::kCannotConnectNow,
             "this node has no master with a quorum, or has not caught up with the requested commit index"};

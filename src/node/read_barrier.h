@@ -31,7 +31,8 @@ class ReadBarrier {
   // No read passes before the node has applied `index`, or while it is nullopt.
   void set_first_readable_index(std::optional<Index> index);
   // Fails the reads that are interrupted or have waited too long. Scans them, so call it rarely.
-  void expire_reads(TimePoint now);
+  // If this node `is_lagging`, no read waits at all.
+  void expire_reads(TimePoint now, bool is_lagging = false);
 
  private:
   struct Read {

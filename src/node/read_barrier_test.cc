@@ -45,6 +45,13 @@ TEST_F(ReadBarrierTest, SessionReadWaitsForItsIndexThenIsRefused) {
   EXPECT_EQ(read, "57P03");
 }
 
+TEST_F(ReadBarrierTest, LaggingNodeRefusesOnlyTheReadsThatWouldWait) {
+  const std::string& linearizable_read = start_read({});
+  barrier_.expire_reads(Clock::now(), /*is_lagging=*/true);
+  EXPECT_EQ(linearizable_read, "57P03");
+  EXPECT_EQ(start_read({false, {10}}), "passed");
+}
+
 TEST_F(ReadBarrierTest, NoReadPassesUntilTheNodeHasCaughtUp) {
   barrier_.set_first_readable_index(std::nullopt);
   const std::string& read = start_read({false});

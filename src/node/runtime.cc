@@ -22,6 +22,7 @@ constexpr Duration kMinReadIndexInterval = milliseconds(2);
 constexpr Duration kSnapshotRetryDelay = milliseconds(500);
 constexpr Duration kSnapshotSessionPollInterval = std::chrono::seconds(10);
 constexpr Duration kHandOverStepTimeout = milliseconds(1000);
+constexpr Duration kFinalCheckpointTimeout = std::chrono::seconds(7);
 
 // Of memory_limit, this much goes to code, threads and buffers of a fixed size. The caches get shares of the
 // remainder. The rest is for queues, connections, results and the allocator's slack.
@@ -89,8 +90,7 @@ void Runtime::poll() {
   const TimePoint now = Clock::now();
   if (now >= next_sample_at_) {
     next_sample_at_ = now + kSampleInterval;
-    writes_.get_tracker().expire_writes(now);
-    reads_.expire_reads(now);
+    expire_requests(now);
     sample_status(now);
   }
   poll_timer_.expires_after(kPollInterval);
@@ -106,7 +106,7 @@ void Runtime::continue_replay() {
   spdlog::info("replayed the log to index {}", engine_.get_replica().get_installed_index());
   consensus_.emplace(
       ConsensusDriver::Parts{config_, self_, network_, disk_, directory_, log_, engine_, transport_, writes_,
-                             reads_, std::bind_front(&Runtime::fetch_snapshot, this),
+                             reads_, lag_, std::bind_front(&Runtime::fetch_snapshot, this),
                              std::bind_front(&Runtime::set_can_serve_reads, this)},
       state);
   consensus_->process_engine_events(std::move(replay_refusals_));
@@ -122,8 +122,17 @@ void Runtime::process_engine_events() {
   }
 }
 
+void Runtime::expire_requests(TimePoint now) {
+  lag_.update(consensus_ ? consensus_->get_core().get_cluster_commit_index() : log_.get_end().index,
+              engine_.get_replica().get_installed_index(), now);
+  if (lag_.is_lagging()) writes_.get_tracker().refuse_unsent_writes();
+  writes_.get_tracker().expire_writes(now);
+  reads_.expire_reads(now, lag_.is_lagging());
+}
+
 void Runtime::sample_status(TimePoint now) {
-  monitor_.sample(consensus_ ? &consensus_->get_core() : nullptr, writes_.get_tracker().has_master(), now);
+  monitor_.sample(consensus_ ? &consensus_->get_core() : nullptr,
+                  writes_.get_tracker().has_master() && !is_stopping_, now);
   if (!consensus_) return;
   gateway_.get_cluster_changes().advance_changes(consensus_->use_core(), now);
   writes_.get_tracker().set_latency_floor(monitor_.estimate_latency_floor(consensus_->get_core()));
@@ -133,6 +142,7 @@ void Runtime::sample_status(TimePoint now) {
 void Runtime::set_can_serve_reads(bool can_serve) {
   if (std::exchange(can_serve_reads_, can_serve) == can_serve) return;
   if (!can_serve) return reads_.set_first_readable_index(std::nullopt);
+  lag_.end_start_up();
   reads_.set_first_readable_index(std::max(consensus_->get_core().get_commit_index(),
                                            engine_.get_replica().get_first_consistent_index()));
   boost::asio::post(disk_, [this] { directory_.remove_damaged_files(); });
@@ -197,6 +207,7 @@ void Runtime::close_idle_snapshot_sessions() {
 }
 
 void Runtime::hand_over() {
+  is_stopping_ = true;
   wait_until(
       [this, was_master = std::optional<bool>()]() mutable {
         if (!consensus_) return true;
@@ -210,6 +221,16 @@ void Runtime::hand_over() {
       kHandOverStepTimeout);
   gateway_.refuse_new_writes();
   wait_until([this] { return writes_.get_tracker().get_outstanding_count() == 0; }, kHandOverStepTimeout);
+  write_final_checkpoint();
+}
+
+// The node keeps voting meanwhile. At its next start it replays only what has arrived since this began.
+void Runtime::write_final_checkpoint() {
+  execution::Checkpointer& checkpointer = engine_.get_replica().get_checkpointer();
+  const Index index = engine_.get_replica().get_applied_index();
+  checkpointer.request_final_checkpoint();
+  wait_until([&checkpointer, index] { return checkpointer.get_checkpoint_index() >= index; },
+             kFinalCheckpointTimeout);
 }
 
 void Runtime::wait_until(std::function<bool()> condition, Duration timeout) {

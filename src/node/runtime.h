@@ -27,6 +27,7 @@ class Runtime {
   void poll();
   void continue_replay();
   void process_engine_events();
+  void expire_requests(TimePoint now);
   void sample_status(TimePoint now);
   void set_can_serve_reads(bool can_serve);
   void request_read_index();
@@ -35,6 +36,7 @@ class Runtime {
   void fetch_snapshot(const consensus::FetchSnapshot& request);
   void receive_snapshot(NodeId source, Index min_index);
   void close_idle_snapshot_sessions();
+  void write_final_checkpoint();
   // Waits until `condition`, which runs on the network thread, holds or `timeout` passes.
   void wait_until(std::function<bool()> condition, Duration timeout);
 
@@ -50,6 +52,7 @@ class Runtime {
   boost::asio::steady_timer snapshot_session_timer_{snapshots_};
   Pacer read_index_pacer_;
   ReadBarrier reads_;
+  LagDetector lag_;
 
   storage::Log log_;
   execution::Engine engine_;
@@ -65,6 +68,7 @@ class Runtime {
   std::vector<execution::Engine::Event> replay_refusals_;
   std::optional<ConsensusDriver> consensus_;
   bool can_serve_reads_ = false;
+  std::atomic<bool> is_stopping_ = false;
   TimePoint next_sample_at_;
 
   std::jthread snapshot_receiver_thread_;

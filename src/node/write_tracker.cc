@@ -176,6 +176,14 @@ void WriteTracker::expire_writes(TimePoint now) {
   }
 }
 
+void WriteTracker::refuse_unsent_writes() {
+  std::vector<uint64_t> numbers;
+  for (const auto& [number, write] : writes_) {
+    if (write->sent_term_count == 0) numbers.push_back(number);
+  }
+  for (const uint64_t number : numbers) give_up(number, make_no_master_error());
+}
+
 void WriteTracker::give_up(uint64_t number, const Error& error) {
   const auto found = writes_.find(number);
   const bool was_sent = found->second->sent_term_count > 0;

@@ -51,6 +51,8 @@ class WriteTracker {
 
   // Fails the writes that have waited too long.
   void expire_writes(TimePoint now);
+  // Fails the writes that no master has been sent with 57P03, so that their clients try another node.
+  void refuse_unsent_writes();
 
   size_t get_outstanding_count() const { return writes_.size(); }
 
