@@ -30,6 +30,8 @@ constexpr size_t kFixedMemoryBytes = 160 * kMiB;
 static_assert(kFixedMemoryBytes < limits::kMinMemoryLimitBytes);
 constexpr size_t kPageCachePercent = 55;
 constexpr size_t kRecordCachePercent = 15;
+// Enough for the uncommitted page versions of a burst that starts at once.
+constexpr size_t kMaxHeapReserveBytes = 128 * kMiB;
 
 std::jthread start_io_thread(std::string name, boost::asio::io_context& io_context) {
   return start_thread(std::move(name), [&io_context] {
@@ -47,6 +49,7 @@ Runtime::Runtime(ClusterConfig config, const std::string& node_name, DataDirecto
       self_(config_.get_node(node_name)),
       directory_(directory),
       restart_process_(std::move(restart_process)),
+      heap_reserve_(std::min(config_.memory_limit_bytes / 32, kMaxHeapReserveBytes)),
       read_index_pacer_(network_, kMinReadIndexInterval, [this] { request_read_index(); }),
       reads_([this] { boost::asio::post(network_, [this] { read_index_pacer_.request_run(); }); }),
       log_(directory.get_file_system(), directory.get_log_path()),

@@ -2,6 +2,7 @@
 
 #include <boost/asio/executor_work_guard.hpp>
 
+#include "base/heap_reserve.h"
 #include "node/client_gateway.h"
 #include "node/consensus_driver.h"
 #include "node/log_replay.h"
@@ -44,6 +45,7 @@ class Runtime {
   const NodeConfig& self_;
   DataDirectory& directory_;
   const std::function<void()> restart_process_;
+  HeapReserve heap_reserve_;
 
   boost::asio::io_context network_{1};
   boost::asio::io_context disk_{1};

@@ -2,16 +2,13 @@
 
 #include <sys/mman.h>
 
-#include <condition_variable>
 #include <cstdlib>
 #include <cstring>
 #include <deque>
-#include <limits>
 #include <mutex>
 #include <new>
 
 #include "base/adaptive_mutex.h"
-#include "base/thread.h"
 #include "base/types.h"
 
 namespace quorate::storage {
@@ -23,8 +20,6 @@ constexpr size_t kSlabPageCount = kSlabBytes / kPageBytes;
 constexpr size_t kFirstBufferIndex = kSlabPageCount * kPageAnnotationBytes / kPageBytes;
 constexpr size_t kTransferCount = 32;  // Buffers moved between a thread and the pool at a time.
 constexpr size_t kMinSpareCount = 2 * kSlabPageCount;
-// If the cache has room: enough for the uncommitted versions of a burst that starts at once.
-constexpr size_t kBurstSpareCount = 48 * kSlabPageCount;
 
 // Buffers move between threads all the time: workers allocate them, and the collector or another worker
 // frees them. A general allocator would keep the freed ones in the allocating thread's heap.
@@ -32,12 +27,8 @@ class BufferPool {
  public:
   void take_buffers(std::vector<PageBytes*>& output) {
     const std::scoped_lock lock(mutex_);
-    if (spare_.empty()) {
-      take_nonresident_buffers(output, kTransferCount);
-    } else {
-      move_buffers(spare_, output, kTransferCount);
-    }
-    if (needs_maintenance()) maintenance_needed_.notify_one();
+    if (spare_.empty() && nonresident_.empty()) add_slab();
+    move_buffers(spare_.empty() ? nonresident_ : spare_, output, kTransferCount);
   }
 
   void return_buffers(std::vector<PageBytes*>& input, size_t count) {
@@ -45,11 +36,15 @@ class BufferPool {
     move_buffers(input, spare_, count);
   }
 
-  void set_spare_limit(size_t count) {
-    const std::scoped_lock lock(mutex_);
-    min_spare_count_ = std::clamp(count / 8, kMinSpareCount, kBurstSpareCount);
-    max_spare_count_ = count + 2 * kMinSpareCount;
-    if (needs_maintenance()) maintenance_needed_.notify_one();
+  void trim_buffers(size_t max_spare_count) {
+    std::vector<PageBytes*> buffers;
+    std::unique_lock lock(mutex_);
+    if (spare_.size() <= max_spare_count + kMinSpareCount) return;
+    move_buffers(spare_, buffers, kTransferCount);
+    lock.unlock();
+    for (PageBytes* buffer : buffers) madvise(buffer, kPageBytes, MADV_DONTNEED);
+    lock.lock();
+    move_buffers(buffers, nonresident_, kTransferCount);
   }
 
  private:
@@ -60,60 +55,15 @@ class BufferPool {
     }
   }
 
-  void take_nonresident_buffers(std::vector<PageBytes*>& output, size_t max_count) {
-    if (nonresident_.empty()) {
-      auto* slab = static_cast<PageBytes*>(std::aligned_alloc(kSlabBytes, kSlabBytes));
-      if (slab == nullptr) throw std::bad_alloc();
-      madvise(slab, kSlabBytes, MADV_HUGEPAGE);
-      for (size_t index = kFirstBufferIndex; index < kSlabPageCount; ++index)
-        nonresident_.push_back(slab + index);
-    }
-    move_buffers(nonresident_, output, max_count);
-  }
-
-  bool needs_maintenance() const {
-    return spare_.size() < min_spare_count_ || spare_.size() > max_spare_count_;
-  }
-
-  // The first write to a huge page can take milliseconds, which no command should wait for.
-  void prefault_buffers(std::unique_lock<AdaptiveMutex>& lock) {
-    std::vector<PageBytes*> buffers;
-    take_nonresident_buffers(buffers, kSlabPageCount);
-    lock.unlock();
-    for (PageBytes* buffer : buffers) buffer->front() = 0;
-    lock.lock();
-    // At the far end, so that buffers that are still in a CPU cache are reused first.
-    spare_.insert(spare_.begin(), buffers.begin(), buffers.end());
-  }
-
-  void trim_buffers(std::unique_lock<AdaptiveMutex>& lock) {
-    std::vector<PageBytes*> buffers;
-    move_buffers(spare_, buffers, kSlabPageCount);
-    lock.unlock();
-    for (PageBytes* buffer : buffers) madvise(buffer, kPageBytes, MADV_DONTNEED);
-    lock.lock();
-    move_buffers(buffers, nonresident_, kSlabPageCount);
-  }
-
-  [[noreturn]] void run_maintenance() {
-    std::unique_lock lock(mutex_);
-    while (true) {
-      maintenance_needed_.wait(lock, [this] { return needs_maintenance(); });
-      if (spare_.size() < min_spare_count_) {
-        prefault_buffers(lock);
-      } else {
-        trim_buffers(lock);
-      }
-    }
+  void add_slab() {
+    auto* slab = static_cast<PageBytes*>(std::aligned_alloc(kSlabBytes, kSlabBytes));
+    if (slab == nullptr) throw std::bad_alloc();
+    for (size_t index = kFirstBufferIndex; index < kSlabPageCount; ++index) spare_.push_back(slab + index);
   }
 
   AdaptiveMutex mutex_;
-  std::condition_variable_any maintenance_needed_;
-  size_t min_spare_count_ = kMinSpareCount;
-  size_t max_spare_count_ = std::numeric_limits<size_t>::max();
   std::deque<PageBytes*> spare_;
-  std::deque<PageBytes*> nonresident_;  // Never used, or given back to the kernel.
-  std::jthread thread_ = start_thread("page-buffers", [this] { run_maintenance(); });
+  std::deque<PageBytes*> nonresident_;  // Given back to the kernel.
 };
 
 // Never destroyed, because threads may outlive static objects.
@@ -162,8 +112,8 @@ void copy_page(std::span<const char> source, PageSpan destination) {
   std::memcpy(destination.data(), source.data(), source.size());
 }
 
-void set_spare_page_buffer_limit(size_t count) {
-  get_pool().set_spare_limit(count);
+void trim_spare_page_buffers(size_t max_spare_count) {
+  get_pool().trim_buffers(max_spare_count);
 }
 
 }  // namespace quorate::storage

@@ -28,8 +28,8 @@ using PageBuffer = std::unique_ptr<PageBytes, PageBufferDeleter>;
 // Returns an uninitialized buffer, aligned for direct I/O, from a process-wide pool. Any thread may
 // free it, and any other can then reuse it.
 PageBuffer allocate_page_buffer();
-// The pool gives free buffers beyond `count`, plus 8 MiB, back to the kernel in the background.
-void set_spare_page_buffer_limit(size_t count);
+// Gives a few free buffers back to the kernel, if the pool has 4 MiB more than `max_spare_count`.
+void trim_spare_page_buffers(size_t max_spare_count);
 
 // Each buffer comes with kPageAnnotationBytes of uninitialized memory for its owner's bookkeeping. Either
 // address is computed from the other, so the CPU can load both at once.

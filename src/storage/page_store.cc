@@ -70,7 +70,7 @@ void PageStore::collect_garbage() {
   collector_.collect_garbage();
   cache_.make_room(0);
   const size_t unused_bytes = options_.cache_bytes - std::min(options_.cache_bytes, get_used_bytes());
-  set_spare_page_buffer_limit(unused_bytes / kPageBytes);
+  trim_spare_page_buffers(unused_bytes / kPageBytes);
 }
 
 void PageStore::begin_checkpoint(CheckpointMetadata metadata) {
