@@ -1,5 +1,7 @@
 #include "execution/attempt.h"
 
+#include <absl/hash/hash.h>
+
 #include "sql/executor.h"
 
 namespace quorate::execution {
@@ -25,11 +27,28 @@ sql::Execution execute_work(const Work& work, storage::PageTransaction& pages,
       work);
 }
 
+// Commands with the same first argument, which tends to name a user or an account, tend to read the same
+// pages. See journal/memory-stalls.md.
+std::optional<uint64_t> make_locality_key(const Work& work) {
+  const auto* command = std::get_if<sql::Command>(&work);
+  if (command == nullptr || command->statements.empty()) return std::nullopt;
+  const sql::Statement& statement = command->statements.front();
+  if (statement.parameters.empty()) return std::nullopt;
+  const sql::Value& argument = statement.parameters.front();
+  if (const auto* text = std::get_if<std::string>(&argument))
+    return absl::HashOf(statement.text.size(), *text);
+  if (const auto* integer = std::get_if<int64_t>(&argument))
+    return absl::HashOf(statement.text.size(), *integer);
+  return std::nullopt;
+}
+
 }  // namespace
 
 Attempt::Attempt(storage::PageStore& page_store, const Work& work, EntryEnvironment& environment,
                  size_t max_overlay_bytes)
     : store(page_store) {
+  const std::optional<uint64_t> locality_key = make_locality_key(work);
+  if (locality_key) store.prefetch_pages(*locality_key);
   storage::PageTransaction transaction(store, store.open_installed_snapshot(),
                                        storage::PageTransaction::Purpose::kInstall, max_overlay_bytes);
   sql::Execution execution = execute_work(work, transaction, environment);
@@ -37,6 +56,7 @@ Attempt::Attempt(storage::PageStore& page_store, const Work& work, EntryEnvironm
   snapshot_index = transaction.get_snapshot().get_index();
   const std::span<const storage::PageNumber> pages_read = transaction.get_read_set();
   read_set.assign(pages_read.begin(), pages_read.end());
+  if (locality_key) store.record_read_set(*locality_key, pages_read.subspan(1));
   pages = std::move(execution.pages);
   records = {std::move(execution.records), environment.take_drawn_values(), execution.pending_job_delta};
   result = std::move(execution.result);

@@ -73,6 +73,19 @@ bool PageCache::visit_page(PageNumber number, Index index, SearchFrom start,
   return true;
 }
 
+void PageCache::prefetch_pages(std::span<const PageNumber> numbers) {
+  const Reclaimer::ReadGuard guard(reclaimer_);
+  for (const PageNumber number : numbers) __builtin_prefetch(&get_bucket(number));
+  for (const PageNumber number : numbers) __builtin_prefetch(get_bucket(number).load());
+  for (const PageNumber number : numbers) {
+    const CachedPage* page = find_page(number);
+    const PageVersion* version = page != nullptr ? page->newest.load() : nullptr;
+    if (version == nullptr) continue;
+    __builtin_prefetch(version);
+    __builtin_prefetch(get_annotated_page(version));
+  }
+}
+
 void PageCache::add_loaded_page(PageWrite page, absl::FunctionRef<bool()> is_current) {
   if (!make_room(1)) return;
   const std::scoped_lock lock(get_mutex(page.number));

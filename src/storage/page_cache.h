@@ -58,6 +58,9 @@ class PageCache {
   bool visit_page(PageNumber number, Index index, SearchFrom start,
                   absl::FunctionRef<void(ConstPageSpan)> visitor);
 
+  // Overlaps the CPU cache misses that visiting these pages one by one would take in turn.
+  void prefetch_pages(std::span<const PageNumber> numbers);
+
   // Keeps contents read from the database file, if the cache has room and no version of the page, and
   // `is_current` confirms, under the page's lock, that no checkpoint has replaced them.
   void add_loaded_page(PageWrite page, absl::FunctionRef<bool()> is_current);

@@ -14,6 +14,7 @@
 #include "storage/copy_tracker.h"
 #include "storage/database_file.h"
 #include "storage/page.h"
+#include "storage/read_set_predictor.h"
 #include "storage/snapshot.h"
 #include "storage/version_collector.h"
 
@@ -78,6 +79,13 @@ class PageStore {
                   absl::FunctionRef<void(ConstPageSpan)> visitor);
   void read_page(const Snapshot& snapshot, PageNumber number, PageSpan output);
   PageAllocator& get_allocator() { return allocator_; }
+  // Starts loading into the CPU's caches the pages that were last recorded for `locality_key`.
+  void prefetch_pages(uint64_t locality_key) {
+    cache_.prefetch_pages(predictor_.predict_read_set(locality_key));
+  }
+  void record_read_set(uint64_t locality_key, std::span<const PageNumber> read_set) {
+    predictor_.record_read_set(locality_key, read_set);
+  }
   // Evicts ahead of an install, which keeps that work out of the sequencer.
   void make_room(size_t page_count) { cache_.make_room(page_count); }
 
@@ -102,6 +110,7 @@ class PageStore {
   PageAllocator allocator_;
   VersionCollector collector_;
   CopyTracker copies_;
+  ReadSetPredictor predictor_;
   std::optional<BegunCheckpoint> begun_checkpoint_;
 };
 
