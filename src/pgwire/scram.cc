@@ -79,14 +79,19 @@ std::string make_random_bytes(size_t size) {
   return bytes;
 }
 
-ScramVerifier derive_verifier(std::string_view password, std::string salt) {
+ScramKeys derive_keys(std::string_view password, std::string_view salt, uint32_t iteration_count) {
   const std::string normalized = normalize_password(password);
   std::string salted_password(kKeyBytes, '\0');
   QUORATE_CHECK(PKCS5_PBKDF2_HMAC(normalized.data(), static_cast<int>(normalized.size()), get_bytes(salt),
-                                  static_cast<int>(salt.size()), kScramIterationCount, EVP_sha256(),
-                                  kKeyBytes, get_writable_bytes(salted_password)) == 1);
-  return {kScramIterationCount, std::move(salt), compute_hash(compute_hmac(salted_password, "Client Key")),
-          compute_hmac(salted_password, "Server Key")};
+                                  static_cast<int>(salt.size()), static_cast<int>(iteration_count),
+                                  EVP_sha256(), kKeyBytes, get_writable_bytes(salted_password)) == 1);
+  const std::string client_key = compute_hmac(salted_password, "Client Key");
+  return {client_key, compute_hash(client_key), compute_hmac(salted_password, "Server Key")};
+}
+
+ScramVerifier derive_verifier(std::string_view password, std::string salt) {
+  ScramKeys keys = derive_keys(password, salt, kScramIterationCount);
+  return {kScramIterationCount, std::move(salt), std::move(keys.stored_key), std::move(keys.server_key)};
 }
 
 std::string format_verifier(const ScramVerifier& verifier) {

@@ -20,7 +20,14 @@ struct ScramVerifier {
 
 constexpr uint32_t kScramIterationCount = 4096;
 
-// Takes a few milliseconds.
+struct ScramKeys {
+  std::string client_key;
+  std::string stored_key;
+  std::string server_key;
+};
+
+// These take a few milliseconds.
+ScramKeys derive_keys(std::string_view password, std::string_view salt, uint32_t iteration_count);
 ScramVerifier derive_verifier(std::string_view password, std::string salt);
 
 // The text form is that of PostgreSQL's pg_authid.rolpassword.

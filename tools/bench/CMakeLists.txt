@@ -1,2 +1,1 @@
-find_package(PostgreSQL REQUIRED)
-add_module(bench DEPENDS quorate_dev absl::node_hash_map absl::random_random OpenSSL::SSL PostgreSQL::PostgreSQL TEST_DEPENDS sqlite3)
+add_module(bench DEPENDS quorate_dev quorate_pgwire absl::node_hash_map absl::random_random OpenSSL::SSL TEST_DEPENDS sqlite3)

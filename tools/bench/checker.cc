@@ -1,6 +1,7 @@
 #include "tools/bench/checker.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 

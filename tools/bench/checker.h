@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "tools/bench/history.h"
-#include "tools/bench/sql_client.h"
+#include "tools/bench/sql_result.h"
 
 namespace quorate::bench {
 

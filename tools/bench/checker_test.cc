@@ -1,9 +1,12 @@
 // Runs the checks on a ledger in plain SQLite, with one fault planted at a time.
 #include "tools/bench/checker.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <sqlite3.h>
 
+#include "pgwire/message_stream.h"
+#include "pgwire/message_writer.h"
 #include "tools/bench/read_check.h"
 #include "tools/bench/receipt.h"
 
@@ -44,20 +47,20 @@ class CheckerTest : public testing::Test {
   ~CheckerTest() override { sqlite3_close(database_); }
 
   SqlResult execute(const std::string& statement) {
-    PGresult* result = PQmakeEmptyPGresult(nullptr, PGRES_TUPLES_OK);
+    SqlResult result;
     const auto add_row = [](void* context, int column_count, char** values, char**) {
-      auto* rows = static_cast<PGresult*>(context);
-      std::vector<PGresAttDesc> columns(column_count);
-      PQsetResultAttrs(rows, column_count, columns.data());  // Does nothing after the first row.
-      const int row = PQntuples(rows);
-      for (int column = 0; column < column_count; ++column) {
-        PQsetvalue(rows, row, column, values[column], static_cast<int>(std::strlen(values[column])));
-      }
+      std::string message;
+      pgwire::MessageWriter row(message, 'D');
+      row.add_int16(column_count);
+      for (const std::string_view value : std::span(values, column_count))
+        row.add_int32(value.size()).add_bytes(value);
+      static_cast<SqlResult*>(context)->add_row(
+          std::string_view(message).substr(pgwire::kMessageHeaderBytes));
       return 0;
     };
-    EXPECT_EQ(sqlite3_exec(database_, statement.c_str(), add_row, result, nullptr), SQLITE_OK)
+    EXPECT_EQ(sqlite3_exec(database_, statement.c_str(), add_row, &result, nullptr), SQLITE_OK)
         << sqlite3_errmsg(database_);
-    return SqlResult(result);
+    return result;
   }
 
   uint64_t get_receipt_id(size_t write_index) const { return histories_[0].get_receipt_id(write_index); }

@@ -1,6 +1,7 @@
 #include "tools/bench/connector.h"
 
 #include "base/thread.h"
+#include "tools/bench/sql_result.h"
 
 namespace quorate::bench {
 
@@ -17,9 +18,9 @@ Connector::~Connector() {
   changed_.notify_all();
 }
 
-std::vector<PqConnection> Connector::take_connections(size_t missing_count) {
+std::vector<ServerConnection> Connector::take_connections(size_t missing_count) {
   const std::lock_guard lock(mutex_);
-  if (opened_.size() > missing_count) opened_.resize(missing_count);
+  while (opened_.size() > missing_count) opened_.pop_back();
   missing_count_ = missing_count - opened_.size();
   if (missing_count_ > opening_count_) changed_.notify_all();
   return std::exchange(opened_, {});
@@ -39,7 +40,7 @@ void Connector::open_connections() {
     ++opening_count_;
     lock.unlock();
     try {
-      PqConnection connection = open_connection(topology_, node_);
+      ServerConnection connection = open_connection(topology_, node_);
       lock.lock();
       opened_.push_back(std::move(connection));
     } catch (const SqlError& error) {

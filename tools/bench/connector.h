@@ -5,19 +5,19 @@
 #include <thread>
 #include <vector>
 
-#include "tools/bench/sql_client.h"
+#include "tools/bench/login.h"
 
 namespace quorate::bench {
 
-// Opens connections to one node on background threads, because a login takes milliseconds of CPU time that
-// would delay the load. Thread-safe.
+// Opens connections to one node on background threads, because a login takes several round trips, and with
+// TLS milliseconds of CPU time. Thread-safe.
 class Connector {
  public:
   Connector(const Topology& topology, NodeConfig node, size_t thread_count);
   ~Connector();
 
   // Returns up to `missing_count` open connections, and starts to open the rest.
-  std::vector<PqConnection> take_connections(size_t missing_count);
+  std::vector<ServerConnection> take_connections(size_t missing_count);
   std::string get_last_error() const;
 
  private:
@@ -30,7 +30,7 @@ class Connector {
   bool is_stopping_ = false;
   size_t missing_count_ = 0;  // Including opening_count_ and opened_.
   size_t opening_count_ = 0;
-  std::vector<PqConnection> opened_;
+  std::vector<ServerConnection> opened_;
   std::string last_error_;
   std::vector<std::jthread> threads_;
 };

@@ -16,6 +16,11 @@ NodeConfig parse_node_address(const std::string& text) {
   return {.name = address, .site = text.substr(0, separator), .sql_address = parse_address(address)};
 }
 
+std::string get_environment_variable(const char* name, const std::string& default_value) {
+  const char* value = std::getenv(name);
+  return value == nullptr ? default_value : value;
+}
+
 bool is_on_this_machine(const NodeConfig& node) {
   const std::string& host = node.sql_address.host;
   return host.starts_with("127.") || host == "localhost" || host == "::1";
@@ -25,7 +30,9 @@ bool is_on_this_machine(const NodeConfig& node) {
 
 Deployment::Deployment(const DeploymentOptions& options) : topology_{.engine = options.engine} {
   if (!options.node_addresses.empty()) {
-    topology_.user.clear();
+    topology_.user = get_environment_variable("PGUSER", topology_.user);
+    topology_.config.name = get_environment_variable("PGDATABASE", topology_.user);
+    topology_.config.admin_password = get_environment_variable("PGPASSWORD", "");
     for (const std::string& text : options.node_addresses)
       topology_.config.nodes.push_back(parse_node_address(text));
     return;

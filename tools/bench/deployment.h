@@ -13,7 +13,7 @@ namespace quorate::bench {
 struct DeploymentOptions {
   Engine engine = Engine::kQuorate;
 
-  // An existing cluster: its file, or "SITE=HOST:PORT" for each node, with libpq's environment variables.
+  // An existing cluster: its file, or "SITE=HOST:PORT" for each node, with PGUSER, PGPASSWORD and PGDATABASE.
   std::filesystem::path config_path;
   std::vector<std::string> node_addresses;
 

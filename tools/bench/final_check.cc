@@ -10,10 +10,10 @@
 namespace quorate::bench {
 namespace {
 
-constexpr auto kPollInterval = std::chrono::milliseconds(100);
+constexpr auto kPollInterval = std::chrono::milliseconds(50);
 constexpr auto kMarkerTimeout = std::chrono::minutes(10);
 constexpr auto kJobProgressTimeout = std::chrono::minutes(2);
-constexpr size_t kMaxThreadsPerNode = 4;
+constexpr size_t kMaxThreadsPerNode = 8;
 
 void wait_for_jobs(SqlClient& client, Violations& violations) {
   int64_t first_job_id = 0;
@@ -70,11 +70,14 @@ void write_marker(SqlClient& client, const std::string& name) {
       fmt::format("INSERT INTO bench_markers VALUES ({}) ON CONFLICT DO NOTHING", quote_marker(name)));
 }
 
+bool has_marker(SqlClient& client, const std::string& name) {
+  return client.execute("SELECT 1 FROM bench_markers WHERE name = " + quote_marker(name)).get_row_count() > 0;
+}
+
 void wait_for_marker(SqlClient& client, const std::string& name) {
-  const std::string statement = "SELECT 1 FROM bench_markers WHERE name = " + quote_marker(name);
   for (const TimePoint deadline = Clock::now() + kMarkerTimeout; Clock::now() < deadline;) {
     try {
-      if (client.execute(statement).get_row_count() > 0) return;
+      if (has_marker(client, name)) return;
     } catch (const SqlError& error) {
       if (error.get_sqlstate() != sqlstate::kUndefinedTable) throw;
     }

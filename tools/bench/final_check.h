@@ -2,12 +2,14 @@
 #pragma once
 
 #include "tools/bench/checker.h"
+#include "tools/bench/sql_client.h"
 
 namespace quorate::bench {
 
 // Markers are rows of a table. They order the steps of several processes, and show that a node has caught up.
 void write_marker(SqlClient& client, const std::string& name);
 // Throws std::runtime_error if the marker does not appear within 10 minutes.
+bool has_marker(SqlClient& client, const std::string& name);
 void wait_for_marker(SqlClient& client, const std::string& name);
 
 // Waits for the jobs to drain, then checks every range on every node. `marker` must be new. Throws

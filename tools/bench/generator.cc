@@ -193,6 +193,11 @@ Progress Generator::take_progress() {
   return progress;
 }
 
+Counters Generator::get_counters() {
+  const std::lock_guard lock(published_mutex_);
+  return published_.counters;
+}
+
 void Generator::abandon_unfinished() {
   for (WriteRecord& write : history_.writes) {
     if (!write.is_finished) write.latency_us = static_cast<uint32_t>(now_ - write.due_us);

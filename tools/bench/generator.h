@@ -28,7 +28,9 @@ class Generator : private NodeClient::Handler {
   // Starts the thread, which runs until state.is_stopping and owns `history` until the destructor returns.
   Generator(LoadState& state, History& history, size_t thread_index, size_t threads_per_site);
 
-  Progress take_progress();  // Thread-safe. It is at most Router::kMaintenanceInterval old.
+  // Thread-safe, and at most Router::kMaintenanceInterval old.
+  Progress take_progress();
+  Counters get_counters();
 
  private:
   struct Timer {

@@ -108,6 +108,7 @@ void Generator::acknowledge_write(const Request& request, int64_t job_id, uint64
     finish_request(request, router_.get_added_latency(request.node_index));
     write.is_acknowledged = true;
     ++progress_.counters.acknowledged_count;
+    progress_.counters.late_count += write.latency_us > kPeakLatency;
     progress_.latencies_us.push_back(write.latency_us);
   }
 }
@@ -124,7 +125,7 @@ void Generator::handle_failure(const Request& request, const SqlResult& reply) {
       if (request.is_write()) router_.record_progress(request.node_index);
       const bool ignores_delay =
           Random(0, request.record_index).draw_bernoulli(options_.ignore_retry_after_fraction);
-      delay = ignores_delay ? 0 : parse_retry_after(reply.get_error_field(PG_DIAG_MESSAGE_DETAIL));
+      delay = ignores_delay ? 0 : parse_retry_after(reply.get_error_detail());
       break;
     }
     case Failure::kUnavailable:
@@ -135,8 +136,8 @@ void Generator::handle_failure(const Request& request, const SqlResult& reply) {
       ++progress_.counters.unknown_count;
       break;
     case Failure::kPermanent:
-      report_violation(request, fmt::format("unexpected error {}: {}", reply.get_sqlstate(),
-                                            reply.get_error_field(PG_DIAG_MESSAGE_PRIMARY)));
+      report_violation(
+          request, fmt::format("unexpected error {}: {}", reply.get_sqlstate(), reply.get_error_message()));
       if (!is_superseded(request)) finish_request(request, 0);
       return;
   }

@@ -8,7 +8,7 @@
 namespace quorate::bench {
 namespace {
 
-constexpr double kCommandsPerSecondPerThread = 20'000;
+constexpr double kCommandsPerSecondPerThread = 40'000;
 constexpr auto kPollInterval = std::chrono::milliseconds(20);
 
 size_t choose_threads_per_site(const LoadOptions& options) {
@@ -65,6 +65,14 @@ Progress Load::get_progress() {
     if (total.missing_connections.empty()) total.missing_connections = progress.missing_connections;
     const std::lock_guard lock(latencies_mutex_);
     latencies_us_.insert(latencies_us_.end(), progress.latencies_us.begin(), progress.latencies_us.end());
+  }
+  return total;
+}
+
+Counters Load::get_site_counters(const std::string& site) {
+  Counters total;
+  for (size_t index = 0; index < generators_.size(); ++index) {
+    if (histories_[index].site == site) total.accumulate(generators_[index]->get_counters(), 1);
   }
   return total;
 }

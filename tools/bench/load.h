@@ -23,6 +23,7 @@ class Load {
   // The sum over all threads, with all latencies since the last call.
   Progress take_progress();
   Progress get_progress();  // The same without latencies.
+  Counters get_site_counters(const std::string& site);
   std::vector<JobSample> get_job_samples() const { return job_sampler_.get_samples(); }
 
   // Sets the rate to 0, and waits until all requests are answered or past their deadline.

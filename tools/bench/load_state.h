@@ -31,9 +31,12 @@ struct LoadOptions {
   double ignore_retry_after_fraction = 0;
 };
 
+constexpr Micros kPeakLatency = 50 * kMillisecond;  // The p99 that defines the peak rate.
+
 // Replies since the start of the load.
 struct Counters {
   uint64_t acknowledged_count = 0;
+  uint64_t late_count = 0;       // Acknowledged later than kPeakLatency.
   uint64_t duplicate_count = 0;  // Second copies that reported success.
   uint64_t read_count = 0;
   uint64_t busy_count = 0;

@@ -11,16 +11,16 @@ namespace quorate::bench {
 namespace {
 
 constexpr size_t kMaxBatchSize = 32;
-constexpr size_t kMinCorkedBatchSize = 2;
-constexpr size_t kMaxConnectorThreadCount = 16;
+constexpr size_t kConnectionsPerConnectorThread = 4;
+constexpr size_t kMaxConnectorThreadCount = 32;
+constexpr Micros kReplyTimeout = 10 * kSecond;
 constexpr Micros kSetupRetryDelay = 200 * kMillisecond;
 
-// A login to a node on this machine is bound by CPU time, and one to another machine by round trips.
-size_t choose_connector_thread_count(const Topology& topology, const PoolOptionsByChannel& pool_options) {
+// A login waits for a linearizable read, so round trips bound it.
+size_t choose_connector_thread_count(const PoolOptionsByChannel& pool_options) {
   size_t connection_count = 0;
   for (const PoolOptions& options : pool_options) connection_count += options.connection_count;
-  const size_t connections_per_thread = topology.adds_remote_round_trips ? 200 : 4;
-  return std::min(1 + connection_count / connections_per_thread, kMaxConnectorThreadCount);
+  return std::min(1 + connection_count / kConnectionsPerConnectorThread, kMaxConnectorThreadCount);
 }
 
 }  // namespace
@@ -30,7 +30,7 @@ NodeClient::NodeClient(const Topology& topology, const NodeConfig& node, uint32_
     : node_index_(node_index),
       epoll_descriptor_(epoll_descriptor),
       handler_(handler),
-      connector_(topology, node, choose_connector_thread_count(topology, pool_options)) {
+      connector_(topology, node, choose_connector_thread_count(pool_options)) {
   for (size_t index = 0; index < kChannelCount; ++index) pools_[index].options = pool_options[index];
 }
 
@@ -63,7 +63,6 @@ void NodeClient::send_batch(Pool& pool, Connection& connection) {
   Pipeline& pipeline = connection.pipeline;
   const size_t capacity = pool.options.max_depth - pipeline.get_requests_in_flight().size();
   const size_t batch_size = std::min({pool.queued.size(), capacity, kMaxBatchSize});
-  if (batch_size >= kMinCorkedBatchSize) pipeline.set_corked(true);
   for (size_t index = 0; index < batch_size; ++index) {
     const Request request = pool.queued.front();
     pool.queued.pop_front();
@@ -71,7 +70,6 @@ void NodeClient::send_batch(Pool& pool, Connection& connection) {
     pipeline.end_request(request);
     if (request.is_write()) ++write_in_flight_count_;
   }
-  if (batch_size >= kMinCorkedBatchSize) pipeline.set_corked(false);
   if (pipeline.get_requests_in_flight().size() < pool.options.max_depth)
     pool.available.push_back(&connection);
   flush_connection(connection);
@@ -85,6 +83,7 @@ void NodeClient::handle_event(uint32_t connection_id) {
   Pipeline& pipeline = connection.pipeline;
   bool has_failed = false;
   pipeline.receive_replies([&](const Request& request, const SqlResult& reply) {
+    connection.silent_time = 0;
     if (connection.is_set_up) {
       if (request.is_write()) --write_in_flight_count_;
       if (pipeline.get_requests_in_flight().size() + 1 == pool.options.max_depth) {
@@ -93,7 +92,7 @@ void NodeClient::handle_event(uint32_t connection_id) {
       handler_.handle_reply(request, reply, pipeline.get_commit_index());
     } else if (reply.is_error()) {
       has_failed = has_setup_failed_ = true;
-      last_setup_error_ = reply.get_error_field(PG_DIAG_MESSAGE_PRIMARY);
+      last_setup_error_ = reply.get_error_message();
     } else {
       connection.is_set_up = true;
       ++pool.set_up_count;
@@ -134,13 +133,13 @@ void NodeClient::fill_pools(Micros now) {
   }
   // One connection probes a node that has none.
   if (set_up_count == 0) target_count = std::max<size_t>(open_count, 1);
-  for (PqConnection& opened :
+  for (ServerConnection& opened :
        connector_.take_connections(now < next_fill_time_ ? 0 : target_count - open_count)) {
     adopt_connection(std::move(opened));
   }
 }
 
-void NodeClient::adopt_connection(PqConnection opened) {
+void NodeClient::adopt_connection(ServerConnection opened) {
   const auto get_fill_order = [](const Pool& pool) {
     return pool.open_count < pool.options.connection_count ? pool.open_count : SIZE_MAX;
   };
@@ -168,10 +167,18 @@ void NodeClient::close_connection(Connection& connection) {
   connections_.erase(connections_.find(connection.id));
   for (const Request& request : in_flight) {
     if (request.is_write()) --write_in_flight_count_;
-    handler_.handle_reply(request, SqlResult(), 0);
+    handler_.handle_reply(request, SqlResult::make_broken_connection(), 0);
   }
   if (pool.set_up_count == 0) {
     for (const Request& request : std::exchange(pool.queued, {})) handler_.handle_unsent(request);
+  }
+}
+
+void NodeClient::close_silent_connections(Micros elapsed_time) {
+  for (auto next = connections_.begin(); next != connections_.end();) {
+    Connection& connection = next++->second;
+    if (!connection.pipeline.get_requests_in_flight().empty()) connection.silent_time += elapsed_time;
+    if (connection.silent_time > kReplyTimeout) close_connection(connection);
   }
 }
 

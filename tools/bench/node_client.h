@@ -28,7 +28,7 @@ class NodeClient {
     virtual void send_setup(Pipeline& pipeline, Channel channel) = 0;
     // Sends the statements of `request`, or returns false to drop it.
     virtual bool send_request(Pipeline& pipeline, const Request& request) = 0;
-    // A null `reply` stands for a broken connection.
+    // An error without a SQLSTATE stands for a broken connection.
     virtual void handle_reply(const Request& request, const SqlResult& reply, uint64_t commit_index) = 0;
     // `request` was not sent, and its pool has lost all connections.
     virtual void handle_unsent(const Request& request) = 0;
@@ -57,6 +57,9 @@ class NodeClient {
   // Adopts the connections that have been opened, and asks for those still missing.
   void fill_pools(Micros now);
   void close_all_connections();
+  // Closes the connections that owe replies and have long sent none, such as half-open ones. `elapsed_time`
+  // counts from the previous call.
+  void close_silent_connections(Micros elapsed_time);
 
  private:
   struct Connection {
@@ -65,6 +68,7 @@ class NodeClient {
     Pipeline pipeline;
     bool is_set_up = false;
     bool waits_for_writable = false;
+    Micros silent_time = 0;  // With requests in flight and no reply.
   };
   struct Pool {
     PoolOptions options;
@@ -76,7 +80,7 @@ class NodeClient {
 
   Pool& get_pool(Channel channel) { return pools_[static_cast<size_t>(channel)]; }
   const Pool& get_pool(Channel channel) const { return pools_[static_cast<size_t>(channel)]; }
-  void adopt_connection(PqConnection opened);
+  void adopt_connection(ServerConnection opened);
   void send_batch(Pool& pool, Connection& connection);
   void flush_connection(Connection& connection);
   void watch_connection(Connection& connection, int operation) const;

@@ -1,82 +1,76 @@
 #include "tools/bench/pipeline.h"
 
-#include <netinet/in.h>
-#include <netinet/tcp.h>
-#include <openssl/ssl.h>
-#include <sys/socket.h>
+#include <charconv>
 
-#include <cstdlib>
+#include "pgwire/message_reader.h"
+#include "pgwire/message_writer.h"
 
 namespace quorate::bench {
 
-Pipeline::Pipeline(PqConnection connection)
-    : connection_(std::move(connection)), socket_(PQsocket(connection_.get())) {
-  PQsetnonblocking(connection_.get(), 1);
-  record_status(PQenterPipelineMode(connection_.get()));
+using pgwire::MessageWriter;
+
+void Pipeline::prepare_statement(std::string_view name, std::string_view statement,
+                                 std::span<const uint32_t> parameter_type_ids) {
+  MessageWriter parse(connection_.get_output(), 'P');
+  parse.add_string(name).add_string(statement).add_int16(parameter_type_ids.size());
+  for (const uint32_t type_id : parameter_type_ids) parse.add_int32(type_id);
+  parse.finish();
 }
 
-void Pipeline::prepare_statement(const char* name, const char* statement,
-                                 std::span<const Oid> parameter_types) {
-  record_status(PQsendPrepare(connection_.get(), name, statement, static_cast<int>(parameter_types.size()),
-                              parameter_types.data()));
+// It uses the unnamed portal, and text format for parameters and results.
+void Pipeline::send_prepared(std::string_view name, std::span<const std::string_view> parameters) {
+  MessageWriter bind(connection_.get_output(), 'B');
+  bind.add_string("").add_string(name).add_int16(0).add_int16(parameters.size());
+  for (const std::string_view parameter : parameters) bind.add_int32(parameter.size()).add_bytes(parameter);
+  bind.add_int16(0).finish();
+  MessageWriter(connection_.get_output(), 'E').add_string("").add_int32(0).finish();
 }
 
-void Pipeline::send_prepared(const char* name, std::span<const char* const> parameters) {
-  record_status(PQsendQueryPrepared(connection_.get(), name, static_cast<int>(parameters.size()),
-                                    parameters.data(), nullptr, nullptr, 0));
-}
-
-void Pipeline::send_statement(const std::string& statement) {
-  record_status(
-      PQsendQueryParams(connection_.get(), statement.c_str(), 0, nullptr, nullptr, nullptr, nullptr, 0));
+void Pipeline::send_statement(std::string_view statement) {
+  prepare_statement("", statement, {});
+  send_prepared("", {});
 }
 
 void Pipeline::end_request(const Request& request) {
   in_flight_.push_back(request);
-  record_status(PQpipelineSync(connection_.get()));
-}
-
-void Pipeline::set_corked(bool is_corked) const {
-  const int value = is_corked ? 1 : 0;
-  setsockopt(PQsocket(connection_.get()), IPPROTO_TCP, TCP_CORK, &value, sizeof(value));
+  MessageWriter(connection_.get_output(), 'S').finish();
 }
 
 bool Pipeline::flush_output() {
-  const int status = PQflush(connection_.get());
-  is_broken_ |= status < 0 || PQstatus(connection_.get()) != CONNECTION_OK;
-  return status != 1;
+  try {
+    return connection_.flush_output();
+  } catch (const SqlError&) {
+    is_broken_ = true;
+    return true;
+  }
 }
 
 void Pipeline::receive_replies(absl::FunctionRef<void(const Request&, const SqlResult&)> on_reply) {
-  do {
-    record_status(PQconsumeInput(connection_.get()));
-  } while (!is_broken_ && has_buffered_tls_input());
-
-  while (!in_flight_.empty() && PQstatus(connection_.get()) == CONNECTION_OK &&
-         PQisBusy(connection_.get()) == 0) {
-    PGresult* next_result = PQgetResult(connection_.get());
-    if (next_result == nullptr) continue;  // The end of one statement's results.
-    SqlResult result(next_result);
-    if (PQresultStatus(next_result) == PGRES_PIPELINE_SYNC) {
+  try {
+    connection_.receive_input();
+    while (const std::optional<ServerMessage> message = connection_.take_message()) {
+      if (message->type == ReplyType::kDataRow) reply_.add_row(message->body);
+      if (message->type == ReplyType::kError) reply_.set_error(message->body);
+      if (message->type == ReplyType::kParameterStatus) read_parameter_status(message->body);
+      if (message->type != ReplyType::kReadyForQuery) continue;
+      if (in_flight_.empty()) throw SqlError("", "a reply has no request");
       const Request request = in_flight_.front();
       in_flight_.pop_front();
-      on_reply(request, std::exchange(reply_, SqlResult()));
-    } else if (reply_.is_null() || !reply_.is_error()) {
-      reply_ = std::move(result);
+      on_reply(request, reply_);
+      reply_.clear();
     }
+  } catch (const SqlError&) {
+    is_broken_ = true;
+  } catch (const SqlException&) {
+    is_broken_ = true;
   }
-  is_broken_ |= PQstatus(connection_.get()) != CONNECTION_OK;
 }
 
-uint64_t Pipeline::get_commit_index() const {
-  const char* text = PQparameterStatus(connection_.get(), "quorate.commit_index");
-  return text == nullptr ? 0 : std::strtoull(text, nullptr, 10);
-}
-
-// epoll does not report input that OpenSSL has decrypted and libpq has not yet taken.
-bool Pipeline::has_buffered_tls_input() const {
-  const auto* tls = static_cast<const SSL*>(PQsslStruct(connection_.get(), "OpenSSL"));
-  return tls != nullptr && SSL_pending(tls) > 0;
+void Pipeline::read_parameter_status(std::string_view body) {
+  pgwire::MessageReader reader(body);
+  if (reader.read_string() != "quorate.commit_index") return;
+  const std::string_view value = reader.read_string();
+  std::from_chars(value.begin(), value.end(), commit_index_);
 }
 
 }  // namespace quorate::bench

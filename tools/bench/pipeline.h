@@ -6,42 +6,43 @@
 #include <span>
 
 #include "tools/bench/request.h"
-#include "tools/bench/sql_client.h"
+#include "tools/bench/server_connection.h"
+#include "tools/bench/sql_result.h"
 
 namespace quorate::bench {
 
-// A libpq connection in non-blocking pipeline mode. A request is one or more statements and a Sync. A failure
-// to send marks the pipeline broken. Not thread-safe.
+// Pipelined requests on one connection, in the extended query protocol. A request is one or more statements
+// and a Sync. Nothing is sent before flush_output. A failure of the connection marks the pipeline broken. Not
+// thread-safe.
 class Pipeline {
  public:
-  explicit Pipeline(PqConnection connection);
+  explicit Pipeline(ServerConnection connection) : connection_(std::move(connection)) {}
 
-  void prepare_statement(const char* name, const char* statement, std::span<const Oid> parameter_types);
-  void send_prepared(const char* name, std::span<const char* const> parameters);
-  void send_statement(const std::string& statement);
+  void prepare_statement(std::string_view name, std::string_view statement,
+                         std::span<const uint32_t> parameter_type_ids);
+  void send_prepared(std::string_view name, std::span<const std::string_view> parameters);
+  void send_statement(std::string_view statement);
   void end_request(const Request& request);
 
-  // libpq writes to the socket at each Sync. While corked, the kernel merges these writes.
-  void set_corked(bool is_corked) const;
   // Returns false if output remains, to be flushed when the socket is writable.
   bool flush_output();
-  // Reads the socket. Calls `on_reply` for each completed request, with its first error or last result.
+  // Reads the socket. Calls `on_reply` for each completed request, with its statements' rows or its error.
   void receive_replies(absl::FunctionRef<void(const Request&, const SqlResult&)> on_reply);
 
   bool is_broken() const { return is_broken_; }
-  int get_socket() const { return socket_; }
+  int get_socket() const { return connection_.get_socket(); }
   const std::deque<Request>& get_requests_in_flight() const { return in_flight_; }
-  uint64_t get_commit_index() const;  // The last quorate.commit_index that the server reported, or 0.
+  // The last quorate.commit_index that the server reported, or 0.
+  uint64_t get_commit_index() const { return commit_index_; }
 
  private:
-  void record_status(int libpq_status) { is_broken_ |= libpq_status == 0; }
-  bool has_buffered_tls_input() const;
+  void read_parameter_status(std::string_view body);
 
-  PqConnection connection_;
-  int socket_;
+  ServerConnection connection_;
   bool is_broken_ = false;
   std::deque<Request> in_flight_;
   SqlResult reply_;  // Of in_flight_.front(), so far.
+  uint64_t commit_index_ = 0;
 };
 
 }  // namespace quorate::bench

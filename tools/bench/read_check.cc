@@ -1,6 +1,9 @@
 #include "tools/bench/read_check.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
+#include <utility>
 
 #include "tools/bench/receipt.h"
 

@@ -4,7 +4,7 @@
 #include <string>
 
 #include "tools/bench/request.h"
-#include "tools/bench/sql_client.h"
+#include "tools/bench/sql_result.h"
 
 namespace quorate::bench {
 

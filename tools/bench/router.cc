@@ -19,6 +19,8 @@ constexpr Micros kSilenceTimeout = 300 * kMillisecond;
 constexpr Micros kOutageTimeoutFactor = 10;
 constexpr Micros kOutageThreshold = 50 * kMillisecond;
 
+constexpr Micros kScanInterval = kSecond;
+
 constexpr size_t kDefaultWriteConnectionCount = 8;
 constexpr size_t kBarrierConnectionCount = 16;
 
@@ -128,8 +130,10 @@ void Router::maintain_connections(Micros now) {
       node.has_refused = false;
       node.commit_index = 0;
     }
+    if (now >= next_scan_time_) node.client->close_silent_connections(kScanInterval);
     node.client->fill_pools(now);
   }
+  if (now >= next_scan_time_) next_scan_time_ = now + kScanInterval;
 }
 
 void Router::close_all_connections() {

@@ -52,6 +52,7 @@ class Router {
 
   LoadState& state_;
   int epoll_descriptor_;
+  Micros next_scan_time_ = 0;  // For silent connections.
   std::vector<Node> nodes_;
   std::vector<uint16_t> all_node_indexes_;
   std::vector<std::vector<uint16_t>> node_indexes_by_distance_;  // The thread's own site first.

@@ -11,7 +11,7 @@ namespace {
 
 constexpr Micros kMaxLoadMinutes = 70;  // Records hold times in 32 bits of microseconds.
 constexpr double kWarmUpRate = 2000;
-constexpr double kWarmUpSeconds = 3;
+constexpr double kWarmUpSeconds = 2;
 constexpr double kTailSeconds = 0.25;
 constexpr auto kConnectTimeout = std::chrono::minutes(1);
 constexpr auto kElectionTimeout = std::chrono::minutes(1);
@@ -90,6 +90,14 @@ void Run::synchronize_processes(const std::string& step) {
   write_marker(client, fmt::format("{} {}", step, *options_.load.only_site));
   for (const std::string& site : options_.load.client_sites)
     wait_for_marker(client, fmt::format("{} {}", step, site));
+}
+
+bool Run::is_true_in_any_process(const std::string& question, bool is_true_here) {
+  if (!options_.load.only_site) return is_true_here;
+  SqlClient client(get_topology(), get_topology().get_writable_nodes());
+  if (is_true_here) write_marker(client, question);
+  synchronize_processes(question);
+  return has_marker(client, question);
 }
 
 const NodeConfig& Run::wait_for_master() const {

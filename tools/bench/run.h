@@ -44,6 +44,9 @@ class Run {
   // Holds a phase that the table leaves out.
   void hold_transition(std::string name, double rate, double seconds);
 
+  // With --site, waits until all processes have asked `question`, which must be new in this run.
+  bool is_true_in_any_process(const std::string& question, bool is_true_here);
+
   // Stops the load and checks all answers. Undo all faults first: a node that is down counts as a violation.
   void finish();
 

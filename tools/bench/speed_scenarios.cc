@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "tools/bench/peak_search.h"
 #include "tools/bench/preload.h"
 #include "tools/bench/scenario.h"
 
@@ -15,30 +16,7 @@ void play_burst(Run& run) {
 }
 
 void configure_peak(RunOptions& options) {
-  options.load.max_rate = 5 * options.rate;
-}
-
-// Raises the rate until half a second's commands are waiting, so it passes both the highest rate with a
-// p99 of 50 ms and the highest goodput.
-void measure_peak(Run& run, double target_rate) {
-  std::vector<const Phase*> steps;
-  for (int multiple = 2; multiple <= 10; ++multiple) {
-    const double rate = run.get_rate() * multiple / 2;
-    steps.push_back(&run.hold_phase(fmt::format("{:.0f}/s", rate), rate, run.get_seconds(10)));
-    if (static_cast<double>(run.get_load().get_progress().unfinished_count) > rate / 2) break;
-  }
-  run.finish();
-  double held_rate = 0;
-  double best_goodput = 0;
-  bool is_held = true;
-  for (const Phase* step : steps) {
-    is_held &=
-        step->get_headline_latency().p99_ms <= 50 && step->get_goodput() >= 0.99 * step->get_offered_rate();
-    if (is_held) held_rate = step->rate;
-    best_goodput = std::max(best_goodput, step->get_goodput());
-  }
-  run.expect_at_least("highest rate with a p99 of at most 50 ms", held_rate, target_rate, "/s");
-  run.expect_at_least("highest goodput", best_goodput, target_rate, "/s");
+  options.load.max_rate = 4 * options.rate;
 }
 
 void configure_append(RunOptions& options) {
@@ -143,7 +121,7 @@ void play_replicas(Run& run) {
 std::vector<Scenario> get_speed_scenarios() {
   return {
       {"burst", "One step from 2,000 commands a second to --rate", kAnyEngine, play_burst},
-      {"peak", "Steps from --rate to 5 times --rate, until the cluster falls behind", kAnyEngine,
+      {"peak", "The highest rate with a p99 of 50 ms, searched from --rate", kAnyEngine,
        [](Run& run) { measure_peak(run, 160'000); }, configure_peak},
       {"append", "burst with an auto-assigned key and two more indexes", kAnyEngine, play_burst,
        configure_append},

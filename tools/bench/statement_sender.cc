@@ -5,10 +5,14 @@
 namespace quorate::bench {
 namespace {
 
-constexpr Oid kInt8 = 20;
-constexpr Oid kText = 25;
+constexpr uint32_t kInt8 = 20;
+constexpr uint32_t kText = 25;
 constexpr const char* kWriteName = "write";
 constexpr std::array<const char*, kReadStatements.size()> kReadNames = {"account", "summary", "receipts"};
+
+std::string_view get_text(const fmt::format_int& number) {
+  return {number.data(), number.size()};
+}
 
 }  // namespace
 
@@ -21,7 +25,7 @@ void send_setup_statements(Pipeline& pipeline, const Schema& schema, Channel cha
 
   const Request request{.channel = channel};
   if (request.is_write()) {
-    pipeline.prepare_statement(kWriteName, schema.write_statement.c_str(),
+    pipeline.prepare_statement(kWriteName, schema.write_statement,
                                std::array{kInt8, kInt8, kText, kText, kText, kInt8, kText, kText});
   } else if (request.is_read()) {
     for (size_t index = 0; index < kReadStatements.size(); ++index) {
@@ -35,10 +39,10 @@ void send_write(Pipeline& pipeline, const LoadState& state, uint32_t user_id, ui
   generate_receipt(state.options.seed, receipt_id, receipt);
   pipeline.send_prepared(
       kWriteName,
-      std::array<const char*, 8>{fmt::format_int(user_id).c_str(), fmt::format_int(receipt_id).c_str(),
-                                 receipt.spent_on.c_str(), receipt.merchant.c_str(), receipt.category.c_str(),
-                                 fmt::format_int(receipt.amount_cents).c_str(), receipt.note.c_str(),
-                                 generate_request_id(state.request_id_nonce, receipt_id).data()});
+      std::array<std::string_view, 8>{
+          get_text(fmt::format_int(user_id)), get_text(fmt::format_int(receipt_id)), receipt.spent_on,
+          receipt.merchant, receipt.category, get_text(fmt::format_int(receipt.amount_cents)), receipt.note,
+          generate_request_id(state.request_id_nonce, receipt_id).data()});
 }
 
 void send_read(Pipeline& pipeline, const Request& request) {
@@ -47,7 +51,7 @@ void send_read(Pipeline& pipeline, const Request& request) {
         fmt::format("SET quorate.min_commit_index = {}", request.expectation.commit_index));
   }
   pipeline.send_prepared(kReadNames[static_cast<size_t>(request.query)],
-                         std::array{fmt::format_int(request.expectation.user_id).c_str()});
+                         std::array{get_text(fmt::format_int(request.expectation.user_id))});
 }
 
 }  // namespace quorate::bench
