@@ -22,6 +22,7 @@ sql::Execution execute_work(const Work& work, storage::PageTransaction& pages,
                 environment.draw_sequence_values(reservation.name, reservation.count));
             return execution;
           },
+          [](const Announce&) { return sql::Execution{}; },
           [&](const Reject& rejection) { return sql::Execution{.result = {.error = rejection.error}}; },
       },
       work);

@@ -103,21 +103,15 @@ void CommandQueue::requeue(Lane& lane) {
   update_ready_count();
 }
 
-void CommandQueue::park(Lane& lane, uint64_t unpark_count) {
+void CommandQueue::park(Lane& lane) {
   const std::lock_guard lock(mutex_);
   --classes_[lane.class_index_].running_count;
-  if (unpark_count == unpark_count_) {
-    parked_.emplace(lane.current_task_->reservation_ticket, &lane);
-  } else {
-    make_ready(lane, Turn::kFirst);
-  }
   update_ready_count();
 }
 
-void CommandQueue::unpark_oldest() {
+void CommandQueue::unpark(Lane& lane) {
   const std::lock_guard lock(mutex_);
-  ++unpark_count_;
-  if (!parked_.empty()) make_ready(*parked_.extract(parked_.begin()).mapped(), Turn::kFirst);
+  make_ready(lane, Turn::kFirst);
   update_ready_count();
 }
 

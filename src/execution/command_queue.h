@@ -7,7 +7,7 @@
 #include <atomic>
 #include <deque>
 #include <list>
-#include <map>
+#include <memory>
 
 #include "base/adaptive_mutex.h"
 #include "base/priority.h"
@@ -15,6 +15,8 @@
 #include "execution/entry.h"
 
 namespace quorate::execution {
+
+struct LongTask;
 
 struct Task {
   CommandId id;
@@ -27,6 +29,9 @@ struct Task {
   uint64_t reservation_ticket = 0;
   // What it read before it was parked. It reserves that when it runs again.
   std::vector<Resource> parked_read_set;
+  Index parked_snapshot_index;
+  std::shared_ptr<LongTask> long_task;  // Null until an attempt runs long.
+  bool was_deferred = false;
 
   bool is_job() const { return id.origin == OriginId{}; }
 };
@@ -54,12 +59,9 @@ class CommandQueue {
   Lane* pop();
   void finish(Lane& lane, Usage usage);
   void requeue(Lane& lane);
-  // Sets the lane aside, unless unpark_oldest has been called since `unpark_count` was read.
-  void park(Lane& lane, uint64_t unpark_count);
-  // Readies the parked lane with the lowest reservation ticket. One at a time, since parked tasks tend to
-  // conflict with each other.
-  void unpark_oldest();
-  uint64_t get_unpark_count() const { return unpark_count_; }
+  // Sets the lane aside until unpark.
+  void park(Lane& lane);
+  void unpark(Lane& lane);
 
   // Marks the tasks that the connection has pushed so far as cancelled.
   void cancel(OriginId origin, uint64_t connection_id);
@@ -109,7 +111,6 @@ class CommandQueue {
   AdaptiveMutex mutex_;
   absl::node_hash_map<std::pair<OriginId, uint64_t>, Lane> lanes_;
   std::array<Class, kClassCount> classes_;
-  std::multimap<uint64_t, Lane*> parked_;
   Duration virtual_time_{};  // Of the class served last.
   Duration mean_job_time_{};
 
@@ -119,7 +120,6 @@ class CommandQueue {
   std::atomic<size_t> ready_count_ = 0;
   std::atomic<size_t> task_count_ = 0;
   std::atomic<size_t> queued_bytes_ = 0;
-  std::atomic<uint64_t> unpark_count_ = 0;
 };
 
 }  // namespace quorate::execution

@@ -98,18 +98,14 @@ TEST(CommandQueue, LongLowPriorityCommandsLeaveThreadsForOthers) {
   EXPECT_NE(queue.pop(), nullptr);
 }
 
-TEST(CommandQueue, ParkingMissesNoRelease) {
+TEST(CommandQueue, ParkedLaneIsNotReadyUntilUnparked) {
   CommandQueue queue;
   queue.push(make_task(1, 1, 1));
-  queue.park(*queue.pop(), queue.get_unpark_count());
-  EXPECT_EQ(queue.get_ready_count(), 0);
-  queue.unpark_oldest();
-
   CommandQueue::Lane* lane = queue.pop();
-  const uint64_t stale_count = queue.get_unpark_count();
-  queue.unpark_oldest();
-  queue.park(*lane, stale_count);
-  EXPECT_EQ(queue.get_ready_count(), 1);
+  queue.park(*lane);
+  EXPECT_EQ(queue.get_ready_count(), 0);
+  queue.unpark(*lane);
+  EXPECT_EQ(queue.pop(), lane);
 }
 
 TEST(CommandQueue, CancellationSparesLaterTasks) {

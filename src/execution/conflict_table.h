@@ -2,9 +2,14 @@
 #pragma once
 
 #include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
 #include <xxhash.h>
 
 #include <algorithm>
+#include <atomic>
+#include <deque>
+#include <mutex>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -34,34 +39,84 @@ inline Resource make_record_kind_resource(std::string_view key) {
   return make_record_resource(key.substr(0, 1));
 }
 
-// The index of the last write to each resource, in constant memory. Resources share slots, so the
-// answer may be too high, which costs a needless retry, but it is never too low. Not thread-safe.
+// The index of the last write to each resource, in bounded memory. Resources share slots, so an answer
+// may be too high, which costs a needless retry, but it is never too low. A long attempt would nearly always
+// meet such a collision, so while a Watch is open the table also keeps a history that resolves them.
+//
+// Not thread-safe, except for Watch.
 class ConflictTable {
  public:
+  // Keeps the history of the writes after its construction, up to the table's limit.
+  class Watch {
+   public:
+    explicit Watch(ConflictTable& table);
+    Watch(const Watch&) = delete;
+    ~Watch();
+
+   private:
+    ConflictTable& table_;
+    std::multiset<uint64_t>::iterator start_;
+  };
+
+  explicit ConflictTable(size_t max_history_bytes) : max_history_count_(max_history_bytes / sizeof(Write)) {}
+
   Index get_last_write(Resource resource) const { return slots_[get_slot(resource)]; }
 
   bool has_write_after(std::span<const Resource> resources, Index index) const {
-    return std::ranges::any_of(resources,
-                               [&](Resource resource) { return get_last_write(resource) > index; });
+    return std::ranges::any_of(resources, [&](Resource resource) {
+      return get_last_write(resource) > index && may_be_written_after(resource, index);
+    });
   }
 
-  void record_writes(std::span<const Resource> resources, Index index) {
+  // The pages that were allocated after `index` by a write to one of `resources`, or to a page so
+  // allocated. Page splits have moved rows of `resources` there.
+  std::vector<Resource> find_split_pages(std::span<const Resource> resources, Index index) const;
+
+  void record_writes(std::span<const Resource> resources, std::span<const storage::PageNumber> new_pages,
+                     Index index) {
+    if (oldest_watched_position_.load(std::memory_order_relaxed) != kNoPosition || !history_.empty()) {
+      return record_history(resources, new_pages, index);
+    }
     for (const Resource resource : resources) slots_[get_slot(resource)] = index;
   }
 
-  void discard_after(Index index) {
-    for (Index& slot : slots_) slot = std::min(slot, index);
-  }
+  void discard_after(Index index);
 
  private:
   static constexpr size_t kPageSlotCount = size_t{1} << 20;
   static constexpr size_t kRecordSlotCount = size_t{1} << 16;
+  static constexpr uint64_t kNoPosition = std::numeric_limits<uint64_t>::max();
+
+  // The writes to one slot form a list, newest first. A position counts all elements ever in `history_`.
+  struct Write {
+    Resource resource = 0;
+    Index index;
+    Index previous_index;
+    uint32_t previous_position = 0;  // Modulo 2^32.
+    bool is_allocation = false;      // These follow the writes of their index, and are in no list.
+  };
 
   static size_t get_slot(Resource resource) {
     return is_page(resource) ? resource % kPageSlotCount : kPageSlotCount + resource % kRecordSlotCount;
   }
 
+  bool may_be_written_after(Resource resource, Index index) const;
+  // Calls `visitor` with the offset in `history_` of each write to `resource` after `index`, until it returns
+  // false. Returns true if it has seen them all, which requires that the history reaches back far enough.
+  bool visit_writes(Resource resource, Index index, absl::FunctionRef<bool(size_t)> visitor) const;
+  void record_history(std::span<const Resource> resources, std::span<const storage::PageNumber> new_pages,
+                      Index index);
+
   std::vector<Index> slots_ = std::vector<Index>(kPageSlotCount + kRecordSlotCount);
+
+  const size_t max_history_count_;
+  std::deque<Write> history_;  // If not empty, has all writes from the index of its front on.
+  std::vector<uint32_t> last_positions_ = std::vector<uint32_t>(slots_.size());  // By slot, modulo 2^32.
+  std::atomic<uint64_t> end_position_ = 0;
+
+  std::mutex watch_mutex_;
+  std::multiset<uint64_t> watched_positions_;
+  std::atomic<uint64_t> oldest_watched_position_ = kNoPosition;
 };
 
 }  // namespace quorate::execution

@@ -6,6 +6,7 @@
 #include <map>
 #include <random>
 
+#include "base/metrics.h"
 #include "base/sqlstate.h"
 #include "base/temporary_directory.h"
 
@@ -16,6 +17,24 @@ constexpr Duration kTestTimeout = std::chrono::seconds(120);
 constexpr const char* kRunawayQuery =
     "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n) INSERT INTO notes SELECT max(i), '' "
     "FROM n";
+
+// Copies the balance of account 1 into a note, with a random suffix.
+constexpr const char* kLongCommand =
+    "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 300000) INSERT INTO notes SELECT "
+    "(SELECT balance FROM accounts WHERE id = 1), max(i) || random() FROM n";
+
+double get_count(const std::string& metric_name, const std::string& help) {
+  return metrics::get_counter(metric_name, help).Value();
+}
+
+double get_prepared_count() {
+  return get_count("quorate_replay_prepared_total",
+                   "Long commands and jobs that were executed ahead of their entry");
+}
+
+double get_announcement_count() {
+  return get_count("quorate_announcements_total", "Announcements of long commands and jobs");
+}
 
 std::unique_ptr<Engine> open_engine(const std::filesystem::path& directory) {
   return std::make_unique<Engine>(get_posix_file_system(),
@@ -91,6 +110,14 @@ class EngineTest : public testing::Test {
     if (result.error) throw SqlException(*result.error);
     const std::vector<sql::Value>& values = result.statements.at(0).values;
     return values.empty() ? 0 : std::get<int64_t>(values[0]);
+  }
+
+  // Keeps a short command in flight on the connection until `condition` holds, and returns their count.
+  int64_t repeat_until(const std::string& text, uint64_t connection_id,
+                       const std::function<bool()>& condition) {
+    int64_t command_count = 0;
+    for (; !condition(); ++command_count) EXPECT_FALSE(wait_for_result(submit({text}, connection_id)).error);
+    return command_count;
   }
 
   void discard_uncommitted_entries() {
@@ -194,6 +221,30 @@ TEST_F(EngineTest, RunawayCommandDelaysNoOtherAndCanBeCancelled) {
   EXPECT_FALSE(results_.contains(runaway_number));
   master_->find_master()->cancel(master_->get_origin(), 2);
   EXPECT_EQ(wait_for_result(runaway_number).error->sqlstate, sqlstate::kQueryCanceled);
+}
+
+TEST_F(EngineTest, FollowerExecutesALongCommandAheadAlthoughItsRowIsBusy) {
+  const double prepared_count = get_prepared_count();
+  const uint64_t number = submit({kLongCommand}, 2);
+  const int64_t credit_count = repeat_until("CALL credit(1)", 1, [&] { return results_.contains(number); });
+  EXPECT_FALSE(wait_for_result(number).error);
+  EXPECT_EQ(get_prepared_count(), prepared_count + 1);
+  // Only the credit that its reservation stopped can follow it.
+  EXPECT_GE(execute("SELECT id FROM notes"), credit_count - 1);
+  EXPECT_FALSE(refused_index_);
+}
+
+TEST_F(EngineTest, AnnouncedCommandLeavesNoTraceAfterAChangeOfMaster) {
+  const double announcement_count = get_announcement_count();
+  submit({kLongCommand}, 2);
+  repeat_until("CALL credit(4000)", 1, [&] { return get_announcement_count() > announcement_count; });
+  is_committing_ = false;
+  discard_uncommitted_entries();
+  const int64_t note_count = execute("SELECT count(*) FROM notes");
+  execute("CALL credit(1)");
+  execute(kLongCommand);
+  EXPECT_EQ(execute("SELECT count(*) FROM notes"), note_count + 1);
+  EXPECT_FALSE(refused_index_);
 }
 
 TEST_F(EngineTest, CommandPastItsDeadlineDoesNotRun) {

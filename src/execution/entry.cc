@@ -7,8 +7,9 @@
 namespace quorate::execution {
 namespace {
 
-// Covers Entry, Work, the input tape and the digest's definition.
-constexpr char kPayloadVersion = 1;
+// Covers Entry, Work, the input tape and the digest's definition. Version 2 only adds to version 1.
+constexpr char kPayloadVersion = 2;
+constexpr char kOldestPayloadVersion = 1;
 
 }  // namespace
 
@@ -18,7 +19,9 @@ SharedBytes make_payload(std::string_view encoded_entries) {
 
 DecodedPayload decode_payload(const Batch& batch) {
   const std::string_view payload = *batch.payload;
-  if (!payload.starts_with(kPayloadVersion)) throw DecodeError("batch has an unknown payload version");
+  if (payload.empty() || payload[0] < kOldestPayloadVersion || payload[0] > kPayloadVersion) {
+    throw DecodeError("batch has an unknown payload version");
+  }
   DecodedPayload decoded;
   decoded.buffer =
       std::make_shared<const std::string>(decompress(payload.substr(1), limits::kMaxPeerMessageBytes));

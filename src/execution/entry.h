@@ -37,7 +37,15 @@ struct Reject {
   Error error;
 };
 
-using Work = std::variant<sql::Command, RunJob, ReserveSequence, Reject>;
+// Has no effect. It lets followers execute long work ahead of its own entry, with this entry's inputs.
+struct Announce {
+  CommandId id;
+  std::string_view work;  // An encoded Work.
+};
+// The ID of every entry whose work is an Announce.
+constexpr CommandId kAnnouncementId{};
+
+using Work = std::variant<sql::Command, RunJob, ReserveSequence, Reject, Announce>;
 
 // Enough to detect an accidental divergence. Digests do not compress, so the log carries no more.
 using ShortDigest = std::array<uint8_t, 8>;

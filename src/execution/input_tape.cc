@@ -37,11 +37,13 @@ T RecordingEnvironment::record_answer(T answer) {
 }
 
 int64_t RecordingEnvironment::get_time_us() {
-  return record_answer(get_wall_time_us());
+  if (!reusable_inputs_.time_us) reusable_inputs_.time_us = get_wall_time_us();
+  return record_answer(*reusable_inputs_.time_us);
 }
 
 sql::RandomSeed RecordingEnvironment::get_random_seed() {
-  return record_answer(generate_random_seed());
+  if (!reusable_inputs_.random_seed) reusable_inputs_.random_seed = generate_random_seed();
+  return record_answer(*reusable_inputs_.random_seed);
 }
 
 std::optional<std::string> RecordingEnvironment::read_record(std::string_view key) {

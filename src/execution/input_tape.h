@@ -30,11 +30,19 @@ class EntryEnvironment : public sql::Environment {
   std::vector<SequenceValue> drawn_values_;
 };
 
+// The inputs that a later attempt of the same work may use again.
+struct ReusableInputs {
+  std::optional<int64_t> time_us;
+  std::optional<sql::RandomSeed> random_seed;
+};
+
 // Answers from the clock, the random generator and the installed records, and records the answers.
 class RecordingEnvironment final : public EntryEnvironment {
  public:
-  RecordingEnvironment(RecordState& records, absl::FunctionRef<void()> check_interrupt)
-      : EntryEnvironment(check_interrupt), records_(records) {}
+  // Prefers the answers in `reusable_inputs`, and adds the missing ones to it.
+  RecordingEnvironment(RecordState& records, ReusableInputs& reusable_inputs,
+                       absl::FunctionRef<void()> check_interrupt)
+      : EntryEnvironment(check_interrupt), records_(records), reusable_inputs_(reusable_inputs) {}
 
   int64_t get_time_us() override;
   sql::RandomSeed get_random_seed() override;
@@ -51,6 +59,7 @@ class RecordingEnvironment final : public EntryEnvironment {
   T record_answer(T answer);
 
   RecordState& records_;
+  ReusableInputs& reusable_inputs_;
   std::string inputs_;
   ResourceSet read_set_;
 };
@@ -58,10 +67,13 @@ class RecordingEnvironment final : public EntryEnvironment {
 // Throws DecodeError if the execution asks for other inputs than the master's did.
 class ReplayingEnvironment final : public EntryEnvironment {
  public:
-  ReplayingEnvironment(std::string_view inputs, absl::FunctionRef<void()> check_interrupt)
-      : EntryEnvironment(check_interrupt), inputs_(inputs) {}
+  ReplayingEnvironment(std::string_view inputs, size_t max_working_memory_bytes,
+                       absl::FunctionRef<void()> check_interrupt)
+      : EntryEnvironment(check_interrupt),
+        inputs_(inputs),
+        max_working_memory_bytes_(max_working_memory_bytes) {}
 
-  size_t get_max_working_memory_bytes() const override { return std::numeric_limits<size_t>::max(); }
+  size_t get_max_working_memory_bytes() const override { return max_working_memory_bytes_; }
   int64_t get_time_us() override { return inputs_.read<int64_t>(); }
   sql::RandomSeed get_random_seed() override { return inputs_.read<sql::RandomSeed>(); }
   std::optional<std::string> read_record(std::string_view) override {
@@ -75,6 +87,7 @@ class ReplayingEnvironment final : public EntryEnvironment {
   int64_t get_last_drawn_value(std::string_view, int64_t) override { return inputs_.read<int64_t>(); }
 
   Decoder inputs_;
+  const size_t max_working_memory_bytes_;
 };
 
 sql::RandomSeed generate_random_seed();

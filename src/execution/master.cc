@@ -3,6 +3,7 @@
 #include "base/limits.h"
 #include "base/metrics.h"
 #include "execution/interrupt_errors.h"
+#include "execution/long_task.h"
 
 namespace quorate::execution {
 namespace {
@@ -64,6 +65,11 @@ void Master::submit(Task task) {
   queue_.push(std::move(task));
 }
 
+void Master::poll() {
+  parked_tasks_.resume_due_tasks();
+  workers_.wake_workers();
+}
+
 void Master::pause() {
   workers_.pause();
   sequencer_.seal_batches();
@@ -100,74 +106,105 @@ bool Master::run_task() {
   CommandQueue::Lane* lane = get_ready_count() == 0 ? nullptr : queue_.pop();
   if (lane == nullptr) return false;
 
-  const Task& task = lane->get_current_task();
+  Task& task = lane->get_current_task();
   const TimePoint started_at = Clock::now();
-  const uint64_t unpark_count = queue_.get_unpark_count();
   if (task.is_job()) jobs_.release_job(static_cast<int64_t>(task.id.number));
-  CommandQueue::Usage usage;
-  const Progress progress = execute_until_sequenced(*lane, usage);
-  if (task.reservation_ticket != 0) {
-    sequencer_.release(task);
-    // A task that is parked again waits for an older one, whose end resumes the next.
-    if (progress != Progress::kReserved) queue_.unpark_oldest();
-  }
+  Run run{*lane, task};
+  const Progress progress = execute_until_sequenced(run);
+  if (task.reservation_ticket != 0) parked_tasks_.release(task);
   if (progress == Progress::kAbandoned) {
+    task.long_task.reset();
     queue_.requeue(*lane);
+  } else if (progress == Progress::kDeferred) {
+    task.long_task.reset();
+    parked_tasks_.defer(*lane, Clock::now() + run.deferral);
   } else if (progress == Progress::kReserved) {
-    queue_.park(*lane, unpark_count);
+    parked_tasks_.park(*lane, run.blocked_write_set);
   } else {
-    usage.execution_time = Clock::now() - started_at;
+    run.usage.execution_time = Clock::now() - started_at - run.follower_wait;
     if (task.id.number % kSampledTaskInterval == 0) {
       if (!task.is_job()) queue_phase.observe(started_at - task.received_at);
-      (task.is_job() ? job_phase : execute_phase).observe(usage.execution_time);
+      (task.is_job() ? job_phase : execute_phase).observe(run.usage.execution_time);
     }
-    queue_.finish(*lane, usage);
+    queue_.finish(*lane, run.usage);
   }
   return true;
 }
 
-Master::Progress Master::execute_until_sequenced(CommandQueue::Lane& lane, CommandQueue::Usage& usage) {
-  Task& task = lane.get_current_task();
-  if (task.reservation_ticket != 0) sequencer_.reserve(task, task.parked_read_set);
-  for (int conflict_count = 0;;) {
-    const Work work = decode<Work>(task.work);
-    const TimePoint started_at = Clock::now();
-    const auto check = [&] {
-      if (workers_.is_paused()) throw AttemptAbandoned();
-      if (!is_failure(work)) check_limits(lane, started_at);
-    };
+Master::Progress Master::execute_until_sequenced(Run& run) {
+  Task& task = run.task;
+  if (!task.parked_read_set.empty()) {
+    sequencer_.reserve(task, std::exchange(task.parked_read_set, {}), task.parked_snapshot_index);
+    if (task.long_task && task.long_task->inputs) announce_task(task);
+  }
+  while (true) {
     try {
-      check();
-      RecordingEnvironment environment(replica_.get_records(), check);
-      Attempt attempt(replica_.get_pages(), work, environment, replica_.get_max_overlay_bytes());
-      const ResourceSet& records_read = environment.get_read_set();
-      attempt.read_set.insert(attempt.read_set.end(), records_read.begin(), records_read.end());
-      const int64_t pending_job_delta = attempt.records.pending_job_delta;
-
-      const Sequencer::Verdict verdict = sequencer_.sequence(task, environment.get_inputs(), attempt);
-      adapt_concurrency(verdict != Sequencer::Verdict::kSequenced);
-      if (verdict == Sequencer::Verdict::kReserved) {
-        task.parked_read_set.assign(attempt.read_set.begin(), attempt.read_set.end());
-        sequencer_.reserve(task, {});
-        return Progress::kReserved;
-      }
-      if (verdict == Sequencer::Verdict::kSequenced) {
-        if (replica_.get_records().get_pending_job_count() > limits::kJobBacklogLimitCount) {
-          usage.excess_job_count = pending_job_delta;
-        }
-        return Progress::kSequenced;
-      }
-      if (++conflict_count >= kConflictsBeforeReservation ||
-          Clock::now() - started_at > kLongAttemptDuration) {
-        sequencer_.reserve(task, attempt.read_set);
-        if (conflict_count >= kConflictsBeforeExclusion) sequencer_.reserve_everything(task);
-      }
+      if (const Progress progress = run_attempt(run); progress != Progress::kConflict) return progress;
     } catch (const SqlException& exception) {
       replace_with_failure(task, exception.get_error());
+      task.long_task.reset();
     } catch (const AttemptAbandoned&) {
       return Progress::kAbandoned;
     }
   }
+}
+
+Master::Progress Master::run_attempt(Run& run) {
+  Task& task = run.task;
+  const Work work = decode<Work>(task.work);
+  const TimePoint started_at = Clock::now();
+  int check_count = 0;
+  const auto check = [&] {
+    if (workers_.is_paused()) throw AttemptAbandoned();
+    if (!is_failure(work)) check_limits(run.lane, started_at);
+    if (++check_count == kLongTaskCheckCount) start_long_task(task);
+  };
+  check();
+  ReusableInputs reusable_inputs = task.long_task ? task.long_task->reusable_inputs : ReusableInputs{};
+  RecordingEnvironment environment(replica_.get_records(), reusable_inputs, check);
+  Attempt attempt(replica_.get_pages(), work, environment, replica_.get_max_overlay_bytes());
+  const ResourceSet& records_read = environment.get_read_set();
+  attempt.read_set.insert(attempt.read_set.end(), records_read.begin(), records_read.end());
+
+  if (attempt.read_set.size() + attempt.write_set.size() >= kLongTaskResourceCount) start_long_task(task);
+  if (task.long_task) {
+    const Duration execution_time = Clock::now() - started_at;
+    if (should_announce(task, attempt, execution_time)) {
+      task.long_task->reusable_inputs = reusable_inputs;
+      const auto progress = prepare_followers(run, attempt, environment.get_inputs(), execution_time);
+      if (progress) return *progress;
+    }
+  }
+  return sequence_attempt(run, attempt, environment.get_inputs(), started_at);
+}
+
+Master::Progress Master::sequence_attempt(Run& run, Attempt& attempt, std::string_view inputs,
+                                          TimePoint started_at) {
+  const int64_t pending_job_delta = attempt.records.pending_job_delta;
+  const Sequencer::Verdict verdict = sequencer_.sequence(run.task, inputs, attempt);
+  adapt_concurrency(verdict != Sequencer::Verdict::kValid);
+  if (verdict == Sequencer::Verdict::kReserved) return block_task(run, attempt);
+  if (verdict == Sequencer::Verdict::kConflict) {
+    reserve_after_conflict(run, attempt, Clock::now() - started_at);
+    return Progress::kConflict;
+  }
+  if (replica_.get_records().get_pending_job_count() > limits::kJobBacklogLimitCount) {
+    run.usage.excess_job_count = pending_job_delta;
+  }
+  return Progress::kSequenced;
+}
+
+Master::Progress Master::block_task(Run& run, const Attempt& attempt) {
+  run.task.parked_read_set.assign(attempt.read_set.begin(), attempt.read_set.end());
+  run.task.parked_snapshot_index = attempt.snapshot_index;
+  run.blocked_write_set = attempt.write_set;
+  return Progress::kReserved;
+}
+
+void Master::reserve_after_conflict(Run& run, const Attempt& attempt, Duration execution_time) {
+  if (++run.conflict_count < kConflictsBeforeReservation && execution_time <= kLongAttemptDuration) return;
+  sequencer_.reserve(run.task, attempt.read_set, attempt.snapshot_index);
+  if (run.conflict_count >= kConflictsBeforeExclusion) sequencer_.reserve_everything(run.task);
 }
 
 void Master::check_limits(const CommandQueue::Lane& lane, TimePoint started_at) {

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "execution/job_scheduler.h"
+#include "execution/parked_tasks.h"
 #include "execution/sequencer.h"
 #include "execution/worker_pool.h"
 
@@ -26,7 +27,7 @@ class Master {
 
   // Call poll after a group of submissions, and about every millisecond.
   void submit(Task task);
-  void poll() { workers_.wake_workers(); }
+  void poll();
   void cancel(OriginId origin, uint64_t connection_id) { queue_.cancel(origin, connection_id); }
   void add_pending_jobs(const std::vector<sql::PendingJobHeader>& jobs) { jobs_.add_pending_jobs(jobs); }
 
@@ -38,11 +39,35 @@ class Master {
   Duration get_longest_disk_wait() const { return workers_.get_longest_wait(); }
 
  private:
-  enum class Progress { kSequenced, kReserved, kAbandoned };
+  enum class Progress { kSequenced, kConflict, kReserved, kDeferred, kAbandoned };
+  // The state of a task between its pop and its return to the queue.
+  struct Run {
+    CommandQueue::Lane& lane;
+    Task& task;
+    CommandQueue::Usage usage;
+    int conflict_count = 0;
+    Duration follower_wait{};
+    ResourceSet blocked_write_set;  // Set with kReserved.
+    Duration deferral{};            // Set with kDeferred.
+  };
 
   size_t get_ready_count() const;
   bool run_task();
-  Progress execute_until_sequenced(CommandQueue::Lane& lane, CommandQueue::Usage& usage);
+  Progress execute_until_sequenced(Run& run);
+  Progress run_attempt(Run& run);
+  Progress sequence_attempt(Run& run, Attempt& attempt, std::string_view inputs, TimePoint started_at);
+  static Progress block_task(Run& run, const Attempt& attempt);
+  void reserve_after_conflict(Run& run, const Attempt& attempt, Duration execution_time);
+
+  // In master_long_tasks.cc.
+  void start_long_task(Task& task);
+  bool should_announce(const Task& task, const Attempt& attempt, Duration execution_time) const;
+  // Returns nothing once the attempt may be sequenced.
+  std::optional<Progress> prepare_followers(Run& run, const Attempt& attempt, const std::string& inputs,
+                                            Duration execution_time);
+  void announce_task(const Task& task);
+  void wait_for_followers(Run& run);
+
   static void check_limits(const CommandQueue::Lane& lane, TimePoint started_at);
   void adapt_concurrency(bool has_conflicted);
   void start_jobs(std::span<const int64_t> job_ids);
@@ -56,6 +81,7 @@ class Master {
 
   CommandQueue queue_;
   Sequencer sequencer_;
+  ParkedTasks parked_tasks_{queue_, sequencer_};
   WorkerPool workers_;
   JobScheduler jobs_;
 };

@@ -14,6 +14,8 @@ constexpr size_t kMaxDecodedBytes = 4 * kMiB;
 constexpr size_t kMaxThreadCount = 48;
 constexpr size_t kEntriesPerWorker = 32;
 constexpr size_t kStartableEntriesPerWorker = 2;
+// Only the master applies limits: whatever it finished, followers must finish.
+constexpr size_t kNoLimit = std::numeric_limits<size_t>::max();
 
 }  // namespace
 
@@ -21,6 +23,7 @@ Replayer::Replayer(Replica& replica, OriginId origin, Handlers handlers)
     : replica_(replica),
       origin_(origin),
       handlers_(std::move(handlers)),
+      preparer_(replica),
       workers_({.thread_name = "replay",
                 .max_thread_count = kMaxThreadCount,
                 .concurrency = get_default_concurrency(),
@@ -38,8 +41,14 @@ void Replayer::push(Batch batch) {
   workers_.wake_workers();
 }
 
+void Replayer::poll() {
+  workers_.wake_workers();
+  preparer_.poll();
+}
+
 void Replayer::discard_after(Index index) {
   workers_.pause();
+  preparer_.cancel_all();
   {
     const Lock lock(mutex_);
     for (; !undecoded_.empty() && undecoded_.back().executed.batch.first_index > index;
@@ -117,18 +126,21 @@ void Replayer::decode_batch(Lock& lock) {
   undecoded_.pop_front();
   lock.unlock();
   const bool has_commands = batch.kind == BatchKind::kCommands;
-  const DecodedPayload payload =
-      has_commands ? decode_payload(batch) : DecodedPayload{batch.payload, {Entry{}}};
+  DecodedPayload payload = has_commands ? decode_payload(batch) : DecodedPayload{batch.payload};
   decoded->buffer = payload.buffer;
+  auto preparations = preparer_.match_entries(batch.term, payload);
+  if (!has_commands) payload.entries.emplace_back();
   lock.lock();
   Index index = batch.first_index;
   for (const Entry& entry : payload.entries) {
+    auto preparation = preparations.empty() ? nullptr : std::move(preparations[index - batch.first_index]);
     slots_.push_back(
-        {.state = has_commands ? Slot::State::kWaiting : Slot::State::kFinished,
+        {.state = has_commands && !preparation ? Slot::State::kWaiting : Slot::State::kFinished,
          .index = index,
          .dependency = entry.dependency_distance == 0 ? Index{} : index - entry.dependency_distance,
          .entry = entry,
-         .batch = decoded});
+         .batch = decoded,
+         .preparation = std::move(preparation)});
     ++index;
   }
   decoded_bytes_ += decoded->buffer->size();
@@ -154,11 +166,10 @@ std::unique_ptr<Attempt> Replayer::execute_entry(const Entry& entry) {
   const auto check_interrupt = [&] {
     if (workers_.is_paused()) throw AttemptAbandoned();
   };
-  ReplayingEnvironment environment(entry.inputs, check_interrupt);
+  ReplayingEnvironment environment(entry.inputs, kNoLimit, check_interrupt);
   try {
-    // Only the master applies limits: whatever it finished, followers must finish.
-    auto attempt = std::make_unique<Attempt>(replica_.get_pages(), decode<Work>(entry.work), environment,
-                                             std::numeric_limits<size_t>::max());
+    auto attempt =
+        std::make_unique<Attempt>(replica_.get_pages(), decode<Work>(entry.work), environment, kNoLimit);
     if (entry.id.origin != origin_) attempt->result = {};
     return attempt;
   } catch (const DecodeError&) {
@@ -196,23 +207,31 @@ Replayer::Outcome Replayer::install_slot(Slot& slot) {
   return Outcome::kInstalled;
 }
 
-Replayer::Outcome Replayer::install_entry(Slot& slot) {
+// Requires that all earlier entries are installed. Throws AttemptAbandoned.
+std::unique_ptr<Attempt> Replayer::take_valid_attempt(Slot& slot) {
   static auto& conflict_count =
       metrics::get_counter("quorate_replay_conflicts_total", "Replayed entries that were executed again");
-  std::unique_ptr<Attempt> attempt = std::move(slot.attempt);
-  if (!attempt || !replica_.is_valid(*attempt)) {
-    conflict_count.Increment();
-    try {
-      attempt = execute_entry(slot.entry);  // Final, since all earlier entries are installed.
-    } catch (const AttemptAbandoned&) {
-      return Outcome::kAbandoned;
-    }
+  if (slot.entry.id == kAnnouncementId) return execute_entry(slot.entry);
+  std::unique_ptr<Attempt> attempt =
+      slot.preparation ? preparer_.take_valid_attempt(*slot.preparation, workers_) : std::move(slot.attempt);
+  if (attempt && replica_.is_valid(*attempt)) return attempt;
+  conflict_count.Increment();
+  return execute_entry(slot.entry);
+}
+
+Replayer::Outcome Replayer::install_entry(Slot& slot) {
+  std::unique_ptr<Attempt> attempt;
+  try {
+    attempt = take_valid_attempt(slot);
+  } catch (const AttemptAbandoned&) {
+    return Outcome::kAbandoned;
   }
   if (!attempt || attempt->digest != slot.entry.digest) {
     handlers_.on_refused({slot.batch->executed.batch, slot.index, slot.entry.id});
     return Outcome::kRefused;
   }
   replica_.install(*attempt);
+  if (slot.entry.id == kAnnouncementId) preparer_.start(slot.preparation);
   ExecutedBatch& executed = slot.batch->executed;
   if (slot.entry.id.origin == origin_) {
     executed.own_results.push_back({slot.entry.id.number, slot.index, std::move(attempt->result)});

@@ -3,6 +3,7 @@
 #include <deque>
 #include <functional>
 
+#include "execution/preparer.h"
 #include "execution/replica.h"
 #include "execution/worker_pool.h"
 
@@ -34,7 +35,7 @@ class Replayer {
   // Drops all batches after `index`, here and in the replica.
   void discard_after(Index index);
   // Call about every millisecond.
-  void poll() { workers_.wake_workers(); }
+  void poll();
 
   // Payload bytes pushed and not yet installed.
   size_t get_queued_bytes() const;
@@ -56,6 +57,8 @@ class Replayer {
     std::shared_ptr<QueuedBatch> batch;
     size_t attempt_bytes = 0;
     std::unique_ptr<Attempt> attempt;  // If null once finished, installation executes the entry.
+    // What the entry announces, or what an earlier entry announced of it.
+    std::shared_ptr<Preparer::Preparation> preparation;
   };
   enum class Outcome { kInstalled, kRefused, kAbandoned };
   using Lock = std::unique_lock<AdaptiveMutex>;
@@ -70,6 +73,7 @@ class Replayer {
   std::unique_ptr<Attempt> execute_entry(const Entry& entry);
   void install_finished_slots(Lock& lock);
   Outcome install_slot(Slot& slot);
+  std::unique_ptr<Attempt> take_valid_attempt(Slot& slot);
   Outcome install_entry(Slot& slot);
   void release_slot(const Slot& slot);
 
@@ -88,6 +92,7 @@ class Replayer {
   bool is_installing_ = false;
   bool is_refusing_ = false;
 
+  Preparer preparer_;
   WorkerPool workers_;
 };
 

@@ -9,6 +9,7 @@ namespace quorate::execution {
 namespace {
 
 constexpr uint64_t kMaxUnappliedEntryCount = 50'000;
+constexpr size_t kCacheBytesPerHistoryByte = 8;
 constexpr Duration kCheckpointPollInterval = std::chrono::milliseconds(50);
 
 }  // namespace
@@ -20,6 +21,7 @@ Replica::Replica(FileSystem& file_system, Options options)
                            .on_disk_read = WorkerPool::report_blocking}),
       record_store_(options_.directory / kRecordsDirectoryName, options_.record_cache_bytes),
       records_(record_store_),
+      conflicts_(options_.page_cache_bytes / kCacheBytesPerHistoryByte),
       checkpointer_(pages_, record_store_, options_.page_cache_bytes),
       applied_(pages_.get_checkpoint_metadata()),
       first_consistent_index_(record_store_.get_applied_index()),
@@ -60,7 +62,7 @@ Index Replica::find_dependency(const Attempt& attempt) const {
 
 Index Replica::install(Attempt& attempt) {
   const Index index = get_installed_index() + 1;
-  conflicts_.record_writes(attempt.write_set, index);
+  conflicts_.record_writes(attempt.write_set, attempt.pages.allocated, index);
   // Records first: an execution whose page snapshot has `index` must see its records too.
   records_.install(index, std::move(attempt.records));
   pages_.install(index, std::exchange(attempt.pages, {}));

@@ -38,6 +38,7 @@ class Replica {
   storage::PageStore& get_pages() { return pages_; }
   storage::RecordStore& get_record_store() { return record_store_; }
   RecordState& get_records() { return records_; }
+  ConflictTable& get_conflicts() { return conflicts_; }
   Checkpointer& get_checkpointer() { return checkpointer_; }
   size_t get_page_cache_bytes() const { return options_.page_cache_bytes; }
   // The most that one command or interactive block may write.

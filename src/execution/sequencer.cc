@@ -41,10 +41,11 @@ Sequencer::~Sequencer() {
 Sequencer::Verdict Sequencer::sequence(const Task& task, std::string_view inputs, Attempt& attempt) {
   std::unique_lock lock(mutex_);
   if (!replica_.is_valid(attempt)) return Verdict::kConflict;
-  if (is_reserved(task, attempt)) return Verdict::kReserved;
+  if (find_older_reservation(task, attempt.write_set) != 0) return Verdict::kReserved;
 
   const Index dependency = replica_.find_dependency(attempt);
   const Index index = replica_.install(attempt);
+  if (!task.long_task) last_short_index_.store(index, std::memory_order_relaxed);
   const bool was_empty = open_batches_.empty();
   if (was_empty || open_batches_.back().encoded_entries.size() >= kTargetBatchBytes) {
     open_batches_.push_back({.first_index = index});
@@ -59,12 +60,34 @@ Sequencer::Verdict Sequencer::sequence(const Task& task, std::string_view inputs
     batch.own_results.push_back({task.id.number, index, std::move(attempt.result)});
   lock.unlock();
   if (was_empty) seal_wakeup_.notify();
-  return Verdict::kSequenced;
+  return Verdict::kValid;
 }
 
-void Sequencer::reserve(Task& task, std::span<const Resource> resources) {
+bool Sequencer::is_valid(const Attempt& attempt) {
   const std::lock_guard lock(mutex_);
-  get_reservation(task).resources.insert(resources.begin(), resources.end());
+  return replica_.is_valid(attempt);
+}
+
+Sequencer::Verdict Sequencer::validate_and_reserve(Task& task, const Attempt& attempt) {
+  const std::lock_guard lock(mutex_);
+  if (find_older_reservation(task, attempt.write_set) != 0) return Verdict::kReserved;
+  add_to_reservation(task, attempt.read_set, attempt.snapshot_index);
+  return replica_.is_valid(attempt) ? Verdict::kValid : Verdict::kConflict;
+}
+
+void Sequencer::announce(const Task& task, std::string_view inputs) {
+  const Work work = Announce{task.id, task.work};
+  const Task announcement{.id = kAnnouncementId, .work = encode(work), .long_task = task.long_task};
+  const auto ignore_interrupts = [] {};
+  ReplayingEnvironment environment({}, 0, ignore_interrupts);
+  Attempt attempt(replica_.get_pages(), work, environment, 0);
+  attempt.read_set.clear();  // Not even a schema change invalidates it.
+  sequence(announcement, inputs, attempt);
+}
+
+void Sequencer::reserve(Task& task, std::span<const Resource> resources, Index snapshot_index) {
+  const std::lock_guard lock(mutex_);
+  add_to_reservation(task, resources, snapshot_index);
 }
 
 void Sequencer::reserve_everything(Task& task) {
@@ -82,14 +105,29 @@ Sequencer::Reservation& Sequencer::get_reservation(Task& task) {
   return reservations_[task.reservation_ticket];
 }
 
-bool Sequencer::is_reserved(const Task& task, const Attempt& attempt) const {
+void Sequencer::add_to_reservation(Task& task, std::span<const Resource> resources, Index snapshot_index) {
+  absl::flat_hash_set<Resource>& reserved = get_reservation(task).resources;
+  reserved.insert(resources.begin(), resources.end());
+  if (!task.long_task) return;
+  const std::vector<Resource> split_pages =
+      replica_.get_conflicts().find_split_pages(resources, snapshot_index);
+  reserved.insert(split_pages.begin(), split_pages.end());
+}
+
+uint64_t Sequencer::find_blocking_ticket(Task& task, std::span<const Resource> write_set) {
+  const std::lock_guard lock(mutex_);
+  if (task.reservation_ticket == 0) task.reservation_ticket = ++last_ticket_;
+  return find_older_reservation(task, write_set);
+}
+
+uint64_t Sequencer::find_older_reservation(const Task& task, std::span<const Resource> write_set) const {
   for (const auto& [ticket, reservation] : reservations_) {
     if (task.reservation_ticket != 0 && ticket >= task.reservation_ticket) break;
-    for (const Resource resource : attempt.write_set) {
-      if (reservation.has_everything || reservation.resources.contains(resource)) return true;
+    for (const Resource resource : write_set) {
+      if (reservation.has_everything || reservation.resources.contains(resource)) return ticket;
     }
   }
-  return false;
+  return 0;
 }
 
 int64_t Sequencer::seal_batches() {

@@ -17,7 +17,7 @@ namespace quorate::execution {
 class Sequencer {
  public:
   enum class Verdict {
-    kSequenced,
+    kValid,
     kConflict,  // Something that the attempt read has changed.
     kReserved,  // The attempt writes something that an older task has reserved.
   };
@@ -26,13 +26,25 @@ class Sequencer {
   Sequencer(Replica& replica, Term term, OriginId origin, std::function<void(ExecutedBatch)> on_sealed);
   ~Sequencer();
 
+  // Installs the attempt if it is valid.
   Verdict sequence(const Task& task, std::string_view inputs, Attempt& attempt);
+  bool is_valid(const Attempt& attempt);
+  // Installs nothing. Unless the verdict is kReserved, reserves the attempt's read set in the same step.
+  Verdict validate_and_reserve(Task& task, const Attempt& attempt);
+  // Sequences an Announce of `task`.
+  void announce(const Task& task, std::string_view inputs);
+  // The last index of a task that was not long.
+  Index get_last_short_index() const { return last_short_index_.load(std::memory_order_relaxed); }
 
   // Keeps younger tasks from writing `resources` until release, so that the oldest task that keeps
   // conflicting is sure to finish. Adds to the task's reservation, and gives it a ticket if it has none.
-  void reserve(Task& task, std::span<const Resource> resources);
+  // `resources` were read at `snapshot_index`.
+  void reserve(Task& task, std::span<const Resource> resources, Index snapshot_index);
   void reserve_everything(Task& task);
   void release(const Task& task);
+  // Gives the task a ticket if it has none. Returns that of an older task that has reserved part of
+  // `write_set`, or 0.
+  uint64_t find_blocking_ticket(Task& task, std::span<const Resource> write_set);
 
   // Passes all sequenced entries to `on_sealed` before it returns, and returns their count.
   int64_t seal_batches();
@@ -50,7 +62,8 @@ class Sequencer {
   };
 
   Reservation& get_reservation(Task& task);
-  bool is_reserved(const Task& task, const Attempt& attempt) const;
+  void add_to_reservation(Task& task, std::span<const Resource> resources, Index snapshot_index);
+  uint64_t find_older_reservation(const Task& task, std::span<const Resource> write_set) const;
 
   Replica& replica_;
   const Term term_;
@@ -58,6 +71,7 @@ class Sequencer {
   const std::function<void(ExecutedBatch)> on_sealed_;
 
   AdaptiveMutex mutex_;
+  std::atomic<Index> last_short_index_;
   std::deque<OpenBatch> open_batches_;
   std::map<uint64_t, Reservation> reservations_;  // By ticket.
   uint64_t last_ticket_ = 0;

@@ -1,0 +1,88 @@
+#include "execution/conflict_table.h"
+
+#include <absl/container/flat_hash_set.h>
+
+namespace quorate::execution {
+
+ConflictTable::Watch::Watch(ConflictTable& table) : table_(table) {
+  const std::lock_guard lock(table_.watch_mutex_);
+  start_ = table_.watched_positions_.insert(table_.end_position_);
+  table_.oldest_watched_position_ = *table_.watched_positions_.begin();
+}
+
+ConflictTable::Watch::~Watch() {
+  const std::lock_guard lock(table_.watch_mutex_);
+  std::multiset<uint64_t>& positions = table_.watched_positions_;
+  positions.erase(start_);
+  table_.oldest_watched_position_ = positions.empty() ? kNoPosition : *positions.begin();
+}
+
+bool ConflictTable::may_be_written_after(Resource resource, Index index) const {
+  return !visit_writes(resource, index, [](size_t) { return false; });
+}
+
+bool ConflictTable::visit_writes(Resource resource, Index index,
+                                 absl::FunctionRef<bool(size_t)> visitor) const {
+  const size_t slot = get_slot(resource);
+  const auto front_position = static_cast<uint32_t>(end_position_ - history_.size());
+  uint32_t position = last_positions_[slot];
+  for (Index write_index = slots_[slot]; write_index > index;) {
+    if (history_.empty() || write_index < history_.front().index) return false;
+    const uint32_t offset = position - front_position;
+    const Write& write = history_[offset];
+    if (write.resource == resource && !visitor(offset)) return false;
+    write_index = write.previous_index;
+    position = write.previous_position;
+  }
+  return true;
+}
+
+std::vector<Resource> ConflictTable::find_split_pages(std::span<const Resource> resources,
+                                                      Index index) const {
+  std::vector<Resource> pages;
+  absl::flat_hash_set<Index> visited_indexes;
+  const auto add_allocations = [&](size_t offset) {
+    const Index write_index = history_[offset].index;
+    if (!visited_indexes.insert(write_index).second) return true;
+    for (; offset < history_.size() && history_[offset].index == write_index; ++offset) {
+      if (history_[offset].is_allocation) pages.push_back(history_[offset].resource);
+    }
+    return true;
+  };
+  for (const Resource resource : resources) {
+    if (is_page(resource)) visit_writes(resource, index, add_allocations);
+  }
+  for (size_t visited_count = 0; visited_count < pages.size();) {
+    visit_writes(pages[visited_count++], index, add_allocations);
+  }
+  return pages;
+}
+
+void ConflictTable::record_history(std::span<const Resource> resources,
+                                   std::span<const storage::PageNumber> new_pages, Index index) {
+  uint64_t end_position = end_position_.load(std::memory_order_relaxed);
+  for (const Resource resource : resources) {
+    const size_t slot = get_slot(resource);
+    history_.push_back({resource, index, std::exchange(slots_[slot], index),
+                        std::exchange(last_positions_[slot], static_cast<uint32_t>(end_position++))});
+  }
+  for (const storage::PageNumber number : new_pages) {
+    history_.push_back({.resource = number, .index = index, .is_allocation = true});
+  }
+  end_position += new_pages.size();
+  end_position_.store(end_position, std::memory_order_relaxed);
+
+  const uint64_t oldest_position = oldest_watched_position_.load(std::memory_order_relaxed);
+  while (!history_.empty() &&
+         (end_position - history_.size() < oldest_position || history_.size() > max_history_count_)) {
+    const Index front_index = history_.front().index;
+    while (!history_.empty() && history_.front().index == front_index) history_.pop_front();
+  }
+}
+
+void ConflictTable::discard_after(Index index) {
+  for (Index& slot : slots_) slot = std::min(slot, index);
+  history_.clear();
+}
+
+}  // namespace quorate::execution

@@ -1,0 +1,142 @@
+#include "execution/preparer.h"
+
+#include "base/metrics.h"
+#include "execution/command_queue.h"
+
+namespace quorate::execution {
+namespace {
+
+constexpr Duration kPausePollInterval = std::chrono::milliseconds(1);
+
+}  // namespace
+
+struct Preparer::Preparation {
+  SharedBytes buffer;  // Backs `work` and `inputs`.
+  std::string_view work;
+  std::string_view inputs;
+  std::atomic<bool> is_cancelled = false;
+
+  // Guarded by the preparer's mutex.
+  bool is_running = false;
+  std::optional<ConflictTable::Watch> watch;
+  std::unique_ptr<Attempt> attempt;
+};
+
+Preparer::Preparer(Replica& replica)
+    : replica_(replica),
+      workers_({.thread_name = "prepare",
+                .max_thread_count = CommandQueue::kMaxRunningCount,
+                .concurrency = get_default_concurrency(),
+                .run_task = [this] { return run_task(); },
+                .get_ready_count = [this] { return queued_count_.load(); }}) {}
+
+std::vector<std::shared_ptr<Preparer::Preparation>> Preparer::match_entries(Term term,
+                                                                            const DecodedPayload& payload) {
+  if (std::exchange(term_, term) != term) cancel_unmatched();  // The new master starts its tasks afresh.
+  std::vector<std::shared_ptr<Preparation>> preparations;
+  for (size_t offset = 0; offset < payload.entries.size(); ++offset) {
+    const Entry& entry = payload.entries[offset];
+    std::shared_ptr<Preparation> preparation;
+    if (entry.id == kAnnouncementId) {
+      const auto announce = std::get<Announce>(decode<Work>(entry.work));
+      preparation.reset(new Preparation{payload.buffer, announce.work, entry.inputs});
+      if (const auto earlier = std::exchange(unmatched_[announce.id], preparation)) {
+        earlier->is_cancelled = true;
+      }
+    } else if (const auto announced = unmatched_.extract(entry.id)) {
+      preparation = announced.mapped();
+      if (preparation->work != entry.work || preparation->inputs != entry.inputs) {
+        std::exchange(preparation, nullptr)->is_cancelled = true;
+      }
+    }
+    if (!preparation) continue;
+    preparations.resize(payload.entries.size());
+    preparations[offset] = std::move(preparation);
+  }
+  return preparations;
+}
+
+void Preparer::start(const std::shared_ptr<Preparation>& preparation) {
+  {
+    const std::lock_guard lock(mutex_);
+    queue_.emplace_back(preparation);
+    ++queued_count_;
+  }
+  workers_.wake_workers();
+}
+
+std::unique_ptr<Attempt> Preparer::take_valid_attempt(Preparation& preparation,
+                                                      const WorkerPool& calling_pool) {
+  static const metrics::Phase wait_phase("wait_for_prepared");
+  static auto& prepared_count = metrics::get_counter(
+      "quorate_replay_prepared_total", "Long commands and jobs that were executed ahead of their entry");
+  const TimePoint started_at = Clock::now();
+  std::unique_lock lock(mutex_);
+  while (preparation.is_running) {
+    if (calling_pool.is_paused()) throw AttemptAbandoned();
+    finished_.wait_for(lock, kPausePollInterval);
+  }
+  wait_phase.observe(Clock::now() - started_at);
+  preparation.is_cancelled = true;  // It may still be queued.
+  std::unique_ptr<Attempt> attempt = std::move(preparation.attempt);
+  if (!attempt || !replica_.is_valid(*attempt)) return nullptr;
+  prepared_count.Increment();
+  return attempt;
+}
+
+void Preparer::cancel_all() {
+  workers_.pause();
+  cancel_unmatched();
+  queue_.clear();
+  queued_count_ = 0;
+  workers_.resume();
+}
+
+void Preparer::poll() {
+  if (queued_count_ > 0) workers_.wake_workers();
+}
+
+void Preparer::cancel_unmatched() {
+  for (const auto& [id, preparation] : unmatched_) preparation->is_cancelled = true;
+  unmatched_.clear();
+}
+
+bool Preparer::run_task() {
+  std::unique_lock lock(mutex_);
+  if (queue_.empty()) return false;
+  const std::shared_ptr<Preparation> preparation = queue_.front().lock();
+  queue_.pop_front();
+  --queued_count_;
+  if (!preparation || preparation->is_cancelled) return true;
+  preparation->is_running = true;
+  preparation->watch.emplace(replica_.get_conflicts());
+  lock.unlock();
+  std::unique_ptr<Attempt> attempt = execute_preparation(*preparation);
+  lock.lock();
+  preparation->attempt = std::move(attempt);
+  preparation->is_running = false;
+  finished_.notify_all();
+  return true;
+}
+
+// No master has finished the work on this snapshot, so the master's limits apply.
+std::unique_ptr<Attempt> Preparer::execute_preparation(const Preparation& preparation) {
+  const auto check_interrupt = [&] {
+    // A backlogged replica waits for a checkpoint, and that for this attempt's snapshot.
+    if (preparation.is_cancelled || workers_.is_paused() || replica_.is_backlogged())
+      throw AttemptAbandoned();
+  };
+  ReplayingEnvironment environment(preparation.inputs, limits::kMaxWorkingMemoryBytes, check_interrupt);
+  try {
+    return std::make_unique<Attempt>(replica_.get_pages(), decode<Work>(preparation.work), environment,
+                                     replica_.get_max_overlay_bytes());
+  } catch (const AttemptAbandoned&) {
+    return nullptr;
+  } catch (const DecodeError&) {
+    return nullptr;
+  } catch (const SqlException&) {
+    return nullptr;
+  }
+}
+
+}  // namespace quorate::execution

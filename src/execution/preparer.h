@@ -1,0 +1,51 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "execution/replica.h"
+#include "execution/worker_pool.h"
+
+namespace quorate::execution {
+
+// Executes announced work on a follower while later entries are installed, and keeps the attempt for the
+// work's own entry. That attempt is validated like any other, so an announcement is only a hint.
+// Thread-safe, except that calls to match_entries must not overlap each other, nor cancel_all any call but
+// poll.
+class Preparer {
+ public:
+  struct Preparation;
+
+  explicit Preparer(Replica& replica);
+
+  // Takes each batch in log order. Returns for each entry the preparation that it announces or can use, or
+  // null. The vector is empty if all would be null.
+  std::vector<std::shared_ptr<Preparation>> match_entries(Term term, const DecodedPayload& payload);
+  // Call when the announcement is installed.
+  void start(const std::shared_ptr<Preparation>& preparation);
+  // Returns null if there is none. Waits for a running attempt, and throws AttemptAbandoned if
+  // `calling_pool` pauses meanwhile. Only the thread that installs may call it.
+  std::unique_ptr<Attempt> take_valid_attempt(Preparation& preparation, const WorkerPool& calling_pool);
+  // Destroys the attempts of all work whose own entry has not been matched, and stops all others.
+  void cancel_all();
+  // Call about every millisecond.
+  void poll();
+
+ private:
+  void cancel_unmatched();
+  bool run_task();
+  std::unique_ptr<Attempt> execute_preparation(const Preparation& preparation);
+
+  Replica& replica_;
+  Term term_;
+  std::map<CommandId, std::shared_ptr<Preparation>> unmatched_;
+
+  std::mutex mutex_;
+  std::condition_variable finished_;
+  std::deque<std::weak_ptr<Preparation>> queue_;
+  std::atomic<size_t> queued_count_ = 0;
+
+  WorkerPool workers_;
+};
+
+}  // namespace quorate::execution

@@ -1,0 +1,79 @@
+"""One slow command or job: unrelated commits go on, on the master and on followers."""
+
+import contextlib
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from support.load import FailoverClient, Load, wait_for_jobs
+from support.sql import make_series
+from support.waiting import wait_until
+
+SCHEMA = f"""
+CREATE TABLE accounts (id INTEGER PRIMARY KEY, balance INTEGER NOT NULL);
+CREATE TABLE reports (balance INTEGER NOT NULL, noise INTEGER NOT NULL);
+INSERT INTO accounts VALUES (1, 0);
+CREATE PROCEDURE write_report() AS $$
+  INSERT INTO reports SELECT balance, (SELECT max(i) FROM ({make_series(3_000_000)})) + random() % 1000
+    FROM accounts;
+  SELECT max(balance) FROM reports;
+$$;
+"""
+ANNOUNCEMENTS = "quorate_announcements_total"
+PREPARED = "quorate_replay_prepared_total"
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    cluster = start_cluster("--layout", "1,1,1", "--preferred-master-site", "a")
+    cluster.wait_for_master_in("a").query(SCHEMA)
+    return cluster
+
+
+def wait_for_prepared_attempts(cluster):
+    """A follower that uses such an attempt has installed the entries in between without waiting for it."""
+    wait_until(lambda: all(node.get_metric(PREPARED) >= 1 for node in cluster.nodes[1:]),
+               "every follower has executed the work ahead of its entry")
+
+
+def test_unrelated_commits_pass_a_slow_command(cluster):
+    master = cluster.get_node("a1")
+    with Load(cluster) as load, ThreadPoolExecutor() as executor:
+        report = executor.submit(cluster.get_node("b1").query, "CALL write_report()")
+        load.wait_for_progress(3)
+        assert not report.done()
+        assert report.result() == [(0,)]
+        assert master.get_metric(ANNOUNCEMENTS) >= 1
+        wait_for_prepared_attempts(cluster)
+    assert len(cluster.query_replicas("SELECT * FROM reports")) == 1
+
+
+def test_slow_job_on_a_busy_row_is_serializable(cluster):
+    with Load(cluster), cluster.get_node("b1").connect() as connection:
+        connection.execute("SELECT enqueue('write_report')")
+        balance_before_report = 0
+        while True:
+            (balance, reported_balance), = connection.execute(
+                "UPDATE accounts SET balance = balance + 1 "
+                "RETURNING balance, (SELECT max(balance) FROM reports)")
+            if reported_balance is not None:
+                break
+            balance_before_report = balance
+        assert reported_balance == balance_before_report
+        wait_for_prepared_attempts(cluster)
+
+
+def test_master_fails_between_announcement_and_entry(cluster):
+    master = cluster.get_node("a1")
+    client = FailoverClient(cluster.nodes[1:], threading.Event())
+    with Load(cluster), contextlib.closing(client), ThreadPoolExecutor() as executor:
+        master.query("SELECT enqueue('write_report')")
+        report = executor.submit(client.fetch_value, "CALL write_report() WITH (request_id = %s)", "report")
+        wait_until(lambda: master.get_metric(ANNOUNCEMENTS) >= 1, "the master announces the work")
+        cluster.control("kill a1")
+        assert report.result() == 0
+        cluster.control("start a1")
+        cluster.wait_for_master()
+        wait_for_jobs(master)
+    assert len(cluster.query_replicas("SELECT * FROM reports")) == 2
