@@ -1,9 +1,12 @@
 """Nodes that fall behind under load. Load checks every answer when its block ends."""
 
+import os
+
 import pytest
 
 from support.load import Load
-from support.processes import get_peak_memory_bytes, limit_file_size
+from support.processes import get_peak_memory_bytes, limit_file_size, suspend_thread
+from support.sql import ENDLESS_QUERY, expect_sqlstate, receive_outcomes, send_commands
 from support.waiting import wait_until
 
 MEMORY_LIMIT_MIB = 256
@@ -21,6 +24,12 @@ def count_snapshots(node):
 
 def wait_for_transfer(node):
     wait_until(lambda: node.get_metric("quorate_snapshot_received_bytes_total") > 0, "a transfer starts")
+
+
+def check_peak_memory(cluster):
+    peaks_mib = {node.name: get_peak_memory_bytes(cluster.get_process_id(node)) // 2**20
+                 for node in cluster.nodes}
+    assert max(peaks_mib.values()) <= MEMORY_LIMIT_MIB, peaks_mib
 
 
 def test_node_behind_the_retained_log_gets_a_snapshot(start_cluster):
@@ -72,6 +81,53 @@ def test_slow_follower_keeps_every_node_within_its_memory_limit(start_cluster):
         limit_bandwidth(cluster, 10)
         load.write_megabytes(MEMORY_LIMIT_MIB + 50)
         limit_bandwidth(cluster, 0)
-    peaks_mib = {node.name: get_peak_memory_bytes(cluster.get_process_id(node)) // 2**20
-                 for node in cluster.nodes}
-    assert max(peaks_mib.values()) <= MEMORY_LIMIT_MIB, peaks_mib
+    check_peak_memory(cluster)
+
+
+def test_follower_that_receives_faster_than_it_executes_stays_within_its_memory_limit(start_cluster):
+    """Without its `apply` thread, a node executes until its page cache is full. Its network and log go on."""
+    cluster = start_cluster("--layout", "1,1,1", "--memory-limit", f"{MEMORY_LIMIT_MIB}MiB",
+                            "--preferred-master-site", "a")
+    master, node = cluster.wait_for_master_in("a"), cluster.get_node("c1")
+    with Load(cluster) as load:
+        with suspend_thread(cluster.get_process_id(node), "apply"):
+            load.write_megabytes(MEMORY_LIMIT_MIB + 50)
+            status = master.get_status()
+            assert status["members"][2]["voted_index"] < status["commit_index"] - 100
+    check_peak_memory(cluster)
+
+
+def test_slow_read_that_spans_checkpoints_stalls_no_write_and_pins_bounded_memory(start_cluster):
+    cluster = start_cluster("--layout", "1", "--no-emulation", "--memory-limit", f"{MEMORY_LIMIT_MIB}MiB")
+    (node,) = cluster.nodes
+    row_count = MEMORY_LIMIT_MIB + 50
+    with node.connect() as reader, node.connect() as writer:
+        writer.execute("CREATE TABLE blobs (id INTEGER PRIMARY KEY, bytes BLOB)")
+        for number in range(row_count):
+            writer.execute("INSERT INTO blobs VALUES (%s, zeroblob(1048576))", (number,))
+        send_commands(reader, [f"SELECT ({ENDLESS_QUERY}), length(bytes) FROM blobs"])
+        first_index = node.get_status()["commit_index"]
+        for number in range(row_count):
+            writer.execute("UPDATE blobs SET bytes = randomblob(1048576) WHERE id = %s", (number,))
+        assert node.get_status()["checkpoint_index"] > first_index
+        reader.cancel()
+        assert receive_outcomes(reader, 1)[0].sqlstate in ("57014", "40001")
+    check_peak_memory(cluster)
+
+
+def test_node_that_is_far_behind_refuses_clients_instead_of_holding_them(start_cluster):
+    cluster = start_cluster("--layout", "1,1,1", "--preferred-master-site", "a", needs_emulation=True)
+    master, node = cluster.wait_for_master_in("a"), cluster.get_node("c1")
+    master.query("CREATE TABLE items (bytes BLOB)")
+    with node.connect() as client, master.connect() as writer:
+        limit_bandwidth(cluster, 1)
+        send_commands(writer, [f"INSERT INTO items VALUES (x'{os.urandom(2000).hex()}')" for _ in range(2000)])
+        count = sum(outcome.sqlstate is None for outcome in receive_outcomes(writer, 2000))
+        wait_until(lambda: not node.is_healthy(), "c1 reports that it cannot serve")
+        client.execute("SET statement_timeout = 2000")
+        for statement in ("INSERT INTO items VALUES (NULL)", "SELECT count(*) FROM items"):
+            with expect_sqlstate("57P03"):
+                client.execute(statement)
+        limit_bandwidth(cluster, 0)
+        cluster.wait_for_master()
+        assert client.execute("SELECT count(*) FROM items").fetchall() == [(count,)]

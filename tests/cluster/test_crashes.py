@@ -2,10 +2,12 @@
 
 import contextlib
 import os
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from support.load import Load
+from support.waiting import wait_until
 
 
 @pytest.mark.parametrize("target", ["master", "master-site", "c", "all"])
@@ -36,6 +38,17 @@ def test_request_id_outlives_checkpoints_and_restarts(start_cluster):
     assert cluster.query_replicas("SELECT * FROM items") == rows
 
 
+def test_kill_during_a_checkpoint_leaves_rows_request_ids_and_jobs_in_agreement(start_cluster):
+    cluster = start_cluster("--layout", "1", "--no-emulation")
+    (database_file,) = cluster.nodes[0].data_directory.rglob("database.sqlite")
+    with Load(cluster) as load:
+        while database_file.stat().st_size < 2**20:  # The first checkpoint has over 30 MiB to write.
+            load.write_megabytes(1)
+        cluster.control("kill all")
+        cluster.control("start all")
+        load.wait_for_progress()
+
+
 def test_two_sites_resume_after_all_nodes_crash(start_cluster):
     cluster = start_cluster()
     with Load(cluster) as load:
@@ -64,6 +77,33 @@ def test_rolling_restart(start_cluster):
             cluster.control(f"restart {node.name}")
             cluster.wait_for_master()
             load.wait_for_progress()
+
+
+def test_stopped_master_hands_over_to_its_neighbour_and_restarts_from_a_checkpoint(start_cluster):
+    cluster = start_cluster(needs_emulation=True)
+    with Load(cluster):
+        master = cluster.wait_for_master_in("a", "b")
+        (neighbour,) = (node for node in cluster.nodes if node.site == master.site and node != master)
+        status = master.get_status()
+        cluster.control(f"stop {master.name}")
+        assert f"master: {neighbour.name}" in master.read_log().split("stopping")[-1]
+        cluster.control(f"start {master.name}")
+        assert wait_until(master.get_status, "it answers")["checkpoint_index"] >= status["applied_index"] > 0
+
+
+@pytest.mark.parametrize("fault", ["stop", "kill", "pause"])
+def test_client_of_a_surviving_node_sees_only_delay_in_a_failover(start_cluster, fault):
+    cluster = start_cluster("--preferred-master-site", "a")
+    cluster.wait_for_master_in("a").query("CREATE TABLE items (number INTEGER)")
+    with cluster.get_node("c1").connect() as connection, ThreadPoolExecutor() as executor:
+        injection = executor.submit(cluster.control, f"{fault} master")
+        count = final_count = 0
+        while final_count < 5:
+            count += 1
+            connection.execute("INSERT INTO items VALUES (%s)", (count,))
+            assert connection.execute("SELECT count(*) FROM items").fetchone() == (count,)
+            final_count += injection.done()
+    injection.result()
 
 
 def test_blocked_log_output_stalls_neither_requests_nor_a_clean_stop(start_cluster):

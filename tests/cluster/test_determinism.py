@@ -54,24 +54,26 @@ def test_statistics_give_the_same_rowids_after_a_restart(start_cluster):
     cluster.nodes[0].query("ANALYZE")
     cluster.control("restart c1")
     cluster.wait_for_master().query(copy_rows)
-    assert len(cluster.query_replicas("SELECT rowid, id FROM copies ORDER BY rowid")) == 20
+    ids = [row[1] for row in cluster.query_replicas("SELECT rowid, id FROM copies ORDER BY rowid")]
+    assert ids == [*range(50, 60), *range(59, 49, -1)], "ANALYZE must have changed the plan"
 
 
-@pytest.mark.parametrize("statement", [
-    f"INSERT INTO {{0}} VALUES ({2**63 - 1}, 'last'); INSERT INTO {{0}} (value) VALUES ('next')",
-    "INSERT INTO {0} (value) VALUES (last_insert_rowid() || ' ' || changes())",
-    "INSERT INTO {0} (value) VALUES (total_changes())",
-    "INSERT INTO {0} (value) VALUES (sqlite_version())",
-    "INSERT INTO {0} (value) SELECT rootpage FROM sqlite_master",
-    "CREATE TEMP VIEW {0} AS SELECT 1 AS id, 'temporary' AS value",
+@pytest.mark.parametrize("statement, refusal_sqlstate", [
+    (f"INSERT INTO {{0}} VALUES ({2**63 - 1}, 'last'); INSERT INTO {{0}} (value) VALUES ('next')", "22003"),
+    ("INSERT INTO {0} (value) VALUES (last_insert_rowid() || ' ' || changes())", "55000"),
+    ("INSERT INTO {0} (value) VALUES (total_changes())", "0A000"),
+    ("INSERT INTO {0} (value) VALUES (sqlite_version())", "0A000"),
+    ("INSERT INTO {0} (value) SELECT rootpage FROM sqlite_master", "0A000"),
+    ("CREATE TEMP VIEW {0} AS SELECT 1 AS id, 'temporary' AS value", "0A000"),
 ])
-def test_local_state_is_replicated_or_refused(cluster, connection, table, statement):
+def test_local_state_is_replicated_or_refused(cluster, connection, table, statement, refusal_sqlstate):
     try:
         connection.execute(statement.format(table))
     except psycopg.Error as error:
-        assert error.sqlstate[:2] in ("0A", "22", "42", "54", "55"), error
+        assert error.sqlstate == refusal_sqlstate, error
     assert (1, "temporary") not in cluster.query_replicas(f"SELECT * FROM {table} ORDER BY id")
     cluster.check_no_divergence()
+    assert not any("restarting" in node.read_log() for node in cluster.nodes)
 
 
 @pytest.mark.parametrize("statement", [

@@ -50,6 +50,24 @@ def test_node_with_corrupt_files_takes_its_state_from_a_peer(start_cluster):
         cluster.control("start c1")
 
 
+def test_follower_that_cannot_read_a_page_while_executing_never_skips_the_entry(start_cluster):
+    cluster = start_cluster("--layout", "1,1,1", "--preferred-master-site", "a")
+    master, node = cluster.wait_for_master_in("a"), cluster.get_node("c1")
+    master.query("CREATE TABLE items AS SELECT 'original-value' AS value")
+    assert cluster.query_replicas("SELECT count(*) FROM items") == [(1,)]
+    cluster.control("stop c1")
+    (path,) = node.data_directory.rglob("database.sqlite")
+    path.write_bytes(path.read_bytes().replace(b"original-value", b"corrupt!-value"))
+    cluster.control("start c1")
+    cluster.wait_for_master()
+    assert "after a failure" not in node.read_log()
+    master.query("UPDATE items SET value = value || '!'")
+    wait_until(lambda: "after a failure" in node.read_log(), "c1 stops")
+    wait_until(lambda: node.read_log().count("serves SQL") > 2, "c1 restarts")
+    cluster.wait_for_master()
+    assert cluster.query_replicas("SELECT * FROM items") == [("original-value!",)]
+
+
 def test_node_whose_record_table_fails_an_assertion_takes_its_state_from_a_peer(start_cluster):
     cluster = start_cluster("--layout", "1,1,1", "--memory-limit", "256MiB")
     node = cluster.get_node("c1")

@@ -52,7 +52,9 @@ def test_master_moves_to_a_site_near_a_majority(start_cluster):
     other_sites = [site for site in "abc" if site != old_site]
     for site in other_sites:
         cluster.control(f"link {old_site} {site} --delay-ms 50")
-    cluster.wait_for_master_in(*other_sites)
+    other_sites.remove(cluster.wait_for_master_in(*other_sites).site)
+    cluster.control(f"link {old_site} {other_sites[0]} --delay-ms 1")
+    cluster.wait_for_master_in(old_site, other_sites[0])
 
 
 def test_preferred_master_site_overrides_distance(start_cluster):

@@ -119,3 +119,16 @@ def test_cancelled_write_that_waits_for_votes_is_not_reported_as_undone(emulated
             master.query("DELETE FROM items WHERE value = 'waits for earlier writes'")
             is_stored = master.query("SELECT * FROM items WHERE value = %s", str(number)) != []
             assert outcome in (Outcome("40003"), Outcome(None if is_stored else "57014"))
+
+
+def test_write_that_is_cancelled_while_its_votes_are_lost_stays_invisible_until_it_commits(emulated_cluster):
+    master, voter = emulated_cluster.wait_for_master(), emulated_cluster.get_node("b1")
+    with master.connect() as writer, master.connect(options=SESSION_OPTIONS) as reader:
+        emulated_cluster.control("cut all a --one-way")
+        send_commands(writer, ["INSERT INTO items VALUES ('a')"])
+        wait_until(lambda: voter.query("SELECT * FROM items") == [("a",)], "another master commits the write")
+        writer.cancel()
+        assert reader.execute("SELECT * FROM items").fetchall() == []
+        emulated_cluster.control("heal")
+        assert receive_outcomes(writer, 1)[0].sqlstate in (None, "40003")
+    assert emulated_cluster.query_replicas("SELECT * FROM items") == [("a",)]

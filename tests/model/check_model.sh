@@ -1,6 +1,7 @@
 #!/bin/bash
 # Checks consensus.pml exhaustively with Spin.
 # Usage: check_model.sh holds|fails [-DMACRO[=VALUE]]...
+# With BITSTATE_BITS=N the search is partial: it hashes the states into 2^N bits.
 set -euo pipefail
 
 expectation=$1
@@ -12,9 +13,9 @@ cd "$work_directory"
 
 cp "$model" .
 spin "$@" -a consensus.pml
-cc -O1 -w -DSAFETY -DNOREDUCE -DMEMLIM=16384 -o pan pan.c
+cc -O1 -w -DSAFETY -DNOREDUCE ${BITSTATE_BITS:+-DBITSTATE} -DMEMLIM=16384 -o pan pan.c
 # The bounds on terms and restarts make runs end, so end states are not errors (-E).
-./pan -E -m100000 -w24 | tee result.txt
+./pan -E -m100000 -w"${BITSTATE_BITS:-24}" | tee result.txt
 
 if [[ $expectation == fails ]]; then
   grep -q 'pan:1: assertion violated' result.txt

@@ -23,15 +23,22 @@
 #ifndef MAX_RESTART_COUNT
 #define MAX_RESTART_COUNT 2
 #endif
+/* Sets of nodes. Smaller ones bound the search for six voters. */
+#ifndef CANDIDATES
+#define CANDIDATES 255
+#endif
+#ifndef RESTARTING_NODES
+#define RESTARTING_NODES 255
+#endif
 /* The one batch that nodes may refuse, or 0. */
 #ifndef REFUSED_TERM
 #define REFUSED_TERM 0
 #endif
 
-#define VOTER_COUNT (SITE_COUNT * SITE_SIZE) /* At most 4. */
+#define VOTER_COUNT (SITE_COUNT * SITE_SIZE) /* 3, 4 or 6. */
 #define BIT(index) (1 << (index))
 #define HAS(set, index) (((set) >> (index)) & 1)
-#define COUNT(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3))
+#define COUNT(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3) + HAS(set, 4) + HAS(set, 5))
 #define SITE_OF(node) ((BIT(SITE_SIZE) - 1) << ((node) / SITE_SIZE * SITE_SIZE))
 /* No site holds a majority, so every majority spans two sites. */
 #define IS_QUORUM(set) (2 * COUNT(set) > VOTER_COUNT)
@@ -50,7 +57,8 @@ byte known_restarts[VOTER_COUNT];
 
 /* Volatile. */
 mtype role[VOTER_COUNT] = FOLLOWER;
-byte supporters[VOTER_COUNT]; /* A candidate's grants, a master's votes, or replies that count in recovery. */
+byte supporters[VOTER_COUNT]; /* A candidate's grants, a master's votes, or replies of recovered peers. */
+byte unconfirmed[VOTER_COUNT]; /* Replies of peers that were recovering too. */
 byte refusers[VOTER_COUNT];   /* Of a master: those that testify against REFUSED_TERM. */
 bool may_have_voted[VOTER_COUNT]; /* For the refused batch. */
 bool has_committed[VOTER_COUNT];
@@ -69,6 +77,7 @@ hidden byte holders;
 inline become(node, new_role) {
   role[node] = new_role;
   supporters[node] = 0;
+  unconfirmed[node] = 0;
   refusers[node] = 0;
   has_committed[node] = false
 }
@@ -90,6 +99,7 @@ inline adopt_term(node, new_term) {
 inline learn_restarts(node, restarts) {
 #ifndef BUG_KEEP_OLD_VOTES
   supporters[node] = supporters[node] & ~((restarts) & ~known_restarts[node]);
+  unconfirmed[node] = unconfirmed[node] & ~((restarts) & ~known_restarts[node]);
 #endif
   known_restarts[node] = known_restarts[node] | (restarts)
 }
@@ -186,6 +196,12 @@ inline roll_back() {
   od
 }
 
+#ifdef BUG_TRUST_OWN_SITE
+#define IS_TRUSTED(peer) HAS(SITE_OF(self), peer)
+#else
+#define IS_TRUSTED(peer) false
+#endif
+
 /* Asks the peer, and catches up with it. */
 inline hear_from_peer(peer) {
   learn_restarts(peer, BIT(self));
@@ -196,12 +212,21 @@ inline hear_from_peer(peer) {
   :: else
   fi;
   if
-#ifndef BUG_TRUST_OWN_SITE
-  :: role[peer] == RECOVERING && HAS(SITE_OF(self), peer)
-#endif
-  :: else -> supporters[self] = supporters[self] | BIT(peer)
+  :: role[peer] == RECOVERING && !IS_TRUSTED(peer) ->
+     supporters[self] = supporters[self] & ~BIT(peer);
+     unconfirmed[self] = unconfirmed[self] | BIT(peer)
+  :: else ->
+     supporters[self] = supporters[self] | BIT(peer);
+     unconfirmed[self] = unconfirmed[self] & ~BIT(peer)
   fi
 }
+
+/* Recovery::can_restore_own_state. One unconfirmed disk may be bad together with this node's. */
+#define HIDES_BAD_DISK ((unconfirmed[self] & (VOTER_COUNT > 4 -> 255 : SITE_OF(self))) != 0)
+#define CAN_RESTORE (2 * (COUNT(supporters[self] | unconfirmed[self]) - HIDES_BAD_DISK) >= VOTER_COUNT)
+/* Recovery::covers_any_bad_site. */
+#define COVERS(site) IS_BLOCKING(supporters[self] | ((unconfirmed[self] | BIT(self)) & ~SITE_OF(site * SITE_SIZE)))
+#define HAS_ENOUGH_REPLIES (CAN_RESTORE && COVERS(0) && COVERS(1) && COVERS(2))
 
 inline complete_recovery() {
   for (counter : 1 .. MAX_TERM) {
@@ -257,18 +282,22 @@ proctype Node(byte self) {
 #if VOTER_COUNT > 3
   :: interact(3)
 #endif
-  :: d_step { role[self] != RECOVERING && term[self] < MAX_TERM -> start_election() }
+#if VOTER_COUNT > 4
+  :: interact(4)
+  :: interact(5)
+#endif
+  :: d_step { HAS(CANDIDATES, self) && role[self] != RECOVERING && term[self] < MAX_TERM -> start_election() }
   :: d_step { role[self] == CANDIDATE && IS_QUORUM(supporters[self]) -> open_term(); skip }
   :: d_step { role[self] == MASTER && !has_committed[self] && IS_QUORUM(supporters[self]) -> commit(); skip }
   :: d_step { role[self] == MASTER && !has_committed[self] && term[self] < MAX_TERM &&
               (REFUSED_TERM == term[self] || IS_BLOCKING(refusers[self])) -> resign_to_drop() }
-  :: atomic { !HAS(restarted, self) && COUNT(restarted) < MAX_RESTART_COUNT ->
+  :: atomic { HAS(RESTARTING_NODES & ~restarted, self) && COUNT(restarted) < MAX_RESTART_COUNT ->
               if
               :: HAS(SITE_OF(0), self) -> roll_back()
               :: true
               fi;
               d_step { note_commits_at_restart(); restart() } }
-  :: d_step { role[self] == RECOVERING && IS_BLOCKING(supporters[self]) -> complete_recovery() }
+  :: d_step { role[self] == RECOVERING && HAS_ENOUGH_REPLIES -> complete_recovery() }
   od
 }
 

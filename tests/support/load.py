@@ -6,7 +6,7 @@ import os
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from types import TracebackType
-from typing import Optional
+from typing import Container, Optional
 
 import psycopg
 
@@ -41,7 +41,9 @@ def wait_for_jobs(node: Node) -> None:
 class FailoverClient:
     """Runs statements on one node, and moves to the next after an error that allows a retry."""
 
-    def __init__(self, nodes: list[Node], is_abandoned: threading.Event) -> None:
+    def __init__(self, nodes: list[Node], is_abandoned: threading.Event,
+                 retryable_sqlstates: Container[Optional[str]] = RETRYABLE_SQLSTATES) -> None:
+        self._retryable_sqlstates = retryable_sqlstates
         self._nodes = itertools.cycle(nodes)
         self._is_abandoned = is_abandoned
         self._connection: Optional[Connection] = None
@@ -54,7 +56,7 @@ class FailoverClient:
                 return self._connection.execute(statement, parameters).fetchall()[0][0]
             except psycopg.Error as error:
                 self.close()
-                if error.sqlstate not in RETRYABLE_SQLSTATES or self._is_abandoned.wait(0.02):
+                if error.sqlstate not in self._retryable_sqlstates or self._is_abandoned.wait(0.02):
                     raise
 
     def close(self) -> None:
@@ -98,9 +100,13 @@ class Load:
             self._executor.shutdown(wait=False)
 
     def write_megabytes(self, count: int) -> None:
-        """Adds count incompressible rows of 1 MiB to the table `padding`."""
+        """Adds count incompressible rows of 1 MiB to the table `padding`, through the first node.
+
+        Any error but a busy refusal fails the test.
+        """
         statement = "INSERT INTO padding VALUES (%b) RETURNING rowid WITH (request_id = %s)"
-        with contextlib.closing(FailoverClient(self._cluster.nodes, self._is_abandoned)) as client:
+        client = FailoverClient(self._cluster.nodes[:1], self._is_abandoned, {"53000"})
+        with contextlib.closing(client):
             for _ in range(count):
                 self._padding_count += 1
                 request_id = f"padding-{self._padding_count}"

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "tools/bench/scenario.h"
+#include "tools/bench/slow_disk.h"
 
 namespace quorate::bench {
 namespace {
@@ -8,6 +9,7 @@ namespace {
 using enum Scenario::Requirement;
 
 constexpr double kSteadySeconds = 5;
+constexpr auto kSlowFlushDelay = std::chrono::milliseconds(250);
 constexpr auto kCatchUpTimeout = std::chrono::minutes(10);
 
 // Whether `node` follows the master, and is less than a quarter of a second of load behind it.
@@ -109,20 +111,30 @@ void play_demo(Run& run) {
 }
 
 void play_node_loss(Run& run) {
-  using Fault = std::tuple<const char*, ClusterAction, ClusterAction>;
+  using NodeAction = std::function<void(const std::string&)>;
+  dev::LocalCluster& cluster = run.get_cluster();
   std::vector<const Phase*> phases;
-  for (const auto& [verb, fault, repair] :
-       {Fault("kill", &dev::LocalCluster::kill, &dev::LocalCluster::start),
-        Fault("pause", &dev::LocalCluster::pause, &dev::LocalCluster::resume)}) {
+  const auto hold_fault = [&](const char* name, const NodeAction& inject, const NodeAction& repair) {
     run.hold_transition("steady", run.get_rate(), kSteadySeconds);
     const std::string node = find_near_follower(run).name;
-    phases.push_back(&run.begin_phase(fmt::format("{} {}", verb, node), run.get_rate()));
-    (run.get_cluster().*fault)(node);
+    phases.push_back(&run.begin_phase(fmt::format("{} {}", name, node), run.get_rate()));
+    inject(node);
     sleep_for_seconds(run.get_seconds(15));
     run.hold_transition("restore " + node, run.get_rate(), 0);
-    (run.get_cluster().*repair)(node);
+    repair(node);
     wait_for_catch_up(run, node);
-  }
+  };
+  hold_fault("kill", std::bind_front(&dev::LocalCluster::kill, &cluster),
+             std::bind_front(&dev::LocalCluster::start, &cluster));
+  hold_fault("pause", std::bind_front(&dev::LocalCluster::pause, &cluster),
+             std::bind_front(&dev::LocalCluster::resume, &cluster));
+  std::optional<SlowDisk> slow_disk;
+  hold_fault(
+      "slow disk",
+      [&](const std::string& node) {
+        slow_disk.emplace(cluster.get_process_id(node).value(), kSlowFlushDelay);
+      },
+      [&](const std::string&) { slow_disk.reset(); });
   run.finish();
   for (const Phase* phase : phases) {
     run.expect_at_most(phase->name + ": longest gap", get_longest_gap_ms(*phase), 100, "ms");
@@ -191,7 +203,7 @@ std::vector<Scenario> get_fault_scenarios() {
   return {
       {"demo", "burst, then SIGKILL and restart of the master's site", kLocalQuorate, play_demo},
       {"site-loss", "The master's site drops all packets, --trials times", kLocalQuorate, play_site_loss},
-      {"node-loss", "A near follower is killed, then paused", kLocalQuorate, play_node_loss},
+      {"node-loss", "A near follower is killed, paused, then on a slow disk", kLocalQuorate, play_node_loss},
       {"rolling-restart", "SIGTERM and restart of each node in turn", kLocalQuorate, play_rolling_restart},
       {"crash-all", "SIGKILL and restart of all nodes", kLocalQuorate, play_crash_all},
       {"catch-up", "A site returns after 2 minutes, then a wiped node", kLocalQuorate, play_catch_up},
