@@ -17,7 +17,8 @@ Engine::Engine(FileSystem& file_system, Options options)
       replica_(file_system,
                {options_.directory, options_.page_cache_bytes, options_.record_cache_bytes,
                 [this](Index index, const auto& pending_jobs) { report_applied(index, pending_jobs); }}),
-      replayer_(replica_, origin_,
+      crashes_(file_system, options_.directory),
+      replayer_(replica_, crashes_, origin_,
                 {[this](ExecutedBatch executed) { push_event(Replayed{std::move(executed)}); },
                  [this](Replayer::Refusal refusal) { push_event(std::move(refusal)); }}) {}
 
@@ -28,7 +29,12 @@ Engine::~Engine() {
 }
 
 std::vector<Engine::Event> Engine::take_events() {
-  return events_.take_all();
+  std::vector<Event> events = events_.take_all();
+  for (const Event& event : events) {
+    const auto* refusal = std::get_if<Replayer::Refusal>(&event);
+    if (refusal != nullptr && refusal->has_crashed) mark_irreproducible(refusal->command);
+  }
+  return events;
 }
 
 void Engine::poll() {

@@ -62,6 +62,7 @@ class Engine {
   std::mutex master_mutex_;  // The apply thread reads `master_`.
   std::unique_ptr<Master> master_;
   Replica replica_;
+  const CrashHistory crashes_;
   Replayer replayer_;
 };
 

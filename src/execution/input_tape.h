@@ -51,7 +51,9 @@ class RecordingEnvironment final : public EntryEnvironment {
                                             size_t max_count) override;
 
   const std::string& get_inputs() const { return inputs_; }
-  const ResourceSet& get_read_set() const { return read_set_; }
+  void add_read_set_to(ResourceSet& read_set) const {
+    read_set.insert(read_set.end(), read_set_.begin(), read_set_.end());
+  }
 
  private:
   int64_t get_last_drawn_value(std::string_view name, int64_t count) override;

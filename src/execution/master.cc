@@ -1,7 +1,10 @@
 #include "execution/master.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/limits.h"
 #include "base/metrics.h"
+#include "execution/crash_guard.h"
 #include "execution/interrupt_errors.h"
 #include "execution/long_task.h"
 
@@ -18,6 +21,10 @@ constexpr int kConflictsBeforeReservation = 4;
 constexpr int kConflictsBeforeExclusion = 8;
 // A task this long reserves after its first conflict.
 constexpr Duration kLongAttemptDuration = std::chrono::milliseconds(2);
+
+// Before a crashed master restarts: for the failure to commit, and for the reply to a client of this node.
+constexpr Duration kCrashCommitTimeout = std::chrono::seconds(1);
+constexpr Duration kCrashPollInterval = std::chrono::milliseconds(20);
 
 constexpr uint64_t kAttemptsPerAdaptation = 256;
 constexpr uint64_t kSampledTaskInterval = 16;
@@ -162,9 +169,8 @@ Master::Progress Master::run_attempt(Run& run) {
   check();
   ReusableInputs reusable_inputs = task.long_task ? task.long_task->reusable_inputs : ReusableInputs{};
   RecordingEnvironment environment(replica_.get_records(), reusable_inputs, check);
-  Attempt attempt(replica_.get_pages(), work, environment, replica_.get_max_overlay_bytes());
-  const ResourceSet& records_read = environment.get_read_set();
-  attempt.read_set.insert(attempt.read_set.end(), records_read.begin(), records_read.end());
+  Attempt attempt = execute_work(task, work, environment);
+  environment.add_read_set_to(attempt.read_set);
 
   if (attempt.read_set.size() + attempt.write_set.size() >= kLongTaskResourceCount) start_long_task(task);
   if (task.long_task) {
@@ -176,6 +182,43 @@ Master::Progress Master::run_attempt(Run& run) {
     }
   }
   return sequence_attempt(run, attempt, environment.get_inputs(), started_at);
+}
+
+Attempt Master::execute_work(const Task& task, const Work& work, RecordingEnvironment& environment) {
+  const auto on_crash = [&](const Error& error) { fail_crashed_task(task, error); };
+  const CrashGuard guard(on_crash);
+  try {
+    return {replica_.get_pages(), work, environment, replica_.get_max_overlay_bytes()};
+  } catch (const SqlException&) {
+    throw;
+  } catch (const std::exception& exception) {
+    if (is_failure(work) || !is_failure_of_work(exception)) throw;
+    spdlog::error("{} {} fails: {}", task.is_job() ? "job" : "command", task.id.number, exception.what());
+    throw SqlException(make_crash_error(exception.what()));
+  }
+}
+
+// With the failure in the log, no later master executes the task.
+void Master::fail_crashed_task(const Task& task, const Error& error) {
+  spdlog::critical("{} {} fails: {}", task.is_job() ? "job" : "command", task.id.number, error.message);
+  Task failure{.id = task.id, .reservation_ticket = 1};  // No reservation is older.
+  replace_with_failure(failure, error);
+  const auto ignore_interrupts = [] {};
+  for (bool is_sequenced = false; !is_sequenced;) {
+    ReusableInputs reusable_inputs;
+    RecordingEnvironment environment(replica_.get_records(), reusable_inputs, ignore_interrupts);
+    Attempt attempt(replica_.get_pages(), decode<Work>(failure.work), environment,
+                    replica_.get_max_overlay_bytes());
+    environment.add_read_set_to(attempt.read_set);
+    is_sequenced =
+        sequencer_.sequence(failure, environment.get_inputs(), attempt) == Sequencer::Verdict::kValid;
+  }
+  const Index index = replica_.get_installed_index();
+  const TimePoint deadline = Clock::now() + kCrashCommitTimeout;
+  for (bool is_applied = false; !is_applied && Clock::now() < deadline;) {
+    is_applied = replica_.get_applied_index() >= index;
+    std::this_thread::sleep_for(kCrashPollInterval);
+  }
 }
 
 Master::Progress Master::sequence_attempt(Run& run, Attempt& attempt, std::string_view inputs,

@@ -55,6 +55,8 @@ class Master {
   bool run_task();
   Progress execute_until_sequenced(Run& run);
   Progress run_attempt(Run& run);
+  Attempt execute_work(const Task& task, const Work& work, RecordingEnvironment& environment);
+  void fail_crashed_task(const Task& task, const Error& error);
   Progress sequence_attempt(Run& run, Attempt& attempt, std::string_view inputs, TimePoint started_at);
   static Progress block_task(Run& run, const Attempt& attempt);
   void reserve_after_conflict(Run& run, const Attempt& attempt, Duration execution_time);

@@ -2,6 +2,7 @@
 
 #include "base/metrics.h"
 #include "execution/command_queue.h"
+#include "execution/replay_work.h"
 
 namespace quorate::execution {
 namespace {
@@ -14,6 +15,7 @@ struct Preparer::Preparation {
   SharedBytes buffer;  // Backs `work` and `inputs`.
   std::string_view work;
   std::string_view inputs;
+  LogPosition position;  // Of the announcement.
   std::atomic<bool> is_cancelled = false;
 
   // Guarded by the preparer's mutex.
@@ -22,8 +24,9 @@ struct Preparer::Preparation {
   std::unique_ptr<Attempt> attempt;
 };
 
-Preparer::Preparer(Replica& replica)
+Preparer::Preparer(Replica& replica, const CrashHistory& crashes)
     : replica_(replica),
+      crashes_(crashes),
       workers_({.thread_name = "prepare",
                 .max_thread_count = CommandQueue::kMaxRunningCount,
                 .concurrency = get_default_concurrency(),
@@ -56,7 +59,9 @@ std::vector<std::shared_ptr<Preparer::Preparation>> Preparer::match_entries(Term
   return preparations;
 }
 
-void Preparer::start(const std::shared_ptr<Preparation>& preparation) {
+void Preparer::start(const std::shared_ptr<Preparation>& preparation, LogPosition position) {
+  if (crashes_.count_crashes(position) > 0) return;
+  preparation->position = position;
   {
     const std::lock_guard lock(mutex_);
     queue_.emplace_back(preparation);
@@ -128,13 +133,9 @@ std::unique_ptr<Attempt> Preparer::execute_preparation(const Preparation& prepar
   };
   ReplayingEnvironment environment(preparation.inputs, limits::kMaxWorkingMemoryBytes, check_interrupt);
   try {
-    return std::make_unique<Attempt>(replica_.get_pages(), decode<Work>(preparation.work), environment,
-                                     replica_.get_max_overlay_bytes());
+    return replay_work(replica_, crashes_, preparation.position, preparation.work, environment,
+                       replica_.get_max_overlay_bytes());
   } catch (const AttemptAbandoned&) {
-    return nullptr;
-  } catch (const DecodeError&) {
-    return nullptr;
-  } catch (const SqlException&) {
     return nullptr;
   }
 }

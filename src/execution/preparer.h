@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 
+#include "execution/crash_history.h"
 #include "execution/replica.h"
 #include "execution/worker_pool.h"
 
@@ -16,13 +17,13 @@ class Preparer {
  public:
   struct Preparation;
 
-  explicit Preparer(Replica& replica);
+  Preparer(Replica& replica, const CrashHistory& crashes);
 
   // Takes each batch in log order. Returns for each entry the preparation that it announces or can use, or
   // null. The vector is empty if all would be null.
   std::vector<std::shared_ptr<Preparation>> match_entries(Term term, const DecodedPayload& payload);
-  // Call when the announcement is installed.
-  void start(const std::shared_ptr<Preparation>& preparation);
+  // Call when the announcement at `position` is installed.
+  void start(const std::shared_ptr<Preparation>& preparation, LogPosition position);
   // Returns null if there is none. Waits for a running attempt, and throws AttemptAbandoned if
   // `calling_pool` pauses meanwhile. Only the thread that installs may call it.
   std::unique_ptr<Attempt> take_valid_attempt(Preparation& preparation, const WorkerPool& calling_pool);
@@ -37,6 +38,7 @@ class Preparer {
   std::unique_ptr<Attempt> execute_preparation(const Preparation& preparation);
 
   Replica& replica_;
+  const CrashHistory& crashes_;
   Term term_;
   std::map<CommandId, std::shared_ptr<Preparation>> unmatched_;
 

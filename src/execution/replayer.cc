@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/metrics.h"
+#include "execution/replay_work.h"
 
 namespace quorate::execution {
 namespace {
@@ -14,16 +15,19 @@ constexpr size_t kMaxDecodedBytes = 4 * kMiB;
 constexpr size_t kMaxThreadCount = 48;
 constexpr size_t kEntriesPerWorker = 32;
 constexpr size_t kStartableEntriesPerWorker = 2;
+// One crash may be an accident, and a refusal can cost a snapshot.
+constexpr int kCrashesBeforeRefusal = 2;
 // Only the master applies limits: whatever it finished, followers must finish.
 constexpr size_t kNoLimit = std::numeric_limits<size_t>::max();
 
 }  // namespace
 
-Replayer::Replayer(Replica& replica, OriginId origin, Handlers handlers)
+Replayer::Replayer(Replica& replica, const CrashHistory& crashes, OriginId origin, Handlers handlers)
     : replica_(replica),
+      crashes_(crashes),
       origin_(origin),
       handlers_(std::move(handlers)),
-      preparer_(replica),
+      preparer_(replica, crashes),
       workers_({.thread_name = "replay",
                 .max_thread_count = kMaxThreadCount,
                 .concurrency = get_default_concurrency(),
@@ -152,7 +156,7 @@ void Replayer::execute_slot(Slot& slot, Lock& lock) {
   lock.unlock();
   Slot::State state = Slot::State::kFinished;
   try {
-    slot.attempt = execute_entry(slot.entry);
+    slot.attempt = execute_entry(slot);
   } catch (const AttemptAbandoned&) {
     state = Slot::State::kWaiting;
   }
@@ -162,19 +166,20 @@ void Replayer::execute_slot(Slot& slot, Lock& lock) {
   finished_bytes_ += slot.attempt_bytes;
 }
 
-std::unique_ptr<Attempt> Replayer::execute_entry(const Entry& entry) {
+std::unique_ptr<Attempt> Replayer::execute_entry(const Slot& slot) {
+  if (has_crashed_repeatedly(slot)) return nullptr;
   const auto check_interrupt = [&] {
     if (workers_.is_paused()) throw AttemptAbandoned();
   };
-  ReplayingEnvironment environment(entry.inputs, kNoLimit, check_interrupt);
-  try {
-    auto attempt =
-        std::make_unique<Attempt>(replica_.get_pages(), decode<Work>(entry.work), environment, kNoLimit);
-    if (entry.id.origin != origin_) attempt->result = {};
-    return attempt;
-  } catch (const DecodeError&) {
-    return nullptr;
-  }
+  ReplayingEnvironment environment(slot.entry.inputs, kNoLimit, check_interrupt);
+  std::unique_ptr<Attempt> attempt =
+      replay_work(replica_, crashes_, slot.get_position(), slot.entry.work, environment, kNoLimit);
+  if (attempt && slot.entry.id.origin != origin_) attempt->result = {};
+  return attempt;
+}
+
+bool Replayer::has_crashed_repeatedly(const Slot& slot) const {
+  return crashes_.count_crashes(slot.get_position()) >= kCrashesBeforeRefusal;
 }
 
 void Replayer::install_finished_slots(Lock& lock) {
@@ -211,12 +216,12 @@ Replayer::Outcome Replayer::install_slot(Slot& slot) {
 std::unique_ptr<Attempt> Replayer::take_valid_attempt(Slot& slot) {
   static auto& conflict_count =
       metrics::get_counter("quorate_replay_conflicts_total", "Replayed entries that were executed again");
-  if (slot.entry.id == kAnnouncementId) return execute_entry(slot.entry);
+  if (slot.entry.id == kAnnouncementId) return execute_entry(slot);
   std::unique_ptr<Attempt> attempt =
       slot.preparation ? preparer_.take_valid_attempt(*slot.preparation, workers_) : std::move(slot.attempt);
   if (attempt && replica_.is_valid(*attempt)) return attempt;
   conflict_count.Increment();
-  return execute_entry(slot.entry);
+  return execute_entry(slot);
 }
 
 Replayer::Outcome Replayer::install_entry(Slot& slot) {
@@ -227,11 +232,12 @@ Replayer::Outcome Replayer::install_entry(Slot& slot) {
     return Outcome::kAbandoned;
   }
   if (!attempt || attempt->digest != slot.entry.digest) {
-    handlers_.on_refused({slot.batch->executed.batch, slot.index, slot.entry.id});
+    handlers_.on_refused(
+        {slot.batch->executed.batch, slot.index, slot.entry.id, has_crashed_repeatedly(slot)});
     return Outcome::kRefused;
   }
   replica_.install(*attempt);
-  if (slot.entry.id == kAnnouncementId) preparer_.start(slot.preparation);
+  if (slot.entry.id == kAnnouncementId) preparer_.start(slot.preparation, slot.get_position());
   ExecutedBatch& executed = slot.batch->executed;
   if (slot.entry.id.origin == origin_) {
     executed.own_results.push_back({slot.entry.id.number, slot.index, std::move(attempt->result)});

@@ -14,11 +14,12 @@ namespace quorate::execution {
 // One thread at a time calls the methods.
 class Replayer {
  public:
-  // An entry that gave another digest than the master's.
+  // An entry that gave another digest than the master's, or whose execution failed.
   struct Refusal {
     Batch batch;
     Index index;
     CommandId command;
+    bool has_crashed = false;  // It crashed earlier runs of this node, and was not executed again.
   };
 
   // Called on worker threads, in log order.
@@ -28,7 +29,7 @@ class Replayer {
     std::function<void(Refusal)> on_refused;
   };
 
-  Replayer(Replica& replica, OriginId origin, Handlers handlers);
+  Replayer(Replica& replica, const CrashHistory& crashes, OriginId origin, Handlers handlers);
 
   // `batch` follows the last one pushed, or the installed index if all are installed.
   void push(Batch batch);
@@ -59,6 +60,8 @@ class Replayer {
     std::unique_ptr<Attempt> attempt;  // If null once finished, installation executes the entry.
     // What the entry announces, or what an earlier entry announced of it.
     std::shared_ptr<Preparer::Preparation> preparation;
+
+    LogPosition get_position() const { return {index, batch->executed.batch.term}; }
   };
   enum class Outcome { kInstalled, kRefused, kAbandoned };
   using Lock = std::unique_lock<AdaptiveMutex>;
@@ -70,7 +73,8 @@ class Replayer {
   bool can_start(const Slot& slot) const;
   void decode_batch(Lock& lock);
   void execute_slot(Slot& slot, Lock& lock);
-  std::unique_ptr<Attempt> execute_entry(const Entry& entry);
+  std::unique_ptr<Attempt> execute_entry(const Slot& slot);
+  bool has_crashed_repeatedly(const Slot& slot) const;
   void install_finished_slots(Lock& lock);
   Outcome install_slot(Slot& slot);
   std::unique_ptr<Attempt> take_valid_attempt(Slot& slot);
@@ -78,6 +82,7 @@ class Replayer {
   void release_slot(const Slot& slot);
 
   Replica& replica_;
+  const CrashHistory& crashes_;
   const OriginId origin_;
   const Handlers handlers_;
 

@@ -1,6 +1,7 @@
 #include "node/node.h"
 
 #include "base/thread.h"
+#include "execution/crash_guard.h"
 #include "node/failure_handler.h"
 #include "node/runtime.h"
 
@@ -14,6 +15,7 @@ Node::Node(const ClusterConfig& config, const std::string& node_name,
     handle_node_failure(error, *directory_, on_restart_required);
   };
   set_fatal_error_handler(handle_failure);
+  execution::install_crash_handler();
   try {
     runtime_ = std::make_unique<Runtime>(config, node_name, *directory_, std::move(on_restart_required));
   } catch (const StorageError& error) {

@@ -1,0 +1,27 @@
+#include "execution/crash_history.h"
+
+#include "base/codec.h"
+
+namespace quorate::execution {
+namespace {
+
+constexpr uint32_t kFormatVersion = 1;
+constexpr size_t kMaxPositionCount = 16;
+
+}  // namespace
+
+CrashHistory::CrashHistory(FileSystem& file_system, const std::filesystem::path& directory)
+    : file_system_(file_system), path_(directory / "crashes") {
+  if (const auto stored = read_checked_file(file_system_, path_, kFormatVersion)) {
+    positions_ = decode<std::vector<LogPosition>>(*stored);
+  }
+}
+
+void CrashHistory::record_crash(LogPosition position) const {
+  std::vector<LogPosition> positions = positions_;
+  if (positions.size() == kMaxPositionCount) positions.erase(positions.begin());
+  positions.push_back(position);
+  write_checked_file(file_system_, path_, kFormatVersion, encode(positions));
+}
+
+}  // namespace quorate::execution

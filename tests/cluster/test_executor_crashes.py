@@ -1,0 +1,116 @@
+"""Work that crashes its executor fails alone. No SQL is known to do so, so a signal stands for the crash."""
+
+import contextlib
+import ctypes
+import os
+import signal
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from support.load import FailoverClient, Load
+from support.sql import ENDLESS_QUERY, expect_sqlstate, make_series
+from support.waiting import wait_until
+
+SCHEMA = f"""
+CREATE TABLE results (value INTEGER);
+CREATE PROCEDURE run_endless() AS $$ INSERT INTO results {ENDLESS_QUERY}; $$;
+CREATE PROCEDURE run_long() AS $$ INSERT INTO results SELECT max(i) FROM ({make_series(8_000_000)}); $$;
+"""
+POLL_INTERVAL_S = 0.02
+CRASH_AFTER_CPU_S = 0.3
+
+
+def find_running_threads(process_id, thread_names):
+    """Returns the CPU seconds of each such thread that is runnable, by thread ID."""
+    cpu_seconds = {}
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # The process is restarting.
+        for path in Path(f"/proc/{process_id}/task").glob("*/stat"):
+            thread_id, name, state, *fields = path.read_text().split()
+            if name.strip("()") in thread_names and state == "R":
+                cpu_seconds[int(thread_id)] = int(fields[10]) / os.sysconf("SC_CLK_TCK")
+    return cpu_seconds
+
+
+@contextlib.contextmanager
+def crash_long_executions(cluster, nodes, *thread_names):
+    """Sends SIGSEGV to each thread of the nodes that has one of the names and computes without a break."""
+    process_ids = [cluster.get_process_id(node) for node in nodes]
+    is_stopping = threading.Event()
+
+    def send_signals():
+        start_seconds = {}
+        while not is_stopping.wait(POLL_INTERVAL_S):
+            running = {(process_id, thread_id): seconds for process_id in process_ids
+                       for thread_id, seconds in find_running_threads(process_id, thread_names).items()}
+            start_seconds = {thread: start_seconds.get(thread, now) for thread, now in running.items()}
+            for thread, seconds in running.items():
+                if seconds - start_seconds[thread] >= CRASH_AFTER_CPU_S:
+                    ctypes.CDLL(None).tgkill(*thread, signal.SIGSEGV)
+
+    with ThreadPoolExecutor() as executor:
+        sender = executor.submit(send_signals)
+        try:
+            yield
+        finally:
+            is_stopping.set()
+            sender.result()
+
+
+def count_crashes(*nodes):
+    return sum(node.read_log().count("restarting after a failure: the command crashed") for node in nodes)
+
+
+def wait_for_job(cluster, job_id):
+    with contextlib.closing(FailoverClient(cluster.nodes, threading.Event())) as client:
+        return wait_until(lambda: client.fetch_value("SELECT nullif(job_state(%s), 'pending')", job_id),
+                          f"job {job_id} has ended", timeout_s=120)
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    cluster = start_cluster("--layout", "1,1,1", "--preferred-master-site", "a")
+    cluster.wait_for_master_in("a").query(SCHEMA)
+    return cluster
+
+
+def test_job_crashes_only_one_master(cluster):
+    with Load(cluster) as load, crash_long_executions(cluster, cluster.nodes, "execute"):
+        ((job_id,),) = cluster.get_node("c1").query("SELECT enqueue('run_endless')")
+        assert wait_for_job(cluster, job_id) == "failed"
+        wait_until(lambda: count_crashes(*cluster.nodes), "the master restarts")
+        load.wait_for_progress()
+    ((error,),) = cluster.query_replicas("SELECT error FROM quorate_jobs")
+    assert "crashed its executor: Segmentation fault" in error
+    assert count_crashes(*cluster.nodes) == 1
+
+
+@pytest.mark.parametrize("origin_name", ["a1", "c1"])
+def test_command_crashes_only_one_master(cluster, origin_name):
+    with Load(cluster) as load, crash_long_executions(cluster, cluster.nodes, "execute"):
+        with expect_sqlstate("XX000"):
+            cluster.get_node(origin_name).query("CALL run_endless()")
+        wait_until(lambda: count_crashes(*cluster.nodes), "the master restarts")
+        load.wait_for_progress()
+    assert count_crashes(*cluster.nodes) == 1
+
+
+def test_follower_that_keeps_crashing_on_an_entry_takes_a_snapshot(cluster):
+    cluster.allows_divergence = True
+    follower = cluster.get_node("c1")
+    with Load(cluster), crash_long_executions(cluster, [follower], "replay", "prepare"):
+        cluster.get_node("a1").query("CALL run_long()")
+        wait_until(lambda: "received a snapshot" in follower.read_log(), "the follower takes a snapshot")
+    assert cluster.query_replicas("SELECT count(*) FROM results") == [(1,)]
+
+
+def test_job_that_crashes_every_follower_does_not_block_the_log(cluster):
+    cluster.allows_divergence = True
+    with Load(cluster) as load, crash_long_executions(cluster, cluster.nodes, "replay", "prepare"):
+        ((job_id,),) = cluster.get_node("a1").query("SELECT enqueue('run_long')")
+        state = wait_for_job(cluster, job_id)
+        load.wait_for_progress()
+    assert count_crashes(*cluster.nodes) >= 2
+    assert cluster.query_replicas("SELECT count(*) FROM results") == [(int(state == "committed"),)]
