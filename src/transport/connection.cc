@@ -13,7 +13,6 @@ namespace asio = boost::asio;
 using boost::system::error_code;
 
 constexpr auto kStallDuration = std::chrono::milliseconds(200);
-constexpr auto kMaxUnqueuedDelay = std::chrono::milliseconds(8);
 
 }  // namespace
 
@@ -38,6 +37,7 @@ void Connection::start_as_server() {
 
 void Connection::close() {
   observer_ = nullptr;
+  redundant_path_.reset();
   // A reset discards what the kernel has queued, which would compete with the replacement connection.
   error_code error;
   if (last_progress_time_ + kStallDuration < Clock::now()) {
@@ -46,23 +46,30 @@ void Connection::close() {
   std::ignore = stream_.next_layer().close(error);
 }
 
+void Connection::open_redundant_path(std::shared_ptr<DatagramSocket> socket) {
+  redundant_path_.emplace(std::move(socket), *stream_.native_handle(), [this](const Datagram& datagram) {
+    shared_from_this()->receive_datagram(datagram);
+  });
+}
+
 bool Connection::poll_stall(TimePoint now) {
+  // Most connections are idle, and need no system call.
+  is_sample_current_ =
+      std::exchange(has_written_since_sample_, false) || !sample_.is_idle || !is_authenticated_;
+  if (is_sample_current_) sample_ = sample_connection(stream_.next_layer().native_handle());
   // One sample could fall within the repair of a single lost packet on an idle connection.
-  if (!is_unacknowledged_for(stream_.next_layer().native_handle(), kStallDuration / 4)) {
-    last_progress_time_ = now;
-  }
+  if (sample_.silence < kStallDuration / 4) last_progress_time_ = now;
   return now - last_progress_time_ >= kStallDuration;
 }
 
-void Connection::prevent_congestion_probe(TimePoint now) {
-  const int descriptor = stream_.next_layer().native_handle();
-  const Duration round_trip = get_round_trip(descriptor);
-  min_round_trip_ = std::min(min_round_trip_, round_trip);
-  const bool has_queue = round_trip - min_round_trip_ > kMaxUnqueuedDelay;
-  const Duration interval = has_queue ? kCongestionControlRestartInterval : kUnqueuedRestartInterval;
+void Connection::tune_for_latency(TimePoint now, uint16_t peer_port) {
+  if (!is_sample_current_) return;
+  if (redundant_path_) redundant_path_->add_sample(sample_, {remote_endpoint_.address(), peer_port}, now);
+  const Duration interval =
+      sample_.has_queue() ? kCongestionControlRestartInterval : kUnqueuedRestartInterval;
   if (now - congestion_control_start_time_ < interval) return;
   congestion_control_start_time_ = now;
-  restart_congestion_control(descriptor);
+  restart_congestion_control(stream_.next_layer().native_handle());
 }
 
 void Connection::start_handshake(asio::ssl::stream_base::handshake_type role) {
@@ -77,20 +84,35 @@ void Connection::start_handshake(asio::ssl::stream_base::handshake_type role) {
 }
 
 void Connection::read_messages() {
-  const std::span<char> space = receive_buffer_.prepare_space();
-  stream_.async_read_some(asio::buffer(space.data(), space.size()),
-                          [self = shared_from_this()](const error_code& error, size_t byte_count) {
-                            if (!self->check_result(error)) return;
-                            self->receive_buffer_.commit_bytes(byte_count);
-                            self->deliver_messages();
-                            if (self->observer_ != nullptr) self->read_messages();
-                          });
+  stream_.async_read_some(
+      asio::buffer(record_), [self = shared_from_this()](const error_code& error, size_t byte_count) {
+        if (!self->check_result(error)) return;
+        const size_t known_bytes = std::min(self->delivered_offset_ - self->read_offset_, byte_count);
+        self->read_offset_ += byte_count;
+        self->deliver_bytes(std::string_view(self->record_.data(), byte_count).substr(known_bytes));
+        self->deliver_copied_bytes();
+        if (self->observer_ != nullptr) self->read_messages();
+      });
 }
 
-void Connection::deliver_messages() {
+void Connection::receive_datagram(const Datagram& datagram) {
+  if (redundant_path_) redundant_path_->add_datagram(datagram, delivered_offset_);
+  deliver_copied_bytes();
+}
+
+void Connection::deliver_copied_bytes() {
+  while (redundant_path_) {
+    const std::string bytes = redundant_path_->take_bytes(delivered_offset_);
+    if (bytes.empty()) return;
+    deliver_bytes(bytes);
+  }
+}
+
+void Connection::deliver_bytes(std::string_view bytes) {
+  delivered_offset_ += bytes.size();
   try {
     while (observer_ != nullptr) {
-      const std::optional<std::string_view> message = receive_buffer_.pop_message();
+      const std::optional<std::string_view> message = receive_buffer_.read_message(bytes);
       if (!message) return;
       observer_->handle_message(*this, *message);
     }
@@ -115,6 +137,9 @@ void Connection::write_next_chunk() {
                     [self = shared_from_this()](const error_code& error, size_t) {
                       if (self->check_result(error)) self->write_next_chunk();
                     });
+  if (redundant_path_) redundant_path_->send_copy(written_offset_, chunk);
+  written_offset_ += chunk.size();
+  has_written_since_sample_ = true;
 }
 
 bool Connection::check_result(const error_code& error) {

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "transport/framing.h"
+#include "transport/redundant_path.h"
 
 namespace quorate::transport {
 
@@ -53,15 +54,20 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool is_authenticated() const { return is_authenticated_; }
   size_t get_queued_bytes() const { return send_queue_.get_byte_count(); }
 
+  // Requires authentication. Takes the stream's bytes from datagrams too, if those arrive first.
+  void open_redundant_path(std::shared_ptr<DatagramSocket> socket);
+
   // Call periodically. Returns whether the path has stopped delivering packets.
   bool poll_stall(TimePoint now);
-  // Call periodically on a connection whose latency matters.
-  void prevent_congestion_probe(TimePoint now);
+  // Call after poll_stall on a connection with a redundant path. `peer_port` is the peer's listening port.
+  void tune_for_latency(TimePoint now, uint16_t peer_port);
 
  private:
   void start_handshake(boost::asio::ssl::stream_base::handshake_type role);
   void read_messages();
-  void deliver_messages();
+  void receive_datagram(const Datagram& datagram);
+  void deliver_copied_bytes();
+  void deliver_bytes(std::string_view bytes);
   void schedule_write();
   void write_next_chunk();
   // Returns whether the connection is still open after an operation that ended with `error`.
@@ -74,12 +80,21 @@ class Connection : public std::enable_shared_from_this<Connection> {
   const TimePoint creation_time_ = Clock::now();
   TimePoint last_progress_time_ = creation_time_;
   TimePoint congestion_control_start_time_ = creation_time_;
-  Duration min_round_trip_ = Duration::max();
+  TcpSample sample_;  // The latest.
+  bool has_written_since_sample_ = true;
+  bool is_sample_current_ = false;
   bool is_connected_ = false;
   bool is_authenticated_ = false;
   bool is_writing_ = false;
   SendQueue send_queue_;
   ReceiveBuffer receive_buffer_;
+  std::array<char, SSL3_RT_MAX_PLAIN_LENGTH> record_{};
+  std::optional<RedundantPath> redundant_path_;
+
+  // Positions in the streams of plaintext.
+  uint64_t written_offset_ = 0;
+  uint64_t read_offset_ = 0;
+  uint64_t delivered_offset_ = 0;  // Past read_offset_ while datagrams are ahead of TCP.
 };
 
 // Closes its connection on destruction, so that the observer is never called after it.

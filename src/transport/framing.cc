@@ -16,6 +16,25 @@ using SizePrefix = boost::endian::little_uint32_buf_t;
 // Larger chunks would save no system calls, and growing one copies it.
 constexpr size_t kChunkBytes = 64 * kKiB;
 
+// Returns the size of the frame that `bytes` start with, or of its prefix while that is incomplete.
+size_t get_frame_bytes(std::string_view bytes) {
+  SizePrefix prefix{};
+  if (bytes.size() < sizeof prefix) return sizeof prefix;
+  std::memcpy(prefix.data(), bytes.data(), sizeof prefix);
+  if (prefix.value() > limits::kMaxPeerMessageBytes) {
+    throw DecodeError(fmt::format("a message of {} bytes exceeds the limit of {}", prefix.value(),
+                                  limits::kMaxPeerMessageBytes));
+  }
+  return sizeof prefix + prefix.value();
+}
+
+// Removes up to `max_bytes` from the start of `bytes`, and returns them.
+std::string_view take_prefix(std::string_view& bytes, size_t max_bytes) {
+  const std::string_view prefix = bytes.substr(0, max_bytes);
+  bytes.remove_prefix(prefix.size());
+  return prefix;
+}
+
 }  // namespace
 
 void SendQueue::push_message(std::string_view message) {
@@ -51,37 +70,22 @@ void SendQueue::seal_open_chunk() {
   sealed_chunks_.push_back(std::make_shared<const std::string>(std::exchange(open_chunk_, {})));
 }
 
-std::span<char> ReceiveBuffer::prepare_space() {
-  const size_t capacity = std::max(kChunkBytes, get_frame_bytes());
-  if (capacity != capacity_) {
-    auto data = std::make_unique_for_overwrite<char[]>(capacity);
-    std::copy(data_.get() + begin_, data_.get() + end_, data.get());
-    data_ = std::move(data);
-    capacity_ = capacity;
-  } else if (begin_ != 0) {
-    std::copy(data_.get() + begin_, data_.get() + end_, data_.get());
+std::optional<std::string_view> ReceiveBuffer::read_message(std::string_view& input) {
+  if (std::exchange(is_frame_complete_, false)) {
+    partial_frame_.clear();
+    if (partial_frame_.capacity() > 2 * kChunkBytes) partial_frame_.shrink_to_fit();
   }
-  end_ -= std::exchange(begin_, 0);
-  return {data_.get() + end_, capacity_ - end_};
-}
-
-std::optional<std::string_view> ReceiveBuffer::pop_message() {
-  const size_t frame_bytes = get_frame_bytes();
-  if (end_ - begin_ < frame_bytes) return std::nullopt;
-  const std::string_view frame(data_.get() + begin_, frame_bytes);
-  begin_ += frame_bytes;
-  return frame.substr(sizeof(SizePrefix));
-}
-
-size_t ReceiveBuffer::get_frame_bytes() const {
-  SizePrefix prefix{};
-  if (end_ - begin_ < sizeof prefix) return sizeof prefix;
-  std::memcpy(prefix.data(), data_.get() + begin_, sizeof prefix);
-  if (prefix.value() > limits::kMaxPeerMessageBytes) {
-    throw DecodeError(fmt::format("a message of {} bytes exceeds the limit of {}", prefix.value(),
-                                  limits::kMaxPeerMessageBytes));
+  if (partial_frame_.empty() && get_frame_bytes(input) <= input.size()) {
+    return take_prefix(input, get_frame_bytes(input)).substr(sizeof(SizePrefix));
   }
-  return sizeof prefix + prefix.value();
+  // The first round completes the size prefix, if that is needed.
+  while (const size_t missing_bytes = get_frame_bytes(partial_frame_) - partial_frame_.size()) {
+    if (input.empty()) return std::nullopt;
+    partial_frame_.reserve(partial_frame_.size() + missing_bytes);
+    partial_frame_.append(take_prefix(input, missing_bytes));
+  }
+  is_frame_complete_ = true;
+  return std::string_view(partial_frame_).substr(sizeof(SizePrefix));
 }
 
 }  // namespace quorate::transport

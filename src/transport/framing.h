@@ -3,7 +3,6 @@
 
 #include <deque>
 #include <optional>
-#include <span>
 
 #include "base/types.h"
 
@@ -30,24 +29,17 @@ class SendQueue {
   size_t byte_count_ = 0;
 };
 
-// Splits a stream into messages. It is larger than its initial size only while a message needs that.
+// Splits a stream into messages. It copies only those that span several parts of the stream.
 class ReceiveBuffer {
  public:
-  // Returns non-empty space for the next bytes of the stream. Call it after pop_message has returned
-  // nullopt. It invalidates the earlier messages.
-  std::span<char> prepare_space();
-  void commit_bytes(size_t byte_count) { end_ += byte_count; }
-  // Throws DecodeError on a size past limits::kMaxPeerMessageBytes.
-  std::optional<std::string_view> pop_message();
+  // Consumes bytes of `input` and returns the next message, which is valid until the next call while the
+  // bytes of `input` are. Returns nullopt once `input` is used up. Throws DecodeError on a size past
+  // limits::kMaxPeerMessageBytes.
+  std::optional<std::string_view> read_message(std::string_view& input);
 
  private:
-  // Of the next message with its size prefix, or of the prefix alone while that is incomplete.
-  size_t get_frame_bytes() const;
-
-  std::unique_ptr<char[]> data_;
-  size_t capacity_ = 0;
-  size_t begin_ = 0;
-  size_t end_ = 0;
+  std::string partial_frame_;
+  bool is_frame_complete_ = false;
 };
 
 }  // namespace quorate::transport

@@ -7,11 +7,10 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   quorate::transport::ReceiveBuffer buffer;
   try {
     while (!stream.empty()) {
-      const std::span<char> space = buffer.prepare_space();
-      const size_t byte_count = stream.copy(space.data(), std::min(space.size(), 1 + stream.size() / 2));
-      stream.remove_prefix(byte_count);
-      buffer.commit_bytes(byte_count);
-      while (const auto message = buffer.pop_message()) quorate::transport::parse_hello(*message, "c", "n");
+      std::string_view part = stream.substr(0, 1 + stream.size() / 2);
+      stream.remove_prefix(part.size());
+      while (const auto message = buffer.read_message(part))
+        quorate::transport::parse_hello(*message, "c", "n");
     }
   } catch (const quorate::DecodeError&) {
     return 0;

@@ -34,12 +34,9 @@ TEST(FramingTest, ReassemblesAStreamThatIsSplitAnywhere) {
   ReceiveBuffer buffer;
   std::vector<std::string> messages;
   for (std::string_view chunk; !chunk.empty() || !(chunk = queue.advance_chunk()).empty();) {
-    const std::span<char> space = buffer.prepare_space();
-    ASSERT_FALSE(space.empty());
-    const size_t byte_count = chunk.copy(space.data(), std::min(space.size(), make_size()));
-    chunk.remove_prefix(byte_count);
-    buffer.commit_bytes(byte_count);
-    while (const auto message = buffer.pop_message()) messages.emplace_back(*message);
+    std::string_view part = chunk.substr(0, make_size());
+    chunk.remove_prefix(part.size());
+    while (const auto message = buffer.read_message(part)) messages.emplace_back(*message);
   }
   EXPECT_TRUE(messages == expected);
 }

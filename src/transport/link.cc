@@ -43,9 +43,11 @@ Link::~Link() {
 
 void Link::maintain_connection(TimePoint now, PeerAddress* address) {
   queued_bytes_.Set(established_ ? static_cast<double>(established_->get_queued_bytes()) : 0);
-  if (established_ && channel_ != Channel::kSnapshot) established_->prevent_congestion_probe(now);
   // A stalled connection stays until its replacement is ready, since it may recover first.
   const bool needs_connection = (!established_ || established_->poll_stall(now)) && address != nullptr;
+  if (established_ && address != nullptr && channel_ != Channel::kSnapshot) {
+    established_->tune_for_latency(now, address->get_address().port);
+  }
   std::erase_if(attempts_, [&](const ConnectionHandle& attempt) {
     const Duration age = now - attempt->get_creation_time();
     if (!attempt->is_connected()) return !needs_connection || age > kConnectTimeout;
@@ -120,6 +122,7 @@ void Link::send_hello(Connection& connection) const {
 void Link::establish(ConnectionHandle connection) {
   established_ = std::move(connection);
   attempts_.clear();
+  if (channel_ != Channel::kSnapshot) established_->open_redundant_path(local_node_.datagram_socket);
   connection_count_.Increment();
   if (channel_ == Channel::kControl) spdlog::info("{}", describe_event("connected"));
   local_node_.handlers.on_connected(peer_id_, channel_);

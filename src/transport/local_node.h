@@ -4,6 +4,7 @@
 
 #include <boost/asio/ssl/context.hpp>
 
+#include "transport/datagram_socket.h"
 #include "transport/transport.h"
 
 namespace quorate::transport {
@@ -18,6 +19,7 @@ struct LocalNode {
   std::string name;
   boost::asio::ssl::context tls_context;
   Handlers handlers;
+  std::shared_ptr<DatagramSocket> datagram_socket;
 };
 
 // Logs at most one warning in 10 seconds, since connections are retried ten times a second.

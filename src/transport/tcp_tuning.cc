@@ -1,10 +1,8 @@
 #include "transport/tcp_tuning.h"
 
-#include <linux/sockios.h>
+#include <linux/tcp.h>
 #include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
-#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <mutex>
@@ -34,14 +32,6 @@ bool set_option(int descriptor, int level, int option, std::string_view descript
   return false;
 }
 
-// All zeros if the connection has failed.
-tcp_info read_tcp_info(int descriptor) {
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  ::getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size);
-  return info;
-}
-
 bool select_bbr(int descriptor) {
   // BBR does not halve its window on random loss, nor restart slowly after an idle period.
   return set_option(descriptor, IPPROTO_TCP, TCP_CONGESTION, "TCP_CONGESTION=bbr", "bbr");
@@ -66,18 +56,21 @@ void restart_congestion_control(int descriptor) {
   select_bbr(descriptor);
 }
 
-Duration get_round_trip(int descriptor) {
-  return std::chrono::microseconds(read_tcp_info(descriptor).tcpi_rtt);
-}
-
-bool is_unacknowledged_for(int descriptor, Duration duration) {
-  const tcp_info info = read_tcp_info(descriptor);
+TcpSample sample_connection(int descriptor) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  ::getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size);
+  const bool is_idle = info.tcpi_unacked == 0 && info.tcpi_notsent_bytes == 0;
   // The probe count of an idle connection stays up until its next keepalive, which says nothing new.
-  int unsent_bytes = 0;
-  const bool is_probing =
-      info.tcpi_probes > 0 && ::ioctl(descriptor, SIOCOUTQ, &unsent_bytes) == 0 && unsent_bytes > 0;
-  return (info.tcpi_retransmits > 0 || is_probing) &&
-         std::chrono::milliseconds(info.tcpi_last_ack_recv) >= duration;
+  const bool is_repairing = info.tcpi_retransmits > 0 || (info.tcpi_probes > 0 && !is_idle);
+  return {.round_trip = std::chrono::microseconds(info.tcpi_rtt),
+          .min_round_trip = std::chrono::microseconds(info.tcpi_min_rtt),
+          .sent_segment_count = info.tcpi_data_segs_out,
+          .retransmission_count = info.tcpi_total_retrans,
+          .duplicate_count = info.tcpi_dsack_dups,
+          .unsent_bytes = info.tcpi_notsent_bytes,
+          .is_idle = is_idle,
+          .silence = std::chrono::milliseconds(is_repairing ? info.tcpi_last_ack_recv : 0)};
 }
 
 }  // namespace quorate::transport

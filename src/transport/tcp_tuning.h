@@ -15,12 +15,25 @@ constexpr auto kCongestionControlRestartInterval = std::chrono::seconds(5);
 // link has no queue that start-up would lengthen.
 constexpr auto kUnqueuedRestartInterval = std::chrono::milliseconds(90);
 
-// The kernel's smoothed estimate.
-Duration get_round_trip(int descriptor);
 void restart_congestion_control(int descriptor);
 
-// Whether the kernel is retransmitting or probing, and has had no acknowledgement for `duration`. A slow
-// link or a paused process still acknowledges.
-bool is_unacknowledged_for(int descriptor, Duration duration);
+// The kernel's view of a connection. The counts are totals that wrap around.
+struct TcpSample {
+  Duration round_trip{};  // Smoothed.
+  Duration min_round_trip{};
+  uint32_t sent_segment_count = 0;
+  uint32_t retransmission_count = 0;
+  uint32_t duplicate_count = 0;  // Retransmissions that the receiver reported as needless.
+  size_t unsent_bytes = 0;
+  bool is_idle = true;  // Everything is sent and acknowledged.
+  // While the kernel is retransmitting or probing, the time since the last acknowledgement, else 0. A slow
+  // link or a paused process still acknowledges.
+  Duration silence{};
+
+  bool has_queue() const { return round_trip - min_round_trip > std::chrono::milliseconds(8); }
+};
+
+// Returns an idle sample if the connection has failed.
+TcpSample sample_connection(int descriptor);
 
 }  // namespace quorate::transport

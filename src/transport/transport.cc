@@ -17,18 +17,6 @@ using boost::system::error_code;
 
 constexpr auto kMaintenanceInterval = std::chrono::milliseconds(50);
 
-tcp::acceptor listen_on(asio::io_context& io_context, const Address& address) {
-  try {
-    const auto results =
-        tcp::resolver(io_context)
-            .resolve(address.host, std::to_string(address.port), tcp::resolver::numeric_service);
-    return {io_context, results.begin()->endpoint()};
-  } catch (const boost::system::system_error& error) {
-    throw ConfigError(
-        fmt::format("cannot listen for peers on {}: {}", format_address(address), error.code().message()));
-  }
-}
-
 struct Peer {
   Peer(LocalNode& local_node, const std::string& name) {
     for (size_t index = 0; index < links.size(); ++index) {
@@ -52,8 +40,12 @@ class Transport::Implementation final : public std::enable_shared_from_this<Impl
   Implementation(asio::io_context& io_context, const ClusterConfig& config, const NodeConfig& self,
                  Handlers handlers)
       : local_node_{io_context, config.name, self.name, make_tls_context(config), std::move(handlers)},
-        acceptor_(listen_on(io_context, self.peer_address)),
-        timer_(io_context) {}
+        acceptor_(io_context),
+        timer_(io_context) {
+    listen_on(self.peer_address);
+  }
+
+  ~Implementation() { local_node_.datagram_socket->close(); }
 
   void set_peers(const std::vector<NodeConfig>& nodes) {
     absl::flat_hash_map<NodeId, std::shared_ptr<PeerAddress>> old_addresses;
@@ -92,6 +84,23 @@ class Transport::Implementation final : public std::enable_shared_from_this<Impl
   }
 
  private:
+  void listen_on(const Address& address) {
+    asio::io_context& io_context = local_node_.io_context;
+    try {
+      const Endpoint endpoint =
+          *tcp::resolver(io_context)
+               .resolve(address.host, std::to_string(address.port), tcp::resolver::numeric_service)
+               .begin();
+      acceptor_ = tcp::acceptor(io_context, endpoint);
+      local_node_.datagram_socket = std::make_shared<DatagramSocket>(
+          io_context, DatagramSocket::Endpoint(endpoint.address(), endpoint.port()));
+    } catch (const boost::system::system_error& error) {
+      throw ConfigError(fmt::format("cannot listen for peers on {} (TCP and UDP): {}",
+                                    format_address(address), error.code().message()));
+    }
+    local_node_.datagram_socket->start_receiving();
+  }
+
   Peer& get_or_add_peer(const std::string& name) {
     std::unique_ptr<Peer>& peer = peers_[make_node_id(name)];
     if (!peer) peer = std::make_unique<Peer>(local_node_, name);

@@ -24,7 +24,7 @@ struct Handlers {
 // the io_context, and not from within a handler.
 class Transport {
  public:
-  // Listens on the peer address of `self`. Throws ConfigError if it cannot.
+  // Listens on the peer address of `self`, for TCP and UDP. Throws ConfigError if it cannot.
   Transport(boost::asio::io_context& io_context, const ClusterConfig& config, const NodeConfig& self,
             Handlers handlers);
   ~Transport();

@@ -39,6 +39,15 @@ def test_writes_go_on_during_a_network_fault(emulated_cluster, faults):
         load.wait_for_progress()
 
 
+def test_datagram_copies_overtake_tcp_on_lossy_links(emulated_cluster):
+    master = emulated_cluster.wait_for_master()
+    with Load(emulated_cluster) as load:
+        for sites in ("a b", "a c", "b c"):
+            emulated_cluster.control(f"link {sites} --loss-percent 3")
+        wait_until(lambda: master.get_metric("quorate_peer_redundant_used_bytes_total") > 2000, "datagrams are used")
+        load.wait_for_progress(50)
+
+
 def test_node_that_cannot_reach_the_master_causes_no_election(emulated_cluster):
     master = emulated_cluster.wait_for_master()
     term = master.get_status()["term"]

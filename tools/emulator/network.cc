@@ -3,6 +3,7 @@
 #include <poll.h>
 #include <sched.h>
 #include <sys/eventfd.h>
+#include <sys/prctl.h>
 
 #include <algorithm>
 #include <boost/asio/ip/address_v4.hpp>
@@ -14,37 +15,16 @@ namespace {
 
 constexpr uint32_t kFirstHostAddress = 0x0a580001;  // 10.88.0.1
 
-// Decides whether a forwarder spins instead of sleeping. Waking an idle core can take over a millisecond,
-// which would distort a benchmark, but spinning is affordable only with spare cores.
-class BusyPollPolicy {
- public:
-  explicit BusyPollPolicy(size_t forwarder_count) {
-    cpu_set_t cores;
-    check_system_call(sched_getaffinity(0, sizeof(cores), &cores), "sched_getaffinity");
-    has_spare_cores_ = static_cast<size_t>(CPU_COUNT(&cores)) >= kCoresPerForwarder * forwarder_count;
-  }
+// Bounds how long one host's packets delay the deliveries and the other hosts.
+constexpr int kMaxPacketsPerTurn = 16;
 
-  void count_packet() { ++packet_count_; }
-
-  bool should_spin(TimePoint now) {
-    if (now >= window_end_) {
-      is_traffic_flowing_ = packet_count_ >= kMinPacketsPerWindow;
-      packet_count_ = 0;
-      window_end_ = now + kWindow;
-    }
-    return has_spare_cores_ && is_traffic_flowing_;
-  }
-
- private:
-  static constexpr size_t kCoresPerForwarder = 16;
-  static constexpr std::chrono::milliseconds kWindow{100};
-  static constexpr size_t kMinPacketsPerWindow = 300;  // Well above the heartbeats of an idle cluster.
-
-  bool has_spare_cores_;
-  bool is_traffic_flowing_ = false;
-  size_t packet_count_ = 0;
-  TimePoint window_end_;
-};
+// A forwarder stands for hardware, so it should not wait for a core behind the processes under test.
+// Without the privilege it keeps the default policy, and delays are less exact on a busy machine.
+void minimize_wakeup_delay() {
+  prctl(PR_SET_TIMERSLACK, 1);
+  const sched_param parameters{.sched_priority = 1};
+  sched_setscheduler(0, SCHED_FIFO, &parameters);
+}
 
 timespec make_timeout(Duration duration) {
   const int64_t nanoseconds = std::max(duration, Duration::zero()) / std::chrono::nanoseconds(1);
@@ -105,33 +85,30 @@ void Network::forward_site(size_t site) {
   }
   descriptors.push_back({.fd = stop_event_.get_number(), .events = POLLIN});
 
-  BusyPollPolicy policy(site_count_);
+  minimize_wakeup_delay();
   std::string buffer(kMaxPacketBytes, '\0');
   while (descriptors.back().revents == 0) {
     const TimePoint next_arrival_time = deliver_arrived_packets(site);
-    const TimePoint now = Clock::now();
-    const timespec timeout =
-        make_timeout(policy.should_spin(now) ? Duration::zero() : next_arrival_time - now);
+    const timespec timeout = make_timeout(next_arrival_time - Clock::now());
     if (ppoll(descriptors.data(), descriptors.size(), &timeout, nullptr) <= 0) continue;
     for (size_t index = 0; index < site_hosts.size(); ++index) {
-      if (descriptors[index].revents != 0 && forward_packet(site_hosts[index], buffer)) policy.count_packet();
+      if (descriptors[index].revents != 0) read_packets(site_hosts[index], buffer);
     }
   }
 }
 
-// Moves one packet from the host to its link. Returns false if there was none to move.
-bool Network::forward_packet(size_t source_host, std::string& buffer) {
-  const ssize_t size =
-      read(hosts_[source_host].network_namespace.tun_device.get_number(), buffer.data(), buffer.size());
-  if (size <= 0) return false;
-  const std::optional<Packet> packet = Packet::parse(std::string_view(buffer).substr(0, size));
-  if (!packet) return false;
-  const size_t destination_host = packet->get_destination() - kFirstHostAddress;
-  if (destination_host >= hosts_.size() || cuts_[source_host * hosts_.size() + destination_host])
-    return false;
-  get_link(hosts_[source_host].site, hosts_[destination_host].site)
-      .send_packet(*packet, destination_host, Clock::now());
-  return true;
+void Network::read_packets(size_t source_host, std::string& buffer) {
+  const int device = hosts_[source_host].network_namespace.tun_device.get_number();
+  for (int count = 0; count < kMaxPacketsPerTurn; ++count) {
+    const ssize_t size = read(device, buffer.data(), buffer.size());
+    if (size <= 0) return;
+    const std::optional<Packet> packet = Packet::parse(std::string_view(buffer).substr(0, size));
+    if (!packet) continue;
+    const size_t destination_host = packet->get_destination() - kFirstHostAddress;
+    if (destination_host >= hosts_.size() || cuts_[source_host * hosts_.size() + destination_host]) continue;
+    get_link(hosts_[source_host].site, hosts_[destination_host].site)
+        .send_packet(*packet, destination_host, Clock::now());
+  }
 }
 
 // Returns the time of the next arrival on the links that leave `site`.

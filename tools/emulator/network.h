@@ -35,7 +35,7 @@ class Network {
   };
 
   void forward_site(size_t site);
-  bool forward_packet(size_t source_host, std::string& buffer);
+  void read_packets(size_t source_host, std::string& buffer);
   TimePoint deliver_arrived_packets(size_t site);
 
   size_t site_count_;

@@ -1,0 +1,2 @@
+add_executable(link_delay main.cc)
+target_link_libraries(link_delay PRIVATE quorate_transport quorate_emulator)
