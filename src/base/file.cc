@@ -47,6 +47,10 @@ std::optional<std::string> read_checked_file(FileSystem& file_system, const std:
   const auto file = file_system.open_file(path, Caching::kBuffered);
   std::string bytes(file->get_size(), '\0');
   bytes.resize(file->read_at(0, bytes));
+  return decode_checked_file(bytes, path, version);
+}
+
+std::string decode_checked_file(std::string_view bytes, const std::filesystem::path& path, uint32_t version) {
   const auto parsed = parse_checked_file(bytes);
   if (!parsed) throw CorruptionError(fmt::format("{} fails its checksum", path.string()));
   if (parsed->version != version) {

@@ -59,5 +59,7 @@ void write_checked_file(FileSystem& file_system, const std::filesystem::path& pa
 // StorageError on another version.
 std::optional<std::string> read_checked_file(FileSystem& file_system, const std::filesystem::path& path,
                                              uint32_t version);
+// The same, for the `bytes` of a file that the caller has read from `path`.
+std::string decode_checked_file(std::string_view bytes, const std::filesystem::path& path, uint32_t version);
 
 }  // namespace quorate

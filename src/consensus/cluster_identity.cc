@@ -7,7 +7,7 @@ namespace quorate::consensus {
 bool ClusterIdentity::admit_message(NodeId from, const Message& message) {
   ClusterId& own_id = context_.durable.cluster_id;
   const ClusterId id = message.cluster_id;
-  if (id == own_id || id == ClusterId()) {
+  if (id == own_id || can_become(id, own_id)) {
     other_ids_.erase(from);
     return true;
   }
@@ -18,8 +18,9 @@ bool ClusterIdentity::admit_message(NodeId from, const Message& message) {
     return entry != other_ids_.end() && entry->second == id;
   });
 
-  if (own_id == ClusterId()) {
-    // A node with an intact disk and no ID took part in the formation, and only missed the first commit.
+  if (can_become(own_id, id)) {
+    // A node with an intact disk and no final ID took part in the formation, and only missed the first
+    // commit.
     const bool is_founder = !context_.durable.is_disk_suspect;
     const bool is_in_own_log = context_.log.get_memberships().get_latest().cluster_id == id;
     if (is_prevailing || is_founder || is_in_own_log || std::holds_alternative<Heartbeat>(message.body))

@@ -201,7 +201,8 @@ void Core::Components::check_log_health() {
 void Core::Components::update_membership() {
   const MembershipLog& memberships = context.log.get_memberships();
   DurableState& durable = context.durable;
-  if (durable.cluster_id == ClusterId()) durable.cluster_id = memberships.get_committed().cluster_id;
+  const ClusterId committed_id = memberships.get_committed().cluster_id;
+  if (can_become(durable.cluster_id, committed_id)) durable.cluster_id = committed_id;
   if (memberships.get_committed_change().index > durable.committed_membership.index) {
     durable.committed_membership = memberships.get_committed_change();
   }
@@ -353,6 +354,10 @@ Index Core::get_commit_index() const {
 
 Index Core::get_cluster_commit_index() const {
   return components_->context.log.get_cluster_commit_index();
+}
+
+Index Core::get_flushed_index() const {
+  return components_->context.log.get_flushed_index();
 }
 
 ClusterId Core::get_cluster_id() const {

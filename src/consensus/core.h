@@ -73,6 +73,7 @@ class Core {
   std::optional<NodeId> get_master() const;  // Of get_term, while it is heard from.
   Index get_commit_index() const;
   Index get_cluster_commit_index() const;  // The highest that any node has reported.
+  Index get_flushed_index() const;
   ClusterId get_cluster_id() const;
   // Whether this node is a member that has caught up since its start, and needs no snapshot.
   bool can_serve_reads() const;

@@ -8,11 +8,9 @@
 
 #include "base/batch.h"
 #include "base/cluster_config.h"
+#include "consensus/cluster_id.h"
 
 namespace quorate::consensus {
-
-// Random, chosen by the first master. 0 until a node knows that the choice has committed.
-using ClusterId = StrongInteger<struct ClusterIdTag>;
 
 struct Member {
   NodeId id;

@@ -42,6 +42,10 @@ DataDirectory::DataDirectory(FileSystem& file_system, fs::path path, const std::
   if (!lock_.try_lock()) {
     throw ConfigError(fmt::format("data directory {} is in use by another process", path_.string()));
   }
+  if (fs::exists(get_restoring_path())) {
+    throw ConfigError(fmt::format(
+        "data directory {} holds an interrupted restore; empty it and restore again", path_.string()));
+  }
   check_identity(cluster_name, node_name);
   if (file_system_.has_file(path_ / kDamageMarker)) set_damaged_files_aside();
   if (fs::exists(path_ / "complete")) install_complete_snapshot();
@@ -105,8 +109,8 @@ void DataDirectory::mark_damaged() const {
   create_marker(kDamageMarker);
 }
 
-void DataDirectory::complete_incoming_snapshot() const {
-  file_system_.rename_file(get_incoming_path(), path_ / "complete");
+void DataDirectory::stage_state(const fs::path& source) const {
+  file_system_.rename_file(source, path_ / "complete");
   file_system_.flush_directory(path_);
 }
 

@@ -15,7 +15,8 @@ namespace quorate::node {
 //   log/        the log
 //   state/      the checkpoint and the records
 //   incoming/   a snapshot that is being received
-//   complete/   a received snapshot, which the next start moves to state/
+//   restoring/  a backup that is being restored
+//   complete/   a received snapshot or a restored backup, which the next start moves to state/
 //   outgoing/   records that are being sent as part of a snapshot
 //   damaged/    the log and state that were found damaged, until the node has caught up
 //
@@ -23,7 +24,7 @@ namespace quorate::node {
 class DataDirectory {
  public:
   // Locks `path`, and finishes any replacement of the state that an earlier run asked for. Throws
-  // ConfigError if the directory is in use, or belongs to another node or cluster.
+  // ConfigError if the directory is in use, belongs to another node or cluster, or is partly restored.
   DataDirectory(FileSystem& file_system, std::filesystem::path path, const std::string& cluster_name,
                 const std::string& node_name);
 
@@ -31,6 +32,7 @@ class DataDirectory {
   std::filesystem::path get_log_path() const { return path_ / "log"; }
   std::filesystem::path get_state_path() const { return path_ / "state"; }
   std::filesystem::path get_incoming_path() const { return path_ / "incoming"; }
+  std::filesystem::path get_restoring_path() const { return path_ / "restoring"; }
   std::filesystem::path get_outgoing_path() const { return path_ / "outgoing"; }
 
   std::optional<consensus::DurableState> read_consensus_state() const;
@@ -44,7 +46,8 @@ class DataDirectory {
 
   // These take effect at the next start.
   void mark_damaged() const;
-  void complete_incoming_snapshot() const;
+  void complete_incoming_snapshot() const { stage_state(get_incoming_path()); }
+  void complete_restore() const { stage_state(get_restoring_path()); }
 
   void remove_damaged_files() const;
 
@@ -52,6 +55,7 @@ class DataDirectory {
   std::optional<std::string> read_state_file(const std::filesystem::path& name, uint32_t version) const;
   void check_identity(const std::string& cluster_name, const std::string& node_name) const;
   void set_damaged_files_aside() const;
+  void stage_state(const std::filesystem::path& source) const;
   void install_complete_snapshot() const;
   void create_marker(const std::filesystem::path& name) const;
   void remove_marker(const std::filesystem::path& name) const;

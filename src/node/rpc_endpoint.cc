@@ -37,14 +37,16 @@ std::future<std::string> RpcEndpoint::call(NodeId peer, std::string request) {
   std::future<std::string> reply = promise.get_future();
   boost::asio::post(
       network_, [this, peer, request = std::move(request), promise = std::move(promise)]() mutable {
-        calls_.emplace(++last_call_id_, std::move(promise));
+        calls_.emplace(std::pair(peer, ++last_call_id_), std::move(promise));
         transport_.send(peer, transport::Channel::kSnapshot, encode(Frame{false, last_call_id_, request}));
       });
   return reply;
 }
 
-void RpcEndpoint::abandon_calls() {
-  boost::asio::post(network_, [this] { calls_.clear(); });
+void RpcEndpoint::abandon_calls(NodeId peer) {
+  boost::asio::post(network_, [this, peer] {
+    absl::erase_if(calls_, [&](const auto& call) { return call.first.first == peer; });
+  });
 }
 
 void RpcEndpoint::receive_message(NodeId peer, std::string_view message) {
@@ -54,7 +56,7 @@ void RpcEndpoint::receive_message(NodeId peer, std::string_view message) {
                       [this, peer, call_id = frame.call_id, request = std::string(frame.body)] {
                         serve_request(peer, call_id, request);
                       });
-  } else if (auto call = calls_.extract(frame.call_id)) {
+  } else if (auto call = calls_.extract(std::pair(peer, frame.call_id))) {
     call.mapped().set_value(std::string(frame.body));
   }
 }

@@ -19,8 +19,8 @@ class RpcEndpoint {
               boost::asio::io_context& server_context, Handler handler);
 
   std::future<std::string> call(NodeId peer, std::string request);
-  // Forgets all unanswered calls.
-  void abandon_calls();
+  // Forgets the unanswered calls to `peer`.
+  void abandon_calls(NodeId peer);
   void receive_message(NodeId peer, std::string_view message);
 
  private:
@@ -32,7 +32,7 @@ class RpcEndpoint {
   const Handler handler_;
 
   uint64_t last_call_id_;
-  absl::flat_hash_map<uint64_t, std::promise<std::string>> calls_;
+  absl::flat_hash_map<std::pair<NodeId, uint64_t>, std::promise<std::string>> calls_;  // By peer and ID.
 };
 
 }  // namespace quorate::node

@@ -61,7 +61,12 @@ Runtime::Runtime(ClusterConfig config, const std::string& node_name, DataDirecto
               [this](Term term) { return consensus_->find_master(term); }),
       gateway_(engine_.get_replica(), writes_, reads_),
       monitor_(self_, engine_.get_replica()),
-      snapshot_source_(engine_.get_replica(), directory),
+      snapshot_source_(engine_.get_replica(), log_, directory,
+                       [this](const auto& visitor) {
+                         boost::asio::post(network_,
+                                           boost::asio::use_future([&] { visitor(consensus_->get_core()); }))
+                             .get();
+                       }),
       rpc_(network_, transport_, snapshots_,
            std::bind_front(&SnapshotSource::answer_request, &snapshot_source_)),
       replay_(log_, engine_, directory) {
@@ -186,10 +191,14 @@ void Runtime::fetch_snapshot(const consensus::FetchSnapshot& request) {
 void Runtime::receive_snapshot(NodeId source, Index min_index) {
   while (true) {
     try {
-      SnapshotReceiver(rpc_, directory_, source, min_index).receive_snapshot();
+      SnapshotClient client(rpc_, source, {});
+      SnapshotReceiver(client, directory_.get_file_system(), directory_.get_incoming_path(), min_index)
+          .receive_snapshot();
+      directory_.complete_incoming_snapshot();
+      client.close_session();
       spdlog::info("received a snapshot");
       return restart_process_();
-    } catch (const SnapshotReceiver::TransferError& error) {
+    } catch (const TransferError& error) {
       spdlog::warn("snapshot transfer broke off: {}", error.what());
     }
     std::this_thread::sleep_for(kSnapshotRetryDelay);

@@ -1,10 +1,11 @@
-// Catch-up by snapshot. The receiver pulls, and the source keeps one session for each receiver. Each
-// request names the type of its reply, which is compressed. nullopt means that the session is gone.
+// Catch-up by snapshot, and backups. The receiver pulls, and the source keeps one session for each receiver.
+// Each request names the type of its reply, which is compressed. nullopt means that the session is gone.
 #pragma once
 
 #include <optional>
 #include <variant>
 
+#include "consensus/membership.h"
 #include "storage/database_copy.h"
 
 namespace quorate::node::snapshot_protocol {
@@ -44,9 +45,33 @@ struct Close {
   using Reply = bool;
 };
 
+struct SourceState {
+  consensus::ClusterId cluster_id;
+  bool is_master = false;
+  bool is_current = false;  // It has caught up, and hears from a master.
+  Index commit_index;
+  Index readable_index;  // Through it, the log on disk holds only committed batches.
+  Index log_start_index;
+  int64_t time_us = 0;  // Read after the indexes.
+  uint64_t database_bytes = 0;
+};
+
+// This request and the next need no session.
+struct Describe {
+  using Reply = SourceState;
+};
+
+struct ReadLog {
+  struct Reply {
+    SourceState state;
+    std::vector<Batch> batches;  // About kChunkBytes, and none past state.readable_index.
+  };
+  Index first_index;  // Of a batch.
+};
+
 struct Request {
   uint64_t copy_id = 0;  // Ignored by Open.
-  std::variant<Open, ReadPages, ExportRecords, ReadRecordFile, Close> body;
+  std::variant<Open, ReadPages, ExportRecords, ReadRecordFile, Close, Describe, ReadLog> body;
 };
 
 constexpr size_t kChunkBytes = kMiB;

@@ -1,48 +1,32 @@
 #pragma once
 
-#include "node/data_directory.h"
-#include "node/rpc_endpoint.h"
-#include "node/snapshot_protocol.h"
+#include "node/snapshot_client.h"
 
 namespace quorate::node {
 
-// Copies a peer's state into the data directory's incoming snapshot, in constant memory. A transfer that
+// Copies a peer's state into a directory, in constant memory. A transfer that
 // breaks off resumes where it stopped, also after a restart, if the source is the same.
 class SnapshotReceiver {
  public:
-  // The source did not answer, or no longer has the session.
-  class TransferError : public std::runtime_error {
-   public:
-    using std::runtime_error::runtime_error;
-  };
+  // The copy's checkpoint will be at or above `min_index`.
+  SnapshotReceiver(SnapshotClient& client, FileSystem& file_system, std::filesystem::path directory,
+                   Index min_index)
+      : client_(client), file_system_(file_system), directory_(std::move(directory)), min_index_(min_index) {}
 
-  SnapshotReceiver(RpcEndpoint& rpc, const DataDirectory& directory, NodeId source, Index min_index)
-      : rpc_(rpc), directory_(directory), source_(source), min_index_(min_index) {}
-
-  // Blocks until the snapshot is complete and durable. Throws TransferError or StorageError.
+  // Blocks until the snapshot is complete and durable. The caller then closes the client's session. Throws
+  // TransferError or StorageError.
   void receive_snapshot();
 
  private:
-  template <typename Body>
-  std::future<std::string> send_request(Body body);
-  template <typename Body>
-  typename Body::Reply wait_for_reply(std::future<std::string> reply);
-  template <typename Body>
-  typename Body::Reply call_source(Body body) {
-    return wait_for_reply<Body>(send_request(std::move(body)));
-  }
-
   storage::DatabaseChunk receive_pages(storage::DatabaseCopyTarget& target);
   void receive_records();
   void receive_record_file(const snapshot_protocol::RecordFile& file);
   std::filesystem::path get_records_path() const;
 
-  RpcEndpoint& rpc_;
-  const DataDirectory& directory_;
-  const NodeId source_;
+  SnapshotClient& client_;
+  FileSystem& file_system_;
+  const std::filesystem::path directory_;
   const Index min_index_;
-  uint64_t copy_id_ = 0;
-  TimePoint next_reply_at_;
 };
 
 }  // namespace quorate::node

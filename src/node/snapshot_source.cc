@@ -1,5 +1,7 @@
 #include "node/snapshot_source.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/compression.h"
 
 namespace quorate::node {
@@ -21,23 +23,21 @@ SnapshotSource::Session::~Session() {
   fs::remove_all(export_path, ignored);
 }
 
+template <typename Body>
+std::optional<typename Body::Reply> SnapshotSource::answer_peer(NodeId peer, uint64_t copy_id,
+                                                                const Body& request) {
+  const auto found = sessions_.find(peer);
+  if (found == sessions_.end() || found->second.pages.get_copy_id() != copy_id) return std::nullopt;
+  found->second.last_used_at = Clock::now();
+  std::optional<typename Body::Reply> reply = answer(found->second, request);
+  if constexpr (std::is_same_v<Body, protocol::Close>) sessions_.erase(found);
+  return reply;
+}
+
 std::string SnapshotSource::answer_request(NodeId peer, std::string_view encoded_request) {
   const auto request = decode<protocol::Request>(encoded_request);
-  const auto* open = std::get_if<protocol::Open>(&request.body);
-  if (open != nullptr) {
-    if (open->discards_session) sessions_.erase(peer);
-    sessions_.try_emplace(peer, replica_.get_pages(),
-                          directory_.get_outgoing_path() / std::to_string(peer.value));
-  }
-  const auto found = sessions_.find(peer);
-  if (found == sessions_.end() || (open == nullptr && found->second.pages.get_copy_id() != request.copy_id)) {
-    return compress(encode(std::optional<bool>()));
-  }
-  found->second.last_used_at = Clock::now();
-  const std::string reply =
-      std::visit([&](const auto& body) { return encode(answer(found->second, body)); }, request.body);
-  if (std::holds_alternative<protocol::Close>(request.body)) sessions_.erase(found);
-  return compress(reply);
+  return compress(std::visit(
+      [&](const auto& body) { return encode(answer_peer(peer, request.copy_id, body)); }, request.body));
 }
 
 void SnapshotSource::close_idle_sessions() {
@@ -46,8 +46,47 @@ void SnapshotSource::close_idle_sessions() {
   });
 }
 
-std::optional<uint64_t> SnapshotSource::answer(Session& session, const protocol::Open&) {
+std::optional<uint64_t> SnapshotSource::answer_peer(NodeId peer, uint64_t, const protocol::Open& request) {
+  if (request.discards_session) sessions_.erase(peer);
+  const fs::path export_path = directory_.get_outgoing_path() / std::to_string(peer.value);
+  Session& session = sessions_.try_emplace(peer, replica_.get_pages(), export_path).first->second;
+  session.last_used_at = Clock::now();
   return session.pages.get_copy_id();
+}
+
+std::optional<protocol::SourceState> SnapshotSource::answer_peer(NodeId, uint64_t,
+                                                                 const protocol::Describe&) {
+  return describe_state();
+}
+
+std::optional<protocol::ReadLog::Reply> SnapshotSource::answer_peer(NodeId, uint64_t,
+                                                                    const protocol::ReadLog& request) {
+  protocol::ReadLog::Reply reply{describe_state()};
+  try {
+    reply.batches = log_.read_batches(request.first_index, protocol::kChunkBytes);
+  } catch (const CorruptionError& error) {
+    // If this node needs that part itself, its next start finds the damage.
+    spdlog::error("{}; a backup cannot read it", error.what());
+  }
+  std::erase_if(reply.batches,
+                [&](const Batch& batch) { return batch.last_index > reply.state.readable_index; });
+  return reply;
+}
+
+protocol::SourceState SnapshotSource::describe_state() const {
+  protocol::SourceState state;
+  visit_core_([&](const consensus::Core& core) {
+    state = {.cluster_id = core.get_cluster_id(),
+             .is_master = core.get_role() == consensus::Role::kMaster,
+             .is_current = core.can_serve_reads() && core.get_master(),
+             .commit_index = core.get_commit_index(),
+             // Above the flushed index, the disk may still hold the batches of a deposed master.
+             .readable_index = std::min(core.get_commit_index(), core.get_flushed_index())};
+  });
+  state.log_start_index = log_.get_start().index;
+  state.time_us = get_wall_time_us();
+  state.database_bytes = replica_.get_pages().get_file_bytes();
+  return state;
 }
 
 std::optional<bool> SnapshotSource::answer(Session&, const protocol::Close&) {

@@ -3,17 +3,24 @@
 #include <map>
 #include <set>
 
+#include "consensus/core.h"
 #include "execution/replica.h"
 #include "node/data_directory.h"
 #include "node/snapshot_protocol.h"
+#include "storage/log.h"
 
 namespace quorate::node {
 
-// Serves this node's state to peers that catch up by snapshot. Its methods block, and run on one thread.
+// Serves this node's state to peers that catch up by snapshot, and to backups. Its methods block, and run
+// on one thread.
 class SnapshotSource {
  public:
-  SnapshotSource(execution::Replica& replica, const DataDirectory& directory)
-      : replica_(replica), directory_(directory) {}
+  // Runs its argument on the thread that owns the core, and waits for it.
+  using CoreVisitor = std::function<void(const std::function<void(const consensus::Core&)>&)>;
+
+  SnapshotSource(execution::Replica& replica, const storage::Log& log, const DataDirectory& directory,
+                 CoreVisitor visit_core)
+      : replica_(replica), log_(log), directory_(directory), visit_core_(std::move(visit_core)) {}
 
   // Throws DecodeError.
   std::string answer_request(NodeId peer, std::string_view encoded_request);
@@ -31,16 +38,26 @@ class SnapshotSource {
     TimePoint last_used_at;
   };
 
+  template <typename Body>
+  std::optional<typename Body::Reply> answer_peer(NodeId peer, uint64_t copy_id, const Body& request);
+  std::optional<uint64_t> answer_peer(NodeId peer, uint64_t, const snapshot_protocol::Open& request);
+  std::optional<snapshot_protocol::SourceState> answer_peer(NodeId, uint64_t,
+                                                            const snapshot_protocol::Describe&);
+  std::optional<snapshot_protocol::ReadLog::Reply> answer_peer(NodeId, uint64_t,
+                                                               const snapshot_protocol::ReadLog& request);
+  snapshot_protocol::SourceState describe_state() const;
+
   std::optional<snapshot_protocol::ReadPages::Reply> answer(Session& session,
                                                             const snapshot_protocol::ReadPages& request);
   std::optional<std::vector<snapshot_protocol::RecordFile>> answer(Session& session,
                                                                    const snapshot_protocol::ExportRecords&);
   std::optional<std::string> answer(Session& session, const snapshot_protocol::ReadRecordFile& request);
-  static std::optional<uint64_t> answer(Session& session, const snapshot_protocol::Open&);
   static std::optional<bool> answer(Session& session, const snapshot_protocol::Close&);
 
   execution::Replica& replica_;
+  const storage::Log& log_;
   const DataDirectory& directory_;
+  const CoreVisitor visit_core_;
   std::map<NodeId, Session> sessions_;
 };
 
