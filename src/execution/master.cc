@@ -7,6 +7,7 @@
 #include "execution/crash_guard.h"
 #include "execution/interrupt_errors.h"
 #include "execution/long_task.h"
+#include "sql/statement_statistics.h"
 
 namespace quorate::execution {
 namespace {
@@ -263,7 +264,10 @@ void Master::check_limits(const CommandQueue::Lane& lane, TimePoint started_at) 
 void Master::adapt_concurrency(bool has_conflicted) {
   static auto& conflict_total =
       metrics::get_counter("quorate_conflicts_total", "Attempts that failed validation");
-  if (has_conflicted) ++conflict_count_;
+  if (has_conflicted) {
+    ++conflict_count_;
+    sql::count_statement_conflict();
+  }
   if (++attempt_count_ % kAttemptsPerAdaptation != 0) return;
   const uint64_t conflict_count = conflict_count_.exchange(0);
   conflict_total.Increment(static_cast<double>(conflict_count));

@@ -4,17 +4,13 @@
 
 #include <cmath>
 
-#include "base/check.h"
 #include "sql/authorizer.h"
 #include "sql/jobs.h"
-#include "sql/sqlite_value.h"
+#include "sql/virtual_table.h"
 
 namespace quorate::sql {
 namespace {
 
-constexpr const char* kDeclaration =
-    "CREATE TABLE x (id INTEGER, procedure TEXT, arguments TEXT, state TEXT, error TEXT, "
-    "enqueued_at TIMESTAMPTZ)";
 enum JobColumn { kId, kProcedure, kArguments, kState, kError, kEnqueuedAt };
 constexpr int kNoFilter = -1;
 
@@ -49,12 +45,33 @@ std::string format_json_array(const std::vector<Value>& values) {
   return json + ']';
 }
 
-struct JobTable : sqlite3_vtab {
-  TransactionContext* context = nullptr;
-};
-
-class JobCursor : public sqlite3_vtab_cursor {
+class JobCursor {
  public:
+  static constexpr const char* kDeclaration =
+      "CREATE TABLE x (id INTEGER, procedure TEXT, arguments TEXT, state TEXT, error TEXT, "
+      "enqueued_at TIMESTAMPTZ)";
+
+  explicit JobCursor(TransactionContext& context) : records_(context.records) {}
+
+  // The index number is the column of the equality that narrows the scan most.
+  static void choose_index(sqlite3_index_info& info) {
+    constexpr std::pair<int, double> kCostByColumn[] = {{kId, 1}, {kState, 1e5}};
+    info.idxNum = kNoFilter;
+    info.estimatedCost = 1e6;
+    for (const auto& [column, cost] : kCostByColumn) {
+      for (int index = 0; index < info.nConstraint; ++index) {
+        const auto& constraint = info.aConstraint[index];
+        if (constraint.usable && constraint.op == SQLITE_INDEX_CONSTRAINT_EQ &&
+            constraint.iColumn == column) {
+          info.aConstraintUsage[index].argvIndex = 1;
+          info.idxNum = column;
+          info.estimatedCost = cost;
+          return;
+        }
+      }
+    }
+  }
+
   // `filter` is compared with the column `filter_column`. SQLite checks the comparison again.
   void start_scan(int filter_column, const Value& filter) {
     page_ = {};
@@ -65,7 +82,7 @@ class JobCursor : public sqlite3_vtab_cursor {
     if (filter_column == kId && std::holds_alternative<int64_t>(filter)) {
       for (const char kind : std::exchange(remaining_kinds_, {})) {
         std::string key = make_job_key(kind, std::get<int64_t>(filter));
-        if (auto value = get_records().read_record(key)) page_.records.push_back({std::move(key), *value});
+        if (auto value = records_.read_record(key)) page_.records.push_back({std::move(key), *value});
       }
     }
     load_row();
@@ -77,12 +94,12 @@ class JobCursor : public sqlite3_vtab_cursor {
   }
 
   bool is_at_end() const { return index_ == page_.records.size(); }
-  int64_t get_job_id() const { return decode_job_id(page_.records[index_].key); }
+  int64_t get_rowid() const { return decode_job_id(page_.records[index_].key); }
 
   Value get_column(int column) const {
     switch (column) {
       case kId:
-        return get_job_id();
+        return get_rowid();
       case kProcedure:
         return job_.call.procedure;
       case kArguments:
@@ -96,22 +113,19 @@ class JobCursor : public sqlite3_vtab_cursor {
     }
   }
 
-  TransactionContext& get_context() const { return *static_cast<JobTable*>(pVtab)->context; }
-
  private:
-  RecordOverlay& get_records() const { return get_context().records; }
-
   void load_row() {
     while (is_at_end() && !remaining_kinds_.empty()) {
       const char kind = remaining_kinds_.back();
-      page_ = get_records().scan_records(page_.next_key.value_or(make_job_key(kind, 0)),
-                                         std::string{kind, '\xff'});
+      page_ =
+          records_.scan_records(page_.next_key.value_or(make_job_key(kind, 0)), std::string{kind, '\xff'});
       index_ = 0;
       if (!page_.next_key) remaining_kinds_.pop_back();
     }
     if (!is_at_end()) job_ = decode_job(page_.records[index_].value);
   }
 
+  RecordOverlay& records_;
   // The last is scanned first. Pending jobs come first, so that a retried job is not seen twice.
   std::string remaining_kinds_;
   RecordOverlay::ScanPage page_;
@@ -119,83 +133,10 @@ class JobCursor : public sqlite3_vtab_cursor {
   Job job_;
 };
 
-template <typename Body>
-int guard_cursor_method(sqlite3_vtab_cursor* base, Body body) {
-  auto& cursor = *static_cast<JobCursor*>(base);
-  return cursor.get_context().connection.guard_callback([&] { body(cursor); }) ? SQLITE_OK : SQLITE_ERROR;
-}
-
-int connect_table(sqlite3* handle, void* context, int /*argument_count*/, const char* const* /*arguments*/,
-                  sqlite3_vtab** table, char** /*error*/) {
-  if (const int code = sqlite3_declare_vtab(handle, kDeclaration); code != SQLITE_OK) return code;
-  *table = new (std::nothrow) JobTable{{}, static_cast<TransactionContext*>(context)};
-  return *table == nullptr ? SQLITE_NOMEM : SQLITE_OK;
-}
-
-// The index number is the column of the equality that narrows the scan most.
-int choose_index(sqlite3_vtab* /*table*/, sqlite3_index_info* info) {
-  constexpr std::pair<int, double> kCostByColumn[] = {{kId, 1}, {kState, 1e5}};
-  info->idxNum = kNoFilter;
-  info->estimatedCost = 1e6;
-  for (const auto& [column, cost] : kCostByColumn) {
-    for (int index = 0; index < info->nConstraint; ++index) {
-      const auto& constraint = info->aConstraint[index];
-      if (constraint.usable && constraint.op == SQLITE_INDEX_CONSTRAINT_EQ && constraint.iColumn == column) {
-        info->aConstraintUsage[index].argvIndex = 1;
-        info->idxNum = column;
-        info->estimatedCost = cost;
-        return SQLITE_OK;
-      }
-    }
-  }
-  return SQLITE_OK;
-}
-
-constexpr sqlite3_module kModule = {
-    .xConnect = connect_table,
-    .xBestIndex = choose_index,
-    .xDisconnect =
-        [](sqlite3_vtab* table) {
-          delete static_cast<JobTable*>(table);
-          return SQLITE_OK;
-        },
-    .xOpen =
-        [](sqlite3_vtab*, sqlite3_vtab_cursor** cursor) {
-          *cursor = new (std::nothrow) JobCursor();
-          return *cursor == nullptr ? SQLITE_NOMEM : SQLITE_OK;
-        },
-    .xClose =
-        [](sqlite3_vtab_cursor* cursor) {
-          delete static_cast<JobCursor*>(cursor);
-          return SQLITE_OK;
-        },
-    .xFilter =
-        [](sqlite3_vtab_cursor* base, int column, const char*, int, sqlite3_value** arguments) {
-          return guard_cursor_method(base, [&](JobCursor& cursor) {
-            cursor.start_scan(column, column == kNoFilter ? Null() : copy_value(arguments[0]));
-          });
-        },
-    .xNext =
-        [](sqlite3_vtab_cursor* base) {
-          return guard_cursor_method(base, [](JobCursor& cursor) { cursor.advance_row(); });
-        },
-    .xEof = [](sqlite3_vtab_cursor* cursor) { return static_cast<JobCursor*>(cursor)->is_at_end() ? 1 : 0; },
-    .xColumn =
-        [](sqlite3_vtab_cursor* base, sqlite3_context* result, int column) {
-          return guard_cursor_method(
-              base, [&](JobCursor& cursor) { set_function_result(result, cursor.get_column(column)); });
-        },
-    .xRowid =
-        [](sqlite3_vtab_cursor* base, sqlite3_int64* rowid) {
-          return guard_cursor_method(base, [&](JobCursor& cursor) { *rowid = cursor.get_job_id(); });
-        },
-};
-
 }  // namespace
 
 void register_job_view(TransactionContext& context) {
-  QUORATE_CHECK(sqlite3_create_module(context.connection.get_handle(), kJobView, &kModule, &context) ==
-                SQLITE_OK);
+  VirtualTable<JobCursor>::register_module(context, kJobView);
 }
 
 }  // namespace quorate::sql

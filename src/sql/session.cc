@@ -9,6 +9,7 @@
 #include "sql/jobs.h"
 #include "sql/nondeterministic_error.h"
 #include "sql/sql_functions.h"
+#include "sql/statement_statistics.h"
 
 namespace quorate::sql {
 namespace {
@@ -47,6 +48,7 @@ Session::Session(storage::PageTransaction& pages, JournalMode journal_mode)
   register_sql_functions(context_);
   register_job_functions(context_);
   register_job_view(context_);
+  register_statement_view(context_);
   context_.connection.detach();
 }
 
@@ -100,6 +102,7 @@ std::string Session::check_block_request_id(const std::string& request_id) {
 }
 
 Execution Session::execute_command(const Command& command) {
+  const StatementTimer timer(ExecutionKind::kWrite, command.statements);
   CommandResult result;
   context_.connection.begin_transaction();
   try {
@@ -227,6 +230,7 @@ void Session::run_savepoint_statement(const ParsedStatement& parsed) {
 Execution Session::execute_job(int64_t job_id, const std::optional<Error>& failure) {
   std::optional<Job> job = start_job(context_.records, job_id);
   if (!job) return finish_execution({});
+  const StatementTimer timer(job->call.procedure);
   job->error = failure;
   if (!failure) {
     const RecordOverlay::Savepoint started = context_.records.make_savepoint();
@@ -278,6 +282,7 @@ StatementResult Session::read_local(const std::string& user, const Statement& st
   } else if (has_failed_statement_ || !context_.connection.is_in_transaction()) {
     throw make_failed_transaction_error();
   }
+  const StatementTimer timer(ExecutionKind::kRead, {&statement, 1});
   return runner_.run_statement(*plans_.get_statement_plan(statement.text, statement.parameter_types),
                                statement);
 }
