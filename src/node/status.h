@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "base/types.h"
+#include "base/cluster_config.h"
 
 namespace quorate::node {
 
@@ -14,6 +14,9 @@ struct MemberStatus {
   bool is_voter = true;
   std::optional<double> round_trip_ms;  // From this node; nullopt while unreachable.
   std::optional<Index> voted_index;     // Known only to the master.
+  // /status omits these.
+  Address peer_address;
+  Address http_address;
 };
 
 struct Status {
@@ -28,6 +31,7 @@ struct Status {
   int64_t pending_job_count = 0;
   bool can_serve = false;
   std::vector<MemberStatus> members;
+  std::optional<std::string> version;
 };
 
 }  // namespace quorate::node

@@ -26,13 +26,14 @@ class StatusMonitor {
   Duration estimate_latency_floor(const consensus::Core& core) const;
 
  private:
-  void add_consensus_status(const consensus::Core& core, Status& status);
-  void publish(Status status);
+  void sample_consensus(const consensus::Core& core);
+  void set_gauges() const;
+  void publish_sample();
 
-  const NodeConfig self_;
   execution::Replica& replica_;
   absl::flat_hash_map<NodeId, Duration> min_round_trips_;
   TimePoint last_progress_at_ = Clock::now();
+  Status sample_;  // Overwritten in place and copied to `status_`, so that sampling allocates nothing.
 
   mutable std::mutex mutex_;
   Status status_;
