@@ -8,6 +8,17 @@
 #include "http/client.h"
 
 namespace quorate::cli {
+namespace {
+
+std::vector<NodeConfig> list_voters(const std::vector<node::MemberStatus>& members) {
+  std::vector<NodeConfig> voters;
+  for (const node::MemberStatus& member : members) {
+    if (member.is_voter) voters.push_back({.name = member.name, .site = member.site});
+  }
+  return voters;
+}
+
+}  // namespace
 
 const node::Status* ClusterView::find_status(const std::string& name) const {
   const auto entry = statuses.find(name);
@@ -30,14 +41,10 @@ std::vector<node::MemberStatus> ClusterView::get_members() const {
 }
 
 std::vector<std::string> ClusterView::find_critical_sites() const {
-  std::vector<NodeConfig> voters;
-  std::set<std::string> sites;
-  for (const node::MemberStatus& member : get_members()) {
-    if (!member.is_voter) continue;
-    voters.push_back({.name = member.name, .site = member.site});
-    sites.insert(member.site);
-  }
+  const std::vector<NodeConfig> voters = list_voters(get_members());
   if (voters.empty()) return {};
+  std::set<std::string> sites;
+  for (const NodeConfig& voter : voters) sites.insert(voter.site);
   const consensus::Quorum quorum({consensus::make_membership(voters)});
   std::erase_if(sites, [&](const std::string& lost_site) {
     return quorum.is_reached([&](NodeId id) {
@@ -49,16 +56,37 @@ std::vector<std::string> ClusterView::find_critical_sites() const {
   return {sites.begin(), sites.end()};
 }
 
+std::vector<std::string> ClusterView::find_quorum() const {
+  const node::Status* master = find_master();
+  if (master == nullptr) return {};
+  std::vector<node::MemberStatus> candidates = master->members;
+  std::erase_if(candidates, [&](const node::MemberStatus& member) {
+    const bool has_voted = member.round_trip_ms && member.voted_index >= master->commit_index;
+    return !member.is_voter || (member.name != master->name && !has_voted);
+  });
+  std::ranges::sort(candidates, {}, &node::MemberStatus::round_trip_ms);
+
+  const consensus::Quorum quorum({consensus::make_membership(list_voters(master->members))});
+  std::set<std::string> names;
+  for (const node::MemberStatus& candidate : candidates) {
+    names.insert(candidate.name);
+    if (quorum.is_reached([&](NodeId id) { return names.contains(quorum.find_member(id)->config.name); })) {
+      return {names.begin(), names.end()};
+    }
+  }
+  return {};
+}
+
 Address get_reachable_address(const NodeConfig& node, const Address& address) {
   const bool is_wildcard = address.host == "0.0.0.0" || address.host == "::";
   return {is_wildcard ? node.peer_address.host : address.host, address.port};
 }
 
-ClusterView fetch_cluster_view(const ClusterConfig& config) {
+ClusterView fetch_cluster_view(const ClusterConfig& config, std::chrono::milliseconds timeout) {
   std::map<std::string, std::future<std::optional<node::Status>>> replies;
   for (const NodeConfig& node : config.nodes) {
-    replies[node.name] = std::async(std::launch::async, [&node] {
-      return http::fetch_status(get_reachable_address(node, node.http_address));
+    replies[node.name] = std::async(std::launch::async, [&node, timeout] {
+      return http::fetch_status(get_reachable_address(node, node.http_address), timeout);
     });
   }
   ClusterView view;

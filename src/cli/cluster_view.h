@@ -19,13 +19,17 @@ struct ClusterView {
   std::vector<node::MemberStatus> get_members() const;
   // The sites with voters whose loss would leave no quorum among the voters that can serve now.
   std::vector<std::string> find_critical_sites() const;
+  // The nearest voters, as few as form a quorum, that have voted for the master's commit index. Sorted by
+  // name.
+  std::vector<std::string> find_quorum() const;
 };
 
 // Returns where another machine reaches `node`, which listens on `address`: a wildcard host stands for the
 // host of its peer address.
 Address get_reachable_address(const NodeConfig& node, const Address& address);
 
-// Asks all nodes of `config` at once, and waits up to a second.
-ClusterView fetch_cluster_view(const ClusterConfig& config);
+// Asks all nodes of `config` at once.
+ClusterView fetch_cluster_view(const ClusterConfig& config,
+                               std::chrono::milliseconds timeout = std::chrono::seconds(1));
 
 }  // namespace quorate::cli

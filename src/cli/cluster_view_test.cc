@@ -32,6 +32,22 @@ TEST(ClusterViewTest, MajorityInOneSiteIsNoQuorum) {
   EXPECT_THAT(make_view({"a1", "a2", "b1"}).find_critical_sites(), ElementsAre("a", "b"));
 }
 
+TEST(ClusterViewTest, QuorumIsTheNearestVotersThatHaveVoted) {
+  ClusterView view = make_view({"a1", "c1", "c2", "b1", "b2", "a2"});
+  node::Status& master = view.statuses["a1"];
+  master.commit_index = Index{7};
+  for (node::MemberStatus& member : master.members) {
+    member.round_trip_ms = 10 * (member.name[0] - 'a') + (member.name[1] - '1');
+    member.voted_index = Index{7};
+  }
+  EXPECT_THAT(view.find_quorum(), ElementsAre("a1", "a2", "b1", "b2"));
+  master.members[3].voted_index = Index{6};
+  master.members[5].round_trip_ms.reset();
+  EXPECT_THAT(view.find_quorum(), ElementsAre("a1", "b2", "c1", "c2"));
+  master.members[4].round_trip_ms.reset();
+  EXPECT_THAT(view.find_quorum(), IsEmpty());
+}
+
 TEST(ClusterViewTest, MasterOfTheHighestTermPrevails) {
   ClusterView view = make_view({"a1", "b1", "c1"});
   view.statuses["b1"].role = "master";

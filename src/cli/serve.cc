@@ -7,9 +7,8 @@
 #include "base/thread.h"
 #include "cli/commands.h"
 #include "cli/logging.h"
+#include "cli/node_endpoints.h"
 #include "cli/signals.h"
-#include "http/server.h"
-#include "node/node.h"
 #include "pgwire/server.h"
 #include "tools/emulator/network_namespace.h"
 
@@ -90,8 +89,9 @@ std::unique_ptr<node::Node> start_node(const ClusterConfig& config, const ServeO
   std::unique_ptr<node::Node> node;
   try {
     node = start_node(config, options, restarter);
-    const http::Server http_server(node_config, [&node] { return node->get_status(); });
+    const http::Server http_server(node_config, make_node_endpoints(config, *node, options.data_directory));
     pgwire::Server sql_server(config, node_config, node->get_database());
+    publish_certificate_expiry(config);
     spdlog::info("node {} of cluster {} serves SQL on {} and HTTP on {}", node_config.name, config.name,
                  format_address(node_config.sql_address), format_address(node_config.http_address));
 

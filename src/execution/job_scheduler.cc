@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/metrics.h"
 #include "base/thread.h"
 
 namespace quorate::execution {
@@ -13,6 +14,12 @@ constexpr Duration kPollInterval = std::chrono::milliseconds(2);
 // A unique job waits this long, so that a burst of equal jobs runs once.
 constexpr std::chrono::microseconds kUniqueJobDelay = std::chrono::seconds(1);
 
+prometheus::Gauge& get_job_age_gauge() {
+  static auto& gauge = metrics::get_gauge("quorate_oldest_job_age_seconds",
+                                          "On the master, the age of the oldest job that has not started");
+  return gauge;
+}
+
 }  // namespace
 
 JobScheduler::JobScheduler(const storage::RecordReader& store,
@@ -22,7 +29,9 @@ JobScheduler::JobScheduler(const storage::RecordReader& store,
           process_events();
           scan_store();
           start_due_jobs();
+          publish_oldest_job_age();
         } while (wakeup_.wait(kPollInterval));
+        get_job_age_gauge().Set(0);
       })) {}
 
 JobScheduler::~JobScheduler() {
@@ -63,6 +72,7 @@ void JobScheduler::scan_store() {
 
 void JobScheduler::schedule_job(const sql::PendingJobHeader& job) {
   if (!window_.insert(job.id).second) return;
+  scheduled_.push_back(job);
   const std::chrono::microseconds age(get_wall_time_us() - job.enqueued_at_us);
   const auto delay = job.is_unique ? std::clamp(kUniqueJobDelay - age, {}, kUniqueJobDelay) : decltype(age){};
   waiting_.emplace(Clock::now() + delay, job.id);
@@ -74,6 +84,12 @@ void JobScheduler::start_due_jobs() {
     job_ids.push_back(waiting_.top().second);
   }
   if (!job_ids.empty()) start_jobs_(job_ids);
+}
+
+void JobScheduler::publish_oldest_job_age() {
+  while (!scheduled_.empty() && !window_.contains(scheduled_.front().id)) scheduled_.pop_front();
+  const int64_t age_us = scheduled_.empty() ? 0 : get_wall_time_us() - scheduled_.front().enqueued_at_us;
+  get_job_age_gauge().Set(static_cast<double>(std::max<int64_t>(age_us, 0)) / 1e6);
 }
 
 }  // namespace quorate::execution

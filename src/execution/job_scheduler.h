@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <deque>
 #include <functional>
 #include <queue>
 #include <thread>
@@ -39,6 +40,7 @@ class JobScheduler {
   void scan_store();
   void schedule_job(const sql::PendingJobHeader& job);
   void start_due_jobs();
+  void publish_oldest_job_age();
 
   const storage::RecordReader& store_;
   const std::function<void(std::span<const int64_t>)> start_jobs_;
@@ -49,6 +51,7 @@ class JobScheduler {
   bool has_unscanned_jobs_ = true;
   absl::flat_hash_set<int64_t> window_;
   std::priority_queue<DueJob, std::vector<DueJob>, std::greater<>> waiting_;
+  std::deque<sql::PendingJobHeader> scheduled_;  // Oldest first; some have left the window.
 
   Wakeup wakeup_;
   std::jthread thread_;

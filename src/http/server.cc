@@ -5,14 +5,15 @@
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/detached.hpp>
 #include <boost/asio/redirect_error.hpp>
+#include <boost/asio/thread_pool.hpp>
 #include <boost/asio/use_awaitable.hpp>
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
 #include <map>
 
 #include "base/limits.h"
-#include "base/metrics.h"
 #include "base/thread.h"
+#include "http/page.h"
 #include "http/status_json.h"
 
 namespace quorate::http {
@@ -28,31 +29,20 @@ using Request = beast::http::request<beast::http::empty_body>;
 using Reply = beast::http::response<beast::http::string_body>;
 
 constexpr std::chrono::milliseconds kAcceptRetryDelay{100};
+// Bounds the requests to other nodes, however many pages are open.
+constexpr std::chrono::milliseconds kClusterCacheLifetime{200};
+constexpr const char* kContentSecurityPolicy =
+    "default-src 'none'; script-src 'unsafe-inline'; style-src 'unsafe-inline'; img-src data:; connect-src "
+    "'self'";
 
 Reply make_reply(status code, std::string body, const char* content_type = "text/plain; charset=utf-8") {
   Reply reply(code, 11, std::move(body));
   reply.set(field::content_type, content_type);
   reply.set(field::cache_control, "no-store");
+  reply.set("Content-Security-Policy", kContentSecurityPolicy);
+  reply.set("X-Content-Type-Options", "nosniff");
   reply.prepare_payload();
   return reply;
-}
-
-Reply route_request(const Request& request, const std::function<node::Status()>& get_status) {
-  if (request.method() != verb::get && request.method() != verb::head) {
-    Reply reply = make_reply(status::method_not_allowed, "only GET and HEAD are supported\n");
-    reply.set(field::allow, "GET, HEAD");
-    return reply;
-  }
-  const std::string_view path = request.target().substr(0, request.target().find('?'));
-  if (path == "/status") return make_reply(status::ok, format_status(get_status()), "application/json");
-  if (path == "/health") {
-    return get_status().can_serve ? make_reply(status::ok, "ok\n")
-                                  : make_reply(status::service_unavailable, "this node cannot serve\n");
-  }
-  if (path == "/metrics") {
-    return make_reply(status::ok, metrics::serialize_all(), "text/plain; version=0.0.4; charset=utf-8");
-  }
-  return make_reply(status::not_found, "unknown path; try /status, /health or /metrics\n");
 }
 
 Reply make_malformed_reply(const beast::error_code& error) {
@@ -77,8 +67,8 @@ tcp::acceptor open_acceptor(asio::io_context& io_context, const Address& address
 
 class Server::Listener {
  public:
-  Listener(const Address& address, std::function<node::Status()> get_status)
-      : get_status_(std::move(get_status)),
+  Listener(const Address& address, Endpoints endpoints)
+      : endpoints_(std::move(endpoints)),
         acceptor_(open_acceptor(io_context_, address)),
         port_(acceptor_.local_endpoint().port()) {
     asio::co_spawn(io_context_, accept_connections(), asio::detached);
@@ -123,30 +113,75 @@ class Server::Listener {
                                        asio::redirect_error(asio::use_awaitable, error));
       if (error && !parser.got_some()) co_return;
 
-      Reply reply = error ? make_malformed_reply(error) : answer_request(parser.get());
+      Reply reply;
+      if (error) {
+        reply = make_malformed_reply(error);
+      } else {
+        reply = co_await answer_request(parser.get());
+      }
       keep_alive = reply.keep_alive();
       co_await beast::http::async_write(stream, reply, asio::use_awaitable);
     }
   }
 
-  Reply answer_request(const Request& request) const {
-    Reply reply = route_request(request, get_status_);
+  asio::awaitable<Reply> answer_request(const Request& request) {
+    Reply reply = co_await route_request(request);
     reply.version(request.version());
     reply.keep_alive(request.keep_alive());
     if (request.method() == verb::head) reply.body().clear();
-    return reply;
+    co_return reply;
   }
 
-  std::function<node::Status()> get_status_;
+  asio::awaitable<Reply> route_request(const Request& request) {
+    if (request.method() != verb::get && request.method() != verb::head) {
+      Reply reply = make_reply(status::method_not_allowed, "only GET and HEAD are supported\n");
+      reply.set(field::allow, "GET, HEAD");
+      co_return reply;
+    }
+    const std::string_view path = request.target().substr(0, request.target().find('?'));
+    if (path != "/cluster") co_return answer_locally(path);
+    std::string body = co_await asio::co_spawn(cluster_thread_, get_cluster_json(), asio::use_awaitable);
+    co_return make_reply(status::ok, std::move(body), "application/json");
+  }
+
+  Reply answer_locally(std::string_view path) const {
+    if (path == "/") return make_reply(status::ok, std::string(kStatusPage), "text/html; charset=utf-8");
+    if (path == "/status")
+      return make_reply(status::ok, format_status(endpoints_.get_status()), "application/json");
+    if (path == "/health") {
+      return endpoints_.get_status().can_serve
+                 ? make_reply(status::ok, "ok\n")
+                 : make_reply(status::service_unavailable, "this node cannot serve\n");
+    }
+    if (path == "/metrics") {
+      return make_reply(status::ok, endpoints_.serialize_metrics(),
+                        "text/plain; version=0.0.4; charset=utf-8");
+    }
+    return make_reply(status::not_found, "unknown path; try /, /status, /health or /metrics\n");
+  }
+
+  // Runs on `cluster_thread_`.
+  asio::awaitable<std::string> get_cluster_json() {
+    if (Clock::now() >= cluster_json_expires_at_) {
+      cluster_json_ = endpoints_.describe_cluster();
+      cluster_json_expires_at_ = Clock::now() + kClusterCacheLifetime;
+    }
+    co_return cluster_json_;
+  }
+
+  const Endpoints endpoints_;
+  std::string cluster_json_;
+  TimePoint cluster_json_expires_at_;
   std::map<uint64_t, beast::tcp_stream*> connections_;  // Must outlive the coroutines in io_context_.
   asio::io_context io_context_{1};
+  asio::thread_pool cluster_thread_{1};
   tcp::acceptor acceptor_;
   uint16_t port_;
   std::jthread thread_;
 };
 
-Server::Server(const NodeConfig& config, std::function<node::Status()> get_status)
-    : listener_(std::make_unique<Listener>(config.http_address, std::move(get_status))) {}
+Server::Server(const NodeConfig& config, Endpoints endpoints)
+    : listener_(std::make_unique<Listener>(config.http_address, std::move(endpoints))) {}
 
 Server::~Server() = default;
 

@@ -1,4 +1,4 @@
-// Serves GET /status, /health and /metrics without a login.
+// Serves the status page, /cluster, /status, /health and /metrics without a login.
 #pragma once
 
 #include <functional>
@@ -9,11 +9,18 @@
 
 namespace quorate::http {
 
+struct Endpoints {
+  std::function<node::Status()> get_status;
+  std::function<std::string()> serialize_metrics;
+  // Returns the JSON of /cluster. It may block: it has its own thread, and its result serves many requests.
+  std::function<std::string()> describe_cluster;
+};
+
 class Server {
  public:
-  // Listens on the node's http_address, or throws std::runtime_error. Requests are served, and
-  // `get_status` is called, on one thread that runs until the destructor.
-  Server(const NodeConfig& config, std::function<node::Status()> get_status);
+  // Listens on the node's http_address, or throws std::runtime_error. Requests are served on one
+  // thread that runs until the destructor.
+  Server(const NodeConfig& config, Endpoints endpoints);
   ~Server();
 
   uint16_t get_port() const;

@@ -6,6 +6,8 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/read.hpp>
 #include <boost/asio/write.hpp>
+#include <future>
+#include <latch>
 #include <random>
 
 #include "base/limits.h"
@@ -58,11 +60,14 @@ class HttpServerTest : public testing::Test {
     return reply;
   }
 
+  std::function<std::string()> describe_cluster;
   std::atomic<bool> can_serve = true;
 
  private:
   asio::io_context io_context_;
-  Server server_{{.http_address = {"127.0.0.1", 0}}, [this] { return make_status(can_serve); }};
+  Server server_{{.http_address = {"127.0.0.1", 0}},
+                 {[this] { return make_status(can_serve); }, metrics::serialize_all,
+                  [this] { return describe_cluster(); }}};
 };
 
 TEST_F(HttpServerTest, StatusSurvivesARoundTrip) {
@@ -77,6 +82,22 @@ TEST_F(HttpServerTest, HealthFollowsTheStatus) {
   EXPECT_EQ(fetch_path("/health").status_code, 200);
   can_serve = false;
   EXPECT_EQ(fetch_path("/health").status_code, 503);
+}
+
+TEST_F(HttpServerTest, BlockedClusterRequestDoesNotDelayHealthChecks) {
+  std::latch has_started(1);
+  std::latch may_finish(1);
+  describe_cluster = [&] {
+    has_started.count_down();
+    may_finish.wait();
+    return "{}";
+  };
+  std::future<Response> cluster = std::async(std::launch::async, [&] { return fetch_path("/cluster"); });
+  has_started.wait();
+  EXPECT_THAT(fetch_path("/").body, StartsWith("<!DOCTYPE html>"));
+  EXPECT_EQ(fetch_path("/health").status_code, can_serve ? 200 : 503);
+  may_finish.count_down();
+  EXPECT_EQ(cluster.get().body, "{}");
 }
 
 TEST_F(HttpServerTest, ServesMetrics) {
@@ -118,7 +139,7 @@ TEST_F(HttpServerTest, IdleConnectionsDoNotBlockHealthChecks) {
 }
 
 TEST_F(HttpServerTest, ReportsAPortInUse) {
-  EXPECT_THAT([&] { Server({.http_address = get_address()}, nullptr); },
+  EXPECT_THAT([&] { Server({.http_address = get_address()}, {}); },
               testing::ThrowsMessage<std::runtime_error>(HasSubstr("cannot listen on http_address")));
 }
 

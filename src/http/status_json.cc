@@ -21,6 +21,7 @@ template <typename Visit>
 void visit_fields(node::Status& status, Visit visit) {
   visit("name", status.name);
   visit("site", status.site);
+  visit("version", status.version);
   visit("role", status.role);
   visit("term", status.term);
   visit("master", status.master);
@@ -63,7 +64,10 @@ json::value convert_to_json(T& value) {
 template <typename T>
 void assign_from_json(const json::value& source, T& value) {
   if constexpr (Record<T>) {
-    visit_fields(value, [&](const char* key, auto& field) { assign_from_json(source.at(key), field); });
+    // An older node omits the optional fields that it does not know.
+    visit_fields(value, [&]<typename Field>(const char* key, Field& field) {
+      if (!Optional<Field> || source.as_object().contains(key)) assign_from_json(source.at(key), field);
+    });
   } else if constexpr (Vector<T>) {
     for (const json::value& element : source.as_array()) assign_from_json(element, value.emplace_back());
   } else if constexpr (Optional<T>) {

@@ -10,15 +10,23 @@ namespace {
 
 // A larger output buffer is freed once it has been sent, so that idle connections stay small.
 constexpr size_t kMaxRetainedOutputBytes = 4 * kKiB;
+constexpr uint32_t kSamplingInterval = 16;
 
 std::optional<TimePoint> sample_start_time() {
-  constexpr uint32_t kSamplingInterval = 16;
   thread_local uint32_t command_count = 0;
   if (command_count++ % kSamplingInterval != 0) return std::nullopt;
   return Clock::now();
 }
 
+prometheus::Counter& get_command_counter(const std::string& kind) {
+  return metrics::get_counter("quorate_client_commands_total", "Commands answered, estimated from a sample",
+                              {{"kind", kind}});
+}
+
 void observe_latency(bool is_write, TimePoint start_time) {
+  static auto& write_total = get_command_counter("write");
+  static auto& read_total = get_command_counter("read");
+  (is_write ? write_total : read_total).Increment(kSamplingInterval);
   static const metrics::Phase kWritePhase("client_write");
   static const metrics::Phase kReadPhase("client_read");
   (is_write ? kWritePhase : kReadPhase).observe(Clock::now() - start_time);

@@ -1,0 +1,71 @@
+"""The status page in Chromium."""
+
+import json
+import os
+import shutil
+
+import pytest
+from selenium import webdriver
+from selenium.webdriver.chrome.service import Service
+
+from support.load import Load
+from support.waiting import wait_until
+
+
+@pytest.fixture
+def browser(tmp_path):
+    options = webdriver.ChromeOptions()
+    options.binary_location = shutil.which("chromium")
+    for flag in ["headless", "disable-gpu", "disable-background-networking", "disable-component-update",
+                 "disable-dev-shm-usage", "no-first-run", "no-proxy-server", f"user-data-dir={tmp_path}"]:
+        options.add_argument(f"--{flag}")
+    if os.geteuid() == 0:
+        options.add_argument("--no-sandbox")
+    with webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options) as driver:
+        yield driver
+
+
+def get_texts(browser, selector):
+    """One script reads all, because the page replaces its elements every second."""
+    return browser.execute_script(
+        "return [...document.querySelectorAll(arguments[0])].map(element => element.textContent)", selector)
+
+
+def wait_for_texts(browser, selector, expected_texts):
+    wait_until(lambda: get_texts(browser, selector) == expected_texts, f"{selector} shows {expected_texts}")
+
+
+def test_page_follows_the_loss_of_a_site(start_cluster, browser):
+    cluster = start_cluster("--preferred-master-site", "a", needs_emulation=True)
+    master = cluster.wait_for_master_in("a")
+    with Load(cluster):
+        browser.get(f"http://127.0.0.1:{cluster.get_node('c1').http_port}/")
+        wait_for_texts(browser, "#state, #master, #can-lose-site", ["Healthy", master.name, "yes"])
+        wait_for_texts(browser, ".node.master, .node.quorum", ["a1", "a2", "b1", "b2"])
+        for selector in ["#rate-chart b", "#latency-chart b"]:
+            wait_until(lambda: get_texts(browser, selector)[:1] not in ([], ["0"], ["–"]), f"{selector} has a value")
+        assert len(get_texts(browser, "path.series[d^=M]")) >= 8
+
+        cluster.control("kill b")
+        wait_for_texts(browser, "#state, #can-lose-site", ["Degraded", "no"])
+        wait_for_texts(browser, ".node.master, .node.quorum", ["a1", "a2", "c1", "c2"])
+        wait_for_texts(browser, ".node.unreachable, .link.unreachable", ["down", "down", "b1", "b2"])
+        assert browser.get_log("browser") == []
+
+        cluster.control("kill a")
+        wait_for_texts(browser, "#state, #quorum", ["No master", "none"])
+        cluster.control("kill c")
+        wait_for_texts(browser, "#state", ["Disconnected"])
+        cluster.control("start all")
+        wait_for_texts(browser, "#state", ["Healthy"])
+
+
+def test_endpoints_show_no_data_statement_or_secret(start_cluster):
+    cluster = start_cluster("--layout", "1,1", "--no-emulation")
+    cluster.nodes[0].query("CREATE TABLE private_table AS SELECT 'private value' AS private_column")
+    secret = cluster.config_file.with_name("cluster.secret").read_text().strip()
+    for path in ["/", "/cluster", "/status", "/metrics"]:
+        code, body = cluster.nodes[1].fetch(path)
+        assert code == 200
+        assert not any(text in body for text in ["private", "CREATE", cluster.password, secret])
+    assert sorted(json.loads(cluster.nodes[1].fetch("/cluster")[1])["metrics"]) == ["a1", "b1"]
