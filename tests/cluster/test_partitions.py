@@ -44,7 +44,8 @@ def test_datagram_copies_overtake_tcp_on_lossy_links(emulated_cluster):
     with Load(emulated_cluster) as load:
         for sites in ("a b", "a c", "b c"):
             emulated_cluster.control(f"link {sites} --loss-percent 3")
-        wait_until(lambda: master.get_metric("quorate_peer_redundant_used_bytes_total") > 2000, "datagrams are used")
+        wait_until(lambda: master.get_metric("quorate_peer_redundant_used_bytes_total") > 2000,
+                   "datagrams are used")
         load.wait_for_progress(50)
 
 
