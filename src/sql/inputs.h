@@ -28,11 +28,19 @@ class Inputs {
   void fill_random_bytes(std::span<uint8_t> output);
   int64_t draw_sequence_value(std::string_view name);
 
+  // A value that a recorded statement chose for `key`, and that its replay must choose too. `is_drawn` says
+  // that it is the value of the last draw, which the replay then gets only from take_choice.
+  void record_choice(std::string_view key, int64_t value, bool is_drawn);
+  std::optional<int64_t> take_choice(std::string_view key);
+  // Forgets the recorded choices that are not among `returned_values`, which the client gets.
+  void release_unseen_choices(std::span<const Value> returned_values);
+
   // Does nothing outside a transaction.
   void check_interrupt();
 
  private:
   RandomGenerator& get_transaction_generator();
+  std::optional<int64_t> take_replayed_value(std::string_view name);
 
   Environment* environment_ = nullptr;
   std::optional<int64_t> time_us_;

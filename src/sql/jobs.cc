@@ -10,6 +10,8 @@
 namespace quorate::sql {
 namespace {
 
+constexpr std::string_view kJobSequence = "job";
+
 Error make_job_size_error(std::string_view part) {
   return {sqlstate::kProgramLimitExceeded,
           fmt::format("the job's {} exceeds the limit of {} MiB", part, limits::kMaxJobBytes / kMiB)};
@@ -21,6 +23,37 @@ void write_pending_job(TransactionContext& context, int64_t job_id, JobCall call
   if (record.size() > limits::kMaxJobBytes) throw SqlException(make_job_size_error("call"));
   context.records.write_record(make_pending_job_key(job_id), std::move(record));
   context.records.add_pending_jobs(1);
+}
+
+// A block's client may already have `job_id`. Since then an equal job may have been queued, or this one may
+// have run without the block's writes. Neither is a conflict: the job is made pending under that ID.
+// Returns false if another call has the ID, because the block has taken another course on the master.
+bool ensure_job_pending(TransactionContext& context, int64_t job_id, const std::string& unique_key,
+                        const JobCall& call) {
+  RecordOverlay& records = context.records;
+  if (const std::optional<std::string> record = records.read_record(make_pending_job_key(job_id)))
+    return make_unique_job_key(decode_job(*record).call) == unique_key;
+  for (const char kind : {kCommittedJobKind, kFailedJobKind}) {
+    std::string key = make_job_key(kind, job_id);
+    if (records.read_record(key)) records.write_record(std::move(key), std::nullopt);
+  }
+  records.write_record(unique_key, encode(job_id));
+  write_pending_job(context, job_id, call, /*is_unique=*/true);
+  return true;
+}
+
+int64_t enqueue_unique_job(TransactionContext& context, JobCall call) {
+  std::string unique_key = make_unique_job_key(call);
+  const std::optional<int64_t> returned_id = context.inputs.take_choice(unique_key);
+  if (returned_id && ensure_job_pending(context, *returned_id, unique_key, call)) return *returned_id;
+  const std::optional<std::string> pending_id = context.records.read_record(unique_key);
+  const int64_t job_id =
+      pending_id ? decode<int64_t>(*pending_id) : context.inputs.draw_sequence_value(kJobSequence);
+  context.inputs.record_choice(unique_key, job_id, /*is_drawn=*/!pending_id);
+  if (pending_id) return job_id;
+  context.records.write_record(std::move(unique_key), encode(job_id));
+  write_pending_job(context, job_id, std::move(call), /*is_unique=*/true);
+  return job_id;
 }
 
 Value enqueue_job(TransactionContext& context, std::span<Value> arguments, bool is_unique) {
@@ -35,14 +68,9 @@ Value enqueue_job(TransactionContext& context, std::span<Value> arguments, bool 
                {std::make_move_iterator(arguments.begin() + 1), std::make_move_iterator(arguments.end())}};
   convert_call_arguments(procedure, call.arguments);
 
-  std::string unique_key;
-  if (is_unique) {
-    unique_key = make_unique_job_key(call);
-    if (const auto pending_id = context.records.read_record(unique_key)) return decode<int64_t>(*pending_id);
-  }
-  const int64_t job_id = context.inputs.draw_sequence_value("job");
-  if (is_unique) context.records.write_record(std::move(unique_key), encode(job_id));
-  write_pending_job(context, job_id, std::move(call), is_unique);
+  if (is_unique) return enqueue_unique_job(context, std::move(call));
+  const int64_t job_id = context.inputs.draw_sequence_value(kJobSequence);
+  write_pending_job(context, job_id, std::move(call), /*is_unique=*/false);
   return job_id;
 }
 

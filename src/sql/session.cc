@@ -302,6 +302,7 @@ StatementResult Session::execute_local(const std::string& user, Statement& state
   try {
     StatementResult result = run_block_statement(statement);
     expectation.result_digest = hash_result(result);
+    context_.inputs.release_unseen_choices(result.values);
     return result;
   } catch (const SqlException& exception) {
     expectation.result_digest = hash_error(exception.get_error());

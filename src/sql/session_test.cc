@@ -70,6 +70,27 @@ TEST_F(BlockTest, ReplayKeepsSequencesApart) {
   EXPECT_EQ(pending_job_count, 1);
 }
 
+TEST_F(BlockTest, ReturnedJobIdSurvivesAnEqualJob) {
+  Block block(*this);
+  EXPECT_EQ(block.run("SELECT enqueue_unique('noop')"), "1");
+  EXPECT_EQ(run("SELECT enqueue_unique('noop')"), "2");
+  EXPECT_EQ(block.run("SELECT enqueue_unique('noop')"), "1");
+  EXPECT_EQ(block.commit(), "COMMIT");
+  EXPECT_EQ(read("SELECT id FROM quorate_jobs"), "1;2");
+  drain_jobs();
+  EXPECT_EQ(read("SELECT job_state(1), job_state(2)"), "committed|committed");
+}
+
+TEST_F(BlockTest, ReturnedJobRunsAgainIfItRanBeforeTheCommit) {
+  EXPECT_EQ(run("SELECT enqueue_unique('noop')"), "1");
+  Block block(*this);
+  EXPECT_EQ(block.run("SELECT enqueue_unique('noop')"), "1");
+  drain_jobs();
+  EXPECT_EQ(block.commit(), "COMMIT");
+  EXPECT_EQ(run("SELECT job_state(1), enqueue_unique('noop')"), "pending|1");
+  EXPECT_EQ(pending_job_count, 1);
+}
+
 TEST_F(BlockTest, SavepointUndoesRowsJobsRequestIdsAndDdl) {
   Block block(*this);
   for (const char* text : {"SELECT enqueue('noop')", "SAVEPOINT a", "DELETE FROM t WITH (request_id = 'r')",
