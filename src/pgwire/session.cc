@@ -101,9 +101,10 @@ Task<> Session::process_next_message() {
         type == MessageType::kSync || type == MessageType::kQuery || type == MessageType::kFunctionCall;
     // If the commit fails, the messages between it and the Sync must have no effect.
     if (transaction_.is_commit_requested() && type != MessageType::kSync && type != MessageType::kFlush) {
-      co_await transaction_.resolve();
+      co_await commit_block(/*ends_command=*/false);
     }
     if (type != MessageType::kSync) co_await handle_message(message);
+    if (needs_ready_for_query && must_await_block()) co_await commit_block(/*ends_command=*/true);
     if (needs_ready_for_query) co_await transaction_.synchronize();
   } catch (const SqlException& exception) {
     error = exception.get_error();
@@ -163,7 +164,7 @@ Task<> Session::handle_query(std::string_view body) {
   sql::check_utf8(query);
   statements_.remove("");
   context_.portals.remove("");
-  is_pipelining_ |= messages_.has_unread_input() || !context_.pipeline.is_empty();
+  is_pipelining_ |= has_overlapping_command();
 
   const std::vector<std::string_view> texts = sql::split_statements(query);
   check_limit(texts.size(), limits::kMaxTransactionStatementCount, "statement count of the query",
@@ -172,25 +173,33 @@ Task<> Session::handle_query(std::string_view body) {
   std::string_view uncounted_text = query;
   uint32_t query_offset = 0;
   for (const std::string_view text : texts) {
-    if (transaction_.is_commit_requested()) co_await commit_query_block();
+    if (transaction_.is_commit_requested()) co_await commit_block(/*ends_command=*/true);
     const size_t preceding_bytes = text.data() - uncounted_text.data();
     query_offset += count_characters(uncounted_text.substr(0, preceding_bytes));
     uncounted_text.remove_prefix(preceding_bytes);
     co_await runner_.execute(make_query_portal(text, query_offset), 0);
   }
-  if (!is_pipelining_ && transaction_.is_commit_requested() && transaction_.has_deferred_statements()) {
-    co_await commit_query_block();
-  }
+}
+
+// Whether a block has arrived whole, from a client that waits for its outcome.
+bool Session::must_await_block() {
+  if (!transaction_.is_commit_requested() || !transaction_.has_deferred_statements()) return false;
+  is_pipelining_ |= has_overlapping_command();
+  return !is_pipelining_;
+}
+
+bool Session::has_overlapping_command() const {
+  return messages_.has_unread_input() || context_.pipeline.has_writes() || context_.pipeline.has_reads();
 }
 
 // In PostgreSQL an error before COMMIT skips it, and the block stays aborted until the client ends it. That
 // would fail a pipelining client's later commands, so its block is rolled back instead.
-Task<> Session::commit_query_block() {
+Task<> Session::commit_block(bool ends_command) {
   const bool is_block = transaction_.get_status() == TransactionStatus::kInBlock;
   try {
     co_await transaction_.resolve();
   } catch (const SqlException&) {
-    is_pipelining_ |= messages_.has_unread_input();
+    if (ends_command) is_pipelining_ |= messages_.has_unread_input();
     // report_error then marks the block as aborted.
     if (is_block && !is_pipelining_ && transaction_.has_failed_before_commit()) transaction_.begin_block();
     throw;

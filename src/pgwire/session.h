@@ -40,7 +40,10 @@ class Session {
   Task<> process_next_message();
   Task<> handle_message(const Message& message);
   Task<> handle_query(std::string_view body);
-  Task<> commit_query_block();
+  bool must_await_block();
+  bool has_overlapping_command() const;
+  // `ends_command` says that any unread input belongs to a later command.
+  Task<> commit_block(bool ends_command);
   Task<> handle_parse(std::string_view body);
   Task<> handle_bind(std::string_view body);
   Task<> handle_describe(std::string_view body);
@@ -54,7 +57,8 @@ class Session {
   MessageSource messages_{context_, transaction_, statements_};
   PortalRunner runner_{context_, transaction_, statements_, messages_};
   bool is_skipping_to_sync_ = false;
-  // Whether the client has ever overlapped a simple query with another command. Its blocks then fail alone.
+  // Whether the client has ever overlapped a simple query or a block with another command. Its blocks then
+  // fail alone.
   bool is_pipelining_ = false;
   bool has_received_terminate_ = false;
   Task<> task_;  // Last, because it starts at once and uses the other members.

@@ -88,10 +88,17 @@ def test_interval_parameter(connection, login, interval):
 
 @pytest.mark.parametrize("timing, expected_status",
                          [("IMMEDIATE", TransactionStatus.INERROR), ("DEFERRED", TransactionStatus.IDLE)])
-def test_block_stays_aborted_unless_its_commit_failed(connection, table, timing, expected_status):
+@pytest.mark.parametrize("is_extended", [False, True])
+def test_block_stays_aborted_unless_its_commit_failed(connection, table, timing, expected_status, is_extended):
     connection.execute(f"CREATE TABLE {table}_child (id REFERENCES {table} DEFERRABLE INITIALLY {timing})")
     with expect_sqlstate("23503"):
-        connection.execute(f"BEGIN; INSERT INTO {table}_child VALUES (1); COMMIT")
+        statements = ["BEGIN", f"INSERT INTO {table}_child VALUES (1)", "COMMIT"]
+        if is_extended:
+            with connection.pipeline():
+                for statement in statements:
+                    connection.execute(statement)
+        else:
+            connection.execute("; ".join(statements))
     assert connection.info.transaction_status == expected_status
     connection.rollback()
     assert connection.execute(f"SELECT count(*) FROM {table}_child").fetchone() == (0,)
