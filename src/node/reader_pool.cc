@@ -1,6 +1,7 @@
 #include "node/reader_pool.h"
 
 #include "node/interrupt.h"
+#include "sql/dialect/revision.h"
 
 namespace quorate::node {
 namespace {
@@ -33,7 +34,7 @@ class ReaderPool::Transaction final : public LocalTransaction, private sql::Envi
 
   sql::StatementDescription describe(const std::string& user, const std::string& text,
                                      const std::vector<sql::Type>& parameter_types) override {
-    return start_statement().describe_local(user, text, parameter_types);
+    return start_statement().describe_local(user, sql::mark_statement(text), parameter_types);
   }
   sql::StatementResult read(const std::string& user, const sql::Statement& statement) override {
     return start_statement().read_local(user, statement);

@@ -27,7 +27,7 @@ sql::Value read_parameter(MessageReader& reader, sql::Type type, bool is_binary)
   const int32_t size = reader.read_int32();
   if (size == -1) return sql::Null{};
   const std::string_view bytes = reader.read_bytes(static_cast<uint32_t>(size));
-  if (is_binary) return sql::decode_binary_value(bytes, type);
+  if (is_binary) return sql::decode_binary_parameter(bytes, type);
   // The executor converts text, because `type` may come from an outdated schema.
   sql::check_utf8(bytes);
   return std::string(bytes);

@@ -13,7 +13,8 @@ class TransactionTest : public testing::Test, protected TestClient {
 
   std::vector<std::string> list_submitted_texts() {
     std::vector<std::string> texts;
-    for (const sql::Statement& statement : get_last_command().statements) texts.push_back(statement.text);
+    for (const sql::Statement& statement : get_last_command().statements)
+      texts.emplace_back(sql::split_statements(statement.text).front());
     return texts;
   }
 

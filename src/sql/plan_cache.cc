@@ -4,20 +4,66 @@ namespace quorate::sql {
 namespace {
 
 constexpr size_t kStatementCapacity = 256;
+constexpr size_t kTemplateCapacity = 128;
 constexpr size_t kProcedureCapacity = 128;
 constexpr size_t kMaxCachedTextBytes = 8 * kKiB;
 
+bool may_use_template(const StatementPlan& plan) {
+  const ParsedStatement& parsed = plan.get_parsed();
+  return (parsed.kind == StatementKind::kWrite ||
+          (parsed.kind == StatementKind::kRead && parsed.verb != "EXPLAIN")) &&
+         parsed.parameter_count == 0 && plan.get_key().second.empty() &&
+         get_revision(plan.get_text()) >= Revision::k2;
+}
+
 }  // namespace
 
-StatementPlan::StatementPlan(std::string text, std::vector<Type> declared_types)
-    : text_(std::move(text)), declared_types_(std::move(declared_types)), parsed_(parse_statement(text_)) {}
+StatementPlan::StatementPlan(std::string text, std::vector<Type> declared_types, TemplateCache* templates)
+    : text_(std::move(text)),
+      declared_types_(std::move(declared_types)),
+      parsed_(parse_statement(text_)),
+      templates_(templates) {}
 
 CompiledStatement& StatementPlan::compile(TransactionContext& context) {
-  if (!compiled_) {
-    compiled_.emplace(context, text_, parsed_.verb,
-                      translate_statement(text_, parsed_, context.schema, declared_types_));
+  if (compiled_) return *compiled_;
+  if (template_ == nullptr && templates_ != nullptr) {
+    TemplateCache::Match match = templates_->match_statement(context, *this);
+    template_ = std::move(match.plan);
+    literals_ = std::move(match.parameters);
   }
-  return *compiled_;
+  if (template_ != nullptr) return *template_->compiled_;
+  return compiled_.emplace(context, text_, parsed_.verb,
+                           translate_statement(text_, parsed_, context.schema, declared_types_));
+}
+
+TemplateCache::TemplateCache() : plans_(kTemplateCapacity) {}
+
+TemplateCache::Match TemplateCache::match_statement(TransactionContext& context,
+                                                    const StatementPlan& statement) {
+  if (!may_use_template(statement)) return {};
+  if (!partial_index_names_) partial_index_names_ = list_partial_index_names(context.schema);
+  try {
+    std::optional<LiteralTemplate> extracted =
+        extract_literals(std::string_view(statement.get_text()).substr(0, statement.get_parsed().body_size),
+                         *partial_index_names_, kMaxCachedTextBytes);
+    if (!extracted) return {};
+    std::string text = mark_statement(extracted->text);
+    std::shared_ptr<StatementPlan> plan = plans_.find_entry({text, extracted->declared_types});
+    if (plan == nullptr) {
+      plan = std::make_shared<StatementPlan>(std::move(text), std::move(extracted->declared_types));
+      plans_.insert_entry(plan);
+    }
+    auto parameters =
+        convert_literals(std::move(extracted->literals), plan->compile(context).get_translation());
+    return parameters ? Match{std::move(plan), std::move(*parameters)} : Match{};
+  } catch (const SqlException&) {
+    return {};  // The statement itself reports the error, with the right position.
+  }
+}
+
+void TemplateCache::clear() {
+  plans_.clear();
+  partial_index_names_.reset();
 }
 
 ProcedurePlan::ProcedurePlan(ProcedureDetails details)
@@ -43,7 +89,7 @@ PlanCache::PlanCache() : statements_(kStatementCapacity), procedures_(kProcedure
 std::shared_ptr<StatementPlan> PlanCache::get_statement_plan(const std::string& text,
                                                              const std::vector<Type>& declared_types) {
   if (auto plan = statements_.find_entry({text, declared_types})) return plan;
-  auto plan = std::make_shared<StatementPlan>(text, declared_types);
+  auto plan = std::make_shared<StatementPlan>(text, declared_types, &templates_);
   if (should_cache(*plan)) statements_.insert_entry(plan);
   return plan;
 }
@@ -67,6 +113,7 @@ std::shared_ptr<ProcedurePlan> PlanCache::get_procedure_plan(SchemaCache& schema
 
 void PlanCache::clear() {
   statements_.clear();
+  templates_.clear();
   procedures_.clear();
 }
 

@@ -1,16 +1,20 @@
 #pragma once
 
 #include "sql/compiled_statement.h"
+#include "sql/dialect/literal_template.h"
 #include "sql/lru_cache.h"
 
 namespace quorate::sql {
+
+class TemplateCache;
 
 // A parsed statement, which is compiled on first use.
 class StatementPlan {
  public:
   using Key = std::pair<absl::string_view, absl::Span<const Type>>;
 
-  StatementPlan(std::string text, std::vector<Type> declared_types);
+  // With `templates`, which must outlive the plan, its literals may become parameters of a shared template.
+  StatementPlan(std::string text, std::vector<Type> declared_types, TemplateCache* templates = nullptr);
 
   Key get_key() const { return {text_, declared_types_}; }
   const std::string& get_text() const { return text_; }
@@ -18,12 +22,37 @@ class StatementPlan {
 
   // For the kinds that translate_statement accepts.
   CompiledStatement& compile(TransactionContext& context);
+  // After compile: the parameters of the template that it returned, or nothing if it compiled the plan's
+  // text.
+  const std::vector<Value>& get_literals() const { return literals_; }
 
  private:
   std::string text_;
   std::vector<Type> declared_types_;
   ParsedStatement parsed_;
+  TemplateCache* templates_;
   std::optional<CompiledStatement> compiled_;
+  std::shared_ptr<StatementPlan> template_;
+  std::vector<Value> literals_;
+};
+
+// The plans of statements whose literals have been replaced by parameters.
+class TemplateCache {
+ public:
+  struct Match {
+    std::shared_ptr<StatementPlan> plan;  // Compiled, or null if the statement must run as it is written.
+    std::vector<Value> parameters;
+  };
+
+  TemplateCache();
+
+  // The answer depends only on `statement` and the schema, so all nodes run the same program.
+  Match match_statement(TransactionContext& context, const StatementPlan& statement);
+  void clear();
+
+ private:
+  LruCache<StatementPlan::Key, StatementPlan> plans_;
+  std::optional<NameSet> partial_index_names_;
 };
 
 // A procedure, each of whose statements is compiled on first use.
@@ -57,6 +86,7 @@ class PlanCache {
  private:
   bool should_cache(const StatementPlan& plan);
 
+  TemplateCache templates_;
   LruCache<StatementPlan::Key, StatementPlan> statements_;
   LruCache<absl::string_view, ProcedurePlan> procedures_;
   std::array<size_t, 1024> recent_text_hashes_{};  // Direct-mapped.

@@ -59,6 +59,7 @@ StatementDescription StatementRunner::describe_statement(StatementPlan& plan) {
   const Translation& translation = plan.compile(context_).get_translation();
   // The parameters of a COPY FROM are those of the INSERT that it becomes.
   if (parsed.kind == StatementKind::kCopyFrom) return {{}, translation.columns};
+  if (!plan.get_literals().empty()) return {{}, translation.columns};
   if (parsed.kind != StatementKind::kCall) return {translation.parameter_types, translation.columns};
 
   const std::shared_ptr<ProcedurePlan> procedure = get_called_procedure(plan);
@@ -186,9 +187,11 @@ StatementResult StatementRunner::run_with_arguments(StatementPlan& plan, const S
       break;
     case StatementKind::kRead:
     case StatementKind::kWrite:
-    case StatementKind::kCopyTo:
-      row_count = plan.compile(context_).run(arguments_, &result);
+    case StatementKind::kCopyTo: {
+      CompiledStatement& compiled = plan.compile(context_);
+      row_count = compiled.run(plan.get_literals().empty() ? arguments_ : plan.get_literals(), &result);
       break;
+    }
     case StatementKind::kCall:
       run_call(plan, result);
       break;

@@ -1,6 +1,7 @@
 // Runs translated statements on the executor, and checks the values and types that a client gets.
 #include <gmock/gmock.h>
 
+#include "sql/dialect/revision.h"
 #include "sql/dialect/wire_format.h"
 #include "sql/test_database.h"
 
@@ -15,7 +16,8 @@ class TranslationTest : public testing::Test {
   // Returns the SQLSTATE, the tag, or the rows in the wire's text format, as "1|a;2|b".
   std::string run(const std::string& text, std::vector<Value> parameters = {}, std::vector<Type> types = {}) {
     const CommandResult result =
-        database_.execute({"admin", {{text, std::move(types), std::move(parameters)}}}).result;
+        database_.execute({"admin", {{mark_statement(text), std::move(types), std::move(parameters)}}})
+            .result;
     if (result.error || result.statements.back().columns.empty()) return summarize_result(result);
     StatementResult rows = result.statements.back();
     for (size_t index = 0; index < rows.values.size(); ++index) {
@@ -32,7 +34,7 @@ class TranslationTest : public testing::Test {
   }
 
   StatementDescription describe_statement(const std::string& text) {
-    return TestDatabase::Block(database_).get_executor().describe_local("admin", text, {});
+    return TestDatabase::Block(database_).get_executor().describe_local("admin", mark_statement(text), {});
   }
 
   std::vector<Type> get_column_types(const std::string& text) {
@@ -49,6 +51,34 @@ class TranslationTest : public testing::Test {
 
   TestDatabase database_;
 };
+
+TEST_F(TranslationTest, RefusesColumnTypesThatWouldGetNumericAffinity) {
+  for (const char* type : {"TIMETZ", "TIME WITH TIME ZONE", "BIT(4)", "INET", "STRING", "ANY", "INT ARRAY"})
+    EXPECT_EQ(run(fmt::format("CREATE TABLE t (a {})", type)), "0A000") << type;
+  expect_results({{"CREATE TABLE t (a ANY) STRICT", "CREATE TABLE"},
+                  {"INSERT INTO t VALUES ('007') RETURNING a", "007"},
+                  {"SELECT '25:00'::time", "22008"},
+                  {"SELECT TIME '09:30' + 1", "42883"}});
+}
+
+TEST_F(TranslationTest, UntypedParameterFollowsTheValueOfAnUntypedColumn) {
+  database_.run_all({"CREATE TABLE t (a)", "INSERT INTO t VALUES (5), (20), ('07'), ('2')"});
+  EXPECT_EQ(run("SELECT a FROM t WHERE a < $1", {"10"}), "5;07");
+  EXPECT_EQ(run("SELECT a FROM t WHERE $1 <= t.a", {"10"}), "20;2");
+  EXPECT_EQ(run("SELECT a FROM t WHERE $1 = a", {"5"}), "5");
+  EXPECT_EQ(run("SELECT a FROM t WHERE (a, 1) = ($1, 1)", {"20"}), "20");
+  EXPECT_EQ(run("SELECT a FROM t WHERE a BETWEEN $1 AND $2", {"4", "30"}), "5;20");
+  EXPECT_EQ(run("SELECT $1 = '[5]' ->> 0", {"5"}), "42P18");
+}
+
+TEST_F(TranslationTest, StatementAndProcedureKeepTheirRevision) {
+  const std::string body = " AS $$ SELECT mod(9007199254740993, 10)::int $$";
+  database_.run_all({"CREATE TABLE t (a TIME, b INET)", "CREATE PROCEDURE first()" + body,
+                     mark_definition("CREATE PROCEDURE second()" + body)});
+  expect_results({{"INSERT INTO t (a) VALUES ('noon') RETURNING a", "noon"},
+                  {"CALL first()", "2"},
+                  {"CALL second()", "3"}});
+}
 
 TEST_F(TranslationTest, RefusesWhatWouldGiveAWrongValue) {
   create_typed_table();

@@ -21,6 +21,7 @@ enum class Type : uint32_t {
   kFloat8 = 701,
   kVarchar = 1043,
   kDate = 1082,
+  kTime = 1083,
   kTimestamp = 1114,
   kTimestampTz = 1184,
   kInterval = 1186,  // Only of a parameter that is added to or subtracted from a timestamp.
@@ -40,6 +41,7 @@ enum class Type : uint32_t {
   kOidArray = 1028,
   kTimestampArray = 1115,
   kDateArray = 1182,
+  kTimeArray = 1183,
   kTimestampTzArray = 1185,
   kNumericArray = 1231,
   kUuidArray = 2951,

@@ -31,7 +31,9 @@ void Coercer::type_arithmetic(Expression& expression) {
   if (is_datetime_type(left.get_type()) || is_datetime_type(right.get_type()) || is_interval(right)) {
     return rewrite_date_arithmetic(expression);
   }
-  if (left.get_type() == Type::kUuid || right.get_type() == Type::kUuid) throw_undefined_operator(expression);
+  if (is_formatted_type(left.get_type()) || is_formatted_type(right.get_type()))
+    throw_undefined_operator(expression);
+  refuse_jsonb_operand(expression);
   const auto get_suggestion = [](const Expression& operand) {
     if (is_integral(operand)) return Type::kInt8;
     return is_number_type(operand.get_type()) ? operand.get_type() : Type::kUnknown;
@@ -94,6 +96,7 @@ void Coercer::rewrite_date_arithmetic(Expression& expression) {
   if (!symbol.is_any({"+", "-"})) throw_undefined_operator(expression);
   const bool is_sum = symbol.is("+");
   if (is_interval(right)) {
+    if (left.get_type() == Type::kTime) throw_undefined_operator(expression);
     suggest_type(left, Type::kTimestampTz);
     rewrite_as_call(expression, "quorate_add_interval", ",", is_sum ? ", 1)" : ", -1)");
     const bool has_zone = left.get_type() == Type::kTimestampTz;
@@ -119,6 +122,19 @@ void Coercer::rewrite_as_call(Expression& expression, std::string_view function,
                               std::string_view suffix) {
   rewriter_.replace_token(expression.token_index, std::string(separator));
   rewriter_.wrap_range(expression.range, fmt::format("{}(", function), std::string(suffix));
+}
+
+void Coercer::refuse_jsonb_operand(const Expression& expression) const {
+  const Expression& left = expression.operands[0];
+  const Expression& right = expression.operands[1];
+  if (!cursor_.has_revision(Revision::k2) || left.get_type() != Type::kJsonb) return;
+  if (expression.kind == ExpressionKind::kConcatenation && !right.is_flexible &&
+      !is_json_type(right.get_type()))
+    return;
+  cursor_.throw_error(
+      expression.token_index, sqlstate::kUndefinedFunction,
+      fmt::format("operator {} does not exist for jsonb", cursor_.get_token(expression.token_index).text),
+      "Use json_patch or json_remove, or cast the value to text.");
 }
 
 void Coercer::throw_undefined_operator(const Expression& expression) const {

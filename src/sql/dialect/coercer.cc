@@ -118,7 +118,7 @@ bool needs_promotion(const Expression& operand, Type context) {
   if (operand.parameter_number != 0) return true;
   // A text column is compared with a date or a UUID as text, which keeps its indexes usable.
   const bool is_column = operand.kind == ExpressionKind::kColumn;
-  return context == Type::kDate || context == Type::kUuid ? !is_column : is_datetime_type(context);
+  return context == Type::kDate || context == Type::kUuid ? !is_column : is_formatted_type(context);
 }
 
 }  // namespace
@@ -194,7 +194,7 @@ void Coercer::derive_from_operands(Expression& expression) {
     const Type type = expression.get_type();
     if (type == Type::kBoolean || is_integer_type(type)) expression.type = {{Type::kInt8}};
     if (is_textual(type) || type == Type::kBytea) expression.type = {};
-    if (is_datetime_type(type) || type == Type::kUuid) throw_undefined_operator(expression);
+    if (is_formatted_type(type)) throw_undefined_operator(expression);
   }
 }
 
@@ -207,6 +207,11 @@ void Coercer::suggest_type(Expression& expression, Type type) {
   } else if (expression.kind == ExpressionKind::kLiteral) {
     suggest_to_literal(expression, type);
   } else if (expression.kind != ExpressionKind::kArithmetic) {
+    // As text, the decimals in greatest(9.5, 10.5) would compare wrongly.
+    const bool computes_on_decimals =
+        expression.get_type() == Type::kFloat8 &&
+        (expression.kind == ExpressionKind::kFunction || expression.kind == ExpressionKind::kNegation);
+    if (computes_on_decimals && is_text_type(type) && cursor_.has_revision(Revision::k2)) return;
     for (Expression& operand : expression.operands) suggest_type(operand, type);
     derive_from_operands(expression);
   } else if (is_number_type(type)) {
@@ -216,6 +221,8 @@ void Coercer::suggest_type(Expression& expression, Type type) {
 }
 
 void Coercer::suggest_to_literal(Expression& expression, Type type) {
+  if (is_decimal_literal(expression) && is_text_type(type) && cursor_.has_revision(Revision::k2))
+    return fold_constant(expression, {Type::kText}, false);
   const auto* text = std::get_if<std::string>(&*expression.constant);
   if (text == nullptr || (is_decimal_literal(expression) && type != Type::kNumeric)) return;
   if (is_text_type(type) || (is_json_type(type) && !is_valid_json(*text))) return;
@@ -273,7 +280,10 @@ void Coercer::cast_to(Expression& expression, const DeclaredType& target, bool m
   const bool may_round = target.type != Type::kNumeric || target.length >= 0;
   if (expression.constant && may_fold) return fold_constant(expression, target, may_round);
   const bool was_flexible = expression.is_flexible;
-  if (!expression.constant) suggest_type(expression, target.type);
+  // A decimal rounds half away from zero, and a double half to even.
+  const bool rounds_decimal = expression.get_type() == Type::kFloat8 && is_integer_type(target.type) &&
+                              cursor_.has_revision(Revision::k2);
+  if (!expression.constant) suggest_type(expression, rounds_decimal ? Type::kNumeric : target.type);
   if (needs_conversion(expression.type, target) || (was_flexible && !may_fold)) {
     wrap_conversion(expression, target, may_round);
   }
@@ -289,6 +299,8 @@ void Coercer::fold_constant(Expression& expression, const DeclaredType& target, 
   if (source == Type::kNumeric && is_textual(target.type))
     effective_target.scale = expression.type.declared.scale;
   try {
+    if (is_decimal && is_text_type(target.type) && cursor_.has_revision(Revision::k2))
+      value = format_written_decimal(std::get<std::string>(value));
     (is_cast ? cast_value : assign_value)(value, source, effective_target);
   } catch (const SqlException& exception) {
     cursor_.throw_error(expression.range.begin, exception.get_error());

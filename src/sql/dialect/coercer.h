@@ -21,6 +21,9 @@ class Coercer {
   // For an expression whose value is that of one of its operands, such as CASE.
   void type_alternatives(Expression& expression);
 
+  // PostgreSQL merges and removes keys with || and -, whereas SQLite would compute with the text.
+  void refuse_jsonb_operand(const Expression& expression) const;
+
   // Gives a flexible expression `type` if it can have it.
   void suggest_type(Expression& expression, Type type);
   // Makes the operands of a comparison comparable. One with an empty range stands for a subquery's column.

@@ -155,6 +155,11 @@ void convert_to_datetime(Value& value, const DeclaredType& type) {
   value = format_datetime(type.scale >= 0 ? round_time(time_us, type.scale) : time_us, type.type);
 }
 
+void convert_to_time(Value& value, const DeclaredType& type) {
+  const int64_t time_us = parse_time_of_day(get_text(value, type.type));
+  value = format_time_of_day(type.scale >= 0 ? round_time(time_us, type.scale) : time_us);
+}
+
 // SQLite continues an integer computation in floating point after an overflow.
 void check_integer_overflow(const Value& value, Type type) {
   if (is_integer_type(type) && std::holds_alternative<double>(value)) {
@@ -209,6 +214,8 @@ void convert_value(Value& value, const DeclaredType& type) {
     case Type::kTimestamp:
     case Type::kTimestampTz:
       return convert_to_datetime(value, type);
+    case Type::kTime:
+      return convert_to_time(value, type);
     case Type::kBytea:
       if (!std::holds_alternative<Blob>(value)) value = Blob{parse_bytea(get_text(value, type.type))};
       return;

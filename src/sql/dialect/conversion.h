@@ -28,6 +28,11 @@ inline bool is_datetime_type(Type type) {
   return type == Type::kDate || type == Type::kTimestamp || type == Type::kTimestampTz;
 }
 
+// The types that are stored as text whose leading digits SQLite would take for a number.
+inline bool is_formatted_type(Type type) {
+  return is_datetime_type(type) || type == Type::kTime || type == Type::kUuid;
+}
+
 // Converts the value of an expression of type `source` for a column of type `target`. For a NUMERIC source
 // and a text target, `target.scale` is the source's scale.
 void assign_value(Value& value, Type source, const DeclaredType& target);

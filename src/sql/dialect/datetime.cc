@@ -97,6 +97,18 @@ class DatetimeParser {
     return add_time_units(date_us, time_of_day_us - (type_ == Type::kTimestampTz ? offset_us : 0), 1);
   }
 
+  int64_t parse_time() {
+    if (rest_.find_first_of("-/") == 4 && rest_.find(':') > 4 && rest_.size() > 9) {
+      read_date();
+      if (!accept_text("T")) skip_spaces();
+    }
+    const int64_t time_us = read_time_of_day();
+    skip_spaces();
+    read_offset();
+    if (!rest_.empty()) throw_syntax_error();
+    return time_us;
+  }
+
  private:
   bool accept_text(std::string_view prefix) { return consume_prefix(rest_, prefix); }
   bool is_at_digit() const { return !rest_.empty() && absl::ascii_isdigit(rest_.front()); }
@@ -129,9 +141,10 @@ class DatetimeParser {
 
   int64_t read_time_of_day() {
     int64_t time_us = read_number(1, 2, 24) * kMicrosecondsPerHour;
-    if (!accept_text(":")) throw_syntax_error();
+    const bool is_compact = !accept_text(":");
+    if (is_compact && type_ != Type::kTime) throw_syntax_error();
     time_us += read_number(2, 2, 59) * kMicrosecondsPerMinute;
-    if (accept_text(":")) {
+    if (is_compact ? is_at_digit() : accept_text(":")) {
       time_us += read_number(2, 2, 60) * kMicrosecondsPerSecond;
       if (accept_text(".")) time_us += read_fraction();
     }
@@ -161,7 +174,9 @@ class DatetimeParser {
     throw SqlException(Error{.sqlstate = sqlstate::kInvalidDatetimeFormat,
                              .message = fmt::format("invalid input syntax for type {}: {}",
                                                     format_type_name({type_}), quote_for_message(text_)),
-                             .hint = "Use ISO 8601, such as 2026-04-15 or 2026-04-15 23:30:00-04:00."});
+                             .hint = type_ == Type::kTime
+                                         ? "Use the 24-hour clock, such as 23:30 or 23:30:00.25."
+                                         : "Use ISO 8601, such as 2026-04-15 or 2026-04-15 23:30:00-04:00."});
   }
 
   [[noreturn]] void throw_field_overflow() const {
@@ -189,6 +204,17 @@ std::string format_datetime(int64_t time_us, Type type) {
   while (text.back() == '0') text.pop_back();
   if (text.back() == '.') text.pop_back();
   return text;
+}
+
+int64_t parse_time_of_day(std::string_view text) {
+  return DatetimeParser(text, Type::kTime).parse_time();
+}
+
+std::string format_time_of_day(int64_t time_us) {
+  if (time_us < 0 || time_us > kMicrosecondsPerDay)
+    throw SqlException(sqlstate::kDatetimeFieldOverflow, "time is outside 00:00:00 to 24:00:00");
+  if (time_us == kMicrosecondsPerDay) return "24:00:00";
+  return std::string(split_once(format_timestamp(time_us), ' ').second);
 }
 
 std::string format_timestamp(int64_t unix_time_us) {

@@ -18,6 +18,11 @@ int64_t parse_datetime(std::string_view text, Type type);
 // The stored form of `type`, which is kDate, kTimestamp or kTimestampTz.
 std::string format_datetime(int64_t time_us, Type type);
 
+// A TIME is the microseconds since midnight, up to and including a whole day. The parser takes
+// 09:30[:00[.25]] and 0930[00], and ignores a preceding date and a following offset.
+int64_t parse_time_of_day(std::string_view text);
+std::string format_time_of_day(int64_t time_us);
+
 // Returns time_us + count * unit_us, or throws if the result is outside the supported years.
 int64_t add_time_units(int64_t time_us, int64_t count, int64_t unit_us);
 

@@ -163,4 +163,15 @@ std::string Decimal::format_text(int min_scale) const {
   return coefficient_ < 0 ? "-" + text : text;
 }
 
+std::string format_written_decimal(std::string_view text) {
+  const Decimal number = Decimal::convert_from_value(std::string(text));
+  const std::string lower_text = to_lower(strip_whitespace(text));
+  auto [mantissa, exponent_digits] = split_once(lower_text, 'e');
+  consume_prefix(exponent_digits, "+");
+  int16_t exponent = 0;
+  parse_number(exponent_digits, exponent);
+  const int64_t scale = std::ssize(split_once(mantissa, '.').second) - exponent;
+  return number.format_text(static_cast<int>(std::clamp<int64_t>(scale, 0, kMaxScale)));
+}
+
 }  // namespace quorate::sql

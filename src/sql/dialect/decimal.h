@@ -56,4 +56,8 @@ class Decimal {
   int scale_ = 0;  // The value is coefficient_ / 10^scale_.
 };
 
+// The text of a number with the scale that it was written with, such as "1.50" or, for "1e3", "1000". Throws
+// SqlException if `text` is not a number.
+std::string format_written_decimal(std::string_view text);
+
 }  // namespace quorate::sql

@@ -124,8 +124,10 @@ void Resolver::translate_alter_table() {
 
 // `source` holds the columns that the table already has.
 void Resolver::translate_columns(TableDefinition& table, Source source) {
-  for (const ColumnDefinition& column : table.columns)
+  for (ColumnDefinition& column : table.columns) {
+    if (cursor_.has_revision(Revision::k2)) avoid_numeric_affinity(column);
     source.columns.push_back({column.name, {column.type, true}});
+  }
   const Scope scope{.sources = {std::move(source)}};
   for (ColumnDefinition& column : table.columns) {
     translate_column_type(column, is_in_primary_key(table, column));
@@ -137,6 +139,27 @@ void Resolver::translate_columns(TableDefinition& table, Source source) {
   }
   for (Constraint& constraint : table.constraints) {
     if (constraint.condition) resolve_expression(*constraint.condition, scope);
+  }
+}
+
+// SQLite gives NUMERIC affinity to a type name that it does not know, and then stores '0930' as 930.
+void Resolver::avoid_numeric_affinity(ColumnDefinition& column) {
+  const TokenRange range = column.type_range;
+  if (range.is_empty()) return;
+  const Token& first_word = cursor_.get_token(range.begin);
+  const bool is_strict_table = cursor_.peek_token().is("STRICT") || cursor_.peek_token(3).is("STRICT");
+  if (first_word.is("ANY") && is_strict_table) return;
+  if (first_word.is("TIME")) column.type = parse_written_type(cursor_.get_text(range));
+  if (column.type.type == Type::kTime) {
+    rewriter_.replace_range(
+        range, column.type.scale < 0 ? "TIME TEXT" : fmt::format("TIME TEXT({})", column.type.scale));
+  } else if (first_word.is("NAME")) {
+    rewriter_.replace_range(range, "TEXT");
+  } else if (column.type.type == Type::kUnknown || first_word.is("CITEXT") ||
+             cursor_.get_token(range.end - 1).is("ARRAY")) {
+    cursor_.throw_unsupported(
+        range.begin, "a column of type " + quote_for_message(cursor_.get_text(range)),
+        "Use a supported type such as TEXT, or no type for a column that takes any value.");
   }
 }
 

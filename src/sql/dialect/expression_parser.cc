@@ -54,6 +54,12 @@ bool Parser::is_at_name() const {
   return cursor_.peek_token().is_identifier() && !is_reserved_word(cursor_.peek_token());
 }
 
+bool Parser::is_at_literal_type() const {
+  const Token& token = cursor_.peek_token();
+  return token.is_any({"DATE", "TIMESTAMP", "TIMESTAMPTZ", "INTERVAL", "UUID", "JSON", "JSONB"}) ||
+         (token.is("TIME") && cursor_.has_revision(Revision::k2));
+}
+
 void Parser::finish_expression(Expression& expression) const {
   expression.range.end = cursor_.get_index();
   for (const auto* children : {&expression.operands, &expression.clauses}) {
@@ -258,9 +264,7 @@ bool Parser::parse_keyword_expression(Expression& expression) {
   } else if (next.is("(") && cursor_.accept_token("RAISE")) {
     expression.kind = ExpressionKind::kRaise;
     cursor_.skip_parentheses();
-  } else if (cursor_.peek_token().is_any(
-                 {"DATE", "TIMESTAMP", "TIMESTAMPTZ", "INTERVAL", "UUID", "JSON", "JSONB"}) &&
-             (next.kind == TokenKind::kString || cursor_.peek_token(3).is("ZONE"))) {
+  } else if (is_at_literal_type() && (next.kind == TokenKind::kString || cursor_.peek_token(3).is("ZONE"))) {
     parse_cast_type(expression);
     if (cursor_.peek_token().kind != TokenKind::kString) cursor_.throw_syntax_error();
     expression.operands.push_back(parse_prefix());

@@ -21,7 +21,7 @@ std::span<Expression> get_row_fields(Expression& expression) {
 
 Resolver::Resolver(std::string_view text, ResolverContext& context)
     : context_(context),
-      cursor_(text),
+      cursor_(text, context.revision),
       rewriter_(cursor_),
       parser_(cursor_, rewriter_),
       coercer_(cursor_, rewriter_, context.parameters) {}
@@ -198,7 +198,7 @@ void Resolver::resolve_cast(Expression& expression, const Scope& scope) {
   // CAST to one of SQLite's own types keeps SQLite's meaning, unless that would expose a stored form.
   if (cursor_.get_token(expression.token_index).is("CAST") && operand.range.end + 3 == expression.range.end &&
       cursor_.get_token(operand.range.end + 1).is_any({"INTEGER", "REAL", "TEXT", "BLOB"}) &&
-      source != Type::kNumeric && !is_datetime_type(source) && source != Type::kUuid &&
+      source != Type::kNumeric && !is_formatted_type(source) &&
       !(source == Type::kBoolean && target.type == Type::kText)) {
     if (operand.kind == ExpressionKind::kParameter) coercer_.suggest_type(operand, target.type);
     expression.type.is_stored_form = target.type != Type::kText;
@@ -282,36 +282,13 @@ void Resolver::type_comparison(Expression& expression) {
       fields.push_back(&get_row_fields(operand)[index]);
     }
     coercer_.unify_operands(fields);
+    if (cursor_.has_revision(Revision::k2)) order_untyped_parameters(expression, fields);
   }
   if (field_count == 1) compare_untyped_parameters(expression);
 }
 
-// An untyped parameter arrives as text, which never equals a number. So a value of unknown type, such as that
-// of ->>, is compared with both readings of the parameter; its order is ambiguous.
-void Resolver::compare_untyped_parameters(Expression& comparison) {
-  const Expression& left = comparison.operands.front();
-  if (left.is_flexible || left.get_type() != Type::kUnknown) return;
-  const Token& symbol = cursor_.get_token(comparison.token_index);
-  const bool is_list =
-      symbol.is("IN") || (symbol.is("NOT") && cursor_.get_token(comparison.token_index + 1).is("IN"));
-  for (const Expression& operand : comparison.operands) {
-    if (!operand.is_flexible || operand.kind != ExpressionKind::kParameter) continue;
-    const std::string number = fmt::format(", quorate_parse_number(?{})", operand.parameter_number);
-    if (is_list) {
-      rewriter_.wrap_range(operand.range, "", number);
-    } else if (symbol.is_any({"=", "==", "<>", "!="})) {
-      rewriter_.replace_token(comparison.token_index, symbol.text.starts_with('=') ? "IN" : "NOT IN");
-      rewriter_.wrap_range(operand.range, "(", number + ")");
-    } else if (left.kind != ExpressionKind::kColumn) {
-      cursor_.throw_error(
-          operand.token_index, sqlstate::kIndeterminateDatatype,
-          fmt::format("could not determine data type of parameter ${}", operand.parameter_number),
-          "Cast it, for example with ::text or ::bigint.");
-    }
-  }
-}
-
 void Resolver::type_concatenation(Expression& expression) {
+  coercer_.refuse_jsonb_operand(expression);
   const auto is_bytea = [](const Expression& operand) { return operand.get_type() == Type::kBytea; };
   const Type type = std::ranges::any_of(expression.operands, is_bytea) ? Type::kBytea : Type::kText;
   for (Expression& operand : expression.operands) {

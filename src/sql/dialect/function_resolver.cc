@@ -101,6 +101,13 @@ bool is_any_of(std::string_view name, std::initializer_list<std::string_view> na
   return std::ranges::find(names, name) != names.end();
 }
 
+// SQLite's mod computes in floating point, and its round ignores a negative scale.
+bool needs_exact_function(const Expression& call, std::string_view name) {
+  if (call.operands.size() != 2) return false;
+  if (name == "round") return get_small_constant(call.operands[1]).value_or(0) < 0;
+  return name == "mod" && std::ranges::all_of(call.operands, is_integer_type, &Expression::get_type);
+}
+
 }  // namespace
 
 void Resolver::type_function(Expression& call) {
@@ -134,6 +141,8 @@ void Resolver::apply_signature(Expression& call, const std::string& name) {
 
 bool Resolver::type_numeric_function(Expression& call, const std::string& name) {
   Expression& argument = call.operands.front();
+  if (cursor_.has_revision(Revision::k2) && needs_exact_function(call, name))
+    coercer_.cast_to(argument, {kNumeric}, false);
   if (argument.get_type() != kNumeric) return false;
   int32_t scale = argument.type.declared.scale;
   if (name == "group_concat") coercer_.assign_to(argument, {kText});
@@ -162,7 +171,7 @@ bool Resolver::type_generic_function(Expression& call, const std::string& name) 
   const ValueType first = arguments.front().type;
   const bool is_integral = is_integer_type(first.declared.type) || first.declared.type == kBoolean;
   // SQLite would compute with the digits at the start of the text, such as a date's year.
-  if ((is_datetime_type(first.declared.type) || first.declared.type == kUuid) &&
+  if (is_formatted_type(first.declared.type) &&
       is_any_of(name, {"sum", "total", "avg", "abs", "round", "ceil", "ceiling", "floor", "trunc"})) {
     cursor_.throw_error(
         call.token_index, sqlstate::kUndefinedFunction,
@@ -204,6 +213,9 @@ bool Resolver::type_special_function(Expression& call, const std::string& name) 
     const Type source = (name == "date_trunc" ? arguments.back() : arguments.front()).get_type();
     const bool has_zone = source == kTimestampTz || (name == "date_trunc" && source != kTimestamp);
     call.type = {{has_zone ? kTimestampTz : kTimestamp}, true};
+  } else if (name == "substring" && arguments.size() == 2 && arguments[1].kind == ExpressionKind::kLiteral &&
+             arguments[1].get_type() == kText && cursor_.has_revision(Revision::k2)) {
+    cursor_.throw_unsupported(call.token_index, "substring with a regular expression");
   } else if (is_any_of(name, {"substr", "substring"}) && arguments.front().get_type() == kBytea) {
     apply_signature(call, name);
     call.type = {{kBytea}};

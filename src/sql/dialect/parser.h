@@ -74,6 +74,7 @@ class Parser {
   void parse_expressions(std::vector<Expression>& expressions);
   void finish_expression(Expression& expression) const;
   bool is_at_name() const;
+  bool is_at_literal_type() const;
 
   // query_parser.cc
   bool is_at_query(uint32_t distance = 0) const;

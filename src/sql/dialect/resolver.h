@@ -12,11 +12,15 @@ namespace quorate::sql {
 // What the resolver of a statement shares with those of the views that it reads.
 struct ResolverContext {
   Schema& schema;
+  Revision revision;
   const ProcedureDetails* procedure = nullptr;  // Whose body holds the statement.
   ParameterTypes parameters;
   absl::flat_hash_map<std::string, ResolvedColumns> view_columns;
   size_t depth = 0;
   uint32_t missing_table_position = 0;
+  std::vector<ParameterAssignment> parameter_assignments;
+  // The NUMERIC parameters that are written to text, and so must keep their trailing zeros.
+  std::vector<uint32_t> text_parameter_numbers;
 };
 
 // Parses one statement, resolves its names and types, and rewrites it for SQLite. A name that it cannot
@@ -75,10 +79,13 @@ class Resolver {
   void resolve_in_array(Expression& expression, const Scope& scope);
   void resolve_array_constructor(Expression& left, Expression& array, const Scope& scope);
   void type_comparison(Expression& expression);
-  void compare_untyped_parameters(Expression& comparison);
   void type_concatenation(Expression& expression);
   void type_pattern(Expression& expression);
   Expression& make_placeholder(const ValueType& type);
+
+  // untyped_comparison.cc
+  void compare_untyped_parameters(Expression& comparison);
+  void order_untyped_parameters(const Expression& comparison, std::span<Expression* const> operands);
 
   // function_resolver.cc
   void type_function(Expression& call);
@@ -104,6 +111,8 @@ class Resolver {
   ResolvedColumns resolve_data_statement(const Scope& outer);
   ResolvedColumns resolve_write(Write& write, const Scope& outer);
   std::vector<TableColumn> get_target_columns(const Table& table, const std::vector<std::string>& names);
+  void assign_column(Expression& value, const DeclaredType& target);
+  void keep_parameter_text(Expression& value, Type target);
   void assign_row(std::span<Expression> row, std::span<const TableColumn> targets, const Scope& scope);
   void assign_query(Query& query, std::span<const TableColumn> targets, const Scope& scope, bool needs_where);
 
@@ -115,6 +124,7 @@ class Resolver {
   ResolvedColumns translate_create_view();
   void translate_create_trigger();
   void translate_columns(TableDefinition& table, Source source);
+  void avoid_numeric_affinity(ColumnDefinition& column);
   void translate_column_type(const ColumnDefinition& column, bool is_in_primary_key);
   void translate_default(ColumnDefinition& column);
   TableReference parse_new_name();

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "sql/dialect/copy_format.h"
+#include "sql/dialect/revision.h"
 #include "sql/dialect/types.h"
 
 namespace quorate::sql {
@@ -66,6 +67,7 @@ struct ProcedureDetails {
   bool or_replace = false;
   bool if_exists = false;
   std::vector<ProcedureParameter> parameters;
+  Revision revision = Revision::k1;
   std::vector<std::string> statements;  // Each is a kRead or a kWrite, with :name parameters.
 };
 

@@ -3,6 +3,7 @@
 
 #include "base/check.h"
 #include "sql/dialect/functions.h"
+#include "sql/dialect/literal_template.h"
 #include "sql/dialect/scope.h"
 #include "sql/dialect/wire_format.h"
 
@@ -30,7 +31,8 @@ class TestSchema final : public Schema {
   std::string make_sequence_name() override { return "sequence"; }
 
   Translation translate_text(std::string_view text) {
-    return translate_statement(text, parse_statement(text), *this, {});
+    const std::string marked_text = mark_statement(text);
+    return translate_statement(marked_text, parse_statement(marked_text), *this, {});
   }
 
  private:
@@ -56,6 +58,7 @@ inline void fuzz_statements(std::string_view input) {
   for (const std::string_view text : split_statements(input)) {
     const StatementKind kind = parse_statement(text).kind;
     if (kind <= StatementKind::kCall || kind == StatementKind::kCopyFrom || kind == StatementKind::kCopyTo) {
+      extract_literals(text, {}, text.size());
       get_source_position(text, schema.translate_text(text), text.size() / 2);
     }
   }

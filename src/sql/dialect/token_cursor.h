@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "sql/dialect/revision.h"
 #include "sql/dialect/tokenizer.h"
 #include "sql/dialect/types.h"
 
@@ -19,7 +20,10 @@ struct TokenRange {
 class TokenCursor {
  public:
   // `text` must outlive the cursor.
-  explicit TokenCursor(std::string_view text);
+  explicit TokenCursor(std::string_view text, Revision revision = Revision::kCurrent);
+
+  // Whether the changes of `revision` apply to the statement.
+  bool has_revision(Revision revision) const { return revision_ >= revision; }
 
   std::string_view get_text() const { return text_; }
   std::string_view get_text(TokenRange range) const;
@@ -71,6 +75,7 @@ class TokenCursor {
   void check_identifier_size(uint32_t token_index) const;
 
   std::string_view text_;
+  Revision revision_;
   std::vector<Token> tokens_;  // Ends in kEnd.
   uint32_t index_ = 0;
 };

@@ -55,11 +55,11 @@ std::vector<std::string> get_copy_columns(const CopyDetails& copy, Schema& schem
   return names;
 }
 
-Translation translate_copy_from(const CopyDetails& copy, Schema& schema) {
+Translation translate_copy_from(const CopyDetails& copy, Schema& schema, Revision revision) {
   const std::vector<std::string> names = get_copy_columns(copy, schema);
   std::vector<std::string> parameters;
   for (size_t number = 1; number <= names.size(); ++number) parameters.push_back(fmt::format("${}", number));
-  ResolverContext context{.schema = schema, .parameters = ParameterTypes(names.size())};
+  ResolverContext context{.schema = schema, .revision = revision, .parameters = ParameterTypes(names.size())};
   Translation translation = translate_generated_statement(
       fmt::format("INSERT INTO {} ({}) VALUES ({})", quote_identifier(copy.table), quote_identifiers(names),
                   fmt::join(parameters, ", ")),
@@ -105,8 +105,8 @@ Translation translate_body(std::string_view text, const ParsedStatement& parsed,
 Translation translate_statement(std::string_view text, const ParsedStatement& parsed, Schema& schema,
                                 std::span<const Type> declared_types) {
   if (parsed.kind == StatementKind::kCopyFrom)
-    return translate_copy_from(std::get<CopyDetails>(parsed.details), schema);
-  ResolverContext context{.schema = schema};
+    return translate_copy_from(std::get<CopyDetails>(parsed.details), schema, get_revision(text));
+  ResolverContext context{.schema = schema, .revision = get_revision(text)};
   for (const Type type : declared_types) context.parameters.push_back({type});
   context.parameters.resize(std::max<size_t>(parsed.parameter_count, declared_types.size()));
   Translation translation = translate_body(text.substr(0, parsed.body_size), parsed, context);
@@ -115,13 +115,19 @@ Translation translate_statement(std::string_view text, const ParsedStatement& pa
     Type& type = context.parameters[(*option)->parameter_number - 1].type;
     if (type == Type::kUnknown) type = Type::kText;
   }
+  // Every other use of such a parameter converts it itself.
+  for (const uint32_t number : context.text_parameter_numbers) {
+    if (number <= declared_types.size() && declared_types[number - 1] == Type::kNumeric)
+      context.parameters[number - 1] = {Type::kText};
+  }
+  translation.parameter_assignments = std::move(context.parameter_assignments);
   set_parameter_types(translation, context);
   return translation;
 }
 
 Translation translate_procedure_statement(std::string_view text, const ProcedureDetails& procedure,
                                           Schema& schema) {
-  ResolverContext context{.schema = schema, .procedure = &procedure};
+  ResolverContext context{.schema = schema, .revision = procedure.revision, .procedure = &procedure};
   for (const ProcedureParameter& parameter : procedure.parameters)
     context.parameters.push_back(parameter.type);
   Translation translation = translate_generated_statement(text, context);

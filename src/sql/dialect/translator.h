@@ -17,11 +17,18 @@ struct SourceMapping {
   size_t source_offset = 0;
 };
 
+// A parameter that the statement converts to the type of the column that it is written to.
+struct ParameterAssignment {
+  uint32_t parameter_number = 0;
+  DeclaredType target;
+};
+
 struct Translation {
   // One SQLite statement, without the options clause. Parameter n is ?n; some may not appear.
   std::string text;
   // One a parameter. Pass each value through convert_value before binding it.
   std::vector<Type> parameter_types;
+  std::vector<ParameterAssignment> parameter_assignments;
   // If SQLite reports another column count, as for EXPLAIN, use its names and kUnknown.
   std::vector<Column> columns;
   // One a column, for convert_result_value.

@@ -27,6 +27,7 @@ constexpr auto kTypes = std::to_array<TypeProperties>({
     {Type::kFloat8, Type::kFloat8Array, 8, "double precision", "float8"},
     {Type::kVarchar, Type::kVarcharArray, -1, "character varying", "varchar"},
     {Type::kDate, Type::kDateArray, 4, "date", "date"},
+    {Type::kTime, Type::kTimeArray, 8, "time without time zone", "time"},
     {Type::kTimestamp, Type::kTimestampArray, 8, "timestamp without time zone", "timestamp"},
     {Type::kTimestampTz, Type::kTimestampTzArray, 8, "timestamp with time zone", "timestamptz"},
     {Type::kInterval, Type::kUnknown, 16, "interval", "interval"},
@@ -62,6 +63,7 @@ Type find_type_by_name(std::string_view name) {
       {"jsonb", Type::kJsonb},
       {"jsonb text", Type::kJsonb},
       {"date", Type::kDate},
+      {"time text", Type::kTime},
       {"datetime", Type::kTimestamp},
       {"timestamp", Type::kTimestamp},
       {"timestamp without time zone", Type::kTimestamp},
@@ -83,8 +85,8 @@ Type find_type_by_name(std::string_view name) {
   return Type::kUnknown;
 }
 
-bool is_timestamp(Type type) {
-  return type == Type::kTimestamp || type == Type::kTimestampTz;
+bool has_fractional_seconds(Type type) {
+  return type == Type::kTime || type == Type::kTimestamp || type == Type::kTimestampTz;
 }
 
 void apply_modifiers(DeclaredType& declared, std::string_view text) {
@@ -93,7 +95,7 @@ void apply_modifiers(DeclaredType& declared, std::string_view text) {
   int32_t second = 0;
   if (!parse_number(strip_whitespace(parts.first), first) || first < 0) return;
   if (declared.type == Type::kVarchar) declared.length = first;
-  if (is_timestamp(declared.type)) declared.scale = std::min(first, 6);
+  if (has_fractional_seconds(declared.type)) declared.scale = std::min(first, 6);
   if (declared.type != Type::kNumeric) return;
   constexpr int32_t kMaxPrecision = 1000;  // PostgreSQL's.
   if (first < 1 || first > kMaxPrecision ||
@@ -106,13 +108,7 @@ void apply_modifiers(DeclaredType& declared, std::string_view text) {
   declared.scale = second;
 }
 
-}  // namespace
-
-std::span<const TypeProperties> get_type_properties() {
-  return kTypes;
-}
-
-DeclaredType parse_declared_type(std::string_view name) {
+DeclaredType parse_type_name(std::string_view name, Type (*find_type)(std::string_view)) {
   const bool is_array = consume_suffix(name, "[]");
   std::string words = to_lower(name);
   std::string modifiers;
@@ -121,11 +117,27 @@ DeclaredType parse_declared_type(std::string_view name) {
     modifiers = words.substr(open + 1, close - open - 1);
     words.replace(open, close - open + 1, " ");
   }
-  DeclaredType declared{find_type_by_name(
-      absl::StrJoin(absl::StrSplit(words, absl::ByAnyChar(" \t\r\n\""), absl::SkipEmpty()), " "))};
+  DeclaredType declared{
+      find_type(absl::StrJoin(absl::StrSplit(words, absl::ByAnyChar(" \t\r\n\""), absl::SkipEmpty()), " "))};
   if (is_array) return {get_array_type(declared.type)};
   apply_modifiers(declared, modifiers);
   return declared;
+}
+
+}  // namespace
+
+std::span<const TypeProperties> get_type_properties() {
+  return kTypes;
+}
+
+DeclaredType parse_declared_type(std::string_view name) {
+  return parse_type_name(name, find_type_by_name);
+}
+
+DeclaredType parse_written_type(std::string_view name) {
+  return parse_type_name(name, [](std::string_view words) {
+    return words == "time" || words == "time without time zone" ? Type::kTime : find_type_by_name(words);
+  });
 }
 
 std::string format_type_name(const DeclaredType& type) {
@@ -135,7 +147,7 @@ std::string format_type_name(const DeclaredType& type) {
   const TypeProperties* properties = find_properties(type.type);
   if (properties == nullptr) return "any";
   std::string name(properties->name);
-  if (is_timestamp(type.type) && type.scale >= 0)
+  if (has_fractional_seconds(type.type) && type.scale >= 0)
     return name.insert(name.find(' '), fmt::format("({})", type.scale));
   if (type.length < 0) return name;
   return type.type == Type::kNumeric ? fmt::format("{}({},{})", name, type.length, type.scale)

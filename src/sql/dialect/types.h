@@ -6,6 +6,7 @@
 //   TEXT, VARCHAR, JSON      valid UTF-8 without NUL, unchanged
 //   BYTEA                    Blob
 //   DATE                     "2026-04-15"
+//   TIME                     "09:30:00.25": no trailing zeros; at most "24:00:00"
 //   TIMESTAMP, TIMESTAMPTZ   "2026-04-15 23:30:00.25": no trailing zeros or offset; TIMESTAMPTZ is in UTC
 //   UUID                     lower-case text with hyphens
 //   arrays                   a JSON array of the elements' stored forms; a BYTEA element is "\x00ff"
@@ -44,6 +45,9 @@ std::span<const TypeProperties> get_type_properties();
 // Parses a name such as "VARCHAR(80)". An unknown name gets the type of its SQLite affinity, or
 // kUnknown, which accepts any value.
 DeclaredType parse_declared_type(std::string_view name);
+// Likewise for a name in a client's statement. It differs for TIME, which the schema stores as TIME TEXT: a
+// column that is stored as TIME dates from Revision::k1, and holds any value.
+DeclaredType parse_written_type(std::string_view name);
 
 // PostgreSQL's name for the type, such as "character varying(80)".
 std::string format_type_name(const DeclaredType& type);

@@ -65,7 +65,7 @@ std::string read_numeric(BinaryReader& reader) {
   const auto group_count = reader.read_integer<uint16_t>();
   const auto weight = reader.read_integer<int16_t>();
   const auto sign = reader.read_integer<uint16_t>();
-  reader.read_integer<uint16_t>();  // The display scale.
+  const auto display_scale = reader.read_integer<uint16_t>();
   if (sign != 0 && sign != kNumericNegative) {
     throw SqlException(sqlstate::kNumericValueOutOfRange, "numeric NaN and infinity are not supported");
   }
@@ -75,7 +75,8 @@ std::string read_numeric(BinaryReader& reader) {
     reader.check_format(group < 10'000);
     text += fmt::format("{:04}", group);
   }
-  return fmt::format("{}e{}", text, (weight + 1) * kNumericGroupDigits);
+  return Decimal::convert_from_value(fmt::format("{}e{}", text, (weight + 1) * kNumericGroupDigits))
+      .format_text(display_scale);
 }
 
 // The text of a NUMERIC keeps the scale that convert_result_value gave it.
@@ -196,6 +197,8 @@ Value read_value(BinaryReader& reader, Type type) {
     case Type::kTimestamp:
     case Type::kTimestampTz:
       return format_datetime(add_time_units(kPostgresEpochUs, reader.read_integer<int64_t>(), 1), type);
+    case Type::kTime:
+      return format_time_of_day(reader.read_integer<int64_t>());
     case Type::kInterval:
       return read_interval(reader);
     case Type::kJsonb:
@@ -243,6 +246,14 @@ Value decode_binary_value(std::string_view bytes, Type type) {
   return get_converted_value(std::move(value), type == Type::kUnknown ? Type::kText : type);
 }
 
+Value decode_binary_parameter(std::string_view bytes, Type type) {
+  if (type != Type::kNumeric) return decode_binary_value(bytes, type);
+  BinaryReader reader(bytes, type);
+  const std::string text = read_numeric(reader);
+  reader.check_end();
+  return format_written_decimal(text);
+}
+
 void append_text_value(std::string& output, const Value& value, Type type) {
   if (type == Type::kBoolean) {
     output += get_converted_value(value, type) == Value(int64_t{1}) ? 't' : 'f';
@@ -285,6 +296,8 @@ void append_binary_value(std::string& output, const Value& value, Type type) {
     case Type::kTimestamp:
     case Type::kTimestampTz:
       return append_integer<int64_t>(output, get_time());
+    case Type::kTime:
+      return append_integer<int64_t>(output, parse_time_of_day(std::get<std::string>(value)));
     case Type::kBytea:
       output += std::get<Blob>(value).bytes;
       return;

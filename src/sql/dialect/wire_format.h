@@ -11,6 +11,8 @@ namespace quorate::sql {
 // Each returns the stored form (see types.h). kUnknown is read as text.
 Value decode_text_value(std::string_view bytes, Type type);
 Value decode_binary_value(std::string_view bytes, Type type);
+// Likewise, but a NUMERIC stays text with its trailing zeros, because it may be written to a text column.
+Value decode_binary_parameter(std::string_view bytes, Type type);
 
 // Each appends a non-NULL value, without a length prefix. kUnknown is written as text, and TIMESTAMPTZ
 // in UTC.

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "base/sqlstate.h"
+#include "sql/dialect/conversion.h"
 #include "sql/dialect/resolver.h"
 #include "sql/dialect/statement_parsers.h"
 #include "sql/dialect/text.h"
@@ -90,6 +91,25 @@ std::vector<TableColumn> Resolver::get_target_columns(const Table& table,
   return targets;
 }
 
+// A NUMERIC parameter is written to text as 1.50, and not as its stored form, 1.5.
+void Resolver::keep_parameter_text(Expression& value, Type target) {
+  if (!cursor_.has_revision(Revision::k2) || value.parameter_number == 0 || context_.procedure != nullptr ||
+      value.get_type() != Type::kNumeric || !(is_text_type(target) || is_json_type(target))) {
+    return;
+  }
+  context_.text_parameter_numbers.push_back(value.parameter_number);
+  coercer_.widen_numeric(value);
+  value.type = {{Type::kText}};
+}
+
+void Resolver::assign_column(Expression& value, const DeclaredType& target) {
+  const uint32_t parameter_number = value.parameter_number;
+  keep_parameter_text(value, target.type);
+  coercer_.assign_to(value, target);
+  if (parameter_number != 0 && value.parameter_number == 0)
+    context_.parameter_assignments.push_back({parameter_number, target});
+}
+
 void Resolver::assign_row(std::span<Expression> row, std::span<const TableColumn> targets,
                           const Scope& scope) {
   for (size_t index = 0; index < row.size(); ++index) {
@@ -104,7 +124,7 @@ void Resolver::assign_row(std::span<Expression> row, std::span<const TableColumn
     resolve_expression(value, scope);
     if (target == nullptr) continue;
     try {
-      coercer_.assign_to(value, target->type);
+      assign_column(value, target->type);
     } catch (const SqlException& exception) {
       Error error = exception.get_error();
       error.column = target->name;
@@ -156,6 +176,7 @@ std::optional<std::vector<Operand>> Resolver::translate_call(const std::string& 
     resolve_expression(argument, {});
     if (argument.parameter_number != 0) {
       coercer_.suggest_type(argument, type.type);
+      keep_parameter_text(argument, type.type);
       coercer_.widen_numeric(argument);
       operands.push_back({argument.parameter_number});
       continue;
