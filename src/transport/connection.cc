@@ -5,6 +5,7 @@
 
 #include "base/codec.h"
 #include "transport/tcp_tuning.h"
+#include "transport/tls_context.h"
 
 namespace quorate::transport {
 namespace {
@@ -70,6 +71,14 @@ void Connection::tune_for_latency(TimePoint now, uint16_t peer_port) {
   if (now - congestion_control_start_time_ < interval) return;
   congestion_control_start_time_ = now;
   restart_congestion_control(stream_.next_layer().native_handle());
+}
+
+void Connection::prime_window(size_t bytes_per_second) {
+  if (!accepts_padding(*stream_.native_handle())) return;
+  const size_t byte_count = primer_.take_padding_bytes(sample_, bytes_per_second);
+  if (byte_count == 0) return;
+  send_queue_.push_padding(byte_count);
+  schedule_write();
 }
 
 void Connection::start_handshake(asio::ssl::stream_base::handshake_type role) {

@@ -7,6 +7,7 @@
 
 #include "transport/framing.h"
 #include "transport/redundant_path.h"
+#include "transport/window_primer.h"
 
 namespace quorate::transport {
 
@@ -61,6 +62,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool poll_stall(TimePoint now);
   // Call after poll_stall on a connection with a redundant path. `peer_port` is the peer's listening port.
   void tune_for_latency(TimePoint now, uint16_t peer_port);
+  // Call after poll_stall. Prepares an idle connection for a sudden load of `bytes_per_second`.
+  void prime_window(size_t bytes_per_second);
 
  private:
   void start_handshake(boost::asio::ssl::stream_base::handshake_type role);
@@ -86,6 +89,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool is_connected_ = false;
   bool is_authenticated_ = false;
   bool is_writing_ = false;
+  WindowPrimer primer_;
   SendQueue send_queue_;
   ReceiveBuffer receive_buffer_;
   std::array<char, SSL3_RT_MAX_PLAIN_LENGTH> record_{};

@@ -15,17 +15,23 @@ using SizePrefix = boost::endian::little_uint32_buf_t;
 
 // Larger chunks would save no system calls, and growing one copies it.
 constexpr size_t kChunkBytes = 64 * kKiB;
+constexpr uint32_t kPaddingFlag = 1U << 31;
+
+uint32_t read_size_prefix(std::string_view bytes) {
+  SizePrefix prefix{};
+  std::memcpy(prefix.data(), bytes.data(), sizeof prefix);
+  return prefix.value();
+}
 
 // Returns the size of the frame that `bytes` start with, or of its prefix while that is incomplete.
 size_t get_frame_bytes(std::string_view bytes) {
-  SizePrefix prefix{};
-  if (bytes.size() < sizeof prefix) return sizeof prefix;
-  std::memcpy(prefix.data(), bytes.data(), sizeof prefix);
-  if (prefix.value() > limits::kMaxPeerMessageBytes) {
-    throw DecodeError(fmt::format("a message of {} bytes exceeds the limit of {}", prefix.value(),
-                                  limits::kMaxPeerMessageBytes));
+  if (bytes.size() < sizeof(SizePrefix)) return sizeof(SizePrefix);
+  const uint32_t size = read_size_prefix(bytes) & ~kPaddingFlag;
+  if (size > limits::kMaxPeerMessageBytes) {
+    throw DecodeError(
+        fmt::format("a message of {} bytes exceeds the limit of {}", size, limits::kMaxPeerMessageBytes));
   }
-  return sizeof prefix + prefix.value();
+  return sizeof(SizePrefix) + size;
 }
 
 // Removes up to `max_bytes` from the start of `bytes`, and returns them.
@@ -51,6 +57,12 @@ void SendQueue::push_message(SharedBytes message) {
   sealed_chunks_.push_back(std::move(message));
 }
 
+void SendQueue::push_padding(size_t byte_count) {
+  push_size(byte_count, kPaddingFlag);
+  open_chunk_.append(byte_count, '\0');
+  seal_open_chunk();
+}
+
 std::string_view SendQueue::advance_chunk() {
   if (current_chunk_) byte_count_ -= std::exchange(current_chunk_, nullptr)->size();
   if (byte_count_ == 0) return {};
@@ -60,8 +72,8 @@ std::string_view SendQueue::advance_chunk() {
   return *current_chunk_;
 }
 
-void SendQueue::push_size(size_t message_bytes) {
-  const SizePrefix prefix(message_bytes);
+void SendQueue::push_size(size_t message_bytes, uint32_t flags) {
+  const SizePrefix prefix(message_bytes | flags);
   open_chunk_.append(reinterpret_cast<const char*>(prefix.data()), sizeof prefix);
   byte_count_ += sizeof prefix + message_bytes;
 }
@@ -71,12 +83,19 @@ void SendQueue::seal_open_chunk() {
 }
 
 std::optional<std::string_view> ReceiveBuffer::read_message(std::string_view& input) {
+  while (const auto frame = read_frame(input)) {
+    if ((read_size_prefix(*frame) & kPaddingFlag) == 0) return frame->substr(sizeof(SizePrefix));
+  }
+  return std::nullopt;
+}
+
+std::optional<std::string_view> ReceiveBuffer::read_frame(std::string_view& input) {
   if (std::exchange(is_frame_complete_, false)) {
     partial_frame_.clear();
     if (partial_frame_.capacity() > 2 * kChunkBytes) partial_frame_.shrink_to_fit();
   }
   if (partial_frame_.empty() && get_frame_bytes(input) <= input.size()) {
-    return take_prefix(input, get_frame_bytes(input)).substr(sizeof(SizePrefix));
+    return take_prefix(input, get_frame_bytes(input));
   }
   // The first round completes the size prefix, if that is needed.
   while (const size_t missing_bytes = get_frame_bytes(partial_frame_) - partial_frame_.size()) {
@@ -85,7 +104,7 @@ std::optional<std::string_view> ReceiveBuffer::read_message(std::string_view& in
     partial_frame_.append(take_prefix(input, missing_bytes));
   }
   is_frame_complete_ = true;
-  return std::string_view(partial_frame_).substr(sizeof(SizePrefix));
+  return partial_frame_;
 }
 
 }  // namespace quorate::transport

@@ -13,6 +13,8 @@ class SendQueue {
  public:
   void push_message(std::string_view message);
   void push_message(SharedBytes message);
+  // Adds a frame that the receiver skips. Its size has the highest bit set.
+  void push_padding(size_t byte_count);
 
   // Counts the current chunk too.
   size_t get_byte_count() const { return byte_count_; }
@@ -20,7 +22,7 @@ class SendQueue {
   std::string_view advance_chunk();
 
  private:
-  void push_size(size_t message_bytes);
+  void push_size(size_t message_bytes, uint32_t flags = 0);
   void seal_open_chunk();
 
   SharedBytes current_chunk_;
@@ -38,6 +40,8 @@ class ReceiveBuffer {
   std::optional<std::string_view> read_message(std::string_view& input);
 
  private:
+  std::optional<std::string_view> read_frame(std::string_view& input);
+
   std::string partial_frame_;
   bool is_frame_complete_ = false;
 };

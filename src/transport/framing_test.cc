@@ -30,6 +30,7 @@ TEST(FramingTest, ReassemblesAStreamThatIsSplitAnywhere) {
   std::vector<std::string> expected;
   for (int count = 0; count < 1000; ++count) {
     queue.push_message(expected.emplace_back(make_size(), static_cast<char>(count)));
+    if (random() % 10 == 0) queue.push_padding(make_size());
   }
   ReceiveBuffer buffer;
   std::vector<std::string> messages;

@@ -12,6 +12,9 @@ namespace {
 // within the interval, and a path with a longer round trip still connects.
 constexpr auto kDialInterval = std::chrono::milliseconds(90);
 constexpr auto kConnectTimeout = std::chrono::seconds(1);
+// About twice what 40,000 small commands a second need, so that a backlog drains too.
+constexpr size_t kFailoverReplicationBytesPerSecond = 24 * kMiB;
+constexpr size_t kFailoverEscalationBytesPerSecond = 8 * kMiB;
 
 prometheus::Labels make_labels(const std::string& peer_name, Channel channel) {
   return {{"peer", peer_name}, {"channel", std::string(kChannelNames[static_cast<size_t>(channel)])}};
@@ -59,6 +62,12 @@ void Link::maintain_connection(TimePoint now, PeerAddress* address) {
       std::ranges::none_of(attempts_, &Connection::is_connected, &ConnectionHandle::get)) {
     dial(now, *address);
   }
+}
+
+void Link::prepare_for_failover() {
+  if (!established_) return;
+  if (channel_ == Channel::kReplication) established_->prime_window(kFailoverReplicationBytesPerSecond);
+  if (channel_ == Channel::kEscalation) established_->prime_window(kFailoverEscalationBytesPerSecond);
 }
 
 void Link::accept_connection(ConnectionHandle connection) {

@@ -22,6 +22,8 @@ class Link final : private ConnectionObserver {
 
   // Call periodically. Dials `address`, unless it is null, while the connection is missing or stalled.
   void maintain_connection(TimePoint now, PeerAddress* address);
+  // Call after maintain_connection, if either end may become the master of the other.
+  void prepare_for_failover();
   // Takes a connection whose hello has arrived from the peer.
   void accept_connection(ConnectionHandle connection);
 

@@ -68,6 +68,7 @@ TcpSample sample_connection(int descriptor) {
           .sent_segment_count = info.tcpi_data_segs_out,
           .retransmission_count = info.tcpi_total_retrans,
           .duplicate_count = info.tcpi_dsack_dups,
+          .window_bytes = size_t{info.tcpi_snd_cwnd} * info.tcpi_snd_mss,
           .unsent_bytes = info.tcpi_notsent_bytes,
           .is_idle = is_idle,
           .silence = std::chrono::milliseconds(is_repairing ? info.tcpi_last_ack_recv : 0)};

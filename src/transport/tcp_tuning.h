@@ -24,6 +24,7 @@ struct TcpSample {
   uint32_t sent_segment_count = 0;
   uint32_t retransmission_count = 0;
   uint32_t duplicate_count = 0;  // Retransmissions that the receiver reported as needless.
+  size_t window_bytes = 0;       // The congestion window.
   size_t unsent_bytes = 0;
   bool is_idle = true;  // Everything is sent and acknowledged.
   // While the kernel is retransmitting or probing, the time since the last acknowledgement, else 0. A slow

@@ -28,6 +28,7 @@ struct Peer {
 
   RateLimitedLogger logger;
   std::shared_ptr<PeerAddress> address;  // Null for a node that is accepted but not dialed.
+  bool is_voter = false;
   std::array<std::unique_ptr<Link>, kChannelNames.size()> links;
 };
 
@@ -40,6 +41,7 @@ class Transport::Implementation final : public std::enable_shared_from_this<Impl
   Implementation(asio::io_context& io_context, const ClusterConfig& config, const NodeConfig& self,
                  Handlers handlers)
       : local_node_{io_context, config.name, self.name, make_tls_context(config), std::move(handlers)},
+        is_voter_(self.is_voter),
         acceptor_(io_context),
         timer_(io_context) {
     listen_on(self.peer_address);
@@ -56,7 +58,9 @@ class Transport::Implementation final : public std::enable_shared_from_this<Impl
       if (!address || address->get_address() != node.peer_address) {
         address = std::make_shared<PeerAddress>(local_node_.io_context, node.peer_address);
       }
-      get_or_add_peer(node.name).address = std::move(address);
+      Peer& peer = get_or_add_peer(node.name);
+      peer.address = std::move(address);
+      peer.is_voter = node.is_voter;
     }
     maintain_links(Clock::now());
   }
@@ -109,7 +113,10 @@ class Transport::Implementation final : public std::enable_shared_from_this<Impl
 
   void maintain_links(TimePoint now) {
     for (const auto& [id, peer] : peers_) {
-      for (const auto& link : peer->links) link->maintain_connection(now, peer->address.get());
+      for (const auto& link : peer->links) {
+        link->maintain_connection(now, peer->address.get());
+        if (is_voter_ && peer->is_voter) link->prepare_for_failover();
+      }
     }
   }
 
@@ -165,6 +172,7 @@ class Transport::Implementation final : public std::enable_shared_from_this<Impl
   }
 
   LocalNode local_node_;
+  const bool is_voter_;
   tcp::acceptor acceptor_;
   bool is_accepting_ = false;
   asio::steady_timer timer_;
