@@ -23,6 +23,8 @@ constexpr Duration kSnapshotRetryDelay = milliseconds(500);
 constexpr Duration kSnapshotSessionPollInterval = std::chrono::seconds(10);
 constexpr Duration kHandOverStepTimeout = milliseconds(1000);
 constexpr Duration kFinalCheckpointTimeout = std::chrono::seconds(7);
+constexpr int kMaxFinalCheckpointCount = 3;
+constexpr uint64_t kShortReplayEntryCount = 20'000;
 
 // Of memory_limit, this much goes to code, threads and buffers of a fixed size. The caches get shares of the
 // remainder. The rest is for queues, connections, results and the allocator's slack.
@@ -236,13 +238,19 @@ void Runtime::hand_over() {
   write_final_checkpoint();
 }
 
-// The node keeps voting meanwhile. At its next start it replays only what has arrived since this began.
+// The node keeps voting meanwhile, and its next start replays what has arrived since the last round began.
+// Each round is shorter than the one before.
 void Runtime::write_final_checkpoint() {
-  execution::Checkpointer& checkpointer = engine_.get_replica().get_checkpointer();
-  const Index index = engine_.get_replica().get_applied_index();
-  checkpointer.request_final_checkpoint();
-  wait_until([&checkpointer, index] { return checkpointer.get_checkpoint_index() >= index; },
-             kFinalCheckpointTimeout);
+  execution::Replica& replica = engine_.get_replica();
+  execution::Checkpointer& checkpointer = replica.get_checkpointer();
+  const TimePoint deadline = Clock::now() + kFinalCheckpointTimeout;
+  for (int round = 0; round < kMaxFinalCheckpointCount && Clock::now() < deadline; ++round) {
+    const Index index = replica.get_applied_index();
+    checkpointer.request_final_checkpoint();
+    wait_until([&checkpointer, index] { return checkpointer.get_checkpoint_index() >= index; },
+               deadline - Clock::now());
+    if (replica.get_applied_index() - index < kShortReplayEntryCount) return;
+  }
 }
 
 void Runtime::wait_until(std::function<bool()> condition, Duration timeout) {

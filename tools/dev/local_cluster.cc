@@ -255,13 +255,18 @@ void LocalCluster::kill(const std::string& target) {
 
 void LocalCluster::terminate(const std::string& target) {
   const std::vector<size_t> indexes = get_node_indexes(target);
-  const std::scoped_lock lock(mutex_);
-  signal_nodes(indexes, SIGTERM);
-  signal_nodes(indexes, SIGCONT);
-  for (const size_t index : indexes) {
-    if (processes_[index] && !processes_[index]->wait_for_exit(kTerminateTimeout)) {
-      throw std::runtime_error(fmt::format("node {} is still running {} s after SIGTERM",
-                                           config_.nodes[index].name, kTerminateTimeout.count()));
+  const TimePoint deadline = Clock::now() + kTerminateTimeout;
+  {
+    const std::scoped_lock lock(mutex_);
+    signal_nodes(indexes, SIGTERM);
+    signal_nodes(indexes, SIGCONT);
+  }
+  // A node's last checkpoint takes seconds, so this waits without the lock.
+  for (const std::string& node : get_node_names(target)) {
+    for (; get_process_id(node); std::this_thread::sleep_for(kHealthPollInterval)) {
+      if (Clock::now() < deadline) continue;
+      throw std::runtime_error(
+          fmt::format("node {} is still running {} s after SIGTERM", node, kTerminateTimeout.count()));
     }
   }
 }
