@@ -1,108 +1,85 @@
 #include "node/admission.h"
 
 #include <algorithm>
+#include <random>
+
+#include "base/limits.h"
+#include "base/metrics.h"
+#include "base/sqlstate.h"
 
 namespace quorate::node {
 namespace {
 
 using std::chrono::milliseconds;
 
-constexpr Duration kInterval = milliseconds(20);
-// The limit applies once the queue delay has been this high for this long, so a stall that the
-// cluster absorbs causes no refusals.
-constexpr Duration kCongestedDelay = milliseconds(40);
-constexpr Duration kCongestedDuration = milliseconds(250);
-constexpr Duration kTargetDelay = milliseconds(10);
-// The limit is lifted after this long without a refusal.
-constexpr Duration kCalmDuration = milliseconds(500);
-constexpr Duration kProbeInterval = milliseconds(1000);
-// Their product is below 1, so a target that includes a queue falls with each probe.
-constexpr size_t kProbeLimitPercent = 70;
-constexpr int kTargetLatencyPercent = 130;
-constexpr int kQueuedLatencyPercent = 95;
-constexpr size_t kMinLimit = 16;
 // So few connections are held back well enough by the depth of their pipelines.
 constexpr size_t kMinContendingConnectionCount = 3;
-constexpr double kRateSmoothing = 0.25;
+constexpr Duration kMinRetryDelay = milliseconds(5);
+constexpr Duration kMaxRetryDelay = milliseconds(1000);
 
-double to_seconds(Duration duration) {
-  return std::chrono::duration<double>(duration).count();
+std::array<prometheus::Gauge*, 3> get_priority_gauges(const std::string& name, const std::string& help) {
+  const auto get_gauge = [&](const char* priority) {
+    return &metrics::get_gauge(name, help, {{"priority", priority}});
+  };
+  return {get_gauge("high"), get_gauge("normal"), get_gauge("low")};
 }
 
 }  // namespace
 
-std::optional<Duration> Admission::check(const Load& load, TimePoint now) {
-  if (!limit_ || load.busy_connection_count < kMinContendingConnectionCount) return std::nullopt;
-  // Deep pipelines are refused first.
-  const size_t limit = load.is_connection_busy ? *limit_ : *limit_ + *limit_ / 8;
-  if (load.outstanding_count < limit) return std::nullopt;
-  last_refusal_at_ = now;
-  // One to three times as long as the outstanding writes take to complete.
-  const double drain_ms = 1000 * static_cast<double>(load.outstanding_count) / completions_per_second_;
-  const double jitter = std::uniform_real_distribution(1.0, 3.0)(random_);
-  return milliseconds(static_cast<int64_t>(std::clamp(drain_ms, 5.0, 1000.0) * jitter));
+Error make_busy_error(Duration retry_delay) {
+  static auto& refusal_count =
+      metrics::get_counter("quorate_busy_refusals_total", "Writes refused with 53000");
+  refusal_count.Increment();
+  thread_local std::minstd_rand random{std::random_device()()};
+  const int64_t delay_ms = std::clamp(retry_delay, kMinRetryDelay, kMaxRetryDelay) / milliseconds(1);
+  return {sqlstate::kBusy, "the cluster is overloaded",
+          fmt::format("retry_after_ms={}", std::uniform_int_distribution(delay_ms, 3 * delay_ms)(random))};
 }
 
-void Admission::record_completion(Duration latency, Duration floor, TimePoint now) {
-  ++interval_.count;
-  interval_.total_latency += latency;
-  interval_.min_latency = std::min(interval_.min_latency, latency);
-  if (now - interval_.start >= kInterval) end_interval(floor, now);
-}
-
-void Admission::reset(TimePoint now) {
-  interval_ = {now};
-  congested_since_.reset();
-  probe_.reset();
-  unqueued_latency_ = {};
-}
-
-void Admission::end_interval(Duration floor, TimePoint now) {
-  const double rate = static_cast<double>(interval_.count) / to_seconds(now - interval_.start);
-  if (!probe_) completions_per_second_ += (rate - completions_per_second_) * kRateSmoothing;
-
-  if (interval_.min_latency < floor + kCongestedDelay) {
-    congested_since_.reset();
-  } else if (!congested_since_) {
-    congested_since_ = now;
+std::optional<Error> Admission::admit_write(Priority priority, size_t connection_write_count) {
+  PriorityClass& target = get_class(priority);
+  if (has_room(target, connection_write_count)) {
+    ++target.outstanding_count;
+    return std::nullopt;
   }
-  if (congested_since_ && now - *congested_since_ >= kCongestedDuration) last_refusal_at_ = now;
-  if (now - last_refusal_at_ < kCalmDuration) {
-    // By Little's law. Below the target latency this exceeds the outstanding count, so the limit grows.
-    const Duration target = get_target_latency(floor);
-    const auto limit = std::max(kMinLimit, static_cast<size_t>(completions_per_second_ * to_seconds(target)));
-    // With no queue, a falling rate is falling demand, not falling capacity.
-    const bool has_queue = interval_.total_latency > target * interval_.count * kQueuedLatencyPercent / 100;
-    limit_ = has_queue ? limit : std::max(limit, limit_.value_or(0));
-    update_probe(floor, now);
-  } else {
-    limit_.reset();
-    probe_.reset();
-    unqueued_latency_ = {};
-    next_probe_at_ = now + kCalmDuration;
-  }
-  interval_ = {now};
+  ++target.refusal_count;
+  return make_busy_error(target.retry_delay);
 }
 
-void Admission::update_probe(Duration floor, TimePoint now) {
-  if (!probe_) {
-    if (now < next_probe_at_ || last_refusal_at_ < interval_.start) return;
-    // Writes admitted under the lower limit complete from one latency on.
-    const Duration latency = std::max(get_target_latency(floor), interval_.min_latency);
-    probe_ = Probe{*limit_ * kProbeLimitPercent / 100, now + 2 * latency, {now + latency}};
-  } else if (now >= probe_->samples.start) {
-    probe_->samples.count += interval_.count;
-    probe_->samples.total_latency += interval_.total_latency;
-  }
-  limit_ = probe_->limit;
-  if (now < probe_->end) return;
-  unqueued_latency_ = probe_->samples.total_latency / probe_->samples.count;
-  probe_.reset();
-  next_probe_at_ = now + kProbeInterval;
+bool Admission::has_room(const PriorityClass& target, size_t connection_write_count) const {
+  const size_t outstanding_count = target.outstanding_count;
+  const size_t window_size = target.window_size;
+  if (outstanding_count >= limits::kMaxOutstandingWriteCount) return false;
+  if (outstanding_count < window_size) return true;
+  // Deep pipelines may fill the window, but a connection with far less than an equal share is admitted.
+  const size_t connection_count = busy_connection_count_;
+  return connection_count < kMinContendingConnectionCount ||
+         connection_write_count < window_size / connection_count / 4;
 }
 
-Duration Admission::get_target_latency(Duration floor) const {
-  return std::max(floor + kTargetDelay, unqueued_latency_ * kTargetLatencyPercent / 100);
+void Admission::record_commit(Priority priority, TimePoint submitted_at, TimePoint now) {
+  PriorityClass& target = get_class(priority);
+  if (!target.window.record_completion(
+          {submitted_at, now, latency_floor_, target.refusal_count, target.outstanding_count})) {
+    return;
+  }
+  target.window_size = target.window.get_size().value_or(kNoWindow);
+  target.retry_delay = target.window.get_retry_delay();
+}
+
+void Admission::restart_measurement(TimePoint now) {
+  for (PriorityClass& priority_class : classes_) priority_class.window.restart_measurement(now);
+}
+
+void Admission::update_metrics() const {
+  static const auto outstanding_gauges =
+      get_priority_gauges("quorate_outstanding_writes", "Admitted writes that have no outcome yet");
+  static const auto window_gauges =
+      get_priority_gauges("quorate_write_window", "The limit on outstanding writes, or 0 without overload");
+  for (size_t index = 0; index < classes_.size(); ++index) {
+    outstanding_gauges[index]->Set(static_cast<double>(classes_[index].outstanding_count));
+    window_gauges[index]->Set(static_cast<double>(classes_[index].window.get_size().value_or(0)));
+  }
 }
 
 }  // namespace quorate::node

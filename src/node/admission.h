@@ -1,66 +1,58 @@
 #pragma once
 
-#include <optional>
-#include <random>
+#include <array>
+#include <atomic>
+#include <limits>
 
-#include "base/types.h"
+#include "base/error.h"
+#include "base/priority.h"
+#include "node/write_window.h"
 
 namespace quorate::node {
 
-// Decides at the client's node whether one priority class may have another write outstanding.
+// Decides whether a client may have another write outstanding. Each priority has its own WriteWindow.
 //
-// Every outcome from the master is a credit. While even the fastest writes wait in a queue, wherever it
-// is (the master's workers, a link, a follower), the class keeps only as many writes outstanding as
-// complete within a target latency. So the limit follows the cost of commands and the state of the
-// quorum, and there is no rate to configure. Not thread-safe.
+// admit_write runs on the client's thread, so a flood of refused writes costs the network thread and the
+// master nothing. The other methods run on the network thread.
 class Admission {
  public:
-  struct Load {
-    size_t outstanding_count = 0;      // Of this class.
-    size_t busy_connection_count = 0;  // Connections with outstanding writes.
-    bool is_connection_busy = false;   // The asking connection is one of them.
-  };
+  // Returns 53000, or nullopt after counting the write as outstanding. `connection_write_count` is the
+  // number of writes that its connection has outstanding. Thread-safe.
+  std::optional<Error> admit_write(Priority priority, size_t connection_write_count);
+  // Call once for each admitted write, whatever its outcome.
+  void release_write(Priority priority) { --get_class(priority).outstanding_count; }
 
-  // Returns how long to wait before a retry, or nullopt to admit the write.
-  std::optional<Duration> check(const Load& load, TimePoint now);
-
-  // Reports a write that has committed. `floor` is its latency with all queues empty.
-  void record_completion(Duration latency, Duration floor, TimePoint now);
-
-  // Forgets the measurements, which a change of master makes meaningless.
-  void reset(TimePoint now);
+  void record_commit(Priority priority, TimePoint submitted_at, TimePoint now);
+  // An upper estimate of a write's latency when no queue delays it.
+  void set_latency_floor(Duration floor) { latency_floor_ = floor; }
+  // The number of connections that have outstanding writes.
+  void set_busy_connection_count(size_t count) { busy_connection_count_ = count; }
+  void restart_measurement(TimePoint now);
+  void update_metrics() const;
 
  private:
-  struct Samples {
-    TimePoint start;
-    int64_t count = 0;
-    Duration total_latency{};
-    Duration min_latency = Duration::max();
+  static constexpr size_t kNoWindow = std::numeric_limits<size_t>::max();
+
+  struct PriorityClass {
+    // Of `window`, for the clients' threads.
+    std::atomic<size_t> window_size = kNoWindow;
+    std::atomic<Duration> retry_delay{};
+
+    std::atomic<size_t> outstanding_count = 0;
+    std::atomic<uint64_t> refusal_count = 0;
+
+    alignas(64) WriteWindow window;
   };
 
-  void end_interval(Duration floor, TimePoint now);
-  void update_probe(Duration floor, TimePoint now);
-  Duration get_target_latency(Duration floor) const;
+  PriorityClass& get_class(Priority priority) { return classes_[static_cast<size_t>(priority)]; }
+  bool has_room(const PriorityClass& target, size_t connection_write_count) const;
 
-  Samples interval_;
-  double completions_per_second_ = 0;
-
-  // A slow machine or disk can keep the latency above the floor with no queue at all, and a limit that
-  // aims below it would shrink to nothing. So a probe lowers the limit each second, to empty the queues,
-  // and measures the latency that remains.
-  struct Probe {
-    size_t limit = 0;
-    TimePoint end;
-    Samples samples;
-  };
-  std::optional<Probe> probe_;
-  TimePoint next_probe_at_;
-  Duration unqueued_latency_{};
-
-  std::optional<TimePoint> congested_since_;
-  std::optional<size_t> limit_;
-  TimePoint last_refusal_at_;
-  std::minstd_rand random_{std::random_device()()};
+  std::array<PriorityClass, 3> classes_;
+  std::atomic<size_t> busy_connection_count_ = 0;
+  Duration latency_floor_{};
 };
+
+// Counts a refusal, and returns 53000 with a retry_after_ms of one to three times `retry_delay`. Thread-safe.
+Error make_busy_error(Duration retry_delay);
 
 }  // namespace quorate::node

@@ -1,86 +1,52 @@
 #include "node/admission.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
-#include <deque>
+#include "base/limits.h"
 
 namespace quorate::node {
 namespace {
 
 using std::chrono::milliseconds;
 
-constexpr Duration kFloor = milliseconds(40);
+constexpr size_t kDeepPipelineCount = 10'000;
 
-// A first-in, first-out server behind a fixed delay, in simulated time.
-class SimulatedCluster {
- public:
-  struct Totals {
-    int completed_count = 0;
-    int refused_count = 0;
-    Duration max_latency{};
-  };
-
-  explicit SimulatedCluster(Duration delay = kFloor) : delay_(delay) {}
-
-  // Rates are writes a millisecond.
-  Totals run(Duration duration, int offered_rate, int capacity) {
-    Totals totals;
-    for (const TimePoint end = now_ + duration; now_ < end; now_ += milliseconds(1)) {
-      for (int index = 0; index < offered_rate; ++index) {
-        const bool is_refused = admission_.check({submit_times_.size(), 100, true}, now_).has_value();
-        totals.refused_count += int{is_refused};
-        if (!is_refused) submit_times_.push_back(now_);
-      }
-      for (int index = 0; index < capacity && !submit_times_.empty() && now_ - submit_times_[0] >= delay_;
-           ++index) {
-        admission_.record_completion(now_ - submit_times_[0], kFloor, now_);
-        totals.max_latency = std::max(totals.max_latency, now_ - submit_times_[0]);
-        ++totals.completed_count;
-        submit_times_.pop_front();
-      }
+class AdmissionTest : public testing::Test {
+ protected:
+  // Reports commits whose latency keeps rising, then admits writes until the window is full.
+  void fill_window(size_t connection_count) {
+    const TimePoint start = TimePoint() + std::chrono::hours(1);
+    for (int index = 0; index < 5000; ++index) {
+      admission_.record_commit(Priority::kNormal, start, start + index * std::chrono::microseconds(100));
     }
-    return totals;
+    admission_.set_busy_connection_count(connection_count);
+    while (!admission_.admit_write(Priority::kNormal, kDeepPipelineCount)) ++admitted_count_;
   }
 
- private:
-  const Duration delay_;
-  TimePoint now_ = TimePoint() + std::chrono::hours(1);
   Admission admission_;
-  std::deque<TimePoint> submit_times_;
+  size_t admitted_count_ = 0;
 };
 
-TEST(Admission, RefusesNothingInABurstOrAShortStall) {
-  SimulatedCluster cluster;
-  cluster.run(milliseconds(1000), 1, 30);
-  EXPECT_EQ(cluster.run(milliseconds(1000), 10, 30).refused_count, 0);
-  EXPECT_EQ(cluster.run(milliseconds(200), 10, 0).refused_count, 0);
-  EXPECT_EQ(cluster.run(milliseconds(1000), 10, 30).refused_count, 0);
+TEST_F(AdmissionTest, FullWindowRefusesUntilAWriteEnds) {
+  fill_window(1000);
+  const std::optional<Error> error = admission_.admit_write(Priority::kNormal, 0);
+  ASSERT_TRUE(error);
+  EXPECT_EQ(error->sqlstate, "53000");
+  EXPECT_THAT(error->detail, testing::MatchesRegex("retry_after_ms=[0-9]+"));
+  admission_.release_write(Priority::kNormal);
+  EXPECT_FALSE(admission_.admit_write(Priority::kNormal, 0));
 }
 
-TEST(Admission, HoldsGoodputAndLatencyUnderOverloadThenRecovers) {
-  for (const int capacity : {1, 30, 150}) {
-    SimulatedCluster cluster;
-    cluster.run(milliseconds(2000), 3 * capacity, capacity);
-    const auto overload = cluster.run(milliseconds(5000), 3 * capacity, capacity);
-    EXPECT_GT(overload.completed_count, 5000 * capacity * 95 / 100);
-    EXPECT_LT(overload.max_latency, kFloor + milliseconds(25));
-
-    cluster.run(milliseconds(200), capacity / 2, capacity);
-    EXPECT_EQ(cluster.run(milliseconds(1000), capacity / 2, capacity).refused_count, 0);
-  }
+TEST_F(AdmissionTest, DeepPipelineCrowdsOutNoOtherConnectionOrPriority) {
+  fill_window(10);
+  EXPECT_LT(admitted_count_, 1000);
+  EXPECT_FALSE(admission_.admit_write(Priority::kNormal, 0));
+  EXPECT_FALSE(admission_.admit_write(Priority::kLow, kDeepPipelineCount));
 }
 
-TEST(Admission, HoldsGoodputWhenTheFloorIsUnderestimated) {
-  SimulatedCluster cluster(3 * kFloor);
-  cluster.run(milliseconds(8000), 90, 30);
-  EXPECT_GT(cluster.run(milliseconds(5000), 90, 30).completed_count, 5000 * 30 * 90 / 100);
-}
-
-TEST(Admission, FollowsARiseInCapacity) {
-  SimulatedCluster cluster;
-  cluster.run(milliseconds(3000), 50, 5);
-  cluster.run(milliseconds(2000), 50, 100);
-  EXPECT_EQ(cluster.run(milliseconds(1000), 50, 100).refused_count, 0);
+TEST_F(AdmissionTest, LonePipelineMeetsOnlyTheFixedLimit) {
+  fill_window(1);
+  EXPECT_EQ(admitted_count_, limits::kMaxOutstandingWriteCount);
 }
 
 }  // namespace

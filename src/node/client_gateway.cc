@@ -27,14 +27,16 @@ void ClientGateway::submit_write(WriteRequest request, Callback<WriteOutcome> on
     on_outcome({.result = {.error = Error{sqlstate::kProgramLimitExceeded, message}}});
   } else {
     writes_.submit({request.connection_id, request.priority, Clock::now(), request.deadline, std::move(work),
-                    std::move(on_outcome)});
+                    std::move(on_outcome), request.is_idempotent},
+                   request.connection_write_count);
   }
 }
 
 void ClientGateway::reserve_sequence_values(execution::ReserveSequence reservation,
                                             Callback<WriteOutcome> on_outcome) {
   writes_.submit({kInternalConnectionId, Priority::kHigh, Clock::now(), TimePoint::max(),
-                  encode(execution::Work(std::move(reservation))), std::move(on_outcome)});
+                  encode(execution::Work(std::move(reservation))), std::move(on_outcome)},
+                 /*connection_write_count=*/0);
 }
 
 void ClientGateway::begin_local(SnapshotRequest request, Callback<LocalTransactionOrError> on_ready) {

@@ -22,6 +22,9 @@ struct WriteRequest {
   sql::Command command;
   Priority priority = Priority::kNormal;
   TimePoint deadline = TimePoint::max();
+  // Every statement has a request ID, so an equal command has the same result and no further effect.
+  bool is_idempotent = false;
+  size_t connection_write_count = 0;  // The connection's earlier writes that have no outcome yet.
 };
 
 struct WriteOutcome {

@@ -19,6 +19,12 @@ WriteRouter::WriteRouter(boost::asio::io_context& network, transport::Transport&
       pacer_(network, kMinEscalationInterval, [this] { process_requests(); }),
       tracker_(origin, [this](const Escalation& escalation) { send_escalation(escalation); }, Clock::now()) {}
 
+void WriteRouter::submit(SubmittedWrite write, size_t connection_write_count) {
+  std::optional<Error> error = tracker_.get_admission().admit_write(write.priority, connection_write_count);
+  if (error) return write.on_outcome({.result = {.error = std::move(error)}});
+  push_request(std::move(write));
+}
+
 void WriteRouter::push_request(Request request) {
   if (requests_.push(std::move(request))) boost::asio::post(network_, [this] { pacer_.request_run(); });
 }

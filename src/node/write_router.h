@@ -23,7 +23,8 @@ class WriteRouter {
   WriteRouter(boost::asio::io_context& network, transport::Transport& transport, NodeId self,
               execution::OriginId origin, std::function<execution::Master*(Term)> find_master);
 
-  void submit(SubmittedWrite write) { push_request(std::move(write)); }
+  // `connection_write_count` is the number of writes that the connection has outstanding.
+  void submit(SubmittedWrite write, size_t connection_write_count);
   void cancel(ConnectionId connection_id) { push_request(connection_id); }
 
   // See WriteTracker::connect_master for when a target may be set.

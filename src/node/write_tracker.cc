@@ -13,15 +13,9 @@ constexpr Duration kVerdictTimeout = std::chrono::milliseconds(500);
 constexpr int kMaxSentTermCount = 3;
 constexpr size_t kTargetMessageBytes = 256 * kKiB;
 constexpr Duration kRetryDelayWhenFull = std::chrono::milliseconds(200);
+// Retries can join only writes this old, so that writes of normal latency pay nothing for the index.
+constexpr Duration kMinJoinedWriteAge = std::chrono::milliseconds(70);
 constexpr uint64_t kSampledWriteInterval = 16;
-
-Error make_busy_error(Duration retry_delay) {
-  static auto& refusal_count =
-      metrics::get_counter("quorate_busy_refusals_total", "Writes refused with 53000");
-  refusal_count.Increment();
-  return {sqlstate::kBusy, "the cluster is overloaded",
-          fmt::format("retry_after_ms={}", retry_delay / std::chrono::milliseconds(1))};
-}
 
 Error make_no_master_error() {
   return {sqlstate::kCannotConnectNow, "this node has no master with a quorum, or is catching up"};
@@ -34,34 +28,31 @@ WriteTracker::WriteTracker(execution::OriginId origin, std::function<void(const 
     : origin_(origin), send_to_master_(std::move(send_to_master)), masterless_since_(now) {}
 
 void WriteTracker::submit(SubmittedWrite write, TimePoint now) {
-  if (std::optional<Error> error = check_admission(write, now)) {
-    write.on_outcome({.result = {.error = std::move(error)}});
-    return;
+  if (masterless_since_ && now - *masterless_since_ > limits::kMaxMasterWait) {
+    return deliver_outcome(write, {.result = {.error = make_no_master_error()}});
   }
+  if (outstanding_bytes_ >= limits::kMaxOutstandingWriteBytes) {
+    return deliver_outcome(write, {.result = {.error = make_busy_error(kRetryDelayWhenFull)}});
+  }
+  // Only its position in the master's queue makes a retry execute before its connection's next write.
+  if (std::optional<SubmittedWrite> retry = retries_.take_retry(write.connection_id)) {
+    track_write(std::move(*retry));
+  }
+  if (!retries_.try_join(write)) track_write(std::move(write));
+}
+
+void WriteTracker::track_write(SubmittedWrite write) {
   const uint64_t number = ++last_number_;
   outstanding_bytes_ += write.work.size();
-  ++classes_[static_cast<size_t>(write.priority)].outstanding_count;
   numbers_by_connection_[write.connection_id].insert(number);
   if (write.deadline != TimePoint::max()) deadlines_.emplace(write.deadline, number);
   writes_.emplace_hint(writes_.end(), number, std::make_unique<TrackedWrite>(TrackedWrite{std::move(write)}));
 }
 
-std::optional<Error> WriteTracker::check_admission(const SubmittedWrite& write, TimePoint now) {
-  if (masterless_since_ && now - *masterless_since_ > limits::kMaxMasterWait) return make_no_master_error();
-  PriorityClass& target = classes_[static_cast<size_t>(write.priority)];
-  if (target.outstanding_count >= limits::kMaxOutstandingWriteCount ||
-      outstanding_bytes_ >= limits::kMaxOutstandingWriteBytes) {
-    return make_busy_error(kRetryDelayWhenFull);
-  }
-  const std::optional<Duration> retry_delay =
-      target.admission.check({target.outstanding_count, numbers_by_connection_.size(),
-                              numbers_by_connection_.contains(write.connection_id)},
-                             now);
-  if (retry_delay) return make_busy_error(*retry_delay);
-  return std::nullopt;
-}
-
 void WriteTracker::cancel(ConnectionId connection_id, TimePoint now) {
+  if (std::optional<SubmittedWrite> retry = retries_.take_retry(connection_id)) {
+    deliver_outcome(*retry, {.result = {.error = execution::make_cancellation_error()}});
+  }
   const auto found = numbers_by_connection_.find(connection_id);
   if (found == numbers_by_connection_.end()) return;
   for (const uint64_t number : absl::btree_set<uint64_t>(found->second)) {
@@ -82,6 +73,7 @@ void WriteTracker::set_deadline(uint64_t number, TrackedWrite& write, TimePoint 
 }
 
 void WriteTracker::flush(TimePoint now) {
+  admission_.set_busy_connection_count(numbers_by_connection_.size());
   if (!has_master()) return;
   // A cancellation covers what the master has when it arrives, so it goes ahead of later writes.
   if (!unsent_cancellations_.empty()) {
@@ -109,8 +101,7 @@ void WriteTracker::flush(TimePoint now) {
 
 void WriteTracker::connect_master(Term term, TimePoint now) {
   if (std::exchange(term_, term) != term) {
-    term_started_at_ = now;
-    for (PriorityClass& priority_class : classes_) priority_class.admission.reset(now);
+    admission_.restart_measurement(now);
     std::vector<uint64_t> exhausted_numbers;
     for (const auto& [number, write] : writes_) {
       if (!write->has_entry && write->sent_term_count >= kMaxSentTermCount)
@@ -152,11 +143,8 @@ void WriteTracker::complete_through(Index commit_index, TimePoint now) {
     const auto found = writes_.find(own.command_number);
     if (found == writes_.end()) continue;
     const SubmittedWrite& request = found->second->request;
-    const Duration latency = now - request.submitted_at;
-    if (own.command_number % kSampledWriteInterval == 0) phase.observe(latency);
-    // Time spent waiting for a master is no sign of overload.
-    classes_[static_cast<size_t>(request.priority)].admission.record_completion(
-        std::min(latency, now - term_started_at_), latency_floor_, now);
+    if (own.command_number % kSampledWriteInterval == 0) phase.observe(now - request.submitted_at);
+    admission_.record_commit(request.priority, request.submitted_at, now);
     finish(found, {std::move(own.result), own.index});
   }
 }
@@ -173,6 +161,18 @@ void WriteTracker::expire_writes(TimePoint now) {
   }
   for (const uint64_t number : expired_numbers) {
     give_up(number, execution::make_timeout_error());
+  }
+  index_slow_writes(now);
+  flush(now);  // The retries of attempts that have failed.
+  admission_.update_metrics();
+}
+
+void WriteTracker::index_slow_writes(TimePoint now) {
+  for (auto next = writes_.upper_bound(last_indexed_number_); next != writes_.end(); ++next) {
+    const SubmittedWrite& request = next->second->request;
+    if (now - request.submitted_at < kMinJoinedWriteAge) return;
+    retries_.add_attempt(request);
+    last_indexed_number_ = next->first;
   }
 }
 
@@ -194,15 +194,30 @@ void WriteTracker::give_up(uint64_t number, const Error& error) {
 
 void WriteTracker::finish(WriteMap::iterator position, WriteOutcome outcome) {
   const uint64_t number = position->first;
-  SubmittedWrite request = std::move(position->second->request);
+  const std::unique_ptr<TrackedWrite> write = std::move(position->second);
+  SubmittedWrite& request = write->request;
   writes_.erase(position);
   outstanding_bytes_ -= request.work.size();
-  --classes_[static_cast<size_t>(request.priority)].outstanding_count;
   deadlines_.erase({request.deadline, number});
   const auto connection = numbers_by_connection_.find(request.connection_id);
   connection->second.erase(number);
   if (connection->second.empty()) numbers_by_connection_.erase(connection);
-  request.on_outcome(std::move(outcome));
+  if (number <= last_indexed_number_) {
+    for (SubmittedWrite& retry : retries_.remove_attempt(request)) {
+      // An error may belong to the attempt alone, as its cancellation does.
+      if (outcome.result.error) {
+        track_write(std::move(retry));
+      } else {
+        deliver_outcome(retry, outcome);
+      }
+    }
+  }
+  deliver_outcome(request, std::move(outcome));
+}
+
+void WriteTracker::deliver_outcome(SubmittedWrite& write, WriteOutcome outcome) {
+  admission_.release_write(write.priority);
+  write.on_outcome(std::move(outcome));
 }
 
 }  // namespace quorate::node

@@ -7,19 +7,10 @@
 #include <functional>
 
 #include "node/admission.h"
-#include "node/database.h"
 #include "node/escalation.h"
+#include "node/retry_table.h"
 
 namespace quorate::node {
-
-struct SubmittedWrite {
-  ConnectionId connection_id = 0;
-  Priority priority = Priority::kNormal;
-  TimePoint submitted_at;
-  TimePoint deadline = TimePoint::max();
-  std::string work;  // An encoded execution::Work.
-  Callback<WriteOutcome> on_outcome;
-};
 
 // Follows this node's clients' writes from admission to outcome.
 //
@@ -32,7 +23,9 @@ class WriteTracker {
   WriteTracker(execution::OriginId origin, std::function<void(const Escalation&)> send_to_master,
                TimePoint now);
 
-  // Takes effect on the master at the next flush.
+  Admission& get_admission() { return admission_; }
+
+  // Takes a write that get_admission() has admitted. These take effect on the master at the next flush.
   void submit(SubmittedWrite write, TimePoint now);
   void cancel(ConnectionId connection_id, TimePoint now);
   void flush(TimePoint now);
@@ -43,13 +36,14 @@ class WriteTracker {
   void disconnect_master(TimePoint now);
   bool has_master() const { return !masterless_since_; }
   // An upper estimate of a write's latency when no queue delays it.
-  void set_latency_floor(Duration floor) { latency_floor_ = floor; }
+  void set_latency_floor(Duration floor) { admission_.set_latency_floor(floor); }
 
   void record_results(std::vector<execution::OwnResult> results);
   void discard_results_after(Index index);
   void complete_through(Index commit_index, TimePoint now);
 
-  // Fails the writes that have waited too long.
+  // Fails the writes that have waited too long, and lets retries join the slow ones. Call every few
+  // milliseconds.
   void expire_writes(TimePoint now);
   // Fails the writes that no master has been sent with 57P03, so that their clients try another node.
   void refuse_unsent_writes();
@@ -65,17 +59,18 @@ class WriteTracker {
   };
   using WriteMap = absl::btree_map<uint64_t, std::unique_ptr<TrackedWrite>>;
 
-  std::optional<Error> check_admission(const SubmittedWrite& write, TimePoint now);
+  void track_write(SubmittedWrite write);
+  void index_slow_writes(TimePoint now);
   void set_deadline(uint64_t number, TrackedWrite& write, TimePoint deadline);
   // `error` applies if the write was never sent. Otherwise its outcome is unknown.
   void give_up(uint64_t number, const Error& error);
   void finish(WriteMap::iterator position, WriteOutcome outcome);
+  void deliver_outcome(SubmittedWrite& write, WriteOutcome outcome);
 
   const execution::OriginId origin_;
   const std::function<void(const Escalation&)> send_to_master_;
 
   Term term_;
-  TimePoint term_started_at_;
   std::optional<TimePoint> masterless_since_;
   uint64_t last_number_ = 0;
   uint64_t last_sent_number_ = 0;  // On the present link to the master.
@@ -87,12 +82,9 @@ class WriteTracker {
   std::deque<execution::OwnResult> uncommitted_results_;
   size_t outstanding_bytes_ = 0;
 
-  struct PriorityClass {
-    Admission admission;
-    size_t outstanding_count = 0;
-  };
-  std::array<PriorityClass, 3> classes_;
-  Duration latency_floor_{};
+  Admission admission_;
+  RetryTable retries_;
+  uint64_t last_indexed_number_ = 0;
 };
 
 }  // namespace quorate::node

@@ -17,16 +17,22 @@ using testing::Pair;
 class WriteTrackerTest : public testing::Test {
  protected:
   // Writes are numbered from 1, in the order of these calls.
-  void submit(TimePoint deadline = TimePoint::max()) {
-    tracker_.submit({.connection_id = 1,
-                     .submitted_at = now_,
-                     .deadline = deadline,
-                     .on_outcome =
-                         [this, number = ++last_number_](const WriteOutcome& outcome) {
-                           outcomes_[number] = outcome.result.error ? outcome.result.error->sqlstate : "ok";
-                         }},
-                    now_);
+  void submit(SubmittedWrite write = {.connection_id = 1}) {
+    write.submitted_at = now_;
+    write.on_outcome = [this, number = ++last_number_](const WriteOutcome& outcome) {
+      outcomes_[number] = outcome.result.error ? outcome.result.error->sqlstate : "ok";
+    };
+    ASSERT_FALSE(tracker_.get_admission().admit_write(write.priority, 0));
+    tracker_.submit(std::move(write), now_);
     tracker_.flush(now_);
+  }
+
+  // Submits a write on connection 1, and later an equal one on connection 2.
+  void submit_attempt_and_retry(bool is_idempotent = true) {
+    start_term(1);
+    submit({.connection_id = 1, .work = "request", .is_idempotent = is_idempotent});
+    advance_time(milliseconds(100));
+    submit({.connection_id = 2, .work = "request", .is_idempotent = is_idempotent});
   }
 
   void start_term(uint64_t term) {
@@ -97,7 +103,7 @@ TEST_F(WriteTrackerTest, ReportsNoEffectOnlyForWritesThatWereNeverSent) {
   submit();
   tracker_.disconnect_master(now_);
   submit();
-  submit(now_ + milliseconds(10));
+  submit({.connection_id = 1, .deadline = now_ + milliseconds(10)});
   advance_time(milliseconds(20));
   advance_time(limits::kMaxMasterWait);
   submit();
@@ -120,6 +126,44 @@ TEST_F(WriteTrackerTest, WriteThatOutlivesThreeMastersIsNotSentToAFourth) {
   for (uint64_t term = 1; term <= 4; ++term) start_term(term);
   EXPECT_THAT(executed_numbers_, IsEmpty());
   EXPECT_THAT(outcomes_, ElementsAre(Pair(1, "40003")));
+}
+
+TEST_F(WriteTrackerTest, RetryJoinsTheAttemptInFlight) {
+  submit_attempt_and_retry();
+  tracker_.record_results({{1, {5}, {}}});
+  tracker_.complete_through({5}, now_);
+  EXPECT_THAT(executed_numbers_, ElementsAre(1));
+  EXPECT_THAT(outcomes_, ElementsAre(Pair(1, "ok"), Pair(2, "ok")));
+}
+
+TEST_F(WriteTrackerTest, EqualWriteWithoutRequestIdExecutesAgain) {
+  submit_attempt_and_retry(/*is_idempotent=*/false);
+  EXPECT_THAT(executed_numbers_, ElementsAre(1, 2));
+}
+
+TEST_F(WriteTrackerTest, RetryOutlivesTheCancellationOfItsAttempt) {
+  submit_attempt_and_retry();
+  tracker_.cancel(1, now_);
+  advance_time(milliseconds(1000));
+  EXPECT_THAT(executed_numbers_, ElementsAre(1, 2));
+  EXPECT_THAT(outcomes_, ElementsAre(Pair(1, "40003")));
+}
+
+TEST_F(WriteTrackerTest, CancelledRetryLeavesItsAttempt) {
+  submit_attempt_and_retry();
+  tracker_.cancel(2, now_);
+  tracker_.record_results({{1, {5}, {}}});
+  tracker_.complete_through({5}, now_);
+  EXPECT_THAT(outcomes_, ElementsAre(Pair(1, "ok"), Pair(2, "57014")));
+}
+
+TEST_F(WriteTrackerTest, JoinedRetryStaysAheadOfItsConnectionsNextWrite) {
+  submit_attempt_and_retry();
+  submit({.connection_id = 2, .work = "next"});
+  EXPECT_THAT(executed_numbers_, ElementsAre(1, 2, 3));
+  tracker_.record_results({{2, {5}, {}}});
+  tracker_.complete_through({5}, now_);
+  EXPECT_THAT(outcomes_, ElementsAre(Pair(2, "ok")));
 }
 
 }  // namespace

@@ -58,7 +58,7 @@ class DatabaseClient {
   template <typename Handler>
   void submit_write(node::WriteRequest request, Handler on_outcome) {
     request.connection_id = connection_id_;
-    ++unfinished_write_count_;
+    request.connection_write_count = unfinished_write_count_++;
     database_.submit_write(std::move(request), bind_to_thread([this, on_outcome](node::WriteOutcome outcome) {
                              --unfinished_write_count_;
                              on_outcome(std::move(outcome));

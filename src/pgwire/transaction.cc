@@ -35,6 +35,7 @@ size_t Transaction::defer_statement(sql::Statement statement, const sql::ParsedS
     state_.priority = parse_priority(text == nullptr ? std::string_view() : *text);
   }
   record_access(parsed);
+  state_.has_only_request_statements &= parsed.request_id.has_value();
   state_.bytes = bytes;
   state_.deferred.push_back(std::move(statement));
   return index;
@@ -174,9 +175,11 @@ node::WriteRequest Transaction::take_write_request() {
     command.statements = std::exchange(state_.executed, {});
   }
   state_.local.reset();
+  const bool is_idempotent = state_.has_only_request_statements && !command.is_block;
   return {.command = std::move(command),
           .priority = state_.priority.value_or(settings.priority),
-          .deadline = context_.make_deadline()};
+          .deadline = context_.make_deadline(),
+          .is_idempotent = is_idempotent};
 }
 
 Task<> Transaction::commit_and_wait() {

@@ -58,7 +58,8 @@ class Transaction {
     bool is_commit_requested = false;
     bool has_write = false;
     bool has_ddl = false;
-    bool is_read_only = false;  // Its statements have no expectations, so no write may follow.
+    bool has_only_request_statements = true;  // Each has a request ID.
+    bool is_read_only = false;                // Its statements have no expectations, so no write may follow.
     std::optional<Priority> priority;
     std::string checked_request_id;
     LocalTransactionPointer local;

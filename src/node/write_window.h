@@ -1,0 +1,64 @@
+#pragma once
+
+#include <optional>
+
+#include "base/types.h"
+
+namespace quorate::node {
+
+// Computes how many writes of one priority a node may have outstanding.
+//
+// There is no window until the latency has kept rising, which only a growing queue causes: a stall, a slow
+// disk or a node that catches up gives a latency that is high, but steady or falling. The window then holds
+// the latency at a target, wherever the queue is (the master's workers, a link, a follower). So it follows
+// the cost of commands and the state of the quorum, and there is no rate to configure. Not thread-safe.
+class WriteWindow {
+ public:
+  struct Completion {
+    TimePoint submitted_at;
+    TimePoint completed_at;
+    Duration latency_floor{};    // An upper estimate of the latency with all queues empty.
+    uint64_t refusal_count = 0;  // Since the node started.
+    size_t outstanding_count = 0;
+  };
+
+  // Returns whether the results of the getters may have changed.
+  bool record_completion(const Completion& completion);
+  // Ignores the latency of earlier writes, which a change of master makes meaningless.
+  void restart_measurement(TimePoint now);
+
+  std::optional<size_t> get_size() const;
+  // About how long the writes that have been refused would take to complete.
+  Duration get_retry_delay() const { return retry_delay_; }
+
+ private:
+  struct Round {
+    TimePoint start;
+    uint64_t first_refusal_count = 0;
+    int64_t completion_count = 0;
+    // With a window, only writes that it has admitted at its present size are samples.
+    TimePoint first_sample_at;
+    int64_t sample_count = 0;
+    Duration total_latency{};
+  };
+
+  // A period in which the latency has been above the target without a window.
+  struct Congestion {
+    Duration min_latency{};
+    TimePoint rising_since;
+    int64_t completion_count = 0;  // Since `rising_since`.
+  };
+
+  void detect_overload(Duration latency, size_t outstanding_count, TimePoint now);
+  void adjust_size(Duration latency, uint64_t refusal_count, TimePoint now);
+
+  Round round_;
+  std::optional<Congestion> congestion_;
+  std::optional<double> size_;
+  Duration target_latency_{};
+  int failed_reduction_count_ = 0;
+  TimePoint last_refusal_at_;
+  Duration retry_delay_{};
+};
+
+}  // namespace quorate::node

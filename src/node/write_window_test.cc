@@ -1,0 +1,145 @@
+#include "node/write_window.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <deque>
+#include <numeric>
+#include <random>
+
+namespace quorate::node {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+constexpr Duration kFloor = milliseconds(40);
+constexpr size_t kOriginCount = 6;
+
+// Origins that share a first-in, first-out server with a delay behind it, in simulated time.
+class SimulatedCluster {
+ public:
+  // Rates are writes a millisecond, of all origins together.
+  struct Conditions {
+    int offered_rate = 0;
+    int capacity = 0;
+    Duration delay = milliseconds(15);
+    int max_jitter_ms = 0;
+  };
+
+  struct Totals {
+    std::array<int, kOriginCount> completed_counts{};
+    int refused_count = 0;
+    Duration max_latency{};
+
+    int get_completed_count() const { return std::reduce(completed_counts.begin(), completed_counts.end()); }
+  };
+
+  Totals run(Duration duration, const Conditions& conditions) {
+    Totals totals;
+    for (const TimePoint end = now_ + duration; now_ < end; now_ += milliseconds(1)) {
+      for (int index = 0; index < conditions.offered_rate; ++index) offer_write(totals);
+      if (random_() % 50 == 0) jitter_ = milliseconds(random_() % (conditions.max_jitter_ms + 1));
+      for (int index = 0; index < conditions.capacity && !queued_.empty(); ++index, queued_.pop_front()) {
+        served_.emplace_back(now_ + conditions.delay + jitter_, queued_.front());
+      }
+      for (; !served_.empty() && served_.front().first <= now_; served_.pop_front()) {
+        complete_write(served_.front().second, totals);
+      }
+    }
+    return totals;
+  }
+
+ private:
+  struct Origin {
+    WriteWindow window;
+    size_t outstanding_count = 0;
+    uint64_t refusal_count = 0;
+  };
+  struct Write {
+    size_t origin_index = 0;
+    TimePoint submitted_at;
+  };
+
+  void offer_write(Totals& totals) {
+    const size_t origin_index = random_() % kOriginCount;
+    Origin& origin = origins_[origin_index];
+    if (origin.outstanding_count < origin.window.get_size().value_or(SIZE_MAX)) {
+      ++origin.outstanding_count;
+      queued_.push_back({origin_index, now_});
+    } else {
+      ++origin.refusal_count;
+      ++totals.refused_count;
+    }
+  }
+
+  void complete_write(const Write& write, Totals& totals) {
+    Origin& origin = origins_[write.origin_index];
+    --origin.outstanding_count;
+    origin.window.record_completion(
+        {write.submitted_at, now_, kFloor, origin.refusal_count, origin.outstanding_count});
+    totals.max_latency = std::max(totals.max_latency, now_ - write.submitted_at);
+    ++totals.completed_counts[write.origin_index];
+  }
+
+  TimePoint now_ = TimePoint() + std::chrono::hours(1);
+  std::mt19937 random_{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  Duration jitter_{};
+  std::array<Origin, kOriginCount> origins_;
+  std::deque<Write> queued_;
+  std::deque<std::pair<TimePoint, Write>> served_;
+};
+
+TEST(WriteWindow, RefusesNothingInABurstOrAfterAStall) {
+  SimulatedCluster cluster;
+  cluster.run(seconds(1), {2, 60});
+  EXPECT_EQ(cluster.run(seconds(1), {40, 60}).refused_count, 0);
+  EXPECT_EQ(cluster.run(seconds(1), {40, 0}).refused_count, 0);
+  EXPECT_EQ(cluster.run(seconds(3), {40, 60}).refused_count, 0);
+}
+
+TEST(WriteWindow, RefusesNothingWhenTheLatencyIsHighAndSteady) {
+  SimulatedCluster cluster;
+  cluster.run(seconds(1), {40, 60});
+  EXPECT_EQ(cluster.run(seconds(5), {40, 60, milliseconds(300)}).refused_count, 0);
+}
+
+TEST(WriteWindow, HoldsGoodputAndLatencyUnderOverloadThenRecovers) {
+  for (const int capacity : {4, 30, 150}) {
+    SimulatedCluster cluster;
+    cluster.run(seconds(3), {3 * capacity, capacity});
+    const auto overload = cluster.run(seconds(10), {3 * capacity, capacity});
+    EXPECT_GT(overload.get_completed_count(), 10'000 * capacity * 98 / 100);
+    EXPECT_LT(overload.max_latency, milliseconds(100));
+    const auto [fewest, most] = std::ranges::minmax(overload.completed_counts);
+    EXPECT_LT(most, 2 * fewest);
+
+    cluster.run(seconds(1), {capacity / 2, capacity});
+    const auto recovered = cluster.run(seconds(1), {capacity / 2, capacity});
+    EXPECT_EQ(recovered.refused_count, 0);
+    EXPECT_LT(recovered.max_latency, milliseconds(20));
+  }
+}
+
+TEST(WriteWindow, HoldsGoodputWhenTheLatencyExceedsTheTargetWithoutAQueue) {
+  for (const int delay_ms : {45, 60, 120, 300}) {
+    SimulatedCluster cluster;
+    const SimulatedCluster::Conditions conditions{90, 30, milliseconds(delay_ms), 30};
+    cluster.run(seconds(10), conditions);
+    EXPECT_GT(cluster.run(seconds(20), conditions).get_completed_count(), 20'000 * 30 * 85 / 100) << delay_ms;
+  }
+}
+
+TEST(WriteWindow, FollowsTheCapacity) {
+  SimulatedCluster cluster;
+  cluster.run(seconds(3), {60, 40});
+  cluster.run(seconds(6), {60, 5});
+  const auto narrow = cluster.run(seconds(2), {60, 5});
+  EXPECT_GT(narrow.get_completed_count(), 2000 * 5 * 98 / 100);
+  EXPECT_LT(narrow.max_latency, milliseconds(150));
+  cluster.run(seconds(2), {60, 100});
+  EXPECT_EQ(cluster.run(seconds(1), {60, 100}).refused_count, 0);
+}
+
+}  // namespace
+}  // namespace quorate::node
