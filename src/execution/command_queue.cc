@@ -4,19 +4,20 @@
 #include <mutex>
 #include <numeric>
 
+#include "base/metrics.h"
+
 namespace quorate::execution {
 namespace {
 
-// By ClassIndex. Job producers weigh as much as jobs, and pay for the jobs that they queue, with a
-// margin, so an excessive backlog shrinks whatever a job costs.
+// By ClassIndex.
 constexpr std::array<int, 5> kWeights = {8, 4, 1, 2, 2};
-constexpr int kJobProducerMarginPercent = 125;
 // Each class has threads of its own, however long the tasks of the others are.
 constexpr std::array<size_t, 5> kMaxRunningCounts = {16, 32, 8, 16, 8};
 static_assert(std::reduce(kMaxRunningCounts.begin(), kMaxRunningCounts.end()) ==
               CommandQueue::kMaxRunningCount);
 // One long command must not stop its whole class while the others catch up with it.
 constexpr Duration kMaxPriorityDebt = std::chrono::milliseconds(2);
+constexpr Duration kMaxCredit = std::chrono::milliseconds(2);
 // Closed connections are never reported, so the set of job producers is emptied at this size.
 constexpr size_t kMaxJobProducerCount = 100'000;
 
@@ -51,7 +52,9 @@ CommandQueue::Lane* CommandQueue::pop() {
     }
   }
   if (next == nullptr) return nullptr;
-  virtual_time_ = next->virtual_time;
+  // A class that JobBalance has held back earns no credit, as an idle one does not.
+  next->virtual_time = std::max(next->virtual_time, virtual_time_ - kMaxCredit);
+  virtual_time_ = std::max(virtual_time_, next->virtual_time);
 
   do {
     next->next_origin = (next->next_origin + 1) % next->origins.size();
@@ -59,6 +62,7 @@ CommandQueue::Lane* CommandQueue::pop() {
   std::deque<Lane*>& lanes = next->origins[next->next_origin].lanes;
   Lane* lane = lanes.front();
   lanes.pop_front();
+  if (std::exchange(lane->is_unparked_, false)) --next->unparked_count;
   --next->ready_count;
   ++next->running_count;
   update_ready_count();
@@ -74,18 +78,16 @@ void CommandQueue::finish(Lane& lane, Usage usage) {
   const auto key = get_lane_key(finished.front());
   --classes_[lane.class_index_].running_count;
 
-  Duration cost = usage.execution_time;
   if (lane.class_index_ == kJob) {
-    mean_job_time_ += (cost - mean_job_time_) / 64;
-  } else if (usage.excess_job_count > 0) {
-    cost += mean_job_time_ * usage.excess_job_count * kJobProducerMarginPercent / 100;
+    job_balance_.record_job();
+  } else if (job_balance_.record_command(usage.pending_job_delta)) {
     if (job_producers_.size() >= kMaxJobProducerCount) job_producers_.clear();
     job_producers_.insert(key);
   } else if (lane.class_index_ == kJobProducer) {
     job_producers_.erase(key);
   }
   Duration& class_time = classes_[lane.class_index_].virtual_time;
-  class_time += cost / kWeights[lane.class_index_];
+  class_time += usage.execution_time / kWeights[lane.class_index_];
   if (lane.class_index_ <= kLow) class_time = std::min(class_time, virtual_time_ + kMaxPriorityDebt);
 
   if (lane.tasks_.empty()) {
@@ -112,6 +114,18 @@ void CommandQueue::park(Lane& lane) {
 void CommandQueue::unpark(Lane& lane) {
   const std::lock_guard lock(mutex_);
   make_ready(lane, Turn::kFirst);
+  update_ready_count();
+}
+
+void CommandQueue::set_backlog(uint64_t unapplied_entry_count, int64_t pending_job_count) {
+  static auto& task_gauge =
+      metrics::get_gauge("quorate_master_queued_tasks", "Commands and jobs in the master's queue");
+  static auto& unapplied_gauge =
+      metrics::get_gauge("quorate_master_unapplied_entries", "Entries that the master has not applied");
+  task_gauge.Set(static_cast<double>(task_count_));
+  unapplied_gauge.Set(static_cast<double>(unapplied_entry_count));
+  const std::lock_guard lock(mutex_);
+  job_balance_.set_backlog(unapplied_entry_count, pending_job_count);
   update_ready_count();
 }
 
@@ -151,12 +165,18 @@ void CommandQueue::make_ready(Lane& lane, Turn turn) {
   if (turn == Turn::kLast) return queue->lanes.push_back(&lane);
   // Other parked lanes wait for this one, so its class's debt must not delay it.
   queue->lanes.push_front(&lane);
+  lane.is_unparked_ = true;
+  ++target.unparked_count;
   target.virtual_time = std::min(target.virtual_time, virtual_time_ + kMaxPriorityDebt);
 }
 
 bool CommandQueue::can_run(size_t class_index) const {
   const Class& candidate = classes_[class_index];
-  return candidate.ready_count > 0 && candidate.running_count < kMaxRunningCounts[class_index];
+  if (candidate.ready_count == 0 || candidate.running_count >= kMaxRunningCounts[class_index]) return false;
+  // Parked tasks wait for one that has been unparked, so nothing holds that one back.
+  if (candidate.unparked_count > 0) return true;
+  if (class_index == kJob) return job_balance_.can_run_job();
+  return class_index != kJobProducer || job_balance_.can_run_producer();
 }
 
 void CommandQueue::update_ready_count() {

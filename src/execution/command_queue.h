@@ -13,6 +13,7 @@
 #include "base/priority.h"
 #include "execution/conflict_table.h"
 #include "execution/entry.h"
+#include "execution/job_balance.h"
 
 namespace quorate::execution {
 
@@ -49,8 +50,7 @@ class CommandQueue {
   // What a finished task used.
   struct Usage {
     Duration execution_time{};
-    // Jobs that it queued while the job backlog was over its limit.
-    int64_t excess_job_count = 0;
+    int64_t pending_job_delta = 0;
   };
 
   void push(Task task);
@@ -62,6 +62,10 @@ class CommandQueue {
   // Sets the lane aside until unpark.
   void park(Lane& lane);
   void unpark(Lane& lane);
+
+  // Reports the entries that are installed but not applied, and the pending jobs. Call about every
+  // millisecond: see JobBalance.
+  void set_backlog(uint64_t unapplied_entry_count, int64_t pending_job_count);
 
   // Marks the tasks that the connection has pushed so far as cancelled.
   void cancel(OriginId origin, uint64_t connection_id);
@@ -83,6 +87,7 @@ class CommandQueue {
     Task* current_task_ = nullptr;  // The front of `tasks_`, readable without the lock.
     size_t current_task_bytes_ = 0;
     size_t class_index_ = 0;
+    bool is_unparked_ = false;
     std::atomic<uint64_t> cancelled_through_ = 0;
   };
 
@@ -97,6 +102,7 @@ class CommandQueue {
     std::vector<OriginQueue> origins;  // As many as there are nodes.
     size_t next_origin = 0;
     size_t ready_count = 0;
+    size_t unparked_count = 0;  // Of the ready lanes.
     size_t running_count = 0;
     Duration virtual_time{};  // Execution time divided by weight.
   };
@@ -112,7 +118,7 @@ class CommandQueue {
   absl::node_hash_map<std::pair<OriginId, uint64_t>, Lane> lanes_;
   std::array<Class, kClassCount> classes_;
   Duration virtual_time_{};  // Of the class served last.
-  Duration mean_job_time_{};
+  JobBalance job_balance_;
 
   // Connections whose last command added to an excessive job backlog.
   absl::flat_hash_set<std::pair<OriginId, uint64_t>> job_producers_;

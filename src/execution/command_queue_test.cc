@@ -16,9 +16,11 @@ Task make_task(uint64_t origin, uint64_t connection_id, uint64_t number,
 
 // Runs `task_count` tasks, replacing each with a like one, and returns the count by connection.
 std::map<uint64_t, int> run_saturated(CommandQueue& queue, int task_count,
-                                      const std::function<CommandQueue::Usage(const Task&)>& get_usage) {
+                                      const std::function<CommandQueue::Usage(const Task&)>& get_usage,
+                                      int64_t pending_job_count = 0) {
   std::map<uint64_t, int> counts;
   for (int index = 0; index < task_count; ++index) {
+    queue.set_backlog(0, pending_job_count);
     CommandQueue::Lane* lane = queue.pop();
     const Task task = lane->get_current_task();
     ++counts[task.connection_id];
@@ -70,11 +72,37 @@ TEST(CommandQueue, ProducersOfAnExcessiveBacklogQueueFewerJobsThanRun) {
   CommandQueue queue;
   queue.push(make_task(1, 1, 1));
   queue.push(make_task(0, 2, 2));
-  auto counts = run_saturated(queue, 10'000, [](const Task& task) {
-    return task.is_job() ? CommandQueue::Usage{microseconds(2000)} : CommandQueue::Usage{microseconds(20), 1};
-  });
-  EXPECT_LT(counts[1], counts[2]);
-  EXPECT_GT(counts[1], counts[2] / 2);
+  const auto get_usage = [](const Task& task) {
+    return task.is_job() ? CommandQueue::Usage{microseconds(2000)} : CommandQueue::Usage{microseconds(20), 4};
+  };
+  auto counts = run_saturated(queue, 6000, get_usage, 2 * limits::kJobBacklogLimitCount);
+  EXPECT_NEAR(counts[1], 1000, 5);
+  EXPECT_NEAR(counts[2], 5000, 5);
+}
+
+TEST(CommandQueue, ProducerWaitsNoLongerThanTheBacklogIsExcessive) {
+  CommandQueue queue;
+  queue.push(make_task(1, 1, 1));
+  queue.push(make_task(1, 1, 2));
+  queue.finish(*queue.pop(), {microseconds(20), 2 * limits::kJobBacklogLimitCount});
+  EXPECT_EQ(queue.pop(), nullptr);
+  queue.set_backlog(0, limits::kJobBacklogLimitCount);
+  EXPECT_NE(queue.pop(), nullptr);
+}
+
+TEST(CommandQueue, JobsDoNotFillALogThatCommitsSlowly) {
+  CommandQueue queue;
+  for (uint64_t job_id = 1; job_id <= 5000; ++job_id) queue.push(make_task(0, job_id, job_id));
+  const auto run_ready_tasks = [&] {
+    int task_count = 0;
+    for (; CommandQueue::Lane* lane = queue.pop(); ++task_count) queue.finish(*lane, {});
+    return task_count;
+  };
+  EXPECT_EQ(run_ready_tasks(), 512);
+  for (uint64_t number = 1; number <= 100; ++number) queue.push(make_task(1, 1, number));
+  EXPECT_EQ(run_ready_tasks(), 200);
+  queue.set_backlog(0, 0);
+  EXPECT_EQ(run_ready_tasks(), 512);
 }
 
 TEST(CommandQueue, OneLongCommandDoesNotStopItsClass) {
