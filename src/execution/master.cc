@@ -74,6 +74,9 @@ void Master::submit(Task task) {
 }
 
 void Master::poll() {
+  const Index applied_index = replica_.get_applied_index();
+  queue_.set_backlog(replica_.get_installed_index() - applied_index,
+                     replica_.get_records().get_pending_job_count());
   parked_tasks_.resume_due_tasks();
   workers_.wake_workers();
 }
@@ -232,9 +235,7 @@ Master::Progress Master::sequence_attempt(Run& run, Attempt& attempt, std::strin
     reserve_after_conflict(run, attempt, Clock::now() - started_at);
     return Progress::kConflict;
   }
-  if (replica_.get_records().get_pending_job_count() > limits::kJobBacklogLimitCount) {
-    run.usage.excess_job_count = pending_job_delta;
-  }
+  run.usage.pending_job_delta = pending_job_delta;
   return Progress::kSequenced;
 }
 

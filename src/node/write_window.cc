@@ -13,6 +13,8 @@ constexpr Duration kSampleDuration = milliseconds(20);
 // Overload: the latency has been this far above its lowest congested value, for this long.
 constexpr Duration kOverloadRise = milliseconds(40);
 constexpr Duration kOverloadDuration = milliseconds(200);
+// After a stall the latency rises in at most two rounds, and then falls.
+constexpr int kMinRisingRoundCount = 3;
 // A shorter rise suffices if the outstanding writes need this long to complete.
 constexpr Duration kSevereDrainTime = milliseconds(300);
 constexpr Duration kSevereOverloadDuration = milliseconds(50);
@@ -26,7 +28,9 @@ constexpr double kMinSizeFactor = 0.7;
 constexpr double kMaxSizeFactor = 1.3;
 // A reduction aims below the target, so that it succeeds if the latency is that of a queue.
 constexpr double kReductionMargin = 0.9;
-constexpr int kMaxFailedReductionCount = 2;
+// Reductions go on past this count only while the latency falls.
+constexpr int kMaxReductionCount = 2;
+constexpr int kFallingLatencyPercent = 85;
 constexpr int kMaxTargetPercent = 140;  // Of the measured latency.
 constexpr int kTargetDecayPercent = 97;
 
@@ -49,6 +53,7 @@ bool WriteWindow::record_completion(const Completion& completion) {
     target_latency_ = retry_delay_ = min_target_latency;
     detect_overload(latency, completion.outstanding_count, now);
   }
+  previous_latency_ = latency;
   round_ = {now, completion.refusal_count};
   return true;
 }
@@ -63,12 +68,14 @@ std::optional<size_t> WriteWindow::get_size() const {
 }
 
 void WriteWindow::detect_overload(Duration latency, size_t outstanding_count, TimePoint now) {
+  rising_round_count_ = latency > previous_latency_ ? rising_round_count_ + 1 : 0;
   if (latency <= target_latency_) return congestion_.reset();
   if (!congestion_ || latency < congestion_->min_latency + kOverloadRise) {
     congestion_ = {congestion_ ? std::min(latency, congestion_->min_latency) : latency, now};
     return;
   }
   congestion_->completion_count += round_.completion_count;
+  if (rising_round_count_ < kMinRisingRoundCount) return;
   const Duration elapsed = now - congestion_->rising_since;
   // By Little's law, this many writes are outstanding at that latency.
   const auto get_write_count = [&](Duration write_latency) {
@@ -78,7 +85,7 @@ void WriteWindow::detect_overload(Duration latency, size_t outstanding_count, Ti
   if (elapsed < (is_severe ? kSevereOverloadDuration : kOverloadDuration)) return;
   size_ = std::max(kMinSize, get_write_count(target_latency_));
   congestion_.reset();
-  failed_reduction_count_ = 0;
+  reduction_count_ = 0;
   last_refusal_at_ = now;
 }
 
@@ -92,15 +99,16 @@ void WriteWindow::adjust_size(Duration latency, uint64_t refusal_count, TimePoin
   if (factor >= 1) {
     // The sum favors small windows, so the nodes and priorities converge to equal sizes.
     if (refusal_count > 0) size = size * std::min((1 + factor) / 2, kMaxSizeFactor) + std::sqrt(size);
-    failed_reduction_count_ = 0;
+    reduction_count_ = 0;
     target_latency_ = std::min(target_latency_ * kTargetDecayPercent, latency * kMaxTargetPercent) / 100;
-  } else if (failed_reduction_count_ < kMaxFailedReductionCount) {
+  } else if (reduction_count_ < kMaxReductionCount ||
+             latency < previous_latency_ * kFallingLatencyPercent / 100) {
     size = std::max(kMinSize, size * std::max(factor * kReductionMargin, kMinSizeFactor));
-    ++failed_reduction_count_;
+    ++reduction_count_;
   } else {
     // This latency is not that of a queue, and a window that aimed below it would shrink to nothing.
     target_latency_ = latency * kMaxTargetPercent / 100;
-    failed_reduction_count_ = 0;
+    reduction_count_ = 0;
   }
 }
 

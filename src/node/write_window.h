@@ -53,10 +53,12 @@ class WriteWindow {
   void adjust_size(Duration latency, uint64_t refusal_count, TimePoint now);
 
   Round round_;
+  Duration previous_latency_{};
+  int rising_round_count_ = 0;
   std::optional<Congestion> congestion_;
   std::optional<double> size_;
   Duration target_latency_{};
-  int failed_reduction_count_ = 0;
+  int reduction_count_ = 0;  // Consecutive.
   TimePoint last_refusal_at_;
   Duration retry_delay_{};
 };

@@ -136,7 +136,7 @@ TEST(WriteWindow, FollowsTheCapacity) {
   cluster.run(seconds(6), {60, 5});
   const auto narrow = cluster.run(seconds(2), {60, 5});
   EXPECT_GT(narrow.get_completed_count(), 2000 * 5 * 98 / 100);
-  EXPECT_LT(narrow.max_latency, milliseconds(150));
+  EXPECT_LT(narrow.max_latency, milliseconds(300));
   cluster.run(seconds(2), {60, 100});
   EXPECT_EQ(cluster.run(seconds(1), {60, 100}).refused_count, 0);
 }
