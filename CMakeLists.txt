@@ -31,7 +31,7 @@ include(cmake/module.cmake)
 
 # Each directory may include only those before it.
 foreach(directory src/base src/storage src/sql src/execution src/consensus src/transport src/node
-                  src/pgwire src/http src/setup tools/emulator tools/link_delay tools/dev tools/bench src/cli
+                  src/backup src/pgwire src/http src/setup tools/emulator tools/link_delay tools/dev tools/bench src/cli
                   packaging tests)
   if(EXISTS ${CMAKE_SOURCE_DIR}/${directory}/CMakeLists.txt)
     add_subdirectory(${directory})

@@ -1,5 +1,5 @@
 find_package(PostgreSQL REQUIRED)
-add_module(cli DEPENDS quorate_bench quorate_dev quorate_http quorate_node quorate_pgwire PostgreSQL::PostgreSQL)
+add_module(cli DEPENDS quorate_backup quorate_bench quorate_dev quorate_http quorate_node quorate_pgwire PostgreSQL::PostgreSQL)
 
 add_executable(quorate main.cc)
 target_compile_definitions(quorate_cli PUBLIC QUORATE_VERSION="${PROJECT_VERSION}")

@@ -8,6 +8,8 @@ namespace {
 constexpr size_t kReadBytes = 1 * kMiB;
 constexpr size_t kMaxQueuedBytes = 4 * kMiB;
 
+}  // namespace
+
 bool has_position(const storage::Log& log, LogPosition position) {
   if (position.index > log.get_end().index) return false;
   Term term = log.get_start().term;
@@ -16,8 +18,6 @@ bool has_position(const storage::Log& log, LogPosition position) {
   }
   return term == position.term;
 }
-
-}  // namespace
 
 LogReplay::LogReplay(storage::Log& log, execution::Engine& engine, const DataDirectory& directory)
     : log_(log), engine_(engine) {

@@ -7,6 +7,9 @@
 
 namespace quorate::node {
 
+// Whether `log` continues a checkpoint at `position`, which is at or after its start.
+bool has_position(const storage::Log& log, LogPosition position);
+
 // Replays the log from the checkpoint at start-up, and collects what consensus starts from.
 class LogReplay {
  public:

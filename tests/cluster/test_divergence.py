@@ -1,44 +1,22 @@
 """A row that differs on one node, in a page with a valid checksum. Load checks the other answers."""
 
 import contextlib
-import ctypes
 import threading
 
 import psycopg
 import pytest
 
+from support.database_file import replace_stored_text
 from support.load import FailoverClient, Load
 from support.sql import expect_sqlstate
 from support.waiting import wait_until
 
-PAGE_BYTES = 4096
-CHECKSUM_OFFSET = 4088
 ORIGINAL_VALUE = "original-value"
 APPEND_SUFFIX = "UPDATE accounts SET value = value || '!' RETURNING value"
 
 
-def compute_checksum(data):
-    hash_bytes = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
-    hash_bytes.argtypes = [ctypes.c_char_p, ctypes.c_size_t]
-    hash_bytes.restype = ctypes.c_uint64
-    return hash_bytes(bytes(data), len(data)).to_bytes(8, "big")
-
-
 def get_altered_value(node):
     return f"altered-on-{node.name}".ljust(len(ORIGINAL_VALUE), "-")
-
-
-def alter_row(node):
-    """Changes the row in the database file of a stopped node, as docs/formats.md describes it."""
-    (path,) = node.data_directory.rglob("database.sqlite")
-    contents = bytearray(path.read_bytes())
-    assert contents.count(ORIGINAL_VALUE.encode()) == 1
-    offset = contents.index(ORIGINAL_VALUE.encode())
-    contents[offset:offset + len(ORIGINAL_VALUE)] = get_altered_value(node).encode()
-    page_offset = offset - offset % PAGE_BYTES
-    contents[page_offset + CHECKSUM_OFFSET:page_offset + PAGE_BYTES] = compute_checksum(
-        contents[page_offset:page_offset + CHECKSUM_OFFSET])
-    path.write_bytes(contents)
 
 
 def restart_with_altered_row(cluster, load, *nodes):
@@ -50,7 +28,7 @@ def restart_with_altered_row(cluster, load, *nodes):
         while node.get_status()["checkpoint_index"] < row_index:
             load.write_megabytes(2)
         cluster.control(f"stop {node.name}")
-        alter_row(node)
+        replace_stored_text(node, ORIGINAL_VALUE, get_altered_value(node))
         cluster.control(f"start {node.name}")
         cluster.wait_for_master()
         assert node.query("SELECT value FROM accounts") == [(get_altered_value(node),)]

@@ -4,7 +4,7 @@ import contextlib
 import os
 import subprocess
 from pathlib import Path
-from typing import Sequence
+from typing import Iterator, Sequence
 
 from support.administration import reserve_port
 from support.cluster import BINARY, Node
@@ -44,14 +44,43 @@ class Deployment(contextlib.ExitStack):
                                    directory / name, directory / f"{name}.log"))
         self.config_file.write_text(text)
 
-    def start_node(self, node: Node) -> "subprocess.Popen[bytes]":
-        command = [str(BINARY), "serve", "--config", str(self.config_file), "--node", node.name,
+    def run_command(self, *arguments: object, expected_exit_code: int = 0) -> str:
+        """Runs a subcommand with this cluster file."""
+        return run_quorate(*arguments, "--config", self.config_file, expected_exit_code=expected_exit_code)
+
+    def restore_node(self, node: Node, backup: Path, *flags: object, expected_exit_code: int = 0) -> str:
+        return self.run_command("restore", "--input", backup, "--node", node.name, "--data-dir",
+                                node.data_directory, *flags, expected_exit_code=expected_exit_code)
+
+    def start_from_backup(self, backup: Path, *flags: object) -> Node:
+        """Restores and starts every node, and returns the first."""
+        for node in self.nodes:
+            self.restore_node(node, backup, *flags)
+        self.start_nodes()
+        return self.nodes[0]
+
+    def start_node(self, node: Node, binary: Path = BINARY) -> "subprocess.Popen[bytes]":
+        command = [str(binary), "serve", "--config", str(self.config_file), "--node", node.name,
                    "--data-dir", str(node.data_directory)]
         with node.log_file.open("a") as log_file:
             process = self.enter_context(subprocess.Popen(command, stderr=log_file))
         self._processes[node.name] = process
         self.callback(process.kill)
         return process
+
+    @contextlib.contextmanager
+    def run_archiver(self, directory: Path) -> Iterator[None]:
+        """Archives the log during the block, and up to its end."""
+        command = [str(BINARY), "archive", "--config", str(self.config_file), "--output", str(directory)]
+        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+            try:
+                assert process.stderr is not None
+                assert any("archiving from" in line for line in process.stderr)
+                yield
+            finally:
+                process.terminate()
+                print(process.communicate(timeout=60)[1])
+        assert process.returncode == 0
 
     def kill_node(self, node: Node) -> None:
         self._processes[node.name].kill()

@@ -2,11 +2,13 @@
 
 import contextlib
 import uuid
+from pathlib import Path
 from typing import Any, Callable, Generator, Iterator
 
 import pytest
 
 from support.cluster import Cluster, ClusterError, Connection
+from support.deployment import Deployment
 
 _running_clusters: list[Cluster] = []
 
@@ -50,6 +52,20 @@ def start_cluster() -> Iterator[Callable[..., Cluster]]:
     """A function that takes the arguments of run_cluster. Its clusters end with the test."""
     with contextlib.ExitStack() as stack:
         yield lambda *flags, **options: stack.enter_context(run_cluster(*flags, **options))
+
+
+@pytest.fixture
+def deploy(tmp_path: Path) -> Iterator[Callable[..., Deployment]]:
+    """A function that takes node names. Its deployments end with the test, and show their logs."""
+    deployments: list[Deployment] = []
+    with contextlib.ExitStack() as stack:
+        def create_deployment(*node_names: str) -> Deployment:
+            directory = tmp_path / f"deployment-{len(deployments)}"
+            deployments.append(stack.enter_context(Deployment(directory, node_names or ("a1",))))
+            return deployments[-1]
+
+        yield create_deployment
+    print(*(node.read_log() for deployment in deployments for node in deployment.nodes), sep="\n")
 
 
 @pytest.fixture

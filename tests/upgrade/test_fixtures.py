@@ -5,7 +5,6 @@ from pathlib import Path
 
 import pytest
 
-from support.deployment import Deployment
 from support.sample_database import check_sample_database
 
 
@@ -19,10 +18,16 @@ def extract_fixture(name, directory):
 
 
 @pytest.mark.parametrize("fixture_name", list_fixtures("data_directory"))
-def test_data_directory_opens_and_replays_its_log(tmp_path, fixture_name):
+def test_data_directory_opens_and_replays_its_log(deploy, fixture_name):
+    deployment = deploy()
+    [node] = deployment.nodes
+    extract_fixture(fixture_name, node.data_directory.parent)
+    deployment.start_nodes()
+    assert "has other effects here" not in node.read_log()
+    check_sample_database(node)
+
+
+@pytest.mark.parametrize("fixture_name", list_fixtures("backup"))
+def test_backup_and_archive_restore(deploy, tmp_path, fixture_name):
     extract_fixture(fixture_name, tmp_path)
-    with Deployment(tmp_path) as deployment:
-        deployment.start_nodes()
-        [node] = deployment.nodes
-        assert "has other effects here" not in node.read_log()
-        check_sample_database(node)
+    check_sample_database(deploy().start_from_backup(tmp_path / "backup", "--archive", tmp_path / "archive"))

@@ -1,0 +1,1 @@
+add_module(backup DEPENDS quorate_node)

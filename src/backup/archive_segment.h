@@ -1,0 +1,32 @@
+// A log archive is a directory of immutable segments, each named by the index of its first command.
+#pragma once
+
+#include <filesystem>
+#include <map>
+
+#include "base/batch.h"
+#include "consensus/cluster_id.h"
+
+namespace quorate::backup {
+
+constexpr uint32_t kArchiveFormatVersion = 1;
+
+// Consecutive committed batches. The times are from the clock of the node that supplied them.
+struct ArchiveSegment {
+  consensus::ClusterId cluster_id;
+  int64_t earliest_time_us = 0;  // None of the batches had committed then. 0 if that is unknown.
+  int64_t latest_time_us = 0;    // All of them had.
+  std::vector<Batch> batches;    // At least one.
+};
+
+// Returns the segments' files by their first index.
+std::map<Index, std::filesystem::path> list_segments(const std::filesystem::path& directory);
+// Throws StorageError if the file is damaged, or is not from the cluster `cluster_id`.
+ArchiveSegment read_segment(const std::filesystem::path& path, consensus::ClusterId cluster_id);
+// Atomic and durable.
+void write_segment(const std::filesystem::path& directory, const ArchiveSegment& segment);
+
+// ISO 8601, in UTC.
+std::string format_time(int64_t time_us);
+
+}  // namespace quorate::backup

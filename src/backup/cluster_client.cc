@@ -1,0 +1,86 @@
+#include "backup/cluster_client.h"
+
+#include <boost/asio/ip/host_name.hpp>
+
+#include "base/thread.h"
+
+namespace quorate::backup {
+namespace {
+
+constexpr Duration kDescribeTimeout = std::chrono::seconds(3);
+// A request is dropped while its link is connecting. The timeout doubles with each attempt.
+constexpr Duration kFirstAttemptTimeout = std::chrono::milliseconds(50);
+
+// No node's name has a space. The transport needs an address to listen on, which no node dials.
+NodeConfig make_own_config(std::string_view purpose) {
+  return {.name = fmt::format("{} on {}", purpose, boost::asio::ip::host_name()),
+          .peer_address = {"127.0.0.1", 0}};
+}
+
+}  // namespace
+
+ClusterClient::ClusterClient(const ClusterConfig& config, std::string_view purpose)
+    : nodes_(config.nodes),
+      transport_(network_, config, make_own_config(purpose),
+                 {.on_message =
+                      [this](NodeId peer, transport::Channel channel, std::string_view message) {
+                        if (channel == transport::Channel::kSnapshot) rpc_.receive_message(peer, message);
+                      },
+                  .on_connected = [](NodeId, transport::Channel) {}}),
+      rpc_(network_, transport_, network_, [](NodeId, std::string_view) -> std::string {
+        throw DecodeError("a client serves no snapshot");
+      }) {
+  transport_.set_peers(nodes_);
+  thread_ = start_thread("network", [this] { network_.run(); });
+}
+
+ClusterClient::~ClusterClient() {
+  network_.stop();
+}
+
+std::optional<Source> ClusterClient::describe_node(const std::string& name) {
+  for (Duration timeout = kFirstAttemptTimeout; timeout < kDescribeTimeout; timeout *= 2) {
+    rpc_.abandon_calls(make_node_id(name));
+    const TimePoint sent_at = Clock::now();
+    try {
+      const auto state = make_snapshot_client(name, {.reply_timeout = timeout})
+                             .call_source(node::snapshot_protocol::Describe{});
+      return Source{name, state, Clock::now() - sent_at};
+    } catch (const node::TransferError&) {
+      continue;
+    }
+  }
+  return std::nullopt;
+}
+
+std::vector<Source> ClusterClient::find_sources() {
+  std::vector<std::future<std::optional<Source>>> replies(nodes_.size());
+  std::ranges::transform(nodes_, replies.begin(), [this](const NodeConfig& node) {
+    return std::async(std::launch::async, &ClusterClient::describe_node, this, node.name);
+  });
+  std::vector<Source> sources;
+  for (auto& reply : replies) {
+    if (std::optional<Source> source = reply.get()) sources.push_back(std::move(*source));
+  }
+  if (sources.empty()) {
+    throw node::TransferError(
+        "no node answers at its peer_address; check that the nodes run this release, with the same cluster "
+        "name and secret");
+  }
+  std::ranges::sort(sources, {}, [](const Source& source) {
+    // Without a master, the node that knows the most commits is the best.
+    const uint64_t lag = source.state.is_current ? 0 : ~source.state.readable_index.value;
+    return std::tuple(lag, source.state.is_master, source.round_trip);
+  });
+  return sources;
+}
+
+const Source& choose_source(const std::vector<Source>& sources, const std::string& node_name) {
+  const auto source =
+      node_name.empty() ? sources.begin() : std::ranges::find(sources, node_name, &Source::name);
+  if (source == sources.end())
+    throw node::TransferError(fmt::format("node {} does not answer at its peer_address", node_name));
+  return *source;
+}
+
+}  // namespace quorate::backup

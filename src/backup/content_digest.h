@@ -1,0 +1,31 @@
+// Digests of a state's logical contents. They do not depend on page numbers, which differ between nodes.
+#pragma once
+
+#include <filesystem>
+#include <map>
+
+#include "sql/command.h"
+#include "storage/record_store.h"
+
+namespace quorate::backup {
+
+struct PartDigest {
+  uint64_t item_count = 0;  // Of rows, records or definitions.
+  sql::Digest digest{};
+
+  auto operator<=>(const PartDigest&) const = default;
+};
+
+// By the part's description, such as `table "accounts"`, `definition of "accounts"` or `request IDs`.
+using ContentDigest = std::map<std::string, PartDigest>;
+
+// Reads the checkpoint in `state_directory`, and `records`, in constant memory. Throws CorruptionError if the
+// database is malformed or an index differs from its table.
+ContentDigest compute_content_digest(const std::filesystem::path& state_directory,
+                                     const storage::RecordReader& records);
+
+// Returns one line for each node and part in which the node differs from most of `digests`, which are by node
+// name. If no version of a part is the most common one, all nodes are listed.
+std::vector<std::string> list_differences(const std::map<std::string, ContentDigest>& digests);
+
+}  // namespace quorate::backup

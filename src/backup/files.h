@@ -1,0 +1,33 @@
+// File operations for which base/file.h does not serve: backups may be on read-only media.
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "base/codec.h"
+#include "base/file.h"
+
+namespace quorate::backup {
+
+// Returns the contents of a file from write_checked_file. Throws StorageError.
+std::string read_checked_input(const std::filesystem::path& path, uint32_t version);
+
+// A directory that held nothing, so that writing to it destroys nothing.
+class OutputDirectory {
+ public:
+  // Creates `path`, private to the user. Throws ConfigError if it exists and is not empty.
+  explicit OutputDirectory(const std::filesystem::path& path);
+  OutputDirectory(const OutputDirectory&) = delete;
+  // Removes all that was written, unless keep_contents was called.
+  ~OutputDirectory();
+
+  const std::filesystem::path& get_path() const { return path_; }
+  void keep_contents() { keeps_contents_ = true; }
+
+ private:
+  const std::filesystem::path path_;
+  const bool did_exist_;
+  bool keeps_contents_ = false;
+};
+
+}  // namespace quorate::backup

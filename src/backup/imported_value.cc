@@ -1,0 +1,49 @@
+#include "backup/imported_value.h"
+
+#include <fmt/format.h>
+
+#include "base/error.h"
+#include "base/sqlstate.h"
+#include "sql/dialect/conversion.h"
+#include "sql/dialect/datetime.h"
+
+namespace quorate::backup {
+namespace {
+
+using sql::Type;
+using sql::Value;
+
+// Whether `text` has a fraction of a second that microseconds do not hold.
+bool has_excess_precision(std::string_view text) {
+  constexpr size_t kMicrosecondDigitCount = 6;
+  if (text.find('.') == std::string_view::npos) return false;
+  const std::string_view suffix = text.substr(text.find('.') + 1);
+  const std::string_view digits = suffix.substr(0, suffix.find_first_not_of("0123456789"));
+  return digits.find_first_not_of('0', kMicrosecondDigitCount) != std::string_view::npos;
+}
+
+bool is_other_spelling(const Value& original, const Value& converted, Type type) {
+  const auto* text = std::get_if<std::string>(&original);
+  if (sql::is_datetime_type(type)) {
+    return text != nullptr && !has_excess_precision(*text) &&
+           sql::parse_datetime(*text, Type::kTimestampTz) ==
+               sql::parse_datetime(std::get<std::string>(converted), Type::kTimestampTz);
+  }
+  // SQLite gives a JSON column numeric affinity, so a document that is a number is not stored as text.
+  if (sql::is_json_type(type))
+    return std::holds_alternative<int64_t>(original) || std::holds_alternative<double>(original);
+  return text != nullptr && (type == Type::kUuid || type == Type::kBoolean);
+}
+
+}  // namespace
+
+void convert_imported_value(Value& value, const sql::DeclaredType& type) {
+  const Value original = value;
+  sql::convert_value(value, type);
+  if (value == original || is_other_spelling(original, value, type.type)) return;
+  throw SqlException(
+      sqlstate::kDatatypeMismatch,
+      fmt::format("the value would change if it were stored as {}", sql::format_type_name(type)));
+}
+
+}  // namespace quorate::backup

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "sql/dialect/types.h"
+
+namespace quorate::backup {
+
+// Converts a value of a SQLite file to the stored form of `type`. Only its spelling may change, as in
+// '2026-04-15T10:00:00.000'. Throws SqlException if it does not fit, or if a write would round it.
+void convert_imported_value(sql::Value& value, const sql::DeclaredType& type);
+
+}  // namespace quorate::backup

@@ -1,0 +1,154 @@
+#include "backup/manifest.h"
+
+#include <xxhash.h>
+
+#include <bit>
+#include <fstream>
+#include <numeric>
+
+#include "backup/files.h"
+#include "backup/progress.h"
+#include "backup/sqlite_database.h"
+#include "consensus/membership.h"
+#include "execution/replica.h"
+#include "node/snapshot_protocol.h"
+
+namespace quorate::backup {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kManifestName = "manifest";
+// Each write of this size is flushed, so that a node on the same disk never waits behind much of a copy.
+constexpr size_t kBufferBytes = 4 * kMiB;
+
+// Reads the file `path` of the backup in `directory`, and writes it to `copy` unless that is null.
+BackupFile read_backup_file(const fs::path& directory, const std::string& path, File* copy) {
+  const std::unique_ptr<XXH3_state_t, decltype(&XXH3_freeState)> hash(XXH3_createState(), XXH3_freeState);
+  XXH3_128bits_reset(hash.get());
+  std::ifstream input(directory / path, std::ios::binary);
+  std::string buffer(kBufferBytes, '\0');
+  BackupFile file{path};
+  ProgressReporter progress;
+  while (input.read(buffer.data(), std::ssize(buffer)).gcount() > 0) {
+    const std::span<const char> bytes(buffer.data(), input.gcount());
+    XXH3_128bits_update(hash.get(), bytes.data(), bytes.size());
+    if (copy != nullptr) {
+      copy->write_at(file.size_bytes, bytes);
+      copy->flush();
+    }
+    file.size_bytes += bytes.size();
+    progress.report_progress("read {} MiB of {}", file.size_bytes / kMiB, path);
+  }
+  if (!input.eof()) {
+    throw StorageError(fmt::format("cannot read {}: {}", (directory / path).string(),
+                                   std::generic_category().message(errno)));
+  }
+  XXH128_canonical_t checksum;
+  XXH128_canonicalFromHash(&checksum, XXH3_128bits_digest(hash.get()));
+  file.checksum = std::bit_cast<sql::Digest>(checksum);
+  return file;
+}
+
+bool is_valid_file_path(const fs::path& path) {
+  return (path.parent_path() == execution::kPagesDirectoryName ||
+          path.parent_path() == execution::kRecordsDirectoryName) &&
+         node::snapshot_protocol::is_plain_file_name(path.filename().string());
+}
+
+void verify_pages(const fs::path& pages_directory) {
+  {
+    storage::PageStore pages(get_posix_file_system(), {.directory = pages_directory, .cache_bytes = kMiB});
+    storage::DatabaseCopySource source(pages);  // It checks each page that it reads.
+    for (uint64_t number = 0; source.get_remaining_bytes() > 0; ++number) source.read_chunk(number);
+  }
+  fs::remove(pages_directory / storage::kJournalFileName);
+  if (const auto damage =
+          open_checkpoint(pages_directory.parent_path()).find_damage(/*checks_indexes=*/false)) {
+    throw CorruptionError("the copy of the database is damaged: " + *damage);
+  }
+}
+
+Manifest seal_backup(const fs::path& directory) {
+  FileSystem& file_system = get_posix_file_system();
+  const storage::CheckpointMetadata checkpoint =
+      storage::read_manifest(file_system, directory / execution::kPagesDirectoryName).value().metadata;
+  Manifest manifest{.position = checkpoint.position, .time_us = get_wall_time_us()};
+  if (!checkpoint.membership.empty()) {
+    manifest.cluster_id =
+        consensus::decode_membership_record(*decode<Batch>(checkpoint.membership).payload).cluster_id;
+  }
+
+  report_step("verifying the backup");
+  verify_pages(directory / execution::kPagesDirectoryName);
+  for (const fs::path subdirectory : {execution::kPagesDirectoryName, execution::kRecordsDirectoryName}) {
+    for (const std::string& name : file_system.list_directory(directory / subdirectory)) {
+      if (name.ends_with(".sst")) storage::verify_record_table(directory / subdirectory / name);
+      file_system.open_file(directory / subdirectory / name, Caching::kBuffered)->flush();
+      manifest.files.push_back(read_backup_file(directory, subdirectory / name, nullptr));
+    }
+    file_system.flush_directory(directory / subdirectory);
+  }
+  write_checked_file(file_system, directory / kManifestName, kBackupFormatVersion, encode(manifest));
+  return manifest;
+}
+
+}  // namespace
+
+uint64_t Manifest::get_total_bytes() const {
+  return std::transform_reduce(files.begin(), files.end(), uint64_t{0}, std::plus(),
+                               std::mem_fn(&BackupFile::size_bytes));
+}
+
+Manifest write_backup(const fs::path& directory, absl::FunctionRef<void(const fs::path&)> write_state) {
+  OutputDirectory output(directory);
+  write_state(output.get_path());
+  Manifest manifest = seal_backup(output.get_path());
+  output.keep_contents();
+  return manifest;
+}
+
+Manifest read_manifest(const fs::path& directory) {
+  if (fs::is_regular_file(directory)) {
+    throw StorageError(
+        fmt::format("{} is a file, not a backup directory; `quorate import` makes a backup of a SQLite file",
+                    directory.string()));
+  }
+  if (!fs::exists(directory / kManifestName)) {
+    throw StorageError(fmt::format("{} is not a complete backup: it has no manifest", directory.string()));
+  }
+  auto manifest = decode<Manifest>(read_checked_input(directory / kManifestName, kBackupFormatVersion));
+  for (const BackupFile& file : manifest.files) {
+    if (!is_valid_file_path(file.path)) {
+      throw CorruptionError(
+          fmt::format("the manifest of {} names a file outside the backup", directory.string()));
+    }
+    std::error_code error;
+    const uint64_t size_bytes = fs::file_size(directory / file.path, error);
+    if (size_bytes == file.size_bytes) continue;
+    throw CorruptionError(fmt::format(
+        "the backup is damaged: {} should have {} bytes, but {}", (directory / file.path).string(),
+        file.size_bytes, error ? "cannot be read: " + error.message() : fmt::format("has {}", size_bytes)));
+  }
+  return manifest;
+}
+
+void check_backup_files(const fs::path& directory, const Manifest& manifest,
+                        const std::optional<fs::path>& copy_directory) {
+  FileSystem& file_system = get_posix_file_system();
+  for (const BackupFile& file : manifest.files) {
+    std::unique_ptr<File> copy;
+    if (copy_directory) {
+      const fs::path copy_path = *copy_directory / file.path;
+      file_system.create_directory(copy_path.parent_path());
+      copy = file_system.open_file(copy_path, Caching::kBuffered);
+      file_system.flush_directory(copy_path.parent_path());
+    }
+    if (read_backup_file(directory, file.path, copy.get()).checksum != file.checksum) {
+      throw CorruptionError(
+          fmt::format("the backup is damaged: {} fails its checksum", (directory / file.path).string()));
+    }
+  }
+}
+
+}  // namespace quorate::backup

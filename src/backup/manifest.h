@@ -1,0 +1,44 @@
+// A backup is a state directory whose pages and records are at one index, and a manifest of its files.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <filesystem>
+
+#include "base/batch.h"
+#include "consensus/cluster_id.h"
+#include "sql/command.h"
+
+namespace quorate::backup {
+
+constexpr uint32_t kBackupFormatVersion = 1;
+
+struct BackupFile {
+  std::string path;  // Within the backup.
+  uint64_t size_bytes = 0;
+  sql::Digest checksum{};  // XXH3-128.
+};
+
+struct Manifest {
+  consensus::ClusterId cluster_id;  // 0 for an imported SQLite file.
+  LogPosition position;
+  int64_t time_us = 0;  // No command in the backup committed later.
+  std::vector<BackupFile> files;
+
+  uint64_t get_total_bytes() const;
+};
+
+// Has `write_state` fill `directory`, verifies that state and writes its manifest. `directory` must be
+// missing or empty, and after an exception it is so again.
+Manifest write_backup(const std::filesystem::path& directory,
+                      absl::FunctionRef<void(const std::filesystem::path&)> write_state);
+
+// Throws StorageError if `directory` is not a complete backup in a format that this release reads.
+Manifest read_manifest(const std::filesystem::path& directory);
+
+// Throws CorruptionError if a file differs from its entry in `manifest`. With `copy_directory`, also copies
+// the bytes that it checks there, durably.
+void check_backup_files(const std::filesystem::path& directory, const Manifest& manifest,
+                        const std::optional<std::filesystem::path>& copy_directory = std::nullopt);
+
+}  // namespace quorate::backup

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "backup/cluster_client.h"
+#include "backup/offline_replica.h"
+
+namespace quorate::backup {
+
+// A local copy of a running node's state: a snapshot, which is then rolled forward with the node's log.
+// Methods block, and throw TransferError, ReplayError or StorageError. Not thread-safe.
+class NodeCopy {
+ public:
+  // Transfers the snapshot into `directory`. It is no older than `min_index`.
+  NodeCopy(ClusterClient& cluster, const Source& source, const std::filesystem::path& directory,
+           Index min_index, size_t max_bytes_per_second);
+
+  Index get_first_consistent_index() { return replica_->get_first_consistent_index(); }
+  // Brings the files to exactly `index`, which is committed, ends a batch and is consistent.
+  void roll_forward(Index index);
+  const storage::RecordReader& get_records() { return replica_->get_records(); }
+
+ private:
+  const std::string node_name_;
+  node::SnapshotClient client_;
+  std::optional<OfflineReplica> replica_;
+};
+
+// The highest commit index that `sources` report. If the master is among them, that covers every write that
+// was acknowledged before they were asked.
+Index get_highest_commit_index(const std::vector<Source>& sources);
+
+}  // namespace quorate::backup

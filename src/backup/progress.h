@@ -1,0 +1,32 @@
+// Progress messages, which go to standard error.
+#pragma once
+
+#include <cstdio>
+#include <utility>
+
+#include "base/types.h"
+
+namespace quorate::backup {
+
+template <typename... Arguments>
+void report_step(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  fmt::print(stderr, "{}\n", fmt::format(format, std::forward<Arguments>(arguments)...));
+}
+
+// Reports the progress within one step, at most once in two seconds. Not thread-safe.
+class ProgressReporter {
+ public:
+  template <typename... Arguments>
+  void report_progress(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+    if (Clock::now() < next_report_at_) return;
+    next_report_at_ = Clock::now() + kInterval;
+    report_step(format, std::forward<Arguments>(arguments)...);
+  }
+
+ private:
+  static constexpr Duration kInterval = std::chrono::seconds(2);
+
+  TimePoint next_report_at_ = Clock::now() + kInterval;
+};
+
+}  // namespace quorate::backup

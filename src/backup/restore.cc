@@ -1,0 +1,130 @@
+#include "backup/restore.h"
+
+#include <xxhash.h>
+
+#include "backup/archive_segment.h"
+#include "backup/files.h"
+#include "backup/manifest.h"
+#include "backup/offline_replica.h"
+#include "node/data_directory.h"
+
+namespace quorate::backup {
+namespace {
+
+// A restore to a time may leave out the commands that committed up to this long before it.
+constexpr int64_t kMaxTimeUncertaintyUs = 5'000'000;
+
+// Keeps the commands of `batch` up to `last_index`.
+Batch truncate_batch(Batch batch, Index last_index) {
+  if (batch.last_index <= last_index) return batch;
+  const execution::DecodedPayload payload = execution::decode_payload(batch);
+  std::string encoded_entries;
+  for (const execution::Entry& entry : std::span(payload.entries).first(last_index - batch.first_index + 1))
+    encode_to(encoded_entries, entry);
+  batch.last_index = last_index;
+  batch.payload = execution::make_payload(encoded_entries);
+  return batch;
+}
+
+// Whether a restore to `time_us` ends before `segment`.
+bool is_past_time(const ArchiveSegment& segment, int64_t time_us) {
+  if (segment.latest_time_us <= time_us) return false;
+  if (segment.earliest_time_us >= time_us - kMaxTimeUncertaintyUs) return true;
+  throw ConfigError(fmt::format(
+      "archiving was interrupted at {}, so it is unknown which commands from index {} on had committed by "
+      "then; give an index, or a time from {} on",
+      format_time(time_us), segment.batches.front().first_index, format_time(segment.latest_time_us)));
+}
+
+void check_targets(const Manifest& manifest, const RestoreOptions& options) {
+  if (options.until_index && *options.until_index < manifest.position.index) {
+    throw ConfigError(fmt::format("the backup is at index {}, after index {}; restore an older one",
+                                  manifest.position.index, *options.until_index));
+  }
+  if (options.until_time_us && *options.until_time_us < manifest.time_us) {
+    throw ConfigError(fmt::format("the backup is from {}, after {}; restore an older one",
+                                  format_time(manifest.time_us), format_time(*options.until_time_us)));
+  }
+}
+
+// Replays the archive's segments, and returns whether it has reached a target.
+bool replay_segments(const Manifest& manifest, const RestoreOptions& options, OfflineReplica& replica) {
+  const Index last_index = options.until_index.value_or(Index{std::numeric_limits<uint64_t>::max()});
+  const auto segments = list_segments(options.archive_directory);
+  if (segments.empty())
+    throw ConfigError(fmt::format("{} holds no archive segment", options.archive_directory.string()));
+  auto entry = segments.upper_bound(manifest.position.index + 1);
+  if (entry != segments.begin()) --entry;
+  for (; entry != segments.end() && replica.get_position().index < last_index; ++entry) {
+    ArchiveSegment segment = read_segment(entry->second, manifest.cluster_id);
+    const Index next_index = replica.get_position().index + 1;
+    if (segment.batches.back().last_index < next_index) continue;
+    if (segment.batches.front().first_index > next_index) {
+      throw CorruptionError(fmt::format(
+          "the archive has a gap: it lacks the indexes {} to {}; the last index that can be restored is {}",
+          next_index, segment.batches.front().first_index - 1, next_index - 1));
+    }
+    if (options.until_time_us && is_past_time(segment, *options.until_time_us)) return true;
+    for (Batch& batch : segment.batches) {
+      if (batch.last_index >= next_index && batch.first_index <= last_index)
+        replica.replay_batch(truncate_batch(std::move(batch), last_index));
+    }
+  }
+  return replica.get_position().index == last_index;
+}
+
+void replay_archive(const Manifest& manifest, const RestoreOptions& options, OfflineReplica& replica) {
+  report_step("replaying the archive from index {}", manifest.position.index + 1);
+  if (replay_segments(manifest, options, replica) || (!options.until_index && !options.until_time_us)) return;
+  throw ConfigError(
+      fmt::format("the archive ends at index {}, before the target; give no target to restore all of it",
+                  replica.get_position().index));
+}
+
+// The batch that replaces the old cluster's ID and members. It is the last one of the restored checkpoint.
+Batch make_founding_batch(LogPosition position, const consensus::MembershipRecord& record) {
+  return {.kind = BatchKind::kMembership,
+          .term = position.term + 1,
+          .first_index = position.index + 1,
+          .last_index = position.index + 1,
+          .commit_index = position.index,
+          .payload = consensus::encode_membership_record(record)};
+}
+
+Index restore_state(const Manifest& manifest, const consensus::Membership& membership,
+                    const RestoreOptions& options, const node::DataDirectory& directory) {
+  report_step("copying {} MiB at index {}", manifest.get_total_bytes() / kMiB, manifest.position.index);
+  check_backup_files(options.backup_directory, manifest, directory.get_restoring_path());
+  OfflineReplica replica(directory.get_restoring_path());
+  if (!options.archive_directory.empty()) replay_archive(manifest, options, replica);
+
+  const LogPosition position = replica.get_position();
+  const std::string description = encode(manifest) + encode(position) + encode(membership);
+  const consensus::ClusterId cluster_id =
+      consensus::make_restored_id(XXH3_64bits(description.data(), description.size()));
+  replica.replay_batch(make_founding_batch(position, {cluster_id, membership}));
+  replica.write_checkpoint();
+  // The disk stays suspect: if this restore replaces a node of a running cluster, it has forgotten its votes.
+  directory.write_consensus_state({.node_name = options.node_name, .cluster_id = cluster_id});
+  return position.index;
+}
+
+}  // namespace
+
+Index restore_node(const ClusterConfig& config, const RestoreOptions& options) {
+  const std::string& node_name = config.get_node(options.node_name).name;
+  const consensus::Membership membership = consensus::make_membership(config.nodes);
+  if (const auto error = consensus::find_membership_error(membership, config.allow_single_site))
+    throw ConfigError(*error);
+  const Manifest manifest = read_manifest(options.backup_directory);
+  check_targets(manifest, options);
+
+  OutputDirectory output(options.data_directory);
+  const node::DataDirectory directory(get_posix_file_system(), output.get_path(), config.name, node_name);
+  const Index index = restore_state(manifest, membership, options, directory);
+  directory.complete_restore();
+  output.keep_contents();
+  return index;
+}
+
+}  // namespace quorate::backup

@@ -1,0 +1,190 @@
+#include "backup/sqlite_database.h"
+
+#include <fmt/ranges.h>
+
+#include "execution/replica.h"
+#include "sql/dialect/statement.h"
+#include "sql/schema_cache.h"
+#include "sql/sqlite_value.h"
+
+namespace quorate::backup {
+namespace {
+
+using sql::get_text;
+using sql::quote_literal;
+
+void check_result(sqlite3* handle, int code) {
+  if (code != SQLITE_OK && code != SQLITE_ROW && code != SQLITE_DONE)
+    throw SqliteError(sqlite3_errmsg(handle));
+}
+
+// No exception may cross SQLite's frames.
+template <typename Function, typename Body>
+void guard_call(sqlite3_context* context, Body body) {
+  try {
+    body(*static_cast<const Function*>(sqlite3_user_data(context)));
+  } catch (const std::exception& error) {
+    sqlite3_result_error(context, error.what(), -1);
+  }
+}
+
+sql::AggregateState& get_aggregate_state(sqlite3_context* context) {
+  void* state = sqlite3_aggregate_context(context, sizeof(sql::AggregateState));
+  if (state == nullptr) throw std::bad_alloc();
+  return *static_cast<sql::AggregateState*>(state);
+}
+
+void call_scalar(sqlite3_context* context, int argument_count, sqlite3_value** arguments) {
+  guard_call<sql::ScalarFunction>(context, [&](const auto& function) {
+    sql::Row values(argument_count);
+    std::ranges::transform(std::span(arguments, argument_count), values.begin(), sql::copy_value);
+    sql::set_function_result(context, function.call(values));
+  });
+}
+
+template <auto sql::AggregateFunction::* step>
+void step_aggregate(sqlite3_context* context, int /*argument_count*/, sqlite3_value** arguments) {
+  guard_call<sql::AggregateFunction>(context, [&](const auto& function) {
+    (function.*step)(get_aggregate_state(context), sql::copy_value(*arguments));
+  });
+}
+
+void get_aggregate_result(sqlite3_context* context) {
+  guard_call<sql::AggregateFunction>(context, [&](const auto& function) {
+    sql::set_function_result(context, function.get_result(get_aggregate_state(context)));
+  });
+}
+
+}  // namespace
+
+SqliteStatement::SqliteStatement(sqlite3* handle, std::string_view text) {
+  sqlite3_stmt* statement = nullptr;
+  check_result(handle,
+               sqlite3_prepare_v2(handle, text.data(), static_cast<int>(text.size()), &statement, nullptr));
+  statement_.reset(statement);
+}
+
+bool SqliteStatement::read_row(sql::Row& row) {
+  sqlite3_stmt* const statement = statement_.get();
+  const int code = sqlite3_step(statement);
+  check_result(sqlite3_db_handle(statement), code);
+  row.clear();
+  for (int index = 0; index < sqlite3_data_count(statement); ++index) {
+    // Converts the text of a UTF-16 database.
+    if (sqlite3_column_type(statement, index) == SQLITE_TEXT) sqlite3_column_text(statement, index);
+    row.push_back(sql::copy_value(sqlite3_column_value(statement, index)));
+  }
+  return code == SQLITE_ROW;
+}
+
+void SqliteStatement::run_with(const sql::Row& parameters) {
+  sql::bind_values(statement_.get(), parameters);
+  sqlite3_step(statement_.get());
+  check_result(sqlite3_db_handle(statement_.get()), sqlite3_reset(statement_.get()));
+}
+
+SqliteDatabase::SqliteDatabase(const std::filesystem::path& path, int flags)
+    : handle_(nullptr, sqlite3_close_v2) {
+  sqlite3* handle = nullptr;
+  // SQLite would take a relative path that starts with "file:" for a URI.
+  const int code = sqlite3_open_v2(std::filesystem::absolute(path).c_str(), &handle, flags, nullptr);
+  handle_.reset(handle);
+  try {
+    check_result(handle, code);
+    run_query("PRAGMA cache_size = -32768");  // In KiB. Also reads the schema.
+  } catch (const SqliteError& error) {
+    throw SqliteError(fmt::format("cannot open {}: {}", path.string(), error.what()));
+  }
+}
+
+std::vector<sql::Row> SqliteDatabase::run_query(std::string_view text) const {
+  SqliteStatement statement = prepare_statement(text);
+  std::vector<sql::Row> rows;
+  for (sql::Row row; statement.read_row(row);) rows.push_back(row);
+  return rows;
+}
+
+void SqliteDatabase::register_dialect_functions() const {
+  constexpr int kFlags = SQLITE_UTF8 | SQLITE_DETERMINISTIC;
+  sqlite3* const handle = handle_.get();
+  for (const sql::ScalarFunction& function : sql::get_scalar_functions()) {
+    check_result(handle, sqlite3_create_function(handle, function.name, function.argument_count, kFlags,
+                                                 const_cast<sql::ScalarFunction*>(&function), call_scalar,
+                                                 nullptr, nullptr));
+  }
+  for (const sql::AggregateFunction& function : sql::get_aggregate_functions()) {
+    check_result(handle,
+                 sqlite3_create_window_function(
+                     handle, function.name, 1, kFlags, const_cast<sql::AggregateFunction*>(&function),
+                     step_aggregate<&sql::AggregateFunction::add_row>, get_aggregate_result,
+                     get_aggregate_result, step_aggregate<&sql::AggregateFunction::remove_row>, nullptr));
+  }
+}
+
+std::vector<SchemaEntry> SqliteDatabase::list_schema() const {
+  std::vector<SchemaEntry> entries;
+  for (const sql::Row& row :
+       run_query("SELECT type, name, tbl_name, sql FROM sqlite_schema WHERE sql NOT NULL "
+                 "ORDER BY instr('table index view trigger', type), rowid")) {
+    entries.push_back({get_text(row[0]), get_text(row[1]), get_text(row[2]), get_text(row[3])});
+  }
+  return entries;
+}
+
+std::optional<std::string> SqliteDatabase::find_rowid_name(const std::string& table) const {
+  const std::vector<sql::Row> rows = run_query(fmt::format(
+      "SELECT column1 FROM (VALUES ('rowid'), ('_rowid_'), ('oid')), pragma_table_list({0}) "
+      "WHERE type = 'table' AND NOT wr AND column1 NOT IN (SELECT lower(name) FROM pragma_table_xinfo({0}))",
+      quote_literal(table)));
+  return rows.empty() ? std::nullopt : std::optional(get_text(rows[0][0]));
+}
+
+TableColumns SqliteDatabase::list_writable_columns(const std::string& table) const {
+  TableColumns columns;
+  if (const auto rowid_name = find_rowid_name(table)) columns = {{*rowid_name}, {{sql::Type::kInt8}}};
+  for (const sql::Row& row :
+       run_query(fmt::format("SELECT name, type FROM pragma_table_info({})", quote_literal(table)))) {
+    columns.names.push_back(get_text(row[0]));
+    columns.types.push_back(sql::parse_declared_type(get_text(row[1])));
+  }
+  return columns;
+}
+
+void SqliteDatabase::copy_autoincrement_counters(const SqliteDatabase& source) const {
+  if (run_query("SELECT 1 FROM sqlite_schema WHERE name = 'sqlite_sequence'").empty()) return;
+  run_query("DELETE FROM sqlite_sequence");
+  SqliteStatement insert = prepare_statement("INSERT INTO sqlite_sequence VALUES (?, ?)");
+  for (const sql::Row& row : source.run_query("SELECT name, seq FROM sqlite_sequence")) insert.run_with(row);
+}
+
+std::optional<std::string> SqliteDatabase::find_damage(bool checks_indexes) const {
+  run_query("PRAGMA ignore_check_constraints = ON");  // They may call functions that only a node has.
+  try {
+    std::string verdict =
+        get_text(run_query(checks_indexes ? "PRAGMA integrity_check(1)" : "PRAGMA quick_check(1)").at(0)[0]);
+    return verdict == "ok" ? std::nullopt : std::optional(std::move(verdict));
+  } catch (const SqliteError& error) {
+    return error.what();
+  }
+}
+
+SqliteDatabase open_checkpoint(const std::filesystem::path& state_directory) {
+  SqliteDatabase database(state_directory / execution::kPagesDirectoryName / storage::kDatabaseFileName,
+                          SQLITE_OPEN_READONLY);
+  database.register_dialect_functions();
+  return database;
+}
+
+std::string format_select(const std::string& table, const TableColumns& columns) {
+  return fmt::format("SELECT {} FROM {}", sql::quote_identifiers(columns.names),
+                     sql::quote_identifier(table));
+}
+
+std::string format_insert(const std::string& table, const TableColumns& columns) {
+  // OR ABORT overrides any ON CONFLICT clause of the table, which could drop a row.
+  return fmt::format("INSERT OR ABORT INTO {} ({}) VALUES ({})", sql::quote_identifier(table),
+                     sql::quote_identifiers(columns.names),
+                     fmt::join(std::vector<char>(columns.names.size(), '?'), ", "));
+}
+
+}  // namespace quorate::backup

@@ -1,0 +1,76 @@
+// SQLite without the executor's restrictions, for files that no node has open.
+#pragma once
+
+#include <filesystem>
+
+#include "sql/connection.h"
+#include "sql/dialect/types.h"
+
+namespace quorate::backup {
+
+class SqliteError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+// Methods throw SqliteError.
+class SqliteStatement {
+ public:
+  SqliteStatement(sqlite3* handle, std::string_view text);
+
+  // Replaces `row` by the next one. Returns false at the end.
+  bool read_row(sql::Row& row);
+  // Runs a statement that returns no rows, and leaves it ready to run again.
+  void run_with(const sql::Row& parameters);
+
+ private:
+  sql::StatementHandle statement_;
+};
+
+struct SchemaEntry {
+  std::string type;  // "table", "index", "view" or "trigger".
+  std::string name;
+  std::string table_name;
+  std::string sql;
+};
+
+struct TableColumns {
+  std::vector<std::string> names;
+  std::vector<sql::DeclaredType> types;
+};
+
+// Not thread-safe. Methods throw SqliteError.
+class SqliteDatabase {
+ public:
+  // `flags` are those of sqlite3_open_v2.
+  SqliteDatabase(const std::filesystem::path& path, int flags);
+  // Does not own `handle`.
+  explicit SqliteDatabase(sqlite3* handle) : handle_(handle, [](sqlite3*) { return SQLITE_OK; }) {}
+
+  SqliteStatement prepare_statement(std::string_view text) const { return {handle_.get(), text}; }
+  std::vector<sql::Row> run_query(std::string_view text) const;
+  // Adds the deterministic functions that Quorate's stored definitions call.
+  void register_dialect_functions() const;
+
+  // Tables, then indexes, views and triggers, each in order of creation. Leaves out implicit indexes.
+  std::vector<SchemaEntry> list_schema() const;
+  // The name by which a query reaches the rowid, or nullopt for a view or a table without one.
+  std::optional<std::string> find_rowid_name(const std::string& table) const;
+  // The columns that determine a row: the rowid, if any, then all that are not generated.
+  TableColumns list_writable_columns(const std::string& table) const;
+  // Replaces the AUTOINCREMENT counters by those of `source`, which has the same tables.
+  void copy_autoincrement_counters(const SqliteDatabase& source) const;
+  // Returns the first structural error. Only `checks_indexes` compares indexes with their tables.
+  std::optional<std::string> find_damage(bool checks_indexes) const;
+
+ private:
+  std::unique_ptr<sqlite3, int (*)(sqlite3*)> handle_;
+};
+
+// Opens the last checkpoint of a state directory or backup read-only, with the dialect's functions.
+SqliteDatabase open_checkpoint(const std::filesystem::path& state_directory);
+
+std::string format_select(const std::string& table, const TableColumns& columns);
+std::string format_insert(const std::string& table, const TableColumns& columns);
+
+}  // namespace quorate::backup

@@ -1,0 +1,57 @@
+#include "backup/verify.h"
+
+#include "backup/files.h"
+#include "backup/node_copy.h"
+
+namespace quorate::backup {
+namespace {
+
+// Calls `step` for all nodes at once, and returns the results by name. A node whose step throws is removed
+// from `names` and added to `problems`.
+template <typename Step>
+auto run_for_each_node(std::set<std::string>& names, std::vector<std::string>& problems, Step step) {
+  using Result = std::invoke_result_t<Step, std::string>;
+  std::map<std::string, std::future<Result>> futures;
+  for (const std::string& name : names) futures.emplace(name, std::async(std::launch::async, step, name));
+  std::map<std::string, Result> results;
+  for (auto& [name, future] : futures) {
+    try {
+      results.emplace(name, future.get());
+    } catch (const std::runtime_error& error) {
+      problems.push_back(fmt::format("node {} was not compared: {}", name, error.what()));
+      names.erase(name);
+    }
+  }
+  return results;
+}
+
+}  // namespace
+
+Verification verify_nodes(const ClusterConfig& config, const std::set<std::string>& node_names,
+                          size_t max_bytes_per_second, const std::filesystem::path& scratch_directory) {
+  for (const std::string& name : node_names) config.get_node(name);
+  const OutputDirectory scratch(scratch_directory);
+  ClusterClient cluster(config, "verify");
+  const std::vector<Source> sources = cluster.find_sources();
+  Verification result{get_highest_commit_index(sources)};
+  std::set<std::string> names = node_names;
+
+  report_step("copying {} nodes to {}", names.size(), scratch.get_path().string());
+  const auto copies = run_for_each_node(names, result.problems, [&](const std::string& name) {
+    return std::make_unique<NodeCopy>(cluster, choose_source(sources, name), scratch.get_path() / name,
+                                      result.index, max_bytes_per_second);
+  });
+  for (const auto& [name, copy] : copies)
+    result.index = std::max(result.index, copy->get_first_consistent_index());
+
+  report_step("comparing the copies at index {}", result.index);
+  result.digests = run_for_each_node(names, result.problems, [&](const std::string& name) {
+    NodeCopy& copy = *copies.at(name);
+    copy.roll_forward(result.index);
+    return compute_content_digest(scratch.get_path() / name, copy.get_records());
+  });
+  std::ranges::move(list_differences(result.digests), std::back_inserter(result.problems));
+  return result;
+}
+
+}  // namespace quorate::backup

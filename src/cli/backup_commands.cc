@@ -1,0 +1,240 @@
+// `quorate backup`, `restore`, `archive`, `import`, `export` and `verify`.
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+
+#include "backup/archiver.h"
+#include "backup/backup.h"
+#include "backup/restore.h"
+#include "backup/sqlite_export.h"
+#include "backup/sqlite_import.h"
+#include "backup/verify.h"
+#include "base/thread.h"
+#include "base/wakeup.h"
+#include "cli/commands.h"
+#include "cli/signals.h"
+#include "sql/dialect/datetime.h"
+
+namespace quorate::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kDefaultBytesPerSecond = 100 * kMiB;
+constexpr size_t kMinBytesPerSecond = kMiB;
+constexpr Duration kArchiveInterval = std::chrono::seconds(1);
+constexpr int kLowestPriority = 19;
+
+struct Options {
+  fs::path config_path;
+  fs::path input_path;
+  fs::path output_path;
+  fs::path data_directory;
+  std::string node_name;
+  size_t max_bytes_per_second = kDefaultBytesPerSecond;
+};
+
+// Files are private, and a node on the same machine gets the CPU first.
+void prepare_process() {
+  umask(S_IRWXG | S_IRWXO);
+  setpriority(PRIO_PROCESS, 0, kLowestPriority);
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("command"));
+  spdlog::set_pattern("%l: %v");
+  spdlog::set_level(spdlog::level::warn);
+  set_fatal_error_handler([](const std::exception& error) {
+    fmt::print(stderr, "error: {}\n", error.what());
+    std::_Exit(EXIT_FAILURE);
+  });
+}
+
+// The subcommand prepares the process, and then calls `run`.
+CLI::App& add_command(CLI::App& app, const char* name, const char* description, std::string_view examples,
+                      std::function<void()> run) {
+  return *app.add_subcommand(name, description)
+              ->footer(fmt::format("Example:\n  {}", examples))
+              ->callback([run = std::move(run)] {
+                prepare_process();
+                run();
+              });
+}
+
+void add_rate_option(CLI::App& command, Options& options) {
+  const auto set_rate = [&options](const std::string& text) {
+    options.max_bytes_per_second = parse_byte_size(text);
+    if (options.max_bytes_per_second < kMinBytesPerSecond)
+      throw ConfigError("--max-rate must be at least 1MiB");
+  };
+  command
+      .add_option_function<std::string>("--max-rate", set_rate,
+                                        "Bytes a second that are read from a node (default 100MiB)")
+      ->type_name("SIZE");
+}
+
+void print_backup(const backup::Manifest& manifest, const fs::path& directory) {
+  fmt::print("wrote a verified backup to {}: commit index {}, {}, {:.1f} MiB\n", directory.string(),
+             manifest.position.index, backup::format_time(manifest.time_us),
+             static_cast<double>(manifest.get_total_bytes()) / kMiB);
+}
+
+void add_backup_command(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  CLI::App& command = add_command(
+      app, "backup", "Take a consistent, verified backup of a running cluster",
+      "quorate backup --config cluster.toml --output /backups/2026-04-15", [options] {
+        const ClusterConfig config = load_cluster_config(options->config_path);
+        print_backup(options->data_directory.empty()
+                         ? backup::back_up_cluster(config, options->node_name, options->max_bytes_per_second,
+                                                   options->output_path)
+                         : backup::back_up_data_directory(config, options->node_name, options->data_directory,
+                                                          options->output_path),
+                     options->output_path);
+      });
+  command.add_option("--config", options->config_path, "The cluster file")->required();
+  command.add_option("--output", options->output_path, "A missing or empty directory")->required();
+  CLI::Option* node =
+      command.add_option("--node", options->node_name, "The node to copy (default: the nearest follower)");
+  command
+      .add_option("--data-dir", options->data_directory,
+                  "Copy this data directory of the stopped --node instead, with all of its log")
+      ->needs(node);
+  add_rate_option(command, *options);
+}
+
+void add_restore_command(CLI::App& app) {
+  const auto config_path = std::make_shared<fs::path>();
+  const auto options = std::make_shared<backup::RestoreOptions>();
+  CLI::App& command = add_command(
+      app, "restore", "Write one node's data directory from a backup; the restored nodes form a new cluster",
+      "quorate restore --input /backups/2026-04-15 --config cluster.toml --node a1 --data-dir "
+      "/var/lib/quorate",
+      [config_path, options] {
+        const Index index = backup::restore_node(load_cluster_config(*config_path), *options);
+        fmt::print("restored node {} to commit index {}; restore every node alike, then start them\n",
+                   options->node_name, index);
+      });
+  command.add_option("--input", options->backup_directory, "The backup")->required();
+  command.add_option("--config", *config_path, "The new cluster's file")->required();
+  command.add_option("--node", options->node_name, "This node's name in the cluster file")->required();
+  command.add_option("--data-dir", options->data_directory, "A missing or empty directory")->required();
+  CLI::Option* archive = command.add_option("--archive", options->archive_directory,
+                                            "Also replay the log that `quorate archive` wrote here");
+  const auto set_index = [options](uint64_t index) { options->until_index = Index{index}; };
+  const auto set_time = [options](const std::string& text) {
+    options->until_time_us = sql::parse_datetime(text, sql::Type::kTimestampTz);
+  };
+  CLI::Option* index =
+      command.add_option_function<uint64_t>("--until-index", set_index, "Stop after this commit index")
+          ->needs(archive);
+  command
+      .add_option_function<std::string>(
+          "--until-time", set_time,
+          "Stop at this time, such as 2026-04-15T23:30:00-04:00; UTC without an offset")
+      ->needs(archive)
+      ->excludes(index);
+}
+
+void run_archiver(const Options& options) {
+  const ClusterConfig config = load_cluster_config(options.config_path);
+  const TerminationSignals signals;
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %l %v", spdlog::pattern_time_type::utc);
+  spdlog::set_level(spdlog::level::info);
+  backup::Archiver archiver(config, options.output_path);
+  Wakeup stop;
+  const std::jthread thread = start_thread("archive", [&] {
+    do {
+      archiver.archive_new_batches();
+    } while (stop.wait(kArchiveInterval));
+    archiver.archive_new_batches();
+  });
+  signals.wait_for_signal();
+  stop.close();
+}
+
+void add_archive_command(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  CLI::App& command = add_command(
+      app, "archive",
+      "Copy the committed log to a directory until SIGTERM, for restores to an index or a time",
+      "quorate archive --config cluster.toml --output /backups/log", [options] { run_archiver(*options); });
+  command.add_option("--config", options->config_path, "The cluster file")->required();
+  command.add_option("--output", options->output_path, "The archive; an existing one is continued")
+      ->required();
+}
+
+void add_import_command(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  CLI::App& command = add_command(
+      app, "import", "Convert a SQLite file to a backup, from which `quorate restore` starts a cluster",
+      "quorate import --input app.sqlite --output imported", [options] {
+        print_backup(backup::import_sqlite_file(options->input_path, options->output_path),
+                     options->output_path);
+      });
+  command.add_option("--input", options->input_path, "The SQLite file, which is only read")->required();
+  command.add_option("--output", options->output_path, "A missing or empty directory")->required();
+}
+
+void add_export_command(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  CLI::App& command = add_command(
+      app, "export", "Write the tables of a cluster or a backup as an ordinary SQLite file",
+      "quorate export --config cluster.toml --output ledger.sqlite", [options] {
+        const Index index =
+            options->config_path.empty()
+                ? backup::export_backup(options->input_path, options->output_path)
+                : backup::export_cluster(load_cluster_config(options->config_path), options->node_name,
+                                         options->max_bytes_per_second, options->output_path);
+        fmt::print("exported commit index {} to {}\n", index, options->output_path.string());
+      });
+  CLI::App& source = *command.add_option_group("Source")->require_option(1);
+  source.add_option("--config", options->config_path, "The file of a running cluster");
+  source.add_option("--input", options->input_path, "A backup");
+  command.add_option("--output", options->output_path, "The new SQLite file")->required();
+  command.add_option("--node", options->node_name, "The node to copy (default: the nearest follower)");
+  add_rate_option(command, *options);
+}
+
+void run_verification(const Options& options, std::set<std::string> node_names) {
+  const ClusterConfig config = load_cluster_config(options.config_path);
+  if (node_names.empty())
+    std::ranges::transform(config.nodes, std::inserter(node_names, node_names.end()), &NodeConfig::name);
+  const fs::path scratch_directory = options.output_path / fmt::format("quorate-verify-{}", getpid());
+  const backup::Verification result =
+      backup::verify_nodes(config, node_names, options.max_bytes_per_second, scratch_directory);
+  for (const std::string& problem : result.problems) fmt::print("{}\n", problem);
+  if (!result.problems.empty())
+    throw std::runtime_error(fmt::format("verification failed at commit index {}", result.index));
+  for (const auto& [part, digest] : result.digests.begin()->second) {
+    if (!part.starts_with("definition")) fmt::print("{:>12}  {}\n", digest.item_count, part);
+  }
+  fmt::print("{} nodes have the same contents at commit index {}\n", result.digests.size(), result.index);
+}
+
+void add_verify_command(CLI::App& app) {
+  const auto options = std::make_shared<Options>(Options{.output_path = "/var/tmp"});
+  const auto node_names = std::make_shared<std::set<std::string>>();
+  CLI::App& command =
+      add_command(app, "verify", "Compare the contents of the running nodes at one commit index",
+                  "quorate verify --config cluster.toml",
+                  [options, node_names] { run_verification(*options, *node_names); });
+  command.add_option("--config", options->config_path, "The cluster file")->required();
+  command.add_option("--node", *node_names, "The nodes to compare (default: all)");
+  command
+      .add_option("--scratch-dir", options->output_path,
+                  "Holds a temporary copy of each node (default: TMPDIR, or else /var/tmp)")
+      ->envname("TMPDIR");
+  add_rate_option(command, *options);
+}
+
+}  // namespace
+
+void add_backup_commands(CLI::App& app) {
+  add_backup_command(app);
+  add_restore_command(app);
+  add_archive_command(app);
+  add_import_command(app);
+  add_export_command(app);
+  add_verify_command(app);
+}
+
+}  // namespace quorate::cli

@@ -1,0 +1,129 @@
+"""`quorate archive`, and restores up to a commit index or a time."""
+
+import datetime
+import shutil
+from types import SimpleNamespace
+
+import pytest
+
+from support.deployment import Deployment
+from support.sql import receive_outcomes, send_commands
+from support.waiting import wait_until
+
+PIPELINED_COUNT = 200
+
+
+def get_time():
+    return datetime.datetime.now(datetime.timezone.utc).isoformat()
+
+
+def list_segments(archive):
+    return sorted(archive.glob("*.segment"))
+
+
+def insert_and_archive(node, archive, value):
+    """Returns the commit index, once the archive holds it."""
+    segment_count = len(list_segments(archive))
+    with node.connect() as connection:
+        connection.execute("INSERT INTO numbers VALUES (%s)", (value,))
+        [(index,)] = connection.execute("SHOW quorate.commit_index")
+    wait_until(lambda: len(list_segments(archive)) > segment_count, "the archive has a new segment")
+    return int(index)
+
+
+@pytest.fixture(scope="module")
+def history(tmp_path_factory):
+    """The backup has the number 1. Then come 2, 3, an interruption of archiving, and pipelined numbers."""
+    directory = tmp_path_factory.mktemp("history")
+    history = SimpleNamespace(backup=directory / "backup", archive=directory / "archive", start_time=get_time())
+    with Deployment(directory) as deployment:
+        deployment.start_nodes()
+        [node] = deployment.nodes
+        with deployment.run_archiver(history.archive):
+            wait_until(lambda: list_segments(history.archive), "the archive has a segment")
+            node.query("CREATE TABLE numbers (value INTEGER); INSERT INTO numbers VALUES (1)")
+            wait_until(lambda: len(list_segments(history.archive)) > 1, "the archive has the table")
+            deployment.run_command("backup", "--output", history.backup)
+            history.second_index = insert_and_archive(node, history.archive, 2)
+            history.second_time = get_time()
+            history.third_index = insert_and_archive(node, history.archive, 3)
+        history.interruption_time = get_time()
+        with node.connect() as connection:
+            send_commands(connection, [f"INSERT INTO numbers VALUES ({4 + i})" for i in range(PIPELINED_COUNT)])
+            receive_outcomes(connection, PIPELINED_COUNT)
+        with deployment.run_archiver(history.archive):
+            assert "in use" in deployment.run_command("archive", "--output", history.archive, expected_exit_code=1)
+    return history
+
+
+def restore_numbers(deploy, history, *flags, archive=None):
+    """Returns n, after checking that the restored table holds the numbers 1 to n."""
+    node = deploy().start_from_backup(history.backup, "--archive", archive or history.archive, *flags)
+    values = [value for value, in node.query("SELECT value FROM numbers ORDER BY rowid")]
+    assert values == list(range(1, len(values) + 1))
+    return len(values)
+
+
+def get_refusal(deploy, history, *flags, archive=None):
+    deployment = deploy()
+    output = deployment.restore_node(deployment.nodes[0], history.backup, "--archive", archive or history.archive,
+                                     *flags, expected_exit_code=1)
+    assert not deployment.nodes[0].data_directory.exists()
+    return output
+
+
+def test_restore_to_the_end(deploy, history):
+    assert restore_numbers(deploy, history) == 3 + PIPELINED_COUNT
+
+
+def test_restore_to_an_index_even_inside_a_batch(deploy, history):
+    assert restore_numbers(deploy, history, "--until-index", history.second_index - 1) == 1
+    assert restore_numbers(deploy, history, "--until-index", history.second_index) == 2
+    for count in (100, 101):
+        assert restore_numbers(deploy, history, "--until-index", history.third_index + count) == 3 + count
+
+
+def test_restore_to_a_time(deploy, history):
+    assert restore_numbers(deploy, history, "--until-time", history.second_time) == 2
+
+
+def test_unreachable_targets_are_refused(deploy, history):
+    assert "restore an older one" in get_refusal(deploy, history, "--until-index", 1)
+    assert "restore an older one" in get_refusal(deploy, history, "--until-time", history.start_time)
+    assert "before the target" in get_refusal(deploy, history, "--until-index", 10**9)
+    assert "before the target" in get_refusal(deploy, history, "--until-time", get_time())
+    assert "was interrupted" in get_refusal(deploy, history, "--until-time", history.interruption_time)
+    assert "yesterday" in get_refusal(deploy, history, "--until-time", "yesterday")
+
+
+def test_gap_and_damage_are_detected(deploy, history, tmp_path):
+    archive = shutil.copytree(history.archive, tmp_path / "archive")
+    segment = archive / f"{history.third_index:020}.segment"
+    segment.write_bytes(segment.read_bytes()[:-1])
+    assert f"{segment} fails its checksum" in get_refusal(deploy, history, archive=archive)
+    segment.unlink()
+    assert f"lacks the indexes {history.third_index} to" in get_refusal(deploy, history, archive=archive)
+    assert restore_numbers(deploy, history, "--until-index", history.second_index, archive=archive) == 2
+
+
+def test_restored_cluster_does_not_continue_the_archive(deploy, history):
+    deployment = deploy()
+    deployment.start_from_backup(history.backup)
+    assert "another cluster" in deployment.run_command("archive", "--output", history.archive, expected_exit_code=1)
+
+
+def test_archiver_follows_the_cluster_through_failures(deploy, tmp_path):
+    deployment = deploy("a1", "b1", "c1")
+    deployment.start_nodes()
+    history = SimpleNamespace(backup=tmp_path / "backup", archive=tmp_path / "archive")
+    deployment.nodes[0].query("CREATE TABLE numbers (value INTEGER)")
+    deployment.run_command("backup", "--output", history.backup)
+    with deployment.run_archiver(history.archive):
+        for value, node in enumerate(deployment.nodes, 1):
+            deployment.kill_node(node)
+            other_node = deployment.nodes[value % 3]
+            wait_until(lambda: other_node.get_status()["master"] not in (None, node.name), "a master is elected")
+            index = insert_and_archive(other_node, history.archive, value)
+            deployment.start_node(node)
+            wait_until(node.is_healthy, "the node is back")
+    assert restore_numbers(deploy, history, "--until-index", index) == 3

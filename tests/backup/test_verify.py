@@ -1,0 +1,50 @@
+"""`quorate verify`. test_backup.py runs it under load."""
+
+import re
+
+import pytest
+
+from support.database_file import replace_stored_text
+from support.sample_database import write_sample_database
+from support.waiting import wait_until
+
+
+@pytest.fixture
+def deployment(deploy, tmp_path):
+    deployment = deploy("a1", "b1", "c1")
+    deployment.start_nodes()
+    write_sample_database(deployment.nodes[0])
+    deployment.nodes[0].query("""
+        CREATE TABLE notes (text TEXT DEFAULT 'default-one'); INSERT INTO notes VALUES ('note-one');
+        CREATE TABLE tags (text TEXT); CREATE INDEX tags_by_text ON tags (upper(text));
+        INSERT INTO tags VALUES ('tag-one')""")
+    return deployment
+
+
+def test_equal_nodes_pass_and_a_stopped_node_is_named(deployment, tmp_path):
+    scratch = tmp_path / "scratch"
+    output = deployment.run_command("verify", "--scratch-dir", scratch)
+    assert re.search(r'40 +table "deposits"', output) and re.search(r"44 +request IDs", output)
+    assert "3 nodes have the same contents" in output
+    assert list(scratch.iterdir()) == []
+
+    deployment.kill_node(deployment.nodes[2])
+    assert "node c1 was not compared" in deployment.run_command("verify", expected_exit_code=1)
+    assert "2 nodes have the same" in deployment.run_command("verify", "--node", "a1", "b1")
+
+
+@pytest.mark.parametrize("original, expected_pattern", [
+    ("note-one", r'node b1 differs in table "notes"'),
+    ("default-one", r'node b1 differs in definition of "notes"'),
+    ("TAG-ONE", r"node b1 was not compared: .* missing from index tags_by_text"),
+])
+def test_difference_names_the_node_and_the_table(deployment, tmp_path, original, expected_pattern):
+    node = deployment.nodes[1]
+    deployment.run_command("backup", "--node", node.name, "--output", tmp_path / "backup")  # It checkpoints.
+    deployment.kill_node(node)
+    replace_stored_text(node, original, original[:-3] + "two")
+    deployment.start_node(node)
+    wait_until(node.is_healthy, "the node is back")
+    output = deployment.run_command("verify", expected_exit_code=1)
+    assert re.search(expected_pattern, output)
+    assert len(re.findall("^node ", output, re.MULTILINE)) == 1

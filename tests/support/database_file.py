@@ -1,0 +1,28 @@
+"""Changes a stopped node's database file, as docs/formats.md describes it."""
+
+import ctypes
+
+from support.cluster import Node
+
+PAGE_BYTES = 4096
+CHECKSUM_OFFSET = 4088
+
+
+def compute_checksum(data: bytes) -> bytes:
+    hash_bytes = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
+    hash_bytes.argtypes = [ctypes.c_char_p, ctypes.c_size_t]
+    hash_bytes.restype = ctypes.c_uint64
+    return int(hash_bytes(data, len(data))).to_bytes(8, "big")
+
+
+def replace_stored_text(node: Node, original: str, replacement: str) -> None:
+    """original must occur once, and be as long as replacement. The page keeps a valid checksum."""
+    (path,) = node.data_directory.rglob("database.sqlite")
+    contents = bytearray(path.read_bytes())
+    assert contents.count(original.encode()) == 1
+    offset = contents.index(original.encode())
+    contents[offset:offset + len(original)] = replacement.encode()
+    page_offset = offset - offset % PAGE_BYTES
+    contents[page_offset + CHECKSUM_OFFSET:page_offset + PAGE_BYTES] = compute_checksum(
+        bytes(contents[page_offset:page_offset + CHECKSUM_OFFSET]))
+    path.write_bytes(contents)
