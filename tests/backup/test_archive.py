@@ -21,6 +21,10 @@ def list_segments(archive):
     return sorted(archive.glob("*.segment"))
 
 
+def get_archiver_error(deployment, archive):
+    return deployment.run_command("archive", "--output", archive, expected_exit_code=1)
+
+
 def insert_and_archive(node, archive, value):
     """Returns the commit index, once the archive holds it."""
     segment_count = len(list_segments(archive))
@@ -35,7 +39,8 @@ def insert_and_archive(node, archive, value):
 def history(tmp_path_factory):
     """The backup has the number 1. Then come 2, 3, an interruption of archiving, and pipelined numbers."""
     directory = tmp_path_factory.mktemp("history")
-    history = SimpleNamespace(backup=directory / "backup", archive=directory / "archive", start_time=get_time())
+    history = SimpleNamespace(backup=directory / "backup", archive=directory / "archive")
+    history.start_time = get_time()
     with Deployment(directory) as deployment:
         deployment.start_nodes()
         [node] = deployment.nodes
@@ -49,10 +54,11 @@ def history(tmp_path_factory):
             history.third_index = insert_and_archive(node, history.archive, 3)
         history.interruption_time = get_time()
         with node.connect() as connection:
-            send_commands(connection, [f"INSERT INTO numbers VALUES ({4 + i})" for i in range(PIPELINED_COUNT)])
+            values = range(4, 4 + PIPELINED_COUNT)
+            send_commands(connection, [f"INSERT INTO numbers VALUES ({value})" for value in values])
             receive_outcomes(connection, PIPELINED_COUNT)
         with deployment.run_archiver(history.archive):
-            assert "in use" in deployment.run_command("archive", "--output", history.archive, expected_exit_code=1)
+            assert "in use" in get_archiver_error(deployment, history.archive)
     return history
 
 
@@ -66,8 +72,8 @@ def restore_numbers(deploy, history, *flags, archive=None):
 
 def get_refusal(deploy, history, *flags, archive=None):
     deployment = deploy()
-    output = deployment.restore_node(deployment.nodes[0], history.backup, "--archive", archive or history.archive,
-                                     *flags, expected_exit_code=1)
+    output = deployment.restore_node(deployment.nodes[0], history.backup, *flags,
+                                     "--archive", archive or history.archive, expected_exit_code=1)
     assert not deployment.nodes[0].data_directory.exists()
     return output
 
@@ -109,7 +115,7 @@ def test_gap_and_damage_are_detected(deploy, history, tmp_path):
 def test_restored_cluster_does_not_continue_the_archive(deploy, history):
     deployment = deploy()
     deployment.start_from_backup(history.backup)
-    assert "another cluster" in deployment.run_command("archive", "--output", history.archive, expected_exit_code=1)
+    assert "another cluster" in get_archiver_error(deployment, history.archive)
 
 
 def test_archiver_follows_the_cluster_through_failures(deploy, tmp_path):
@@ -122,7 +128,8 @@ def test_archiver_follows_the_cluster_through_failures(deploy, tmp_path):
         for value, node in enumerate(deployment.nodes, 1):
             deployment.kill_node(node)
             other_node = deployment.nodes[value % 3]
-            wait_until(lambda: other_node.get_status()["master"] not in (None, node.name), "a master is elected")
+            wait_until(lambda: other_node.get_status()["master"] not in (None, node.name),
+                       "there is a master")
             index = insert_and_archive(other_node, history.archive, value)
             deployment.start_node(node)
             wait_until(node.is_healthy, "the node is back")

@@ -16,7 +16,7 @@ from support.sql import expect_sqlstate, make_series
 SCRIPT = f"""
 CREATE VIEW large_totals AS SELECT * FROM totals WHERE total > 1;
 CREATE TABLE [order lines] (order_id INTEGER REFERENCES orders, amount DECIMAL(8,2), anything);
-CREATE TABLE orders (id INTEGER PRIMARY KEY AUTOINCREMENT, `name` VARCHAR(20) COLLATE NOCASE UNIQUE, -- a comment
+CREATE TABLE orders (id INTEGER PRIMARY KEY AUTOINCREMENT, `name` VARCHAR(9) COLLATE NOCASE UNIQUE, -- note
   placed_at DATETIME DEFAULT CURRENT_TIMESTAMP, is_paid BOOLEAN, token UUID, details JSON, scan BLOB,
   name_length INTEGER AS (length(name)));
 CREATE TABLE counts (name TEXT PRIMARY KEY, count INT CHECK (count >= 0), ratio REAL) WITHOUT ROWID;
@@ -35,7 +35,7 @@ ANALYZE;
 
 
 def run_shell(path, statement):
-    return subprocess.run(["sqlite3", "-bail", path, statement], capture_output=True, text=True, check=True).stdout
+    return subprocess.check_output(["sqlite3", "-bail", path, statement], text=True)
 
 
 @pytest.mark.parametrize("pragmas", ["page_size = 512", "page_size = 65536; PRAGMA auto_vacuum = FULL",
@@ -117,7 +117,8 @@ def test_sqlite_shell_reads_and_writes_an_export(deploy, tmp_path):
     assert run_shell(path, "SELECT name, balance, total, length(photo) FROM accounts "
                            "JOIN large_totals ON account_id = id") == "first|2|2|10240\nsecond|2|2|10240\n"
     assert run_shell(path, "SELECT * FROM lines") == "0.1|3|0.3\n"
-    run_shell(path, "INSERT INTO deposits VALUES (1, 1); INSERT INTO accounts (id, name) VALUES (99, 'x'); VACUUM")
+    run_shell(path, "INSERT INTO deposits VALUES (1, 1); VACUUM")
+    run_shell(path, "INSERT INTO accounts (id, name) VALUES (99, 'new')")
     path.unlink()
 
     deployment.run_command("backup", "--output", tmp_path / "backup")

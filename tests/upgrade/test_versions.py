@@ -10,7 +10,8 @@ def test_nodes_with_different_sqlite_versions_refuse_each_other(deploy, tmp_path
     version = sqlite3.sqlite_version
     other_version = "9" + version[1:]
     other_binary = tmp_path / "quorate"
-    other_binary.write_bytes(BINARY.read_bytes().replace(f"{version}\0".encode(), f"{other_version}\0".encode()))
+    other_binary.write_bytes(
+        BINARY.read_bytes().replace(f"{version}\0".encode(), f"{other_version}\0".encode()))
     other_binary.chmod(0o700)
     deployment = deploy("a1", "b1")
     first, second = deployment.nodes
