@@ -29,7 +29,8 @@ const std::map<std::string, Engine> kEngines = {{"quorate", Engine::kQuorate},
 
 std::vector<Scenario> get_all_scenarios() {
   std::vector<Scenario> scenarios;
-  for (const auto& group : {get_speed_scenarios(), get_fault_scenarios(), get_overload_scenarios()}) {
+  for (const auto& group :
+       {get_speed_scenarios(), get_fault_scenarios(), get_overload_scenarios(), get_job_scenarios()}) {
     scenarios.insert(scenarios.end(), group.begin(), group.end());
   }
   return scenarios;
@@ -117,6 +118,10 @@ void add_bench_command(CLI::App& app) {
   command.add_option("--trials", options.trial_count, "Repetitions of site-loss")
       ->capture_default_str()
       ->check(CLI::Range(1, 100));
+  command
+      .add_option("--jobs", options.job_count,
+                  "Pending jobs in starvation (default 1,000,000) and backlog (10,000,000)")
+      ->check(CLI::Range(1000, 10'000'000));
   command
       .add_option("--connections", options.load.write_connection_count,
                   "Connections that carry writes, from all sites")

@@ -1,8 +1,6 @@
 #include <algorithm>
 
-#include "tools/bench/parallel.h"
 #include "tools/bench/scenario.h"
-#include "tools/bench/sql_client.h"
 
 namespace quorate::bench {
 namespace {
@@ -68,59 +66,47 @@ void play_retry_storm(Run& run) {
   expect_headline_p99(run, after, before.get_headline_latency().p99_ms + 5);
 }
 
-void configure_starvation(RunOptions& options) {
-  options.schema.coalesces_jobs = false;
-  options.load.low_priority_fraction = 0.1;
-  options.load.max_rate = kOverloadFactor * options.rate;
-  options.load.deadline = 5 * kSecond;
-}
-
-// The server slows a connection that has added to a large backlog, so each of many connections sends one
-// command. The jobs rebuild users without receipts. The surplus covers those that run meanwhile.
-void build_job_backlog(Run& run, int64_t job_count) {
-  constexpr int64_t kJobsPerCommand = 50'000;
-  const NodeConfig& master = run.wait_for_master();
-  run_in_parallel(job_count * 5 / 4 / kJobsPerCommand, [&](size_t) {
-    SqlClient(run.get_topology(), {master})
-        .execute(fmt::format("WITH RECURSIVE numbers(number) AS (SELECT 1 UNION ALL SELECT number + 1 FROM "
-                             "numbers WHERE number < {}) "
-                             "SELECT count(enqueue('rebuild_summary', -number)) FROM numbers",
-                             kJobsPerCommand));
-  });
-}
-
-double get_follower_cpu_us_per_entry(const Phase& phase) {
-  double cpu_seconds = 0;
-  for (const auto& [node, usage] : phase.end.nodes) {
-    if (node != phase.master) cpu_seconds += usage.cpu_seconds - phase.begin.nodes.at(node).cpu_seconds;
-  }
-  return cpu_seconds * kSecond /
-         static_cast<double>(std::max<uint64_t>(1, phase.count_log_entries() * (phase.end.nodes.size() - 1)));
-}
-
-void play_starvation(Run& run) {
-  constexpr int64_t kBacklogJobCount = 1'000'000;
-  constexpr double kMinSharePercent = 5;  // The smallest class has a weight of 1 in 17.
-  const Phase& empty = run.hold_phase("no backlog", run.get_rate() / 4, run.get_seconds(20) / 2);
-  run.hold_transition("queue jobs", 0, 0);
-  build_job_backlog(run, kBacklogJobCount);
-  sleep_for_seconds(1);  // For /status to show the backlog.
-  const Phase& overload = run.hold_phase("overload", kOverloadFactor * run.get_rate(), run.get_seconds(20));
+// The master is killed in the middle of the storm, and stays down until the load has dropped.
+void play_storm_failover(Run& run) {
+  const double storm_rate = kOverloadFactor * run.get_rate();
+  const double normal_rate = run.get_rate() / 3;
+  const double half_seconds = run.get_seconds(20) / 2;
+  run.hold_phase("storm", storm_rate, half_seconds);
+  const std::string master = run.wait_for_master().name;
+  run.begin_phase("kill " + master, storm_rate);
+  run.get_cluster().kill(master);
+  sleep_for_seconds(3);
+  const Phase& storm = run.hold_phase("storm without " + master, storm_rate, half_seconds);
+  run.hold_transition("recovery", normal_rate, 2);
+  const Phase& after = run.hold_phase("after", normal_rate, 3);
+  run.hold_transition("restart " + master, 0, 0);
+  run.get_cluster().start(master);
   run.finish();
+  run.expect_at_least(storm.name + ": goodput", storm.get_goodput(), 0.9 * run.get_rate(), "/s");
+  expect_no_election(run, storm);
+  expect_full_goodput(run, after);
+}
 
-  const node::Status* master = overload.begin.status.find_master();
-  run.expect_at_least("overload: jobs pending at the start",
-                      master ? static_cast<double>(master->pending_job_count) : 0, kBacklogJobCount, "");
-  const auto entry_count = static_cast<double>(std::max<uint64_t>(1, overload.count_log_entries()));
-  run.expect_at_least("overload: share of jobs in the log",
-                      100 - 100 * static_cast<double>(overload.counters.acknowledged_count) / entry_count,
-                      kMinSharePercent, "%");
-  run.expect_at_least(
-      "overload: share of low-priority commands in the log",
-      100 * static_cast<double>(overload.statistics.low_priority_acknowledged_count) / entry_count,
-      kMinSharePercent, "%");
-  run.expect_at_most("overload: follower CPU time a log entry", get_follower_cpu_us_per_entry(overload),
-                     1.1 * get_follower_cpu_us_per_entry(empty), "µs");
+// Clients do not retry, so the attempts are the offered load, and a refused command's latency is that of its
+// refusal.
+void configure_load_sweep(RunOptions& options) {
+  options.load.max_rate = kOverloadFactor * options.rate;
+  options.load.max_attempt_count = 1;
+}
+
+void play_load_sweep(Run& run) {
+  std::vector<const Phase*> overloaded;
+  for (const double multiple : {0.25, 0.5, 0.75, 1.0, 1.25, 1.5, 2.0, kOverloadFactor}) {
+    const double rate = multiple * run.get_rate();
+    run.hold_transition("settle", rate, run.get_seconds(10) / 4);
+    const Phase& step = run.hold_phase(fmt::format("{}x", multiple), rate, run.get_seconds(10));
+    if (multiple > 1) overloaded.push_back(&step);
+  }
+  run.finish();
+  for (const Phase* step : overloaded) {
+    run.expect_at_least(step->name + ": goodput", step->get_goodput(), 0.9 * run.get_rate(), "/s");
+    expect_no_election(run, *step);
+  }
 }
 
 }  // namespace
@@ -131,8 +117,10 @@ std::vector<Scenario> get_overload_scenarios() {
        configure_connections},
       {"retry-storm", "3 times --rate, which should be the measured peak, with 100 ms client timeouts",
        kQuorate, play_retry_storm, configure_retry_storm},
-      {"starvation", "3 times --rate on 1,000,000 pending jobs, with 10% at low priority", kLocalQuorate,
-       play_starvation, configure_starvation},
+      {"storm-failover", "retry-storm, with SIGKILL of the master", kLocalQuorate, play_storm_failover,
+       configure_retry_storm},
+      {"load-sweep", "Steps from a quarter to 3 times --rate, which should be the measured peak", kQuorate,
+       play_load_sweep, configure_load_sweep},
   };
 }
 

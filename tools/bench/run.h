@@ -16,6 +16,7 @@ struct RunOptions {
   LoadOptions load;
   double rate = 40'000;
   std::optional<double> seconds;  // Of a scenario's main phases.
+  std::optional<int64_t> job_count;
   size_t trial_count = 20;
   uint32_t preloaded_user_count = 0;
   bool drops_tables = false;

@@ -19,6 +19,7 @@ struct Scenario {
 std::vector<Scenario> get_speed_scenarios();
 std::vector<Scenario> get_fault_scenarios();
 std::vector<Scenario> get_overload_scenarios();
+std::vector<Scenario> get_job_scenarios();
 
 // Targets that several scenarios share. Call them after Run::finish.
 void expect_burst_targets(Run& run, const Phase& phase);
