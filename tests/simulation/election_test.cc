@@ -156,7 +156,28 @@ TEST_F(ElectionTest, ShutdownHandsOverWithAShortGap) {
   RecordProperty("gap_ms", static_cast<int>(gap / 1ms));
   EXPECT_LT(gap, 60ms);
   EXPECT_NE(&get_master(), &get_node("a1"));
-  EXPECT_NE(get_master().get_config().site, "c");
+  EXPECT_EQ(get_master().get_config().site, "a");
+}
+
+TEST_F(ElectionTest, FirstBatchOfATermNeedsNoProbe) {
+  form_with_master_a1();
+  get_node("a1").run_input([](Core& core) { core.prepare_shutdown(); });
+  measure_failover(get_node("a1"));
+  const Index index = get_master().get_core().get_commit_index();
+  cluster_->run_for(19ms);  // A probe and an append would take two round trips of 10 ms.
+  EXPECT_GT(get_master().get_core().get_commit_index(), index);
+}
+
+TEST_F(ElectionTest, MasterElectedDuringASiteLossStaysWhenTheSiteReturns) {
+  for (uint64_t seed = 0; seed < 10; ++seed) {
+    form_cluster(kSixVoters, seed);
+    move_mastership("a1");  // Without load, all logs are equal.
+    cluster_->kill_processes("a1 a2");
+    measure_failover(get_node("a1"));
+    EXPECT_EQ(get_master().get_config().site, "b") << "seed " << seed;
+    cluster_->start_processes("a1 a2");
+    expect_no_election(3s);
+  }
 }
 
 TEST_F(ElectionTest, TransferToAFailedNodeIsAbandoned) {
