@@ -162,8 +162,12 @@ bool Replicator::can_send(const Progress& follower) const {
 }
 
 bool Replicator::is_in_same_remote_site(const Progress& follower, const Progress& other) const {
-  return !context_.options.sends_to_each_voter && other.id != follower.id && other.site == follower.site &&
-         !other.probe_id && !peers_.is_in_own_site(follower.id);
+  return other.id != follower.id && other.site == follower.site && !other.probe_id &&
+         !peers_.is_in_own_site(follower.id);
+}
+
+bool Replicator::can_share_copy(const Progress& follower, const Progress& other) const {
+  return !context_.options.sends_to_each_voter && is_in_same_remote_site(follower, other);
 }
 
 // Two followers at different indexes behind a full link would each take half of it for good. So the one
@@ -175,7 +179,7 @@ bool Replicator::should_wait_for_site(const Progress& follower) const {
                            (other.next_index == follower.next_index && !can_send(other));
     return is_behind && (follower.next_index <= commit_index || other.next_index > commit_index) &&
            other.unreceived.get_byte_count() >= context_.options.max_unvoted_bytes / 2 &&
-           is_in_same_remote_site(follower, other) && can_relay(other);
+           can_share_copy(follower, other) && can_relay(other);
   });
 }
 
@@ -185,7 +189,7 @@ void Replicator::send_batches(Progress& follower) {
          !should_wait_for_site(follower)) {
     Index last_index = log.get_end().index;
     for (const Progress& other : followers_) {
-      if (other.next_index <= follower.next_index || !is_in_same_remote_site(follower, other)) continue;
+      if (other.next_index <= follower.next_index || !can_share_copy(follower, other)) continue;
       last_index = std::min(last_index, other.next_index - 1);
     }
     auto batches = log.read_batches(follower.next_index, last_index, context_.options.max_append_bytes);
@@ -216,7 +220,13 @@ void Replicator::send_append(Progress& follower, std::vector<Batch> batches) {
       .master = context_.self, .batches = std::move(batches), .committed = context_.log.get_committed()};
   if (!append.batches.empty()) append.previous_term = context_.log.get_term_at(first_index - 1);
   for (Progress& other : followers_) {
-    if (other.next_index != first_index || !is_in_same_remote_site(follower, other)) continue;
+    if (context_.options.sends_to_each_voter && is_in_same_remote_site(follower, other)) {
+      // Each forwards its copy, so both get whichever is first. One that is catching up neither gives nor
+      // takes.
+      if (other.next_index >= first_index && first_index > context_.log.get_commit_index())
+        append.relay_to.push_back(other.id);
+    }
+    if (other.next_index != first_index || !can_share_copy(follower, other)) continue;
     if (context_.now < other.relay_bypass_end || !can_send(other) || !can_relay(follower)) continue;
     append.relay_to.push_back(other.id);
     if (range.byte_count > 0) {
@@ -229,12 +239,16 @@ void Replicator::send_append(Progress& follower, std::vector<Batch> batches) {
   context_.send_message(follower.id, std::move(append));
 }
 
-// Sends the commit index alone, to the followers that no append has brought it to for a short while.
+// Sends the commit index alone: at once within this site, where a wait would be a large part of the clients'
+// latency over the floor, and elsewhere to the followers that no append has brought it to for a short while.
 void Replicator::announce_commit() {
   const auto needs_announcement = [&](const Progress& follower) {
     return !follower.probe_id && follower.announced_commit_index <
                                      std::min(context_.log.get_commit_index(), follower.next_index - 1);
   };
+  for (Progress& follower : followers_) {
+    if (needs_announcement(follower) && peers_.is_in_own_site(follower.id)) send_append(follower, {});
+  }
   if (std::ranges::none_of(followers_, needs_announcement)) {
     announcement_time_.reset();
     return;

@@ -39,6 +39,7 @@ class Replicator {
   bool can_relay(const Progress& follower) const;
   bool can_send(const Progress& follower) const;
   bool is_in_same_remote_site(const Progress& follower, const Progress& other) const;
+  bool can_share_copy(const Progress& follower, const Progress& other) const;
   bool should_wait_for_site(const Progress& follower) const;
   void send_batches(Progress& follower);
   void send_append(Progress& follower, std::vector<Batch> batches);

@@ -5,7 +5,7 @@ namespace {
 
 // Consecutive segments are delivered together, as with receive offload, until their transmission takes
 // this long. It bounds the extra delay of the first of them.
-constexpr std::chrono::microseconds kMaxCoalescingDelay{100};
+constexpr std::chrono::microseconds kMaxCoalescingDelay{400};
 
 }  // namespace
 
