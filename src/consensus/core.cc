@@ -56,7 +56,7 @@ struct Core::Components {
   Election election{context, peers};
   FetchClient fetch_client{context, peers, recovery};
   FetchServer fetch_server{context};
-  ReadClient read_client{context};
+  ReadClient read_client{context, fetch_client};
   std::optional<Follower> follower;
   std::optional<Master> master;
 
@@ -125,16 +125,18 @@ void Core::Components::dispatch_current_term(NodeId from, Message& message) {
                message.body);
     return;
   }
-  std::visit(Overloaded{
-                 [&](VoteRequest& request) { election.on_vote_request(from, message.incarnation, request); },
-                 [&](VoteGrant& grant) { election.on_vote_grant(from, message.incarnation, grant); },
-                 [&](Resignation& resignation) { election.on_resignation(resignation); },
-                 [&](Heartbeat& heartbeat) { get_follower().on_heartbeat(from, std::move(heartbeat)); },
-                 [&](Probe& probe) { get_follower().on_probe(from, probe); },
-                 [&](Append& append) { get_follower().on_append(std::move(append)); },
-                 [](auto&) {},
-             },
-             message.body);
+  std::visit(
+      Overloaded{
+          [&](VoteRequest& request) { election.on_vote_request(from, message.incarnation, request); },
+          [&](VoteGrant& grant) { election.on_vote_grant(from, message.incarnation, grant); },
+          [&](Resignation& resignation) { election.on_resignation(resignation); },
+          [&](Heartbeat& heartbeat) { get_follower().on_heartbeat(from, std::move(heartbeat)); },
+          [&](Probe& probe) { get_follower().on_probe(from, probe); },
+          [&](ReadIndexRequest& request) { read_client.on_request(from, message.incarnation, request); },
+          [&](Append& append) { get_follower().on_append(std::move(append)); },
+          [](auto&) {},
+      },
+      message.body);
 }
 
 Follower& Core::Components::get_follower() {

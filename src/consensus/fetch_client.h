@@ -18,6 +18,8 @@ class FetchClient {
 
   void on_reply(NodeId from, Term term, const FetchReply& reply);
   void run_timers();
+  // Returns the node that it pulls from, if that is a voter of this site.
+  std::optional<NodeId> find_local_voter_source() const;
 
  private:
   struct Source {

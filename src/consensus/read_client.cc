@@ -1,13 +1,34 @@
 #include "consensus/read_client.h"
 
 namespace quorate::consensus {
+namespace {
+
+// The oldest are dropped. The reply to a later request of the same node serves their reads.
+constexpr size_t kMaxProxiedRequestCount = 4096;
+// Long, since a proxy of a release without that role never answers.
+constexpr Duration kProxyBypassPeriod = 10s;
+
+}  // namespace
+
+void ReadClient::on_request(NodeId from, Incarnation incarnation, const ReadIndexRequest& request) {
+  if (!context_.is_fed_by_master()) return;  // It would ask a proxy in turn.
+  if (proxied_requests_.size() == kMaxProxiedRequestCount) proxied_requests_.pop_front();
+  proxied_requests_.push_back({add_read(), from, incarnation, request.id});
+}
 
 void ReadClient::on_reply(const ReadIndexReply& reply) {
   const ReadId id{reply.id};
   if (reply.requester != context_.incarnation || id <= completed_ || id > requested_) return;
   completed_ = id;
+  progress_time_ = context_.now;
   context_.log.learn_commit(reply.committed);
   context_.output.actions.emplace_back(ReadIndexReady{id, reply.committed.index});
+  for (; !proxied_requests_.empty() && proxied_requests_.front().read_id <= id;
+       proxied_requests_.pop_front()) {
+    const ProxiedRequest& request = proxied_requests_.front();
+    context_.send_message(request.requester,
+                          ReadIndexReply{request.incarnation, request.request_id, reply.committed});
+  }
 }
 
 void ReadClient::run_timers() {
@@ -20,10 +41,17 @@ void ReadClient::run_timers() {
     context_.request_wakeup(due_time);
     return;
   }
+  if (requested_ == completed_) progress_time_ = context_.now;
   requested_ = latest_;
   request_term_ = context_.durable.term;
   request_time_ = context_.now;
-  context_.send_message(*context_.master, ReadIndexRequest{latest_.value});
+  context_.send_message(choose_receiver(), ReadIndexRequest{latest_.value});
+}
+
+NodeId ReadClient::choose_receiver() {
+  if (context_.now - progress_time_ >= kResendTimeout) proxy_bypass_end_ = context_.now + kProxyBypassPeriod;
+  if (context_.is_fed_by_master() || context_.now < proxy_bypass_end_) return *context_.master;
+  return fetch_client_.find_local_voter_source().value_or(*context_.master);
 }
 
 }  // namespace quorate::consensus

@@ -1,26 +1,46 @@
 #pragma once
 
+#include <deque>
+
 #include "consensus/context.h"
+#include "consensus/fetch_client.h"
 
 namespace quorate::consensus {
 
 // Asks the master for read indexes. A request names the latest read, and its reply serves all reads up
 // to that one: they all began before the request was first sent.
+// A non-voter asks through a proxy, a voter of its site that treats the request as a read of its own. So
+// non-voters add no requests to the master or between sites.
 class ReadClient {
  public:
-  explicit ReadClient(Context& context) : context_(context) {}
+  ReadClient(Context& context, const FetchClient& fetch_client)
+      : context_(context), fetch_client_(fetch_client) {}
 
   ReadId add_read() { return ++latest_; }
+  void on_request(NodeId from, Incarnation incarnation, const ReadIndexRequest& request);
   void on_reply(const ReadIndexReply& reply);
   void run_timers();
 
  private:
+  struct ProxiedRequest {
+    ReadId read_id;
+    NodeId requester;
+    Incarnation incarnation;
+    uint64_t request_id = 0;
+  };
+
+  NodeId choose_receiver();
+
   Context& context_;
+  const FetchClient& fetch_client_;
   ReadId latest_;
   ReadId requested_;
   ReadId completed_;
   Term request_term_;
   TimePoint request_time_;
+  TimePoint progress_time_;  // Of the last reply, or of the first request after all were answered.
+  TimePoint proxy_bypass_end_;
+  std::deque<ProxiedRequest> proxied_requests_;
 };
 
 }  // namespace quorate::consensus

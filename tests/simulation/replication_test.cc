@@ -171,6 +171,33 @@ TEST_F(ReplicationTest, ReadTakesOneRoundTrip) {
   EXPECT_LE(measure_read("c1"), 42ms);
 }
 
+TEST_F(ReplicationTest, NonVotersSendTheMasterOnlyPings) {
+  form_with_master_a1("a1 a2 an1 an2 b1 b2 bn1 c1 c2");
+  cluster_->set_write_load(1ms);
+  cluster_->run_for(200ms);
+  const std::set non_voters{get_node("an1").get_id(), get_node("an2").get_id(), get_node("bn1").get_id()};
+  int message_count = 0;
+  get_network().should_drop = [&, master = get_node("a1").get_id()](NodeId from, NodeId to,
+                                                                    const Message& message) {
+    if (to == master && non_voters.contains(from) && !std::holds_alternative<consensus::Ping>(message.body))
+      ++message_count;
+    return false;
+  };
+  for (const char* name : {"an1", "an2", "bn1"}) EXPECT_LE(measure_read(name), 14ms) << name;
+  EXPECT_EQ(message_count, 0);
+  get_network().should_drop = nullptr;
+}
+
+TEST_F(ReplicationTest, NonVoterAsksTheMasterIfItsProxyIsSilent) {
+  form_with_master_a1("a1 a2 b1 b2 bn1 c1 c2");
+  get_network().should_drop = [master = get_node("a1").get_id()](NodeId, NodeId to, const Message& message) {
+    return to != master && std::holds_alternative<consensus::ReadIndexRequest>(message.body);
+  };
+  EXPECT_LE(measure_read("bn1"), 322ms);
+  EXPECT_LE(measure_read("bn1"),
+            22ms);  // It cannot confirm the term, so the master needs a round of its own.
+}
+
 TEST_F(ReplicationTest, DeposedMasterAndItsSiteAnswerNoRead) {
   form_with_master_a1("a1 a2 an1 b1 b2 c1 c2");
   cluster_->isolate_nodes("a1 a2 an1");
