@@ -132,6 +132,21 @@ void read_credentials(const TableReader& root, ClusterConfig& config) {
   config.allow_plaintext_clients = root.get_boolean("allow_plaintext_clients", false);
 }
 
+std::chrono::seconds parse_duration(const std::string& text) {
+  static const std::map<std::string, std::chrono::seconds> kUnits = {{"s", std::chrono::seconds(1)},
+                                                                     {"min", std::chrono::minutes(1)},
+                                                                     {"h", std::chrono::hours(1)},
+                                                                     {"d", std::chrono::days(1)}};
+  const size_t unit_index = std::min(text.find_first_not_of("0123456789 "), text.size());
+  const auto unit = kUnits.find(text.substr(unit_index));
+  uint32_t count = 0;
+  if (unit == kUnits.end() || !absl::SimpleAtoi(text.substr(0, unit_index), &count) || count == 0) {
+    throw ConfigError(
+        fmt::format(R"({:?} is not a positive duration such as "30d", "12h", "90min" or "60s")", text));
+  }
+  return count * unit->second;
+}
+
 void read_sizes(const TableReader& root, ClusterConfig& config) {
   if (root.has_key("memory_limit")) {
     config.memory_limit_bytes = root.parse_string("memory_limit", parse_byte_size);
@@ -142,6 +157,9 @@ void read_sizes(const TableReader& root, ClusterConfig& config) {
   }
   if (root.has_key("log_retention")) {
     config.log_retention_bytes = root.parse_string("log_retention", parse_byte_size);
+  }
+  if (root.has_key("request_id_retention")) {
+    config.request_id_retention = root.parse_string("request_id_retention", parse_duration);
   }
 }
 
@@ -234,7 +252,7 @@ ClusterConfig load_cluster_config(const std::filesystem::path& path) {
       path, table,
       {"name", "secret_file", "accepted_secret_file", "admin_password_file", "tls_certificate_file",
        "tls_key_file", "allow_plaintext_clients", "allow_single_site", "preferred_master_site",
-       "memory_limit", "log_retention", "nodes"});
+       "memory_limit", "log_retention", "request_id_retention", "nodes"});
   ClusterConfig config;
   config.name = root.parse_string("name", parse_name);
   read_credentials(root, config);

@@ -41,6 +41,7 @@ struct ClusterConfig {
   std::optional<std::string> preferred_master_site;
   size_t memory_limit_bytes = 4 * kGiB;
   size_t log_retention_bytes = 4 * kGiB;  // Log kept for followers that fall behind.
+  std::optional<std::chrono::seconds> request_id_retention;
   std::vector<NodeConfig> nodes;
 
   // Throws ConfigError if no node has that name.

@@ -68,6 +68,7 @@ tls_key_file = "/etc/server.key"
 allow_plaintext_clients = true
 preferred_master_site = "b"
 log_retention = "10 MB"
+request_id_retention = "30d"
 )") + kValidFile);
   EXPECT_EQ(config.name, "ledger");
   EXPECT_EQ(config.secret.size(), limits::kMinSecretBytes);
@@ -78,6 +79,7 @@ log_retention = "10 MB"
   EXPECT_EQ(config.preferred_master_site, "b");
   EXPECT_EQ(config.memory_limit_bytes, kGiB);
   EXPECT_EQ(config.log_retention_bytes, 10'000'000);
+  EXPECT_EQ(config.request_id_retention, std::chrono::days(30));
   EXPECT_EQ(config.get_node("b1"),
             (NodeConfig{"b1", "b", {"localhost", 5442}, {"127.0.0.1", 7442}, {"::1", 8442}, true}));
   EXPECT_THROW(config.get_node("c1"), ConfigError);
@@ -92,6 +94,10 @@ TEST_F(ClusterConfigTest, ErrorsNameTheFileLineAndKey) {
       {"voter = true", R"(site = "c")", "17: "},
       {R"("1GiB")", "1", "4: memory_limit: expected a quoted string"},
       {"1GiB", "1 gig", "4: memory_limit: \"1 gig\" is not a size"},
+      {R"(memory_limit = "1GiB")", R"(request_id_retention = "30")",
+       "4: request_id_retention: \"30\" is not a"},
+      {R"(memory_limit = "1GiB")", R"(request_id_retention = "0d")",
+       "4: request_id_retention: \"0d\" is not a"},
       {"1GiB", "1MiB", "4: memory_limit: must be at least"},
       {R"(site = "b")", "", "11: site: required key is missing"},
       {"b1", "a1", "12: name: another node is already named"},

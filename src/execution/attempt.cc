@@ -23,6 +23,7 @@ sql::Execution execute_work(const Work& work, storage::PageTransaction& pages,
             return execution;
           },
           [](const Announce&) { return sql::Execution{}; },
+          [](const AdvanceRequestHorizon&) { return sql::Execution{}; },
           [&](const Reject& rejection) { return sql::Execution{.result = {.error = rejection.error}}; },
       },
       work);
@@ -60,6 +61,8 @@ Attempt::Attempt(storage::PageStore& page_store, const Work& work, EntryEnvironm
   if (locality_key) store.record_read_set(*locality_key, pages_read.subspan(1));
   pages = std::move(execution.pages);
   records = {std::move(execution.records), environment.take_drawn_values(), execution.pending_job_delta};
+  if (const auto* advance = std::get_if<AdvanceRequestHorizon>(&work))
+    records.request_horizon_ms = advance->time_ms;
   result = std::move(execution.result);
   std::copy_n(execution.digest.begin(), digest.size(), digest.begin());
 

@@ -3,6 +3,7 @@
 #include "base/mailbox.h"
 #include "execution/master.h"
 #include "execution/replayer.h"
+#include "execution/request_retention.h"
 
 namespace quorate::execution {
 
@@ -24,6 +25,8 @@ class Engine {
     std::function<void()> on_event;
     // Called on the apply thread when the applied index has moved.
     std::function<void(Index)> on_applied;
+    // Applies while this node is the master. Without it, the request horizon stays where it is.
+    std::optional<std::chrono::seconds> request_id_retention;
   };
 
   Engine(FileSystem& file_system, Options options);
@@ -62,6 +65,7 @@ class Engine {
   std::mutex master_mutex_;  // The apply thread reads `master_`.
   std::unique_ptr<Master> master_;
   Replica replica_;
+  RequestReclaimer reclaimer_{replica_};
   const CrashHistory crashes_;
   Replayer replayer_;
 };

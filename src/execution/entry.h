@@ -45,7 +45,13 @@ struct Announce {
 // The ID of every entry whose work is an Announce.
 constexpr CommandId kAnnouncementId{};
 
-using Work = std::variant<sql::Command, RunJob, ReserveSequence, Reject, Announce>;
+// See request_retention.h.
+struct AdvanceRequestHorizon {
+  int64_t time_ms = 0;
+};
+constexpr CommandId kRequestHorizonId{{}, std::numeric_limits<uint64_t>::max()};
+
+using Work = std::variant<sql::Command, RunJob, ReserveSequence, Reject, Announce, AdvanceRequestHorizon>;
 
 // Enough to detect an accidental divergence. Digests do not compress, so the log carries no more.
 using ShortDigest = std::array<uint8_t, 8>;

@@ -6,6 +6,7 @@
 #include "base/limits.h"
 #include "base/sqlstate.h"
 #include "execution/worker_pool.h"
+#include "sql/request_record.h"
 
 namespace quorate::execution {
 
@@ -48,6 +49,9 @@ sql::RandomSeed RecordingEnvironment::get_random_seed() {
 
 std::optional<std::string> RecordingEnvironment::read_record(std::string_view key) {
   read_set_.push_back(make_record_resource(key));
+  if (const std::optional<int64_t> time_ms = sql::parse_request_time_ms(key)) {
+    oldest_request_time_ms_ = std::min(*time_ms, oldest_request_time_ms_.value_or(*time_ms));
+  }
   return record_answer(records_.read_record(key));
 }
 

@@ -51,6 +51,8 @@ class RecordingEnvironment final : public EntryEnvironment {
                                             size_t max_count) override;
 
   const std::string& get_inputs() const { return inputs_; }
+  // The least time of the request IDs that were looked up, if any has a time.
+  std::optional<int64_t> get_oldest_request_time_ms() const { return oldest_request_time_ms_; }
   void add_read_set_to(ResourceSet& read_set) const {
     read_set.insert(read_set.end(), read_set_.begin(), read_set_.end());
   }
@@ -64,6 +66,7 @@ class RecordingEnvironment final : public EntryEnvironment {
   ReusableInputs& reusable_inputs_;
   std::string inputs_;
   ResourceSet read_set_;
+  std::optional<int64_t> oldest_request_time_ms_;
 };
 
 // Throws DecodeError if the execution asks for other inputs than the master's did.

@@ -7,6 +7,7 @@
 #include "execution/crash_guard.h"
 #include "execution/interrupt_errors.h"
 #include "execution/long_task.h"
+#include "execution/request_retention.h"
 #include "sql/statement_statistics.h"
 
 namespace quorate::execution {
@@ -46,6 +47,7 @@ bool is_failure(const Work& work) {
 Master::Master(Replica& replica, Options options)
     : replica_(replica),
       irreproducible_commands_(std::move(options.irreproducible_commands)),
+      request_id_retention_(options.request_id_retention),
       sequencer_(replica, options.term, options.origin, std::move(options.on_sealed)),
       workers_({.thread_name = "execute",
                 .max_thread_count = CommandQueue::kMaxRunningCount,
@@ -175,6 +177,9 @@ Master::Progress Master::run_attempt(Run& run) {
   RecordingEnvironment environment(replica_.get_records(), reusable_inputs, check);
   Attempt attempt = execute_work(task, work, environment);
   environment.add_read_set_to(attempt.read_set);
+  if (const std::optional<int64_t> time_ms = environment.get_oldest_request_time_ms()) {
+    check_request_time(replica_, sequencer_, request_id_retention_, *time_ms);
+  }
 
   if (attempt.read_set.size() + attempt.write_set.size() >= kLongTaskResourceCount) start_long_task(task);
   if (task.long_task) {

@@ -18,6 +18,7 @@ class Master {
     OriginId origin;
     // Commands that followers could not reproduce in an earlier term. They fail without running.
     std::set<CommandId> irreproducible_commands;
+    std::optional<std::chrono::seconds> request_id_retention;
     // See Sequencer.
     std::function<void(ExecutedBatch)> on_sealed;
   };
@@ -76,6 +77,7 @@ class Master {
 
   Replica& replica_;
   const std::set<CommandId> irreproducible_commands_;
+  const std::optional<std::chrono::seconds> request_id_retention_;
   const size_t max_concurrency_ = get_default_concurrency();
   std::atomic<size_t> concurrency_ = max_concurrency_;
   std::atomic<uint64_t> attempt_count_ = 0;

@@ -10,6 +10,7 @@ namespace quorate::execution {
 namespace {
 
 constexpr std::string_view kPendingJobCountKey = "mpending_job_count";
+constexpr std::string_view kRequestHorizonKey = "mrequest_horizon_ms";
 constexpr size_t kMaxCachedJobCount = 28'000;
 constexpr size_t kMaxCachedJobBytes = 256;
 
@@ -63,8 +64,9 @@ int64_t RecordState::draw_sequence_values(std::string_view name, int64_t count) 
 }
 
 void RecordState::install(Index index, RecordChanges changes) {
-  if (changes.writes.empty() && changes.drawn_values.empty()) return;
+  if (changes.writes.empty() && changes.drawn_values.empty() && changes.request_horizon_ms == 0) return;
   const std::lock_guard lock(mutex_);
+  if (changes.request_horizon_ms > request_horizon_ms_) request_horizon_ms_ = changes.request_horizon_ms;
   for (const auto& [name, value] : changes.drawn_values) {
     Counter& counter = sequences_[name];
     counter.value = std::max(counter.value, value);
@@ -76,6 +78,11 @@ void RecordState::install(Index index, RecordChanges changes) {
 void RecordState::discard_after(Index index) {
   const std::lock_guard lock(mutex_);
   while (!unapplied_.empty() && unapplied_.back().index > index) unapplied_.pop_back();
+  int64_t horizon_ms = read_stored_request_horizon_ms();
+  for (const InstalledChanges& installed : unapplied_) {
+    horizon_ms = std::max(horizon_ms, installed.changes.request_horizon_ms);
+  }
+  request_horizon_ms_ = horizon_ms;
   rebuild_overlay();
 }
 
@@ -107,6 +114,7 @@ std::vector<sql::PendingJobHeader> RecordState::apply_through(Index index) {
   std::vector<sql::PendingJobHeader> pending_jobs;
   absl::btree_map<std::string_view, int64_t> highest_values;
   int64_t pending_job_delta = 0;
+  int64_t horizon_ms = 0;
   for (const InstalledChanges* installed : committed) {
     if (installed->index <= stored_index) continue;
     for (const storage::RecordWrite& write : installed->changes.writes) {
@@ -119,6 +127,7 @@ std::vector<sql::PendingJobHeader> RecordState::apply_through(Index index) {
       highest_values[name] = std::max(highest_values[name], value);
     }
     pending_job_delta += installed->changes.pending_job_delta;
+    horizon_ms = std::max(horizon_ms, installed->changes.request_horizon_ms);
   }
   for (const auto& [name, value] : highest_values) {
     std::string key = make_sequence_key(name);
@@ -126,6 +135,9 @@ std::vector<sql::PendingJobHeader> RecordState::apply_through(Index index) {
   }
   if (pending_job_delta != 0) {
     writes.push_back({std::string(kPendingJobCountKey), encode(pending_job_count_ + pending_job_delta)});
+  }
+  if (horizon_ms != 0 && horizon_ms > read_stored_request_horizon_ms()) {
+    writes.push_back({std::string(kRequestHorizonKey), encode(horizon_ms)});
   }
   if (index > stored_index) store_.apply(index, writes);
   pending_job_count_ += pending_job_delta;
@@ -161,6 +173,10 @@ void RecordState::update_job_cache(const storage::RecordWrite& write) {
   cached_jobs_.erase(write.key);
   if (!write.value || write.value->size() > kMaxCachedJobBytes) return;
   if (cached_jobs_.size() < kMaxCachedJobCount) cached_jobs_.emplace(write.key, *write.value);
+}
+
+int64_t RecordState::read_stored_request_horizon_ms() const {
+  return read_stored_integer(kRequestHorizonKey);
 }
 
 int64_t RecordState::read_stored_integer(std::string_view key) const {

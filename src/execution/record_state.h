@@ -22,6 +22,7 @@ struct RecordChanges {
   std::vector<storage::RecordWrite> writes;
   std::vector<SequenceValue> drawn_values;  // The highest of each sequence.
   int64_t pending_job_delta = 0;
+  int64_t request_horizon_ms = 0;  // No effect unless it is above the current one.
 };
 
 // The records and sequences as of the last installed entry: the committed store, under an overlay of
@@ -47,7 +48,11 @@ class RecordState final : public storage::RecordReader {
   // those that the store kept across a restart.
   std::vector<sql::PendingJobHeader> apply_through(Index index);
 
+  // See request_retention.h.
+  int64_t get_request_horizon_ms() const { return request_horizon_ms_; }
+
   // As of the store.
+  int64_t read_stored_request_horizon_ms() const;
   int64_t get_pending_job_count() const { return pending_job_count_; }
 
  private:
@@ -68,6 +73,7 @@ class RecordState final : public storage::RecordReader {
 
   storage::RecordStore& store_;
   std::atomic<int64_t> pending_job_count_;
+  std::atomic<int64_t> request_horizon_ms_ = read_stored_request_horizon_ms();
 
   mutable AdaptiveMutex mutex_;
   std::deque<InstalledChanges> unapplied_;

@@ -76,13 +76,21 @@ Sequencer::Verdict Sequencer::validate_and_reserve(Task& task, const Attempt& at
 }
 
 void Sequencer::announce(const Task& task, std::string_view inputs) {
-  const Work work = Announce{task.id, task.work};
-  const Task announcement{.id = kAnnouncementId, .work = encode(work), .long_task = task.long_task};
+  sequence_internal_work({.id = kAnnouncementId, .long_task = task.long_task}, Announce{task.id, task.work},
+                         inputs);
+}
+
+void Sequencer::advance_request_horizon(int64_t time_ms) {
+  sequence_internal_work({.id = kRequestHorizonId}, AdvanceRequestHorizon{time_ms}, {});
+}
+
+void Sequencer::sequence_internal_work(Task task, const Work& work, std::string_view inputs) {
+  task.work = encode(work);
   const auto ignore_interrupts = [] {};
   ReplayingEnvironment environment({}, 0, ignore_interrupts);
   Attempt attempt(replica_.get_pages(), work, environment, 0);
   attempt.read_set.clear();  // Not even a schema change invalidates it.
-  sequence(announcement, inputs, attempt);
+  sequence(task, inputs, attempt);
 }
 
 void Sequencer::reserve(Task& task, std::span<const Resource> resources, Index snapshot_index) {

@@ -33,6 +33,7 @@ class Sequencer {
   Verdict validate_and_reserve(Task& task, const Attempt& attempt);
   // Sequences an Announce of `task`.
   void announce(const Task& task, std::string_view inputs);
+  void advance_request_horizon(int64_t time_ms);
   // The last index of a task that was not long.
   Index get_last_short_index() const { return last_short_index_.load(std::memory_order_relaxed); }
 
@@ -61,6 +62,8 @@ class Sequencer {
     bool has_everything = false;
   };
 
+  // Sequences `work`, which reads nothing, as the work of `task`.
+  void sequence_internal_work(Task task, const Work& work, std::string_view inputs);
   Reservation& get_reservation(Task& task);
   void add_to_reservation(Task& task, std::span<const Resource> resources, Index snapshot_index);
   uint64_t find_older_reservation(const Task& task, std::span<const Resource> write_set) const;

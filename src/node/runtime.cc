@@ -86,7 +86,8 @@ execution::Engine::Options Runtime::make_engine_options() {
           .page_cache_bytes = cache_budget_bytes / 100 * kPageCachePercent,
           .record_cache_bytes = cache_budget_bytes / 100 * kRecordCachePercent,
           .on_event = [this] { boost::asio::post(network_, [this] { process_engine_events(); }); },
-          .on_applied = [this](Index index) { reads_.set_applied_index(index); }};
+          .on_applied = [this](Index index) { reads_.set_applied_index(index); },
+          .request_id_retention = config_.request_id_retention};
 }
 
 void Runtime::poll() {

@@ -1,4 +1,4 @@
-// The record of a request ID, which holds the request's first result for ever.
+// The record of a request ID, which holds the request's first result.
 #pragma once
 
 #include <array>
@@ -26,6 +26,9 @@ struct RequestRecord {
 
 // Throws SqlException unless `request_id` has a valid size.
 std::string make_request_key(std::string_view user, std::string_view request_id);
+
+// If `key` is that of a request ID in the form of a version 7 UUID, returns its milliseconds since the epoch.
+std::optional<int64_t> parse_request_time_ms(std::string_view key);
 
 std::string encode_request_record(const Fingerprint& raw_fingerprint,
                                   const Fingerprint& converted_fingerprint, const StatementResult& result);

@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include <random>
+#include <regex>
+
 #include "base/sqlstate.h"
 #include "sql/test_database.h"
 
@@ -88,6 +91,33 @@ TEST_F(RequestIdTest, RefusesInvalidId) {
   EXPECT_EQ(run(call, {Null()}), sqlstate::kNullValueNotAllowed);
   EXPECT_EQ(run(call, {std::string(129, 'x')}), sqlstate::kStringDataRightTruncation);
   EXPECT_EQ(run(call, {std::string(128, 'x')}), "1");
+}
+
+std::optional<int64_t> parse_time_ms(const std::string& request_id, const std::string& user = "admin") {
+  return parse_request_time_ms(make_request_key(user, request_id));
+}
+
+TEST(RequestTime, OnlyAWholeVersion7UuidHasOne) {
+  const std::string uuid = "017f22e2-79b0-7cc3-98c4-dc0c0c07398f";  // The example of RFC 9562.
+  EXPECT_EQ(parse_time_ms(uuid), 1'645'557'742'000);
+  EXPECT_EQ(parse_time_ms("017F22E2-79B0-7CC3-98C4-DC0C0C07398F"), 1'645'557'742'000);
+  EXPECT_EQ(parse_time_ms("017f22e2-79b0-4cc3-98c4-dc0c0c07398f"), std::nullopt);
+  EXPECT_EQ(parse_time_ms("017f22e2-79b0-7cc3-c8c4-dc0c0c07398f"), std::nullopt);
+  EXPECT_EQ(parse_time_ms("017f22e279b07cc398c4dc0c0c07398f"), std::nullopt);
+  EXPECT_EQ(parse_time_ms("order-" + uuid), std::nullopt);
+  EXPECT_EQ(parse_time_ms(uuid.substr(4), uuid.substr(0, 4)), std::nullopt);
+}
+
+TEST(RequestTime, AgreesWithARegularExpressionOnMutatedIds) {
+  const std::regex pattern("[0-9a-f]{8}-[0-9a-f]{4}-7[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}",
+                           std::regex::icase);
+  std::mt19937 random(1);
+  for (int round = 0; round < 20'000; ++round) {
+    std::string request_id = "017f22e2-79b0-7cc3-98c4-dc0c0c07398f";
+    const std::string replacement(random() % 3, static_cast<char>(random()));
+    request_id.replace(random() % request_id.size(), 1, replacement);
+    ASSERT_EQ(parse_time_ms(request_id).has_value(), std::regex_match(request_id, pattern)) << request_id;
+  }
 }
 
 }  // namespace

@@ -12,6 +12,7 @@
 #include "base/codec.h"
 #include "base/error.h"
 #include "base/file.h"
+#include "storage/record_store_filter.h"
 #include "storage/record_store_options.h"
 
 namespace quorate::storage {
@@ -46,7 +47,8 @@ class RecordStore::Database {
  public:
   Database(const std::filesystem::path& directory, size_t memory_bytes) : directory_(directory) {
     get_posix_file_system().create_directory(directory);
-    const RecordStoreOptions options = make_record_store_options(memory_bytes);
+    RecordStoreOptions options = make_record_store_options(memory_bytes);
+    options.permanent.compaction_filter_factory = filter_factory_;
     std::vector<rocksdb::ColumnFamilyHandle*> families;
     rocksdb::DB* database = nullptr;
     check_status(rocksdb::DB::Open(
@@ -115,6 +117,21 @@ class RecordStore::Database {
     check_status(rocksdb_->Flush(options, {transient_.get(), permanent_.get()}));
   }
 
+  void remove_permanent_records(RecordFilterFactory::Predicate should_remove) {
+    flush();
+    filter_factory_->set_predicate(std::move(should_remove));
+    rocksdb::CompactRangeOptions options;
+    options.exclusive_manual_compaction = false;
+    options.allow_write_stall = true;
+    check_status(rocksdb_->CompactRange(options, permanent_.get(), nullptr, nullptr));
+  }
+
+  uint64_t get_permanent_bytes() const {
+    uint64_t byte_count = 0;
+    rocksdb_->GetIntProperty(permanent_.get(), rocksdb::DB::Properties::kTotalSstFilesSize, &byte_count);
+    return byte_count;
+  }
+
   void export_to(const std::filesystem::path& directory) {
     // The checkpoint's own flush chooses column families while writes go on, so it is not relied on.
     constexpr uint64_t kNeverFlush = std::numeric_limits<uint64_t>::max();
@@ -173,6 +190,7 @@ class RecordStore::Database {
   }
 
   const std::filesystem::path directory_;
+  const std::shared_ptr<RecordFilterFactory> filter_factory_ = std::make_shared<RecordFilterFactory>();
   std::unique_ptr<rocksdb::DB> rocksdb_;
   std::unique_ptr<rocksdb::ColumnFamilyHandle> transient_;
   std::unique_ptr<rocksdb::ColumnFamilyHandle> permanent_;
@@ -227,6 +245,14 @@ std::shared_ptr<const RecordReader> RecordStore::open_snapshot() const {
 
 void RecordStore::flush() {
   database_->flush();
+}
+
+void RecordStore::remove_permanent_records(std::function<bool(std::string_view key)> should_remove) {
+  database_->remove_permanent_records(std::move(should_remove));
+}
+
+uint64_t RecordStore::get_permanent_bytes() const {
+  return database_->get_permanent_bytes();
 }
 
 void RecordStore::export_to(const std::filesystem::path& directory) {

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -15,7 +16,7 @@
 namespace quorate::storage {
 
 // The first byte of a key is its kind, a printable character. Records of this kind, the request IDs,
-// are stored for billions of keys that are never deleted, and for lookups that mostly miss. A scan of
+// are stored for billions of keys that no write deletes, and for lookups that mostly miss. A scan of
 // them first sorts the recent ones, which is slow.
 constexpr char kPermanentRecordKind = 'r';
 
@@ -58,6 +59,12 @@ class RecordStore : public RecordReader {
   std::shared_ptr<const RecordReader> open_snapshot() const;
   // Blocks until all earlier applies are durable.
   void flush();
+  // Flushes, so that no crash or export keeps the removal and loses an earlier apply. Then rewrites the
+  // records of kPermanentRecordKind without those whose key satisfies `should_remove`, and blocks until it is
+  // done. Snapshots lose them too. Background threads go on applying `should_remove` until the next call.
+  void remove_permanent_records(std::function<bool(std::string_view key)> should_remove);
+  // The size of the files that hold the records of kPermanentRecordKind.
+  uint64_t get_permanent_bytes() const;
   // Creates `directory` as a consistent copy that shares its files with the store by hard links.
   void export_to(const std::filesystem::path& directory);
 

@@ -109,7 +109,7 @@ RecordStoreOptions make_record_store_options(size_t memory_bytes) {
   options.permanent.compaction_options_universal.size_ratio = 20;
   options.permanent.num_levels = 20;
   options.permanent.target_file_size_base = kGiB;
-  options.permanent.ttl = 0;  // Nothing expires, so old files need no periodic rewrite.
+  options.permanent.ttl = 0;  // Only remove_permanent_records needs to rewrite old files.
   options.permanent.periodic_compaction_seconds = 0;
   options.permanent.soft_pending_compaction_bytes_limit = 0;
   options.permanent.hard_pending_compaction_bytes_limit = 0;

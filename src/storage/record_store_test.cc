@@ -37,6 +37,17 @@ class RecordStoreTest : public testing::Test {
   TemporaryDirectory directory_;
 };
 
+TEST_F(RecordStoreTest, RemovalIsDurableTogetherWithEarlierApplies) {
+  {
+    RecordStore store(get_path(), kMemoryBytes);
+    for (uint64_t index = 1; index <= 100; ++index) apply_counter(store, index);
+    store.remove_permanent_records([](std::string_view key) { return key.size() == 3; });
+  }
+  const RecordStore store(get_path(), kMemoryBytes);
+  EXPECT_EQ(store.read_record("counter"), "100");
+  EXPECT_EQ(store.scan_records("r", "s", 100).size(), 10);
+}
+
 TEST_F(RecordStoreTest, MatchesAnOrderedMap) {
   RecordStore store(get_path(), kMemoryBytes);
   std::map<std::string, std::string> model;
