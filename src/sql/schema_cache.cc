@@ -37,7 +37,8 @@ const Table* SchemaCache::find_table(std::string_view name) {
          .type = parse_declared_type(get_text(row[kColumnType])),
          .default_expression = get_text(row[kColumnDefault]),
          .is_hidden = hidden == kHiddenColumn,
-         .is_generated = hidden >= kVirtualColumn});
+         .is_generated = hidden >= kVirtualColumn,
+         .is_key = std::get<int64_t>(row[kColumnKeyRank]) != 0});
   }
   return &tables_.emplace(std::move(key), std::move(table)).first->second;
 }

@@ -235,6 +235,9 @@ uint64_t StatementRunner::run_copy_from(StatementPlan& plan, const Statement& st
   uint64_t row_count = 0;
   while (reader.read_row(arguments_)) {
     try {
+      if (insert.get_translation().refuses_empty_rows &&
+          std::ranges::count(arguments_, Value()) == std::ssize(arguments_))
+        throw SqlException(sqlstate::kNotNullViolation, "every field is empty, including the primary key");
       row_count += insert.run(arguments_, nullptr);
     } catch (const SqlException& exception) {
       Error error = exception.get_error();

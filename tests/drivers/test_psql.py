@@ -38,8 +38,9 @@ def test_copies_csv_as_people_save_it(run_psql, connection, table, tmp_path):
     assert connection.execute(f"SELECT * FROM {table} ORDER BY id").fetchall() == rows
 
 
-def test_failed_copy_names_the_line_and_loads_nothing(run_psql, connection, table):
-    process = run_psql(rf"\copy {table} FROM pstdin CSV", input="1,a\nx,b\n", expected_exit_code=1)
+@pytest.mark.parametrize("data", ["1,a\nx,b\n", "1,a\n,\n"])
+def test_failed_copy_names_the_line_and_loads_nothing(run_psql, connection, table, data):
+    process = run_psql(rf"\copy {table} FROM pstdin CSV", input=data, expected_exit_code=1)
     assert "line 2" in process.stderr
     assert connection.execute(f"SELECT count(*) FROM {table}").fetchone() == (0,)
 

@@ -128,6 +128,10 @@ Value convert_to_number(Arguments arguments) {
   return std::move(arguments[0]);
 }
 
+Value format_numeric_parameter(Arguments arguments) {
+  return format_written_decimal(get_text(arguments[0]));
+}
+
 Value fold_text_case(Arguments arguments) {
   return fold_case(get_text(arguments[0]));
 }
@@ -185,6 +189,7 @@ constexpr auto kScalarFunctions = std::to_array<ScalarFunction>({
     {"quorate_subtract_dates", 2, call_strict<subtract_dates>},
     {"quorate_add_interval", 3, call_strict<shift_time>},
     {"quorate_parse_number", 1, convert_to_number},
+    {"quorate_format_numeric", 1, call_strict<format_numeric_parameter>},
     {"quorate_fold_case", 1, call_strict<fold_text_case>},
     {"quorate_match", 2, call_strict<match_pattern<true>>},
     {"quorate_match_any_case", 2, call_strict<match_pattern<false>>},

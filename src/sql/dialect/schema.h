@@ -16,6 +16,7 @@ struct TableColumn {
   std::string default_expression;  // Or empty.
   bool is_hidden = false;          // hidden = 1: a virtual table's hidden column.
   bool is_generated = false;       // hidden = 2 or 3.
+  bool is_key = false;             // Part of the primary key.
 };
 
 // A table, a virtual table (eponymous ones such as json_each too) or a view.

@@ -68,6 +68,8 @@ Translation translate_copy_from(const CopyDetails& copy, Schema& schema, Revisio
   for (size_t index = 0; index < names.size(); ++index) {
     const Type type = translation.parameter_types[index];
     translation.columns.push_back({names[index], type == Type::kUnknown ? Type::kText : type});
+    const TableColumn* column = find_by_name(schema.find_table(copy.table)->columns, names[index]);
+    translation.refuses_empty_rows |= revision >= Revision::k2 && column != nullptr && column->is_key;
   }
   return translation;
 }

@@ -99,7 +99,8 @@ void Resolver::keep_parameter_text(Expression& value, Type target) {
   }
   context_.text_parameter_numbers.push_back(value.parameter_number);
   coercer_.widen_numeric(value);
-  value.type = {{Type::kText}};
+  rewriter_.wrap_range(value.range, "quorate_format_numeric(", ")");
+  value.type = {{Type::kText}, true};
 }
 
 void Resolver::assign_column(Expression& value, const DeclaredType& target) {
