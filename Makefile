@@ -17,14 +17,14 @@ export QUORATE_SQLLOGICTEST_DIRECTORY ?= $(wildcard ../shared/sqllogictest)
 PYTHON := /usr/bin/python3
 CXX_FILES = $(shell find src tools tests -name '*.cc' -o -name '*.h')
 
-.PHONY: all configure install uninstall package demo test lint format fuzz clean
+.PHONY: all configure install uninstall package demo test sanitize sanitize-address sanitize-thread lint format fuzz clean
 
 all: configure
 	ninja -C $(BUILD_DIRECTORY) -j $(JOB_COUNT) quorate
 
 configure:
 	@scripts/install_packages.sh Tests
-	@test -f $(BUILD_DIRECTORY)/build.ninja || $(CMAKE) -B $(BUILD_DIRECTORY)
+	@test -f $(BUILD_DIRECTORY)/build.ninja || $(CMAKE) -B $(BUILD_DIRECTORY) -DQUORATE_SANITIZERS=$(SANITIZERS)
 
 install: all
 	cmake --install $(BUILD_DIRECTORY) --prefix $(PREFIX) --strip
@@ -44,6 +44,20 @@ test: configure
 	ninja -C $(BUILD_DIRECTORY) -j $(JOB_COUNT)
 	ctest --test-dir $(BUILD_DIRECTORY) -j $(CORE_COUNT) --output-on-failure
 	QUORATE_BINARY=$(abspath $(BUILD_DIRECTORY))/quorate $(PYTHON) -m pytest -n $(TEST_JOB_COUNT)
+
+sanitize: sanitize-address sanitize-thread
+
+sanitize-address: SANITIZERS := address,undefined
+sanitize-thread: SANITIZERS := thread
+# The reports go to files, because a cluster test may pass although one of its nodes has crashed.
+sanitize-address sanitize-thread: REPORT_DIRECTORY = $(abspath build/$@/reports)
+sanitize-address sanitize-thread:
+	rm -rf $(REPORT_DIRECTORY) && mkdir -p $(REPORT_DIRECTORY)
+	export ASAN_OPTIONS=log_path=$(REPORT_DIRECTORY)/address \
+	  UBSAN_OPTIONS=log_path=$(REPORT_DIRECTORY)/undefined:print_stacktrace=1 \
+	  TSAN_OPTIONS=log_path=$(REPORT_DIRECTORY)/thread:suppressions=$(abspath tests/thread_sanitizer.supp); \
+	$(MAKE) test BUILD_DIRECTORY=build/$@ SANITIZERS=$(SANITIZERS); status=$$?; \
+	! grep -r SUMMARY $(REPORT_DIRECTORY) && exit $$status
 
 lint: configure
 	@scripts/install_packages.sh
