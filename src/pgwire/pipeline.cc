@@ -18,15 +18,10 @@ std::optional<TimePoint> sample_start_time() {
   return Clock::now();
 }
 
-prometheus::Counter& get_command_counter(const std::string& kind) {
-  return metrics::get_counter("quorate_client_commands_total", "Commands answered, estimated from a sample",
-                              {{"kind", kind}});
-}
-
 void observe_latency(bool is_write, TimePoint start_time) {
-  static auto& write_total = get_command_counter("write");
-  static auto& read_total = get_command_counter("read");
-  (is_write ? write_total : read_total).Increment(kSamplingInterval);
+  static auto& write_total =
+      metrics::get_counter("quorate_client_writes_total", "Writes answered, estimated from a sample");
+  if (is_write) write_total.Increment(kSamplingInterval);
   static const metrics::Phase kWritePhase("client_write");
   static const metrics::Phase kReadPhase("client_read");
   (is_write ? kWritePhase : kReadPhase).observe(Clock::now() - start_time);

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/check.h"
+#include "base/metrics.h"
 #include "base/sqlstate.h"
 #include "sql/jobs.h"
 #include "sql/nondeterministic_error.h"
@@ -282,6 +283,8 @@ StatementResult Session::read_local(const std::string& user, const Statement& st
   } else if (has_failed_statement_ || !context_.connection.is_in_transaction()) {
     throw make_failed_transaction_error();
   }
+  static auto& read_total = metrics::get_counter("quorate_reads_total", "Read-only statements executed");
+  read_total.Increment();
   const StatementTimer timer(ExecutionKind::kRead, {&statement, 1});
   return runner_.run_statement(*plans_.get_statement_plan(statement.text, statement.parameter_types),
                                statement);

@@ -1,5 +1,6 @@
 """`quorate serve` and `quorate dev` as a user runs them."""
 
+import re
 import signal
 import subprocess
 from pathlib import Path
@@ -21,12 +22,20 @@ def is_running(process_id):
         return False
 
 
-@pytest.mark.parametrize("command", ["", "serve", "status", "transfer-master", "add-node", "remove-node",
-                                     "dev", "dev control", "bench", "demo"])
-def test_help_has_an_example(command):
-    result = run_quorate(*command.split(), "--help")
-    assert result.returncode == 0
-    assert "Example" in result.stdout
+def list_commands(*command):
+    """Yields the command and all its subcommands, each with its help text."""
+    help_text = run_quorate(*command, "--help", check=True).stdout
+    yield " ".join(command), help_text
+    if command != ("dev", "control"):
+        for name in re.findall(r"(?m)^  ([a-z-]+) ", help_text.partition("Subcommands:")[2].split("\n\n")[0]):
+            yield from list_commands(*command, name)
+
+
+def test_every_subcommand_has_an_example():
+    help_texts = dict(list_commands())
+    assert {"init", "serve", "dev control"} <= set(help_texts)
+    assert [command for command, text in help_texts.items()
+            if f"quorate {command}" not in text.partition("Example")[2]] == []
 
 
 def test_mistyped_key_names_its_line(tmp_path):

@@ -35,7 +35,7 @@ def test_master_serves_every_metric_of_the_alert_rules(start_cluster):
 def test_every_node_lists_statements_without_their_literals(cluster, connection, table):
     for number in range(3):
         connection.execute(f"INSERT INTO {table} VALUES ({number}, 'private {number}') /* private */")
-    connection.execute(f"CREATE PROCEDURE {table}_job() AS $$ DELETE FROM {table} WHERE value = 'private'; $$")
+    connection.execute(f"CREATE PROCEDURE {table}_job() AS $$ UPDATE {table} SET value = 'private'; $$")
     connection.execute(f"SELECT enqueue('{table}_job')")
     wait_for_jobs(cluster.nodes[0])
     for node in cluster.nodes:

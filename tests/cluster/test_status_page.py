@@ -43,7 +43,8 @@ def test_page_follows_the_loss_of_a_site(start_cluster, browser):
         wait_for_texts(browser, "#state, #master, #can-lose-site", ["Healthy", master.name, "yes"])
         wait_for_texts(browser, ".node.master, .node.quorum", ["a1", "a2", "b1", "b2"])
         for selector in ["#rate-chart b", "#latency-chart b"]:
-            wait_until(lambda: get_texts(browser, selector)[:1] not in ([], ["0"], ["–"]), f"{selector} has a value")
+            wait_until(lambda: get_texts(browser, selector)[:1] not in ([], ["0"], ["–"]),
+                       f"{selector} has a value")
         assert len(get_texts(browser, "path.series[d^=M]")) >= 8
 
         cluster.control("kill b")

@@ -82,6 +82,10 @@ class Deployment(contextlib.ExitStack):
                 print(process.communicate(timeout=60)[1])
         assert process.returncode == 0
 
+    def stop_node(self, node: Node) -> None:
+        self._processes[node.name].terminate()
+        assert self._processes[node.name].wait() == 0
+
     def kill_node(self, node: Node) -> None:
         self._processes[node.name].kill()
         self._processes[node.name].wait()

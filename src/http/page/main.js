@@ -38,10 +38,10 @@ function showState(text, className, explanation) {
 function showSummary(cluster) {
   document.title = `${cluster.name} · Quorate`;
   setText("cluster-name", cluster.name);
-  setText("source", `Quorate · seen from ${cluster.source} at ${new Date().toLocaleTimeString()}`, "muted");
+  setText("source", `Seen from ${cluster.source} at ${new Date().toLocaleTimeString()}`, "muted");
   showState(...describeState(cluster));
   setText("master", cluster.master ?? "none", cluster.master ? "" : "bad");
-  setText("quorum", cluster.quorum.join("  ") || "none", cluster.quorum.length > 0 ? "" : "bad");
+  setText("quorum", cluster.quorum.join(", ") || "none", cluster.quorum.length > 0 ? "" : "bad");
   setText("can-lose-site", cluster.can_lose_any_site ? "yes" : "no", cluster.can_lose_any_site ? "good" : "warning");
   setText("term", formatCount(cluster.term));
   setText("commit-index", formatCount(cluster.commit_index));
@@ -73,8 +73,8 @@ function extendCharts(sample) {
   const entryCount = getMaximum(sample, "quorate_commit_index") - getMaximum(previous, "quorate_commit_index");
 
   rateChart.addPoint(sample.timeS, {
-    "writes": getRate('quorate_client_commands_total{kind="write"}'),
-    "reads": getRate('quorate_client_commands_total{kind="read"}'),
+    "writes": getRate("quorate_client_writes_total"),
+    "reads": getRate("quorate_reads_total"),
     "commits, with jobs": Math.max(entryCount, 0) / intervalS,
     "conflicts": getRate("quorate_conflicts_total"),
   });
