@@ -7,8 +7,6 @@
 namespace quorate::execution {
 namespace {
 
-// Covers Entry, Work, the input tape and the digest's definition. Version 2 only adds to version 1.
-constexpr char kPayloadVersion = 2;
 constexpr char kOldestPayloadVersion = 1;
 
 }  // namespace

@@ -11,6 +11,9 @@
 
 namespace quorate::execution {
 
+// Covers Entry, Work, the input tape and the digest's definition. Version 2 only adds to version 1.
+constexpr char kPayloadVersion = 2;
+
 // Names one run of the process that took a command from its client. Jobs have origin 0.
 using OriginId = StrongInteger<struct OriginTag>;
 

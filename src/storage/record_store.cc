@@ -18,8 +18,6 @@
 namespace quorate::storage {
 namespace {
 
-constexpr uint32_t kFormatVersion = 1;
-
 std::string describe_store_failure(const std::filesystem::path& path, std::string_view reason) {
   return fmt::format("record store {}: {}", path.string(), reason);
 }
@@ -101,7 +99,7 @@ class RecordStore::Database {
       check_status(write.value ? batch.Put(family, write.key, *write.value)
                                : batch.Delete(family, write.key));
     }
-    const std::string state = encode(StoreState{kFormatVersion, index});
+    const std::string state = encode(StoreState{kRecordStoreFormatVersion, index});
     check_status(batch.Put(transient_.get(), kStateKey, state));
     check_status(batch.Put(permanent_.get(), kStateKey, state));
 
@@ -176,9 +174,10 @@ class RecordStore::Database {
   Index read_applied_index(rocksdb::ColumnFamilyHandle& family) const {
     const std::optional<std::string> state = read_value(nullptr, family, kStateKey);
     if (!state) return {};
-    if (const auto version = Decoder(*state).read<uint32_t>(); version != kFormatVersion) {
-      throw StorageError(describe_failure(fmt::format(
-          "it has format version {}, but this release reads version {}", version, kFormatVersion)));
+    if (const auto version = Decoder(*state).read<uint32_t>(); version != kRecordStoreFormatVersion) {
+      throw StorageError(
+          describe_failure(fmt::format("it has format version {}, but this release reads version {}", version,
+                                       kRecordStoreFormatVersion)));
     }
     return decode<StoreState>(*state).applied_index;
   }

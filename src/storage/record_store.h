@@ -15,6 +15,8 @@
 
 namespace quorate::storage {
 
+constexpr uint32_t kRecordStoreFormatVersion = 1;
+
 // The first byte of a key is its kind, a printable character. Records of this kind, the request IDs,
 // are stored for billions of keys that no write deletes, and for lookups that mostly miss. A scan of
 // them first sorts the recent ones, which is slow.

@@ -13,13 +13,19 @@ void require_equal(std::string_view field, const std::string& actual, std::strin
                                 absl::CEscape(actual), expected));
 }
 
+void require_version(std::string_view field, uint32_t actual, uint32_t expected) {
+  require_equal(field, std::to_string(actual), std::to_string(expected));
+}
+
 }  // namespace
 
 Hello parse_hello(std::string_view message, std::string_view cluster_name, std::string_view node_name) {
-  require_equal("protocol version", std::to_string(Decoder(message).read<uint32_t>()),
-                std::to_string(kProtocolVersion));
+  require_version("protocol version", Decoder(message).read<uint32_t>(), kProtocolVersion);
   auto hello = decode<Hello>(message);
   require_equal("SQLite version", hello.sqlite_version, sqlite3_libversion());
+  require_version("log payload version", hello.payload_version, execution::kPayloadVersion);
+  require_version("page store version", hello.page_store_version, storage::kPageStoreFormatVersion);
+  require_version("record store version", hello.record_store_version, storage::kRecordStoreFormatVersion);
   require_equal("cluster name", hello.cluster_name, cluster_name);
   require_equal("name for this node", hello.receiver_name, node_name);
   if (hello.sender_name == node_name) throw DecodeError("the peer has this node's name");
