@@ -16,9 +16,10 @@ struct Options {
   std::optional<std::string> preferred_master_site;
   uint64_t random_seed = 0;  // Must differ between nodes and between starts.
 
-  // Sends each batch to every voter instead of once to each remote site. That saves the relay's hop and
-  // the wait for a stalled relay, but multiplies traffic between sites by a site's voter count, so it is off.
-  // Turn it on for lossy links with bandwidth to spare. See journal/replication-fan-out.md.
+  // Sends each batch to every voter instead of once to each remote site, and lets a site's voters forward to
+  // each other. That saves the relay's hop and the wait for a failed relay, but multiplies traffic between
+  // sites by a site's voter count, so it is off. Turn it on for lossy links that block UDP and have bandwidth
+  // to spare. See journal/replication-fan-out.md.
   bool sends_to_each_voter = false;
 
   size_t max_unvoted_bytes = 8 * kMiB;   // Sent to one follower. One batch may exceed it.

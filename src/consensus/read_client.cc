@@ -5,8 +5,6 @@ namespace {
 
 // The oldest are dropped. The reply to a later request of the same node serves their reads.
 constexpr size_t kMaxProxiedRequestCount = 4096;
-// Long, since a proxy of a release without that role never answers.
-constexpr Duration kProxyBypassPeriod = 10s;
 
 }  // namespace
 
@@ -49,7 +47,7 @@ void ReadClient::run_timers() {
 }
 
 NodeId ReadClient::choose_receiver() {
-  if (context_.now - progress_time_ >= kResendTimeout) proxy_bypass_end_ = context_.now + kProxyBypassPeriod;
+  if (context_.now - progress_time_ >= kResendTimeout) proxy_bypass_end_ = context_.now + kRelayBypassPeriod;
   if (context_.is_fed_by_master() || context_.now < proxy_bypass_end_) return *context_.master;
   return fetch_client_.find_local_voter_source().value_or(*context_.master);
 }

@@ -7,8 +7,8 @@
 
 namespace quorate::transport {
 
-// Both directions of the datagram copy of one connection. It only ever saves time: if UDP is blocked, or
-// the peer's release lacks it, TCP delivers everything. journal/packet-loss.md has the measurements.
+// Both directions of the datagram copy of one connection. It only ever saves time: if UDP is blocked,
+// TCP delivers everything. journal/packet-loss.md has the measurements.
 class RedundantPath {
  public:
   // Derives its keys from the completed handshake of `tls`. `receiver` gets the peer's datagrams.
