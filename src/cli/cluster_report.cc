@@ -45,7 +45,7 @@ ClusterReport make_report(const ClusterConfig& config, const ClusterView& view) 
     const node::Status* status = view.find_status(node.name);
     if (status == nullptr) continue;
     node.role = status->role;
-    node.can_serve = status->can_serve;
+    node.can_serve = view.can_serve(node.name);
     node.version = status->version;
     node.lag_count = report.commit_index - status->applied_index;
     node.pending_job_count = status->pending_job_count;

@@ -33,6 +33,12 @@ const node::Status* ClusterView::find_master() const {
   return master;
 }
 
+bool ClusterView::can_serve(const std::string& name) const {
+  const node::Status* status = find_status(name);
+  const node::Status* master = find_master();
+  return status != nullptr && status->can_serve && (master == nullptr || status->master == master->name);
+}
+
 std::vector<node::MemberStatus> ClusterView::get_members() const {
   if (const node::Status* master = find_master()) return master->members;
   const auto latest =
@@ -49,8 +55,7 @@ std::vector<std::string> ClusterView::find_critical_sites() const {
   std::erase_if(sites, [&](const std::string& lost_site) {
     return quorum.is_reached([&](NodeId id) {
       const NodeConfig& voter = quorum.find_member(id)->config;
-      const node::Status* status = find_status(voter.name);
-      return voter.site != lost_site && status != nullptr && status->can_serve;
+      return voter.site != lost_site && can_serve(voter.name);
     });
   });
   return {sites.begin(), sites.end()};

@@ -15,6 +15,9 @@ struct ClusterView {
   const node::Status* find_status(const std::string& name) const;
   const node::Status* find_master() const;  // The node that reports itself master in the highest term.
 
+  // Whether the node serves, under the master if there is one: it may belong to another cluster by now.
+  bool can_serve(const std::string& name) const;
+
   // The members that the master lists, or else the node with the highest commit index.
   std::vector<node::MemberStatus> get_members() const;
   // The sites with voters whose loss would leave no quorum among the voters that can serve now.

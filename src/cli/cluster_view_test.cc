@@ -17,6 +17,7 @@ ClusterView make_view(const std::vector<std::string>& voter_names) {
     master.members.push_back({name, name.substr(0, 1)});
     view.statuses[name].name = name;
     view.statuses[name].can_serve = true;
+    view.statuses[name].master = voter_names.front();
   }
   return view;
 }
@@ -26,6 +27,8 @@ TEST(ClusterViewTest, CriticalSitesCountOnlyVotersThatServe) {
   EXPECT_THAT(view.find_critical_sites(), IsEmpty());
   view.statuses["b1"].can_serve = false;
   EXPECT_THAT(view.find_critical_sites(), ElementsAre("a", "c"));
+  view.statuses["c1"].master = "d1";
+  EXPECT_THAT(view.find_critical_sites(), ElementsAre("a", "b", "c"));
 }
 
 TEST(ClusterViewTest, MajorityInOneSiteIsNoQuorum) {

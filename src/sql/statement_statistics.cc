@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 #include <absl/container/node_hash_map.h>
+#include <absl/strings/ascii.h>
 
 #include <atomic>
 #include <mutex>
@@ -63,6 +64,41 @@ std::string normalize_texts(const Texts& texts) {
   return output;
 }
 
+bool is_literal_separator(char character) {
+  return character == ' ' || character == '(' || character == ',' || character == '=' || character == '.';
+}
+
+bool starts_other_quoting(std::string_view text) {
+  if (text[0] == '$') return text.size() == 1 || !absl::ascii_isdigit(text[1]);
+  return text[0] == '"' || text[0] == '`' || text[0] == '[' || text.starts_with("--") ||
+         text.starts_with("/*");
+}
+
+// Skips integers and plain strings, several times faster than the tokenizer. From a comment or any other
+// quoting on, it skips nothing. So texts with equal hashes have equal normalized texts.
+size_t hash_without_literals(std::string_view text, size_t seed) {
+  size_t kept_offset = 0;
+  for (size_t offset = 0; offset < text.size(); ++offset) {
+    const char character = text[offset];
+    if (character > '9' && character != '[' && character != '`') continue;
+    const std::string_view rest = text.substr(offset);
+    size_t literal_size = 0;
+    if (character == '\'') {
+      literal_size = rest.find('\'', 1) + 1;
+      if (literal_size == 0 || rest.substr(0, literal_size).find('\\') != std::string_view::npos) break;
+    } else if (absl::ascii_isdigit(character) && offset > 0 && is_literal_separator(text[offset - 1])) {
+      literal_size = std::ranges::find_if_not(rest, absl::ascii_isdigit) - rest.begin();
+    } else if (starts_other_quoting(rest)) {
+      break;
+    }
+    if (literal_size == 0) continue;
+    seed = absl::HashOf(seed, text.substr(kept_offset, offset - kept_offset), character == '\'');
+    kept_offset = offset + literal_size;
+    offset = kept_offset - 1;
+  }
+  return absl::HashOf(seed, text.substr(kept_offset));
+}
+
 struct Counters {
   int64_t execution_count = 0;
   int64_t conflict_count = 0;
@@ -79,12 +115,23 @@ struct Counters {
 
 class alignas(64) Shard {
  public:
-  // `alias` is a hash of `kind` and `texts`, which saves tokenizing them again.
-  void count_execution(size_t alias, ExecutionKind kind, const Texts& texts, Duration duration) {
+  // Returns the alias of the entry: a hash that finds it without the tokenizer.
+  size_t count_execution(ExecutionKind kind, const Texts& texts, Duration duration) {
+    const size_t exact_alias = absl::HashOf(kind, texts);
     const std::lock_guard lock(mutex_);
-    const auto found = aliases_.find(alias);
-    (found != aliases_.end() ? *found->second : add_alias(alias, kind, texts))
-        .add_counters({1, 0, duration, duration});
+    auto found = aliases_.find(exact_alias);
+    if (found == aliases_.end()) {
+      auto alias = static_cast<size_t>(kind);
+      for (const std::string_view text : texts) alias = hash_without_literals(text, alias);
+      found = aliases_.find(alias);
+      if (found == aliases_.end()) {
+        Counters* counters = &find_or_add_entry(kind, texts);
+        aliases_.emplace(exact_alias, counters);
+        found = aliases_.emplace(alias, counters).first;
+      }
+    }
+    found->second->add_counters({1, 0, duration, duration});
+    return found->first;
   }
 
   void count_conflict(size_t alias) {
@@ -98,13 +145,12 @@ class alignas(64) Shard {
   }
 
  private:
-  Counters& add_alias(size_t alias, ExecutionKind kind, const Texts& texts) {
+  // Also makes room for its aliases.
+  Counters& find_or_add_entry(ExecutionKind kind, const Texts& texts) {
     if (entries_.size() >= kMaxShardEntryCount) evict_cheaper_half();
     if (aliases_.size() >= kMaxShardAliasCount) aliases_.clear();
-    Counters& counters =
-        entries_[{kind, kind == ExecutionKind::kJob ? std::string(texts.front()) : normalize_texts(texts)}];
-    aliases_[alias] = &counters;
-    return counters;
+    return entries_[{kind,
+                     kind == ExecutionKind::kJob ? std::string(texts.front()) : normalize_texts(texts)}];
   }
 
   void evict_cheaper_half() {
@@ -150,9 +196,8 @@ StatementTimer::~StatementTimer() {
   for (const Statement& statement : statements_) {
     texts.push_back(std::string_view(statement.text).substr(0, kMaxInspectedStatementBytes));
   }
-  last_alias = absl::HashOf(kind_, texts);
   try {
-    get_thread_shard().count_execution(*last_alias, kind_, texts, duration);
+    last_alias = get_thread_shard().count_execution(kind_, texts, duration);
   } catch (const std::bad_alloc&) {  // The execution stays uncounted.
     last_alias.reset();
   }

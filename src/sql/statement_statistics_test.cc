@@ -60,6 +60,15 @@ TEST(StatementStatisticsTest, NeverKeepsPartOfALiteralOrComment) {
   }
 }
 
+TEST(StatementStatisticsTest, KeepsStatementsApartThatDifferOutsideLiterals) {
+  for (const char* prefix :
+       {"", "/* it's */", "-- it's\n", "\"it's\"", "[it's]", "$$it's$$,", "E'it\\'s', 1,"}) {
+    for (const char* name : {"t1", "t2", "$1", "$2"})
+      time_command({fmt::format("apart {} {}, 'x'", prefix, name)});
+  }
+  EXPECT_EQ(find_statistics("apart").size(), 5 * 4);  // The first three prefixes leave the same text.
+}
+
 TEST(StatementStatisticsTest, MarksTruncatedText) {
   time_command({"INSERT INTO truncated VALUES ('" + std::string(100'000, 'x') + "')"});
   EXPECT_THAT(find_statistics("truncated"),
