@@ -5,7 +5,6 @@
 
 #include "base/codec.h"
 #include "transport/tcp_tuning.h"
-#include "transport/tls_context.h"
 
 namespace quorate::transport {
 namespace {
@@ -74,7 +73,6 @@ void Connection::tune_for_latency(TimePoint now, uint16_t peer_port) {
 }
 
 void Connection::prime_window(size_t bytes_per_second) {
-  if (!accepts_padding(*stream_.native_handle())) return;
   const size_t byte_count = primer_.take_padding_bytes(sample_, bytes_per_second);
   if (byte_count == 0) return;
   send_queue_.push_padding(byte_count);

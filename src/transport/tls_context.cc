@@ -19,9 +19,6 @@ using Digest = std::array<unsigned char, SHA256_DIGEST_LENGTH>;
 
 constexpr std::string_view kKeyLabel = "quorate-peer-1";
 
-// The ALPN name, after its length, that both ends offer if they understand padding frames.
-constexpr std::array<unsigned char, 8> kPaddingProtocol = {7, 'p', 'a', 'd', 'd', 'i', 'n', 'g'};
-
 struct Key {
   Digest bytes;
   std::string identity;  // Sent in the clear, so that a server that has two keys knows which one to use.
@@ -77,22 +74,7 @@ unsigned select_client_key(SSL* ssl, const char* /*hint*/, char* identity, unsig
   return copy_key(key, output, max_output_bytes);
 }
 
-int select_protocol(SSL* /*ssl*/, const unsigned char** name, unsigned char* name_bytes,
-                    const unsigned char* offer, unsigned offer_bytes, void* /*argument*/) {
-  const int result =
-      SSL_select_next_proto(const_cast<unsigned char**>(name), name_bytes, kPaddingProtocol.data(),
-                            kPaddingProtocol.size(), offer, offer_bytes);
-  return result == OPENSSL_NPN_NEGOTIATED ? SSL_TLSEXT_ERR_OK : SSL_TLSEXT_ERR_NOACK;
-}
-
 }  // namespace
-
-bool accepts_padding(const SSL& tls) {
-  const unsigned char* name = nullptr;
-  unsigned name_bytes = 0;
-  SSL_get0_alpn_selected(&tls, &name, &name_bytes);
-  return name_bytes > 0;
-}
 
 boost::asio::ssl::context make_tls_context(const ClusterConfig& cluster) {
   auto keys = std::make_unique<Keys>(Keys{derive_key(cluster.name, cluster.secret)});
@@ -103,8 +85,6 @@ boost::asio::ssl::context make_tls_context(const ClusterConfig& cluster) {
   QUORATE_CHECK(SSL_CTX_set_ex_data(handle, get_key_slot(), keys.release()));
   SSL_CTX_set_psk_client_callback(handle, select_client_key);
   SSL_CTX_set_psk_server_callback(handle, select_server_key);
-  QUORATE_CHECK(SSL_CTX_set_alpn_protos(handle, kPaddingProtocol.data(), kPaddingProtocol.size()) == 0);
-  SSL_CTX_set_alpn_select_cb(handle, select_protocol, nullptr);
   SSL_CTX_set_num_tickets(handle, 0);
   SSL_CTX_set_session_cache_mode(handle, SSL_SESS_CACHE_OFF);
   return context;

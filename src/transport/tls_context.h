@@ -11,7 +11,4 @@ namespace quorate::transport {
 // client must also set verify_peer.
 boost::asio::ssl::context make_tls_context(const ClusterConfig& cluster);
 
-// Whether the peer of a completed handshake understands padding frames.
-bool accepts_padding(const SSL& tls);
-
 }  // namespace quorate::transport
