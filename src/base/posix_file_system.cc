@@ -69,6 +69,13 @@ class PosixFile final : public File {
   }
 
   void resize(uint64_t size) override {
+    // A direct write into a hole locks out all reads of the file. If reserving blocks fails, as on a full
+    // disk, the write reports it. See journal/cold-pages.md.
+    constexpr uint64_t kMaxReservedBytes = uint64_t{1} << 30;
+    if (const uint64_t old_size = get_size(); is_direct_ && size > old_size) {
+      ::fallocate(descriptor_, 0, static_cast<off_t>(old_size),
+                  static_cast<off_t>(std::min(size - old_size, kMaxReservedBytes)));
+    }
     if (TEMP_FAILURE_RETRY(::ftruncate(descriptor_, static_cast<off_t>(size))) != 0) {
       throw_storage_error("resize", path_);
     }

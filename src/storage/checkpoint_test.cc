@@ -152,13 +152,14 @@ TEST(CheckpointTest, WritesPastThreeTebibytesInSparseFile) {
   CheckpointManifest manifest = *read_manifest(file_system, options.directory);
   manifest.page_count = kPageCount;
   write_manifest(file_system, options.directory, manifest);
-  file_system.open_file(options.directory / kDatabaseFileName, Caching::kDirect)
-      ->resize(get_page_offset(kPageCount + 1));
+  // The holes fail their checksums, so any step that scanned the file would throw.
+  std::filesystem::resize_file(options.directory / kDatabaseFileName, get_page_offset(kPageCount + 1));
 
   PageModel model;
   std::mt19937_64 random(1);
   for (int round = 0; round < 3; ++round) {
     PageStore store(file_system, options);
+    EXPECT_LT(store.get_used_bytes(), 16 * kKiB);
     EXPECT_EQ(read_model(store, store.open_committed_snapshot(), model), model);
     commit_changes(store, make_random_changes(store, model, random, 50));
     run_checkpoint(store);

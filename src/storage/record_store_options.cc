@@ -45,7 +45,7 @@ rocksdb::DBOptions make_database_options() {
   options.avoid_flush_during_shutdown = true;
   options.avoid_unnecessary_blocking_io = true;
   options.allow_concurrent_memtable_write = false;
-  options.max_open_files = 512;
+  options.max_open_files = 4096;
   options.max_manifest_file_size = 16 * kMiB;
 
   // Background writes are small, paced and uncached, so that the log's flushes do not queue behind them.
@@ -108,7 +108,8 @@ RecordStoreOptions make_record_store_options(size_t memory_bytes) {
   options.permanent.compaction_options_universal.min_merge_width = 4;
   options.permanent.compaction_options_universal.size_ratio = 20;
   options.permanent.num_levels = 20;
-  options.permanent.target_file_size_base = kGiB;
+  // A compaction holds its output file's filter and index outside the block cache, 2 bytes for each key.
+  options.permanent.target_file_size_base = 256 * kMiB;
   options.permanent.ttl = 0;  // Only remove_permanent_records needs to rewrite old files.
   options.permanent.periodic_compaction_seconds = 0;
   options.permanent.soft_pending_compaction_bytes_limit = 0;
