@@ -15,6 +15,7 @@ namespace {
 constexpr double kMaxRate = 2'000'000;
 constexpr double kMaxSeconds = 3600;
 constexpr uint32_t kMaxPreloadedUserCount = 1'900'000;  // Their receipt IDs stay below kFirstLiveReceiptId.
+constexpr uint64_t kMaxPreloadedRequestIdCount = 10'000'000'000;
 
 struct Arguments {
   std::string scenario = "burst";
@@ -133,11 +134,20 @@ void add_bench_command(CLI::App& app) {
       .add_option("--preload-users", options.preloaded_user_count,
                   "Use only this many users, each with 550 earlier receipts")
       ->check(CLI::Range(uint32_t{1}, kMaxPreloadedUserCount));
+  command
+      .add_option("--preload-request-ids", options.preloaded_request_id_count,
+                  "First store this many request IDs on each node of a local cluster")
+      ->check(CLI::Range(uint64_t{1}, kMaxPreloadedRequestIdCount));
   command.add_option("--engine", arguments->engine, "Database under test")
       ->capture_default_str()
       ->check(CLI::IsMember(kEngines));
   command.add_option("--postgres-bin", options.deployment.postgres_bin_directory,
                      "Directory of initdb and postgres, for a local PostgreSQL cluster");
+  command
+      .add_option("--postgres-setting", options.deployment.postgres_settings,
+                  "A further line of its postgresql.conf")
+      ->type_name("NAME=VALUE")
+      ->allow_extra_args(false);
 
   CLI::App& existing = *command.add_option_group("Existing cluster");
   CLI::Option* config = existing.add_option("--config", options.deployment.config_path, "Its cluster file");

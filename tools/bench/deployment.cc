@@ -65,7 +65,7 @@ void Deployment::start_local_cluster(const DeploymentOptions& options) {
   if (options.engine == Engine::kQuorate) {
     cluster_->wait_until_healthy("all", std::chrono::minutes(1));
   } else {
-    postgres_peer_.emplace(*cluster_, options.postgres_bin_directory, topology_);
+    postgres_peer_.emplace(*cluster_, options.postgres_bin_directory, options.postgres_settings, topology_);
   }
 }
 

@@ -20,6 +20,7 @@ struct DeploymentOptions {
   // Otherwise a cluster is started.
   dev::LocalClusterOptions local;
   std::filesystem::path postgres_bin_directory;
+  std::vector<std::string> postgres_settings;
 
   bool is_local() const { return config_path.empty() && node_addresses.empty(); }
 };

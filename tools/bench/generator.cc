@@ -138,7 +138,12 @@ void Generator::create_read(Micros due_time) {
 
 void Generator::create_barrier() {
   const auto answered_count = static_cast<uint32_t>(confirmed_count_ + unconfirmed_.size());
-  if (answered_count == covered_count_ || now_ < next_barrier_time_) return;
+  // A barrier that waited for a connection would hold back the later ones, which cover more writes.
+  if (answered_count == covered_count_ || now_ < next_barrier_time_ ||
+      barrier_in_flight_count_ == Router::kBarrierConnectionCount) {
+    return;
+  }
+  ++barrier_in_flight_count_;
   covered_count_ = answered_count;
   next_barrier_time_ = now_ + kBarrierInterval;
   ++progress_.unfinished_count;

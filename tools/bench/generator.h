@@ -84,6 +84,7 @@ class Generator : private NodeClient::Handler {
   std::deque<UnconfirmedWrite> unconfirmed_;
   uint32_t confirmed_count_ = 0;
   uint32_t covered_count_ = 0;  // By the latest barrier.
+  size_t barrier_in_flight_count_ = 0;
   Micros next_barrier_time_ = 0;
 
   Progress progress_;

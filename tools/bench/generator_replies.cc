@@ -165,6 +165,8 @@ void Generator::finish_request(const Request& request, Micros added_latency) {
     history_.writes[request.record_index].is_finished = true;
   } else if (request.is_read()) {
     history_.reads[request.record_index].latency_us = latency_us;
+  } else if (request.channel == Channel::kBarrier) {
+    --barrier_in_flight_count_;
   }
 }
 

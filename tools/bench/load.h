@@ -15,6 +15,7 @@ class Load {
   ~Load() { state_.is_stopping = true; }
 
   Micros get_time() const { return state_.get_time(); }
+  const LoadState& get_state() const { return state_; }
   void set_rate(double commands_per_second);  // From all client sites together.
   void reopen_connections() { ++state_.connection_generation; }
   // Throws std::runtime_error if some pool is not full within `timeout`.

@@ -32,12 +32,24 @@ void AcknowledgedWrites::add_write(size_t thread_index, uint32_t user_id, uint64
 std::optional<ReadExpectation> AcknowledgedWrites::get_latest_expectation(size_t thread_index) const {
   const uint64_t latest = latest_[thread_index].user_and_receipt_id;
   if (latest == 0) return std::nullopt;
-  const auto user_id = static_cast<uint32_t>(latest >> kLowBitCount);
+  ReadExpectation expectation = get_account_expectation(static_cast<uint32_t>(latest >> kLowBitCount));
+  expectation.receipt_id = latest & kLowMask;
+  return expectation;
+}
+
+std::vector<ReadExpectation> AcknowledgedWrites::list_account_expectations() const {
+  std::vector<ReadExpectation> expectations;
+  for (uint32_t user_id = 0; user_id < users_.size(); ++user_id) {
+    if (users_[user_id] != 0) expectations.push_back(get_account_expectation(user_id));
+  }
+  return expectations;
+}
+
+ReadExpectation AcknowledgedWrites::get_account_expectation(uint32_t user_id) const {
   const uint64_t user = users_[user_id];
-  return ReadExpectation{.user_id = user_id,
-                         .min_receipt_count = static_cast<uint32_t>(user >> kLowBitCount),
-                         .receipt_id = latest & kLowMask,
-                         .commit_index = user & kLowMask};
+  return {.user_id = user_id,
+          .min_receipt_count = static_cast<uint32_t>(user >> kLowBitCount),
+          .commit_index = user & kLowMask};
 }
 
 }  // namespace quorate::bench

@@ -57,9 +57,13 @@ class AcknowledgedWrites {
   void add_write(size_t thread_index, uint32_t user_id, uint64_t receipt_id, uint64_t commit_index);
   // For a read of the user whose write that thread last added, if there is one.
   std::optional<ReadExpectation> get_latest_expectation(size_t thread_index) const;
+  // One for each user with a write. They name no receipt, so they suit only ReadQuery::kAccount.
+  std::vector<ReadExpectation> list_account_expectations() const;
   size_t get_thread_count() const { return latest_.size(); }
 
  private:
+  ReadExpectation get_account_expectation(uint32_t user_id) const;
+
   struct alignas(64) LatestWrite {
     std::atomic<uint64_t> user_and_receipt_id = 0;
   };

@@ -86,11 +86,12 @@ void Monitor::sample_local_cluster(const dev::LocalCluster& cluster, Sample& sam
     if (const std::optional<ProcessUsage> usage =
             process_id ? read_process_usage(*process_id) : std::nullopt) {
       if (std::exchange(process.process_id, *process_id) != *process_id) process.earlier = process.total;
-      process.total = {process.earlier.cpu_seconds + usage->cpu_seconds,
-                       std::max(process.total.disk_written_bytes,
-                                process.earlier.disk_written_bytes + usage->disk_written_bytes),
-                       usage->resident_bytes,
-                       std::max(process.total.peak_resident_bytes, usage->peak_resident_bytes)};
+      process.total = {
+          process.earlier.cpu_seconds + usage->cpu_seconds,
+          std::max(process.total.disk_written_bytes,
+                   process.earlier.disk_written_bytes + usage->disk_written_bytes),
+          std::max(process.total.disk_read_bytes, process.earlier.disk_read_bytes + usage->disk_read_bytes),
+          usage->resident_bytes, std::max(process.total.peak_resident_bytes, usage->peak_resident_bytes)};
     }
     sample.nodes[node.name] = process.total;
   }

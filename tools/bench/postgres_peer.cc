@@ -38,6 +38,7 @@ port = {port}
 unix_socket_directories = '{socket_directory}'
 synchronous_standby_names = 'ANY {standby_quorum} (*)'
 primary_conninfo = 'host={primary_host} port={primary_port} user=admin application_name={name}'
+{further_settings}
 )";
 
 std::string quote_for_shell(const fs::path& path) {
@@ -67,7 +68,8 @@ PostgresLauncher::PostgresLauncher(const fs::path& bin_directory, const dev::Loc
   fs::permissions(get_path(), fs::perms::owner_all);
 }
 
-PostgresPeer::PostgresPeer(dev::LocalCluster& cluster, const fs::path& bin_directory, Topology& topology)
+PostgresPeer::PostgresPeer(dev::LocalCluster& cluster, const fs::path& bin_directory,
+                           const std::vector<std::string>& settings, Topology& topology)
     : cluster_(cluster) {
   cluster.wipe("all");
   ClusterConfig& config = topology.config;
@@ -87,7 +89,8 @@ PostgresPeer::PostgresPeer(dev::LocalCluster& cluster, const fs::path& bin_direc
         fmt::arg("socket_directory", absl::StrReplaceAll(directory.string(), {{"'", "''"}})),
         fmt::arg("standby_quorum", config.nodes.size() / 2),
         fmt::arg("primary_host", primary.peer_address.host),
-        fmt::arg("primary_port", primary.peer_address.port), fmt::arg("name", node.name));
+        fmt::arg("primary_port", primary.peer_address.port), fmt::arg("name", node.name),
+        fmt::arg("further_settings", fmt::join(settings, "\n")));
     node.sql_address = {directory, node.peer_address.port};
   }
   cluster.start("all");

@@ -26,7 +26,9 @@ class PostgresPeer {
  public:
   // Creates the data directories and starts the servers of a `cluster` that runs a PostgresLauncher. Points
   // `topology` at their Unix sockets, which are reachable from outside their network namespaces.
-  PostgresPeer(dev::LocalCluster& cluster, const std::filesystem::path& bin_directory, Topology& topology);
+  // `settings` are further lines of postgresql.conf.
+  PostgresPeer(dev::LocalCluster& cluster, const std::filesystem::path& bin_directory,
+               const std::vector<std::string>& settings, Topology& topology);
   ~PostgresPeer();
 
  private:

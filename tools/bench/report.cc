@@ -61,6 +61,11 @@ double Phase::get_disk_bytes_per_command(const std::string& node) const {
       static_cast<double>(end.nodes.at(node).disk_written_bytes - begin.nodes.at(node).disk_written_bytes));
 }
 
+double Phase::get_disk_read_bytes_per_command(const std::string& node) const {
+  return divide_by_commands(
+      static_cast<double>(end.nodes.at(node).disk_read_bytes - begin.nodes.at(node).disk_read_bytes));
+}
+
 void analyze_phase(Phase& phase, const Topology& topology, const std::deque<History>& histories,
                    const AcknowledgementTimes& acknowledgement_times,
                    const std::vector<JobSample>& job_samples) {

@@ -41,7 +41,8 @@ struct Phase {
   double divide_by_commands(double total) const;
   double get_link_bytes_per_command() const;
   double get_cpu_us_per_command(const std::string& node) const;
-  double get_disk_bytes_per_command(const std::string& node) const;
+  double get_disk_bytes_per_command(const std::string& node) const;  // Written.
+  double get_disk_read_bytes_per_command(const std::string& node) const;
 
   // In cores.
   double get_generator_cores() const {

@@ -35,6 +35,7 @@ json::object convert_nodes(const Phase& phase) {
   for (const auto& [name, usage] : phase.end.nodes) {
     nodes[name] = {{"cpu_us_per_command", phase.get_cpu_us_per_command(name)},
                    {"disk_bytes_per_command", phase.get_disk_bytes_per_command(name)},
+                   {"disk_read_bytes_per_command", phase.get_disk_read_bytes_per_command(name)},
                    {"resident_bytes", usage.resident_bytes},
                    {"peak_resident_bytes", usage.peak_resident_bytes}};
   }
@@ -44,6 +45,7 @@ json::object convert_nodes(const Phase& phase) {
 json::object to_json(const Phase& phase) {
   const node::Status* master = phase.end.status.find_master();
   return {{"name", phase.name},
+          {"is_measured", phase.is_printed},
           {"begin_s", to_seconds(phase.begin.time)},
           {"end_s", to_seconds(phase.end.time)},
           {"offered_per_s", phase.get_offered_rate()},

@@ -28,15 +28,17 @@ std::string format_nodes(const Phase& phase) {
   std::string names = fmt::format("  {:<26}", "node");
   std::string cpu = fmt::format("  {:<26}", "CPU µs a command");
   std::string disk = fmt::format("  {:<26}", "disk bytes a command");
+  std::string reads = fmt::format("  {:<26}", "disk bytes read a command");
   std::string memory = fmt::format("  {:<26}", "peak RSS, MiB");
   for (const auto& [name, usage] : phase.end.nodes) {
     names += fmt::format("{:>9}", name);
     cpu += fmt::format("{:9.1f}", phase.get_cpu_us_per_command(name));
     disk += fmt::format("{:9.0f}", phase.get_disk_bytes_per_command(name));
+    reads += fmt::format("{:9.0f}", phase.get_disk_read_bytes_per_command(name));
     memory += fmt::format("{:9}", usage.peak_resident_bytes / kMiB);
   }
-  return fmt::format("{}\n{}\n{}\n{}\n  between sites: {:.0f} bytes a command\n", names, cpu, disk, memory,
-                     phase.get_link_bytes_per_command());
+  return fmt::format("{}\n{}\n{}\n{}\n{}\n  between sites: {:.0f} bytes a command\n", names, cpu, disk, reads,
+                     memory, phase.get_link_bytes_per_command());
 }
 
 std::string format_phase(const Phase& phase) {

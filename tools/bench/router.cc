@@ -22,7 +22,6 @@ constexpr Micros kOutageThreshold = 50 * kMillisecond;
 constexpr Micros kScanInterval = kSecond;
 
 constexpr size_t kDefaultWriteConnectionCount = 8;
-constexpr size_t kBarrierConnectionCount = 16;
 
 // A read has a connection to itself. The pools hold the reads that arrive in these times.
 constexpr double kLinearizableReadSeconds = 0.12;
@@ -30,7 +29,8 @@ constexpr double kSessionReadSeconds = 0.01;
 constexpr double kMaxRateForReadPools = 160'000;  // Bounds the number of sockets.
 
 // `pool_count` is the number of pools, over all threads, that share the load of their own sites.
-PoolOptionsByChannel size_pools(const LoadState& state, size_t pool_count, bool is_own_site) {
+PoolOptionsByChannel size_pools(const LoadState& state, size_t pool_count, bool is_own_site,
+                                bool takes_writes) {
   const LoadOptions& options = state.options;
   const double reads_per_second = std::min(options.max_rate, kMaxRateForReadPools) * options.reads_per_write /
                                   2 / static_cast<double>(pool_count);
@@ -42,10 +42,11 @@ PoolOptionsByChannel size_pools(const LoadState& state, size_t pool_count, bool 
   if (is_own_site && options.write_connection_count) {
     writes = {(*options.write_connection_count + pool_count - 1) / pool_count, options.max_write_depth};
   }
+  if (!takes_writes) writes = {};
   return {writes, options.low_priority_fraction > 0 ? writes : PoolOptions{},
           PoolOptions{size_read_pool(kLinearizableReadSeconds)},
           PoolOptions{size_read_pool(kSessionReadSeconds)},
-          PoolOptions{state.schema.barrier_statement ? kBarrierConnectionCount : 0}};
+          PoolOptions{state.schema.barrier_statement ? Router::kBarrierConnectionCount : 0}};
 }
 
 }  // namespace
@@ -63,11 +64,12 @@ Router::Router(LoadState& state, const std::string& site, size_t threads_per_sit
     const Micros round_trip = topology.get_round_trip(site, node.site);
     all_node_indexes_.push_back(static_cast<uint16_t>(nodes_.size()));
     by_distance[{node.site != site, round_trip}].push_back(all_node_indexes_.back());
-    nodes_.push_back({.name = node.name,
-                      .client = std::make_unique<NodeClient>(topology, node, all_node_indexes_.back(),
-                                                             size_pools(state, pool_count, node.site == site),
-                                                             epoll_descriptor_, handler),
-                      .added_latency = topology.adds_remote_round_trips ? round_trip : 0});
+    nodes_.push_back(
+        {.name = node.name,
+         .client = std::make_unique<NodeClient>(
+             topology, node, all_node_indexes_.back(),
+             size_pools(state, pool_count, node.site == site, node.is_voter), epoll_descriptor_, handler),
+         .added_latency = topology.adds_remote_round_trips ? round_trip : 0});
   }
   for (auto& [distance, node_indexes] : by_distance)
     node_indexes_by_distance_.push_back(std::move(node_indexes));

@@ -5,6 +5,7 @@
 #include "base/sqlstate.h"
 #include "tools/bench/final_check.h"
 #include "tools/bench/preload.h"
+#include "tools/bench/request_id_preload.h"
 
 namespace quorate::bench {
 namespace {
@@ -24,7 +25,7 @@ void configure_clients(const Topology& topology, LoadOptions& load) {
     const bool is_synchronous = topology.engine == Engine::kPostgresSynchronous;
     load.client_sites.resize(1);
     load.reads_per_write = 0;
-    load.write_connection_count = load.write_connection_count.value_or(is_synchronous ? 600 : 48);
+    load.write_connection_count = load.write_connection_count.value_or(is_synchronous ? 600 : 24);
     if (is_synchronous) load.max_write_depth = 1;
   }
   if (load.only_site && std::ranges::count(load.client_sites, *load.only_site) == 0) {
@@ -75,11 +76,21 @@ void Run::prepare_database() {
     wait_for_marker(client, "prepared");
     return;
   }
+  if (options_.preloaded_request_id_count > 0) {
+    if (!is_local() || get_topology().engine != Engine::kQuorate) {
+      throw std::runtime_error("--preload-request-ids needs a new local cluster with --engine quorate");
+    }
+    fmt::print(stderr, "Preloading {} request IDs\n", options_.preloaded_request_id_count);
+    preload_request_ids(get_cluster(), load.seed, options_.preloaded_request_id_count);
+  }
   create_schema(get_topology(), schema_, options_.drops_tables);
   job_workers_ = start_job_workers(get_topology(), schema_, violations_);
   if (options_.preloaded_user_count > 0) {
     fmt::print(stderr, "Preloading {} users\n", load.user_count);
+    const TimePoint start_time = Clock::now();
     preloaded_ = preload_users(get_topology(), load.seed, load.user_count);
+    fmt::print(stderr, "Preloaded {} receipts in {} s\n", preloaded_->writes.size(),
+               (Clock::now() - start_time) / std::chrono::seconds(1));
   }
   write_marker(client, "prepared");
 }

@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "base/heap_reserve.h"
 #include "tools/bench/deployment.h"
 #include "tools/bench/load.h"
 #include "tools/bench/monitor.h"
@@ -19,6 +20,7 @@ struct RunOptions {
   std::optional<int64_t> job_count;
   size_t trial_count = 20;
   uint32_t preloaded_user_count = 0;
+  uint64_t preloaded_request_id_count = 0;
   bool drops_tables = false;
 };
 
@@ -34,6 +36,7 @@ class Run {
   const RunOptions& get_options() const { return options_; }
   const Topology& get_topology() const { return deployment_.get_topology(); }
   dev::LocalCluster& get_cluster() { return *deployment_.get_local_cluster(); }  // Only if it is local.
+  bool is_local() const { return options_.deployment.is_local(); }
   Load& get_load() { return *load_; }
   ClusterStatus get_status() const { return monitor_->get_status(); }
   const NodeConfig& wait_for_master() const;
@@ -67,6 +70,7 @@ class Run {
   Violations violations_;
   std::optional<History> preloaded_;
   std::vector<std::unique_ptr<PeriodicTask>> job_workers_;
+  HeapReserve heap_reserve_{64 * kMiB};  // Starts a thread, so it follows deployment_.
   std::optional<Load> load_;
   std::optional<Monitor> monitor_;
   Report report_;

@@ -63,7 +63,7 @@ constexpr const char* kPostgresAddReceipt = R"(CREATE FUNCTION add_receipt(bigin
 DECLARE job_id bigint;
 BEGIN
   PERFORM pg_advisory_xact_lock(hashtextextended($8, 0));
-  SELECT result INTO job_id FROM requests WHERE id = $8;
+  SELECT result INTO job_id FROM requests WHERE id = $8::uuid;
   IF FOUND THEN RETURN job_id; END IF;
   INSERT INTO receipts (user_id, receipt_id, spent_on, merchant, category, amount_cents, note)
     VALUES ($1, $2, $3, $4, $5, $6, $7);
@@ -71,7 +71,7 @@ BEGIN
     DO UPDATE SET receipt_count = account.receipt_count + 1, total_cents = account.total_cents + $6;
   SELECT id INTO job_id FROM jobs WHERE user_id = $1;
   IF NOT FOUND THEN INSERT INTO jobs (user_id) VALUES ($1) RETURNING id INTO job_id; END IF;
-  INSERT INTO requests VALUES ($8, job_id);
+  INSERT INTO requests VALUES ($8::uuid, job_id);
   RETURN job_id;
 END $$)";
 
@@ -94,7 +94,7 @@ BEGIN
 END $$)";
 
 constexpr std::array kPostgresStatements = {
-    "CREATE TABLE requests (id text COLLATE \"C\" PRIMARY KEY, result bigint NOT NULL)",
+    "CREATE TABLE requests (id uuid PRIMARY KEY, result bigint NOT NULL)",
     "CREATE TABLE jobs (id bigserial PRIMARY KEY, user_id bigint NOT NULL UNIQUE, "
     "enqueued_at timestamptz NOT NULL DEFAULT now())",
     "CREATE VIEW quorate_jobs AS SELECT id, 'pending' AS state, NULL AS error FROM jobs",

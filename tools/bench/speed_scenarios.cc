@@ -1,7 +1,10 @@
+#include <fcntl.h>
+
 #include <algorithm>
 
 #include "tools/bench/peak_search.h"
 #include "tools/bench/preload.h"
+#include "tools/bench/read_capacity.h"
 #include "tools/bench/scenario.h"
 
 namespace quorate::bench {
@@ -13,6 +16,11 @@ void play_burst(Run& run) {
   const Phase& burst = run.hold_phase("burst", run.get_rate(), run.get_seconds(60));
   run.finish();
   expect_burst_targets(run, burst);
+}
+
+void play_idle(Run& run) {
+  run.hold_transition("", 0, run.get_seconds(3600));
+  run.finish();
 }
 
 void configure_peak(RunOptions& options) {
@@ -32,8 +40,27 @@ void configure_large(RunOptions& options) {
       static_cast<uint32_t>(10 * memory_bytes / (kPreloadedReceiptsPerUser * kBytesPerReceipt) + 1);
 }
 
+// Files may appear and disappear meanwhile.
+void evict_from_page_cache(const std::filesystem::path& directory) {
+  std::error_code error;
+  for (std::filesystem::recursive_directory_iterator entry(directory, error), end; !error && entry != end;
+       entry.increment(error)) {
+    const int descriptor = open(entry->path().c_str(), O_RDONLY | O_CLOEXEC);
+    if (descriptor < 0) continue;
+    posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED);
+    close(descriptor);
+  }
+}
+
 void play_large(Run& run) {
+  // Pages and the log use direct I/O, but the record store reads through the kernel's page cache.
+  std::optional<PeriodicTask> eviction;
+  if (run.is_local()) {
+    eviction.emplace("bench-evict", std::chrono::milliseconds(100),
+                     [&] { evict_from_page_cache(run.get_cluster().get_directory()); });
+  }
   const Phase& large = run.hold_phase("large", run.get_rate(), run.get_seconds(600));
+  eviction.reset();
   run.finish();
   expect_full_goodput(run, large);
   expect_headline_p99(run, large, 25);
@@ -79,6 +106,13 @@ void play_lossy(Run& run) {
                                                               {{{"0.1% loss", 0.001}, {"1% loss", 0.01}}});
   expect_headline_p99(run, *light, 20);
   expect_headline_p99(run, *heavy, 50);
+  for (const auto& [phase, margin_ms] : {std::pair(light, 10), std::pair(heavy, 40)}) {
+    for (const auto& [site, floor_ms] : phase->floors_ms) {
+      if (site == phase->master_site) continue;
+      run.expect_at_most(fmt::format("{}: commit p99 in site {}", phase->name, site),
+                         phase->statistics.sites.at(site).commit.p99_ms, floor_ms + margin_ms, "ms");
+    }
+  }
 }
 
 void play_narrow(Run& run) {
@@ -97,6 +131,18 @@ void configure_replicas(RunOptions& options) {
   for (dev::SiteLayout& site : local.sites) site.non_voter_count = 24 / local.sites.size();
 }
 
+// Returns the reads a second of the voters, and of all nodes.
+std::pair<double, double> compare_read_rates(Run& run) {
+  const auto duration =
+      std::chrono::duration_cast<Duration>(std::chrono::duration<double>(run.get_seconds(30) / 3));
+  const std::vector<NodeConfig>& nodes = run.get_topology().config.nodes;
+  std::vector<NodeConfig> voters;
+  std::ranges::copy_if(nodes, std::back_inserter(voters), &NodeConfig::is_voter);
+  const double voter_rate =
+      measure_read_rate(run.get_load().get_state(), run.get_cluster(), voters, duration);
+  return {voter_rate, measure_read_rate(run.get_load().get_state(), run.get_cluster(), nodes, duration)};
+}
+
 void play_replicas(Run& run) {
   const auto apply_to_replicas = [&](void (dev::LocalCluster::*action)(const std::string&)) {
     for (const NodeConfig& node : run.get_topology().config.nodes) {
@@ -110,10 +156,21 @@ void play_replicas(Run& run) {
   const Phase& voters = run.hold_phase("voters only", run.get_rate(), run.get_seconds(30));
   run.hold_transition("start replicas", 0, 0);
   apply_to_replicas(&dev::LocalCluster::start);
+  run.get_cluster().wait_until_healthy("all", std::chrono::minutes(10));
+  run.hold_transition("read rates", 0, 0);
+  const auto [voter_read_rate, read_rate] = compare_read_rates(run);
   run.finish();
+  const std::vector<NodeConfig>& nodes = run.get_topology().config.nodes;
+  const size_t voter_count = std::ranges::count(nodes, true, &NodeConfig::is_voter);
+  const double core_ratio = static_cast<double>(count_node_cores(nodes.size())) /
+                            static_cast<double>(count_node_cores(voter_count));
+  run.expect_at_least(
+      fmt::format("read rate of {} nodes ({} voters: {:.0f}/s)", nodes.size(), voter_count, voter_read_rate),
+      read_rate, voter_read_rate * core_ratio / 2, "/s");
   expect_headline_p99(run, all, 1.1 * voters.get_headline_latency().p99_ms);
+  // The margin is for pings, whose rate does not depend on the load.
   run.expect_at_most(all.name + ": bytes a command between sites", all.get_link_bytes_per_command(),
-                     voters.get_link_bytes_per_command(), "bytes");
+                     1.02 * voters.get_link_bytes_per_command(), "bytes");
 }
 
 }  // namespace
@@ -132,6 +189,7 @@ std::vector<Scenario> get_speed_scenarios() {
        }},
       {"large", "burst on preloaded data of 10 times a node's memory", kAnyEngine, play_large,
        configure_large},
+      {"idle", "Hold the cluster and its schema for other clients", kAnyEngine, play_idle},
       {"lossy", "0.1% and 1% packet loss between sites", kLocalQuorate, play_lossy},
       {"narrow", "100 and 20 Mbit/s between sites", kLocalQuorate, play_narrow},
       {"replicas", "With and without 24 nodes that do not vote", kLocalQuorate, play_replicas,

@@ -48,6 +48,7 @@ std::optional<ProcessUsage> read_process_usage(pid_t process_id) {
   ProcessUsage usage{
       .cpu_seconds = sum_tick_seconds(split_fields(stat.substr(stat.rfind(')') + 1)), {11, 12, 13, 14}),
       .disk_written_bytes = read_labelled_number(directory + "io", "write_bytes:"),
+      .disk_read_bytes = read_labelled_number(directory + "io", "read_bytes:"),
       .resident_bytes = read_labelled_number(directory + "status", "VmRSS:") * kKiB,
       .peak_resident_bytes = read_labelled_number(directory + "status", "VmHWM:") * kKiB};
   for (const std::string& child :
@@ -55,6 +56,7 @@ std::optional<ProcessUsage> read_process_usage(pid_t process_id) {
     const ProcessUsage child_usage = read_process_usage(std::stoi(child)).value_or(ProcessUsage{});
     usage.cpu_seconds += child_usage.cpu_seconds;
     usage.disk_written_bytes += child_usage.disk_written_bytes;
+    usage.disk_read_bytes += child_usage.disk_read_bytes;
   }
   return usage;
 }

@@ -11,6 +11,7 @@ namespace quorate::bench {
 struct ProcessUsage {
   double cpu_seconds = 0;           // With all descendants.
   uint64_t disk_written_bytes = 0;  // With all descendants.
+  uint64_t disk_read_bytes = 0;     // With all descendants.
   uint64_t resident_bytes = 0;
   uint64_t peak_resident_bytes = 0;
 };
