@@ -57,6 +57,8 @@ TEST_F(TranslationTest, RefusesColumnTypesThatWouldGetNumericAffinity) {
     EXPECT_EQ(run(fmt::format("CREATE TABLE t (a {})", type)), "0A000") << type;
   expect_results({{"CREATE TABLE t (a ANY) STRICT", "CREATE TABLE"},
                   {"INSERT INTO t VALUES ('007') RETURNING a", "007"},
+                  {"CREATE VIEW v AS SELECT TIME '9:30' AS at, mod(7, 4) AS rest", "CREATE VIEW"},
+                  {"SELECT * FROM v WHERE at = '0930'", "09:30:00|3"},
                   {"SELECT '25:00'::time", "22008"},
                   {"SELECT TIME '09:30' + 1", "42883"}});
 }

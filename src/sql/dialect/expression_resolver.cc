@@ -19,9 +19,9 @@ std::span<Expression> get_row_fields(Expression& expression) {
 
 }  // namespace
 
-Resolver::Resolver(std::string_view text, ResolverContext& context)
+Resolver::Resolver(std::string_view text, ResolverContext& context, Revision revision)
     : context_(context),
-      cursor_(text, context.revision),
+      cursor_(text, revision),
       rewriter_(cursor_),
       parser_(cursor_, rewriter_),
       coercer_(cursor_, rewriter_, context.parameters) {}

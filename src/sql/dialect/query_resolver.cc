@@ -162,7 +162,8 @@ ResolvedColumns Resolver::get_columns(const Table& table) {
   // The empty entry ends the recursion of a circular view, which SQLite reports.
   if (const auto [entry, is_new] = context_.view_columns.try_emplace(table.name); !is_new)
     return entry->second;
-  const auto view_resolver = std::make_unique<Resolver>(table.view_sql, context_);
+  // The stored text has had the changes of its own revision, and must get no later ones.
+  const auto view_resolver = std::make_unique<Resolver>(table.view_sql, context_, Revision::k1);
   view_resolver->cursor_.accept_sequence({"CREATE", "VIEW"});
   columns = view_resolver->translate_create_view();
   columns.resize(table.columns.size());

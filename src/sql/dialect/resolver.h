@@ -28,7 +28,8 @@ struct ResolverContext {
 class Resolver {
  public:
   // `text` and `context` must outlive the resolver.
-  Resolver(std::string_view text, ResolverContext& context);
+  Resolver(std::string_view text, ResolverContext& context) : Resolver(text, context, context.revision) {}
+  Resolver(std::string_view text, ResolverContext& context, Revision revision);
 
   // Each translates the whole statement. The first returns the result columns.
   ResolvedColumns translate_data_statement();
