@@ -46,6 +46,8 @@ asserts. Two rounds would do if a client retried with its other key, but a real 
 | Stop all, upgrade from 044ddde, start all | 4.8 s until all six served, at 3,000 commands a second, with right answers. |
 | Restart six nodes in turn | 19 s in all, under the same load. |
 | One node on a full tmpfs | It restarted every 2 s. It served 7.6 s after space was freed. |
+| All nodes on one full tmpfs | No master until space was freed. All 45 acknowledged rows of 4 MB were on every node. |
+| A new certificate authority | psql verified all three nodes after each restart. |
 | Sites a and b killed under load; backup of c1, restore on six nodes | 6.3 s for 137 MiB. The backup held 87 entries above the survivors' commit index. |
 
 In the last trial the four lost nodes then returned, and formed the old cluster again: nothing inside a cluster can prevent that. So the

@@ -73,7 +73,7 @@ function extendCharts(sample) {
   const entryCount = getMaximum(sample, "quorate_commit_index") - getMaximum(previous, "quorate_commit_index");
 
   rateChart.addPoint(sample.timeS, {
-    "writes": getRate("quorate_client_writes_total"),
+    "writes, with refused": getRate("quorate_client_writes_total"),
     "reads": getRate("quorate_reads_total"),
     "commits, with jobs": Math.max(entryCount, 0) / intervalS,
     "conflicts": getRate("quorate_conflicts_total"),
