@@ -11,15 +11,20 @@ namespace quorate {
 namespace {
 
 constexpr size_t kChunkBytes = 2 * kMiB;  // One huge page.
+constexpr uintptr_t kKernelPageBytes = 4096;
 constexpr Duration kRefillInterval = std::chrono::milliseconds(20);
 
 // The allocator prefers resident memory, so the chunks are mostly those of the previous call. They are
 // freed before the slow step, which changes no contents, so that other threads can have them meanwhile.
+// The chunks are not aligned: jemalloc can miss free aligned memory, and every refill then grows the heap.
 void refill_reserve(size_t reserve_bytes) {
   std::vector<void*> chunks(reserve_bytes / kChunkBytes);
-  for (void*& chunk : chunks) chunk = std::aligned_alloc(kChunkBytes, kChunkBytes);
+  for (void*& chunk : chunks) chunk = std::malloc(kChunkBytes);
   for (void* chunk : chunks) std::free(chunk);
-  for (void* chunk : chunks) madvise(chunk, kChunkBytes, MADV_POPULATE_WRITE);
+  for (void* chunk : chunks) {
+    madvise(static_cast<char*>(chunk) - reinterpret_cast<uintptr_t>(chunk) % kKernelPageBytes, kChunkBytes,
+            MADV_POPULATE_WRITE);
+  }
 }
 
 }  // namespace
