@@ -106,3 +106,28 @@ The last bug changed no result, probably because the dependency in each entry al
 demanded more than is promised. It now allows exactly that code and message for commands that write nothing. Two new planted
 violations show that any other 40001 for a read, and this one for a single-statement write, still fail. The run was not repeated,
 and nobody else has reviewed the change yet.
+
+## A second reading of three edits to the cluster tests
+
+By a reader who wrote none of them. Is each test as strict as before its edit?
+
+| edit | verdict | now |
+| --- | --- | --- |
+| Bulk writes retried with request IDs | Stricter on duplicates, but looser on errors: any number of broken connections, 40003 and 57P03 passed, where one had failed the test. A master change gives delay, not 40003, so the stated reason no longer holds. | One node, and no retry except after 53000, which is a promised answer under load. The checks for duplicates stay. |
+| The determinism test accepted SQLSTATE class 55 too | Looser, and the commit's message did not say so. The one statement that needs it, `last_insert_rowid()` before any insert, rightly gets 55000. | Each statement names its one SQLSTATE. |
+| The same test compared terms, and now searches the logs for divergence | Stricter for a follower that diverges, which changes no term. Looser for a master that restarts itself. | It also fails if any node restarts. |
+| The placement test moved the master once instead of twice | Stricter in one way: the old test passed without any move if the master started in b and went to c. But it lost the move to a link that becomes faster, and the move after a move. | Two moves, both forced. |
+
+## Known failures of other systems
+
+Each of the 26 situations that this system must survive was traced to a test; docs/fault-tests.md has the table. Five had none that could fail:
+
+| situation | what was wrong | the new test fails if |
+| --- | --- | --- |
+| A follower receives faster than it executes | simulated only | the window of unvoted bytes is 1 GiB: peaks of 430 to 871 MiB, against a limit of 256 |
+| A slow read spans checkpoints | It wrote 2 MB, and spanned none. | readers are never cancelled: the read ran into its own time limit |
+| An I/O error while executing | The damage was found at start-up, before any execution. | not planted; it asserts that the node is healthy until the write, and then stops |
+| SIGKILL during a checkpoint | left to chance end to end | not planted; `CheckpointTest` covers every operation |
+| A cancel while the votes are outstanding | It accepted 57014, since the write might not have been sent, and read nothing meanwhile. | not planted; the write has provably been sent |
+
+The `ANALYZE` test did not check that the plan had changed. It does now.
