@@ -24,7 +24,7 @@ namespace fs = std::filesystem;
 constexpr size_t kDefaultBytesPerSecond = 100 * kMiB;
 constexpr size_t kMinBytesPerSecond = kMiB;
 constexpr Duration kArchiveInterval = std::chrono::seconds(1);
-constexpr int kLowestPriority = 19;
+constexpr int kNiceValue = 10;
 
 struct Options {
   fs::path config_path;
@@ -38,7 +38,7 @@ struct Options {
 // Files are private, and a node on the same machine gets the CPU first.
 void prepare_process() {
   umask(S_IRWXG | S_IRWXO);
-  setpriority(PRIO_PROCESS, 0, kLowestPriority);
+  setpriority(PRIO_PROCESS, 0, kNiceValue);
   spdlog::set_default_logger(spdlog::stderr_logger_mt("command"));
   spdlog::set_pattern("%l: %v");
   spdlog::set_level(spdlog::level::warn);

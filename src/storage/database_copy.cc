@@ -10,6 +10,9 @@ namespace quorate::storage {
 namespace {
 
 constexpr const char* kProgressFileName = "copy_progress";
+// Saving the progress costs two flushes. A resumed copy repeats up to this many chunks.
+constexpr uint64_t kChunksPerProgressWrite = 16;
+static_assert(kChunksPerProgressWrite < DatabaseCopySource::kWindowChunkCount / 2);
 
 uint64_t make_copy_id() {
   std::random_device device;
@@ -129,11 +132,15 @@ bool DatabaseCopyTarget::write_chunk(const DatabaseChunk& chunk) {
 
 void DatabaseCopyTarget::write_pages(std::string_view pages) {
   const std::vector<PageTrailer> trailers = verify_pages(pages);
+  const uint32_t saved_checkpoint_number = progress_.max_checkpoint_number;
   for (const PageTrailer& trailer : trailers) {
     progress_.max_checkpoint_number = std::max(progress_.max_checkpoint_number, trailer.checkpoint_number);
   }
   // Saved first, so that it covers pages that are partly written. A resumed copy repeats this chunk.
-  write_progress();
+  if (progress_.max_checkpoint_number > saved_checkpoint_number ||
+      progress_.next_sequence_number % kChunksPerProgressWrite == 0) {
+    write_progress();
+  }
   for (size_t index = 0; index < trailers.size(); ++index) {
     std::ranges::copy(get_page(pages, index), writer_->add_page(trailers[index].number).begin());
   }
