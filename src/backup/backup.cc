@@ -23,7 +23,7 @@ void copy_running_node(const ClusterConfig& config, const std::string& node_name
 
   report_step("copying node {}", source.name);
   NodeCopy copy(cluster, source, directory, min_index, max_bytes_per_second);
-  copy.roll_forward(copy.get_first_consistent_index());
+  copy.roll_forward(copy.get_replica().get_first_consistent_index());
 }
 
 void replay_whole_log(const storage::Log& log, OfflineReplica& replica) {
@@ -40,7 +40,9 @@ void copy_stopped_node(const node::DataDirectory& data_directory, const fs::path
   const storage::Log log(data_directory.get_file_system(), data_directory.get_log_path());
   if (log.has_lost_batches()) report_step("warning: the log is damaged after index {}", log.get_end().index);
   report_step("copying {}", data_directory.get_state_path().string());
-  fs::copy(data_directory.get_state_path(), directory, fs::copy_options::recursive);
+  for (const char* name : {execution::kPagesDirectoryName, execution::kRecordsDirectoryName}) {
+    fs::copy(data_directory.get_state_path() / name, directory / name);
+  }
   OfflineReplica replica(directory);
   try {
     if (node::has_position(log, replica.get_position())) replay_whole_log(log, replica);

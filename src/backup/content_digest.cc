@@ -57,14 +57,18 @@ std::string_view describe_record_kind(char kind) {
   }
 }
 
-void hash_records(const storage::RecordReader& reader, PartHashers& parts) {
+void hash_records(const storage::RecordReader& reader, int64_t request_horizon_ms, PartHashers& parts) {
   for (char kind = '!'; kind <= '~'; ++kind) {
+    const std::string part(describe_record_kind(kind));
     const std::string end(1, static_cast<char>(kind + 1));
     for (std::string begin(1, kind);;) {
       const std::vector<storage::Record> records = reader.scan_records(begin, end, kRecordsPerScan);
       if (records.empty()) break;
-      PartHasher& part = parts[std::string(describe_record_kind(kind))];
-      for (const storage::Record& record : records) part.add_item(record);
+      for (const storage::Record& record : records) {
+        const auto time_ms =
+            kind == sql::kRequestKind ? sql::parse_request_time_ms(record.key) : std::nullopt;
+        if (!time_ms || *time_ms >= request_horizon_ms) parts[part].add_item(record);
+      }
       begin = records.back().key + '\0';
     }
   }
@@ -91,13 +95,13 @@ void list_part_differences(const std::string& part, const NodesByVersion& versio
 }  // namespace
 
 ContentDigest compute_content_digest(const std::filesystem::path& state_directory,
-                                     const storage::RecordReader& records) {
+                                     const storage::RecordReader& records, int64_t request_horizon_ms) {
   const SqliteDatabase database = open_checkpoint(state_directory);
   if (const auto damage = database.find_damage(/*checks_indexes=*/true))
     throw CorruptionError("its database is damaged: " + *damage);
   PartHashers parts;
   hash_tables(database, parts);
-  hash_records(records, parts);
+  hash_records(records, request_horizon_ms, parts);
   ContentDigest digest;
   for (auto& [part, hasher] : parts) digest.emplace(part, hasher.take_digest());
   return digest;

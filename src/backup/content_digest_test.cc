@@ -5,6 +5,7 @@
 #include "backup/sqlite_database.h"
 #include "base/temporary_directory.h"
 #include "execution/replica.h"
+#include "sql/request_record.h"
 
 namespace quorate::backup {
 namespace {
@@ -14,7 +15,8 @@ using testing::IsEmpty;
 using testing::StartsWith;
 
 ContentDigest compute_digest(const std::vector<std::string>& statements,
-                             const std::vector<storage::RecordWrite>& records = {}) {
+                             const std::vector<storage::RecordWrite>& records = {},
+                             int64_t request_horizon_ms = 0) {
   const TemporaryDirectory directory;
   const std::filesystem::path pages_path = directory.get_path() / execution::kPagesDirectoryName;
   std::filesystem::create_directory(pages_path);
@@ -23,7 +25,7 @@ ContentDigest compute_digest(const std::vector<std::string>& statements,
   for (const std::string& statement : statements) database.run_query(statement);
   storage::RecordStore store(directory.get_path() / execution::kRecordsDirectoryName, 16 * kMiB);
   store.apply(Index{1}, records);
-  return compute_content_digest(directory.get_path(), store);
+  return compute_content_digest(directory.get_path(), store, request_horizon_ms);
 }
 
 TEST(ContentDigestTest, DoesNotDependOnPages) {
@@ -52,6 +54,14 @@ TEST(ContentDigestTest, CoversRecordsPastTheFirstScan) {
     EXPECT_THAT(list_differences({{"a1", original}, {"b1", compute_digest({}, records)}, {"c1", original}}),
                 ElementsAre(StartsWith(fmt::format("node b1 differs in {}", part))));
   }
+}
+
+TEST(ContentDigestTest, SkipsExpiredRequestIds) {
+  constexpr int64_t kRequestTimeMs = 0x019000000000;
+  const storage::RecordWrite record{sql::make_request_key("admin", "01900000-0000-7000-8000-000000000000"),
+                                    "value"};
+  EXPECT_EQ(compute_digest({}, {record}, kRequestTimeMs + 1), compute_digest({}));
+  EXPECT_NE(compute_digest({}, {record}, kRequestTimeMs), compute_digest({}));
 }
 
 TEST(ContentDigestTest, ListsAllNodesWithoutAMostCommonVersion) {

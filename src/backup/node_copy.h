@@ -13,10 +13,9 @@ class NodeCopy {
   NodeCopy(ClusterClient& cluster, const Source& source, const std::filesystem::path& directory,
            Index min_index, size_t max_bytes_per_second);
 
-  Index get_first_consistent_index() { return replica_->get_first_consistent_index(); }
+  OfflineReplica& get_replica() { return *replica_; }
   // Brings the files to exactly `index`, which is committed, ends a batch and is consistent.
   void roll_forward(Index index);
-  const storage::RecordReader& get_records() { return replica_->get_records(); }
 
  private:
   const std::string node_name_;

@@ -29,7 +29,6 @@ void OfflineReplica::replay_batch(Batch batch) {
   poll_until([this] { return engine_.get_queued_bytes() < kMaxQueuedBytes; });
   position_ = {batch.last_index, batch.term};
   engine_.replay(std::move(batch));
-  engine_.get_replica().set_commit_index(position_.index);
 }
 
 void OfflineReplica::finish_replay() {
@@ -42,6 +41,8 @@ void OfflineReplica::write_checkpoint() {
     throw CorruptionError(fmt::format("the log ends at index {}, before the records at index {}",
                                       position_.index, get_first_consistent_index()));
   }
+  // Stops announced work, whose snapshot would delay the checkpoint without limit.
+  engine_.discard_after(position_.index);
   execution::Checkpointer& checkpointer = engine_.get_replica().get_checkpointer();
   poll_until([&] {
     checkpointer.request_checkpoint();
@@ -55,6 +56,7 @@ void OfflineReplica::poll_until(absl::FunctionRef<bool()> is_done) {
     for (const Engine::Event& event : engine_.take_events()) {
       if (const auto* replayed = std::get_if<Engine::Replayed>(&event)) {
         replayed_position_ = {replayed->batch.last_index, replayed->batch.term};
+        engine_.get_replica().set_commit_index(replayed_position_.index);
         progress_.report_progress("replayed the log to index {}", replayed_position_.index);
       } else if (const auto* refusal = std::get_if<execution::Replayer::Refusal>(&event)) {
         position_ = replayed_position_;

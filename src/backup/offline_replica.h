@@ -21,6 +21,9 @@ class OfflineReplica {
   // A copy's records may be ahead of its pages. The state is consistent from this index on.
   Index get_first_consistent_index() { return engine_.get_replica().get_first_consistent_index(); }
   const storage::RecordReader& get_records() { return engine_.get_replica().get_record_store(); }
+  int64_t read_request_horizon_ms() {
+    return engine_.get_replica().get_records().read_stored_request_horizon_ms();
+  }
 
   // `batch` must follow get_position. Blocks while many batches are queued. Throws ReplayError, after which
   // get_position is the end of the last batch that was reproduced.

@@ -42,13 +42,15 @@ Verification verify_nodes(const ClusterConfig& config, const std::set<std::strin
                                       result.index, max_bytes_per_second);
   });
   for (const auto& [name, copy] : copies)
-    result.index = std::max(result.index, copy->get_first_consistent_index());
+    result.index = std::max(result.index, copy->get_replica().get_first_consistent_index());
 
   report_step("comparing the copies at index {}", result.index);
   result.digests = run_for_each_node(names, result.problems, [&](const std::string& name) {
     NodeCopy& copy = *copies.at(name);
     copy.roll_forward(result.index);
-    return compute_content_digest(scratch.get_path() / name, copy.get_records());
+    OfflineReplica& replica = copy.get_replica();
+    return compute_content_digest(scratch.get_path() / name, replica.get_records(),
+                                  replica.read_request_horizon_ms());
   });
   std::ranges::move(list_differences(result.digests), std::back_inserter(result.problems));
   return result;

@@ -1,6 +1,7 @@
 """`quorate archive`, and restores up to a commit index or a time."""
 
 import datetime
+import os
 import shutil
 from types import SimpleNamespace
 
@@ -134,3 +135,21 @@ def test_archiver_follows_the_cluster_through_failures(deploy, tmp_path):
             deployment.start_node(node)
             wait_until(node.is_healthy, "the node is back")
     assert restore_numbers(deploy, history, "--until-index", index) == 3
+
+
+def test_archiver_continues_after_the_log_was_trimmed(deploy, tmp_path):
+    deployment = deploy()
+    deployment.config_file.write_text('log_retention = "1MiB"\n' + deployment.config_file.read_text())
+    deployment.start_nodes()
+    [node] = deployment.nodes
+    archive = tmp_path / "archive"
+    node.query("CREATE TABLE numbers (value INTEGER); CREATE TABLE padding (bytes BLOB)")
+    with deployment.run_archiver(archive):
+        deployment.run_command("backup", "--output", tmp_path / "old")
+    for _ in range(20):
+        node.query("INSERT INTO padding VALUES (%b)", os.urandom(2**20))
+    deployment.run_command("backup", "--output", tmp_path / "new")  # Its checkpoint trims the log.
+    with deployment.run_archiver(archive):
+        node.query("INSERT INTO numbers VALUES (1)")
+    assert "has a gap" in get_refusal(deploy, SimpleNamespace(backup=tmp_path / "old", archive=archive))
+    assert restore_numbers(deploy, SimpleNamespace(backup=tmp_path / "new", archive=archive)) == 1

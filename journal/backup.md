@@ -1,0 +1,63 @@
+# Backups, restores and verification
+
+## A snapshot is not yet a backup
+
+The snapshot transfer gives pages at a checkpoint C and records at some index R >= C. A node closes that gap with the log before it serves. A restored
+cluster has no log to take it from, and would answer a retry as done while the row is missing.
+
+| option | verdict |
+| --- | --- |
+| Store the batches from C to R, and replay them at restore | The backup cannot be verified or exported as it is, and depends on the SQLite version. |
+| Export the records at exactly the checkpoint | Needs the apply thread to wait for a RocksDB flush. |
+| Fetch the batches, replay them in the client, and checkpoint | Chosen. The node only gains a request that reads its log. |
+
+The same offline engine then serves the restore to an index, the backup of a stopped node, and verification.
+
+A node serves its log only up to min(commit index, flushed index). Truncation is asynchronous, so above the flushed index the disk may still hold a deposed
+master's batches at indexes that have committed.
+
+## The new cluster's ID
+
+Each node is restored by itself, so nodes cannot agree on a random ID beforehand.
+
+| option | verdict |
+| --- | --- |
+| ID 0, as in a new cluster | A restored node adopts the old cluster's ID, and nodes from different backups at one index diverge silently. |
+| A hash of the backup | Two restores of one backup are one cluster, with conflicting logs. |
+| A token that the operator passes to each restore | One more thing to get wrong. |
+| Upper half a hash, lower half drawn by the first master | Chosen: four changed lines in consensus. |
+
+A restored disk stays *suspect*, so the cluster forms only with all voters, and a restore that replaces one node of a running cluster does not vote twice.
+
+## Verification
+
+A reader's snapshot is cancelled after it has delayed a checkpoint for 10 s, and a scan takes minutes.
+
+| option | verdict |
+| --- | --- |
+| Compare key ranges, each at its own index | Not one index. Needs a hook in the apply thread, and key ranges for every kind of table. |
+| Keep overwritten pages on disk for an old snapshot | New machinery in the page store, for a rare operation. |
+| Each node copies itself locally | Doubles each node's disk use, and runs a second engine within its memory limit. |
+| The client copies each node and rolls all copies forward to one index | Chosen. No new code on the nodes. It costs one copy of each node in network traffic and scratch space. |
+
+Request IDs before the request horizon are left out, because each node removes them at its own time.
+
+## Archiving
+
+A setting on the nodes would put an archive on each node's own disk, and leave the operator to merge them. `quorate archive` is a client instead: it is off
+unless it runs, lives on another machine, and follows any node. Batches carry no time, and adding one would change the log format, so each segment records
+between which two times its batches committed. A restore to a time refuses where that interval starts more than 5 s before the target.
+
+## Import and export
+
+Copying the source's pages cannot work: the page size, the reserved bytes and the stored definitions all differ. Sending the rows as commands fails on
+cyclic foreign keys, and rounds values silently. So definitions go through the executor, and rows go straight to SQLite
+on the page store, after a check that conversion changes no value.
+
+An export that only drops the users' table would keep verifiers in free pages, and its views would call `quorate_sum`. Rewriting those calls to `sum` gives
+0.30000000000000004 for 0.30, so such views are materialized.
+
+## Versions
+
+The hello had only the protocol and SQLite versions. When log payloads went to version 2, it still admitted a node that reads only version 1, which by its
+code would store the batch and then fail at every start. The hello now also holds the payload, page store and record store versions.
