@@ -72,8 +72,8 @@ void add_rate_option(CLI::App& command, Options& options) {
 }
 
 void print_backup(const backup::Manifest& manifest, const fs::path& directory) {
-  fmt::print("wrote a verified backup to {}: commit index {}, {}, {:.1f} MiB\n", directory.string(),
-             manifest.position.index, backup::format_time(manifest.time_us),
+  fmt::print("wrote a verified backup to {}: commit index {}, term {}, {}, {:.1f} MiB\n", directory.string(),
+             manifest.position.index, manifest.position.term, backup::format_time(manifest.time_us),
              static_cast<double>(manifest.get_total_bytes()) / kMiB);
 }
 

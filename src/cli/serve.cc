@@ -89,8 +89,9 @@ std::unique_ptr<node::Node> start_node(const ClusterConfig& config, const ServeO
   std::unique_ptr<node::Node> node;
   try {
     node = start_node(config, options, restarter);
-    const http::Server http_server(node_config, make_node_endpoints(config, *node, options.data_directory));
     pgwire::Server sql_server(config, node_config, node->get_database());
+    // Second, so that /health never succeeds before the SQL port listens.
+    const http::Server http_server(node_config, make_node_endpoints(config, *node, options.data_directory));
     publish_certificate_expiry(config);
     spdlog::info("node {} of cluster {} serves SQL on {} and HTTP on {}", node_config.name, config.name,
                  format_address(node_config.sql_address), format_address(node_config.http_address));
