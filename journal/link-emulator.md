@@ -53,3 +53,20 @@ Found by running without `CAP_NET_ADMIN`: `SIOCSIFTXQLEN` fails in a user namesp
 
 `PR_SET_PDEATHSIG` fires when the parent *thread* exits, and cannot remove a directory. Instead a helper process waits for the
 end of a socket. Each node sends its own process ID there before `execv`, so none can be missed.
+
+## Real-time priority instead of spinning
+
+Spinning needed 16 cores a site, so no three-site benchmark used it, and it is gone. A sleeping forwarder waited for a core like any other thread, twice for each packet. It now asks for `SCHED_FIFO`.
+
+Added one-way delay of 8-byte messages through `link_delay`, whose two ends ran at normal priority, on a shared machine:
+
+| load average | before: p50, p99 in ms | after |
+| --- | --- | --- |
+| 76 | 0.13, 0.63 | 0.14, 0.52 |
+| about 200, three runs | 0.84, 12.6; 0.42, 4.8; 0.31, 7.4 | 0.39, 6.1; 0.40, 6.9; 0.21, 7.5 |
+
+So the ends' own waits dominate, and the gain is small there. With datagram copies at 1% loss, where the old forwarders spun on the busy machine, p90 was 8.7 ms, and 0.7 ms in a later run with the new ones.
+The cost is that real-time threads have no timer slack, so fewer deliveries share a wake-up: 1.0 cores in `burst` instead of 0.8, and twice the CPU time on one nearly idle link.
+
+On a slow link each segment was its own delivery, which took 0.68 cores at 72 Mbit/s of 100. Segments of one offloaded packet are now delivered together for up to 400 µs of transmission.
+That delays no packet's last byte.

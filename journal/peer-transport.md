@@ -58,3 +58,28 @@ rule settles crossed hellos.
 `SSL_VERIFY_PEER` on the shared context, meant to stop a server from presenting a certificate instead of the key, made
 OpenSSL's server side refuse the pre-shared key as a session without a context. Only clients set it now, and a test
 presents such a certificate.
+
+## What the transport adds on a clean link
+
+I suspected BBR's pacing and its restart every 100 ms. Both are harmless. The restarts keep BBR in start-up, where `ss` showed a pacing rate of 0.6 to 1.2 Gbit/s for a stream of 72 Mbit/s.
+`link_delay` at real-time priority, 6,400 bytes every 0.75 ms over 10 ms and 1 Gbit/s: 0.23 ms at p50 and 0.70 ms at p99, including the emulator and 0.05 ms of transmission.
+Messages of 8 bytes had 0.14 and 0.52 ms.
+
+A step of 20 times in the rate cost slow start: at most 4 to 10 ms on that link, and about 50 ms over 40 ms, once. That was measured before idle windows were opened with padding.
+
+## The network thread's CPU time
+
+At 40,000 commands a second on a shared machine, in one second:
+
+| | cores | sends | receives, with the empty ones | `epoll_wait` | `timerfd_settime` | context switches |
+| --- | --- | --- | --- | --- | --- | --- |
+| master | 0.45 | 5,300 | 9,200 | 5,000 | 2,000 | 3,700 |
+| follower | 0.20 to 0.31 | 1,300 to 2,200 | 1,900 to 2,800 | 4,700 to 5,900 | 1,700 to 1,900 | 2,600 to 3,500 |
+
+The time is in sleeping and in waking other threads, which includes the emulator's for each send: 30% of the samples were in the scheduler and the wake-up locks. So it follows the number of messages,
+which the pacing intervals fix whatever the rate. By those intervals, about two thirds of the master's messages serve linearizable reads.
+
+Two changes were made, neither timed alone. An idle connection is no longer sampled or restarted: that had been a fifth of a quiet node's system calls, and grew with the number of nodes. A message that lies
+within one TLS record is delivered in place. Driving OpenSSL without Asio would save the empty receives and some `epoll_wait` calls, at most 5% by the profile, and was not built.
+
+What grows with the rate is outside the transport: tracking writes, and queueing escalated ones. The latter takes the queue's lock for each command, and that lock stood out in the master's profile.

@@ -29,3 +29,21 @@ Non-voters fetch committed batches from a node of their site, so the master keep
 - Any late report first switched a follower to direct sends for a second. Doing so only when nothing has arrived through the relay cut the copies at 0.1% from 3.25 to 2.90,
   but raised p99 from 42 to 68 ms. It was kept, because a narrow link drops packets exactly when it cannot afford copies.
 - A fetch returned one append's worth of batches each round trip, at most 13 MB/s over 40 ms. It now returns half a window, 4 MiB.
+
+## On emulated links
+
+With `sends_to_each_voter`, a site's voters now forward to each other. [packet-loss.md](packet-loss.md) compares the two ways under loss: the second copy helps only the far site,
+and much less than datagram copies do. Under a cap of 20 Mbit/s at 4,500 commands a second, on a shared machine, the relay held the rate with a p99 of 30 ms.
+One copy a voter reached a goodput of 3,268 a second with a p99 of 2.9 s. So the relay stays the default everywhere, and nothing needs to adapt but the datagrams.
+
+A commit is now announced at once within the master's site. Its clients there had waited for the next batch, or up to 1 ms. This was not timed alone.
+
+## Non-voters
+
+Half of the non-voters in the master's site fetched from the master, and every non-voter asked it for read indexes up to 500 times a second. Now they fetch from the site's other voter,
+whose vote has a round trip to spare, and ask their source for read indexes, which merges those requests with its own. In the simulator the master then gets only pings from them.
+A read at a non-voter of the near site also fell from 21 ms to at most 14, since a voter that asks counts toward the confirmation, and a non-voter does not.
+
+With 24 non-voters at 1,000 commands a second, on a shared machine, the master used 488 µs a command and the links carried 1,888 bytes, against 556 and 2,041 without them.
+The busier machine makes fewer and larger batches, so this shows only that there is no large growth.
+Writes that enter at non-voters still go straight to the master.

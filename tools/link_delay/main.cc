@@ -60,7 +60,8 @@ void run_host(emulator::Network& network, size_t host, TimePoint end_time, Durat
 void print_delays(std::string_view name, const std::vector<Sample>& samples, TimePoint begin, TimePoint end) {
   std::vector<double> delays_ms;
   for (const Sample& sample : samples) {
-    if (sample.send_time >= begin && sample.send_time < end) delays_ms.push_back(sample.delay / 1.0ms);
+    if (sample.send_time >= begin && sample.send_time < end)
+      delays_ms.push_back(std::chrono::duration<double, std::milli>(sample.delay).count());
   }
   if (delays_ms.empty()) return fmt::print("{}: no message arrived\n", name);
   std::ranges::sort(delays_ms);
