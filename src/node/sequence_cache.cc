@@ -8,10 +8,18 @@
 namespace quorate::node {
 namespace {
 
-// A block doubles when it lasts less than kBlockLifetime, so that a restart wastes few values.
+// A block grows only when it lasts less than kBlockLifetime, so that a restart wastes few values.
 constexpr int64_t kMinBlockSize = 32;
 constexpr int64_t kMaxBlockSize = 65'536;
 constexpr Duration kBlockLifetime = std::chrono::seconds(1);
+
+// A bulk insert uses up each block at once and then waits for a commit, so its blocks grow faster.
+int64_t choose_block_size(int64_t previous_size, Duration previous_lifetime) {
+  const int64_t size = previous_lifetime < kBlockLifetime / 8 ? previous_size * 8
+                       : previous_lifetime < kBlockLifetime   ? previous_size * 2
+                                                              : previous_size / 2;
+  return std::clamp(size, kMinBlockSize, kMaxBlockSize);
+}
 
 }  // namespace
 
@@ -40,9 +48,8 @@ void SequenceCache::reserve_block(std::string_view name, Sequence& sequence,
                                   std::unique_lock<std::mutex>& lock) {
   if (std::exchange(sequence.is_reserving, true)) return;
   const TimePoint now = Clock::now();
-  const bool was_short = now - std::exchange(sequence.reserved_at, now) < kBlockLifetime;
   const int64_t count = sequence.block_size =
-      std::clamp(was_short ? sequence.block_size * 2 : sequence.block_size / 2, kMinBlockSize, kMaxBlockSize);
+      choose_block_size(sequence.block_size, now - std::exchange(sequence.reserved_at, now));
   lock.unlock();
   submit_reservation_({std::string(name), count}, [this, &sequence, count](WriteOutcome outcome) {
     const std::lock_guard outcome_lock(mutex_);

@@ -63,6 +63,7 @@ void Tokenizer::skip_digits() {
 
 void Tokenizer::skip_quoted(char closing_quote, bool has_escapes) {
   for (++offset_; offset_ < text_.size(); ++offset_) {
+    if (!has_escapes) offset_ = std::min(text_.find(closing_quote, offset_), text_.size() - 1);
     if (has_escapes && text_[offset_] == '\\') {
       ++offset_;
     } else if (text_[offset_] == closing_quote) {
@@ -186,6 +187,7 @@ std::string unquote_token(const Token& token) {
   const char quote = text.back();
   text.remove_prefix(has_escapes ? 2 : 1);
   text.remove_suffix(1);
+  if (!has_escapes && !contains_character(text, quote)) return std::string(text);
   std::string content;
   content.reserve(text.size());
   for (size_t offset = 0; offset < text.size();) {
