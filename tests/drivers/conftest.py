@@ -6,9 +6,7 @@ import subprocess
 import pytest
 from psycopg.conninfo import conninfo_to_dict
 
-# Installing node-pg would replace a Node.js that is not Debian's, so its packages are only unpacked.
-NODE_PACKAGES = ["node-pg", "node-split2", "node-xtend"]
-APT_OPTIONS = ["--option=Acquire::Retries=0", "--option=Acquire::http::Timeout=10"]
+from support.node_postgres import unpack_node_postgres
 
 
 @pytest.fixture(scope="module")
@@ -37,11 +35,7 @@ def run_client(login):
 @pytest.fixture(scope="session")
 def node_variables(tmp_path_factory):
     """The environment variables under which Node.js finds Debian's node-postgres. Skips when offline."""
-    directory = tmp_path_factory.mktemp("node-pg")
-    download = subprocess.run(["apt-get", "download", *APT_OPTIONS, *NODE_PACKAGES], cwd=directory,
-                              capture_output=True, text=True)
-    if download.returncode != 0:
-        pytest.skip(f"cannot download {NODE_PACKAGES}: {download.stderr.strip()}")
-    for package in directory.glob("*.deb"):
-        subprocess.run(["dpkg", "--extract", package, directory], check=True)
-    return {"NODE_PATH": str(directory / "usr/share/nodejs")}
+    try:
+        return unpack_node_postgres(tmp_path_factory.mktemp("node-pg"))
+    except ConnectionError as error:
+        pytest.skip(str(error))

@@ -89,7 +89,8 @@ def test_interval_parameter(connection, login, interval):
 @pytest.mark.parametrize("timing, expected_status",
                          [("IMMEDIATE", TransactionStatus.INERROR), ("DEFERRED", TransactionStatus.IDLE)])
 @pytest.mark.parametrize("is_extended", [False, True])
-def test_block_stays_aborted_unless_its_commit_failed(connection, table, timing, expected_status, is_extended):
+def test_block_stays_aborted_unless_its_commit_failed(connection, table, timing, expected_status,
+                                                      is_extended):
     connection.execute(f"CREATE TABLE {table}_child (id REFERENCES {table} DEFERRABLE INITIALLY {timing})")
     with expect_sqlstate("23503"):
         statements = ["BEGIN", f"INSERT INTO {table}_child VALUES (1)", "COMMIT"]

@@ -20,20 +20,22 @@ import psycopg2.extras
 import pytest
 
 POSTGRES_DIRECTORY = Path("/usr/lib/postgresql/15/bin")
-SCHEMA, _, STATEMENT_LINES = (Path(__file__).parent / "postgres_agreement.sql").read_text().partition("-- Cases")
+SCHEMA, STATEMENT_LINES = (Path(__file__).parent / "postgres_agreement.sql").read_text().split("-- Cases")
 STATEMENTS = STATEMENT_LINES.splitlines()[1:]
 EASTERN_TIME = datetime(2026, 4, 15, 23, 30, tzinfo=timezone(timedelta(hours=-4)))
 
 # By column. The first list has values of the column's type, and the second values that are converted to it.
 VALUES = {
     "i": ([0, 2**63 - 1, -2**63], ["7", Decimal("7"), 7.0]),
-    "n": ([Decimal("1.005"), Decimal("-0.004"), Decimal("1E+2"), Decimal("9999999999.995")], [19.99, 5, "19.99"]),
+    "n": ([Decimal("1.005"), Decimal("-0.004"), Decimal("1E+2"), Decimal("9999999999.995")],
+          [19.99, 5, "19.99"]),
     "r": ([0.1, 1e308, 5e-324, float("inf"), 1 / 3], [Decimal("0.1"), 3]),
     "s": (["", "a'b\\", "😀", "007"],
           [Decimal("1.50"), Decimal("1E+3"), Decimal("0.00000010"), 5, True, date(2020, 1, 1), time(9, 30)]),
     "b": ([True, False], ["t"]),
     "d": ([date(1, 1, 2), date(9999, 12, 30)], [EASTERN_TIME, datetime(2026, 4, 15, 1)]),
-    "tm": ([time.min, time.max, time(9, 30), time(9, 30, 0, 250000)], ["0930", "093015.5", "9:30-04", "noon"]),
+    "tm": ([time.min, time.max, time(9, 30), time(9, 30, 0, 250000)],
+           ["0930", "093015.5", "9:30-04", "noon"]),
     "ts": ([datetime(1969, 12, 31, 23, 59, 59, 999999)], [date(2024, 1, 31), EASTERN_TIME]),
     "z": ([EASTERN_TIME], [datetime(2024, 1, 31), date(2024, 1, 31)]),
     "u": ([UUID(int=1), UUID(int=2**128 - 1)], ["A0EEBC999C0B4EF8BB6D6BB9BD380A11"]),
@@ -90,7 +92,7 @@ def connect_psycopg2(parameters):
 
 
 def connect_psycopg3(parameters):
-    return psycopg.connect(**{"dbname" if name == "database" else name: value for name, value in parameters.items()})
+    return psycopg.connect(**{key.replace("database", "dbname"): value for key, value in parameters.items()})
 
 
 def list_parameter_cases(has_conversions):
