@@ -41,6 +41,9 @@ class Engine {
   void replay(Batch batch) { replayer_.push(std::move(batch)); }
   size_t get_queued_bytes() const { return replayer_.get_queued_bytes(); }
   bool is_refusing() const { return replayer_.is_refusing(); }
+  // The announced commands that have been executing here for a while. Report them to the master about every
+  // 10 ms, and it waits for them.
+  std::vector<CommandId> list_slow_preparations() const { return replayer_.list_slow_preparations(); }
   // Ends any mastership, and drops what lies after `index`. Events from before may still be taken.
   void discard_after(Index index);
 

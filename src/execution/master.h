@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "execution/follower_reports.h"
 #include "execution/job_scheduler.h"
 #include "execution/parked_tasks.h"
 #include "execution/sequencer.h"
@@ -30,6 +31,10 @@ class Master {
   void submit(Task task);
   void poll();
   void cancel(OriginId origin, uint64_t connection_id) { queue_.cancel(origin, connection_id); }
+  // A follower is still executing these announced tasks.
+  void record_preparations(std::span<const CommandId> ids) {
+    follower_reports_.record_reports(ids, Clock::now());
+  }
   void add_pending_jobs(const std::vector<sql::PendingJobHeader>& jobs) { jobs_.add_pending_jobs(jobs); }
 
   // When pause returns, every installed entry has gone to `on_sealed`, and nothing more is installed
@@ -83,6 +88,7 @@ class Master {
   std::atomic<uint64_t> attempt_count_ = 0;
   std::atomic<uint64_t> conflict_count_ = 0;
 
+  FollowerReports follower_reports_;
   CommandQueue queue_;
   Sequencer sequencer_;
   ParkedTasks parked_tasks_{queue_, sequencer_};

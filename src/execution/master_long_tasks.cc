@@ -11,8 +11,13 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr Duration kMinAnnouncedExecutionTime = milliseconds(3);
-// Of the master's execution time, what followers get.
-constexpr int kFollowerTimePercent = 125;
+// Of the master's execution time, what followers get: without a report, and while one of them keeps
+// reporting.
+constexpr int kMinFollowerTimePercent = 125;
+constexpr int kMaxFollowerTimePercent = 600;
+// How long a report holds. Longer work can afford to bridge longer gaps between reports.
+constexpr int kReportValidityPercent = 10;
+constexpr Duration kMinReportValidity = milliseconds(25);
 constexpr Duration kFollowerPollInterval = milliseconds(1);
 
 // A job that needs a reservation stops the writers of its pages. It first waits this multiple of its
@@ -71,11 +76,17 @@ void Master::announce_task(const Task& task) {
 void Master::wait_for_followers(Run& run) {
   const LongTask& long_task = *run.task.long_task;
   const TimePoint started_at = Clock::now();
-  const TimePoint deadline = std::min(
-      run.task.deadline, long_task.announced_at + long_task.execution_time * kFollowerTimePercent / 100);
+  const auto scale_execution_time = [&](int percent) { return long_task.execution_time * percent / 100; };
+  const TimePoint earliest_end = long_task.announced_at + scale_execution_time(kMinFollowerTimePercent);
+  const TimePoint latest_end =
+      std::min(run.task.deadline, long_task.announced_at + scale_execution_time(kMaxFollowerTimePercent));
+  const Duration report_validity = std::max(kMinReportValidity, scale_execution_time(kReportValidityPercent));
   WorkerPool::report_progress();
-  while (Clock::now() < deadline && !run.lane.is_cancelled() && !workers_.is_paused()) {
-    std::this_thread::sleep_until(std::min(deadline, Clock::now() + kFollowerPollInterval));
+  while (!run.lane.is_cancelled() && !workers_.is_paused()) {
+    const TimePoint reported_end = follower_reports_.get_report_time(run.task.id) + report_validity;
+    const Duration remaining = std::min(std::max(earliest_end, reported_end), latest_end) - Clock::now();
+    if (remaining <= Duration{}) break;
+    std::this_thread::sleep_for(std::min(remaining, kFollowerPollInterval));
   }
   run.follower_wait += Clock::now() - started_at;
 }

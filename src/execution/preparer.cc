@@ -8,10 +8,13 @@ namespace quorate::execution {
 namespace {
 
 constexpr Duration kPausePollInterval = std::chrono::milliseconds(1);
+// A report makes the master wait for a round trip more, which shorter work is not worth.
+constexpr Duration kSlowPreparationDuration = std::chrono::milliseconds(50);
 
 }  // namespace
 
 struct Preparer::Preparation {
+  CommandId id;
   SharedBytes buffer;  // Backs `work` and `inputs`.
   std::string_view work;
   std::string_view inputs;
@@ -19,7 +22,6 @@ struct Preparer::Preparation {
   std::atomic<bool> is_cancelled = false;
 
   // Guarded by the preparer's mutex.
-  bool is_running = false;
   std::optional<ConflictTable::Watch> watch;
   std::unique_ptr<Attempt> attempt;
 };
@@ -42,7 +44,7 @@ std::vector<std::shared_ptr<Preparer::Preparation>> Preparer::match_entries(Term
     std::shared_ptr<Preparation> preparation;
     if (entry.id == kAnnouncementId) {
       const auto announce = std::get<Announce>(decode<Work>(entry.work));
-      preparation.reset(new Preparation{payload.buffer, announce.work, entry.inputs});
+      preparation.reset(new Preparation{announce.id, payload.buffer, announce.work, entry.inputs});
       if (const auto earlier = std::exchange(unmatched_[announce.id], preparation)) {
         earlier->is_cancelled = true;
       }
@@ -77,7 +79,7 @@ std::unique_ptr<Attempt> Preparer::take_valid_attempt(Preparation& preparation,
       "quorate_replay_prepared_total", "Long commands and jobs that were executed ahead of their entry");
   const TimePoint started_at = Clock::now();
   std::unique_lock lock(mutex_);
-  while (preparation.is_running) {
+  while (start_times_.contains(&preparation)) {
     if (calling_pool.is_paused()) throw AttemptAbandoned();
     finished_.wait_for(lock, kPausePollInterval);
   }
@@ -101,6 +103,15 @@ void Preparer::poll() {
   if (queued_count_ > 0) workers_.wake_workers();
 }
 
+std::vector<CommandId> Preparer::list_slow_preparations() const {
+  std::vector<CommandId> ids;
+  const std::lock_guard lock(mutex_);
+  for (const auto& [preparation, started_at] : start_times_) {
+    if (Clock::now() - started_at >= kSlowPreparationDuration) ids.push_back(preparation->id);
+  }
+  return ids;
+}
+
 void Preparer::cancel_unmatched() {
   for (const auto& [id, preparation] : unmatched_) preparation->is_cancelled = true;
   unmatched_.clear();
@@ -113,13 +124,13 @@ bool Preparer::run_task() {
   queue_.pop_front();
   --queued_count_;
   if (!preparation || preparation->is_cancelled) return true;
-  preparation->is_running = true;
+  start_times_.emplace(preparation.get(), Clock::now());
   preparation->watch.emplace(replica_.get_conflicts());
   lock.unlock();
   std::unique_ptr<Attempt> attempt = execute_preparation(*preparation);
   lock.lock();
   preparation->attempt = std::move(attempt);
-  preparation->is_running = false;
+  start_times_.erase(preparation.get());
   finished_.notify_all();
   return true;
 }

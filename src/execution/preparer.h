@@ -31,6 +31,8 @@ class Preparer {
   void cancel_all();
   // Call about every millisecond.
   void poll();
+  // See Engine.
+  std::vector<CommandId> list_slow_preparations() const;
 
  private:
   void cancel_unmatched();
@@ -42,9 +44,10 @@ class Preparer {
   Term term_;
   std::map<CommandId, std::shared_ptr<Preparation>> unmatched_;
 
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
   std::condition_variable finished_;
   std::deque<std::weak_ptr<Preparation>> queue_;
+  std::map<const Preparation*, TimePoint> start_times_;  // Of those that are running.
   std::atomic<size_t> queued_count_ = 0;
 
   WorkerPool workers_;

@@ -41,6 +41,7 @@ class Replayer {
   // Payload bytes pushed and not yet installed.
   size_t get_queued_bytes() const;
   bool is_refusing() const;
+  std::vector<CommandId> list_slow_preparations() const { return preparer_.list_slow_preparations(); }
 
  private:
   struct QueuedBatch {

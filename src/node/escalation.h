@@ -26,6 +26,7 @@ struct Escalation {
   uint64_t previous_number = 0;
   std::vector<EscalatedWrite> writes;
   std::vector<uint64_t> cancelled_connection_ids;
+  std::vector<execution::CommandId> preparing_command_ids;  // See Engine::list_slow_preparations.
 };
 
 // The master's end, for one term. It passes on each origin's writes once and in order, although a broken

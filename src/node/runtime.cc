@@ -103,6 +103,7 @@ void Runtime::poll() {
     next_sample_at_ = now + kSampleInterval;
     expire_requests(now);
     sample_status(now);
+    if (self_.is_voter) writes_.report_preparations(engine_.list_slow_preparations());
   }
   poll_timer_.expires_after(kPollInterval);
   poll_timer_.async_wait([this](const boost::system::error_code&) { poll(); });

@@ -52,6 +52,11 @@ void WriteRouter::report_connected(NodeId peer) {
   if (target_ && target_->master == peer) tracker_.connect_master(target_->term, Clock::now());
 }
 
+void WriteRouter::report_preparations(std::vector<execution::CommandId> ids) {
+  if (target_ && !ids.empty())
+    send_escalation({.term = target_->term, .preparing_command_ids = std::move(ids)});
+}
+
 void WriteRouter::send_escalation(const Escalation& escalation) {
   if (target_->master == self_) return accept_escalation(escalation);
   transport_.send(target_->master, transport::Channel::kEscalation, encode(escalation));
@@ -69,6 +74,8 @@ void WriteRouter::accept_escalation(const Escalation& escalation) {
   for (const ConnectionId connection_id : escalation.cancelled_connection_ids) {
     master->cancel(escalation.origin, connection_id);
   }
+  if (!escalation.preparing_command_ids.empty())
+    master->record_preparations(escalation.preparing_command_ids);
   for (execution::Task& task : filter_.accept_writes(escalation, Clock::now()))
     master->submit(std::move(task));
   master->poll();

@@ -30,6 +30,8 @@ class WriteRouter {
   // See WriteTracker::connect_master for when a target may be set.
   void set_target(std::optional<Target> target);
   void report_connected(NodeId peer);
+  // Tells the master that this node is still executing those announced commands.
+  void report_preparations(std::vector<execution::CommandId> ids);
   void receive_escalation(std::string_view message);
 
   WriteTracker& get_tracker() { return tracker_; }
