@@ -6,6 +6,7 @@ import uuid
 
 import pytest
 
+from support.deployment import run_quorate
 from support.sql import expect_sqlstate, receive_outcomes, send_commands
 from support.waiting import wait_until
 
@@ -31,7 +32,7 @@ def restart_with_retention(cluster, retention, signal_command="stop"):
 
 @pytest.fixture
 def cluster(start_cluster):
-    cluster = start_cluster("--layout", "1,1,1")
+    cluster = start_cluster("--no-emulation", "--layout", "1,1,1")
     cluster.nodes[0].query("CREATE TABLE notes (id INTEGER PRIMARY KEY, value TEXT)")
     return cluster
 
@@ -72,7 +73,20 @@ def test_id_from_the_future_expires_no_other(cluster):
     assert node.query(INSERT, make_uuid7(HOUR_S / 2)) == [(2,)]
 
 
-def test_expired_records_free_their_space(cluster):
+def test_clock_that_is_ahead_expires_only_ids_as_old_as_those_it_saw(cluster):
+    """A client whose IDs are two hours old looks to the master like its own clock being two hours ahead."""
+    node = cluster.get_node("b1")
+    refused_id = make_uuid7(2 * HOUR_S)
+    restart_with_retention(cluster, "1s")
+    with expect_sqlstate(EXPIRED):
+        node.query(INSERT, refused_id)
+    restart_with_retention(cluster, "3h")
+    with expect_sqlstate(EXPIRED):
+        node.query(INSERT, refused_id)
+    assert node.query(INSERT, make_uuid7(2 * HOUR_S)) == [(1,)]
+
+
+def test_expired_records_free_their_space_and_stay_refused_after_a_restore(cluster, deploy, tmp_path):
     node = cluster.get_node("b1")
     old_ids = [make_uuid7(2 * HOUR_S) for _ in range(500)]
     permanent_id = str(uuid.uuid4())
@@ -88,11 +102,14 @@ def test_expired_records_free_their_space(cluster):
     restart_with_retention(cluster, "1h")
     assert all(get_table_bytes(other) > 2000 * len(old_ids) for other in cluster.nodes)
     assert node.query(INSERT, make_uuid7()) == [(2,)]
+    assert "have the same contents" in run_quorate("verify", "--config", cluster.config_file)
     wait_until(lambda: all(0 < other.get_metric(RECORD_BYTES) < 50_000 for other in cluster.nodes),
                "every node has removed the records")
     assert all(get_table_bytes(other) < 100_000 for other in cluster.nodes)
 
+    run_quorate("backup", "--config", cluster.config_file, "--output", tmp_path / "backup")
     restart_with_retention(cluster, None, "kill")
-    with expect_sqlstate(EXPIRED):
-        node.query(INSERT, old_ids[0])
-    assert node.query(INSERT, permanent_id) == [(1,)]
+    for other in (node, deploy().start_from_backup(tmp_path / "backup")):
+        with expect_sqlstate(EXPIRED):
+            other.query(INSERT, old_ids[0])
+        assert other.query(INSERT, permanent_id) == [(1,)]
