@@ -27,16 +27,15 @@ attempts conflict, the number of workers halves, down to one, which is the seria
 The first version resumed all parked tasks at each release. 100 connections that each ran a 30 ms insert into one page then made 3,040
 conflicts for 104 commits. Now one resumes at a time, oldest first, and holds its reservation from the start.
 
-## Long commands still delay followers
+## Long commands
 
-Followers install in log order and first see a command after the master has finished it. So a command of T seconds delays every later
-commit by T. Neither cure (announcing it early, or shipping its rows) is built. It is the largest known gap.
+[long-commands.md](long-commands.md) has what followers do about them, and later changes to the conflict table and to parking.
 
 ## What a review found
 
 A reader who had not written this code found twelve faults, none of which lost or duplicated a write. Among those fixed: a class kept the
 whole debt of a 30 s command; 48 slow low-priority commands could take every thread; a follower could stop for a checkpoint in the middle of
-a batch, where none can start; replay's look-ahead held unbounded overlays. Not fixed: a job that crashes its process does so on each new master.
+a batch, where none can start; replay's look-ahead held unbounded overlays. A job that crashed its process did so on each new master: see [executor-crashes.md](executor-crashes.md).
 
 ## Unique jobs wait one second
 

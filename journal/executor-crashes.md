@@ -1,0 +1,29 @@
+# Work that crashes its executor
+
+A job is stored, so one that crashed a master crashed each successor too. Only a limit of three masters a write protected the cluster from commands.
+An entry that crashed a follower did so at each restart.
+
+## Options
+
+None but the last was built.
+
+| option | objection |
+| --- | --- |
+| Commit "job started" before each run, and fail a job that has started twice. | One more entry and round trip for every job, against a fault that no known SQL causes. It alone would cover SIGKILL. |
+| The signal handler writes the job's ID to a file, and that node fails the job when it is master again. | Every voter may crash once first. |
+| `siglongjmp` out of the handler. | The process goes on for good with whatever locks and memory the crash left. |
+| The handler stops its thread. Another thread logs the failure, waits up to 1 s for its commit, and restarts the process. | The process runs on for a moment after a crash. |
+
+The last costs a command two stores to a thread-local pointer. Followers check all that the master sequences in that moment. If the stopped thread
+holds a lock that the report needs, the handler ends the process after 5 s. A crash with an unrelated cause fails an innocent command with XX000,
+which has no effect and can be retried.
+
+A follower cannot change the log, so it writes the entry's position to a file. At the second crash there it refuses the entry, and the rules for divergence
+apply. One crash is not enough, since a refusal can cost a snapshot.
+
+An unexpected exception needs no restart: it fails the command on the master, and is a refusal on a follower.
+
+## Test
+
+The product has no hook for this. `test_executor_crashes.py` sends SIGSEGV to each executor thread of its own nodes that computes for 0.3 s
+without a break, which repeats like a deterministic crash. A job or command then costs exactly one restart.
