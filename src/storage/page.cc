@@ -2,7 +2,6 @@
 
 #include <sys/mman.h>
 
-#include <cstdlib>
 #include <cstring>
 #include <deque>
 #include <mutex>
@@ -14,10 +13,12 @@
 namespace quorate::storage {
 namespace {
 
-constexpr size_t kSlabBytes = 2 * kMiB;  // One huge page.
+constexpr size_t kSlabAlignment = 2 * kMiB;  // One huge page.
+// jemalloc pads a large allocation by a page, so slabs as large as their alignment would lie 4 MiB apart.
+constexpr size_t kSlabBytes = kSlabAlignment / 8 * 7;
 constexpr size_t kSlabPageCount = kSlabBytes / kPageBytes;
 // A slab starts with the annotations of all its pages, in place of the first few.
-constexpr size_t kFirstBufferIndex = kSlabPageCount * kPageAnnotationBytes / kPageBytes;
+constexpr size_t kFirstBufferIndex = (kSlabPageCount * kPageAnnotationBytes - 1) / kPageBytes + 1;
 constexpr size_t kTransferCount = 32;  // Buffers moved between a thread and the pool at a time.
 constexpr size_t kMinSpareCount = 2 * kSlabPageCount;
 
@@ -56,8 +57,7 @@ class BufferPool {
   }
 
   void add_slab() {
-    auto* slab = static_cast<PageBytes*>(std::aligned_alloc(kSlabBytes, kSlabBytes));
-    if (slab == nullptr) throw std::bad_alloc();
+    auto* slab = static_cast<PageBytes*>(::operator new(kSlabBytes, std::align_val_t{kSlabAlignment}));
     for (size_t index = kFirstBufferIndex; index < kSlabPageCount; ++index) spare_.push_back(slab + index);
   }
 
@@ -97,12 +97,12 @@ void PageBufferDeleter::operator()(PageBytes* page) const {
 }
 
 void* get_page_annotation(PageBytes* buffer) {
-  const size_t offset = reinterpret_cast<uintptr_t>(buffer) % kSlabBytes;
+  const size_t offset = reinterpret_cast<uintptr_t>(buffer) % kSlabAlignment;
   return reinterpret_cast<char*>(buffer) - offset + offset / kPageBytes * kPageAnnotationBytes;
 }
 
 PageBytes* get_annotated_page(const void* annotation) {
-  const size_t offset = reinterpret_cast<uintptr_t>(annotation) % kSlabBytes;
+  const size_t offset = reinterpret_cast<uintptr_t>(annotation) % kSlabAlignment;
   char* const slab = static_cast<char*>(const_cast<void*>(annotation)) - offset;
   return reinterpret_cast<PageBytes*>(slab) + offset / kPageAnnotationBytes;
 }
