@@ -85,12 +85,13 @@ Progress Load::take_progress() {
 }
 
 void Load::wait_until_connected(Duration timeout) {
-  for (const TimePoint deadline = Clock::now() + timeout;; std::this_thread::sleep_for(kPollInterval)) {
+  for (Duration waited_time{};; waited_time += kPollInterval) {
     const Progress progress = get_progress();
     if (progress.connection_generation == state_.connection_generation &&
         progress.missing_connections.empty())
       return;
-    if (Clock::now() >= deadline) throw std::runtime_error(progress.missing_connections);
+    if (waited_time >= timeout) throw std::runtime_error(progress.missing_connections);
+    std::this_thread::sleep_for(kPollInterval);
   }
 }
 
