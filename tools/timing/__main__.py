@@ -4,12 +4,11 @@ import argparse
 import collections
 import os
 import statistics
-from pathlib import Path
 
 from support.cluster import Cluster, Node
 from timing.drivers import CLIENTS
 from timing.pgbench import HEADER, time_shape
-from timing.shapes import SHAPES
+from timing.shapes import SCHEMA, SHAPES
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -40,7 +39,7 @@ def print_driver_timings(cluster: Cluster, origin: Node, names: list[str]) -> No
 
 
 def print_shape_timings(cluster: Cluster, origin: Node, arguments: argparse.Namespace) -> None:
-    origin.query((Path(__file__).parent / "schema.sql").read_text())
+    origin.query(SCHEMA)
     print(HEADER)
     for name in arguments.only:
         rate = SHAPES[name].rate if arguments.rate is None else arguments.rate

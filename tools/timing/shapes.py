@@ -1,6 +1,9 @@
 """The shapes of work that pgbench sends. They run on schema.sql."""
 
 from dataclasses import dataclass
+from pathlib import Path
+
+SCHEMA = (Path(__file__).parent / "schema.sql").read_text()
 
 # Sets a uniform account, an account among the lowest few thousand, and a key that practically never repeats.
 VARIABLES = r"""
