@@ -68,14 +68,16 @@ int64_t Inputs::draw_sequence_value(std::string_view name) {
   return value;
 }
 
-void Inputs::record_choice(std::string_view key, int64_t value, bool is_drawn) {
-  if (recording_) recording_->sequence_values.push_back({make_choice_name(key), is_drawn ? -value : value});
+void Inputs::record_choice(std::string_view key, Choice choice) {
+  if (recording_)
+    recording_->sequence_values.push_back(
+        {make_choice_name(key), choice.is_drawn ? -choice.value : choice.value});
 }
 
-std::optional<int64_t> Inputs::take_choice(std::string_view key) {
+std::optional<Inputs::Choice> Inputs::take_choice(std::string_view key) {
   if (replayed_sequence_values_.empty()) return std::nullopt;
   const std::optional<int64_t> value = take_replayed_value(make_choice_name(key));
-  return value ? std::optional(std::abs(*value)) : std::nullopt;
+  return value ? std::optional(Choice{std::abs(*value), *value < 0}) : std::nullopt;
 }
 
 void Inputs::release_unseen_choices(std::span<const Value> returned_values) {

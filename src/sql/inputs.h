@@ -28,10 +28,13 @@ class Inputs {
   void fill_random_bytes(std::span<uint8_t> output);
   int64_t draw_sequence_value(std::string_view name);
 
-  // A value that a recorded statement chose for `key`, and that its replay must choose too. `is_drawn` says
-  // that it is the value of the last draw, which the replay then gets only from take_choice.
-  void record_choice(std::string_view key, int64_t value, bool is_drawn);
-  std::optional<int64_t> take_choice(std::string_view key);
+  // A value that a recorded statement chose for a key, and that its replay must choose too.
+  struct Choice {
+    int64_t value = 0;
+    bool is_drawn = false;  // It is the value of the last draw, which the replay gets only from take_choice.
+  };
+  void record_choice(std::string_view key, Choice choice);
+  std::optional<Choice> take_choice(std::string_view key);
   // Forgets the recorded choices that are not among `returned_values`, which the client gets.
   void release_unseen_choices(std::span<const Value> returned_values);
 

@@ -25,35 +25,41 @@ void write_pending_job(TransactionContext& context, int64_t job_id, JobCall call
   context.records.add_pending_jobs(1);
 }
 
-// A block's client may already have `job_id`. Since then an equal job may have been queued, or this one may
-// have run without the block's writes. Neither is a conflict: the job is made pending under that ID.
-// Returns false if another call has the ID, because the block has taken another course on the master.
-bool ensure_job_pending(TransactionContext& context, int64_t job_id, const std::string& unique_key,
-                        const JobCall& call) {
+int64_t write_unique_job(TransactionContext& context, int64_t job_id, std::string unique_key, JobCall call) {
+  context.records.write_record(std::move(unique_key), encode(job_id));
+  write_pending_job(context, job_id, std::move(call), /*is_unique=*/true);
+  return job_id;
+}
+
+// A block's client already has `job_id`. Since then an equal job may have been queued, or this one may have
+// run without the block's writes. Neither is a conflict: the job is made pending under that ID.
+int64_t ensure_job_pending(TransactionContext& context, int64_t job_id, std::string unique_key,
+                           JobCall call) {
   RecordOverlay& records = context.records;
-  if (const std::optional<std::string> record = records.read_record(make_pending_job_key(job_id)))
-    return make_unique_job_key(decode_job(*record).call) == unique_key;
+  if (const std::optional<std::string> record = records.read_record(make_pending_job_key(job_id))) {
+    if (make_unique_job_key(decode_job(*record).call) == unique_key) return job_id;
+    // The block has taken another course on the master, and has given the ID to another call.
+    throw SqlException(sqlstate::kSerializationFailure, "the ID of the job is no longer available");
+  }
   for (const char kind : {kCommittedJobKind, kFailedJobKind}) {
     std::string key = make_job_key(kind, job_id);
     if (records.read_record(key)) records.write_record(std::move(key), std::nullopt);
   }
-  records.write_record(unique_key, encode(job_id));
-  write_pending_job(context, job_id, call, /*is_unique=*/true);
-  return true;
+  return write_unique_job(context, job_id, std::move(unique_key), std::move(call));
 }
 
+// Without a race it reads only the unique key, as a node does that knows nothing of choices.
 int64_t enqueue_unique_job(TransactionContext& context, JobCall call) {
   std::string unique_key = make_unique_job_key(call);
-  const std::optional<int64_t> returned_id = context.inputs.take_choice(unique_key);
-  if (returned_id && ensure_job_pending(context, *returned_id, unique_key, call)) return *returned_id;
-  const std::optional<std::string> pending_id = context.records.read_record(unique_key);
-  const int64_t job_id =
-      pending_id ? decode<int64_t>(*pending_id) : context.inputs.draw_sequence_value(kJobSequence);
-  context.inputs.record_choice(unique_key, job_id, /*is_drawn=*/!pending_id);
-  if (pending_id) return job_id;
-  context.records.write_record(std::move(unique_key), encode(job_id));
-  write_pending_job(context, job_id, std::move(call), /*is_unique=*/true);
-  return job_id;
+  const std::optional<Inputs::Choice> returned = context.inputs.take_choice(unique_key);
+  const std::optional<std::string> record = context.records.read_record(unique_key);
+  if (returned && (record ? decode<int64_t>(*record) != returned->value : !returned->is_drawn))
+    return ensure_job_pending(context, returned->value, std::move(unique_key), std::move(call));
+  const int64_t job_id = returned ? returned->value
+                         : record ? decode<int64_t>(*record)
+                                  : context.inputs.draw_sequence_value(kJobSequence);
+  context.inputs.record_choice(unique_key, {job_id, /*is_drawn=*/!record});
+  return record ? job_id : write_unique_job(context, job_id, std::move(unique_key), std::move(call));
 }
 
 Value enqueue_job(TransactionContext& context, std::span<Value> arguments, bool is_unique) {
