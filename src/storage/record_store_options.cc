@@ -54,9 +54,9 @@ rocksdb::DBOptions make_database_options() {
   options.compaction_readahead_size = 256 * kKiB;
   options.rate_limiter.reset(rocksdb::NewGenericRateLimiter(kMaxWriteBytesPerSecond, kRateLimiterPeriodUs));
   options.max_background_jobs = kCompactionThreadCount + 1;
-  for (const auto pool : {rocksdb::Env::LOW, rocksdb::Env::HIGH}) {
-    options.env->LowerThreadPoolCPUPriority(pool, rocksdb::CpuPriority::kLow);
-  }
+  // Only compactions yield the CPU. Checkpoints and, once the memtables are full, all writes wait for
+  // flushes.
+  options.env->LowerThreadPoolCPUPriority(rocksdb::Env::LOW, rocksdb::CpuPriority::kLow);
 
   options.info_log = std::make_shared<ForwardingLogger>();
   options.stats_dump_period_sec = 0;
