@@ -100,10 +100,16 @@ void create_files(const std::filesystem::path& directory, const FileContents& fi
   for (const auto& [name, contents] : files) setup::create_private_file(directory / name, contents);
 }
 
-// Applies the rules that a node applies at its start.
-void validate_files(const FileContents& files) {
+FileContents make_cluster_files(const ClusterConfig& config) {
+  return {{kClusterFile, setup::format_cluster_file(config, /*use_tls=*/true)},
+          {setup::kSecretFile, setup::make_secret()},
+          {setup::kPasswordFile, setup::make_password()}};
+}
+
+// Applies the rules that a node applies at its start. The temporary credentials are never used.
+void validate_config(const ClusterConfig& config) {
   const TemporaryDirectory directory;
-  create_files(directory.get_path(), files);
+  create_files(directory.get_path(), make_cluster_files(config));
   try {
     load_cluster_config(directory.get_path() / kClusterFile);
   } catch (const ConfigError& error) {
@@ -134,14 +140,12 @@ void write_new_cluster(const InitOptions& options) {
                              .allow_single_site = options.allow_single_site,
                              .memory_limit_bytes = parse_byte_size(options.memory_limit),
                              .nodes = parse_sites(options)};
+  validate_config(config);
   const setup::CertifiedKey authority = setup::make_authority(config.name);
   FileContents files = make_server_files(config, authority, {});
-  files.insert({{kClusterFile, setup::format_cluster_file(config, /*use_tls=*/true)},
-                {setup::kSecretFile, setup::make_secret()},
-                {setup::kPasswordFile, setup::make_password()},
-                {kAuthorityCertificateFile, authority.certificate},
-                {kAuthorityKeyFile, authority.private_key}});
-  validate_files(files);
+  files.merge(make_cluster_files(config));
+  files[kAuthorityCertificateFile] = authority.certificate;
+  files[kAuthorityKeyFile] = authority.private_key;
   create_files(options.output_directory, files);
   print_next_steps(config, options.output_directory);
 }
