@@ -12,7 +12,7 @@ constexpr Duration kReplyTimeout = std::chrono::seconds(5);
 }  // namespace
 
 Archiver::Archiver(const ClusterConfig& config, const std::filesystem::path& directory)
-    : directory_(directory), cluster_(config, "archive") {
+    : directory_(directory), cluster_(config) {
   get_posix_file_system().create_directory(directory_);
   get_posix_file_system().open_file(directory_ / "lock", Caching::kBuffered);
   lock_ = boost::interprocess::file_lock((directory_ / "lock").c_str());

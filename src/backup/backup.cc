@@ -12,7 +12,7 @@ namespace fs = std::filesystem;
 
 void copy_running_node(const ClusterConfig& config, const std::string& node_name, size_t max_bytes_per_second,
                        const fs::path& directory) {
-  ClusterClient cluster(config, "backup");
+  ClusterClient cluster(config);
   const std::vector<Source> sources = cluster.find_sources();
   const Source& source = choose_source(sources, node_name);
   const bool has_master =

@@ -11,17 +11,26 @@ constexpr Duration kDescribeTimeout = std::chrono::seconds(3);
 // A request is dropped while its link is connecting. The timeout doubles with each attempt.
 constexpr Duration kFirstAttemptTimeout = std::chrono::milliseconds(50);
 
-// No node's name has a space. The transport needs an address to listen on, which no node dials.
-NodeConfig make_own_config(std::string_view purpose) {
-  return {.name = fmt::format("{} on {}", purpose, boost::asio::ip::host_name()),
-          .peer_address = {"127.0.0.1", 0}};
+// Nodes keep one link, one session and some metrics for each name. So clients that run at once need different
+// names, and later ones must reuse them. Binding `reservation` to an abstract socket address holds a name
+// until the process ends. No node's name has a space.
+std::string reserve_client_name(boost::asio::local::datagram_protocol::socket& reservation) {
+  reservation.open();
+  for (int number = 1;; ++number) {
+    boost::system::error_code error;
+    std::ignore = reservation.bind(fmt::format("{}quorate-client-{}", '\0', number), error);
+    if (!error) return fmt::format("client {} on {}", number, boost::asio::ip::host_name());
+    if (error != boost::asio::error::address_in_use) throw boost::system::system_error(error, "bind");
+  }
 }
 
 }  // namespace
 
-ClusterClient::ClusterClient(const ClusterConfig& config, std::string_view purpose)
+// The transport needs an address to listen on, which no node dials.
+ClusterClient::ClusterClient(const ClusterConfig& config)
     : nodes_(config.nodes),
-      transport_(network_, config, make_own_config(purpose),
+      transport_(network_, config,
+                 {.name = reserve_client_name(name_reservation_), .peer_address = {"127.0.0.1", 0}},
                  {.on_message =
                       [this](NodeId peer, transport::Channel channel, std::string_view message) {
                         if (channel == transport::Channel::kSnapshot) rpc_.receive_message(peer, message);

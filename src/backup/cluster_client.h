@@ -1,6 +1,6 @@
 #pragma once
 
-#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/local/datagram_protocol.hpp>
 #include <thread>
 
 #include "node/snapshot_client.h"
@@ -17,8 +17,7 @@ struct Source {
 // Links to the peer addresses of a cluster's nodes, authenticated and encrypted with its secret. Thread-safe.
 class ClusterClient {
  public:
-  // A node keeps one link and one session for each `purpose` and host.
-  ClusterClient(const ClusterConfig& config, std::string_view purpose);
+  explicit ClusterClient(const ClusterConfig& config);
   ~ClusterClient();
 
   // Returns the nodes that answer within a few seconds, best source first: those that are current, among them
@@ -35,6 +34,7 @@ class ClusterClient {
 
   const std::vector<NodeConfig> nodes_;
   boost::asio::io_context network_{1};
+  boost::asio::local::datagram_protocol::socket name_reservation_{network_};
   transport::Transport transport_;
   node::RpcEndpoint rpc_;
   std::jthread thread_;

@@ -1,5 +1,7 @@
 #include "backup/sqlite_export.h"
 
+#include <absl/strings/ascii.h>
+
 #include <set>
 
 #include "backup/backup.h"
@@ -68,7 +70,7 @@ class Exporter {
   }
 
   void create_if_plain(const SchemaEntry& entry) {
-    if (is_plain_sql(entry.sql) && !replaced_views_.contains(entry.table_name)) {
+    if (is_plain_sql(entry.sql) && !replaced_views_.contains(absl::AsciiStrToLower(entry.table_name))) {
       output_.run_query(entry.sql);
     } else {
       report_step("note: {} {} is left out, because it needs Quorate's functions", entry.type,
@@ -81,12 +83,12 @@ class Exporter {
     try {
       source_.prepare_statement("SELECT * FROM " + name);
     } catch (const SqliteError& error) {
-      replaced_views_.insert(view.name);
+      replaced_views_.insert(absl::AsciiStrToLower(view.name));
       return report_step("note: view {} is left out, because only a node can evaluate it: {}", name,
                          error.what());
     }
     if (is_plain_sql(view.sql)) return create_if_plain(view);
-    replaced_views_.insert(view.name);
+    replaced_views_.insert(absl::AsciiStrToLower(view.name));
     const TableColumns columns = source_.list_writable_columns(view.name);
     report_step("note: view {} becomes a table of its rows, because it needs Quorate's functions", name);
     // Without declared types, so that SQLite changes no value.
@@ -96,7 +98,7 @@ class Exporter {
 
   const SqliteDatabase source_;
   const SqliteDatabase output_;
-  std::set<std::string> replaced_views_;
+  std::set<std::string> replaced_views_;  // In lower case.
   ProgressReporter progress_;
 };
 

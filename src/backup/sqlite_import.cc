@@ -45,6 +45,80 @@ size_t count_bytes(const sql::Value& value) {
   return blob != nullptr ? blob->bytes.size() : sizeof(int64_t);
 }
 
+// Converts and inserts the rows of one table.
+class TableCopier {
+ public:
+  TableCopier(const SqliteDatabase& source, const std::string& table)
+      : table_(table),
+        columns_(source.list_writable_columns(table)),
+        has_rowid_(source.find_rowid_name(table).has_value()),
+        scan_(source.prepare_statement(format_select(table, columns_))),
+        has_row_(scan_.read_row(row_)) {}
+
+  bool has_row() const { return has_row_; }
+  uint64_t get_row_count() const { return row_count_; }
+
+  // Copies as many rows as one transaction may hold.
+  void copy_some_rows(const SqliteDatabase& target) {
+    SqliteStatement insert = target.prepare_statement(format_insert(table_, columns_));
+    const uint64_t max_row_count = row_count_ + kTransactionRowCount;
+    size_t byte_count = 0;
+    while (has_row_ && row_count_ < max_row_count && byte_count < kTransactionBytes) {
+      ++row_count_;
+      try {
+        byte_count += convert_row();
+        insert.run_with(row_);
+      } catch (const std::runtime_error& error) {
+        throw ConfigError(fmt::format("cannot import {} of table {}: {}", describe_row(),
+                                      quote_identifier(table_), error.what()));
+      }
+      has_row_ = scan_.read_row(row_);
+    }
+  }
+
+ private:
+  // Returns the size of the row.
+  size_t convert_row() {
+    if (has_rowid_ && std::get<int64_t>(row_[0]) == std::numeric_limits<int64_t>::max()) {
+      throw ConfigError(
+          "after the largest rowid, SQLite would assign random ones, which differ between nodes");
+    }
+    size_t byte_count = 0;
+    for (size_t index = 0; index < row_.size(); ++index) {
+      try {
+        convert_imported_value(row_[index], columns_.types[index]);
+      } catch (const SqlException& error) {
+        throw ConfigError(
+            fmt::format("column {}: {}", quote_identifier(columns_.names[index]), error.what()));
+      }
+      byte_count += count_bytes(row_[index]);
+    }
+    return byte_count;
+  }
+
+  std::string describe_row() const {
+    return has_rowid_ ? fmt::format("rowid {}", std::get<int64_t>(row_[0]))
+                      : fmt::format("row {}", row_count_);
+  }
+
+  const std::string table_;
+  const TableColumns columns_;
+  const bool has_rowid_;  // If so, it is the first column.
+  SqliteStatement scan_;
+  sql::Row row_;
+  bool has_row_;
+  uint64_t row_count_ = 0;
+};
+
+void check_foreign_keys(const SqliteDatabase& target) {
+  const std::vector<sql::Row> rows = target.run_query(
+      R"(SELECT ifnull('rowid ' || rowid, 'a row'), "table", parent FROM pragma_foreign_key_check LIMIT 1)");
+  if (rows.empty()) return;
+  throw ConfigError(fmt::format("cannot import {} of table {}: its foreign key has no row in table {}",
+                                sql::get_text(rows[0][0]), quote_identifier(sql::get_text(rows[0][1])),
+                                quote_identifier(sql::get_text(rows[0][2]))));
+}
+
 // Definitions go through the executor, which translates them. Rows go straight to SQLite, with triggers and
 // foreign keys off, so that any order of rows works.
 class Importer {
@@ -135,61 +209,10 @@ class Importer {
   }
 
   void copy_rows(const std::string& table) {
-    const TableColumns columns = source_.list_writable_columns(table);
-    const bool has_rowid = source_.find_rowid_name(table).has_value();
-    SqliteStatement scan = source_.prepare_statement(format_select(table, columns));
-    sql::Row row;
-    uint64_t row_count = 0;
-    for (bool has_row = scan.read_row(row); has_row;) {
-      run_sqlite_transaction([&](const SqliteDatabase& target) {
-        SqliteStatement insert = target.prepare_statement(format_insert(table, columns));
-        for (size_t byte_count = 0, end_count = row_count + kTransactionRowCount;
-             has_row && row_count < end_count && byte_count < kTransactionBytes;
-             has_row = scan.read_row(row)) {
-          ++row_count;
-          try {
-            byte_count += convert_row(row, columns, has_rowid);
-            insert.run_with(row);
-          } catch (const std::runtime_error& error) {
-            const std::string location = has_rowid ? fmt::format("rowid {}", std::get<int64_t>(row[0]))
-                                                   : fmt::format("row {}", row_count);
-            throw ConfigError(fmt::format("cannot import {} of table {}: {}", location,
-                                          quote_identifier(table), error.what()));
-          }
-        }
-      });
-      progress_.report_progress("imported {} rows of {}", row_count, table);
+    for (TableCopier copier(source_, table); copier.has_row();) {
+      run_sqlite_transaction([&](const SqliteDatabase& target) { copier.copy_some_rows(target); });
+      progress_.report_progress("imported {} rows of {}", copier.get_row_count(), table);
     }
-  }
-
-  // Returns the size of the row.
-  static size_t convert_row(sql::Row& row, const TableColumns& columns, bool has_rowid) {
-    if (has_rowid && std::get<int64_t>(row[0]) == std::numeric_limits<int64_t>::max()) {
-      throw ConfigError(
-          "after the largest rowid, SQLite would assign random ones, which differ between nodes");
-    }
-    size_t byte_count = 0;
-    for (size_t index = 0; index < row.size(); ++index) {
-      try {
-        convert_imported_value(row[index], columns.types[index]);
-      } catch (const SqlException& error) {
-        throw ConfigError(fmt::format("column {}: {}", quote_identifier(columns.names[index]), error.what()));
-      }
-      byte_count += count_bytes(row[index]);
-    }
-    return byte_count;
-  }
-
-  static void check_foreign_keys(const SqliteDatabase& target) {
-    sql::Row row;
-    if (!target
-             .prepare_statement(
-                 "SELECT \"table\", ifnull('rowid ' || rowid, 'a row'), parent FROM pragma_foreign_key_check")
-             .read_row(row))
-      return;
-    throw ConfigError(fmt::format("cannot import {} of table {}: its foreign key has no row in table {}",
-                                  sql::get_text(row[1]), quote_identifier(sql::get_text(row[0])),
-                                  quote_identifier(sql::get_text(row[2]))));
   }
 
   const SqliteDatabase& source_;

@@ -31,7 +31,7 @@ Verification verify_nodes(const ClusterConfig& config, const std::set<std::strin
                           size_t max_bytes_per_second, const std::filesystem::path& scratch_directory) {
   for (const std::string& name : node_names) config.get_node(name);
   const OutputDirectory scratch(scratch_directory);
-  ClusterClient cluster(config, "verify");
+  ClusterClient cluster(config);
   const std::vector<Source> sources = cluster.find_sources();
   Verification result{get_highest_commit_index(sources)};
   std::set<std::string> names = node_names;

@@ -5,6 +5,7 @@ import os
 import shutil
 import stat
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -55,10 +56,12 @@ def test_backup_under_load_is_one_commit_and_has_every_earlier_write(start_clust
     with Load(cluster) as load:
         load.write_megabytes(6)
         [(earlier_count,)] = cluster.nodes[0].query("SELECT count(*) FROM entries")
-        output = run_quorate("backup", "--config", cluster.config_file, "--output", tmp_path / "backup",
-                             "--max-rate", "2MiB")
+        with ThreadPoolExecutor() as executor:
+            verification = executor.submit(run_quorate, "verify", "--config", cluster.config_file)
+            output = run_quorate("backup", "--config", cluster.config_file, "--output", tmp_path / "backup",
+                                 "--max-rate", "2MiB")
         assert "received" in output
-        assert "have the same contents" in run_quorate("verify", "--config", cluster.config_file)
+        assert "have the same contents" in verification.result()
 
     node = deploy().start_from_backup(tmp_path / "backup")
     wait_for_jobs(node)
