@@ -23,5 +23,6 @@ again to compress. It would also make each batch depend on state outside it, whi
 
 By calculation the stream takes 70 to 75% of a 100 Mbit/s link. At 72%, `link_delay` measured an added delay of 0.70 ms at p50, of which 0.53 is transmission, and 2.0 ms at p99.
 At that load a pause of the sender is amplified, since its backlog drains only with the spare 28%: on an overloaded machine the same test had a p99 of 49 to 63 ms.
+The cluster held 40,000 a second on that link with a p99 of 37.6 ms, with batches 2 ms apart, on the shared machine. A second run had a stall of 272 ms, and a p99 of 426 ms.
 
 Escalations are not compressed. They take the opposite direction, which a third of the commands fill to less than half.

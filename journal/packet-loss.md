@@ -44,6 +44,19 @@ shared machine. Without loss: 20.3, 30.5, 60.9.
 | one copy a voter, with forwarding | 27.6, 39.1, 72.8 | 34.9, 49.4, 121 | 1,796 |
 | **one copy a site, with datagrams** | 19.4, 29.7, 72.9 | 20.7, 31.5, 61.8 | 4,339 |
 
+At higher rates, with the same method, in phases of 7 or 12 s. The far site's 0.1% figures are set by the first second, in which both the rate and the loss begin.
+
+| rate | | 0.1% loss | 1% loss | bytes a command between sites |
+| --- | --- | --- | --- | --- |
+| 20,000 | one copy a site | 25.9, 37.5, 145 | 38.7, 56.3, 605 | 922 |
+| 20,000 | one copy a voter, with forwarding | 24.3, 36.0, 94.6 | 33.6, 48.6, 124 | 1,259 |
+| 20,000 | datagrams (more stolen CPU time) | 28.9, 40.4, 172 | 31.3, 42.1, 72.3 | 2,227 |
+| 40,000 | datagrams, first run | 27.0, 38.7, 92.5 | 538, 560, 616 | 1,814 |
+| 40,000 | datagrams, second run | 345, 389, 408 | 33.5, 44.9, 75.9 | 1,815 |
+
+Each run at 40,000 had one gap in commits, of 589 and 371 ms, in all sites and with no election. A run without loss had one of 272 ms, so I suspect the shared disk, but did not establish that.
+In the first run's other seconds, p99 over all sites was 59 to 66 ms at either loss rate, against the far site's floor of 50.
+
 ## Costs
 
 - Traffic on a lossy link grows 2.6 times for batches, and more for small messages, which get two parity datagrams each.

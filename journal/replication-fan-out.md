@@ -44,6 +44,7 @@ Half of the non-voters in the master's site fetched from the master, and every n
 whose vote has a round trip to spare, and ask their source for read indexes, which merges those requests with its own. In the simulator the master then gets only pings from them.
 A read at a non-voter of the near site also fell from 21 ms to at most 14, since a voter that asks counts toward the confirmation, and a non-voter does not.
 
-With 24 non-voters at 1,000 commands a second, on a shared machine, the master used 488 µs a command and the links carried 1,888 bytes, against 556 and 2,041 without them.
+With 24 non-voters at 3,000 commands a second, on a shared machine, the master used 189 µs a command and the links carried 1,050 bytes, against 245 and 1,217 without them.
+Commit p99 was 78 ms against 63, and 30 nodes answered 455,000 reads a second against 140,000 for six.
 The busier machine makes fewer and larger batches, so this shows only that there is no large growth.
 Writes that enter at non-voters still go straight to the master.
