@@ -18,6 +18,7 @@ None but the last was built.
 
 The mark follows the text because a request's fingerprint and error positions end before it. `CREATE PROCEDURE` has it in front, where both versions store it.
 In a mixed cluster, the statements that the revision changed still make old and new nodes disagree. A switch that waits for all nodes would close that; it was not built.
+A mixed cluster could not be tried, because the peer protocol's version changed too. A log of the first version with 188 of the statements below, its nodes killed, replayed to the same rows.
 
 A new `TIME` column is stored as `TIME TEXT`. That gives it text affinity, and tells it from an old one, which may hold 930.
 

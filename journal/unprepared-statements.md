@@ -41,6 +41,9 @@ Columns that a partial index tests keep their literals. A property test compares
 At these rates the shape hardly matters: wake-ups and system calls dominate. On the origin, system calls were 44% of the profile for blocks and 54% for reads, and
 the executor under 4% for blocks. With 200 KB rows the kernel had 61% on the master, and no function of ours had 3%.
 
+10,000 blocks a second were not shown: later runs, at a load of 100 to 300, gave 7,046 (insert), and 5,683 and 4,406 (read and update). The two `pgwire` threads
+had 54% of the origin's CPU time, about 137 µs a block, which would cap one origin near 14,000 a second. More threads were not tried, because on a saturated machine they only win a larger share of it.
+
 ## Sequences in bulk
 
 A block that inserts 1,000 `SERIAL` rows emptied reservations of 32, 64, … values, and waited a commit for each. Reservations now grow eightfold when one lasts under 125 ms,

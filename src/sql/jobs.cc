@@ -48,7 +48,7 @@ int64_t ensure_job_pending(TransactionContext& context, int64_t job_id, std::str
   return write_unique_job(context, job_id, std::move(unique_key), std::move(call));
 }
 
-// Without a race it reads only the unique key, as a node does that knows nothing of choices.
+// Without a race it reads only the unique key.
 int64_t enqueue_unique_job(TransactionContext& context, JobCall call) {
   std::string unique_key = make_unique_job_key(call);
   const std::optional<Inputs::Choice> returned = context.inputs.take_choice(unique_key);
