@@ -24,13 +24,6 @@ sql::Execution execute_work(const Work& work, storage::PageTransaction& pages,
           },
           [](const Announce&) { return sql::Execution{}; },
           [](const AdvanceRequestHorizon&) { return sql::Execution{}; },
-          [&](const ApplyRows& rows) {
-            sql::Execution execution = executor.apply_rows(pages, environment, rows.changes);
-            execution.records = rows.records;
-            execution.pending_job_delta = rows.pending_job_delta;
-            execution.digest = rows.digest;
-            return execution;
-          },
           [&](const Reject& rejection) { return sql::Execution{.result = {.error = rejection.error}}; },
       },
       work);
@@ -70,7 +63,6 @@ Attempt::Attempt(storage::PageStore& page_store, const Work& work, EntryEnvironm
   records = {std::move(execution.records), environment.take_drawn_values(), execution.pending_job_delta};
   if (const auto* advance = std::get_if<AdvanceRequestHorizon>(&work))
     records.request_horizon_ms = advance->time_ms;
-  row_changes = std::move(execution.row_changes);
   result = std::move(execution.result);
   std::copy_n(execution.digest.begin(), digest.size(), digest.begin());
 

@@ -25,7 +25,6 @@ struct Attempt {
   ResourceSet write_set;
   storage::PageChanges pages;
   RecordChanges records;
-  std::vector<sql::RowChange> row_changes;
   sql::CommandResult result;
   ShortDigest digest{};
 };

@@ -8,7 +8,6 @@
 
 #include "base/batch.h"
 #include "sql/command.h"
-#include "storage/record_store.h"
 
 namespace quorate::execution {
 
@@ -55,16 +54,7 @@ struct AdvanceRequestHorizon {
 };
 constexpr CommandId kRequestHorizonId{{}, std::numeric_limits<uint64_t>::max()};
 
-// The effects of a long job, which followers apply instead of executing it.
-struct ApplyRows {
-  std::vector<sql::RowChange> changes;
-  std::vector<storage::RecordWrite> records;
-  int64_t pending_job_delta = 0;
-  sql::Digest digest{};
-};
-
-using Work =
-    std::variant<sql::Command, RunJob, ReserveSequence, Reject, Announce, AdvanceRequestHorizon, ApplyRows>;
+using Work = std::variant<sql::Command, RunJob, ReserveSequence, Reject, Announce, AdvanceRequestHorizon>;
 
 // Enough to detect an accidental divergence. Digests do not compress, so the log carries no more.
 using ShortDigest = std::array<uint8_t, 8>;

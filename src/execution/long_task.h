@@ -19,7 +19,6 @@ struct LongTask {
   std::optional<std::string> inputs;  // Of the last attempt.
   Duration execution_time{};          // Of the last attempt.
   TimePoint announced_at;
-  std::string shipped_work;  // If not empty, an encoded ApplyRows that the last attempt's entry carries.
 };
 
 }  // namespace quorate::execution

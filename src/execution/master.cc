@@ -183,7 +183,6 @@ Master::Progress Master::run_attempt(Run& run) {
 
   if (attempt.read_set.size() + attempt.write_set.size() >= kLongTaskResourceCount) start_long_task(task);
   if (task.long_task) {
-    task.long_task->shipped_work.clear();
     const Duration execution_time = Clock::now() - started_at;
     if (should_announce(task, attempt, execution_time)) {
       task.long_task->reusable_inputs = reusable_inputs;

@@ -50,12 +50,6 @@ std::optional<Master::Progress> Master::prepare_followers(Run& run, const Attemp
   }
 
   LongTask& long_task = *task.long_task;
-  if (task.is_job() && !attempt.result.error && attempt.records.drawn_values.empty()) {
-    ApplyRows rows{attempt.row_changes, attempt.records.writes, attempt.records.pending_job_delta};
-    std::ranges::copy(attempt.digest, rows.digest.begin());
-    long_task.shipped_work = encode(Work(std::move(rows)));
-    return std::nullopt;
-  }
   const bool is_announced = std::exchange(long_task.inputs, inputs) == inputs;
   long_task.execution_time = execution_time;
   const Sequencer::Verdict verdict = sequencer_.validate_and_reserve(task, attempt);

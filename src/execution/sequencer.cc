@@ -4,7 +4,6 @@
 
 #include "base/metrics.h"
 #include "base/thread.h"
-#include "execution/long_task.h"
 
 namespace quorate::execution {
 namespace {
@@ -55,13 +54,8 @@ Sequencer::Verdict Sequencer::sequence(const Task& task, std::string_view inputs
   batch.last_index = index;
   const uint64_t distance = index - dependency;
   encode_to(batch.encoded_entries,
-            Entry{task.id,
-                  task.long_task && task.is_job() && task.id != kAnnouncementId &&
-                          !task.long_task->shipped_work.empty()
-                      ? task.long_task->shipped_work
-                      : task.work,
-                  inputs, distance <= kMaxDependencyDistance ? static_cast<uint32_t>(distance) : 0,
-                  attempt.digest});
+            Entry{task.id, task.work, inputs,
+                  distance <= kMaxDependencyDistance ? static_cast<uint32_t>(distance) : 0, attempt.digest});
   if (task.id.origin == origin_)
     batch.own_results.push_back({task.id.number, index, std::move(attempt.result)});
   lock.unlock();

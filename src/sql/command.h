@@ -48,12 +48,6 @@ struct Command {
   std::string block_request_id;  // From SET LOCAL quorate.request_id, or empty.
 };
 
-// A changed row, as a statement that repeats the change without triggers.
-struct RowChange {
-  std::string text;
-  std::vector<Value> parameters;
-};
-
 struct Column {
   std::string name;
   Type type = Type::kUnknown;

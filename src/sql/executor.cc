@@ -62,13 +62,6 @@ Execution Executor::execute_job(storage::PageTransaction& pages, Environment& en
   return call_session(session, &Session::execute_job, job_id, failure);
 }
 
-Execution Executor::apply_rows(storage::PageTransaction& pages, Environment& environment,
-                               const std::vector<RowChange>& changes) {
-  Session& session = begin_transaction(unjournaled_session_, JournalMode::kOff, pages, environment);
-  const absl::Cleanup end = [&] { session.end_transaction(); };
-  return call_session(session, &Session::apply_rows, changes);
-}
-
 void Executor::begin_local(storage::PageTransaction& pages, Environment& environment) {
   begin_transaction(journaled_session_, JournalMode::kMemory, pages, environment);
 }

@@ -20,7 +20,6 @@ struct Execution {
   // To be applied even if `result` is an error: they then record a failed job or a refused request.
   std::vector<storage::RecordWrite> records;
   int64_t pending_job_delta = 0;
-  std::vector<RowChange> row_changes;  // Of a job.
 };
 
 struct User {
@@ -44,9 +43,6 @@ class Executor {
   // that error without the call. Has no effect if the job is not pending. The result holds no rows.
   Execution execute_job(storage::PageTransaction& pages, Environment& environment, int64_t job_id,
                         const std::optional<Error>& failure);
-
-  Execution apply_rows(storage::PageTransaction& pages, Environment& environment,
-                       const std::vector<RowChange>& changes);
 
   // A local transaction serves a read or an interactive block. Its writes stay in the overlay of
   // `pages`, which like `environment` must stay alive until end_local. Its methods throw SqlException.

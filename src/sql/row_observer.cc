@@ -1,7 +1,5 @@
 #include "sql/row_observer.h"
 
-#include <fmt/ranges.h>
-
 #include "base/sqlstate.h"
 #include "sql/authorizer.h"
 #include "sql/schema_cache.h"
@@ -103,7 +101,6 @@ void RowObserver::on_change(void* observer, sqlite3* /*handle*/, int operation, 
   auto& self = *static_cast<RowObserver*>(observer);
   self.connection_.guard_callback([&] {
     const TableLayout& layout = self.get_layout(table);
-    if (self.captured_changes_ != nullptr) self.capture_change(layout, operation, old_rowid, new_rowid);
     self.effects_.add_values(operation, layout.name);
     if (layout.has_rowid) {
       self.effects_.add_values(int64_t{old_rowid}, int64_t{new_rowid});
@@ -130,38 +127,6 @@ const RowObserver::TableLayout& RowObserver::get_layout(const char* table) {
     layout.columns.push_back(std::move(column));
   }
   return layouts_.emplace(table, std::move(layout)).first->second;
-}
-
-void RowObserver::capture_change(const TableLayout& layout, int operation, int64_t old_rowid,
-                                 int64_t new_rowid) {
-  sqlite3* handle = connection_.get_handle();
-  const std::string table = quote_identifier(layout.name);
-  if (operation != SQLITE_INSERT) {
-    RowChange deletion{"DELETE FROM " + table + (layout.has_rowid ? " WHERE _rowid_ = ?" : " WHERE 1")};
-    if (layout.has_rowid) deletion.parameters.emplace_back(old_rowid);
-    for (const StoredColumn& column : layout.columns) {
-      if (layout.has_rowid || !column.is_key) continue;
-      deletion.text += " AND " + quote_identifier(column.name) + " = ?";
-      deletion.parameters.push_back(
-          copy_value(get_changed_value(handle, sqlite3_preupdate_old, column.table_index)));
-    }
-    captured_changes_->push_back(std::move(deletion));
-  }
-  if (operation == SQLITE_DELETE) return;
-  std::vector<std::string> names;
-  RowChange insertion;
-  if (layout.has_rowid && !layout.rowid_alias_index) {
-    names.emplace_back("_rowid_");
-    insertion.parameters.emplace_back(new_rowid);
-  }
-  for (const StoredColumn& column : layout.columns) {
-    names.push_back(quote_identifier(column.name));
-    insertion.parameters.push_back(
-        copy_value(get_changed_value(handle, sqlite3_preupdate_new, column.table_index)));
-  }
-  insertion.text = fmt::format("INSERT INTO {} ({}) VALUES ({})", table, fmt::join(names, ","),
-                               fmt::join(std::vector<char>(names.size(), '?'), ","));
-  captured_changes_->push_back(std::move(insertion));
 }
 
 void RowObserver::observe_old_key(const TableLayout& layout) {

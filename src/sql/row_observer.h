@@ -25,9 +25,6 @@ class RowObserver {
   // Checks a table's definition and adds its rows, which CREATE TABLE AS hides from the hook.
   void observe_new_table(const std::string& name);
 
-  // Until it is called with null, appends each change to `changes`.
-  void capture_changes(std::vector<RowChange>* changes) { captured_changes_ = changes; }
-
   // Required after every schema change, and after its rollback.
   void clear_layouts() { layouts_.clear(); }
 
@@ -50,7 +47,6 @@ class RowObserver {
                         const char* table, sqlite3_int64 old_rowid, sqlite3_int64 new_rowid);
 
   const TableLayout& get_layout(const char* table);
-  void capture_change(const TableLayout& layout, int operation, int64_t old_rowid, int64_t new_rowid);
   void observe_old_key(const TableLayout& layout);
   void observe_new_values(const TableLayout& layout, int operation);
   void observe_new_rowid(const TableLayout& layout, int64_t rowid);
@@ -60,7 +56,6 @@ class RowObserver {
 
   Connection& connection_;
   Hasher& effects_;
-  std::vector<RowChange>* captured_changes_ = nullptr;
   absl::node_hash_map<std::string, TableLayout> layouts_;
   std::optional<Error> violation_;
   std::vector<const TableLayout*> tables_at_max_rowid_;  // Those that this statement took there.

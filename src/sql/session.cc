@@ -233,9 +233,6 @@ Execution Session::execute_job(int64_t job_id, const std::optional<Error>& failu
   if (!job) return finish_execution({});
   const StatementTimer timer(job->call.procedure);
   job->error = failure;
-  std::vector<RowChange> changes;
-  context_.rows.capture_changes(&changes);
-  const absl::Cleanup stop_capture = [&] { context_.rows.capture_changes(nullptr); };
   if (!failure) {
     const RecordOverlay::Savepoint started = context_.records.make_savepoint();
     context_.connection.begin_transaction();
@@ -250,16 +247,7 @@ Execution Session::execute_job(int64_t job_id, const std::optional<Error>& failu
     }
   }
   finish_job(context_.records, job_id, *job);
-  Execution execution = finish_execution({.error = std::move(job->error)});
-  execution.row_changes = std::move(changes);
-  return execution;
-}
-
-Execution Session::apply_rows(const std::vector<RowChange>& changes) {
-  context_.connection.begin_transaction();
-  for (const RowChange& change : changes) context_.connection.run_query(change.text, change.parameters);
-  context_.connection.commit_transaction();
-  return finish_execution({});
+  return finish_execution({.error = std::move(job->error)});
 }
 
 void Session::roll_back_pages() {

@@ -21,7 +21,6 @@ class Session {
   size_t get_max_working_memory_bytes() const { return max_working_memory_bytes_; }
 
   Execution execute_command(const Command& command);
-  Execution apply_rows(const std::vector<RowChange>& changes);
   Execution execute_job(int64_t job_id, const std::optional<Error>& failure);
 
   StatementDescription describe_local(const std::string& text, const std::vector<Type>& parameter_types);
