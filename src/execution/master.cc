@@ -28,6 +28,8 @@ constexpr Duration kLongAttemptDuration = std::chrono::milliseconds(2);
 constexpr Duration kCrashCommitTimeout = std::chrono::seconds(1);
 constexpr Duration kCrashPollInterval = std::chrono::milliseconds(20);
 
+constexpr Duration kBusyJobDeferral = std::chrono::seconds(1);
+
 constexpr uint64_t kAttemptsPerAdaptation = 256;
 constexpr uint64_t kSampledTaskInterval = 16;
 
@@ -154,6 +156,11 @@ Master::Progress Master::execute_until_sequenced(Run& run) {
     try {
       if (const Progress progress = run_attempt(run); progress != Progress::kConflict) return progress;
     } catch (const SqlException& exception) {
+      // No client retries a job for which the node had no memory.
+      if (task.is_job() && exception.get_error().sqlstate == sqlstate::kBusy) {
+        run.deferral = kBusyJobDeferral;
+        return Progress::kDeferred;
+      }
       replace_with_failure(task, exception.get_error());
       task.long_task.reset();
     } catch (const AttemptAbandoned&) {

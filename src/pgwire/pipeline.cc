@@ -83,17 +83,29 @@ void Pipeline::start_read(Entry& entry, node::SnapshotRequest snapshot) {
     *result_bytes += pgwire::estimate_bytes(*outcome.result);
     return outcome;
   };
-  auto store_outcome = [&entry](std::variant<ReadOutcome, Error> response) {
+  auto store_outcome = [this, &entry](std::variant<ReadOutcome, Error> response) {
     entry.is_running = false;
     if (auto* error = std::get_if<Error>(&response)) {
       entry.result = {.error = std::move(*error)};
     } else {
       entry.commit_index = std::get<ReadOutcome>(response).commit_index;
       entry.result = std::move(std::get<ReadOutcome>(response).result);
+      if (entry.result && memory_budget_.used_bytes > memory_budget_.limit_bytes)
+        refuse_large_result(*entry.result);
     }
   };
   run_on_snapshot(client_.get_database(), std::move(snapshot), std::move(run_read),
                   client_.bind_to_thread(store_outcome));
+}
+
+// Otherwise each connection of a client that reads slowly could hold a result of the largest size.
+void Pipeline::refuse_large_result(sql::CommandResult& result) {
+  const size_t result_bytes = pgwire::estimate_bytes(result);
+  if (result_bytes <= limits::kMaxUnsentReplyBytes) return;
+  *read_result_bytes_ -= result_bytes;
+  result = {.error = Error{sqlstate::kBusy, "clients hold their whole share of memory_limit",
+                           "retry_after_ms=1000"}};
+  *read_result_bytes_ += pgwire::estimate_bytes(result);
 }
 
 // Overlapping reads may get their snapshots out of order. A read that is older than the one before it runs

@@ -3,6 +3,7 @@
 #include <list>
 
 #include "pgwire/database_client.h"
+#include "pgwire/memory_budget.h"
 #include "pgwire/reply.h"
 
 namespace quorate::pgwire {
@@ -13,7 +14,8 @@ namespace quorate::pgwire {
 // Writes overlap with writes, and reads with reads. The queue never holds both.
 class Pipeline {
  public:
-  Pipeline(DatabaseClient& client, Event& event) : client_(client), event_(event) {}
+  Pipeline(DatabaseClient& client, Event& event, const MemoryBudget& memory_budget)
+      : client_(client), event_(event), memory_budget_(memory_budget) {}
 
   Reply& get_open_reply() { return open_reply_; }
 
@@ -75,11 +77,13 @@ class Pipeline {
 
   Entry& push_open_reply(size_t command_bytes);
   void start_read(Entry& entry, node::SnapshotRequest snapshot);
+  void refuse_large_result(sql::CommandResult& result);
   bool restart_read_if_needed(Entry& entry);
   void render_entry(Entry& entry);
 
   DatabaseClient& client_;
   Event& event_;
+  const MemoryBudget& memory_budget_;
   Reply open_reply_;
   std::list<Entry> queue_;
   size_t queued_bytes_ = 0;

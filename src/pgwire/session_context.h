@@ -40,7 +40,7 @@ struct SessionContext : ClientIdentity {
       : ClientIdentity(std::move(identity)),
         resources(shared_resources),
         client(resources.database, connection_id, resources.mailbox, event, std::move(on_result)),
-        pipeline(client, event) {}
+        pipeline(client, event, resources.memory_budget) {}
 
   // The bytes of the open reply.
   std::string& get_output() { return pipeline.get_open_reply().get_bytes(); }

@@ -6,6 +6,7 @@
 #include "base/sqlstate.h"
 #include "sql/authorizer.h"
 #include "sql/constraint_names.h"
+#include "sql/memory_budget.h"
 #include "sql/page_number_check.h"
 #include "sql/sqlite_value.h"
 
@@ -114,6 +115,7 @@ void CompiledStatement::append_row(std::vector<Value>& values) {
           .hint = "Fetch the rows in ranges of their key."});
     }
   }
+  MemoryBudget::set_result_bytes(context_.result_bytes);
 }
 
 }  // namespace quorate::sql

@@ -26,7 +26,7 @@ constexpr int kStepsBetweenInterruptChecks = 4096;
   QUORATE_CHECK(sqlite3_config(SQLITE_CONFIG_PCACHE2, &get_page_cache_methods()) == SQLITE_OK);
   sqlite3_mem_methods allocator{};
   QUORATE_CHECK(sqlite3_config(SQLITE_CONFIG_GETMALLOC, &allocator) == SQLITE_OK);
-  allocator = wrap_allocator(allocator);
+  allocator = MemoryBudget::wrap_allocator(allocator);
   QUORATE_CHECK(sqlite3_config(SQLITE_CONFIG_MALLOC, &allocator) == SQLITE_OK);
   // The only switch for the 'localtime' and 'utc' modifiers, which read the node's time zone.
   sqlite3_test_control(SQLITE_TESTCTRL_LOCALTIME_FAULT, 1);

@@ -2,7 +2,6 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "base/sqlstate.h"
 #include "sql/memory_budget.h"
 #include "sql/nondeterministic_error.h"
 #include "sql/session.h"
@@ -13,17 +12,14 @@ namespace {
 // Calls a method within the session's memory budget, and gives a NondeterministicError its public type.
 template <typename Method, typename... Arguments>
 auto call_session(Session& session, Method method, Arguments&... arguments) {
-  const size_t max_memory_bytes = session.get_max_working_memory_bytes();
-  const MemoryBudget budget(max_memory_bytes);
+  MemoryBudget budget(session.get_max_working_memory_bytes());
   try {
     return (session.*method)(arguments...);
   } catch (NondeterministicError& failure) {
     throw SqlException(std::move(failure.error));
   } catch (const std::bad_alloc&) {
-    if (!budget.is_exceeded()) throw;
-    throw SqlException(
-        sqlstate::kProgramLimitExceeded,
-        fmt::format("the statement exceeds the limit of {} MiB of working memory", max_memory_bytes / kMiB));
+    budget.throw_if_exceeded();
+    throw;
   }
 }
 

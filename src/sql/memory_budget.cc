@@ -1,54 +1,68 @@
 #include "sql/memory_budget.h"
 
-#include <algorithm>
-#include <cstdint>
+#include <fmt/format.h>
 
 namespace quorate::sql {
 namespace {
 
-// Far from overflow in either direction.
-constexpr int64_t kUnlimitedBytes = int64_t{1} << 62;
-
-struct ThreadBudget {
-  int64_t remaining_bytes = kUnlimitedBytes;
-  bool is_exceeded = false;
-};
-
-constinit thread_local ThreadBudget thread_budget;
+constinit thread_local MemoryBudget* thread_budget = nullptr;
 sqlite3_mem_methods base_allocator;
-
-bool take_bytes(int64_t byte_count) {
-  if (byte_count > thread_budget.remaining_bytes) {
-    thread_budget.is_exceeded = true;
-    return false;
-  }
-  thread_budget.remaining_bytes -= byte_count;
-  return true;
-}
 
 }  // namespace
 
-MemoryBudget::MemoryBudget(size_t max_bytes) {
-  thread_budget = {static_cast<int64_t>(std::min<size_t>(max_bytes, kUnlimitedBytes))};
+MemoryPool& get_working_memory_pool() {
+  static MemoryPool pool("working");
+  return pool;
+}
+
+MemoryBudget::MemoryBudget(size_t max_bytes)
+    : max_bytes_(max_bytes), lease_(get_working_memory_pool(), max_bytes) {
+  thread_budget = this;
 }
 
 MemoryBudget::~MemoryBudget() {
-  thread_budget = {};
+  thread_budget = nullptr;
 }
 
-bool MemoryBudget::is_exceeded() const {
-  return thread_budget.is_exceeded;
+void MemoryBudget::throw_if_exceeded() const {
+  if (failure_ == Failure::kNone) return;
+  if (failure_ == Failure::kPoolLimit) throw make_pool_exhausted_error();
+  throw SqlException(
+      sqlstate::kProgramLimitExceeded,
+      fmt::format("the statement exceeds the limit of {} MiB of working memory", max_bytes_ / kMiB));
 }
 
-sqlite3_mem_methods wrap_allocator(const sqlite3_mem_methods& allocator) {
+bool MemoryBudget::add_bytes(int64_t byte_count) {
+  MemoryBudget* budget = thread_budget;
+  if (budget == nullptr) return true;
+  const int64_t used_bytes = budget->used_bytes_ + byte_count;
+  if (byte_count > 0 && used_bytes > 0) {
+    const bool is_past_own_limit = static_cast<size_t>(used_bytes) > budget->max_bytes_;
+    if (is_past_own_limit || !budget->lease_.try_grow(used_bytes)) {
+      budget->failure_ = is_past_own_limit ? Failure::kOwnLimit : Failure::kPoolLimit;
+      return false;
+    }
+  }
+  budget->used_bytes_ = used_bytes;
+  return true;
+}
+
+void MemoryBudget::set_result_bytes(size_t byte_count) {
+  if (thread_budget == nullptr) return;
+  const auto result_bytes = static_cast<int64_t>(byte_count);
+  if (!add_bytes(result_bytes - thread_budget->result_bytes_)) throw std::bad_alloc();
+  thread_budget->result_bytes_ = result_bytes;
+}
+
+sqlite3_mem_methods MemoryBudget::wrap_allocator(const sqlite3_mem_methods& allocator) {
   base_allocator = allocator;
   sqlite3_mem_methods wrapped = allocator;
-  wrapped.xMalloc = [](int size) { return take_bytes(size) ? base_allocator.xMalloc(size) : nullptr; };
+  wrapped.xMalloc = [](int size) { return add_bytes(size) ? base_allocator.xMalloc(size) : nullptr; };
   wrapped.xRealloc = [](void* memory, int size) {
-    return take_bytes(size - base_allocator.xSize(memory)) ? base_allocator.xRealloc(memory, size) : nullptr;
+    return add_bytes(size - base_allocator.xSize(memory)) ? base_allocator.xRealloc(memory, size) : nullptr;
   };
   wrapped.xFree = [](void* memory) {
-    thread_budget.remaining_bytes += base_allocator.xSize(memory);
+    add_bytes(-base_allocator.xSize(memory));
     base_allocator.xFree(memory);
   };
   return wrapped;

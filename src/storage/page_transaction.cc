@@ -13,6 +13,12 @@ constexpr size_t kTypicalReadCount = 32;
 constexpr size_t kTypicalWriteCount = 14;
 constexpr size_t kMinDeduplicatedReadCount = 1024;
 
+// All overlays together get as much as one may.
+MemoryPool& get_overlay_pool() {
+  static MemoryPool pool("overlay");
+  return pool;
+}
+
 }  // namespace
 
 PageTransaction::PageTransaction(PageStore& store, Snapshot snapshot, Purpose purpose,
@@ -20,7 +26,8 @@ PageTransaction::PageTransaction(PageStore& store, Snapshot snapshot, Purpose pu
     : store_(store),
       snapshot_(std::move(snapshot)),
       purpose_(purpose),
-      max_overlay_page_count_(std::min<size_t>(max_overlay_bytes / kPageBytes, kMaxOverlayPageCount / 2)) {
+      max_overlay_page_count_(std::min<size_t>(max_overlay_bytes / kPageBytes, kMaxOverlayPageCount / 2)),
+      overlay_lease_(get_overlay_pool(), max_overlay_bytes) {
   if (purpose_ == Purpose::kInstall) {
     QUORATE_CHECK(snapshot_.get_kind() == SnapshotKind::kWriter);
     read_set_.reserve(kTypicalReadCount);
@@ -61,6 +68,7 @@ void PageTransaction::write_page(PageNumber number, ConstPageSpan contents) {
                          fmt::format("transaction changes more than the limit of {} bytes of pages",
                                      max_overlay_page_count_ * kPageBytes));
     }
+    if (!overlay_lease_.try_grow((overlay_.size() + 1) * kPageBytes)) throw make_pool_exhausted_error();
     written = overlay_.emplace(number, allocate_page_buffer()).first;
   }
   copy_page(contents, *written->second);

@@ -4,6 +4,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "base/memory_pool.h"
 #include "storage/page_store.h"
 
 namespace quorate::storage {
@@ -19,7 +20,8 @@ class PageTransaction {
     kLocal,    // A read or an interactive block: its overlay is never installed.
   };
 
-  // A write that takes the overlay past `max_overlay_bytes` throws SqlException 54000.
+  // A write that takes the overlay past `max_overlay_bytes` throws SqlException 54000, and one that takes
+  // the overlay pool past its limit throws 53000.
   PageTransaction(PageStore& store, Snapshot snapshot, Purpose purpose, size_t max_overlay_bytes);
   PageTransaction(const PageTransaction&) = delete;
   // Returns the allocated pages that take_changes did not hand over.
@@ -49,6 +51,7 @@ class PageTransaction {
   Snapshot snapshot_;
   const Purpose purpose_;
   const size_t max_overlay_page_count_;
+  MemoryLease overlay_lease_;
   absl::flat_hash_map<PageNumber, PageBuffer> overlay_;
   // Maps each reserved page to the next in the initial chain, or to 0 until SQLite has read it.
   absl::flat_hash_map<PageNumber, PageNumber> next_trunks_;

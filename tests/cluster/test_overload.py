@@ -1,12 +1,17 @@
 """Overload brings busy errors and delay, never a silent drop or an election."""
 
+import json
 import re
+import subprocess
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 
-from support.sql import make_series
+from support.cluster import BINARY
+from support.sql import make_series, receive_outcomes, send_commands
+from support.waiting import wait_until
 
 
 def test_overload_gives_busy_errors_that_have_no_effect(start_cluster):
@@ -37,3 +42,31 @@ def test_overload_gives_busy_errors_that_have_no_effect(start_cluster):
     assert cluster.query_replicas("SELECT count(*) FROM totals") == [(sum(success_counts),)]
     assert cluster.nodes[1].query(f"{statement} RETURNING total") == [(100_000 * 100_001 // 2,)]
     assert cluster.wait_for_master().get_status()["term"] == term
+
+
+def test_goodput_returns_unaided_after_a_retry_storm(start_cluster, tmp_path):
+    """The link is the bottleneck, so the storm is an overload on any machine."""
+    cluster = start_cluster("--layout", "1,1,1", "--bandwidth-mbit", "3", needs_emulation=True)
+    report_file = tmp_path / "report.json"
+    subprocess.run([BINARY, "bench", "retry-storm", "--config", cluster.config_file, "--rate", "1200",
+                    "--connections", "60", "--seconds", "4", "--json", report_file], check=True, timeout=180)
+    phases = {phase["name"]: phase for phase in json.loads(report_file.read_text())["phases"]}
+    assert phases["late storm"]["busy_count"] > 0 and phases["late storm"]["acknowledged_count"] > 0
+    assert phases["after"]["acknowledged_count"] > 0 and phases["after"]["abandoned_count"] == 0
+    assert sum(phase["election_count"] for phase in phases.values()) == 0
+
+
+def test_retry_joins_the_attempt_in_flight(start_cluster):
+    cluster = start_cluster("--layout", "1,1,1")
+    master = cluster.wait_for_master()
+    master.query("CREATE TABLE draws (value INTEGER)")
+    statement = (f"INSERT INTO draws SELECT max(random()) FROM ({make_series(5_000_000)}) RETURNING value "
+                 "WITH (request_id = 'draw')")
+    with master.connect() as first, master.connect() as second:
+        send_commands(first, [statement])
+        wait_until(lambda: master.get_metric("quorate_outstanding_writes"), "the attempt is in flight")
+        time.sleep(0.15)  # Only a slow attempt can be joined.
+        rows = second.execute(statement).fetchall()
+        receive_outcomes(first, 1)
+    assert master.get_metric("quorate_joined_retries_total") == 1
+    assert cluster.query_replicas("SELECT value FROM draws") == rows

@@ -1,0 +1,30 @@
+#include "base/memory_pool.h"
+
+#include <gtest/gtest.h>
+
+#include <optional>
+
+namespace quorate {
+namespace {
+
+TEST(MemoryPool, BoundsTheSumOfLargeLeasesOnly) {
+  MemoryPool pool("test");
+  pool.set_limit(10 * kMiB);
+  std::optional<MemoryLease> first(std::in_place, pool, 8 * kMiB);
+  MemoryLease second(pool, 8 * kMiB);
+  EXPECT_TRUE(first->try_grow(8 * kMiB));
+  EXPECT_TRUE(second.try_grow(2 * kMiB));
+  EXPECT_FALSE(second.try_grow(3 * kMiB));
+  EXPECT_TRUE(MemoryLease(pool, 8 * kMiB).try_grow(100 * kKiB));
+  EXPECT_TRUE(MemoryLease(pool, SIZE_MAX).try_grow(100 * kMiB));
+  first.reset();
+  EXPECT_TRUE(second.try_grow(8 * kMiB));
+}
+
+TEST(MemoryPool, LoneLeaseReachesItsOwnLimit) {
+  MemoryPool pool("test");
+  EXPECT_TRUE(MemoryLease(pool, 8 * kMiB).try_grow(8 * kMiB));
+}
+
+}  // namespace
+}  // namespace quorate

@@ -1,0 +1,76 @@
+"""A runaway statement, a huge result and a client that reads nothing each meet a limit."""
+
+import contextlib
+import select
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+
+from support.sql import expect_sqlstate, make_series, send_commands
+from support.waiting import wait_until
+
+MIB = 1 << 20
+ENDLESS_SERIES = make_series(-1)  # A negative LIMIT is none.
+
+
+@pytest.fixture
+def node(start_cluster):
+    return start_cluster("--layout", "1", "--no-emulation", "--memory-limit", "1GiB").nodes[0]
+
+
+def select_mebibytes(count):
+    return f"SELECT zeroblob({MIB}) FROM ({make_series(count)})"
+
+
+def insert_mebibytes(count):
+    return f"INSERT INTO blobs {select_mebibytes(count)}"
+
+
+def test_huge_result_and_working_memory_are_refused(node):
+    with node.connect() as connection:
+        with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="result exceeds"):
+            connection.execute(ENDLESS_SERIES)
+        with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="working memory"):
+            connection.execute(f"SELECT count(DISTINCT zeroblob(100000) || i) FROM ({ENDLESS_SERIES})")
+        assert connection.execute("SELECT 1").fetchall() == [(1,)]
+    assert node.get_metric("quorate_pool_bytes") == 0
+
+
+def test_changed_pages_of_all_transactions_share_one_limit(node):
+    node.query("CREATE TABLE blobs (contents BLOB)")
+    node.query(f"CREATE PROCEDURE fill_blobs() AS $$ {insert_mebibytes(70)}; $$")
+    with node.connect(autocommit=False) as block:
+        block.execute(insert_mebibytes(70))
+        with expect_sqlstate("53000"):
+            node.query(insert_mebibytes(70))
+        [(job_id,)] = node.query("SELECT enqueue('fill_blobs')")
+        node.query("INSERT INTO blobs VALUES (x'00')")
+        block.rollback()
+    wait_until(lambda: node.query("SELECT job_state(%s)", job_id) == [("committed",)], "the job commits")
+    assert node.query("SELECT count(*) FROM blobs") == [(71,)]
+
+
+def test_clients_that_read_nothing_hold_bounded_memory_and_runaway_statements_end(node):
+    """Takes a minute: it waits for the default timeouts, all at once."""
+    node.query("CREATE TABLE totals (total INTEGER)")
+    with contextlib.ExitStack() as stack:
+        runaway = stack.enter_context(ThreadPoolExecutor(1)).submit(
+            node.query, f"INSERT INTO totals SELECT count(*) FROM ({ENDLESS_SERIES})")
+        for _ in range(12):
+            connection = node.connect()
+            stack.callback(connection.close)
+            send_commands(connection, [select_mebibytes(30)])
+            assert select.select([connection], [], [], 60)[0], "no reply has started"
+        with expect_sqlstate("53000"):
+            node.query(select_mebibytes(30))
+        assert node.query("SELECT 1") == [(1,)]
+
+        with expect_sqlstate("54000"):
+            runaway.result()
+
+        def fetch_large_result():
+            with contextlib.suppress(psycopg.errors.InsufficientResources):
+                return node.query(select_mebibytes(30))
+
+        assert len(wait_until(fetch_large_result, "the clients are disconnected", timeout_s=120)) == 30
