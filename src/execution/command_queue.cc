@@ -10,9 +10,9 @@ namespace quorate::execution {
 namespace {
 
 // By ClassIndex.
-constexpr std::array<int, 5> kWeights = {8, 4, 1, 2, 2};
+constexpr std::array<int, 6> kWeights = {8, 4, 1, 2, 1, 1};
 // Each class has threads of its own, however long the tasks of the others are.
-constexpr std::array<size_t, 5> kMaxRunningCounts = {16, 32, 8, 16, 8};
+constexpr std::array<size_t, 6> kMaxRunningCounts = {16, 32, 8, 16, 6, 2};
 static_assert(std::reduce(kMaxRunningCounts.begin(), kMaxRunningCounts.end()) ==
               CommandQueue::kMaxRunningCount);
 // One long command must not stop its whole class while the others catch up with it.
@@ -80,10 +80,10 @@ void CommandQueue::finish(Lane& lane, Usage usage) {
 
   if (lane.class_index_ == kJob) {
     job_balance_.record_job();
-  } else if (job_balance_.record_command(usage.pending_job_delta)) {
+  } else if (const auto kind = job_balance_.record_command(usage.pending_job_delta)) {
     if (job_producers_.size() >= kMaxJobProducerCount) job_producers_.clear();
-    job_producers_.insert(key);
-  } else if (lane.class_index_ == kJobProducer) {
+    job_producers_[key] = kind == JobBalance::kBulk ? kBulkProducer : kSmallProducer;
+  } else if (lane.class_index_ >= kSmallProducer) {
     job_producers_.erase(key);
   }
   Duration& class_time = classes_[lane.class_index_].virtual_time;
@@ -142,7 +142,7 @@ void CommandQueue::start_current_task(Lane& lane) {
   if (task.is_job()) {
     lane.class_index_ = kJob;
   } else if (!job_producers_.empty() && job_producers_.contains(get_lane_key(task))) {
-    lane.class_index_ = kJobProducer;
+    lane.class_index_ = job_producers_.at(get_lane_key(task));
   } else {
     lane.class_index_ = std::min<size_t>(static_cast<size_t>(task.priority), kLow);
   }
@@ -176,7 +176,8 @@ bool CommandQueue::can_run(size_t class_index) const {
   // Parked tasks wait for one that has been unparked, so nothing holds that one back.
   if (candidate.unparked_count > 0) return true;
   if (class_index == kJob) return job_balance_.can_run_job();
-  return class_index != kJobProducer || job_balance_.can_run_producer();
+  if (class_index == kSmallProducer) return job_balance_.can_run_producer(JobBalance::kSmall);
+  return class_index != kBulkProducer || job_balance_.can_run_producer(JobBalance::kBulk);
 }
 
 void CommandQueue::update_ready_count() {

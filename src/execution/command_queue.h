@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
 
 #include <array>
@@ -92,7 +92,7 @@ class CommandQueue {
   };
 
  private:
-  enum ClassIndex : size_t { kHigh, kNormal, kLow, kJob, kJobProducer, kClassCount };
+  enum ClassIndex : size_t { kHigh, kNormal, kLow, kJob, kSmallProducer, kBulkProducer, kClassCount };
 
   struct OriginQueue {
     OriginId origin;
@@ -121,7 +121,7 @@ class CommandQueue {
   JobBalance job_balance_;
 
   // Connections whose last command added to an excessive job backlog.
-  absl::flat_hash_set<std::pair<OriginId, uint64_t>> job_producers_;
+  absl::flat_hash_map<std::pair<OriginId, uint64_t>, ClassIndex> job_producers_;
 
   std::atomic<size_t> ready_count_ = 0;
   std::atomic<size_t> task_count_ = 0;

@@ -80,6 +80,19 @@ TEST(CommandQueue, ProducersOfAnExcessiveBacklogQueueFewerJobsThanRun) {
   EXPECT_NEAR(counts[2], 5000, 5);
 }
 
+TEST(CommandQueue, BulkProducerDoesNotStopSmallOnes) {
+  CommandQueue queue;
+  queue.push(make_task(1, 1, 1));
+  queue.push(make_task(0, 2, 2));
+  queue.push(make_task(1, 3, 1));
+  const auto get_usage = [](const Task& task) {
+    return CommandQueue::Usage{microseconds(20), task.connection_id == 3 ? 1'000'000 : 1};
+  };
+  auto counts = run_saturated(queue, 7000, get_usage, 2 * limits::kJobBacklogLimitCount);
+  EXPECT_NEAR(counts[1], 2000, 20);
+  EXPECT_EQ(counts[3], 1);
+}
+
 TEST(CommandQueue, ProducerWaitsNoLongerThanTheBacklogIsExcessive) {
   CommandQueue queue;
   queue.push(make_task(1, 1, 1));
@@ -98,11 +111,11 @@ TEST(CommandQueue, JobsDoNotFillALogThatCommitsSlowly) {
     for (; CommandQueue::Lane* lane = queue.pop(); ++task_count) queue.finish(*lane, {});
     return task_count;
   };
-  EXPECT_EQ(run_ready_tasks(), 512);
+  EXPECT_EQ(run_ready_tasks(), 1024);
   for (uint64_t number = 1; number <= 100; ++number) queue.push(make_task(1, 1, number));
   EXPECT_EQ(run_ready_tasks(), 200);
   queue.set_backlog(0, 0);
-  EXPECT_EQ(run_ready_tasks(), 512);
+  EXPECT_EQ(run_ready_tasks(), 1024);
 }
 
 TEST(CommandQueue, OneLongCommandDoesNotStopItsClass) {

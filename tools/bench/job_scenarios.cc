@@ -1,5 +1,6 @@
 // Scenarios that run on a large backlog of jobs.
 #include <algorithm>
+#include <cmath>
 
 #include "tools/bench/parallel.h"
 #include "tools/bench/scenario.h"
@@ -62,17 +63,20 @@ void configure_starvation(RunOptions& options) {
 
 void play_starvation(Run& run) {
   constexpr double kMinSharePercent = 5;  // The smallest class has a weight of 1 in 17.
-  const int64_t job_count = run.get_options().job_count.value_or(1'000'000);
+  const auto job_count = static_cast<double>(run.get_options().job_count.value_or(1'000'000));
   const Phase& empty = run.hold_phase("no backlog", run.get_rate() / 4, run.get_seconds(20) / 2);
   // The jobs rebuild users without receipts. Some run while the rest are queued.
-  while (get_pending_job_count({.status = run.get_status()}) < 1.05 * static_cast<double>(job_count)) {
-    enqueue_jobs(run, "enqueue('rebuild_summary', -number)", std::max<int64_t>(job_count, 200'000));
+  for (double pending_count = 0; pending_count < job_count + 5000;
+       pending_count = get_pending_job_count({.status = run.get_status()})) {
+    constexpr double kSurplusCount = 150'000;
+    enqueue_jobs(run, "enqueue('rebuild_summary', -number)",
+                 std::llround(job_count - pending_count + kSurplusCount));
   }
   const Phase& overload = run.hold_phase("overload", kOverloadFactor * run.get_rate(), run.get_seconds(20));
   run.finish();
 
-  run.expect_at_least("overload: jobs pending at the start", get_pending_job_count(overload.begin),
-                      static_cast<double>(job_count), "");
+  run.expect_at_least("overload: jobs pending at the start", get_pending_job_count(overload.begin), job_count,
+                      "");
   run.expect_at_most("overload: jobs pending at the end", get_pending_job_count(overload.end),
                      get_pending_job_count(overload.begin), "");
   const double command_percent = get_percent_of_log(overload, overload.counters.acknowledged_count);
