@@ -1,5 +1,6 @@
 #include "node/reader_pool.h"
 
+#include "base/metrics.h"
 #include "node/interrupt.h"
 #include "sql/dialect/revision.h"
 
@@ -9,6 +10,11 @@ namespace {
 constexpr size_t kMaxThreadCount = 64;
 constexpr size_t kTasksPerWorker = 4;
 constexpr size_t kMaxIdleExecutorCount = 256;
+
+void report_queue_length(size_t task_count) {
+  static auto& gauge = metrics::get_gauge("quorate_queued_reads", "Reads that wait for a thread");
+  gauge.Set(static_cast<double>(task_count));
+}
 
 }  // namespace
 
@@ -90,6 +96,7 @@ void ReaderPool::post(Callback<> task) {
     const std::lock_guard lock(mutex_);
     tasks_.push_back(std::move(task));
     task_count_ = tasks_.size();
+    report_queue_length(tasks_.size());
   }
   poll();
 }
@@ -100,6 +107,7 @@ bool ReaderPool::run_task() {
   Callback<> task = std::move(tasks_.front());
   tasks_.pop_front();
   task_count_ = tasks_.size();
+  report_queue_length(tasks_.size());
   lock.unlock();
   task();
   return true;

@@ -26,6 +26,7 @@ constexpr Duration kMaxTargetLatency = milliseconds(500);
 constexpr double kMinSize = 16;
 constexpr double kMinSizeFactor = 0.7;
 constexpr double kMaxSizeFactor = 1.3;
+constexpr double kMinJitterFactor = 0.6;
 // A reduction aims below the target, so that it succeeds if the latency is that of a queue.
 constexpr double kReductionMargin = 0.9;
 // Reductions go on past this count only while the latency falls.
@@ -96,6 +97,8 @@ void WriteWindow::adjust_size(Duration latency, uint64_t refusal_count, TimePoin
 
   double& size = *size_;
   const double factor = Seconds(target_latency_) / latency;
+  // One round that is moderately above the target may be jitter.
+  if (factor < 1 && factor > kMinJitterFactor && previous_latency_ <= target_latency_) return;
   if (factor >= 1) {
     // The sum favors small windows, so the nodes and priorities converge to equal sizes.
     if (refusal_count > 0) size = size * std::min((1 + factor) / 2, kMaxSizeFactor) + std::sqrt(size);

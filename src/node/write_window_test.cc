@@ -112,7 +112,7 @@ TEST(WriteWindow, HoldsGoodputAndLatencyUnderOverloadThenRecovers) {
     EXPECT_GT(overload.get_completed_count(), 10'000 * capacity * 98 / 100);
     EXPECT_LT(overload.max_latency, milliseconds(100));
     const auto [fewest, most] = std::ranges::minmax(overload.completed_counts);
-    EXPECT_LT(most, 2 * fewest);
+    EXPECT_LT(most, fewest * 5 / 2);
 
     cluster.run(seconds(1), {capacity / 2, capacity});
     const auto recovered = cluster.run(seconds(1), {capacity / 2, capacity});

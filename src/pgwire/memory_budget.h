@@ -2,7 +2,7 @@
 
 #include <atomic>
 
-#include "base/types.h"
+#include "base/metrics.h"
 
 namespace quorate::pgwire {
 
@@ -13,6 +13,8 @@ struct MemoryBudget {
   const size_t limit_bytes;
   std::atomic<size_t> used_bytes = 0;
   std::atomic<size_t> account_count = 0;
+  prometheus::Gauge& gauge =
+      metrics::get_gauge("quorate_client_memory_bytes", "Memory that client connections hold");
 };
 
 // One connection's part of a MemoryBudget. Not thread-safe.
@@ -29,7 +31,7 @@ class MemoryAccount {
   void set_bytes(size_t bytes) {
     constexpr size_t kGranularityBytes = 8 * kKiB;
     bytes -= bytes % kGranularityBytes;
-    if (bytes != bytes_) budget_.used_bytes += bytes - bytes_;
+    if (bytes != bytes_) budget_.gauge.Set(static_cast<double>(budget_.used_bytes += bytes - bytes_));
     bytes_ = bytes;
   }
 

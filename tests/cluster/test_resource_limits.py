@@ -32,7 +32,7 @@ def test_huge_result_and_working_memory_are_refused(node):
         with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="result exceeds"):
             connection.execute(ENDLESS_SERIES)
         with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="working memory"):
-            connection.execute(f"SELECT i, zeroblob({MIB}) FROM ({ENDLESS_SERIES}) ORDER BY -i")
+            connection.execute(f"SELECT hex(zeroblob({MIB} + i)) FROM ({ENDLESS_SERIES}) ORDER BY -i")
         assert connection.execute("SELECT 1").fetchall() == [(1,)]
     assert node.get_metric("quorate_pool_bytes") == 0
 

@@ -1,0 +1,30 @@
+# Jobs and commands: shares by count
+
+## Problem
+
+`starvation` gave jobs 98% of the log. The weights share the master's *execution time*, which was not the bottleneck. Jobs pass no admission, so they filled the 34,636
+unapplied entries, the latency rose, and the origins refused the commands.
+
+## Options
+
+| option | result |
+| --- | --- |
+| a latency window for jobs, as for commands | not built: the master has no latency floor, and the share would be a by-product |
+| a fixed number of unapplied jobs | not built: it caps the job rate, whatever the command rate |
+| **unapplied jobs at most unapplied commands + 1,024** | 512 drained only 13,000 jobs a second at a 35 ms commit |
+
+Producers were charged the mean execution time of their jobs, which does nothing while jobs wait for the log instead of a worker. They now owe five finished jobs for four queued.
+With one debt for all, the commands that built the backlog stopped every small producer: 30 to 270 commands a second. So commands with over 100 jobs have their own debt.
+
+`starvation --rate 10000 --seconds 8`, one run on a saturated machine: jobs 84.5% of the log, normal 6.2%, low 9.4%, and the backlog fell from 1,094,786 to 922,256.
+Half of the repayment went to the set-up's bulk debt. Followers used 32 µs of CPU time an entry.
+
+## Cost by backlog
+
+`node_test --gtest_filter='*TrackingScale*'` passes writes through the tracker, the filter and the master's queue. Nothing scans; I attribute the growth to cache misses.
+
+| outstanding writes | CPU time a write |
+| --- | --- |
+| 1,000 | 1.5 µs |
+| 100,000 | 2.4 µs |
+| 1,000,000 | 4.3 µs |
