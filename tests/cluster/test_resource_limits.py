@@ -28,11 +28,12 @@ def insert_mebibytes(count):
 
 
 def test_huge_result_and_working_memory_are_refused(node):
+    large_strings = ", ".join(f"hex(zeroblob({20 * MIB + index} + i))" for index in range(16))
     with node.connect() as connection:
         with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="result exceeds"):
             connection.execute(ENDLESS_SERIES)
         with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="working memory"):
-            connection.execute(f"SELECT hex(zeroblob({MIB} + i)) FROM ({ENDLESS_SERIES}) ORDER BY -i")
+            connection.execute(f"SELECT length(max({large_strings})) FROM ({make_series(1)})")
         assert connection.execute("SELECT 1").fetchall() == [(1,)]
     assert node.get_metric("quorate_pool_bytes") == 0
 
