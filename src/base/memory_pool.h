@@ -52,7 +52,8 @@ class MemoryLease {
 
   bool lease_bytes(size_t total_bytes) {
     const size_t added_bytes = total_bytes - leased_bytes_;
-    if ((pool_.used_bytes_ += added_bytes) > std::max(max_bytes_, pool_.limit_bytes_.load())) {
+    if (pool_.used_bytes_.fetch_add(added_bytes) + added_bytes >
+        std::max(max_bytes_, pool_.limit_bytes_.load())) {
       pool_.used_bytes_ -= added_bytes;
       return false;
     }
