@@ -1,14 +1,12 @@
 #include "execution/replayer.h"
 
-#include <ranges>
-
 #include "base/metrics.h"
 #include "execution/replay_work.h"
 
 namespace quorate::execution {
 namespace {
 
-// How many entries past the installed index may execute.
+// The next batch is decoded once fewer entries than this await installation.
 constexpr size_t kLookaheadCount = 256;
 constexpr size_t kMaxFinishedBytes = 16 * kMiB;
 constexpr size_t kMaxDecodedBytes = 4 * kMiB;
@@ -41,6 +39,7 @@ void Replayer::push(Batch batch) {
     if (is_refusing_) return;  // Only a discard that also drops this batch ends a refusal.
     queued_bytes_ += batch.payload->size();
     undecoded_.push_back({.executed = {std::move(batch)}, .pushed_at = Clock::now()});
+    update_ready_count();
   }
   workers_.wake_workers();
 }
@@ -61,6 +60,12 @@ void Replayer::discard_after(Index index) {
     }
     for (; !slots_.empty() && slots_.back().index > index; slots_.pop_back()) release_slot(slots_.back());
     if (slots_.empty()) is_refusing_ = false;
+    schedule_ = {};
+    schedule_.set_installed_index(std::min(index, replica_.get_installed_index()));
+    for (const Slot& slot : slots_) {
+      if (!slot.is_finished) schedule_.add_entry(slot.index, slot.dependency);
+    }
+    update_ready_count();
   }
   replica_.discard_after(index);
   workers_.resume();
@@ -82,24 +87,26 @@ bool Replayer::can_decode() const {
 }
 
 bool Replayer::can_install() const {
-  return !is_installing_ && !slots_.empty() && slots_.front().state == Slot::State::kFinished;
+  return !is_installing_ && !slots_.empty() && slots_.front().is_finished;
 }
 
-bool Replayer::can_start(const Slot& slot) const {
-  const Index installed_index = replica_.get_installed_index();
-  return slot.state == Slot::State::kWaiting && slot.dependency <= installed_index &&
-         (finished_bytes_ < kMaxFinishedBytes || slot.index == installed_index + 1);
+bool Replayer::can_start() const {
+  return schedule_.get_startable_count() > 0 &&
+         (finished_bytes_ < kMaxFinishedBytes || schedule_.get_first_startable() == slots_.front().index);
+}
+
+void Replayer::update_ready_count() {
+  const size_t startable_count = can_start() ? schedule_.get_startable_count() : 0;
+  // Behind each entry that can start, others may wait for it, so a backlog of chains needs workers too.
+  const size_t ready_count =
+      size_t{can_decode()} + size_t{can_install()} +
+      std::min(slots_.size(), startable_count * kEntriesPerWorker / kStartableEntriesPerWorker);
+  ready_count_ = is_refusing_ ? 0 : ready_count;
 }
 
 size_t Replayer::get_ready_count() const {
-  if (replica_.is_backlogged()) return 0;
-  const Lock lock(mutex_);
-  if (is_refusing_) return 0;
-  const size_t startable_count = std::ranges::count_if(slots_ | std::views::take(kLookaheadCount),
-                                                       [&](const Slot& slot) { return can_start(slot); });
-  // Behind each entry that can start, others may wait for it, so a backlog of chains needs workers too.
-  return size_t{can_decode()} + size_t{can_install()} +
-         std::min(slots_.size(), startable_count * kEntriesPerWorker / kStartableEntriesPerWorker);
+  const size_t ready_count = ready_count_;
+  return ready_count == 0 || replica_.is_backlogged() ? 0 : ready_count;
 }
 
 bool Replayer::run_task() {
@@ -113,13 +120,11 @@ bool Replayer::run_task() {
     return true;
   }
   if (!can_install()) {
-    auto window = slots_ | std::views::take(kLookaheadCount);
-    const auto slot =
-        std::ranges::find_if(window, [&](const Slot& candidate) { return can_start(candidate); });
-    if (slot == window.end()) return false;
-    execute_slot(*slot, lock);
+    if (!can_start()) return false;
+    execute_next_slot(lock);
   }
-  if (can_install()) install_finished_slots(lock);
+  install_finished_slots(lock);
+  update_ready_count();
   return true;
 }
 
@@ -128,6 +133,7 @@ void Replayer::decode_batch(Lock& lock) {
   const auto decoded = std::make_shared<QueuedBatch>(std::move(undecoded_.front()));
   const Batch& batch = decoded->executed.batch;
   undecoded_.pop_front();
+  update_ready_count();
   lock.unlock();
   const bool has_commands = batch.kind == BatchKind::kCommands;
   DecodedPayload payload = has_commands ? decode_payload(batch) : DecodedPayload{batch.payload};
@@ -136,33 +142,38 @@ void Replayer::decode_batch(Lock& lock) {
   if (!has_commands) payload.entries.emplace_back();
   lock.lock();
   Index index = batch.first_index;
+  if (slots_.empty()) schedule_.set_installed_index(index - 1);
   for (const Entry& entry : payload.entries) {
     auto preparation = preparations.empty() ? nullptr : std::move(preparations[index - batch.first_index]);
-    slots_.push_back(
-        {.state = has_commands && !preparation ? Slot::State::kWaiting : Slot::State::kFinished,
-         .index = index,
-         .dependency = entry.dependency_distance == 0 ? Index{} : index - entry.dependency_distance,
-         .entry = entry,
-         .batch = decoded,
-         .preparation = std::move(preparation)});
+    const Slot& slot = slots_.emplace_back(
+        Slot{.is_finished = !has_commands || preparation,
+             .index = index,
+             .dependency = entry.dependency_distance == 0 ? Index{} : index - entry.dependency_distance,
+             .entry = entry,
+             .batch = decoded,
+             .preparation = std::move(preparation)});
+    if (!slot.is_finished) schedule_.add_entry(index, slot.dependency);
     ++index;
   }
   decoded_bytes_ += decoded->buffer->size();
   is_decoding_ = false;
+  update_ready_count();
 }
 
-void Replayer::execute_slot(Slot& slot, Lock& lock) {
-  slot.state = Slot::State::kRunning;
+void Replayer::execute_next_slot(Lock& lock) {
+  Slot& slot = slots_[schedule_.get_first_startable() - slots_.front().index];
+  schedule_.remove_first_startable();
+  update_ready_count();
   lock.unlock();
-  Slot::State state = Slot::State::kFinished;
   try {
     slot.attempt = execute_entry(slot);
   } catch (const AttemptAbandoned&) {
-    state = Slot::State::kWaiting;
+    lock.lock();
+    return schedule_.add_entry(slot.index, slot.dependency);
   }
-  lock.lock();
-  slot.state = state;
   if (slot.attempt) slot.attempt_bytes = slot.attempt->pages.written.size() * storage::kPageBytes;
+  lock.lock();
+  slot.is_finished = true;
   finished_bytes_ += slot.attempt_bytes;
 }
 
@@ -186,12 +197,14 @@ void Replayer::install_finished_slots(Lock& lock) {
   while (can_install() && !is_refusing_ && !workers_.is_paused()) {
     is_installing_ = true;
     Slot& slot = slots_.front();
+    update_ready_count();
     lock.unlock();
     const Outcome outcome = install_slot(slot);
     lock.lock();
     is_installing_ = false;
     is_refusing_ = outcome == Outcome::kRefused;
     if (outcome != Outcome::kInstalled) return;
+    schedule_.set_installed_index(slot.index);
     release_slot(slot);
     slots_.pop_front();
   }

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "execution/preparer.h"
+#include "execution/replay_schedule.h"
 #include "execution/replica.h"
 #include "execution/worker_pool.h"
 
@@ -50,9 +51,7 @@ class Replayer {
     TimePoint pushed_at;
   };
   struct Slot {
-    enum class State : uint8_t { kWaiting, kRunning, kFinished };
-
-    State state = State::kWaiting;
+    bool is_finished = false;
     Index index;
     Index dependency;
     Entry entry;
@@ -71,9 +70,10 @@ class Replayer {
   bool run_task();
   bool can_decode() const;
   bool can_install() const;
-  bool can_start(const Slot& slot) const;
+  bool can_start() const;
+  void update_ready_count();
   void decode_batch(Lock& lock);
-  void execute_slot(Slot& slot, Lock& lock);
+  void execute_next_slot(Lock& lock);
   std::unique_ptr<Attempt> execute_entry(const Slot& slot);
   bool has_crashed_repeatedly(const Slot& slot) const;
   void install_finished_slots(Lock& lock);
@@ -89,7 +89,8 @@ class Replayer {
 
   mutable AdaptiveMutex mutex_;
   std::deque<QueuedBatch> undecoded_;
-  std::deque<Slot> slots_;  // The front one is the next to install.
+  std::deque<Slot> slots_;   // The front one is the next to install.
+  ReplaySchedule schedule_;  // Has the slots that are neither running nor finished.
   size_t queued_bytes_ = 0;
   size_t decoded_bytes_ = 0;
   size_t finished_bytes_ = 0;  // Of the attempts that wait for their turn.
@@ -97,6 +98,7 @@ class Replayer {
   bool is_decoding_ = false;
   bool is_installing_ = false;
   bool is_refusing_ = false;
+  std::atomic<size_t> ready_count_ = 0;  // Derived from the above, and read without the lock.
 
   Preparer preparer_;
   WorkerPool workers_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/thread.h"
+#include "base/wakeup.h"
 
 namespace quorate::execution {
 namespace {
@@ -12,6 +13,10 @@ namespace {
 constexpr Duration kLongTaskDuration = std::chrono::microseconds(200);
 constexpr Duration kSilentTaskDuration = std::chrono::milliseconds(10);
 constexpr size_t kTasksBetweenAdjustments = 16;
+// About as long as a sleep and a wake-up take.
+constexpr Duration kMaxSpinDuration = std::chrono::microseconds(80);
+// A worker that makes a task ready takes it within this time, and has its pages in cache.
+constexpr Duration kTakeOverDelay = std::chrono::microseconds(4);
 // The value of task_started_at that makes a worker count as not busy.
 constexpr TimePoint kNotBusy{};
 
@@ -22,7 +27,7 @@ struct WorkerPool::Worker {
   std::atomic<TimePoint> task_started_at = kNotBusy;
   std::atomic<TimePoint> blocked_at = TimePoint::max();
   bool is_active = false;  // Guarded by the pool's mutex.
-  std::condition_variable activated;
+  Wakeup activated;
   std::jthread thread;
 };
 
@@ -33,28 +38,24 @@ WorkerPool::WorkerPool(Options options)
 
 WorkerPool::~WorkerPool() {
   pause();
-  {
-    const std::lock_guard lock(mutex_);
-    is_stopping_ = true;
-  }
   for (const auto& worker : workers_) {
-    worker->activated.notify_one();
+    worker->activated.close();
     worker->thread.join();
   }
 }
 
 void WorkerPool::wake_workers() {
-  std::unique_lock lock(mutex_);
-  if (is_paused()) return;
+  if (is_paused() || has_spinner_) return;
   const size_t ready_count = options_.get_ready_count();
   if (ready_count == 0) return;
   const size_t target_count =
       std::min((ready_count - 1) / options_.tasks_per_worker + 1, concurrency_.load());
-  if (count_busy_workers() >= target_count) return;
+  std::unique_lock lock(mutex_);
+  if (is_paused() || count_busy_workers() >= target_count) return;
   // One at a time: the woken worker wakes the next, which spreads the cost.
   Worker* worker = activate_worker();
   lock.unlock();
-  if (worker != nullptr) worker->activated.notify_one();
+  if (worker != nullptr) worker->activated.notify();
 }
 
 void WorkerPool::pause() {
@@ -110,33 +111,54 @@ WorkerPool::Worker* WorkerPool::activate_worker() {
   Worker* worker = idle_workers_.back();
   idle_workers_.pop_back();
   worker->is_active = true;
+  ++active_count_;
   worker->task_started_at.store(Clock::now(), std::memory_order_relaxed);
   return worker;
 }
 
 void WorkerPool::run_worker(Worker& worker) {
   current_worker = &worker;
-  std::unique_lock lock(mutex_);
-  while (true) {
-    worker.activated.wait(lock, [&] { return worker.is_active || is_stopping_; });
-    if (is_stopping_) return;
-    lock.unlock();
-    wake_workers();
-    for (size_t task_count = 0; task_count < kTasksBetweenAdjustments && !is_paused(); ++task_count) {
+  while (worker.activated.wait()) {
+    std::unique_lock lock(mutex_);
+    while (worker.is_active) {
+      lock.unlock();
+      run_tasks(worker);
+      lock.lock();
+      // Counting under the lock closes the race with a wake_workers that saw this worker as busy.
+      worker.is_active = false;
+      worker.is_active =
+          !is_paused() && options_.get_ready_count() > 0 && count_busy_workers() < concurrency_.load();
       worker.task_started_at.store(Clock::now(), std::memory_order_relaxed);
-      if (!options_.run_task()) break;
-    }
-    lock.lock();
-    // Counting under the lock closes the race with a wake_workers that saw this worker as busy.
-    worker.is_active = false;
-    if (!is_paused() && options_.get_ready_count() > 0 && count_busy_workers() < concurrency_.load()) {
-      worker.is_active = true;
-      worker.task_started_at.store(Clock::now(), std::memory_order_relaxed);
-    } else {
+      if (worker.is_active) continue;
+      --active_count_;
       idle_workers_.push_back(&worker);
       all_idle_.notify_all();
     }
   }
+}
+
+void WorkerPool::run_tasks(Worker& worker) {
+  wake_workers();
+  for (size_t task_count = 0; task_count < kTasksBetweenAdjustments && !is_paused(); ++task_count) {
+    worker.task_started_at.store(Clock::now(), std::memory_order_relaxed);
+    if (!options_.run_task() && !spin_until_ready()) return;
+  }
+}
+
+// Another worker's task may be about to make tasks ready, so one worker waits for that without sleeping.
+bool WorkerPool::spin_until_ready() {
+  if (active_count_ < 2 || concurrency_ < 2 || has_spinner_.exchange(true)) return false;
+  TimePoint now = Clock::now();
+  const TimePoint deadline = now + kMaxSpinDuration;
+  bool was_ready = false;
+  bool is_ready = false;
+  while (!(was_ready && is_ready) && now < deadline && active_count_ >= 2) {
+    for (const TimePoint end = now + kTakeOverDelay; now < end; now = Clock::now())
+      boost::atomics::detail::pause();
+    was_ready = std::exchange(is_ready, options_.get_ready_count() > 0);
+  }
+  has_spinner_ = false;
+  return is_ready;
 }
 
 size_t get_default_concurrency() {

@@ -9,6 +9,7 @@
 #include <thread>
 #include <vector>
 
+#include "base/adaptive_mutex.h"
 #include "base/types.h"
 
 namespace quorate::execution {
@@ -26,7 +27,7 @@ class WorkerPool {
     bool is_paused = false;
     // Runs one task, or returns false if none is ready.
     std::function<bool()> run_task;
-    // Called with the pool's lock held.
+    // Called often, on any thread, so it takes no lock.
     std::function<size_t()> get_ready_count;
   };
 
@@ -54,6 +55,8 @@ class WorkerPool {
   struct Worker;
 
   void run_worker(Worker& worker);
+  void run_tasks(Worker& worker);
+  bool spin_until_ready();
   size_t count_busy_workers() const;
   Worker* activate_worker();
 
@@ -62,12 +65,13 @@ class WorkerPool {
   const Options options_;
   std::atomic<size_t> concurrency_;
   std::atomic<bool> is_paused_;
+  std::atomic<size_t> active_count_ = 0;
+  std::atomic<bool> has_spinner_ = false;
 
-  mutable std::mutex mutex_;
-  std::condition_variable all_idle_;
+  mutable AdaptiveMutex mutex_;
+  std::condition_variable_any all_idle_;
   std::vector<std::unique_ptr<Worker>> workers_;
   std::vector<Worker*> idle_workers_;  // A stack, so that the next worker has a warm cache.
-  bool is_stopping_ = false;
 };
 
 // The concurrency that suits this machine.
