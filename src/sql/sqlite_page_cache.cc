@@ -1,20 +1,24 @@
 #include "sql/sqlite_page_cache.h"
 
-#include <absl/container/flat_hash_map.h>
-
 #include <boost/intrusive/list.hpp>
 #include <cstring>
 #include <new>
+#include <vector>
 
 namespace quorate::sql {
 namespace {
 
+using ListHook = boost::intrusive::list_member_hook<>;
+
 // Heads an allocation that goes on with the page's bytes and then SQLite's extra bytes.
-struct alignas(64) CachedPage : sqlite3_pcache_page, boost::intrusive::list_base_hook<> {
+struct alignas(64) CachedPage : sqlite3_pcache_page {
   unsigned key = 0;
+  CachedPage* next_in_bucket = nullptr;
+  ListHook owner_hook;
+  ListHook unpinned_hook;
 };
 
-// Every page is either in `pages_` or in `free_pages_`.
+// Every page is either in `pages_` and in a bucket, or in `free_pages_`.
 class ConnectionPageCache {
  public:
   ConnectionPageCache(int page_bytes, int extra_bytes, bool is_purgeable)
@@ -31,9 +35,9 @@ class ConnectionPageCache {
 
   // `create_mode` is 0 for never, 1 if the capacity allows it, and 2 for always.
   CachedPage* fetch_page(unsigned key, int create_mode) {
-    if (const auto found = pages_.find(key); found != pages_.end()) {
-      remove_from_unpinned(*found->second);
-      return found->second;
+    if (CachedPage* page = find_link(key)) {
+      remove_from_unpinned(*page);
+      return page;
     }
     if (create_mode == 0) return nullptr;
     if (is_purgeable_ && pages_.size() >= capacity_) {
@@ -45,9 +49,10 @@ class ConnectionPageCache {
     }
     if (free_pages_.empty()) free_pages_.push_back(allocate_page());
     CachedPage& page = free_pages_.back();
-    pages_.emplace(key, &page);
+    if (pages_.size() >= buckets_.size()) double_buckets();
     free_pages_.pop_back();
-    page.key = key;
+    pages_.push_back(page);
+    add_to_bucket(page, key);
     // SQLite recognizes a new page by a null pointer at the start of the extra bytes.
     std::memset(page.pExtra, 0, sizeof(void*));
     return &page;
@@ -56,31 +61,48 @@ class ConnectionPageCache {
   void unpin_page(CachedPage& page) { unpinned_pages_.push_back(page); }
 
   void discard_page(CachedPage& page) {
-    pages_.erase(page.key);
-    release_page(page);
+    find_link(page.key) = page.next_in_bucket;
+    remove_from_unpinned(page);
+    pages_.erase(pages_.iterator_to(page));
+    free_pages_.size() < capacity_ ? free_pages_.push_back(page) : delete_page(&page);
   }
 
   void change_key(CachedPage& page, unsigned key) {
-    if (const auto found = pages_.find(key); found != pages_.end()) discard_page(*found->second);
-    pages_.erase(page.key);
-    page.key = key;
-    pages_.emplace(key, &page);
+    find_link(page.key) = page.next_in_bucket;
+    if (CachedPage* other = find_link(key)) discard_page(*other);
+    add_to_bucket(page, key);
   }
 
+  // Newest first, so that the next transaction gets the buffers in the same order.
   void discard_from(unsigned first_key) {
-    if (first_key <= 1) {
-      for (const auto& [key, page] : pages_) release_page(*page);
-      pages_.clear();
-      return;
-    }
-    for (auto entry = pages_.begin(); entry != pages_.end();) {
-      CachedPage& page = *(entry++)->second;
-      if (page.key >= first_key) discard_page(page);
+    for (auto end = pages_.end(); end != pages_.begin();) {
+      CachedPage& page = *std::prev(end);
+      page.key >= first_key ? discard_page(page) : void(--end);
     }
   }
 
  private:
-  using PageList = boost::intrusive::list<CachedPage>;
+  template <ListHook CachedPage::* hook>
+  using PageList =
+      boost::intrusive::list<CachedPage, boost::intrusive::member_hook<CachedPage, ListHook, hook>>;
+
+  // Returns the link to the page, or the null link at the end of its bucket.
+  CachedPage*& find_link(unsigned key) {
+    CachedPage** link = &buckets_[key & (buckets_.size() - 1)];
+    while (*link != nullptr && (*link)->key != key) link = &(*link)->next_in_bucket;
+    return *link;
+  }
+
+  void add_to_bucket(CachedPage& page, unsigned key) {
+    page.key = key;
+    page.next_in_bucket = nullptr;
+    find_link(key) = &page;
+  }
+
+  void double_buckets() {
+    buckets_ = std::vector<CachedPage*>(2 * buckets_.size());
+    for (CachedPage& page : pages_) add_to_bucket(page, page.key);
+  }
 
   CachedPage& allocate_page() const {
     auto* page = new (operator new(sizeof(CachedPage) + page_bytes_ + extra_bytes_, kAlignment)) CachedPage();
@@ -92,12 +114,7 @@ class ConnectionPageCache {
   static void delete_page(CachedPage* page) { operator delete(page, kAlignment); }
 
   void remove_from_unpinned(CachedPage& page) {
-    if (page.is_linked()) unpinned_pages_.erase(PageList::s_iterator_to(page));
-  }
-
-  void release_page(CachedPage& page) {
-    remove_from_unpinned(page);
-    free_pages_.size() < capacity_ ? free_pages_.push_back(page) : delete_page(&page);
+    if (page.unpinned_hook.is_linked()) unpinned_pages_.erase(unpinned_pages_.iterator_to(page));
   }
 
   static constexpr std::align_val_t kAlignment{alignof(CachedPage)};
@@ -106,9 +123,11 @@ class ConnectionPageCache {
   const size_t extra_bytes_;
   const bool is_purgeable_;
   size_t capacity_ = 0;
-  absl::flat_hash_map<unsigned, CachedPage*> pages_;
-  PageList unpinned_pages_;  // Least recently used first.
-  PageList free_pages_;      // The last is reused first, because it is likeliest to be in a CPU cache.
+  std::vector<CachedPage*> buckets_ = std::vector<CachedPage*>(64);  // A power of two.
+  PageList<&CachedPage::owner_hook> pages_;
+  PageList<&CachedPage::unpinned_hook> unpinned_pages_;  // Least recently used first.
+  // The last is reused first, because it is likeliest to be in a CPU cache.
+  PageList<&CachedPage::owner_hook> free_pages_;
 };
 
 ConnectionPageCache& get_cache(sqlite3_pcache* cache) {
