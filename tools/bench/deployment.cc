@@ -51,6 +51,7 @@ void Deployment::start_local_cluster(const DeploymentOptions& options) {
   dev::LocalClusterOptions local = options.local;
   if (options.engine != Engine::kQuorate) {
     local.executable = postgres_launcher_.emplace(options.postgres_bin_directory, local).get_path();
+    local.use_cpu_partition = false;  // The primary does most of the work.
   }
   cluster_ = std::make_unique<dev::LocalCluster>(local);
   topology_.config = cluster_->get_config();

@@ -42,6 +42,15 @@ std::vector<size_t> list_node_sites(const LocalClusterOptions& options) {
   return node_sites;
 }
 
+CpuPartition apply_cpu_partition(const LocalClusterOptions& options) {
+  cpu_set_t cpus;
+  sched_getaffinity(0, sizeof cpus, &cpus);
+  if (!options.use_cpu_partition) return {cpus, std::vector(options.sites.size(), cpus)};
+  CpuPartition partition = partition_cpus(cpus, list_node_sites(options));
+  sched_setaffinity(0, sizeof partition.launcher, &partition.launcher);
+  return partition;
+}
+
 std::unique_ptr<emulator::Network> create_network(const LocalClusterOptions& options) {
   if (!options.use_emulation) return nullptr;
   try {
@@ -80,6 +89,7 @@ std::string read_log_tail(const std::filesystem::path& path) {
 
 LocalCluster::LocalCluster(const LocalClusterOptions& options)
     : executable_(options.executable),
+      cpus_(apply_cpu_partition(options)),
       network_(create_network(options)),
       directory_(create_cluster_directory(options.directory)),
       cleanup_(options.directory.empty() ? directory_ : std::filesystem::path()) {
@@ -282,7 +292,9 @@ void LocalCluster::start(const std::string& target) {
       arguments.push_back(fmt::format("--peer-network-namespace=/proc/{}/fd/{}", getpid(),
                                       network_->get_host_namespace(index).get_number()));
     }
-    processes_[index] = std::make_unique<ChildProcess>(executable_, arguments, get_log_path(node), cleanup_);
+    const cpu_set_t& cpus = cpus_.sites[config_.nodes[index].site.front() - 'a'];
+    processes_[index] =
+        std::make_unique<ChildProcess>(executable_, arguments, get_log_path(node), cpus, cleanup_);
   }
 }
 

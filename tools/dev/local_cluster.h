@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/cluster_config.h"
+#include "tools/dev/cpu_partition.h"
 #include "tools/dev/process.h"
 #include "tools/emulator/network.h"
 
@@ -31,6 +32,8 @@ struct LocalClusterOptions {
   std::optional<std::string> preferred_master_site;
   bool use_tls = false;  // With a self-signed certificate for localhost and 127.0.0.1.
   bool use_emulation = true;
+  // On a large machine, gives each site its own CPUs, and the rest to the constructing thread.
+  bool use_cpu_partition = true;
   bool use_free_ports = true;  // Otherwise SQL ports start at 5441, peer ports at 7441, HTTP ports at 8441.
 
   // Initial link conditions. Traffic inside a site is not delayed or limited.
@@ -118,6 +121,7 @@ class LocalCluster {
   emulator::Link& get_link(const std::string& source_site, const std::string& destination_site) const;
 
   std::filesystem::path executable_;
+  CpuPartition cpus_;
   std::unique_ptr<emulator::Network> network_;  // Null without emulation. Its hosts are the nodes, in order.
   std::filesystem::path directory_;
   CleanupProcess cleanup_;

@@ -52,6 +52,7 @@ struct SpawnRequest {
   char* const* arguments;
   int input;
   int output;
+  const cpu_set_t& cpus;
   const CleanupProcess& cleanup;
   int error_number = 0;
 };
@@ -61,8 +62,10 @@ int run_spawned_child(void* pointer) {
   auto& request = *static_cast<SpawnRequest*>(pointer);
   sigset_t no_signals;
   sigemptyset(&no_signals);
-  if (request.cleanup.register_current_process() && setsid() >= 0 && dup2(request.input, STDIN_FILENO) >= 0 &&
-      dup2(request.output, STDOUT_FILENO) >= 0 && dup2(request.output, STDERR_FILENO) >= 0) {
+  if (request.cleanup.register_current_process() && setpgid(0, 0) >= 0 &&
+      sched_setaffinity(0, sizeof request.cpus, &request.cpus) >= 0 &&
+      dup2(request.input, STDIN_FILENO) >= 0 && dup2(request.output, STDOUT_FILENO) >= 0 &&
+      dup2(request.output, STDERR_FILENO) >= 0) {
     closefrom(STDERR_FILENO + 1);
     sigprocmask(SIG_SETMASK, &no_signals, nullptr);
     execv(request.executable, request.arguments);
@@ -95,7 +98,8 @@ void CleanupProcess::finish() {
 }
 
 ChildProcess::ChildProcess(const std::filesystem::path& executable, std::vector<std::string> arguments,
-                           const std::filesystem::path& log_path, const CleanupProcess& cleanup) {
+                           const std::filesystem::path& log_path, const cpu_set_t& cpus,
+                           const CleanupProcess& cleanup) {
   std::vector<char*> argument_pointers;
   argument_pointers.reserve(arguments.size() + 1);
   for (std::string& argument : arguments) argument_pointers.push_back(argument.data());
@@ -106,8 +110,8 @@ ChildProcess::ChildProcess(const std::filesystem::path& executable, std::vector<
 
   // fork would stall a load generator in this process while it copies the page tables, and posix_spawn
   // cannot register the child before it runs.
-  SpawnRequest request{executable.c_str(), argument_pointers.data(), input.get_number(), output.get_number(),
-                       cleanup};
+  SpawnRequest request{
+      executable.c_str(), argument_pointers.data(), input.get_number(), output.get_number(), cpus, cleanup};
   std::vector<char> stack(256 * kKiB);
   process_id_ = check_system_call(
       clone(run_spawned_child, stack.data() + stack.size(), CLONE_VM | CLONE_VFORK | SIGCHLD, &request),

@@ -1,6 +1,7 @@
 // Child processes that do not outlive their parent.
 #pragma once
 
+#include <sched.h>
 #include <sys/types.h>
 
 #include <chrono>
@@ -35,10 +36,11 @@ class CleanupProcess {
 // Not thread-safe. The destructor kills the process and waits for it.
 class ChildProcess {
  public:
-  // Starts `executable` in its own session, with `arguments` from argv[0] on, and its output appended to
-  // `log_path`. Throws std::system_error.
+  // Starts `executable` in its own process group, with `arguments` from argv[0] on, and its output
+  // appended to `log_path`. Throws std::system_error. In its own session it would also be a scheduling group,
+  // whose light threads wait longest. See journal/scheduling.md.
   ChildProcess(const std::filesystem::path& executable, std::vector<std::string> arguments,
-               const std::filesystem::path& log_path, const CleanupProcess& cleanup);
+               const std::filesystem::path& log_path, const cpu_set_t& cpus, const CleanupProcess& cleanup);
   ChildProcess(const ChildProcess&) = delete;
   ChildProcess& operator=(const ChildProcess&) = delete;
   ~ChildProcess();
