@@ -387,6 +387,11 @@ std::optional<Duration> Core::get_round_trip(NodeId peer) const {
   return components_->peers.get_round_trip(peer);
 }
 
+Duration Core::get_vote_slack() const {
+  const std::optional<NodeId> master = get_master();
+  return master ? components_->peers.get_vote_slack(*master) : Duration();
+}
+
 std::optional<Index> Core::get_voted_index(NodeId member) const {
   if (member == components_->context.self) return components_->context.log.get_voted_index();
   if (components_->master) {

@@ -80,6 +80,7 @@ class Core {
   const Membership& get_membership() const;  // The latest, committed or not.
   const Membership& get_committed_membership() const;
   std::optional<Duration> get_round_trip(NodeId peer) const;  // nullopt while unreachable.
+  Duration get_vote_slack() const;  // How much later this node could vote without delaying a commit.
   std::optional<Index> get_voted_index(NodeId member) const;  // As last heard.
   // The nearest reachable node with intact state that has applied `min_index`.
   std::optional<NodeId> get_snapshot_source(Index min_index) const;

@@ -104,6 +104,15 @@ std::optional<Duration> PeerMonitor::find_quorum_round_trip(bool includes_unreac
   return best == Duration::max() ? std::nullopt : std::optional(best);
 }
 
+Duration PeerMonitor::get_vote_slack(NodeId master) const {
+  const std::optional<Duration> round_trip = master == context_.self ? Duration() : get_round_trip(master);
+  const std::optional<uint64_t> cost_us = get_placement_cost_us(master);
+  if (!round_trip || !cost_us) return {};
+  const Duration cost = std::chrono::microseconds(*cost_us);
+  if (cost >= std::min(kUnpreferredSitePenalty, kRefusalPenalty)) return {};
+  return std::max(std::chrono::abs(cost - *round_trip) - kMaxReturnDiscount, Duration());
+}
+
 std::optional<uint64_t> PeerMonitor::compute_placement_cost_us() const {
   if (!context_.can_be_master()) return std::nullopt;
   const std::optional<Duration> round_trip = find_quorum_round_trip(/*includes_unreachable=*/false);

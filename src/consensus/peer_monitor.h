@@ -32,6 +32,10 @@ class PeerMonitor {
   // Nodes ping only members, so this shows that some peer takes this node for one.
   bool was_pinged_recently() const;
 
+  // How far this node's round trip to `master` is from the master's to its nearest quorum. A nearer node's
+  // vote is that much early for a commit, and a farther node's that much late. Zero if unknown.
+  Duration get_vote_slack(NodeId master) const;
+
   // The round trip to the nearest quorum, plus penalties. nullopt if the node cannot be master.
   std::optional<uint64_t> get_placement_cost_us(NodeId id) const;
   // The number of reachable voters that are better placed than this node.

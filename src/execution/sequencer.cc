@@ -10,8 +10,8 @@ namespace {
 
 // A batch costs every node a flush and several wake-ups, so the pause after one grows with its size. A
 // command that arrives at an idle master does not wait.
-constexpr Duration kMinBatchInterval = std::chrono::microseconds(500);
-constexpr Duration kBatchIntervalPerEntry = std::chrono::microseconds(20);
+constexpr Duration kMinBatchInterval = std::chrono::microseconds(400);
+constexpr Duration kBatchIntervalPerEntry = std::chrono::microseconds(14);
 constexpr Duration kMaxBatchInterval = std::chrono::milliseconds(2);
 constexpr size_t kTargetBatchBytes = 256 * kKiB;
 // Beyond any follower's lookahead.

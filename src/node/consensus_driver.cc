@@ -13,6 +13,9 @@ using transport::Channel;
 // poll covers wake times further away than this.
 constexpr Duration kPollInterval = std::chrono::milliseconds(1);
 
+// A node whose vote commits do not wait for shares a flush among the batches of this long.
+constexpr Duration kMaxFlushInterval = std::chrono::milliseconds(3);
+
 consensus::Options make_core_options(const ClusterConfig& config, const NodeConfig& self) {
   std::random_device random;
   return {.node_name = self.name,
@@ -152,6 +155,7 @@ void ConsensusDriver::perform_action(const consensus::WriteBatch& action) {
       consensus::decode_membership_record(*action.batch.payload).dropped_command) {
     term_after_drop_ = action.batch.term;
   }
+  log_writer_.set_flush_interval(std::min(core_.get_vote_slack() / 2, kMaxFlushInterval));
   log_writer_.append(action.batch, action.epoch);
   if (action.needs_execution) parts_.engine.replay(action.batch);
 }

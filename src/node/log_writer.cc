@@ -19,7 +19,11 @@ LogWriter::LogWriter(storage::Log& log, std::function<void(consensus::LogEpoch, 
       on_flushed_(std::move(on_flushed)),
       write_thread_(start_thread("log",
                                  [this] {
-                                   while (write_wakeup_.wait()) run_operations();
+                                   while (write_wakeup_.wait()) {
+                                     const TimePoint started_at = Clock::now();
+                                     run_operations();
+                                     std::this_thread::sleep_until(started_at + flush_interval_.load());
+                                   }
                                  })),
       spare_thread_(start_thread("log_spare", [this] {
         while (spare_wakeup_.wait(kSparePollInterval)) prepare_spare_segment();

@@ -19,6 +19,8 @@ class LogWriter {
   LogWriter(storage::Log& log, std::function<void(consensus::LogEpoch, LogPosition)> on_flushed);
   ~LogWriter();
 
+  // The least time between the starts of two flushes.
+  void set_flush_interval(Duration interval) { flush_interval_ = interval; }
   void append(Batch batch, consensus::LogEpoch epoch) { push_operation(Append{std::move(batch), epoch}); }
   void truncate_after(Index index) { push_operation(Truncate{index}); }
   void trim_prefix(Index index, size_t retained_bytes) { push_operation(Trim{index, retained_bytes}); }
@@ -46,6 +48,7 @@ class LogWriter {
   const std::function<void(consensus::LogEpoch, LogPosition)> on_flushed_;
   Mailbox<Operation> operations_;
   consensus::LogEpoch epoch_;  // Of the last append.
+  std::atomic<Duration> flush_interval_{};
   Wakeup write_wakeup_;
   Wakeup spare_wakeup_;
   std::jthread write_thread_;

@@ -6,7 +6,7 @@ namespace quorate::node {
 namespace {
 
 // Under load, the writes of this long share a message and a worker's wake-up.
-constexpr Duration kMinEscalationInterval = std::chrono::milliseconds(1);
+constexpr Duration kMinEscalationInterval = std::chrono::microseconds(500);
 
 }  // namespace
 
