@@ -28,3 +28,25 @@ All on a 32-core machine that compilers kept busy, so latencies say little.
 - A fault at the very end of a measured phase hit the commands still in flight, and raised that phase's p99.9 from about 100 ms to 900 ms. Phases now have an unmeasured tail.
 - epoll events first carried pointers to connections. A child process shares closed sockets until it calls exec, so an event can outlive its connection. They now carry IDs.
 - One login at a time for each node was enough on loopback. Across 40 ms links the start took 35 s, so logins to other machines now run in parallel.
+
+## Replacing libpq
+
+A run took 12 s to open its 1,560 connections. Each login waits for a linearizable read (40 ms in the far site), one thread logged in to each node, and libpq 15
+derives the SCRAM keys again every time. It also writes to the socket at each Sync and allocates a result for each reply.
+
+| option | verdict |
+| --- | --- |
+| more login threads with libpq | removes the round trips, but keeps about 14 ms of CPU a login: 140 core-seconds when 10,000 clients reconnect beside the nodes. Not built |
+| libpq for the login, then its socket | the same cost. Not built |
+| **a client of 250 lines on the front end's message classes, with cached keys and up to 32 login threads a node** | the first second of load ends 3 s after the command starts, with TLS, on a machine with a load average of 60 |
+
+At 40,000 commands a second to PostgreSQL the generator now takes 0.2 to 0.4 cores. The final check takes about 2 s after a short run, of which 1 s is the delay of
+unique jobs; it still fetches every row.
+
+A read or a setup request on a half-open connection was never answered, because only writes counted towards a node's silence. Any connection that owes replies is now
+closed after 10 s without one.
+
+## Finding the peak
+
+Fixed steps of 20,000 a second could miss by a third. The search multiplies the rate by 1.44 and bisects twice. It needs a verdict before the exact percentiles exist, so it
+counts the acknowledgements later than 50 ms; the reported rate still comes from the exact figures. After a missed step the backlog drains first.

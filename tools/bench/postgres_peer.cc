@@ -31,6 +31,7 @@ max_wal_size = 1TB
 wal_keep_size = 1TB
 checkpoint_timeout = 1d
 max_wal_senders = 100
+wal_retrieve_retry_interval = 100ms
 max_standby_streaming_delay = -1
 dynamic_shared_memory_type = mmap
 listen_addresses = '{host}'
@@ -96,6 +97,12 @@ PostgresPeer::PostgresPeer(dev::LocalCluster& cluster, const fs::path& bin_direc
   cluster.start("all");
   for (const NodeConfig& node : config.nodes)
     SqlClient(topology, {node}, std::chrono::seconds(30)).execute("SELECT 1");
+  // A load that began without the near standbys would commit through the far ones.
+  SqlClient client(topology, {config.nodes.front()});
+  client.execute(fmt::format(
+      "DO $$ BEGIN WHILE (SELECT count(*) FROM pg_stat_replication WHERE state = 'streaming') < {} LOOP "
+      "PERFORM pg_sleep(0.05), pg_stat_clear_snapshot(); END LOOP; END $$",
+      config.nodes.size() - 1));
 }
 
 // Unlike SIGKILL, an immediate shutdown removes the servers' System V shared memory.
