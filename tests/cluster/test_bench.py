@@ -70,3 +70,20 @@ def test_site_processes_cover_all_receipts(start_cluster: Callable[..., Cluster]
               for site, process in processes.items()]
     assert min(counts) > 0
     assert cluster.nodes[0].query("SELECT count(*) FROM receipts") == [(sum(counts),)]
+
+
+def test_large_checks_the_preloaded_receipts(tmp_path: Path) -> None:
+    report_file = tmp_path / "report.json"
+    process = start_bench(report_file, "large", "--no-emulation", "--layout", "1", "--memory-limit", "256MiB",
+                          "--preload-users", "1", "--preload-request-ids", "2500")
+    answers = read_report(process, report_file)["answers"]
+    assert answers["violations"] == [] and answers["committed_count"] > 50_000
+
+
+def test_replicas_reports_a_read_rate(tmp_path: Path) -> None:
+    report_file = tmp_path / "report.json"
+    process = start_bench(report_file, "replicas", "--no-emulation", "--layout", "1+1,1,1")
+    report = read_report(process, report_file)
+    assert report["answers"]["violations"] == []
+    [read_rate] = [target for target in report["targets"] if target["name"].startswith("read rate")]
+    assert read_rate["measured"] > 0
