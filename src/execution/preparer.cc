@@ -44,7 +44,7 @@ std::vector<std::shared_ptr<Preparer::Preparation>> Preparer::match_entries(Term
     std::shared_ptr<Preparation> preparation;
     if (entry.id == kAnnouncementId) {
       const auto announce = std::get<Announce>(decode<Work>(entry.work));
-      preparation.reset(new Preparation{announce.id, payload.buffer, announce.work, entry.inputs});
+      preparation = std::make_shared<Preparation>(announce.id, payload.buffer, announce.work, entry.inputs);
       if (const auto earlier = std::exchange(unmatched_[announce.id], preparation)) {
         earlier->is_cancelled = true;
       }
