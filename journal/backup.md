@@ -61,3 +61,24 @@ An export that only drops the users' table would keep verifiers in free pages, a
 
 The hello had only the protocol and SQLite versions. When log payloads went to version 2, it still admitted a node that reads only version 1, which by its
 code would store the batch and then fail at every start. The hello now also holds the payload, page store and record store versions.
+
+## Costs
+
+`tests/backup/measure_costs.py --rate 2000`, three nodes, one run each. The machine was shared, with a load average of 100 to 300 on 32 cores, so only
+CPU time and memory mean much.
+
+| subcommand | 235 MiB: wall, CPU, peak memory | 941 MiB: wall, CPU, peak memory |
+| --- | --- | --- |
+| `import` | 16 s, 6.4 s, 363 MiB | 153 s, 23 s, 369 MiB |
+| `restore` | 1.0-1.5 s, 0.3-0.8 s, 62 MiB | 7-21 s, 1.3-1.6 s, 59 MiB |
+| `backup` | 34 s, 4.1 s, 95 MiB | 135 s, 18 s, 119 MiB |
+| `export` | 53 s, 6.9 s, 232 MiB | 62 s, 26 s, 187 MiB |
+| `verify` | 135 s, 25 s, 342 MiB | 100 s, 60 s, 365 MiB |
+
+A source's snapshot thread used 4.4 s of CPU for one copy of the larger database. Every answer was right in every run.
+
+The effect on the burst's latency is not known yet. At 10,000 commands a second this machine gave a goodput of 1,273 without a backup and 781 with one. At
+2,000 a second, two of the six runs held the rate, and the one with 8 idle cores had a p99 of 25 ms while an export ran. The default of 100 MiB a second
+is therefore a guess: half the rate of catch-up, and above the 64 MiB a second at which checkpoints start.
+
+The copy's target flushed three times for each MiB, two of them to save its progress. It now saves that once in 16 chunks; the gain was not measured.
