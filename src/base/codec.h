@@ -38,9 +38,9 @@ template <size_t size>
 constexpr bool kIsRaw<std::array<uint8_t, size>> = true;
 }  // namespace codec_detail
 
-// Appends the encoding of `value` to `output`, which has std::string's push_back and append.
-template <typename Output, typename T>
-void encode_to(Output& output, const T& value) {
+// Appends the encoding of `value` to `output`.
+template <typename T>
+void encode_to(std::string& output, const T& value) {
   using codec_detail::kIsInstance;
   if constexpr (std::is_unsigned_v<T> || std::is_enum_v<T>) {
     auto bits = static_cast<uint64_t>(value);
@@ -52,7 +52,7 @@ void encode_to(Output& output, const T& value) {
     output.append(reinterpret_cast<const char*>(&value), sizeof value);
   } else if constexpr (std::is_same_v<T, std::string> || std::is_same_v<T, std::string_view>) {
     encode_to(output, value.size());
-    output.append(value.data(), value.size());
+    output.append(value);
   } else if constexpr (std::is_same_v<T, SharedBytes>) {
     encode_to(output, value ? std::string_view(*value) : std::string_view());
   } else if constexpr (kIsInstance<T, std::vector>) {

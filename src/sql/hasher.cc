@@ -13,9 +13,9 @@ void Hasher::add_result(const StatementResult& result) {
 
 Digest Hasher::take_digest() {
   XXH128_canonical_t canonical;
-  XXH128_canonicalFromHash(&canonical, XXH3_128bits(buffer_.bytes.data(), buffer_.size));
-  clear();
-  if (buffer_.bytes.size() > 4 * kChunkBytes) std::string().swap(buffer_.bytes);
+  XXH128_canonicalFromHash(&canonical, XXH3_128bits(buffer_.data(), buffer_.size()));
+  buffer_.clear();
+  if (buffer_.capacity() > 4 * kChunkBytes) buffer_.shrink_to_fit();
   return std::bit_cast<Digest>(canonical);
 }
 

@@ -1,8 +1,6 @@
 #pragma once
 
-#include <algorithm>
 #include <string>
-#include <utility>
 
 #include "base/codec.h"
 #include "sql/command.h"
@@ -15,14 +13,14 @@ class Hasher {
   template <typename... Values>
   void add_values(const Values&... values) {
     (encode_to(buffer_, values), ...);
-    if (buffer_.size >= kChunkBytes) fold_buffer();
+    if (buffer_.size() >= kChunkBytes) fold_buffer();
   }
 
   void add_result(const StatementResult& result);
 
   // Returns the digest and starts a new sequence.
   Digest take_digest();
-  void clear() { buffer_.size = 0; }
+  void clear() { buffer_.clear(); }
 
  private:
   static constexpr size_t kChunkBytes = 16 * kKiB;
@@ -30,21 +28,7 @@ class Hasher {
   // Replaces the buffer by its digest.
   void fold_buffer();
 
-  // Appends in a third of the instructions that std::string takes.
-  struct Buffer {
-    void push_back(char byte) { *extend(1) = byte; }
-    void append(const char* data, size_t byte_count) { std::copy_n(data, byte_count, extend(byte_count)); }
-    char* extend(size_t byte_count) {
-      if (size + byte_count > bytes.size()) [[unlikely]]
-        bytes.resize(size + byte_count + kChunkBytes / 8);
-      return bytes.data() + std::exchange(size, size + byte_count);
-    }
-
-    std::string bytes;  // The first `size` are in use.
-    size_t size = 0;
-  };
-
-  Buffer buffer_;
+  std::string buffer_;
 };
 
 }  // namespace quorate::sql
