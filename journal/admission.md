@@ -61,7 +61,14 @@ the latency climbs to the cap. After three reductions instead, goodput without a
 `retry-storm --rate 8000 --bandwidth-mbit 25 --connections 2000`, one run: 9,867 and 9,930 a second at 24,000 offered, no election, RSS growth of 1.6% of the limit,
 and a normal p99 within 2 s. At `--rate 45000` an early version still gave under 1,000 a second, but there the generator itself lagged by 0.8 s and the machine could not
 hold 45,000. That run showed that 270 ms of unlimited storm, with resends, leaves seconds of backlog, hence the earlier start when the drain time is long.
-`storm-failover` at a load average over 100 gave 1,959 a second with every answer right, and had not recovered after 2 s; it needs a quiet machine.
+
+| one run each, load average 80 to 150 | result |
+| --- | --- |
+| `storm-failover --rate 8000 --bandwidth-mbit 25`, before jitter was ignored | 1,959 a second after the failover, and no recovery within 2 s |
+| `storm-failover --rate 4000 --bandwidth-mbit 12` | 4,193 a second before, 3,977 after, and every command on time 2 s after the storm |
+| `load-sweep --rate 4000 --bandwidth-mbit 10` | 3,864 a second at 1 times; 3,475, 3,251, 3,195 and 3,583 at 1.25 to 3 times |
+| `narrow --rate 14000` | 7,400 to 9,800 acknowledged a second at 20 Mbit/s, 3,947 of them within 1 s: the rest were older commands that clients retried |
+| `connections --rate 10000` | 33 s to reconnect, with the login threads at nice 5 on a saturated machine; says nothing about an idle one |
 
 Not built: pausing reads from a connection that ignores `retry_after_ms`. Its writes would age in the socket and be admitted too late to count, and pooled connections
 mix obedient clients with the others.
