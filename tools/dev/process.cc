@@ -47,6 +47,13 @@ bool wait_until_readable(int descriptor, int timeout_ms) {
   _exit(0);
 }
 
+#ifdef __SANITIZE_THREAD__
+// ThreadSanitizer treats every clone as a fork, and corrupts its own state if the memory is shared.
+constexpr int kSpawnFlags = CLONE_VFORK | SIGCHLD;
+#else
+constexpr int kSpawnFlags = CLONE_VM | CLONE_VFORK | SIGCHLD;
+#endif
+
 struct SpawnRequest {
   const char* executable;
   char* const* arguments;
@@ -114,8 +121,7 @@ ChildProcess::ChildProcess(const std::filesystem::path& executable, std::vector<
       executable.c_str(), argument_pointers.data(), input.get_number(), output.get_number(), cpus, cleanup};
   std::vector<char> stack(256 * kKiB);
   process_id_ = check_system_call(
-      clone(run_spawned_child, stack.data() + stack.size(), CLONE_VM | CLONE_VFORK | SIGCHLD, &request),
-      "clone");
+      clone(run_spawned_child, stack.data() + stack.size(), kSpawnFlags, &request), "clone");
   if (request.error_number != 0) {
     waitpid(process_id_, nullptr, 0);
     throw std::system_error(request.error_number, std::generic_category(), "start " + executable.string());
