@@ -28,3 +28,12 @@ Half of the repayment went to the set-up's bulk debt. Followers used 32 µs of C
 | 1,000 | 1.5 µs |
 | 100,000 | 2.4 µs |
 | 1,000,000 | 4.3 µs |
+
+`backlog --rate 2000 --seconds 4 --jobs 1000000 --layout 1,1,1 --no-emulation`, one run at a load average of 80. The cost is level from 100,000 to 1,000,000. The step below that
+misses the scenario's target of 10%, and I did not find its cause. 10,000,000 has not been run.
+
+| pending jobs | master, CPU time an entry | follower | commit p99 |
+| --- | --- | --- | --- |
+| 1,000 | 37 µs | 30 µs | 27 ms |
+| 100,000 | 55 µs | 34 µs | 45 ms |
+| 1,000,000 | 53 µs | 32 µs | 41 ms |
