@@ -81,11 +81,14 @@ Task<std::shared_ptr<const PreparedStatement>> StatementTable::get_validated(std
   if (entry->schema != schema && needs_schema(statement.parsed.kind)) {
     // The parameter types stay as the client knows them.
     const auto current = co_await describe(statement.text, statement.declared_types);
-    if (!current->description_error && current->description.columns != statement.description.columns) {
+    if (name.empty() && !entry->is_used) {
+      entry->statement = current;  // The schema has changed between the Parse and the Bind of one execution.
+    } else if (!current->description_error && current->description.columns != statement.description.columns) {
       throw_result_type_changed();
     }
     entry->schema = schema;
   }
+  entry->is_used = true;
   co_return entry->statement;
 }
 

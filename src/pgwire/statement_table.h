@@ -44,6 +44,7 @@ class StatementTable {
     // Set if a deferred statement before the Parse failed, so that the client saw the Parse skipped.
     std::shared_ptr<bool> is_skipped;
     size_t bytes = 0;
+    bool is_used = false;  // Whether it has been described or bound, so that the client may know its columns.
   };
 
   SchemaState get_schema_state() const;

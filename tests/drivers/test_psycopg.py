@@ -80,6 +80,13 @@ def test_statement_sees_a_schema_change_acknowledged_at_another_node(cluster, co
             assert len(cursor.description) == number + 1
 
 
+def test_schema_change_between_parse_and_bind_does_not_fail_an_unnamed_statement(cluster, connection, table):
+    connection.pgconn.prepare(b"", f"SELECT * FROM {table}".encode())
+    cluster.nodes[-1].query(f"ALTER TABLE {table} ADD COLUMN extra INTEGER")
+    cluster.nodes[-1].query(f"SELECT extra FROM {table}")  # Waits until the node has applied the change.
+    assert connection.pgconn.exec_prepared(b"", None).nfields == 3
+
+
 def test_copy_in_a_block_with_a_request_id(connection, table):
     def upload_rows():
         with connection.transaction():
