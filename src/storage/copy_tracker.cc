@@ -6,8 +6,13 @@ namespace quorate::storage {
 namespace {
 
 constexpr auto kCopyIdleTimeout = std::chrono::seconds(1);
+constexpr int kStarvingRoundCount = 4;
 
 }  // namespace
+
+bool CopyTracker::Copy::is_finishing() const {
+  return has_passed_end && Clock::now() < last_progress_time + kCopyIdleTimeout;
+}
 
 void CopyTracker::add_copy(uint64_t copy_id) {
   const std::scoped_lock lock(mutex_);
@@ -44,6 +49,7 @@ CopyTracker::Work CopyTracker::take_pages(uint64_t copy_id, size_t max_page_coun
     copy.last_taken_page = static_cast<PageNumber>(number);
     taken.insert(copy.last_taken_page);
   }
+  copy.round_page_count += taken.get_page_count();
   const bool is_complete = taken.get_page_count() == 0 && !is_file_changing_;
   copy.last_progress_time = is_complete ? TimePoint() : Clock::now();
   return {taken.get_ranges(), is_complete ? checkpoint_ : nullptr};
@@ -56,8 +62,16 @@ size_t CopyTracker::get_remaining_page_count(uint64_t copy_id) const {
 
 bool CopyTracker::has_finishing_copy() const {
   const std::scoped_lock lock(mutex_);
-  return std::ranges::any_of(copies_, [](const auto& entry) {
-    return entry.second.has_passed_end && Clock::now() < entry.second.last_progress_time + kCopyIdleTimeout;
+  return std::ranges::any_of(copies_, [](const auto& entry) { return entry.second.is_finishing(); });
+}
+
+bool CopyTracker::has_starving_copy(Duration duration) const {
+  const std::scoped_lock lock(mutex_);
+  const std::chrono::duration<double> elapsed = Clock::now() - checkpoint_time_;
+  return std::ranges::any_of(copies_, [&](const auto& entry) {
+    const Copy& copy = entry.second;
+    return duration > Duration() && copy.round_count >= kStarvingRoundCount && copy.is_finishing() &&
+           elapsed * copy.remaining_pages.count() <= duration * copy.round_page_count;
   });
 }
 
@@ -70,7 +84,10 @@ void CopyTracker::end_checkpoint(CheckpointPointer checkpoint, const CheckpointP
   const std::scoped_lock lock(mutex_);
   checkpoint_ = std::move(checkpoint);
   is_file_changing_ = false;
+  checkpoint_time_ = Clock::now();
   for (auto& [copy_id, copy] : copies_) {
+    copy.round_count += copy.has_passed_end ? 1 : 0;
+    copy.round_page_count = 0;
     copy.remaining_pages.resize(plan.layout.page_count + 1);
     for (const PageNumber number : plan.direct_pages) copy.remaining_pages.set(number);
     for (const PageNumber number : plan.journaled_pages) copy.remaining_pages.set(number);

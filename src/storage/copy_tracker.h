@@ -30,6 +30,9 @@ class CopyTracker {
   // True if a copy that is making progress has read the whole file once, and so gains from a delay of
   // the next checkpoint.
   bool has_finishing_copy() const;
+  // True if such a copy has been overtaken by several checkpoints, and would finish within `duration` at its
+  // rate since the last one. It may never finish unless the next one waits even when memory is short.
+  bool has_starving_copy(Duration duration) const;
   void begin_checkpoint();
   void end_checkpoint(CheckpointPointer checkpoint, const CheckpointPlan& plan);
 
@@ -41,10 +44,15 @@ class CopyTracker {
     PageNumber last_taken_page = 0;
     bool has_passed_end = false;
     TimePoint last_progress_time;
+    int round_count = 0;          // Checkpoints that have ended since it passed the end.
+    size_t round_page_count = 0;  // Taken since the last checkpoint.
+
+    bool is_finishing() const;
   };
 
   mutable std::mutex mutex_;
   CheckpointPointer checkpoint_;
+  TimePoint checkpoint_time_;  // When the last one ended.
   bool is_file_changing_ = false;
   std::map<uint64_t, Copy> copies_;
 };

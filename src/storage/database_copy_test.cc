@@ -126,5 +126,30 @@ TEST(DatabaseCopyHoldTest, LastPassDelaysTheNextCheckpoint) {
   EXPECT_EQ(last_chunk->manifest->metadata.position.index, Index{0});
 }
 
+// Each checkpoint finds over half of the cache dirty, and adds more pages than the copy reads in a short
+// wait.
+TEST(DatabaseCopyHoldTest, CopyThatCheckpointsKeepOvertakingFinishes) {
+  constexpr auto kChunkInterval = std::chrono::milliseconds(20);
+  SimulatedFileSystem disk(1);
+  PageStore store(disk, {kDirectory, kMiB});
+  DatabaseCopySource source(store, kChunkBytes);
+  PageModel model;
+  uint64_t sequence_number = 0;
+  bool is_complete = false;
+  for (int round = 0; round < 10 && !is_complete; ++round) {
+    commit_changes(store, allocate_pages(store, model, 160, round));
+    begin_checkpoint(store);
+    TimePoint next_chunk_time = Clock::now();
+    store.write_checkpoint([&](size_t /*byte_count*/) {
+      for (; !is_complete && next_chunk_time <= Clock::now(); next_chunk_time += kChunkInterval) {
+        const std::optional<DatabaseChunk> chunk = source.read_chunk(sequence_number);
+        if (chunk && !chunk->manifest) ++sequence_number;
+        is_complete = chunk && chunk->manifest && round > 1;
+      }
+    });
+  }
+  EXPECT_TRUE(is_complete);
+}
+
 }  // namespace
 }  // namespace quorate::storage::test

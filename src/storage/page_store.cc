@@ -146,7 +146,10 @@ void PageStore::wait_for_readers(Index index, const PaceFunction& pace) {
     const bool is_overdue =
         wait >= options_.max_checkpoint_wait || (is_memory_short && wait >= kMinCheckpointWait);
     if (is_overdue) snapshots_.cancel_readers([&](Index snapshot_index) { return snapshot_index < index; });
-    if (!snapshots_.has_snapshot_before(index) && (is_overdue || !copies_.has_finishing_copy())) return;
+    const bool waits_for_copy = is_overdue
+                                    ? copies_.has_starving_copy(options_.max_checkpoint_wait / 2 - wait)
+                                    : copies_.has_finishing_copy();
+    if (!snapshots_.has_snapshot_before(index) && !waits_for_copy) return;
     pace(0);
     std::this_thread::sleep_for(kSnapshotPollInterval);
   }
