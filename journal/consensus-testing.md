@@ -38,8 +38,12 @@ random schedules rarely do. A clean random run is therefore weak evidence about 
 | 2 | stopped after about 25,000 | A non-voter recovered too early (10347, and by its message 25131). Fetching was too slow (4891). Three more seeds ran out of time; they were not traced, and pass since these two fixes. |
 | 3 | 100,000 | Needless waits in recovery (48806). |
 | 4 | 100,000 | Nothing; 19 runs ended without a verdict. |
+| 5, after the changes in handover.md | 100,000 | One failure, 89209; 15 runs ended without a verdict. See below. |
 
 The scripted scenarios found the faults in replication-fan-out.md and election-timing.md.
+
+In seed 89209 a node that had not been added yet asked two voters with empty logs, one of them rolled back. No log named a membership, so it used its own cluster file,
+in which it was a fourth voter and so the one bad disk. It counted as recovered without index 1. No write was lost. Now a node without any log to go by waits while a peer's file differs from its own.
 
 A run ends without a verdict if nodes trust their disks after a quorum has restarted, and an undetectable rollback is pending. That is two lost sites.
 
@@ -55,3 +59,18 @@ Exhaustive searches with `tests/model/check_model.sh holds`, all without errors.
 | 2+2 | 1 | 2 | no | 1,631,649 | 10 s | yes |
 
 The first version chose a peer in a step of its own, and chose the refused batch at run time. It had three times the states.
+
+### Three sites of two voters
+
+The model now has the core's two conditions for recovery, which differ from a simple count only with six voters. That raised the first and last rows above to 1,189,691 and 1,857,060 states.
+All runs use `SITE_SIZE=2`, and none found an error.
+
+| terms | candidates | restarts | refused batch | search | states |
+| --- | --- | --- | --- | --- | --- |
+| 1 | a1 | a1 and a2, with rollback | no | exhaustive | 18,613,659 |
+| 1 | a1, b1 | a2, with rollback | no | exhaustive | 1,472,784 |
+| 2 | a1, b1 | none | yes | exhaustive | 9,019,317 |
+| 1 | a1, b1 | a1 and a2, with rollback | no | partial: `BITSTATE_BITS=26`; the exhaustive search was stopped at 45 million states | 31,625,967 |
+| 3 | all | any 4 | yes | partial: `BITSTATE_BITS=26`, which saturated | 39,299,820 |
+
+With the bounds of the fourth row, `BUG_TRUST_OWN_SITE` fails after 1.8 million states and `BUG_KEEP_OLD_VOTES` after 4.3 million.

@@ -131,3 +131,10 @@ Each of the 26 situations that this system must survive was traced to a test; do
 | A cancel while the votes are outstanding | It accepted 57014, since the write might not have been sent, and read nothing meanwhile. | not planted; the write has provably been sent |
 
 The `ANALYZE` test did not check that the plan had changed. It does now.
+
+## A snapshot that did not finish in time
+
+Seeds 1 to 4 at 3,000/s, on a machine with a load average of 130 to 220: two passed, and seeds 2 and 3 failed the requirement of progress, so their histories were not checked.
+In both, a wiped node's snapshot took over 60 s (83 and 61 s), while another from the same source took 14 s. From the code: a copy ends only if it has read the last checkpoint's pages
+before the next one starts, and with half of the cache dirty that one waited just 0.2 s. The logs do not prove that this was the cause. A copy that four checkpoints have overtaken now
+holds the next one even then, if at its measured rate it will finish within 5 s. That can stall the source for as long.

@@ -110,6 +110,7 @@ void Recovery::complete() {
 
 bool Recovery::has_enough_replies() {
   if (is_cluster_new()) return true;
+  if (is_membership_disputed()) return false;
   const Quorum quorum(get_memberships());
   if (quorum.find_member(context_.self) == nullptr) return false;
   if (quorum.is_reached([&](NodeId id) { return id == context_.self; })) return true;
@@ -146,6 +147,15 @@ bool Recovery::is_cluster_new() const {
            const RecoveryReply* reply = find_reply(member.id);
            return member.id == context_.self ||
                   (reply != nullptr && reply->log_end == LogPosition() && reply->memberships == memberships);
+         });
+}
+
+// Whether no known log has a membership, and a peer's cluster file differs from this node's. This node's may
+// then list voters that were never added, and its quorums prove nothing.
+bool Recovery::is_membership_disputed() const {
+  return context_.log.get_end() == LogPosition() && !find_most_recent_peer() &&
+         std::ranges::any_of(responses_, [&](const auto& entry) {
+           return entry.second.reply.memberships != context_.get_quorum().get_memberships();
          });
 }
 

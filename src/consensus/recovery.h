@@ -43,6 +43,7 @@ class Recovery {
   const RecoveryReply* find_reply(NodeId id) const;
   std::optional<NodeId> find_most_recent_peer() const;
   bool is_cluster_new() const;
+  bool is_membership_disputed() const;
   DiskState get_disk_state(NodeId id) const;
   bool can_restore_own_state(const Membership& membership) const;
   bool covers_any_bad_site(const Membership& membership) const;
