@@ -121,7 +121,8 @@ def test_node_that_is_far_behind_refuses_clients_instead_of_holding_them(start_c
     master.query("CREATE TABLE items (bytes BLOB)")
     with node.connect() as client, master.connect() as writer:
         limit_bandwidth(cluster, 1)
-        send_commands(writer, [f"INSERT INTO items VALUES (x'{os.urandom(2000).hex()}')" for _ in range(2000)])
+        inserts = [f"INSERT INTO items VALUES (x'{os.urandom(2000).hex()}')" for _ in range(2000)]
+        send_commands(writer, inserts)
         count = sum(outcome.sqlstate is None for outcome in receive_outcomes(writer, 2000))
         wait_until(lambda: not node.is_healthy(), "c1 reports that it cannot serve")
         client.execute("SET statement_timeout = 2000")
