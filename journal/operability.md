@@ -53,3 +53,12 @@ asserts. Two rounds would do if a client retried with its other key, but a real 
 In the last trial the four lost nodes then returned, and formed the old cluster again: nothing inside a cluster can prevent that. So the
 procedure takes a new certificate authority, with which psql refused them. `quorate status` with the old file counted the new c1 and c2 as
 followers; it now counts only nodes that follow the reported master.
+
+## Sanitizers
+
+Only the `quorate` binary was built, at `-O1`, and part of the end-to-end tests ran. `make sanitize` has not run whole.
+
+- ThreadSanitizer: no report in 70 tests and a benchmark run; three catch-up tests exceeded a 60 s timeout. Suppressing with
+  `called_from_lib` had hidden RocksDB's mutexes and gave hundreds of false reports. `quorate dev` crashed in `clone` with `CLONE_VM`.
+- Address and undefined behaviour: no report in 149 tests. Two failed on a refused connection, because the slow start exposed that `/health`
+  returned 200 before the SQL port was open. The HTTP server now starts last.
