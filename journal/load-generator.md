@@ -50,3 +50,8 @@ closed after 10 s without one.
 
 Fixed steps of 20,000 a second could miss by a third. The search multiplies the rate by 1.44 and bisects twice. It needs a verdict before the exact percentiles exist, so it
 counts the acknowledgements later than 50 ms; the reported rate still comes from the exact figures. After a missed step the backlog drains first.
+
+## Read rate of replicas
+
+One machine caps the total, so each node is confined to one core, and two connections a node keep 64 reads in flight. With all cores already busy, 6 nodes answered 150,000
+session reads a second, and 30 nodes on 24 cores 546,000.
