@@ -44,6 +44,7 @@ The scripted scenarios found the faults in replication-fan-out.md and election-t
 
 In seed 89209 a node that had not been added yet asked two voters with empty logs, one of them rolled back. No log named a membership, so it used its own cluster file,
 in which it was a fourth voter and so the one bad disk. It counted as recovered without index 1. No write was lost. Now a node without any log to go by waits while a peer's file differs from its own.
+With that, the seed passes, and so do seeds 0 to 29,999.
 
 A run ends without a verdict if nodes trust their disks after a quorum has restarted, and an undetectable rollback is pending. That is two lost sites.
 

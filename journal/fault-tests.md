@@ -138,3 +138,5 @@ Seeds 1 to 4 at 3,000/s, on a machine with a load average of 130 to 220: two pas
 In both, a wiped node's snapshot took over 60 s (83 and 61 s), while another from the same source took 14 s. From the code: a copy ends only if it has read the last checkpoint's pages
 before the next one starts, and with half of the cache dirty that one waited just 0.2 s. The logs do not prove that this was the cause. A copy that four checkpoints have overtaken now
 holds the next one even then, if at its measured rate it will finish within 5 s. That can stall the source for as long.
+
+With that change the four seeds passed, and their snapshots took 2 to 8 s. The load average had also fallen, to about 90, so this does not show that the change was the cure.
