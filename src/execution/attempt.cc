@@ -53,6 +53,7 @@ Attempt::Attempt(storage::PageStore& page_store, const Work& work, EntryEnvironm
   if (locality_key) store.prefetch_pages(*locality_key);
   storage::PageTransaction transaction(store, store.open_installed_snapshot(),
                                        storage::PageTransaction::Purpose::kInstall, max_overlay_bytes);
+  environment.set_transaction(transaction);
   sql::Execution execution = execute_work(work, transaction, environment);
 
   snapshot_index = transaction.get_snapshot().get_index();

@@ -23,6 +23,11 @@ constexpr const char* kLongCommand =
     "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 300000) INSERT INTO notes SELECT "
     "(SELECT balance FROM accounts WHERE id = 1), max(i) || random() FROM n";
 
+// Finishes only on a snapshot in which the balance of account 1 is positive.
+constexpr const char* kBalanceDependentQuery =
+    "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i != (SELECT balance FROM accounts "
+    "WHERE id = 1)) SELECT max(i) FROM n";
+
 double get_count(const std::string& metric_name, const std::string& help) {
   return metrics::get_counter(metric_name, help).Value();
 }
@@ -120,6 +125,43 @@ class EngineTest : public testing::Test {
     return command_count;
   }
 
+  // Commits `texts` in order on the master alone, and returns their entries, which `payloads_` backs.
+  std::vector<Entry> sequence_without_follower(const std::vector<std::string>& texts) {
+    for (const std::string& text : texts) submit({text});
+    std::vector<Entry> entries;
+    for (const TimePoint deadline = Clock::now() + kTestTimeout; entries.size() < texts.size();) {
+      if (Clock::now() > deadline) throw std::runtime_error("timeout");
+      master_->poll();
+      for (Engine::Event& event : master_->take_events()) {
+        const Batch& batch = std::get<Engine::Sealed>(event).batch;
+        const DecodedPayload& payload = payloads_.emplace_back(decode_payload(batch));
+        entries.insert(entries.end(), payload.entries.begin(), payload.entries.end());
+        master_->get_replica().set_commit_index(batch.last_index);
+      }
+      std::this_thread::sleep_for(std::chrono::microseconds(200));
+    }
+    return entries;
+  }
+
+  // Gives `entries` to the follower as one batch, and returns its last index.
+  Index replay_entries(const std::vector<Entry>& entries) {
+    std::string encoded_entries;
+    for (const Entry& entry : entries) encode_to(encoded_entries, entry);
+    const Index previous_index = log_.back().last_index;
+    log_.push_back({.term = term_,
+                    .first_index = previous_index + 1,
+                    .last_index = previous_index + entries.size(),
+                    .payload = make_payload(encoded_entries)});
+    follower_->replay(log_.back());
+    return log_.back().last_index;
+  }
+
+  void wait_for_installation(Index index) {
+    is_committing_ = false;
+    run_until([&] { return refused_index_ || follower_->get_replica().get_installed_index() == index; });
+    EXPECT_FALSE(refused_index_);
+  }
+
   void discard_uncommitted_entries() {
     for (Engine* engine : {master_.get(), follower_.get()}) {
       engine->discard_after(commit_index_);
@@ -137,6 +179,7 @@ class EngineTest : public testing::Test {
   uint64_t last_number_ = 0;
   std::map<uint64_t, OwnResult> results_;
   std::vector<Batch> log_;
+  std::vector<DecodedPayload> payloads_;
   Index commit_index_;
   std::optional<Index> refused_index_;
   bool is_committing_ = true;
@@ -245,6 +288,23 @@ TEST_F(EngineTest, AnnouncedCommandLeavesNoTraceAfterAChangeOfMaster) {
   execute(kLongCommand);
   EXPECT_EQ(execute("SELECT count(*) FROM notes"), note_count + 1);
   EXPECT_FALSE(refused_index_);
+}
+
+TEST_F(EngineTest, FollowerAbandonsAnEndlessPreparationOnAStaleSnapshot) {
+  const std::vector<Entry> entries = sequence_without_follower({"CALL credit(1)", kBalanceDependentQuery});
+  const std::string announcement = encode(Work(Announce{entries[1].id, entries[1].work}));
+  wait_for_installation(replay_entries({{kAnnouncementId, announcement, entries[1].inputs}}));
+  run_until([&] { return !follower_->list_slow_preparations().empty(); });
+  wait_for_installation(replay_entries(entries));
+}
+
+TEST_F(EngineTest, EntryWithADistantDependencyDoesNotRunOnAStaleSnapshot) {
+  std::vector<std::string> texts = {kLongCommand, "CALL credit(1)"};
+  texts.insert(texts.end(), kMaxDependencyDistance, "SELECT 1");
+  texts.emplace_back(kBalanceDependentQuery);
+  const std::vector<Entry> entries = sequence_without_follower(texts);
+  EXPECT_EQ(entries.back().dependency_distance, 0);
+  wait_for_installation(replay_entries(entries));
 }
 
 TEST_F(EngineTest, CommandPastItsDeadlineDoesNotRun) {

@@ -59,12 +59,15 @@ using Work = std::variant<sql::Command, RunJob, ReserveSequence, Reject, Announc
 // Enough to detect an accidental divergence. Digests do not compress, so the log carries no more.
 using ShortDigest = std::array<uint8_t, 8>;
 
+constexpr uint64_t kMaxDependencyDistance = 1024;
+
 struct Entry {
   CommandId id;
   std::string_view work;    // An encoded Work.
   std::string_view inputs;  // See input_tape.h.
-  // How many indexes back lies the last write to a page that the work read, or 0 if that is far back.
-  // Only a scheduling hint: followers validate on their own pages.
+  // How many indexes back lies the last write to a page that the work read, or 0 if that exceeds
+  // kMaxDependencyDistance. Followers validate on their own pages, but must not start earlier: they apply no
+  // limits, and on an older snapshot the work may never finish.
   uint32_t dependency_distance = 0;
   ShortDigest digest{};
 };

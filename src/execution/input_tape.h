@@ -7,6 +7,7 @@
 #include "execution/conflict_table.h"
 #include "execution/record_state.h"
 #include "sql/environment.h"
+#include "storage/page_transaction.h"
 
 namespace quorate::execution {
 
@@ -23,11 +24,16 @@ class EntryEnvironment : public sql::Environment {
   int64_t draw_sequence_values(std::string_view name, int64_t count);
   std::vector<SequenceValue> take_drawn_values() { return std::move(drawn_values_); }
 
+  // The transaction of the attempt that uses this environment. Valid only during an interrupt check.
+  const storage::PageTransaction& get_transaction() const { return *transaction_; }
+  void set_transaction(const storage::PageTransaction& transaction) { transaction_ = &transaction; }
+
  private:
   virtual int64_t get_last_drawn_value(std::string_view name, int64_t count) = 0;
 
   absl::FunctionRef<void()> check_interrupt_;
   std::vector<SequenceValue> drawn_values_;
+  const storage::PageTransaction* transaction_ = nullptr;
 };
 
 // The inputs that a later attempt of the same work may use again.

@@ -1,5 +1,7 @@
 #include "execution/preparer.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/metrics.h"
 #include "execution/command_queue.h"
 #include "execution/replay_work.h"
@@ -10,6 +12,8 @@ namespace {
 constexpr Duration kPausePollInterval = std::chrono::milliseconds(1);
 // A report makes the master wait for a round trip more, which shorter work is not worth.
 constexpr Duration kSlowPreparationDuration = std::chrono::milliseconds(50);
+// Each validation of a running attempt visits its whole read set.
+constexpr Duration kValidationInterval = std::chrono::milliseconds(100);
 
 }  // namespace
 
@@ -20,6 +24,9 @@ struct Preparer::Preparation {
   std::string_view inputs;
   LogPosition position;  // Of the announcement.
   std::atomic<bool> is_cancelled = false;
+  // While it is set, nothing is installed. Changes under the preparer's mutex.
+  std::atomic<bool> is_awaited = false;
+  TimePoint next_validation_at;  // Owned by the executing thread.
 
   // Guarded by the preparer's mutex.
   std::optional<ConflictTable::Watch> watch;
@@ -79,6 +86,8 @@ std::unique_ptr<Attempt> Preparer::take_valid_attempt(Preparation& preparation,
       "quorate_replay_prepared_total", "Long commands and jobs that were executed ahead of their entry");
   const TimePoint started_at = Clock::now();
   std::unique_lock lock(mutex_);
+  preparation.is_awaited = true;
+  const absl::Cleanup end_wait = [&] { preparation.is_awaited = false; };
   while (start_times_.contains(&preparation)) {
     if (calling_pool.is_paused()) throw AttemptAbandoned();
     finished_.wait_for(lock, kPausePollInterval);
@@ -135,20 +144,33 @@ bool Preparer::run_task() {
   return true;
 }
 
-// No master has finished the work on this snapshot, so the master's limits apply.
-std::unique_ptr<Attempt> Preparer::execute_preparation(const Preparation& preparation) {
+// No master has finished the work on this snapshot, so the master's memory limits apply.
+std::unique_ptr<Attempt> Preparer::execute_preparation(Preparation& preparation) {
+  std::optional<ReplayingEnvironment> environment;
   const auto check_interrupt = [&] {
     // A backlogged replica waits for a checkpoint, and that for this attempt's snapshot.
-    if (preparation.is_cancelled || workers_.is_paused() || replica_.is_backlogged())
+    if (preparation.is_cancelled || workers_.is_paused() || replica_.is_backlogged() ||
+        is_awaited_and_stale(preparation, environment->get_transaction())) {
       throw AttemptAbandoned();
+    }
   };
-  ReplayingEnvironment environment(preparation.inputs, limits::kMaxWorkingMemoryBytes, check_interrupt);
+  environment.emplace(preparation.inputs, limits::kMaxWorkingMemoryBytes, check_interrupt);
   try {
-    return replay_work(replica_, crashes_, preparation.position, preparation.work, environment,
+    return replay_work(replica_, crashes_, preparation.position, preparation.work, *environment,
                        replica_.get_max_overlay_bytes());
   } catch (const AttemptAbandoned&) {
     return nullptr;
   }
+}
+
+// An attempt whose reads are current at its entry repeats what the master finished. Any other may never end.
+bool Preparer::is_awaited_and_stale(Preparation& preparation, const storage::PageTransaction& transaction) {
+  if (!preparation.is_awaited || Clock::now() < preparation.next_validation_at) return false;
+  preparation.next_validation_at = Clock::now() + kValidationInterval;
+  const ResourceSet read_set(transaction.get_read_set().begin(), transaction.get_read_set().end());
+  const std::lock_guard lock(mutex_);
+  return preparation.is_awaited &&
+         replica_.get_conflicts().has_write_after(read_set, transaction.get_snapshot().get_index());
 }
 
 }  // namespace quorate::execution

@@ -24,8 +24,8 @@ class Preparer {
   std::vector<std::shared_ptr<Preparation>> match_entries(Term term, const DecodedPayload& payload);
   // Call when the announcement at `position` is installed.
   void start(const std::shared_ptr<Preparation>& preparation, LogPosition position);
-  // Returns null if there is none. Waits for a running attempt, and throws AttemptAbandoned if
-  // `calling_pool` pauses meanwhile. Only the thread that installs may call it.
+  // Returns null if there is none. Waits for a running attempt while what it has read is unchanged, and
+  // throws AttemptAbandoned if `calling_pool` pauses meanwhile. Only the thread that installs may call it.
   std::unique_ptr<Attempt> take_valid_attempt(Preparation& preparation, const WorkerPool& calling_pool);
   // Destroys the attempts of all work whose own entry has not been matched, and stops all others.
   void cancel_all();
@@ -37,7 +37,8 @@ class Preparer {
  private:
   void cancel_unmatched();
   bool run_task();
-  std::unique_ptr<Attempt> execute_preparation(const Preparation& preparation);
+  std::unique_ptr<Attempt> execute_preparation(Preparation& preparation);
+  bool is_awaited_and_stale(Preparation& preparation, const storage::PageTransaction& transaction);
 
   Replica& replica_;
   const CrashHistory& crashes_;

@@ -91,8 +91,9 @@ bool Replayer::can_install() const {
 }
 
 bool Replayer::can_start() const {
-  return schedule_.get_startable_count() > 0 &&
-         (finished_bytes_ < kMaxFinishedBytes || schedule_.get_first_startable() == slots_.front().index);
+  if (schedule_.get_startable_count() == 0) return false;
+  const uint64_t offset = schedule_.get_first_startable() - slots_.front().index;
+  return offset == 0 || (offset <= kMaxDependencyDistance && finished_bytes_ < kMaxFinishedBytes);
 }
 
 void Replayer::update_ready_count() {

@@ -14,8 +14,6 @@ constexpr Duration kMinBatchInterval = std::chrono::microseconds(400);
 constexpr Duration kBatchIntervalPerEntry = std::chrono::microseconds(14);
 constexpr Duration kMaxBatchInterval = std::chrono::milliseconds(2);
 constexpr size_t kTargetBatchBytes = 256 * kKiB;
-// Beyond any follower's lookahead.
-constexpr uint64_t kMaxDependencyDistance = 1024;
 
 }  // namespace
 
