@@ -14,10 +14,9 @@ bool is_comparison_operator(const Token& token) {
   return token.kind == TokenKind::kOperator && token.is_any({"=", "<", ">", "<=", ">=", "<>", "!="});
 }
 
-// Whether no operator takes `literal` as its left operand.
-bool ends_value(const Token& literal, const Token& next) {
-  if (next.kind == TokenKind::kOperator)
-    return next.is_any({",", ")"}) || (next.is("::") && literal.kind == TokenKind::kString);
+// Whether `next` takes no left operand.
+bool ends_value(const Token& next) {
+  if (next.kind == TokenKind::kOperator) return next.is_any({",", ")"});
   return next.kind == TokenKind::kEnd ||
          next.is_any({"AND", "OR", "WHERE", "RETURNING", "ORDER", "GROUP", "LIMIT", "FOR"});
 }
@@ -33,9 +32,12 @@ class LiteralExtractor {
       : cursor_(text), fixed_columns_(fixed_columns) {}
 
   std::optional<LiteralTemplate> extract_all(size_t max_bytes) {
+    const bool is_insert = cursor_.get_token(0).is("INSERT");
     for (uint32_t index = 0; index < cursor_.get_token_count(); ++index) {
       const Token& token = cursor_.get_token(index);
       if (names_catalog(token) || result_.text.size() > max_bytes) return std::nullopt;
+      // The rows of a compound query take their types from each other, not from the table.
+      if (is_insert && token.is_any({"UNION", "EXCEPT", "INTERSECT"})) return std::nullopt;
       track_rows(token);
       if (token.kind == TokenKind::kNumber || token.kind == TokenKind::kString) extract_literal(index);
     }
@@ -78,9 +80,16 @@ class LiteralExtractor {
            get_preceding(begin, 4).text == column.text;
   }
 
+  // The casts that drivers write after a string. After others, such as to TEXT, a constant and a parameter
+  // are converted further by different rules.
+  bool has_driver_cast(uint32_t index) const {
+    return cursor_.get_token(index).kind == TokenKind::kString && cursor_.get_token(index + 1).is("::") &&
+           cursor_.get_token(index + 2).is_any({"DATE", "TIME", "TIMESTAMP", "TIMESTAMPTZ", "UUID", "BYTEA"});
+  }
+
   void extract_literal(uint32_t index) {
     const Token& token = cursor_.get_token(index);
-    if (!ends_value(token, cursor_.get_token(index + 1))) return;
+    if (!ends_value(cursor_.get_token(index + (has_driver_cast(index) ? 3 : 1)))) return;
     const bool is_number = token.kind == TokenKind::kNumber;
     if (is_number && token.text.find_first_of("xX") != std::string_view::npos) return;
     const bool is_negative = is_number && get_preceding(index, 1).is("-") && is_value_position(index - 1);
@@ -110,7 +119,7 @@ class LiteralExtractor {
 
 bool is_equivalent_parameter(const ExtractedLiteral& literal, Type type) {
   if (literal.is_decimal) return type == Type::kNumeric || is_float_type(type);
-  // A string that is cast to NUMERIC keeps its written scale, and a parameter does not.
+  // A string that becomes NUMERIC keeps its written scale, and a parameter does not.
   return type != Type::kUnknown && type != Type::kNumeric;
 }
 
