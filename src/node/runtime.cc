@@ -10,6 +10,7 @@
 #include "base/thread.h"
 #include "node/snapshot_receiver.h"
 #include "sql/memory_budget.h"
+#include "sql/temporary_file.h"
 
 namespace quorate::node {
 namespace {
@@ -74,6 +75,7 @@ Runtime::Runtime(ClusterConfig config, const std::string& node_name, DataDirecto
            std::bind_front(&SnapshotSource::answer_request, &snapshot_source_)),
       replay_(log_, engine_, directory) {
   sql::get_working_memory_pool().set_limit(config_.memory_limit_bytes / limits::kWorkingMemoryDivisor);
+  sql::TemporaryFileBudget::set_limit(config_.memory_limit_bytes);
   reads_.set_applied_index(engine_.get_replica().get_applied_index());
   boost::asio::post(network_, [this] { poll(); });
   close_idle_snapshot_sessions();

@@ -30,7 +30,7 @@ class Environment {
   virtual void check_interrupt() = 0;
 
   // Past it the execution is stopped with 54000. A follower must finish what the master finished, so it
-  // has no limit.
+  // returns SIZE_MAX, which also lifts the limit on temporary files.
   virtual size_t get_max_working_memory_bytes() const { return limits::kMaxWorkingMemoryBytes; }
 };
 

@@ -5,17 +5,20 @@
 #include "sql/memory_budget.h"
 #include "sql/nondeterministic_error.h"
 #include "sql/session.h"
+#include "sql/temporary_file.h"
 
 namespace quorate::sql {
 namespace {
 
-// Calls a method within the session's memory budget, and gives a NondeterministicError its public type.
+// Calls a method within the session's budgets, and gives a NondeterministicError its public type.
 template <typename Method, typename... Arguments>
 auto call_session(Session& session, Method method, Arguments&... arguments) {
   MemoryBudget budget(session.get_max_working_memory_bytes());
+  TemporaryFileBudget file_budget(/*is_limited=*/session.get_max_working_memory_bytes() != SIZE_MAX);
   try {
     return (session.*method)(arguments...);
   } catch (NondeterministicError& failure) {
+    file_budget.throw_if_exceeded();
     throw SqlException(std::move(failure.error));
   } catch (const std::bad_alloc&) {
     budget.throw_if_exceeded();

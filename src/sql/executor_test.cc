@@ -1,8 +1,10 @@
 #include "sql/executor.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <gmock/gmock.h>
 
 #include "base/sqlstate.h"
+#include "sql/temporary_file.h"
 #include "sql/test_database.h"
 
 namespace quorate::sql {
@@ -219,6 +221,27 @@ TEST_F(ExecutorTest, LimitsWorkingMemory) {
   EXPECT_EQ(read("WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 100) "
                  "SELECT count(hex(zeroblob(100000 + i))) FROM n"),
             "100");
+}
+
+TEST_F(ExecutorTest, LimitsTemporaryFilesExceptOnAFollower) {
+  TemporaryFileBudget::set_limit(8 * kMiB);
+  const absl::Cleanup remove_limit = [] { TemporaryFileBudget::set_limit(SIZE_MAX); };
+  const auto make_query = [](int row_count, std::string_view clause) {
+    return fmt::format(
+        "SELECT count(body) FROM (WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT {}) "
+        "SELECT {}) ",
+        row_count, clause);
+  };
+  for (const std::string_view clause :
+       {"DISTINCT printf('%01000d', i) AS body FROM n", "printf('%01000d', i) AS body FROM n GROUP BY 1"}) {
+    environment.max_working_memory_bytes = limits::kMaxWorkingMemoryBytes;
+    const std::string update = "UPDATE items SET amount = (" + make_query(20'000, clause) + ")";
+    EXPECT_EQ(read(make_query(20'000, clause)), sqlstate::kProgramLimitExceeded);
+    EXPECT_THROW(run(update), SqlException);
+    EXPECT_EQ(read(make_query(1000, clause)), "1000");
+    environment.max_working_memory_bytes = SIZE_MAX;
+    EXPECT_EQ(run(update + " RETURNING amount"), "20000");
+  }
 }
 
 TEST_F(ExecutorTest, InterruptIsThrownAndLeavesNoEffect) {

@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "base/error.h"
+#include "sql/temporary_file.h"
 
 namespace quorate::sql {
 namespace {
@@ -114,7 +115,7 @@ constexpr sqlite3_io_methods kDatabaseMethods = {
 int open_file(sqlite3_vfs* base, const char* name, sqlite3_file* file, int flags, int* output_flags) {
   auto& vfs = *static_cast<PageVfs*>(base);
   // Temporary files are the ones without a name.
-  if (name == nullptr) return vfs.default_vfs->xOpen(vfs.default_vfs, name, file, flags, output_flags);
+  if (name == nullptr) return open_temporary_file(*vfs.default_vfs, file, flags, output_flags);
   file->pMethods = nullptr;
   if ((flags & SQLITE_OPEN_MAIN_DB) == 0 || name != vfs.name) return SQLITE_CANTOPEN;
   new (file) DatabaseFile{{&kDatabaseMethods}, &vfs};
@@ -134,7 +135,7 @@ struct VfsConnection::State : PageVfs {
       : PageVfs{*sqlite3_vfs_find(nullptr), fmt::format("quorate-{}", fmt::ptr(this)),
                 sqlite3_vfs_find(nullptr), std::move(get_time)} {
     zName = name.c_str();
-    szOsFile = std::max<int>(szOsFile, sizeof(DatabaseFile));
+    szOsFile = std::max<int>(get_temporary_file_struct_bytes(*default_vfs), sizeof(DatabaseFile));
     xOpen = open_file;
     xCurrentTimeInt64 = get_current_time;
     xDelete = [](sqlite3_vfs*, const char*, int) { return SQLITE_OK; };

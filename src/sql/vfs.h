@@ -14,7 +14,7 @@ namespace quorate::sql {
 // Every SQLite transaction sees a new change counter, so it reads each page that it uses from the
 // attached PageTransaction, whose read set is therefore complete. Any number of SQLite transactions may
 // run while one PageTransaction is attached; each sees what the earlier ones committed to the overlay.
-// Temporary files go to SQLite's default VFS.
+// Temporary files go to SQLite's default VFS, within the thread's TemporaryFileBudget.
 //
 // SQLite's parsed schema and statistics are not refreshed: replace the connection after it has run DDL,
 // and when Snapshot::get_schema_version differs from the one that it was opened with.

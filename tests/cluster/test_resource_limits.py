@@ -1,6 +1,7 @@
 """A runaway statement, a huge result and a client that reads nothing each meet a limit."""
 
 import contextlib
+import itertools
 import select
 from concurrent.futures import ThreadPoolExecutor
 
@@ -35,6 +36,20 @@ def test_huge_result_and_working_memory_are_refused(node):
         with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="working memory"):
             connection.execute(f"SELECT length(max({large_strings})) FROM ({make_series(1)})")
         assert connection.execute("SELECT 1").fetchall() == [(1,)]
+    assert node.get_metric("quorate_pool_bytes") == 0
+
+
+def test_temporary_files_are_limited(start_cluster):
+    node = start_cluster("--layout", "1", "--no-emulation", "--memory-limit", "256MiB").nodes[0]
+    node.query("CREATE TABLE totals (total INTEGER)")
+    query = f"SELECT count(*) FROM (SELECT DISTINCT printf('%0100000d', i) FROM ({make_series(5000)}))"
+    with node.connect(autocommit=False) as block, node.connect() as single:
+        statements = [query, f"INSERT INTO totals {query}"]
+        for connection, statement in itertools.product([single, block], statements):
+            with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="temporary files.*256 MiB"):
+                connection.execute(statement)
+            connection.rollback()
+    assert node.query("SELECT count(*) FROM totals") == [(0,)]
     assert node.get_metric("quorate_pool_bytes") == 0
 
 
