@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/metrics.h"
+
 namespace quorate::consensus {
 
 void Follower::on_heartbeat(NodeId from, Heartbeat heartbeat) {
@@ -35,6 +37,9 @@ void Follower::on_append(Append append) {
     early_bytes_ -= get_byte_count(early.batches);
     merge_append(early);
   }
+  static auto& early_gauge =
+      metrics::get_gauge("quorate_out_of_order_bytes", "Batches that wait for an earlier batch");
+  early_gauge.Set(static_cast<double>(early_bytes_));
 }
 
 void Follower::relay_append(Append& append) {

@@ -47,6 +47,10 @@ void Replayer::push(Batch batch) {
 void Replayer::poll() {
   workers_.wake_workers();
   preparer_.poll();
+  static auto& entry_gauge =
+      metrics::get_gauge("quorate_replay_lookahead_entries", "Decoded entries that await installation");
+  const Lock lock(mutex_);
+  entry_gauge.Set(static_cast<double>(slots_.size()));
 }
 
 void Replayer::discard_after(Index index) {
