@@ -50,7 +50,13 @@ std::shared_ptr<Portal> read_portal(MessageReader& reader,
   auto portal = std::make_shared<Portal>();
   portal->parameters.reserve(parameter_count);
   for (size_t index = 0; index < parameter_count; ++index) {
-    portal->parameters.push_back(read_parameter(reader, types[index], parameter_formats.is_binary(index)));
+    try {
+      portal->parameters.push_back(read_parameter(reader, types[index], parameter_formats.is_binary(index)));
+    } catch (const SqlException& exception) {
+      Error error = exception.get_error();
+      error.detail = fmt::format("In parameter ${}.", index + 1);
+      throw SqlException(std::move(error));
+    }
   }
   portal->result_formats = read_formats(reader);
   reader.check_at_end();

@@ -28,7 +28,15 @@ void convert_call_arguments(const ProcedureDetails& procedure, std::span<Value> 
                                    procedure.parameters.size(), arguments.size()));
   }
   for (size_t index = 0; index < arguments.size(); ++index) {
-    convert_value(arguments[index], procedure.parameters[index].type);
+    try {
+      convert_value(arguments[index], procedure.parameters[index].type);
+    } catch (const SqlException& exception) {
+      Error error = exception.get_error();
+      if (procedure.revision >= Revision::k2)
+        error.detail =
+            fmt::format("In parameter {} of procedure {}.", procedure.parameters[index].name, procedure.name);
+      throw SqlException(std::move(error));
+    }
   }
 }
 

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/sqlstate.h"
+#include "sql/parameter_error.h"
 #include "sql/procedure.h"
 #include "sql/schema_change.h"
 
@@ -43,6 +44,30 @@ void release_large_buffers(std::vector<Value>& values) {
     const auto* blob = std::get_if<Blob>(&value);
     const std::string* buffer = blob != nullptr ? &blob->bytes : std::get_if<std::string>(&value);
     if (buffer != nullptr && buffer->capacity() > kMaxRetainedArgumentBytes) value = Null();
+  }
+}
+
+void convert_parameter(const StatementPlan& plan, const Translation& translation, uint32_t number,
+                       Value& value) {
+  try {
+    convert_value(value, translation.parameter_types[number - 1]);
+  } catch (const SqlException& exception) {
+    Error error = exception.get_error();
+    if (get_revision(plan.get_text()) >= Revision::k2) name_parameter(translation, number, error);
+    throw SqlException(std::move(error));
+  }
+}
+
+uint64_t run_compiled(const StatementPlan& plan, CompiledStatement& compiled,
+                      std::span<const Value> arguments, StatementResult& result) {
+  if (!plan.get_literals().empty()) return compiled.run(plan.get_literals(), &result);
+  try {
+    return compiled.run(arguments, &result);
+  } catch (const SqlException& exception) {
+    Error error = exception.get_error();
+    if (get_revision(plan.get_text()) >= Revision::k2)
+      name_unassignable_parameter(compiled.get_translation(), arguments, error);
+    throw SqlException(std::move(error));
   }
 }
 
@@ -150,8 +175,8 @@ void StatementRunner::convert_arguments(StatementPlan& plan, const Statement& st
   const Translation& translation = plan.compile(context_).get_translation();
   if (!is_direct_call(plan)) {
     arguments_ = statement.parameters;
-    for (size_t index = 0; index < plan.get_parsed().parameter_count; ++index) {
-      convert_value(arguments_[index], translation.parameter_types[index]);
+    for (uint32_t number = 1; number <= plan.get_parsed().parameter_count; ++number) {
+      convert_parameter(plan, translation, number, arguments_[number - 1]);
     }
     return;
   }
@@ -163,7 +188,8 @@ void StatementRunner::convert_arguments(StatementPlan& plan, const Statement& st
     arguments_[index] = operand.get_value(statement.parameters);
     if (operand.parameter_number == 0 || index >= parameters.size()) continue;
     const Type declared_type = translation.parameter_types[operand.parameter_number - 1];
-    if (declared_type != parameters[index].type.type) convert_value(arguments_[index], declared_type);
+    if (declared_type != parameters[index].type.type)
+      convert_parameter(plan, translation, operand.parameter_number, arguments_[index]);
   }
   convert_call_arguments(procedure->get_details(), arguments_);
 }
@@ -187,11 +213,9 @@ StatementResult StatementRunner::run_with_arguments(StatementPlan& plan, const S
       break;
     case StatementKind::kRead:
     case StatementKind::kWrite:
-    case StatementKind::kCopyTo: {
-      CompiledStatement& compiled = plan.compile(context_);
-      row_count = compiled.run(plan.get_literals().empty() ? arguments_ : plan.get_literals(), &result);
+    case StatementKind::kCopyTo:
+      row_count = run_compiled(plan, plan.compile(context_), arguments_, result);
       break;
-    }
     case StatementKind::kCall:
       run_call(plan, result);
       break;

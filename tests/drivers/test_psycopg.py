@@ -128,6 +128,28 @@ def test_error_names_its_table_and_column(connection, unique_name):
     assert (raised.value.diag.table_name, raised.value.diag.column_name) == (unique_name, "amount")
 
 
+def test_conversion_error_names_its_parameter(connection, unique_name):
+    connection.execute(f"CREATE TABLE {unique_name} (id INTEGER, code VARCHAR(2), name VARCHAR(3))")
+    connection.execute(f"CREATE PROCEDURE {unique_name}(amount INTEGER) AS $$ SELECT :amount; $$")
+    insert = f"INSERT INTO {unique_name} VALUES (%s, %s, %s)"
+    for statement, parameters, detail in [
+            (insert, ["x", "a", "b"], 'In parameter $1, for column "id".'),
+            (insert, [1, "a", "long"], 'In parameter $3, for column "name".'),
+            (f"UPDATE {unique_name} SET id = %s", ["x"], 'In parameter $1, for column "id".'),
+            (f"SELECT 1 FROM {unique_name} WHERE code = %s AND id = %s", ["a", "x"], "In parameter $2."),
+            (f"CALL {unique_name}(%s)", ["x"], f"In parameter amount of procedure {unique_name}.")]:
+        with pytest.raises(psycopg.DataError) as raised:
+            connection.execute(statement, parameters)
+        assert raised.value.diag.message_detail == detail
+
+
+def test_text_functions_take_parameters_and_work_in_a_view(connection, unique_name):
+    query = "SELECT concat(%s, %s, %s), left(%s, %s)"
+    assert connection.execute(query, ["a", 1, None, "abc", "2"]).fetchall() == [("a1", "ab")]
+    connection.execute(f"CREATE VIEW {unique_name} AS SELECT concat_ws('-', 1, true), right('abc', 1)")
+    assert connection.execute(f"SELECT * FROM {unique_name}").fetchall() == [("1-t", "c")]
+
+
 def test_multi_host_connection_string_accepts_any_node(cluster):
     ports = ",".join(str(node.sql_port) for node in reversed(cluster.nodes))
     with cluster.nodes[0].connect(host=",".join(["127.0.0.1"] * len(cluster.nodes)), port=ports,

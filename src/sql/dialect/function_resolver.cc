@@ -33,7 +33,8 @@ const Signature* find_signature(const std::string& name) {
         {"round", {kFloat8, {kFloat8, kInt8}}},
         {"lower upper trim ltrim rtrim replace hex quote typeof printf format group_concat soundex time "
          "datetime "
-         "strftime json_type highlight snippet quorate_fold_case",
+         "strftime json_type highlight snippet quorate_fold_case quorate_concat quorate_concat_ws "
+         "quorate_left quorate_right",
          {kText, {}, false}},
         {"substr substring", {kText, {kUnknown, kInt8, kInt8}, false}},
         {"char", {kText, {kInt8}, false}},
@@ -123,7 +124,7 @@ void Resolver::type_function(Expression& call) {
       return;
     }
   } else if (type_numeric_function(call, name) || type_generic_function(call, name) ||
-             type_special_function(call, name)) {
+             type_text_function(call, name) || type_special_function(call, name)) {
     return;
   }
   apply_signature(call, name);
@@ -198,6 +199,25 @@ bool Resolver::type_generic_function(Expression& call, const std::string& name) 
   } else {
     return false;
   }
+  return true;
+}
+
+bool Resolver::type_text_function(Expression& call, const std::string& name) {
+  const bool is_slice = name == "left" || name == "right";
+  if (!cursor_.has_revision(Revision::k2) || !(is_slice || name == "concat" || name == "concat_ws"))
+    return false;
+  rewriter_.replace_token(call.token_index, "quorate_" + name);
+  for (Expression& argument : call.operands) {
+    if (is_slice && &argument != &call.operands.front()) {
+      coercer_.suggest_type(argument, kInt8);
+      continue;
+    }
+    const bool is_boolean = argument.get_type() == kBoolean;
+    coercer_.cast_to(argument, {kText}, true);
+    // PostgreSQL concatenates the output form, 't' or 'f'.
+    if (is_boolean) rewriter_.wrap_range(argument.range, "substr(", ", 1, 1)");
+  }
+  call.type = {{kText}};
   return true;
 }
 

@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "base/error.h"
+#include "base/limits.h"
 #include "base/sqlstate.h"
 #include "sql/dialect/ascii.h"
 #include "sql/dialect/conversion.h"
@@ -136,6 +137,38 @@ Value fold_text_case(Arguments arguments) {
   return fold_case(get_text(arguments[0]));
 }
 
+// Ignores NULLs.
+std::string join_texts(std::string_view separator, Arguments arguments) {
+  std::string joined;
+  std::string_view next_separator;
+  for (Value& argument : arguments) {
+    if (std::holds_alternative<Null>(argument)) continue;
+    joined.append(std::exchange(next_separator, separator)).append(get_text(argument));
+    if (joined.size() > limits::kMaxValueBytes) break;  // SQLite refuses the result.
+  }
+  return joined;
+}
+
+Value concatenate_texts(Arguments arguments) {
+  return join_texts("", arguments);
+}
+
+Value concatenate_with_separator(Arguments arguments) {
+  if (arguments.empty() || std::holds_alternative<Null>(arguments[0])) return {};
+  return join_texts(get_text(arguments[0]), arguments.subspan(1));
+}
+
+// A negative count is that of the characters to drop from the other end.
+template <bool is_left>
+Value take_characters(Arguments arguments) {
+  const std::string& text = get_text(arguments[0]);
+  const auto length = static_cast<int64_t>(count_characters(text));
+  const int64_t count = std::clamp(get_integer(arguments[1]), -length, length);
+  const int64_t kept_count = count < 0 ? length + count : count;
+  if (is_left) return std::string(get_text_prefix(text, kept_count));
+  return text.substr(get_text_prefix(text, length - kept_count).size());
+}
+
 template <bool is_case_sensitive>
 Value match_pattern(Arguments arguments) {
   thread_local std::optional<RE2> compiled;
@@ -194,6 +227,10 @@ constexpr auto kScalarFunctions = std::to_array<ScalarFunction>({
     {"quorate_match", 2, call_strict<match_pattern<true>>},
     {"quorate_match_any_case", 2, call_strict<match_pattern<false>>},
     {"quorate_add_to_days", 2, call_strict<add_to_days>},
+    {"quorate_concat", -1, concatenate_texts},
+    {"quorate_concat_ws", -1, concatenate_with_separator},
+    {"quorate_left", 2, call_strict<take_characters<true>>},
+    {"quorate_right", 2, call_strict<take_characters<false>>},
     {"greatest", -1, choose_extreme<std::greater<>>},
     {"least", -1, choose_extreme<std::less<>>},
     {"date_trunc", 2, call_strict<truncate_timestamp>},

@@ -18,6 +18,7 @@ struct ResolverContext {
   absl::flat_hash_map<std::string, ResolvedColumns> view_columns;
   size_t depth = 0;
   uint32_t missing_table_position = 0;
+  std::vector<ParameterColumn> parameter_columns;
   std::vector<ParameterAssignment> parameter_assignments;
   // The NUMERIC parameters that are written to text, and so must keep their trailing zeros.
   std::vector<uint32_t> text_parameter_numbers;
@@ -90,6 +91,7 @@ class Resolver {
 
   // function_resolver.cc
   void type_function(Expression& call);
+  bool type_text_function(Expression& call, const std::string& name);
   bool type_special_function(Expression& call, const std::string& name);
   bool type_numeric_function(Expression& call, const std::string& name);
   bool type_generic_function(Expression& call, const std::string& name);

@@ -122,6 +122,7 @@ Translation translate_statement(std::string_view text, const ParsedStatement& pa
     if (number <= declared_types.size() && declared_types[number - 1] == Type::kNumeric)
       context.parameters[number - 1] = {Type::kText};
   }
+  translation.parameter_columns = std::move(context.parameter_columns);
   translation.parameter_assignments = std::move(context.parameter_assignments);
   set_parameter_types(translation, context);
   return translation;

@@ -23,11 +23,18 @@ struct ParameterAssignment {
   DeclaredType target;
 };
 
+// A parameter that is the whole value of a column in INSERT or SET.
+struct ParameterColumn {
+  uint32_t parameter_number = 0;
+  std::string name;
+};
+
 struct Translation {
   // One SQLite statement, without the options clause. Parameter n is ?n; some may not appear.
   std::string text;
   // One a parameter. Pass each value through convert_value before binding it.
   std::vector<Type> parameter_types;
+  std::vector<ParameterColumn> parameter_columns;
   std::vector<ParameterAssignment> parameter_assignments;
   // If SQLite reports another column count, as for EXPLAIN, use its names and kUnknown.
   std::vector<Column> columns;

@@ -124,6 +124,8 @@ void Resolver::assign_row(std::span<Expression> row, std::span<const TableColumn
     }
     resolve_expression(value, scope);
     if (target == nullptr) continue;
+    if (value.parameter_number != 0)
+      context_.parameter_columns.push_back({value.parameter_number, target->name});
     try {
       assign_column(value, target->type);
     } catch (const SqlException& exception) {
