@@ -57,10 +57,10 @@ bool Admission::has_room(const PriorityClass& target, size_t connection_write_co
          connection_write_count < window_size / connection_count / 4;
 }
 
-void Admission::record_commit(Priority priority, TimePoint submitted_at, TimePoint now) {
+void Admission::record_commit(Priority priority, TimePoint submitted_at, Index index, TimePoint now) {
   PriorityClass& target = get_class(priority);
   if (!target.window.record_completion(
-          {submitted_at, now, latency_floor_, target.refusal_count, target.outstanding_count})) {
+          {submitted_at, now, latency_floor_, target.refusal_count, target.outstanding_count, index})) {
     return;
   }
   target.window_size = target.window.get_size().value_or(kNoWindow);

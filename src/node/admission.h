@@ -22,7 +22,7 @@ class Admission {
   // Call once for each admitted write, whatever its outcome.
   void release_write(Priority priority) { --get_class(priority).outstanding_count; }
 
-  void record_commit(Priority priority, TimePoint submitted_at, TimePoint now);
+  void record_commit(Priority priority, TimePoint submitted_at, Index index, TimePoint now);
   // An upper estimate of a write's latency when no queue delays it.
   void set_latency_floor(Duration floor) { latency_floor_ = floor; }
   // The number of connections that have outstanding writes.

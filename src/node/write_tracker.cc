@@ -144,7 +144,7 @@ void WriteTracker::complete_through(Index commit_index, TimePoint now) {
     if (found == writes_.end()) continue;
     const SubmittedWrite& request = found->second->request;
     if (own.command_number % kSampledWriteInterval == 0) phase.observe(now - request.submitted_at);
-    admission_.record_commit(request.priority, request.submitted_at, now);
+    admission_.record_commit(request.priority, request.submitted_at, own.index, now);
     finish(found, {std::move(own.result), own.index});
   }
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace quorate::node {
 namespace {
@@ -10,30 +11,38 @@ using std::chrono::milliseconds;
 using Seconds = std::chrono::duration<double>;
 
 constexpr Duration kSampleDuration = milliseconds(20);
-// Overload: the latency has been this far above its lowest congested value, for this long.
+// Overload: the latency has been this far above its lowest congested value, for this long. The backlog at
+// the start of a burst, while caches are cold and pages are hot, stops growing sooner.
 constexpr Duration kOverloadRise = milliseconds(40);
-constexpr Duration kOverloadDuration = milliseconds(200);
+constexpr Duration kOverloadDuration = milliseconds(700);
 // After a stall the latency rises in at most two rounds, and then falls.
 constexpr int kMinRisingRoundCount = 3;
 // A shorter rise suffices if the outstanding writes need this long to complete.
 constexpr Duration kSevereDrainTime = milliseconds(300);
 constexpr Duration kSevereOverloadDuration = milliseconds(50);
+// With this many outstanding, it suffices that arrivals keep exceeding completions by half, which shows
+// before the latency does.
+constexpr size_t kFloodWriteCount = 2048;
 // The window is removed after this long without a refusal.
 constexpr Duration kRecoveryDuration = milliseconds(500);
 
 constexpr Duration kTargetQueueDelay = milliseconds(10);
+// An origin with no share of the log tolerates this much more, and one with an equal share nothing. So
+// origins whose rounds are short, in the master's site, give way.
+constexpr Duration kSmallShareQueueDelay = milliseconds(40);
 constexpr Duration kMaxTargetLatency = milliseconds(500);
+constexpr double kTypicalOriginCount = 6;
 constexpr double kMinSize = 16;
 constexpr double kMinSizeFactor = 0.7;
 constexpr double kMaxSizeFactor = 1.3;
 constexpr double kMinJitterFactor = 0.6;
 // A reduction aims below the target, so that it succeeds if the latency is that of a queue.
 constexpr double kReductionMargin = 0.9;
-// Reductions go on past this count only while the latency falls.
+// Reductions go on past this count only while the latency falls, or others take over the share.
 constexpr int kMaxReductionCount = 2;
-constexpr int kFallingLatencyPercent = 85;
+constexpr int kFallingPercent = 92;
 constexpr int kMaxTargetPercent = 140;  // Of the measured latency.
-constexpr int kTargetDecayPercent = 97;
+constexpr int kTargetDecayPercent = 98;
 
 }  // namespace
 
@@ -48,19 +57,25 @@ bool WriteWindow::record_completion(const Completion& completion) {
   const Duration latency = round_.total_latency / round_.sample_count;
   const Duration min_target_latency = completion.latency_floor + kTargetQueueDelay;
   if (size_) {
-    adjust_size(latency, completion.refusal_count - round_.first_refusal_count, now);
+    const auto entry_count =
+        static_cast<double>(std::max<uint64_t>(completion.index - round_.start_index, 1));
+    const double share = static_cast<double>(round_.completion_count) / entry_count;
+    adjust_size({latency, completion.refusal_count - round_.first_refusal_count,
+                 entry_count / Seconds(now - round_.start).count(), share * kTypicalOriginCount},
+                now);
     target_latency_ = std::max(std::min(target_latency_, kMaxTargetLatency), min_target_latency);
   } else {
     target_latency_ = retry_delay_ = min_target_latency;
     detect_overload(latency, completion.outstanding_count, now);
+    detect_flood(completion.outstanding_count, now);
   }
   previous_latency_ = latency;
-  round_ = {now, completion.refusal_count};
+  round_ = {now, completion.index, completion.refusal_count};
   return true;
 }
 
 void WriteWindow::restart_measurement(TimePoint now) {
-  round_ = {now, round_.first_refusal_count};
+  round_ = {now, round_.start_index, round_.first_refusal_count};
   congestion_.reset();
 }
 
@@ -84,28 +99,48 @@ void WriteWindow::detect_overload(Duration latency, size_t outstanding_count, Ti
   };
   const bool is_severe = static_cast<double>(outstanding_count) > get_write_count(kSevereDrainTime);
   if (elapsed < (is_severe ? kSevereOverloadDuration : kOverloadDuration)) return;
-  size_ = std::max(kMinSize, get_write_count(target_latency_));
+  start_window(get_write_count(target_latency_), now);
+}
+
+void WriteWindow::detect_flood(size_t outstanding_count, TimePoint now) {
+  const size_t previous_count = std::exchange(previous_outstanding_count_, outstanding_count);
+  const bool has_grown = outstanding_count > previous_count + round_.completion_count / 2;
+  growing_round_count_ = has_grown ? growing_round_count_ + 1 : 0;
+  if (growing_round_count_ < kMinRisingRoundCount || outstanding_count < kFloodWriteCount) return;
+  const double rate = static_cast<double>(round_.completion_count) / Seconds(now - round_.start).count();
+  if (static_cast<double>(outstanding_count) > rate * Seconds(kSevereDrainTime).count()) {
+    start_window(rate * Seconds(target_latency_).count(), now);
+  }
+}
+
+void WriteWindow::start_window(double size, TimePoint now) {
+  size_ = std::max(kMinSize, size);
+  growing_round_count_ = 0;
   congestion_.reset();
   reduction_count_ = 0;
   last_refusal_at_ = now;
 }
 
-void WriteWindow::adjust_size(Duration latency, uint64_t refusal_count, TimePoint now) {
+void WriteWindow::adjust_size(const Measurement& measurement, TimePoint now) {
+  const auto& [latency, refusal_count, log_rate, relative_share] = measurement;
   if (refusal_count > 0) last_refusal_at_ = now;
   if (now - last_refusal_at_ > kRecoveryDuration) return size_.reset();
   retry_delay_ = latency + latency * static_cast<int64_t>(refusal_count) / round_.completion_count;
 
   double& size = *size_;
-  const double factor = Seconds(target_latency_) / latency;
-  // One round that is moderately above the target may be jitter.
-  if (factor < 1 && factor > kMinJitterFactor && previous_latency_ <= target_latency_) return;
+  const double factor =
+      (target_latency_ + kSmallShareQueueDelay * std::max(0.0, 1 - relative_share)) / latency;
+  if (reduction_count_ == 0) log_rate_before_reductions_ = log_rate;
+  // Other origins take over what this one gives up, if there is a queue.
+  const bool has_given_way =
+      relative_share > 1 && log_rate > log_rate_before_reductions_ * kFallingPercent / 100;
   if (factor >= 1) {
     // The sum favors small windows, so the nodes and priorities converge to equal sizes.
     if (refusal_count > 0) size = size * std::min((1 + factor) / 2, kMaxSizeFactor) + std::sqrt(size);
     reduction_count_ = 0;
     target_latency_ = std::min(target_latency_ * kTargetDecayPercent, latency * kMaxTargetPercent) / 100;
-  } else if (reduction_count_ < kMaxReductionCount ||
-             latency < previous_latency_ * kFallingLatencyPercent / 100) {
+  } else if (reduction_count_ < kMaxReductionCount || has_given_way ||
+             latency < previous_latency_ * kFallingPercent / 100) {
     size = std::max(kMinSize, size * std::max(factor * kReductionMargin, kMinSizeFactor));
     ++reduction_count_;
   } else {

@@ -20,6 +20,7 @@ class WriteWindow {
     Duration latency_floor{};    // An upper estimate of the latency with all queues empty.
     uint64_t refusal_count = 0;  // Since the node started.
     size_t outstanding_count = 0;
+    Index index;  // Of its log entry.
   };
 
   // Returns whether the results of the getters may have changed.
@@ -34,12 +35,21 @@ class WriteWindow {
  private:
   struct Round {
     TimePoint start;
+    Index start_index;
     uint64_t first_refusal_count = 0;
     int64_t completion_count = 0;
     // With a window, only writes that it has admitted at its present size are samples.
     TimePoint first_sample_at;
     int64_t sample_count = 0;
     Duration total_latency{};
+  };
+
+  // Of one round.
+  struct Measurement {
+    Duration latency{};
+    uint64_t refusal_count = 0;
+    double log_rate = 0;        // Entries a second, of all origins.
+    double relative_share = 0;  // Of those entries; 1 is an equal share.
   };
 
   // A period in which the latency has been above the target without a window.
@@ -50,15 +60,20 @@ class WriteWindow {
   };
 
   void detect_overload(Duration latency, size_t outstanding_count, TimePoint now);
-  void adjust_size(Duration latency, uint64_t refusal_count, TimePoint now);
+  void detect_flood(size_t outstanding_count, TimePoint now);
+  void start_window(double size, TimePoint now);
+  void adjust_size(const Measurement& measurement, TimePoint now);
 
   Round round_;
   Duration previous_latency_{};
   int rising_round_count_ = 0;
+  size_t previous_outstanding_count_ = 0;
+  int growing_round_count_ = 0;
   std::optional<Congestion> congestion_;
   std::optional<double> size_;
   Duration target_latency_{};
   int reduction_count_ = 0;  // Consecutive.
+  double log_rate_before_reductions_ = 0;
   TimePoint last_refusal_at_;
   Duration retry_delay_{};
 };

@@ -25,6 +25,7 @@ class SimulatedCluster {
     int capacity = 0;
     Duration delay = milliseconds(15);
     int max_jitter_ms = 0;
+    bool has_far_origins = false;
   };
 
   struct Totals {
@@ -41,24 +42,35 @@ class SimulatedCluster {
       for (int index = 0; index < conditions.offered_rate; ++index) offer_write(totals);
       if (random_() % 50 == 0) jitter_ = milliseconds(random_() % (conditions.max_jitter_ms + 1));
       for (int index = 0; index < conditions.capacity && !queued_.empty(); ++index, queued_.pop_front()) {
-        served_.emplace_back(now_ + conditions.delay + jitter_, queued_.front());
+        Write& write = queued_.front();
+        write.index = ++last_index_;
+        // A far origin's writes take 10 ms longer than its round trip of 40 ms explains.
+        const bool is_far = conditions.has_far_origins && write.origin_index >= kOriginCount - 2;
+        write.floor = kFloor + milliseconds(is_far ? 40 : 0);
+        origins_[write.origin_index].served.emplace_back(
+            now_ + conditions.delay + jitter_ + milliseconds(is_far ? 50 : 0), write);
       }
-      for (; !served_.empty() && served_.front().first <= now_; served_.pop_front()) {
-        complete_write(served_.front().second, totals);
+      for (Origin& origin : origins_) {
+        for (; !origin.served.empty() && origin.served.front().first <= now_; origin.served.pop_front()) {
+          complete_write(origin.served.front().second, totals);
+        }
       }
     }
     return totals;
   }
 
  private:
+  struct Write {
+    size_t origin_index = 0;
+    TimePoint submitted_at;
+    Index index;
+    Duration floor{};
+  };
   struct Origin {
     WriteWindow window;
     size_t outstanding_count = 0;
     uint64_t refusal_count = 0;
-  };
-  struct Write {
-    size_t origin_index = 0;
-    TimePoint submitted_at;
+    std::deque<std::pair<TimePoint, Write>> served;
   };
 
   void offer_write(Totals& totals) {
@@ -77,7 +89,7 @@ class SimulatedCluster {
     Origin& origin = origins_[write.origin_index];
     --origin.outstanding_count;
     origin.window.record_completion(
-        {write.submitted_at, now_, kFloor, origin.refusal_count, origin.outstanding_count});
+        {write.submitted_at, now_, write.floor, origin.refusal_count, origin.outstanding_count, write.index});
     totals.max_latency = std::max(totals.max_latency, now_ - write.submitted_at);
     ++totals.completed_counts[write.origin_index];
   }
@@ -87,7 +99,7 @@ class SimulatedCluster {
   Duration jitter_{};
   std::array<Origin, kOriginCount> origins_;
   std::deque<Write> queued_;
-  std::deque<std::pair<TimePoint, Write>> served_;
+  Index last_index_;
 };
 
 TEST(WriteWindow, RefusesNothingInABurstOrAfterAStall) {
@@ -96,6 +108,13 @@ TEST(WriteWindow, RefusesNothingInABurstOrAfterAStall) {
   EXPECT_EQ(cluster.run(seconds(1), {40, 60}).refused_count, 0);
   EXPECT_EQ(cluster.run(seconds(1), {40, 0}).refused_count, 0);
   EXPECT_EQ(cluster.run(seconds(3), {40, 60}).refused_count, 0);
+}
+
+TEST(WriteWindow, RefusesNothingWhenABurstStartsSlowly) {
+  SimulatedCluster cluster;
+  cluster.run(seconds(1), {2, 60});
+  EXPECT_EQ(cluster.run(milliseconds(500), {40, 28}).refused_count, 0);
+  EXPECT_EQ(cluster.run(seconds(3), {40, 50}).refused_count, 0);
 }
 
 TEST(WriteWindow, RefusesNothingWhenTheLatencyIsHighAndSteady) {
@@ -112,7 +131,7 @@ TEST(WriteWindow, HoldsGoodputAndLatencyUnderOverloadThenRecovers) {
     EXPECT_GT(overload.get_completed_count(), 10'000 * capacity * 98 / 100);
     EXPECT_LT(overload.max_latency, milliseconds(100));
     const auto [fewest, most] = std::ranges::minmax(overload.completed_counts);
-    EXPECT_LT(most, fewest * 5 / 2);
+    EXPECT_LT(most, fewest * 2);
 
     cluster.run(seconds(1), {capacity / 2, capacity});
     const auto recovered = cluster.run(seconds(1), {capacity / 2, capacity});
@@ -126,8 +145,23 @@ TEST(WriteWindow, HoldsGoodputWhenTheLatencyExceedsTheTargetWithoutAQueue) {
     SimulatedCluster cluster;
     const SimulatedCluster::Conditions conditions{90, 30, milliseconds(delay_ms), 30};
     cluster.run(seconds(10), conditions);
-    EXPECT_GT(cluster.run(seconds(20), conditions).get_completed_count(), 20'000 * 30 * 85 / 100) << delay_ms;
+    EXPECT_GT(cluster.run(seconds(20), conditions).get_completed_count(), 20'000 * 30 * 90 / 100) << delay_ms;
   }
+}
+
+TEST(WriteWindow, NearOriginsLeaveFarOnesTheirShare) {
+  SimulatedCluster cluster;
+  const SimulatedCluster::Conditions conditions{.offered_rate = 120, .capacity = 40, .has_far_origins = true};
+  cluster.run(seconds(3), conditions);
+  const auto overload = cluster.run(seconds(10), conditions);
+  EXPECT_GT(overload.get_completed_count(), 10'000 * 40 * 98 / 100);
+  EXPECT_GT(std::ranges::min(overload.completed_counts), overload.get_completed_count() / kOriginCount / 2);
+}
+
+TEST(WriteWindow, StartsBeforeAFloodHasQueuedHalfASecondOfWork) {
+  SimulatedCluster cluster;
+  cluster.run(seconds(1), {10, 45});
+  EXPECT_LT(cluster.run(seconds(3), {135, 45}).max_latency, milliseconds(500));
 }
 
 TEST(WriteWindow, FollowsTheCapacity) {
@@ -136,7 +170,7 @@ TEST(WriteWindow, FollowsTheCapacity) {
   cluster.run(seconds(6), {60, 5});
   const auto narrow = cluster.run(seconds(2), {60, 5});
   EXPECT_GT(narrow.get_completed_count(), 2000 * 5 * 98 / 100);
-  EXPECT_LT(narrow.max_latency, milliseconds(300));
+  EXPECT_LT(narrow.max_latency, milliseconds(150));
   cluster.run(seconds(2), {60, 100});
   EXPECT_EQ(cluster.run(seconds(1), {60, 100}).refused_count, 0);
 }

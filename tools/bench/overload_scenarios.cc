@@ -34,6 +34,7 @@ void configure_retry_storm(RunOptions& options) {
   LoadOptions& load = options.load;
   load.max_rate = kOverloadFactor * options.rate;
   load.write_connection_count = load.write_connection_count.value_or(5000);
+  load.threads_per_site = load.threads_per_site.value_or(2);  // Each command is sent several times.
   load.attempt_timeout = 100 * kMillisecond;
   load.ignore_retry_after_fraction = 0.5;
   load.deadline = kSecond;
