@@ -108,7 +108,7 @@ size_t Master::get_ready_count() const {
   const size_t cache_bytes = replica_.get_page_cache_bytes();
   // Large uncommitted entries are few, but count in the dirty bytes.
   const bool is_full = unapplied_count > cache_bytes / kCacheBytesPerUnappliedEntry ||
-                       (unapplied_count > 0 && replica_.get_pages().get_dirty_bytes() > cache_bytes / 8 * 7);
+                       (unapplied_count > 0 && replica_.is_page_cache_full());
   if (is_full || replica_.is_backlogged()) return 0;
   // A deep lane justifies a whole worker, but no more than one.
   return std::min(queue_.get_task_count(), queue_.get_ready_count() * kTasksPerWorker);

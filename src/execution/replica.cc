@@ -117,8 +117,7 @@ bool Replica::is_backlogged() const {
   const Index committed_index = std::min(commit_index_.load(), get_installed_index());
   if (committed_index > get_applied_index() + kMaxUnappliedEntryCount) return true;
   // A checkpoint can cover only what is applied, which never ends inside a batch.
-  return get_applied_index() > checkpointer_.get_checkpoint_index() &&
-         pages_.get_dirty_bytes() > options_.page_cache_bytes / 8 * 7;
+  return get_applied_index() > checkpointer_.get_checkpoint_index() && is_page_cache_full();
 }
 
 CommittedSnapshot Replica::open_committed_snapshot() {

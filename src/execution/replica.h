@@ -61,6 +61,7 @@ class Replica {
   Index get_applied_index() const { return applied_index_; }
   // True while installing must wait for an apply or a checkpoint to free memory.
   bool is_backlogged() const;
+  bool is_page_cache_full() const { return pages_.get_dirty_bytes() > options_.page_cache_bytes / 8 * 7; }
 
   // Records can survive a crash that later pages do not. Reads must wait for this index.
   Index get_first_consistent_index() const { return first_consistent_index_; }
