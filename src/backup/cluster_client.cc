@@ -74,7 +74,7 @@ std::vector<Source> ClusterClient::find_sources() {
   if (sources.empty()) {
     throw node::TransferError(
         "no node answers at its peer_address; check that the nodes run this release, with the same cluster "
-        "name and secret, and that `quorate dev` has --no-emulation");
+        "name and secret");
   }
   std::ranges::sort(sources, {}, [](const Source& source) {
     // Without a master, the node that knows the most commits is the best.

@@ -15,6 +15,8 @@
 #include "cli/commands.h"
 #include "cli/signals.h"
 #include "sql/dialect/datetime.h"
+#include "tools/dev/cluster_files.h"
+#include "tools/emulator/network_namespace.h"
 
 namespace quorate::cli {
 namespace {
@@ -48,15 +50,36 @@ void prepare_process() {
   });
 }
 
+// An unset shell variable gives an empty value, which must not count as an absent option.
+void reject_empty_values(const CLI::App& command) {
+  for (const CLI::Option* option : command.get_options()) {
+    if (std::ranges::any_of(option->results(), &std::string::empty))
+      throw ConfigError(fmt::format("the value of {} is empty", option->get_name()));
+  }
+  for (const CLI::App* group : command.get_subcommands(/*filter=*/nullptr)) reject_empty_values(*group);
+}
+
+// Also joins the emulated network of a cluster of `quorate dev`, so no thread may have been started.
+ClusterConfig load_running_cluster(const fs::path& config_path) {
+  if (const fs::path link = dev::get_namespace_link_path(config_path); fs::is_symlink(link)) {
+    if (!fs::exists(link))
+      throw ConfigError(fmt::format("the `quorate dev` of {} is not running", config_path.string()));
+    emulator::enter_network_namespace(link);
+  }
+  return load_cluster_config(config_path);
+}
+
 // The subcommand prepares the process, and then calls `run`.
 CLI::App& add_command(CLI::App& app, const char* name, const char* description, std::string_view examples,
                       std::function<void()> run) {
-  return *app.add_subcommand(name, description)
-              ->footer(fmt::format("Example:\n  {}", examples))
-              ->callback([run = std::move(run)] {
-                prepare_process();
-                run();
-              });
+  CLI::App& command = *app.add_subcommand(name, description);
+  command.footer(fmt::format("Example:\n  {}", examples));
+  command.callback([&command, run = std::move(run)] {
+    reject_empty_values(command);
+    prepare_process();
+    run();
+  });
+  return command;
 }
 
 void add_rate_option(CLI::App& command, Options& options) {
@@ -82,13 +105,14 @@ void add_backup_command(CLI::App& app) {
   CLI::App& command = add_command(
       app, "backup", "Take a consistent, verified backup of a running cluster",
       "quorate backup --config cluster.toml --output /backups/2026-04-15", [options] {
-        const ClusterConfig config = load_cluster_config(options->config_path);
-        print_backup(options->data_directory.empty()
-                         ? backup::back_up_cluster(config, options->node_name, options->max_bytes_per_second,
-                                                   options->output_path)
-                         : backup::back_up_data_directory(config, options->node_name, options->data_directory,
-                                                          options->output_path),
-                     options->output_path);
+        print_backup(
+            options->data_directory.empty()
+                ? backup::back_up_cluster(load_running_cluster(options->config_path), options->node_name,
+                                          options->max_bytes_per_second, options->output_path)
+                : backup::back_up_data_directory(load_cluster_config(options->config_path),
+                                                 options->node_name, options->data_directory,
+                                                 options->output_path),
+            options->output_path);
       });
   command.add_option("--config", options->config_path, "The cluster file")->required();
   command.add_option("--output", options->output_path, "A missing or empty directory")->required();
@@ -107,7 +131,7 @@ void add_restore_command(CLI::App& app) {
   CLI::App& command = add_command(
       app, "restore", "Write one node's data directory from a backup; the restored nodes form a new cluster",
       "quorate restore --input /backups/2026-04-15 --config cluster.toml --node a1 --data-dir "
-      "/var/lib/quorate",
+      "/var/lib/quorate/a1",
       [config_path, options] {
         const Index index = backup::restore_node(load_cluster_config(*config_path), *options);
         fmt::print("restored node {} to commit index {}; restore every node alike, then start them\n",
@@ -135,7 +159,7 @@ void add_restore_command(CLI::App& app) {
 }
 
 void run_archiver(const Options& options) {
-  const ClusterConfig config = load_cluster_config(options.config_path);
+  const ClusterConfig config = load_running_cluster(options.config_path);
   const TerminationSignals signals;
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %l %v", spdlog::pattern_time_type::utc);
   spdlog::set_level(spdlog::level::info);
@@ -182,7 +206,7 @@ void add_export_command(CLI::App& app) {
         const Index index =
             options->config_path.empty()
                 ? backup::export_backup(options->input_path, options->output_path)
-                : backup::export_cluster(load_cluster_config(options->config_path), options->node_name,
+                : backup::export_cluster(load_running_cluster(options->config_path), options->node_name,
                                          options->max_bytes_per_second, options->output_path);
         fmt::print("exported commit index {} to {}\n", index, options->output_path.string());
       });
@@ -195,7 +219,7 @@ void add_export_command(CLI::App& app) {
 }
 
 void run_verification(const Options& options, std::set<std::string> node_names) {
-  const ClusterConfig config = load_cluster_config(options.config_path);
+  const ClusterConfig config = load_running_cluster(options.config_path);
   if (node_names.empty())
     std::ranges::transform(config.nodes, std::inserter(node_names, node_names.end()), &NodeConfig::name);
   const fs::path scratch_directory = options.output_path / fmt::format("quorate-verify-{}", getpid());

@@ -127,9 +127,9 @@ void print_next_steps(const ClusterConfig& config, const std::filesystem::path& 
   }
   const Address& address = config.nodes.front().sql_address;
   fmt::print(
-      "\nThe password of admin is in admin.password:\n\n"
+      "\nThe password of admin is in admin.password. In that directory, run:\n\n"
       "  psql \"host={} port={} dbname={} user=admin sslmode=verify-full sslrootcert={}\"\n",
-      address.host, address.port, config.name, (directory / kAuthorityCertificateFile).string());
+      address.host, address.port, config.name, kAuthorityCertificateFile);
   if (const auto site = consensus::find_critical_site(consensus::make_membership(config.nodes))) {
     fmt::print(stderr, "warning: writes would stop without site {}\n", *site);
   }

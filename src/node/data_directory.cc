@@ -33,6 +33,15 @@ uint64_t get_inode_number(const fs::path& path) {
 DataDirectory::DataDirectory(FileSystem& file_system, fs::path path, const std::string& cluster_name,
                              const std::string& node_name)
     : file_system_(file_system), path_(std::move(path)) {
+  // Otherwise nodes that were restored one level too high would form a new, empty cluster.
+  if (const fs::path parent = fs::weakly_canonical(fs::absolute(path_) / "..");
+      !fs::exists(path_ / "identity") && fs::exists(parent / "identity") &&
+      fs::exists(parent / "consensus")) {
+    throw ConfigError(
+        fmt::format("data directory {} has no data, but is inside the data directory {}; "
+                    "move those files into it, or away",
+                    path_.string(), parent.string()));
+  }
   if (fs::create_directories(path_)) {
     fs::permissions(path_, fs::perms::owner_all);
     file_system_.flush_directory(fs::absolute(path_ / ".."));

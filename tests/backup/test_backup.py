@@ -1,6 +1,7 @@
 """`quorate backup` and `quorate restore`."""
 
 import contextlib
+import dataclasses
 import os
 import shutil
 import stat
@@ -122,6 +123,23 @@ def test_node_refuses_an_interrupted_restore(deploy, sample_backup):
     (node.data_directory / "complete").rename(node.data_directory / "restoring")
     assert deployment.start_node(node).wait(timeout=60) == 1
     assert "interrupted restore" in node.read_log()
+
+
+def test_node_refuses_an_empty_directory_inside_a_restored_one(deploy, sample_backup):
+    deployment = deploy()
+    [node] = deployment.nodes
+    deployment.restore_node(node, sample_backup)
+    inner_node = dataclasses.replace(node, data_directory=node.data_directory / node.name)
+    assert deployment.start_node(inner_node).wait(timeout=60) == 1
+    assert "is inside the data directory" in node.read_log()
+
+
+def test_empty_option_value_is_refused(deploy, sample_backup, tmp_path):
+    deployment = deploy()
+    assert "--archive is empty" in deployment.restore_node(
+        deployment.nodes[0], sample_backup, "--archive", "", "--until-index", 10**6, expected_exit_code=1)
+    assert "--config is empty" in run_quorate("export", "--config", "", "--output", tmp_path / "export",
+                                              expected_exit_code=1)
 
 
 def test_backup_needs_the_secret(deploy, tmp_path):

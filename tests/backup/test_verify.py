@@ -5,6 +5,8 @@ import re
 import pytest
 
 from support.database_file import replace_stored_text
+from support.deployment import run_quorate
+from support.fixtures import run_cluster
 from support.sample_database import write_sample_database
 from support.waiting import wait_until
 
@@ -31,6 +33,14 @@ def test_equal_nodes_pass_and_a_stopped_node_is_named(deployment, tmp_path):
     deployment.kill_node(deployment.nodes[2])
     assert "node c1 was not compared" in deployment.run_command("verify", expected_exit_code=1)
     assert "2 nodes have the same" in deployment.run_command("verify", "--node", "a1", "b1")
+
+
+def test_cluster_with_emulated_links_is_reached(tmp_path):
+    with run_cluster("--layout", "1,1,1", "--directory", str(tmp_path), needs_emulation=True) as cluster:
+        assert "3 nodes have the same" in run_quorate("verify", "--config", cluster.config_file)
+        assert "verified backup" in run_quorate("backup", "--config", cluster.config_file,
+                                                "--output", tmp_path / "backup")
+    assert "is not running" in run_quorate("verify", "--config", cluster.config_file, expected_exit_code=1)
 
 
 @pytest.mark.parametrize("original, expected_pattern", [

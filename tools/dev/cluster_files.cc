@@ -29,4 +29,8 @@ void write_cluster_files(const std::filesystem::path& config_path, const Cluster
   setup::create_private_file(config_path, setup::format_cluster_file(config, use_tls));
 }
 
+std::filesystem::path get_namespace_link_path(const std::filesystem::path& config_path) {
+  return config_path.parent_path() / "emulated-network";
+}
+
 }  // namespace quorate::dev

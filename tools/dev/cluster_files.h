@@ -11,4 +11,8 @@ namespace quorate::dev {
 // unless they exist. With `use_tls`, these include a self-signed certificate for localhost.
 void write_cluster_files(const std::filesystem::path& config_path, const ClusterConfig& config, bool use_tls);
 
+// The peer addresses of an emulated cluster exist only inside its network namespaces. This is the path of a
+// symbolic link to one of them, which no other cluster has.
+std::filesystem::path get_namespace_link_path(const std::filesystem::path& config_path);
+
 }  // namespace quorate::dev

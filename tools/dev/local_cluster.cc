@@ -64,6 +64,10 @@ std::unique_ptr<emulator::Network> create_network(const LocalClusterOptions& opt
   }
 }
 
+std::string get_namespace_path(const emulator::Network& network, size_t node_index) {
+  return fmt::format("/proc/{}/fd/{}", getpid(), network.get_host_namespace(node_index).get_number());
+}
+
 std::filesystem::path create_cluster_directory(const std::filesystem::path& requested_directory) {
   if (!requested_directory.empty()) {
     std::filesystem::create_directories(requested_directory);
@@ -96,7 +100,12 @@ LocalCluster::LocalCluster(const LocalClusterOptions& options)
   write_cluster_files(get_config_path(), make_config(options), options.use_tls);
   config_ = load_cluster_config(get_config_path());
   processes_.resize(config_.nodes.size());
-  if (is_emulated()) set_initial_link_conditions(options);
+  const std::filesystem::path namespace_link = get_namespace_link_path(get_config_path());
+  std::filesystem::remove(namespace_link);
+  if (is_emulated()) {
+    std::filesystem::create_symlink(get_namespace_path(*network_, 0), namespace_link);
+    set_initial_link_conditions(options);
+  }
   start("all");
 }
 
@@ -288,10 +297,8 @@ void LocalCluster::start(const std::string& target) {
     const std::string& node = config_.nodes[index].name;
     std::vector<std::string> arguments = {"quorate", "serve", "--config",   get_config_path(),
                                           "--node",  node,    "--data-dir", get_data_directory(node)};
-    if (is_emulated()) {
-      arguments.push_back(fmt::format("--peer-network-namespace=/proc/{}/fd/{}", getpid(),
-                                      network_->get_host_namespace(index).get_number()));
-    }
+    if (is_emulated())
+      arguments.push_back("--peer-network-namespace=" + get_namespace_path(*network_, index));
     const cpu_set_t& cpus = cpus_.sites[config_.nodes[index].site.front() - 'a'];
     processes_[index] =
         std::make_unique<ChildProcess>(executable_, arguments, get_log_path(node), cpus, cleanup_);

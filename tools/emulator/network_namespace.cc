@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/if_tun.h>
+#include <linux/nsfs.h>
 #include <net/if.h>
 #include <netinet/in.h>
 #include <sched.h>
@@ -96,6 +97,14 @@ void run_in_network_namespace(const Descriptor& network_namespace, const std::fu
     check_system_call(setns(network_namespace.get_number(), CLONE_NEWNET), "enter a network namespace");
     function();
   });
+}
+
+void enter_network_namespace(const std::string& path) {
+  const Descriptor network_namespace(open(path.c_str(), O_RDONLY | O_CLOEXEC), "open " + path);
+  if (setns(network_namespace.get_number(), CLONE_NEWNET) == 0) return;
+  const Descriptor owner(ioctl(network_namespace.get_number(), NS_GET_USERNS), "find the owner of " + path);
+  check_system_call(setns(owner.get_number(), CLONE_NEWUSER), "enter the user namespace of " + path);
+  check_system_call(setns(network_namespace.get_number(), CLONE_NEWNET), "enter " + path);
 }
 
 NetworkNamespace create_network_namespace(uint32_t address) {

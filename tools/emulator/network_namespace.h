@@ -16,6 +16,10 @@ void acquire_namespace_privileges();
 // that it creates and threads that it starts stay in that namespace.
 void run_in_network_namespace(const Descriptor& network_namespace, const std::function<void()>& function);
 
+// Moves the process into the network namespace at `path`, and first into the user namespace that owns it, if
+// that is needed. The process must be single-threaded. Throws std::system_error.
+void enter_network_namespace(const std::string& path);
+
 // An anonymous namespace whose only link is a TUN device. The kernel destroys both when the last
 // descriptor and socket are closed, so a crash leaves nothing behind.
 struct NetworkNamespace {
