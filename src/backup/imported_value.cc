@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
+
 #include "base/error.h"
 #include "base/sqlstate.h"
 #include "sql/dialect/conversion.h"
@@ -35,6 +37,12 @@ bool is_other_spelling(const Value& original, const Value& converted, Type type)
   return text != nullptr && (type == Type::kUuid || type == Type::kBoolean);
 }
 
+std::optional<double> get_number(const Value& value) {
+  if (const auto* integer = std::get_if<int64_t>(&value)) return static_cast<double>(*integer);
+  const auto* real = std::get_if<double>(&value);
+  return real != nullptr ? std::optional(*real) : std::nullopt;
+}
+
 }  // namespace
 
 void convert_imported_value(Value& value, const sql::DeclaredType& type) {
@@ -44,6 +52,19 @@ void convert_imported_value(Value& value, const sql::DeclaredType& type) {
   throw SqlException(
       sqlstate::kDatatypeMismatch,
       fmt::format("the value would change if it were stored as {}", sql::format_type_name(type)));
+}
+
+bool is_same_generated_value(const Value& original, const Value& computed, const sql::DeclaredType& type) {
+  constexpr double kRelativeTolerance = 1e-14;
+  constexpr double kAbsoluteTolerance = 1e-9;  // A subtraction keeps the error of its larger operands.
+  if (original == computed) return true;
+  const std::optional<double> expected = get_number(original);
+  const std::optional<double> actual = get_number(computed);
+  if (expected && actual)
+    return std::abs(*expected - *actual) <= kAbsoluteTolerance + kRelativeTolerance * std::abs(*expected);
+  Value converted = original;
+  convert_imported_value(converted, type);
+  return converted == computed;
 }
 
 }  // namespace quorate::backup

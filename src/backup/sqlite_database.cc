@@ -55,6 +55,16 @@ void get_aggregate_result(sqlite3_context* context) {
   });
 }
 
+// `condition` filters the rows of PRAGMA table_xinfo.
+void append_columns(const SqliteDatabase& database, const std::string& table, std::string_view condition,
+                    TableColumns& columns) {
+  for (const sql::Row& row : database.run_query(fmt::format(
+           "SELECT name, type FROM pragma_table_xinfo({}) WHERE {}", quote_literal(table), condition))) {
+    columns.names.push_back(get_text(row[0]));
+    columns.types.push_back(sql::parse_declared_type(get_text(row[1])));
+  }
+}
+
 }  // namespace
 
 SqliteStatement::SqliteStatement(sqlite3* handle, std::string_view text) {
@@ -77,10 +87,12 @@ bool SqliteStatement::read_row(sql::Row& row) {
   return code == SQLITE_ROW;
 }
 
-void SqliteStatement::run_with(const sql::Row& parameters) {
+sql::Row SqliteStatement::run_with(const sql::Row& parameters) {
   sql::bind_values(statement_.get(), parameters);
-  sqlite3_step(statement_.get());
+  sql::Row row;
+  read_row(row);
   check_result(sqlite3_db_handle(statement_.get()), sqlite3_reset(statement_.get()));
+  return row;
 }
 
 SqliteDatabase::SqliteDatabase(const std::filesystem::path& path, int flags)
@@ -142,11 +154,13 @@ std::optional<std::string> SqliteDatabase::find_rowid_name(const std::string& ta
 TableColumns SqliteDatabase::list_writable_columns(const std::string& table) const {
   TableColumns columns;
   if (const auto rowid_name = find_rowid_name(table)) columns = {{*rowid_name}, {{sql::Type::kInt8}}};
-  for (const sql::Row& row :
-       run_query(fmt::format("SELECT name, type FROM pragma_table_info({})", quote_literal(table)))) {
-    columns.names.push_back(get_text(row[0]));
-    columns.types.push_back(sql::parse_declared_type(get_text(row[1])));
-  }
+  append_columns(*this, table, "NOT hidden", columns);
+  return columns;
+}
+
+TableColumns SqliteDatabase::list_generated_columns(const std::string& table) const {
+  TableColumns columns;
+  append_columns(*this, table, "hidden", columns);
   return columns;
 }
 

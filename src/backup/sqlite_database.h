@@ -20,8 +20,8 @@ class SqliteStatement {
 
   // Replaces `row` by the next one. Returns false at the end.
   bool read_row(sql::Row& row);
-  // Runs a statement that returns no rows, and leaves it ready to run again.
-  void run_with(const sql::Row& parameters);
+  // Returns the first row of the result, or an empty one, and leaves the statement ready to run again.
+  sql::Row run_with(const sql::Row& parameters);
 
  private:
   sql::StatementHandle statement_;
@@ -58,6 +58,7 @@ class SqliteDatabase {
   std::optional<std::string> find_rowid_name(const std::string& table) const;
   // The columns that determine a row: the rowid, if any, then all that are not generated.
   TableColumns list_writable_columns(const std::string& table) const;
+  TableColumns list_generated_columns(const std::string& table) const;
   // Replaces the AUTOINCREMENT counters by those of `source`, which has the same tables.
   void copy_autoincrement_counters(const SqliteDatabase& source) const;
   // Returns the first structural error. Only `checks_indexes` compares indexes with their tables.

@@ -105,6 +105,8 @@ class Exporter {
 // Calls `write_file` with a scratch directory, and the path in it that becomes `output_file`.
 template <typename WriteFile>
 Index write_output_file(const fs::path& output_file, WriteFile write_file) {
+  if (!output_file.has_filename())
+    throw ConfigError(fmt::format("{} names a directory, not a file", output_file.string()));
   if (fs::exists(fs::symlink_status(output_file))) {
     throw ConfigError(fmt::format("{} exists; existing data is never overwritten", output_file.string()));
   }

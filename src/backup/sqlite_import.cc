@@ -52,31 +52,63 @@ class TableCopier {
       : table_(table),
         columns_(source.list_writable_columns(table)),
         has_rowid_(source.find_rowid_name(table).has_value()),
-        scan_(source.prepare_statement(format_select(table, columns_))),
-        has_row_(scan_.read_row(row_)) {}
+        generated_columns_(source.list_generated_columns(table)),
+        scan_(source.prepare_statement(format_scan())),
+        has_row_(read_row()) {}
 
   bool has_row() const { return has_row_; }
   uint64_t get_row_count() const { return row_count_; }
 
   // Copies as many rows as one transaction may hold.
   void copy_some_rows(const SqliteDatabase& target) {
-    SqliteStatement insert = target.prepare_statement(format_insert(table_, columns_));
+    SqliteStatement insert = target.prepare_statement(format_insert(table_, columns_) + format_returning());
     const uint64_t max_row_count = row_count_ + kTransactionRowCount;
     size_t byte_count = 0;
     while (has_row_ && row_count_ < max_row_count && byte_count < kTransactionBytes) {
       ++row_count_;
       try {
         byte_count += convert_row();
-        insert.run_with(row_);
-      } catch (const std::runtime_error& error) {
+        check_generated_values(insert.run_with(row_));
+      } catch (const std::exception& error) {
         throw ConfigError(fmt::format("cannot import {} of table {}: {}", describe_row(),
                                       quote_identifier(table_), error.what()));
       }
-      has_row_ = scan_.read_row(row_);
+      has_row_ = read_row();
     }
   }
 
  private:
+  std::string format_scan() const {
+    TableColumns columns = columns_;
+    std::ranges::copy(generated_columns_.names, std::back_inserter(columns.names));
+    return format_select(table_, columns);
+  }
+
+  std::string format_returning() const {
+    return generated_columns_.names.empty()
+               ? ""
+               : " RETURNING " + sql::quote_identifiers(generated_columns_.names);
+  }
+
+  bool read_row() {
+    if (!scan_.read_row(row_)) return false;
+    generated_values_.assign(row_.begin() + std::ssize(columns_.names), row_.end());
+    row_.resize(columns_.names.size());
+    return true;
+  }
+
+  // The dialect gives some expressions another meaning, such as the division of NUMERIC values.
+  void check_generated_values(const sql::Row& computed_values) const {
+    for (size_t index = 0; index < generated_values_.size(); ++index) {
+      if (is_same_generated_value(generated_values_[index], computed_values[index],
+                                  generated_columns_.types[index]))
+        continue;
+      throw ConfigError(
+          fmt::format("generated column {}: its expression has another value in Quorate's dialect",
+                      quote_identifier(generated_columns_.names[index])));
+    }
+  }
+
   // Returns the size of the row.
   size_t convert_row() {
     if (has_rowid_ && std::get<int64_t>(row_[0]) == std::numeric_limits<int64_t>::max()) {
@@ -104,10 +136,12 @@ class TableCopier {
   const std::string table_;
   const TableColumns columns_;
   const bool has_rowid_;  // If so, it is the first column.
+  const TableColumns generated_columns_;
   SqliteStatement scan_;
   sql::Row row_;
-  bool has_row_;
+  sql::Row generated_values_;  // Those of `row_` in the source.
   uint64_t row_count_ = 0;
+  bool has_row_;
 };
 
 void check_foreign_keys(const SqliteDatabase& target) {
@@ -225,6 +259,8 @@ class Importer {
 }  // namespace
 
 Manifest import_sqlite_file(const fs::path& input_file, const fs::path& output_directory) {
+  if (fs::is_directory(input_file))
+    throw ConfigError(fmt::format("{} is a directory, not a SQLite file", input_file.string()));
   const SqliteDatabase source(input_file, SQLITE_OPEN_READONLY);
   source.run_query("PRAGMA trusted_schema = OFF");
   source.run_query("BEGIN");  // One snapshot, even if an application writes meanwhile.
@@ -233,6 +269,8 @@ Manifest import_sqlite_file(const fs::path& input_file, const fs::path& output_d
     if (const auto damage = source.find_damage(/*checks_indexes=*/false)) {
       throw ConfigError(fmt::format("{} fails SQLite's quick_check: {}", input_file.string(), *damage));
     }
+    if (const auto version = std::get<int64_t>(source.run_query("PRAGMA user_version").at(0)[0]))
+      report_step("note: user_version {} is left out, because Quorate has no PRAGMA", version);
     Importer(source, directory).write_state();
   });
 }

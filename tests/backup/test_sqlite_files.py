@@ -74,6 +74,9 @@ def test_cluster_starts_from_a_sqlite_file(deploy, tmp_path, pragmas):
     ("TEXT PRIMARY KEY ON CONFLICT IGNORE", "NULL", "NOT NULL"),
     ("INTEGER PRIMARY KEY", "9223372036854775807", "largest rowid"),
     ("INTEGER REFERENCES t (k), k UNIQUE", "1, 2", "foreign key"),
+    ("NUMERIC, half AS (c / 2)", "7", 'rowid 1 of table "t": generated column "half"'),
+    ("NUMERIC, half REAL AS (c / 2) STORED", "7000000001", 'generated column "half"'),
+    ("BLOB", "zeroblob(70000000)", 'rowid 1 of table "t"'),
     ("MONEY", "1", 'cannot import table "t"'),
     ("SERIAL", "1", "declare it INTEGER"),
 ])
@@ -84,13 +87,25 @@ def test_import_names_what_it_refuses(tmp_path, definition, value, expected_mess
     assert not (tmp_path / "backup").exists()
 
 
+def test_import_accepts_rounding_errors_and_reports_user_version(tmp_path):
+    run_shell(tmp_path / "app.sqlite", """
+        PRAGMA user_version = 7;
+        CREATE TABLE lines (price NUMERIC(8,2), count INTEGER, weight REAL,
+                            total NUMERIC(8,2) AS (price * count), half AS (price / 0.5),
+                            total_weight REAL AS (weight * count), copy REAL AS (weight) STORED);
+        INSERT INTO lines VALUES (0.1, 3, 2), (0.5, 2, 0.1), (NULL, NULL, NULL)""")
+    assert "user_version 7 is left out" in run_quorate("import", "--input", tmp_path / "app.sqlite",
+                                                       "--output", tmp_path / "backup")
+
+
 def test_import_refuses_other_files(tmp_path):
     run_shell(tmp_path / "virtual", "CREATE VIRTUAL TABLE search USING fts5(text)")
     run_shell(tmp_path / "whole", f"CREATE TABLE t AS {make_series(10000)}")
     (tmp_path / "truncated").write_bytes((tmp_path / "whole").read_bytes()[:-8192])
     (tmp_path / "text").write_text("name,amount\n" * 100)
     for name, expected_message in (("virtual", 'table "search"'), ("truncated", "malformed"),
-                                   ("text", "not a database"), ("missing", "cannot open")):
+                                   ("text", "not a database"), ("missing", "cannot open"),
+                                   (".", "is a directory")):
         assert expected_message in run_quorate("import", "--input", tmp_path / name,
                                                "--output", tmp_path / "backup", expected_exit_code=1)
 
@@ -127,6 +142,8 @@ def test_sqlite_shell_reads_and_writes_an_export(deploy, tmp_path):
     assert b"SCRAM-SHA-256" not in path.read_bytes() and b"quorate_" not in path.read_bytes()
     assert path.stat().st_mode & 0o077 == 0
     assert "never overwritten" in deployment.run_command("export", "--output", path, expected_exit_code=1)
+    assert "not a file" in deployment.run_command("export", "--output", f"{tmp_path}/new/",
+                                                  expected_exit_code=1)
     assert not path.with_suffix(".sqlite.partial").exists()
 
     run_quorate("import", "--input", path, "--output", tmp_path / "imported")
