@@ -153,8 +153,9 @@ void check_foreign_keys(const SqliteDatabase& target) {
                                 quote_identifier(sql::get_text(rows[0][2]))));
 }
 
-// Definitions go through the executor, which translates them. Rows go straight to SQLite, with triggers and
-// foreign keys off, so that any order of rows works.
+// Definitions go through the executor, which translates them. They carry no revision mark, so that any type
+// name is accepted, as in SQLite. Rows go straight to SQLite, with triggers and foreign keys off, so that any
+// order of rows works.
 class Importer {
  public:
   Importer(const SqliteDatabase& source, const fs::path& directory)

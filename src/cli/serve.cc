@@ -115,7 +115,7 @@ void add_serve_command(CLI::App& app, char** arguments) {
   const auto options = std::make_shared<ServeOptions>();
   CLI::App& command =
       *app.add_subcommand("serve", "Run one node in the foreground; SIGTERM stops it cleanly");
-  command.footer("Example:\n  quorate serve --config cluster.toml --node a1 --data-dir /var/lib/quorate");
+  command.footer("Example:\n  quorate serve --config cluster.toml --node a1 --data-dir /var/lib/quorate/a1");
   command.add_option("--config", options->config_path, "The cluster file")->required();
   command.add_option("--node", options->node_name, "This node's name in the cluster file")->required();
   command.add_option("--data-dir", options->data_directory, "This node's data; created if it is missing")

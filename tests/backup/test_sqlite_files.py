@@ -98,6 +98,12 @@ def test_import_accepts_rounding_errors_and_reports_user_version(tmp_path):
                                                        "--output", tmp_path / "backup")
 
 
+def test_import_accepts_unknown_type_names(deploy, tmp_path):
+    run_shell(tmp_path / "app.sqlite", "CREATE TABLE t (a TIME, b WORD); INSERT INTO t VALUES ('noon', 'x')")
+    run_quorate("import", "--input", tmp_path / "app.sqlite", "--output", tmp_path / "backup")
+    assert deploy().start_from_backup(tmp_path / "backup").query("SELECT * FROM t") == [("noon", "x")]
+
+
 def test_import_refuses_other_files(tmp_path):
     run_shell(tmp_path / "virtual", "CREATE VIRTUAL TABLE search USING fts5(text)")
     run_shell(tmp_path / "whole", f"CREATE TABLE t AS {make_series(10000)}")
