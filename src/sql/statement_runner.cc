@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/sqlstate.h"
+#include "sql/dialect/decimal.h"
 #include "sql/parameter_error.h"
 #include "sql/procedure.h"
 #include "sql/schema_change.h"
@@ -49,8 +50,16 @@ void release_large_buffers(std::vector<Value>& values) {
 
 void convert_parameter(const StatementPlan& plan, const Translation& translation, uint32_t number,
                        Value& value) {
+  const Type type = translation.parameter_types[number - 1];
+  const absl::Span<const Type> declared_types = plan.get_key().second;
   try {
-    convert_value(value, translation.parameter_types[number - 1]);
+    convert_value(value, type);
+    // A NUMERIC that is written to text stays text. It needs one spelling for the request's fingerprint.
+    auto* text = std::get_if<std::string>(&value);
+    if (text != nullptr && type == Type::kText && number <= declared_types.size() &&
+        declared_types[number - 1] == Type::kNumeric) {
+      *text = format_written_decimal(*text);
+    }
   } catch (const SqlException& exception) {
     Error error = exception.get_error();
     if (get_revision(plan.get_text()) >= Revision::k2) name_parameter(translation, number, error);

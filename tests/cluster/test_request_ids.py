@@ -1,6 +1,7 @@
 """Request IDs: a retry changes nothing and returns the first result."""
 
 from concurrent.futures import ThreadPoolExecutor
+from decimal import Decimal
 
 import pytest
 
@@ -44,11 +45,12 @@ def test_same_id_for_another_command_is_refused(connection, table):
     assert connection.execute(f"SELECT * FROM {table}").fetchall() == [(1, "a")]
 
 
-def test_arguments_compare_by_value_in_any_wire_format(connection, table):
+@pytest.mark.parametrize("value, expected", [("a", "a"), (Decimal("1E+3"), "1000")])
+def test_arguments_compare_by_value_in_any_wire_format(connection, table, value, expected):
     for placeholder in ("%t", "%b"):
-        connection.execute(f"INSERT INTO {table} VALUES ({placeholder}, 'a') WITH (request_id = %s)",
-                           (7, table))
-    assert connection.execute(f"SELECT * FROM {table}").fetchall() == [(7, "a")]
+        values = f"VALUES ({placeholder}, {placeholder})"
+        connection.execute(f"INSERT INTO {table} {values} WITH (request_id = %s)", (7, value, table))
+    assert connection.execute(f"SELECT * FROM {table}").fetchall() == [(7, expected)]
 
 
 def test_constraint_error_is_a_final_result(connection, table):
