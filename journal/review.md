@@ -25,3 +25,35 @@ Left as it is:
 - One restored voter and two empty ones form no cluster, which is safe, but log no reason. Two restored voters and one empty one form it.
 - `quorate archive` accepts a directory that holds other files, such as a backup.
 - A double-quoted string in a `DEFAULT`, which SQLite tolerates, is refused by the import.
+
+## SQL, the wire protocol and retries
+
+**Shared plans.** `tests/drivers/test_shared_plans.py` runs each statement twice through libpq, once with an inner comment of 8 KiB, which keeps it
+from sharing a plan. Its first version put the comment in front and found nothing, because a leading comment does not count towards that size. With the
+comment inside, 19 statement patterns, 19 column types and 53 literals gave about 200 differences, with two causes:
+
+- A string before any `::` became a parameter. After a cast to `TEXT` or `VARCHAR`, a parameter is converted further by other rules than a constant:
+  `2 * i > '5'::text` returned other rows, `'1.50'::text::numeric` stored `1.5` in a text column, and errors lost their position.
+  Now only the casts that drivers write (dates, times, `UUID`, `BYTEA`) are shared.
+- In `INSERT … VALUES (' 5') UNION ALL SELECT 1.5` the parameter took its type from the other row. Such statements now keep their literals.
+
+After that, 35 patterns with every column and 56 literals gave no difference. The committed test takes a sample. None of the differences depended on a
+cache, so replicas could not have diverged.
+
+**Request IDs.** A `NUMERIC` parameter for a text column stays text, to keep its trailing zeros. So `1E+3` in text format and `1000` in binary had
+different fingerprints, and the retry got 22023. It is now normalized first.
+
+**Temporary files** had no limit. They now get `memory_limit` bytes of disk, for each statement and for all together. A fixed size would have been too
+small for `CREATE INDEX` on a large node, whose limit on changed pages grows with `memory_limit`. The wrapper has no memory mapping, so that every byte
+passes through `xWrite`; what that costs a large sort was not measured.
+
+**Read without finding a fault.** Joined retries: the key is the whole encoded command with its user, blocks never join, and an error sends the retry to
+the master. Memory pools: a follower's lease has no limit, and a preparation that meets one is executed again. `quorate_statements` showed no value from
+any kind of literal, cut-off literals and passwords included.
+
+**Left.**
+
+- SQLite plans `x = 0` and `x = 1` with another selectivity than `x = ?`, so a shared plan may order the rows of a query without `ORDER BY` differently
+  from the literal statement. All nodes choose alike. Not reproduced.
+- A view's column without an alias is named by its translated text, such as `instr('a','a')`.
+- An ID that `enqueue_unique` returned in a block can go from `committed` or `failed` back to `pending`, and a failed job's record is then lost.
