@@ -307,6 +307,36 @@ TEST_F(EngineTest, EntryWithADistantDependencyDoesNotRunOnAStaleSnapshot) {
   wait_for_installation(replay_entries(entries));
 }
 
+TEST_F(EngineTest, LongAndShortCommandsSurvivePausesAndDiscards) {
+  constexpr const char* kLongTransfer =
+      "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 30000) UPDATE accounts SET "
+      "balance = "
+      "balance + (SELECT count(*) FROM n) * sign(id - {0}) WHERE id IN ({0} - 1, {0} + 1)";
+  std::mt19937 random(2);
+  const auto draw_account = [&] { return random() % 5 * 1000 + 1; };
+  const double announcement_count = get_announcement_count();
+  for (int round_index = 0; round_index < 12; ++round_index) {
+    const size_t result_count = results_.size();
+    for (int index = 0; index < 200; ++index) {
+      if (index % 25 == 0) submit({fmt::format(kLongTransfer, draw_account())}, 100 + index);
+      submit({fmt::format("UPDATE accounts SET balance = balance - 7 WHERE id = {}", draw_account()),
+              fmt::format("UPDATE accounts SET balance = balance + 7 WHERE id = {}", draw_account())},
+             index % 4 + 1);
+    }
+    const size_t pause_count = random() % 208;
+    run_until([&] { return results_.size() >= result_count + pause_count; });
+    master_->find_master()->pause();
+    master_->find_master()->resume();
+    const size_t discard_count = round_index % 2 == 0 ? 208 : random() % 208;
+    run_until([&] { return results_.size() >= result_count + discard_count; });
+    discard_uncommitted_entries();
+    EXPECT_EQ(execute("SELECT sum(balance) FROM accounts"), 0);
+  }
+  for (const auto& [number, own] : results_) ASSERT_FALSE(own.result.error) << own.result.error->message;
+  EXPECT_GT(get_announcement_count(), announcement_count);
+  EXPECT_FALSE(refused_index_);
+}
+
 TEST_F(EngineTest, CommandPastItsDeadlineDoesNotRun) {
   EXPECT_EQ(wait_for_result(submit({"CALL credit(1)"}, 1, Clock::now())).error->sqlstate,
             sqlstate::kQueryCanceled);
