@@ -57,3 +57,43 @@ any kind of literal, cut-off literals and passwords included.
   from the literal statement. All nodes choose alike. Not reproduced.
 - A view's column without an alias is named by its translated text, such as `instr('a','a')`.
 - An ID that `enqueue_unique` returned in a block can go from `committed` or `failed` back to `pending`, and a failed job's record is then lost.
+
+## Execution, consensus and storage
+
+The changes since 044ddde were read for broken promises, hangs, unbounded memory and cost on short commands. Two hangs had one cause:
+followers apply no time limit, so work that finished on the master may run for ever on an older snapshot. Each stops every follower that meets it, and so all commits.
+
+| fault | test in `engine_test.cc`, which hung before the fix | fix |
+| --- | --- | --- |
+| An entry names its dependency only within 1,024 indexes. The earlier replayer started entries only within 256 of the installed index, but the new schedule started any entry of a decoded batch. | `EntryWithADistantDependencyDoesNotRunOnAStaleSnapshot` | No entry starts more than `kMaxDependencyDistance` ahead. |
+| The installer waited without a bound for a preparation, whose snapshot can be older than the last write to what it reads. | `FollowerAbandonsAnEndlessPreparationOnAStaleSnapshot` | While the installer waits, the preparation validates its reads so far every 100 ms, and stops if one is stale. |
+
+Options rejected for the second, by reasoning and without measurement:
+
+- A time limit on preparations stalls commits for that long, and discards the preparation of a command with a longer `statement_timeout`.
+- Comparing the snapshot with the entry's dependency discards good preparations, because slot collisions make a large read set's dependency too high.
+- Executing the entry beside the preparation doubles its memory, and the overlay pool may then refuse the preparation.
+
+`test_slow_follower_keeps_every_node_within_its_memory_limit` failed at a `memory_limit` of 256 MiB. The highest peak of any node, with five clusters at once on a shared machine:
+
+| version | MiB, one figure a run |
+| --- | --- |
+| 044ddde | 227 |
+| with the heap reserve and without purging | 263 (alone), 265, 265 |
+| the same with `dirty_decay_ms:1000` | 241 |
+| the same with `thp:never` | 218 |
+| chosen: `PR_SET_THP_DISABLE` below a limit of 512 MiB | 220, 234, 244 |
+| a limit of 512 MiB, with huge pages | 444 |
+
+The `prctl` works with any allocator and leaves larger nodes as they were. Its cost in TLB misses on small nodes was not measured.
+
+The thread sanitizer reported nothing in `execution_test`, `test_long_commands.py` and `test_request_id_retention.py`.
+
+Left:
+
+- Under the thread sanitizer `test_master_fails_between_announcement_and_entry` fails: the restarted node reports `can_serve` and then refuses a connection as not caught up.
+  It was about 430 entries behind, so the lag detector's 2 s rule is the likely cause.
+- A finished attempt that waits for followers, or for its own entry, still holds its written pages, but its lease of the overlay pool has ended.
+- The conflict table's history, up to an eighth of the page cache's size, is not charged to that cache.
+- A parked task notices its deadline or a cancellation only when the reservation that it waits for is released.
+- `~RequestReclaimer` waits for a running compaction of all request records.

@@ -1,6 +1,7 @@
 // `quorate serve` runs one node.
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/prctl.h>
 
 #include <atomic>
 
@@ -16,6 +17,8 @@ namespace quorate::cli {
 namespace {
 
 constexpr std::chrono::seconds kClientDrainTimeout{1};
+// Partly used huge pages add up to 45 MiB of resident memory, for which a lower memory_limit has no room.
+constexpr size_t kMinHugePageMemoryLimitBytes = 512 * kMiB;
 
 struct ServeOptions {
   std::filesystem::path config_path;
@@ -82,6 +85,8 @@ std::unique_ptr<node::Node> start_node(const ClusterConfig& config, const ServeO
 [[noreturn]] void run_node(const ServeOptions& options, char** arguments) {
   const ClusterConfig config = load_cluster_config(options.config_path);
   const NodeConfig& node_config = config.get_node(options.node_name);
+  prctl(PR_SET_THP_DISABLE, config.memory_limit_bytes < kMinHugePageMemoryLimitBytes ? 1UL : 0UL, 0UL, 0UL,
+        0UL);
   const TerminationSignals signals;
   start_logging();
   Restarter restarter(arguments);
