@@ -40,6 +40,8 @@ std::optional<Error> Admission::admit_write(Priority priority, size_t connection
   PriorityClass& target = get_class(priority);
   if (has_room(target, connection_write_count)) {
     ++target.outstanding_count;
+    // Otherwise a flood would pass as a few connections until the network thread has counted them.
+    if (connection_write_count == 0) ++busy_connection_count_;
     return std::nullopt;
   }
   ++target.refusal_count;

@@ -45,6 +45,14 @@ TEST_F(AdmissionTest, DeepPipelineCrowdsOutNoOtherConnectionOrPriority) {
   EXPECT_FALSE(admission_.admit_write(Priority::kLow, kDeepPipelineCount));
 }
 
+TEST_F(AdmissionTest, FloodOfConnectionsDoesNotPassAsALonePipeline) {
+  fill_window(10);
+  admission_.set_busy_connection_count(1);
+  size_t newcomer_count = 0;
+  while (!admission_.admit_write(Priority::kNormal, 0)) ++newcomer_count;
+  EXPECT_LT(newcomer_count, admitted_count_);
+}
+
 TEST_F(AdmissionTest, LonePipelineMeetsOnlyTheFixedLimit) {
   fill_window(1);
   EXPECT_EQ(admitted_count_, limits::kMaxOutstandingWriteCount);

@@ -34,7 +34,7 @@ constexpr Duration kMaxTargetLatency = milliseconds(500);
 constexpr double kTypicalOriginCount = 6;
 constexpr double kMinSize = 16;
 constexpr double kMinSizeFactor = 0.7;
-constexpr double kMaxSizeFactor = 1.3;
+constexpr double kMaxSizeFactor = 1.6;
 constexpr double kMinJitterFactor = 0.6;
 // A reduction aims below the target, so that it succeeds if the latency is that of a queue.
 constexpr double kReductionMargin = 0.9;
