@@ -6,7 +6,7 @@ set(CMAKE_CXX_STANDARD_REQUIRED ON)
 set(CMAKE_CXX_EXTENSIONS OFF)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
-set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")  # No NDEBUG: assertions stay on.
+set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")  # QUORATE_CHECK stays on; the libraries' assertions do not.
 
 set(QUORATE_SANITIZERS "" CACHE STRING "Value of -fsanitize, such as address,undefined or thread")
 add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers -fno-omit-frame-pointer)
