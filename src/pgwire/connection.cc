@@ -49,7 +49,7 @@ bool Connection::send_output() {
   if (!byte_count) return false;
   if (*byte_count == 0) {
     is_waiting_for_writability_ = true;
-    write_deadline_ = std::min(write_deadline_, Clock::now() + limits::kUnreadReplyTimeout);
+    write_deadline_ = std::min(write_deadline_, Clock::now() + session_.get_unread_reply_timeout());
     socket_.get_tcp_socket().async_wait(TcpSocket::wait_write, make_handler(&Connection::handle_writability));
   } else {
     write_deadline_ = TimePoint::max();

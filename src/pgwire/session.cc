@@ -59,6 +59,12 @@ void Session::handle_disconnection() {
   if (!has_received_terminate_) cancel();
 }
 
+Duration Session::get_unread_reply_timeout() const {
+  const Duration timeout = context_.settings.get_values().tcp_user_timeout;
+  return timeout.count() == 0 ? limits::kUnreadReplyTimeout
+                              : std::min<Duration>(timeout, limits::kUnreadReplyTimeout);
+}
+
 TimePoint Session::get_idle_deadline() const {
   const auto timeout = context_.settings.get_values().idle_in_transaction_timeout;
   const std::optional<TimePoint> idle_start = messages_.get_idle_start();

@@ -34,6 +34,8 @@ class Session {
 
   // When idle_in_transaction_session_timeout expires, or TimePoint::max().
   TimePoint get_idle_deadline() const;
+  // How long the client may read nothing while a reply waits.
+  Duration get_unread_reply_timeout() const;
 
  private:
   Task<> process_messages();

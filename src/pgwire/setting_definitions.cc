@@ -92,6 +92,10 @@ Text apply_idle_timeout(SettingValues& values, std::string_view text) {
   return parse_duration(values.idle_in_transaction_timeout, text);
 }
 
+Text apply_tcp_user_timeout(SettingValues& values, std::string_view text) {
+  return parse_duration(values.tcp_user_timeout, text);
+}
+
 Text apply_default_read_only(SettingValues& values, std::string_view text) {
   return parse_boolean(values.is_read_only_by_default, text);
 }
@@ -177,6 +181,7 @@ std::span<const SettingDefinition> get_setting_definitions() {
       {"session_authorization", "", nullptr, "", kReported},
       {"standard_conforming_strings", "on", apply_standard_strings, "on", kReported},
       {"statement_timeout", "0", apply_statement_timeout, kDurations},
+      {"tcp_user_timeout", "0", apply_tcp_user_timeout, kDurations},
       {"TimeZone", "UTC", apply_time_zone, "", kReported},
       {"transaction_isolation", "serializable", apply_isolation, kIsolationLevels},
       {"transaction_read_only", "off", apply_read_only, kBooleans},

@@ -21,6 +21,7 @@ struct SettingValues {
   Index min_commit_index;
   std::string request_id;
   std::chrono::milliseconds statement_timeout{0};  // 0 is no timeout.
+  std::chrono::milliseconds tcp_user_timeout{0};
   std::chrono::milliseconds idle_in_transaction_timeout = limits::kDefaultIdleInTransactionTimeout;
   bool is_read_only_by_default = false;
   std::optional<bool> is_transaction_read_only;

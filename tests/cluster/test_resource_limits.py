@@ -3,12 +3,11 @@
 import contextlib
 import itertools
 import select
-from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
 
-from support.sql import expect_sqlstate, make_series, send_commands
+from support.sql import expect_sqlstate, make_series, receive_outcomes, send_commands
 from support.waiting import wait_until
 
 MIB = 1 << 20
@@ -67,12 +66,25 @@ def test_changed_pages_of_all_transactions_share_one_limit(node):
     assert node.query("SELECT count(*) FROM blobs") == [(71,)]
 
 
-def test_clients_that_read_nothing_hold_bounded_memory_and_runaway_statements_end(node):
-    """Takes a minute: it waits for the default timeouts, all at once."""
+def test_runaway_statement_ends_at_the_default_time_limit(node):
+    """Takes 30 s, because no setting shortens the default."""
     node.query("CREATE TABLE totals (total INTEGER)")
+    with expect_sqlstate("54000"):
+        node.query(f"INSERT INTO totals SELECT count(*) FROM ({ENDLESS_SERIES})")
+
+
+def test_client_that_reads_nothing_is_disconnected(node):
+    with contextlib.closing(node.connect()) as connection:
+        connection.execute("SET tcp_user_timeout = '200ms'")
+        send_commands(connection, [select_mebibytes(30)])
+        assert select.select([connection], [], [], 60)[0], "no reply has started"
+        wait_until(lambda: node.get_metric("quorate_client_connections") == 0, "the client is disconnected")
+        with pytest.raises(psycopg.OperationalError):
+            receive_outcomes(connection, 1)
+
+
+def test_clients_that_read_nothing_hold_bounded_memory(node):
     with contextlib.ExitStack() as stack:
-        runaway = stack.enter_context(ThreadPoolExecutor(1)).submit(
-            node.query, f"INSERT INTO totals SELECT count(*) FROM ({ENDLESS_SERIES})")
         for _ in range(12):
             connection = node.connect()
             stack.callback(connection.close)
@@ -82,11 +94,8 @@ def test_clients_that_read_nothing_hold_bounded_memory_and_runaway_statements_en
             node.query(select_mebibytes(30))
         assert node.query("SELECT 1") == [(1,)]
 
-        with expect_sqlstate("54000"):
-            runaway.result()
+    def fetch_large_result():
+        with contextlib.suppress(psycopg.errors.InsufficientResources):
+            return node.query(select_mebibytes(30))
 
-        def fetch_large_result():
-            with contextlib.suppress(psycopg.errors.InsufficientResources):
-                return node.query(select_mebibytes(30))
-
-        assert len(wait_until(fetch_large_result, "the clients are disconnected", timeout_s=120)) == 30
+    assert len(wait_until(fetch_large_result, "the closed connections have released their memory")) == 30
