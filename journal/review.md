@@ -56,7 +56,7 @@ any kind of literal, cut-off literals and passwords included.
 - SQLite plans `x = 0` and `x = 1` with another selectivity than `x = ?`, so a shared plan may order the rows of a query without `ORDER BY` differently
   from the literal statement. All nodes choose alike. Not reproduced.
 - A view's column without an alias is named by its translated text, such as `instr('a','a')`.
-- An ID that `enqueue_unique` returned in a block can go from `committed` or `failed` back to `pending`, and a failed job's record is then lost.
+- An ID that `enqueue_unique` returned in a block can go from `committed` or `failed` back to `pending`, and a failed job's record is then lost. Since fixed: see [dialect-revisions.md](dialect-revisions.md).
 
 ## Execution, consensus and storage
 

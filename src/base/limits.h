@@ -19,6 +19,8 @@ constexpr int64_t kJobBacklogLimitCount = 100000;             // Past it, comman
 // A job's arguments, and separately its error. A stored job must stay below kMaxCommandInputBytes, or no
 // command could run or delete it.
 constexpr size_t kMaxJobBytes = 16 * kMiB;
+// A unique job waits this long, so that a burst of equal jobs runs once.
+constexpr std::chrono::microseconds kUniqueJobDelay = std::chrono::seconds(1);
 
 // Waiting at the client's node.
 constexpr std::chrono::seconds kMaxMasterWait{5};    // For a master, a read index or a commit index.

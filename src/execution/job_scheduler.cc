@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/limits.h"
 #include "base/metrics.h"
 #include "base/thread.h"
 
@@ -11,8 +12,6 @@ namespace {
 constexpr size_t kMaxWindowJobCount = 32'768;
 constexpr size_t kScanJobCount = 1024;
 constexpr Duration kPollInterval = std::chrono::milliseconds(2);
-// A unique job waits this long, so that a burst of equal jobs runs once.
-constexpr std::chrono::microseconds kUniqueJobDelay = std::chrono::seconds(1);
 
 prometheus::Gauge& get_job_age_gauge() {
   static auto& gauge = metrics::get_gauge("quorate_oldest_job_age_seconds",
@@ -74,7 +73,8 @@ void JobScheduler::schedule_job(const sql::PendingJobHeader& job) {
   if (!window_.insert(job.id).second) return;
   scheduled_.push_back(job);
   const std::chrono::microseconds age(get_wall_time_us() - job.enqueued_at_us);
-  const auto delay = job.is_unique ? std::clamp(kUniqueJobDelay - age, {}, kUniqueJobDelay) : decltype(age){};
+  const auto delay = job.is_unique ? std::clamp(limits::kUniqueJobDelay - age, {}, limits::kUniqueJobDelay)
+                                   : decltype(age){};
   waiting_.emplace(Clock::now() + delay, job.id);
 }
 

@@ -22,6 +22,7 @@ class Inputs {
   void record_statement(Expectation& expectation);
   void replay_statement(const Expectation& expectation);
   void end_statement();
+  bool is_recording() const { return recording_ != nullptr; }
 
   // Constant within a transaction.
   int64_t get_time_us();

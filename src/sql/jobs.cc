@@ -31,21 +31,27 @@ int64_t write_unique_job(TransactionContext& context, int64_t job_id, std::strin
   return job_id;
 }
 
-// A block's client already has `job_id`. Since then an equal job may have been queued, or this one may have
-// run without the block's writes. Neither is a conflict: the job is made pending under that ID.
-int64_t ensure_job_pending(TransactionContext& context, int64_t job_id, std::string unique_key,
-                           JobCall call) {
-  RecordOverlay& records = context.records;
-  if (const std::optional<std::string> record = records.read_record(make_pending_job_key(job_id))) {
-    if (make_unique_job_key(decode_job(*record).call) == unique_key) return job_id;
-    // The block has taken another course on the master, and has given the ID to another call.
-    throw SqlException(sqlstate::kSerializationFailure, "the ID of the job is no longer available");
-  }
-  for (const char kind : {kCommittedJobKind, kFailedJobKind}) {
-    std::string key = make_job_key(kind, job_id);
-    if (records.read_record(key)) records.write_record(std::move(key), std::nullopt);
-  }
-  return write_unique_job(context, job_id, std::move(unique_key), std::move(call));
+std::optional<Job> find_pending_job(RecordOverlay& records, int64_t job_id) {
+  const std::optional<std::string> record = records.read_record(make_pending_job_key(job_id));
+  return record ? std::optional(decode_job(*record)) : std::nullopt;
+}
+
+// A block's client already has the ID. An equal job that has been queued since is no conflict.
+int64_t keep_returned_job(TransactionContext& context, Inputs::Choice returned, std::string unique_key,
+                          JobCall call) {
+  const std::optional<Job> job = find_pending_job(context.records, returned.value);
+  if (job && make_unique_job_key(job->call) == unique_key) return returned.value;
+  if (!job && returned.is_drawn)
+    return write_unique_job(context, returned.value, std::move(unique_key), std::move(call));
+  // The job has run without the block's writes, or the block has taken another course on the master.
+  throw SqlException(sqlstate::kSerializationFailure, "the ID of the job is no longer available");
+}
+
+// A block conflicts with the start of a job whose ID it has returned, so it joins none that is nearly due.
+bool can_join_job(TransactionContext& context, int64_t job_id) {
+  if (!context.inputs.is_recording()) return true;
+  const std::optional<Job> job = find_pending_job(context.records, job_id);
+  return job && context.inputs.get_time_us() - job->enqueued_at_us < limits::kUniqueJobDelay.count() / 2;
 }
 
 // Without a race it reads only the unique key.
@@ -53,13 +59,15 @@ int64_t enqueue_unique_job(TransactionContext& context, JobCall call) {
   std::string unique_key = make_unique_job_key(call);
   const std::optional<Inputs::Choice> returned = context.inputs.take_choice(unique_key);
   const std::optional<std::string> record = context.records.read_record(unique_key);
-  if (returned && (record ? decode<int64_t>(*record) != returned->value : !returned->is_drawn))
-    return ensure_job_pending(context, returned->value, std::move(unique_key), std::move(call));
-  const int64_t job_id = returned ? returned->value
-                         : record ? decode<int64_t>(*record)
-                                  : context.inputs.draw_sequence_value(kJobSequence);
-  context.inputs.record_choice(unique_key, {job_id, /*is_drawn=*/!record});
-  return record ? job_id : write_unique_job(context, job_id, std::move(unique_key), std::move(call));
+  const std::optional<int64_t> pending_id = record ? std::optional(decode<int64_t>(*record)) : std::nullopt;
+  if (returned && (pending_id ? pending_id != returned->value : !returned->is_drawn))
+    return keep_returned_job(context, *returned, std::move(unique_key), std::move(call));
+  const bool is_joined = pending_id && can_join_job(context, *pending_id);
+  const int64_t job_id = returned    ? returned->value
+                         : is_joined ? *pending_id
+                                     : context.inputs.draw_sequence_value(kJobSequence);
+  context.inputs.record_choice(unique_key, {job_id, /*is_drawn=*/!is_joined});
+  return is_joined ? job_id : write_unique_job(context, job_id, std::move(unique_key), std::move(call));
 }
 
 Value enqueue_job(TransactionContext& context, std::span<Value> arguments, bool is_unique) {

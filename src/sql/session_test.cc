@@ -81,14 +81,23 @@ TEST_F(BlockTest, ReturnedJobIdSurvivesAnEqualJob) {
   EXPECT_EQ(read("SELECT job_state(1), job_state(2)"), "committed|committed");
 }
 
-TEST_F(BlockTest, ReturnedJobRunsAgainIfItRanBeforeTheCommit) {
+TEST_F(BlockTest, ReturnedJobThatHasRunIsAConflict) {
   EXPECT_EQ(run("SELECT enqueue_unique('noop')"), "1");
   Block block(*this);
   EXPECT_EQ(block.run("SELECT enqueue_unique('noop')"), "1");
   drain_jobs();
+  EXPECT_EQ(block.commit(), "40001");
+  EXPECT_EQ(read("SELECT job_state(1)"), "committed");
+}
+
+TEST_F(BlockTest, BlockDoesNotJoinAJobThatIsNearlyDue) {
+  EXPECT_EQ(run("SELECT enqueue_unique('noop')"), "1");
+  environment.time_us += 600'000;
+  Block block(*this);
+  EXPECT_EQ(block.run("SELECT enqueue_unique('noop')"), "2");
+  drain_jobs();
   EXPECT_EQ(block.commit(), "COMMIT");
-  EXPECT_EQ(run("SELECT job_state(1), enqueue_unique('noop')"), "pending|1");
-  EXPECT_EQ(pending_job_count, 1);
+  EXPECT_EQ(read("SELECT job_state(1), job_state(2)"), "committed|pending");
 }
 
 TEST_F(BlockTest, SavepointUndoesRowsJobsRequestIdsAndDdl) {
