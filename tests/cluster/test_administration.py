@@ -191,8 +191,9 @@ def test_isolated_master_commits_no_removal(administer_cluster, minority):
     assert master.get_status()["commit_index"] == commit_index
     cluster.control("heal")
     remaining_nodes = [node for node in cluster.nodes if node.name != others[0]]
-    cluster.wait_for_master(remaining_nodes)
-    # Only the first removal has an unknown outcome: a later master may commit it with a quorum.
+    # Only the first removal has an unknown outcome: a later master may commit it with a quorum. If none does,
+    # that node may become the master itself.
+    wait_until(lambda: cluster.find_master(remaining_nodes) or cluster.find_master(cluster.nodes), "a master serves")
     assert set(administrator.get_voter_names()) >= {node.name for node in remaining_nodes}
     assert [node.query("SELECT * FROM kept") for node in remaining_nodes] == [[(7,)]] * 5
 

@@ -124,16 +124,17 @@ class Cluster:
         """Returns the process ID of a running node."""
         return int(json.loads(self.control("describe"))["nodes"][self.nodes.index(node)]["process_id"])
 
+    @staticmethod
+    def find_master(members: list[Node]) -> Optional[Node]:
+        """Returns the member that all `members` follow, if they all can serve."""
+        statuses = [node.get_status() for node in members]
+        masters = {status.get("master") if status.get("can_serve") else None for status in statuses}
+        return next((node for node in members if masters == {node.name}), None)
+
     def wait_for_master(self, nodes: Optional[list[Node]] = None) -> Node:
         """Waits until all of `nodes` (by default, all nodes) can serve and follow one of them."""
         members = nodes or self.nodes
-
-        def find_master() -> Optional[Node]:
-            statuses = [node.get_status() for node in members]
-            masters = {status.get("master") if status.get("can_serve") else None for status in statuses}
-            return next((node for node in members if masters == {node.name}), None)
-
-        return wait_until(find_master, f"{[node.name for node in members]} agree on a master")
+        return wait_until(lambda: self.find_master(members), f"{[node.name for node in members]} agree on a master")
 
     def wait_for_master_in(self, *sites: str) -> Node:
         """Waits until the master has moved to one of the sites."""
