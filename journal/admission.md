@@ -77,3 +77,31 @@ mix obedient clients with the others.
 
 The index holds only writes older than 70 ms, so a write of normal latency pays nothing. A joined retry has no position in its connection's queue on the master, so it is sent after all
 if the connection sends another write. It shares only a success: an error may be the attempt's own cancellation.
+
+## At full scale
+
+`retry-storm --rate 45000` still gave a goodput of 0 and an election, on a machine that builds also used. Replies come in order on a connection, so refusals waited behind the
+writes that were admitted before the window started, and clients timed out and sent more. The first 300 ms decide a storm.
+
+| change | effect |
+| --- | --- |
+| start the window when the outstanding count passes 2,048 and 300 ms of work, and arrivals exceed completions by half in three rounds; two generator threads a site | at 90,000 offered, goodput in the two halves went from 2,563 and 15,426 a second to 41,204 and 34,461. The generator's lag went from 290 ms to 8, so part of this was the generator |
+| the same without "by half" | two model tests failed: chance growth before a stall, and the stall, made three rounds |
+| count a connection as busy when it is admitted, not when the network thread next counts | with a window of 16 a node often had under three busy connections, so the exemption for lone pipelines had let in 1,700 to 3,400 writes at a time |
+| a slow rise must last 700 ms, not 200 | at the step from 2,000 to 40,000 the window had started in about half of the runs, and the refused writes then kept the far site's p99 at 1 to 5 s |
+
+The window's trace also showed the master's node at 17,000 writes a second and a far node at 1,200. Both tolerated the same queue, and the near node's rounds are a third as long.
+The log index tells an origin its share and the total rate, which answers the question that one origin could not: if the total holds while it reduces, there is a queue and others took over.
+An origin with a small share now tolerates up to 40 ms more, and one with a large share may not raise its target while the total holds.
+
+| model | before | after |
+| --- | --- | --- |
+| most against fewest, equal origins | up to 2.1 | 1.03 to 1.6 |
+| a far origin against a near one | not modelled | 0.6 |
+| latency after capacity falls to an eighth | 205 ms | 62 ms |
+| goodput with jitter and no queue | 91% | 90% or more; the rule that ignored one round is gone |
+
+The three thresholds that had been loosened in the model's tests are back at 90%, 2 and 150 ms. The jitter case passes only narrowly: a target decay of 97% or a growth limit of 2 fails it.
+
+On an otherwise empty machine with 5 to 6 CPUs stolen, where 40,000 a second was not held, 90,000 offered gave 28,000 to 30,000 a second and 135,000 gave 21,000, with no election.
+Refusals and the reads that come with the load take the difference: the front end used 1.3 cores a node.

@@ -60,14 +60,11 @@ commit passes through about ten of them on four nodes. A near node that is 30 ms
 The tables start almost empty, so all accounts share a few leaves, and in the first seconds one attempt in eight conflicts, against one in eighteen later.
 Followers then replay nearly serially, at under 30,000 entries a second. That second has a p50 of 50 to 60 ms over all sites, and is 1.7% of a 60 s run, so it often sets the p99.
 
-## Next
+## What followed
 
-1. Keep unchanged pages in SQLite's cache between commands, and take the read set from the page cache's fetches. Copies and lookups are about 30% of replay.
-2. Send one user's commands to one worker, so that its leaves stay in one core's cache.
-3. Move committed and unique job records out of the skip list, which is a fifth of the apply thread.
-4. Fewer hand-offs: seal on the last worker, and vote from the thread that finishes last.
-
-On separate 8-core machines only an early build ran. It held 22,000 to 36,000 a second, and the tunnels between them took over a core of each node.
+[memory-stalls.md](memory-stalls.md) and [scheduling.md](scheduling.md) continue this entry. Of the ideas that stood here, keeping unchanged pages in SQLite's cache was dropped
+for the reason given there. Sending one user's commands to one worker would not help either, since the user's pages leave the caches between two commands.
+Job records are still in the skip list, at a quarter of the apply thread.
 
 ## Runs of 60 s
 

@@ -35,7 +35,6 @@ constexpr double kTypicalOriginCount = 6;
 constexpr double kMinSize = 16;
 constexpr double kMinSizeFactor = 0.7;
 constexpr double kMaxSizeFactor = 1.6;
-constexpr double kMinJitterFactor = 0.6;
 // A reduction aims below the target, so that it succeeds if the latency is that of a queue.
 constexpr double kReductionMargin = 0.9;
 // Reductions go on past this count only while the latency falls, or others take over the share.
