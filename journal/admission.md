@@ -89,6 +89,7 @@ writes that were admitted before the window started, and clients timed out and s
 | the same without "by half" | two model tests failed: chance growth before a stall, and the stall, made three rounds |
 | count a connection as busy when it is admitted, not when the network thread next counts | with a window of 16 a node often had under three busy connections, so the exemption for lone pipelines had let in 1,700 to 3,400 writes at a time |
 | a slow rise must last 700 ms, not 200 | at the step from 2,000 to 40,000 the window had started in about half of the runs, and the refused writes then kept the far site's p99 at 1 to 5 s |
+| no window at all below 300 ms of queue, instead of that | with 5.7 CPUs stolen, 40,000 a second was held at 100 to 170 ms until the window started; it then let through 33,000 to 37,000, and the retries piled up for the rest of the minute |
 
 The window's trace also showed the master's node at 17,000 writes a second and a far node at 1,200. Both tolerated the same queue, and the near node's rounds are a third as long.
 The log index tells an origin its share and the total rate, which answers the question that one origin could not: if the total holds while it reduces, there is a queue and others took over.

@@ -16,9 +16,12 @@ class AdmissionTest : public testing::Test {
   // Reports commits whose latency keeps rising, then admits writes until the window is full.
   void fill_window(size_t connection_count) {
     const TimePoint start = TimePoint() + std::chrono::hours(1);
-    for (uint32_t index = 0; index < 10000; ++index) {
+    for (size_t index = 0; index < kDeepPipelineCount; ++index)
+      admission_.admit_write(Priority::kNormal, index);
+    for (uint32_t index = 0; index < kDeepPipelineCount; ++index) {
       admission_.record_commit(Priority::kNormal, start, Index{index},
                                start + index * std::chrono::microseconds(100));
+      admission_.release_write(Priority::kNormal);
     }
     admission_.set_busy_connection_count(connection_count);
     while (!admission_.admit_write(Priority::kNormal, kDeepPipelineCount)) ++admitted_count_;

@@ -11,15 +11,14 @@ using std::chrono::milliseconds;
 using Seconds = std::chrono::duration<double>;
 
 constexpr Duration kSampleDuration = milliseconds(20);
-// Overload: the latency has been this far above its lowest congested value, for this long. The backlog at
-// the start of a burst, while caches are cold and pages are hot, stops growing sooner.
+// Overload: the latency has been this far above its lowest congested value, for this long, and the
+// outstanding writes need this long to complete. A shorter queue often drains by itself, as at the start of
+// a burst, and a window would cost throughput.
 constexpr Duration kOverloadRise = milliseconds(40);
-constexpr Duration kOverloadDuration = milliseconds(700);
+constexpr Duration kOverloadDuration = milliseconds(50);
+constexpr Duration kOverloadDrainTime = milliseconds(300);
 // After a stall the latency rises in at most two rounds, and then falls.
 constexpr int kMinRisingRoundCount = 3;
-// A shorter rise suffices if the outstanding writes need this long to complete.
-constexpr Duration kSevereDrainTime = milliseconds(300);
-constexpr Duration kSevereOverloadDuration = milliseconds(50);
 // With this many outstanding, it suffices that arrivals keep exceeding completions by half, which shows
 // before the latency does.
 constexpr size_t kFloodWriteCount = 2048;
@@ -96,9 +95,10 @@ void WriteWindow::detect_overload(Duration latency, size_t outstanding_count, Ti
   const auto get_write_count = [&](Duration write_latency) {
     return static_cast<double>(congestion_->completion_count) * (Seconds(write_latency) / elapsed);
   };
-  const bool is_severe = static_cast<double>(outstanding_count) > get_write_count(kSevereDrainTime);
-  if (elapsed < (is_severe ? kSevereOverloadDuration : kOverloadDuration)) return;
-  start_window(get_write_count(target_latency_), now);
+  if (elapsed >= kOverloadDuration &&
+      static_cast<double>(outstanding_count) > get_write_count(kOverloadDrainTime)) {
+    start_window(get_write_count(target_latency_), now);
+  }
 }
 
 void WriteWindow::detect_flood(size_t outstanding_count, TimePoint now) {
@@ -107,7 +107,7 @@ void WriteWindow::detect_flood(size_t outstanding_count, TimePoint now) {
   growing_round_count_ = has_grown ? growing_round_count_ + 1 : 0;
   if (growing_round_count_ < kMinRisingRoundCount || outstanding_count < kFloodWriteCount) return;
   const double rate = static_cast<double>(round_.completion_count) / Seconds(now - round_.start).count();
-  if (static_cast<double>(outstanding_count) > rate * Seconds(kSevereDrainTime).count()) {
+  if (static_cast<double>(outstanding_count) > rate * Seconds(kOverloadDrainTime).count()) {
     start_window(rate * Seconds(target_latency_).count(), now);
   }
 }
