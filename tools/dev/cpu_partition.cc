@@ -23,11 +23,11 @@ CpuPartition partition_cpus(const cpu_set_t& cpus, std::span<const size_t> node_
   }
   if (partition.sites.size() == 1 || numbers.size() < kMinCpusPerNode * node_sites.size()) return partition;
 
-  // A follower has two shares, and the launcher three. The first site has one more, for the master.
-  const size_t share_count = 2 * node_sites.size() + 4;
+  // A follower has four shares, and the launcher six. The two near sites have one more each, for the master.
+  const size_t share_count = 4 * node_sites.size() + 8;
   std::span<const int> remaining = numbers;
   for (size_t site = 0; site < partition.sites.size(); ++site) {
-    const size_t site_share_count = 2 * std::ranges::count(node_sites, site) + (site == 0 ? 1 : 0);
+    const size_t site_share_count = 4 * std::ranges::count(node_sites, site) + (site < 2 ? 1 : 0);
     const size_t count = numbers.size() * site_share_count / share_count;
     partition.sites[site] = make_cpu_set(remaining.first(count));
     remaining = remaining.subspan(count);

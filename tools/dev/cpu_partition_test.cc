@@ -22,7 +22,7 @@ TEST(CpuPartitionTest, GivesEachCpuToOnePart) {
     CPU_OR(&covered, &covered, &site);
     counts.push_back(CPU_COUNT(&site));
   }
-  EXPECT_THAT(counts, testing::ElementsAre(6, 10, 8, 8));
+  EXPECT_THAT(counts, testing::ElementsAre(6, 9, 9, 8));
   EXPECT_TRUE(CPU_EQUAL(&covered, &cpus));
 }
 
