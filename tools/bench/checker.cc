@@ -11,6 +11,9 @@
 namespace quorate::bench {
 namespace {
 
+// A page also holds the receipts of other clients, which may include all of a preload.
+constexpr size_t kOtherClientFactor = 16;
+
 struct Totals {
   int64_t receipt_count = 0;
   int64_t total_cents = 0;
@@ -40,7 +43,9 @@ void compare_totals(std::string_view table, TotalsByKey expected, const SqlResul
 
 Checker::Checker(uint64_t seed, const std::deque<History>& histories, bool has_other_clients,
                  size_t page_size)
-    : seed_(seed), has_other_clients_(has_other_clients), page_size_(page_size) {
+    : seed_(seed),
+      has_other_clients_(has_other_clients),
+      page_size_(has_other_clients ? page_size / kOtherClientFactor + 1 : page_size) {
   for (const History& history : histories) {
     first_receipt_ids_.push_back(history.first_receipt_id);
     size_t write_index = 0;
