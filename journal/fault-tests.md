@@ -140,3 +140,13 @@ before the next one starts, and with half of the cache dirty that one waited jus
 holds the next one even then, if at its measured rate it will finish within 5 s. That can stall the source for as long.
 
 With that change the four seeds passed, and their snapshots took 2 to 8 s. The load average had also fallen, to about 90, so this does not show that the change was the cure.
+
+## A second reading of the edit to the test of an isolated master
+
+Commit 26cc060, read by someone who did not write it. `test_isolated_master_commits_no_removal` waited until the five nodes that must remain followed one of themselves.
+That was wrong: if the first removal never commits, the sixth node is still a voter, and may win the election.
+
+Verdict: as strict as before. The only state that it newly accepts is that all six nodes can serve and follow the sixth. The timeout is the same, and so are the
+assertions that the isolated master committed nothing, that the five remain voters and that each has the row. It does not assert that the sixth is still a
+voter in that state, and could not without a race, because a new master may commit that removal. That a removed node does not serve is asserted by
+`test_cluster_returns_to_six_nodes_after_a_site_is_lost`.

@@ -1,6 +1,6 @@
 # Data larger than memory
 
-All runs are single ones on a shared 32-core machine with a load average of 60 to 200 and one disk. Sizes and byte counts are reliable; times are upper bounds.
+Except for those [on separate machines](#on-separate-machines), all runs are single ones on a shared 32-core machine with a load average of 60 to 200 and one disk. Sizes and byte counts are reliable; times are upper bounds.
 
 ## The operating system's page cache
 
@@ -27,11 +27,58 @@ One node, `memory_limit = "2GiB"`, 20,000 commands and 5,000 reads a second. Eve
 | `quorate backup --max-rate 1GiB` | 100 to 145 MiB/s over 6 s | 155 MiB/s over 6 s |
 
 Latency is flat across checkpoints: in 52 undisturbed seconds the p99 of a second lay between 10 and 52 ms. In the middle of the run I started three other preloads on the same disk.
-The node then refused commands for about 20 s, and the run as a whole has a p99 of 1,925 ms. It recovered when they stopped. The ten-minute run at 40,000 a second on six nodes was not done: they share one disk here.
+The node then refused commands for about 20 s, and the run as a whole has a p99 of 1,925 ms. It recovered when they stopped. Six nodes would share one disk here, so their run is [below](#on-separate-machines).
 
 The small run lasted 20 s, with a p99 of 33 ms. An earlier one, without the raised weight, got two cores, fell behind at once and stayed at 2,000 to 10,000 a second. The checkpoint, start and backup figures are from its data.
 
 Three nodes with 256 MiB each and 0.8 GiB of pages held 4,000 a second. After the first 3 s, the p99 of a second was 20 to 29 ms on a floor of 10, and followers read as much from disk as the master.
+
+## On separate machines
+
+Six virtual machines with 8 cores and a disk each, round trips of 10, 40 and 40 ms, and a 4-core client in each site. Their network runs through tunnels on
+the same cores, and the hosts are shared: up to 11% of the master's time was stolen. The server was a development build from shortly before c009cfc.
+`memory_limit = "1GiB"`, and a loop evicted the nodes' files from the kernel's cache every 100 ms. The preload of 36.8 million receipts, 11 GiB, took 252 s.
+
+**The target, 40,000 a second with a p99 of 25 ms, is missed.** These runs followed each other on one preload, with a generator changed only to reuse it.
+
+| offered a second | seconds | result in the master's site |
+| --- | --- | --- |
+| 40,000 | 54 | Not held: all sites together got 8,000 to 27,000 a second, and busy errors. |
+| 30,000 | 21 | Not held: about 20,000 a second. |
+| 25,000 | 23 | Not held: busy errors from the third second. |
+| 20,000 | 21 | Held, with no busy error. The p99 of a second was 36 to 121 ms. |
+| 12,000 | 23 | Held, with no busy error. The p99 of a second was 28 to 64 ms. |
+
+Then ten minutes at 20,000 a second, which took the data from 11.8 to 16.1 GiB. The rate was kept on average, with no headroom: 1.9% of site a's commands took over 1 s.
+
+| site | floor | p50 of the median second | p99 of the median second | busy errors |
+| --- | --- | --- | --- | --- |
+| a, with the master | 10 ms | 33 ms | 67 ms | 280,449 |
+| b | 20 ms | 46 ms | 84 ms | 339,990 |
+| c | 50 ms | 79 ms | 126 ms | 579,650 |
+
+Over the whole run, site a had a p50 of 33 ms and a p99 of 1,549 ms. Most of that tail is minute 8, whose cause is not known. A sample of that minute has the run's highest steal on the master.
+
+| minute, site a, in ms | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| p50 of the median second | 32 | 24 | 28 | 30 | 28 | 30 | 33 | 139 | 48 | 42 |
+| p99 of the median second | 60 | 47 | 57 | 63 | 57 | 55 | 67 | 1,444 | 123 | 102 |
+| p99 of the worst second | 612 | 145 | 321 | 521 | 504 | 174 | 321 | 7,629 | 840 | 3,182 |
+
+| quantity | result |
+| --- | --- |
+| job age | p50 1.1 s, p99 1.5 s, maximum 2.1 s; not growing |
+| elections | none |
+| master's cores | execution 2.5 to 3.2, network 0.3 to 0.5, SQL clients 0.3, unnamed threads 0.3, the others 0.2 or less each; 14 to 23% idle, and 28 to 35% in the kernel |
+| a follower's cores | replay 1.5 to 2.2, network 0.2 to 0.3, SQL clients 0.2 to 0.4; 29 to 50% idle |
+| master's disk | 6,900 reads and 7,500 writes a second, 72 and 82 MB/s; checkpoints back to back, 2.7 s each |
+| peak memory under load | 963 MiB on the master, 850 to 863 MiB on followers |
+| peak memory in the final check | 1,166 to 1,311 MiB, **past the limit of 1,024**, while two clients on each node asked for results of over 64 MiB |
+| answers | Site a's process found its own and the preloaded receipts, 40.8 million, right on all six nodes. |
+
+The master's execution threads waited for a core 1.5 to 3 times as long as they ran, so CPU is the first suspect. At 40,000 offered, dirty pages also reached 384 to 432 MB. Neither was isolated.
+The processes of sites b and c failed their final check with 54000 and printed no report, so their figures are from the progress lines. They had sized their
+queries by their own receipts alone. Commit 37a730f makes those queries smaller; this run was not repeated with it.
 
 ## What broke
 
