@@ -106,3 +106,10 @@ The three thresholds that had been loosened in the model's tests are back at 90%
 
 On an otherwise empty machine with 5 to 6 CPUs stolen, where 40,000 a second was not held, 90,000 offered gave 28,000 to 30,000 a second and 135,000 gave 21,000, with no election.
 Refusals and the reads that come with the load take the difference: the front end used 1.3 cores a node.
+
+## After the loss of a site
+
+With the master's site lost at 40,000 a second, the window started on the backlog and then held 32,000 to 38,000 a second, although 60,000 got through in the second before it.
+The target was the round trip to the farthest voter plus 10 ms, and that voter was now in the quorum: the work on the way took the whole 10 ms. Over 20 trials the backlog grew to 550,000.
+The target is now 50 ms higher while a voter is unreachable or 20,000 entries behind, and the backlog of a failover drains in 2 to 5 s. It is not always that high, because clients
+in the far site would then exceed a timeout of 100 ms in every overload.

@@ -7,6 +7,10 @@
 namespace quorate::node {
 namespace {
 
+// While a voter is unreachable or this far behind, commits may really wait for the farthest one. The latency
+// floor then needs an allowance for the work on the way, or admission would take that for a queue.
+constexpr uint64_t kMaxCurrentVoterLagCount = 20'000;
+constexpr Duration kFarQuorumAllowance = std::chrono::milliseconds(50);
 constexpr Duration kMaxDiskStall = std::chrono::seconds(5);
 // A node that is further behind the commit index reports that it cannot serve.
 constexpr uint64_t kMaxServingLagCount = 100'000;
@@ -113,11 +117,17 @@ bool StatusMonitor::is_healthy(TimePoint now, Duration disk_wait) const {
 Duration StatusMonitor::estimate_latency_floor(const consensus::Core& core) const {
   Duration to_master{};
   Duration to_farthest_voter{};
+  Duration allowance{};
   for (const auto& [peer, round_trip] : min_round_trips_) {
     if (core.get_master() == peer) to_master = round_trip;
-    if (core.get_membership().has_voter(peer)) to_farthest_voter = std::max(to_farthest_voter, round_trip);
+    if (!core.get_membership().has_voter(peer)) continue;
+    to_farthest_voter = std::max(to_farthest_voter, round_trip);
+    const Index voted_index = core.get_voted_index(peer).value_or(Index{});
+    if (!core.get_round_trip(peer) || voted_index + kMaxCurrentVoterLagCount < core.get_commit_index()) {
+      allowance = kFarQuorumAllowance;
+    }
   }
-  return to_master + to_farthest_voter;
+  return to_master + to_farthest_voter + allowance;
 }
 
 }  // namespace quorate::node
