@@ -43,7 +43,7 @@ the same cores, and the hosts are shared: up to 11% of the master's time was sto
 
 | offered a second | seconds | result in the master's site |
 | --- | --- | --- |
-| 40,000 | 54 | Not held: all sites together got 8,000 to 27,000 a second, and busy errors. |
+| 40,000 | 54 | Not held: all sites together got 7,000 to 27,000 a second, and busy errors. |
 | 30,000 | 21 | Not held: about 20,000 a second. |
 | 25,000 | 23 | Not held: busy errors from the third second. |
 | 20,000 | 21 | Held, with no busy error. The p99 of a second was 36 to 121 ms. |
