@@ -80,6 +80,15 @@ The master's execution threads waited for a core 1.5 to 3 times as long as they 
 The processes of sites b and c failed their final check with 54000 and printed no report, so their figures are from the progress lines. They had sized their
 queries by their own receipts alone. Commit 37a730f makes those queries smaller; this run was not repeated with it.
 
+### The peak on such machines
+
+`quorate bench peak --seconds 6` on commit d83f876, with empty tables and `memory_limit = "4GiB"`. The target of 160,000 a second is missed. All answers were right.
+
+| run | highest rate with a p99 of 50 ms | p50 and p99 in the master's site at that rate | best goodput of all sites | conditions |
+| --- | --- | --- | --- | --- |
+| 1 | 33,333 | 25, 41 ms | 47,300 | Other tests ran on the same hosts. A follower beside the master lost about 1.5 cores to steal, and a client up to 1.1. |
+| 2 | 40,000 | 25, 40 ms | 52,900 | No other test of ours. At 57,600 offered, sites a and b kept up with a p99 of 59 and 81 ms, and site c fell behind. One of its nodes had the most steal. |
+
 ## What broke
 
 | symptom | cause | change |

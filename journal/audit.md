@@ -1,0 +1,72 @@
+# Audit of the promises
+
+By a reader who wrote none of the server and none of the checker. **No run broke a promise.** What was not run is [at the end](#not-covered).
+
+## The promises, and what checked each
+
+Names are those of the [history checker](../docs/fault-tests.md#the-checks). "Benchmark" is the checks of `quorate bench`, which ran beside it.
+
+| promise | checked by |
+| --- | --- |
+| An acknowledged write survives the loss of a site, and a power loss of all nodes. | `durability`; the benchmark |
+| All nodes apply one order, and get the same random values. | `equal_replicas`; `quorate verify` |
+| A command is serializable, and all or nothing. | `serializability`, `real_time_order`, `atomicity` |
+| A linearizable read sees every acknowledged write. | `linearizable_reads`; the benchmark |
+| A session read sees all up to its commit index, at any node. | `read_your_writes`; the benchmark |
+| Pipelined commands execute in send order. | `connection_order` |
+| No reply shows uncommitted state. | `committed_results` |
+| A request ID takes effect once, a retry gets the first result, and another command gets 22023. | `at_most_once`, `repeated_results`, `request_id_reuse`; the benchmark |
+| Only 40003 and a broken connection leave the outcome open. Overload gives explicit errors. | `failed_commands`, `error_codes`; the benchmark |
+| A job commits once or is reported failed. A unique job runs after each command that queued it. | `jobs`; the benchmark's summaries |
+| A term has one master, which holds every acknowledged write. | `one_master_per_term`, `durability` |
+| A node with an old or empty disk catches up before it votes or answers. No promise depends on a clock. | all of them, under those faults |
+| Every node serves again after the faults, and none exits or diverges by itself. | the checker's requirement of progress; the nodes' logs and exit codes |
+
+## On separate machines
+
+Six virtual machines, round trips of 10, 40 and 40 ms, and 30 recording clients and the benchmark on a seventh, which no fault hit. `log_retention` was 256 or 512 MiB,
+so that snapshots happen. The checks were unchanged. The procedures were made harder: one append in 499 also counted up to 6.3 million rows, one job in 503 up to
+3.3 million, and one append in 1,999 wrote 6 MB of random bytes. The masters' metrics show that they announced long commands.
+
+| run | commit | cores and memory limit | seconds | load a second | commands | terms | acknowledged receipts | result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 0 | shortly before c009cfc | 4, 1 GiB | 420 | 8,000 | 52,229 | 19 | 2,993,959 | passed |
+| 1 | d83f876 | 4, 1 GiB | 450 | 5,000 | 53,951 | 28 | 2,315,475 | passed, but see below |
+| 2 | d83f876 | 8, 4 GiB | 200 | 30,000 | 28,085 | 7 | 5,889,895 | passed |
+| 3 | d83f876 | 4, 1 GiB | 450 | 5,000 | 61,136 | 25 | 2,404,163 | passed |
+| 4 | d83f876 | 8, 4 GiB | 450 | 8,000 | 68,036 | 14 | 3,943,713 | passed |
+
+Runs 1 to 4 are 26 minutes and 211,208 commands. After each run `quorate verify` found equal contents: on all six nodes, or in runs 2 and 4 on one in each site.
+
+| fault, in runs 1 to 4 | count |
+| --- | --- |
+| power loss of all nodes | 12; after 3 of them one site stayed down for 22 s, and one came 6 s after a site was wiped |
+| power loss of a site, or of one node | 8, 1 |
+| SIGKILL, SIGTERM, SIGSTOP of a node | 48, 15, 46; most at random, overlapping the other faults, and four times as often for the master |
+| partitions | 19, of which 6 one-way and 1 partial |
+| a wiped site; a wiped master; a site rolled back to an old copy | 2, 2, 2; three of the four sites at first reached only a site that lagged |
+| clock jumps of 16 s to 2 hours, forward or back | 36 |
+| 1% packet loss | about 16 minutes, for 32 s of them with duplication and reordering; in run 1 the nodes used at least 110 MB of datagram copies |
+| a site's disks at 30 or 50 operations a second; its links with 200 or 300 ms of delay | 2, 2 |
+
+Run 2 had only power losses and signals. Every exit followed a signal that the test had sent. No log has an error, a failed check or a divergence.
+
+In run 1 the benchmark exited with 1 and ten "wrong answers". All ten were the history checker's planned job failures, which the script deleted too late. It found no wrong
+receipt, but it lists only ten failed jobs, so that run does not show that none of its own failed. An attempt before run 0 recorded nothing: the script had not stopped the previous cluster.
+
+## Found, without a broken promise
+
+| finding | evidence | state |
+| --- | --- | --- |
+| Memory can pass `memory_limit`. | With 1 GiB, nodes peaked at 1,166 to 1,311 MiB while clients asked for results of over 64 MiB: [large-data.md](large-data.md#on-separate-machines). | Open. Not reproduced alone, and not on d83f876. |
+| Log replay dominates a restart. | After a power loss of all nodes, writes resumed in 6 to 16 s, of which 1 to 2 s passed before the restart. In run 4 one node replayed for 22 s, and its neighbour for 6 s. With a site down it was needed, so writes stopped for 30 s. | Open. Replay executes long commands again, which is the suspect. |
+| A disk at 30 operations a second on the master's whole site nearly stops writes. | 0 to 600 a second for those 12 s in runs 0 and 1, with no change of master. | Open. |
+| `quorate verify` can wait without limit. | Its cluster was replaced under it by an empty one with the same secret. It printed the same progress line for 8 minutes. | Open. |
+| Two concurrent copies of a node log RocksDB's "File Deletions Disabled, but already disabled" as a warning. | Runs 0 to 2, on nodes that probably served two snapshots. | Noise. |
+
+## Not covered
+
+- The recording on d83f876 is 26 minutes, not an hour, and none of it is on one machine. Later commits, which change admission, were not checked.
+- The highest load under faults was 30,000 a second.
+- Damaged files, full disks, membership changes, nodes that do not vote, backups and `request_id_retention` were not part of these runs.
+- This power loss keeps direct writes and tears no 4 KiB block, so it is milder than a real disk.
