@@ -16,3 +16,8 @@ It does not hold that rate.
 | bytes a command between sites | 883; 853; 814 | 728; 731; 728 |
 
 The baseline's CPU figures include its refusals. [burst-tuning.md](burst-tuning.md) has the steps between the two.
+
+## Against 37a730f
+
+Three alternating bursts of 15 s, with no steal: goodput 21,293, 22,116 and 21,484 a second for `baseline`, and 40,070, 40,028 and 39,980 with no busy error. The p50 was 16.1 to 16.5 ms.
+The p99 was 47.4, 37.7 and 81.1 ms. CPU time a command was 103 to 104 µs on the master and 71 to 76 on a follower, so the gain since 40aa7ac is in waiting, not in work.

@@ -56,3 +56,16 @@ by 16 ms. A local cluster now gives CPUs to each site. That is a property of the
 
 Replaying several entries in one SQLite transaction would save about a quarter of a follower's instructions. It needs contiguous entries on one worker, and one worker cannot carry the
 rate. Parallel runs of 8 entries would nearly always conflict, since one entry in 18 does.
+
+## Later runs
+
+- **Serial against parallel on hot pages.** `append`, one run each: 19,700 to 21,600 commands a second with the adaptive number of workers (4.5 CPUs stolen), and 20,200 to 22,900 with one worker on every node (1.4 stolen).
+  So the fallback costs little, and the limit is one worker's 45 to 50 µs a command.
+- **Steal comes from wake-ups.** 28 spinning threads had 3% stolen; 28 threads that woke each millisecond had 7%, at a quarter of the load. Workers that spin for 1.5 ms
+  instead of sleeping still gave no gain: p50 35 and 44 ms against 22 and 45, alternating, with 3 to 6 CPUs stolen. The other threads still sleep.
+- **Both near sites get 9 CPUs.** With 10 for site `a` and 8 for `b`, the master had too few whenever it settled in `b`.
+- **Repeated site losses.** Each leaves a site to replay its backlog while the load goes on, on a machine with about 20% of headroom. From the sixth of 20 trials, 14 s apart, goodput was 22,000 to 36,000 a second and never caught up.
+  `catch-up` fell behind at about the same age.
+- **That state, sampled once** after 330 s of `catch-up`. All six nodes were in a checkpoint, and the one disk wrote 630 MB/s and read 220. The master's queue was 240 ms with only 1.3% conflicts, and its workers used 2.7 cores,
+  about 15% of that in RocksDB's filters for request IDs. An execution took 195 µs of wall time, against 50 in a new cluster. The wiped node was replaying the log from index 0, because the log still reached back that far, and stood still with its
+  page cache full of dirty pages. Next: send a snapshot when it is smaller than the replay is long; check whether the busiest accounts' rebuilds, by then 70,000 rows, hold up the pipelines that write to them.
