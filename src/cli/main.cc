@@ -11,9 +11,8 @@
 // allocation can use the memory that HeapReserve keeps resident, and no request's thread returns memory to
 // the kernel. See journal/memory-stalls.md.
 const char* malloc_conf =
-    "thp:always,metadata_thp:auto,narenas:1,bin_shards:1-4096:4,oversize_threshold:0,lg_extent_max_active_"
-    "fit:64,"
-    "dirty_decay_ms:-1";
+    "thp:always,metadata_thp:auto,narenas:1,bin_shards:1-4096:4,"
+    "oversize_threshold:0,lg_extent_max_active_fit:64,dirty_decay_ms:-1";
 
 namespace {
 

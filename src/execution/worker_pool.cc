@@ -125,7 +125,7 @@ void WorkerPool::run_worker(Worker& worker) {
       run_tasks(worker);
       lock.lock();
       // Counting under the lock closes the race with a wake_workers that saw this worker as busy.
-      worker.is_active = false;
+      worker.is_active = false;  // It does not count itself.
       worker.is_active =
           !is_paused() && options_.get_ready_count() > 0 && count_busy_workers() < concurrency_.load();
       worker.task_started_at.store(Clock::now(), std::memory_order_relaxed);
