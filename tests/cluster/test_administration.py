@@ -193,7 +193,8 @@ def test_isolated_master_commits_no_removal(administer_cluster, minority):
     remaining_nodes = [node for node in cluster.nodes if node.name != others[0]]
     # Only the first removal has an unknown outcome: a later master may commit it with a quorum. If none does,
     # that node may become the master itself.
-    wait_until(lambda: cluster.find_master(remaining_nodes) or cluster.find_master(cluster.nodes), "a master serves")
+    wait_until(lambda: cluster.find_master(remaining_nodes) or cluster.find_master(cluster.nodes),
+               "a master serves")
     assert set(administrator.get_voter_names()) >= {node.name for node in remaining_nodes}
     assert [node.query("SELECT * FROM kept") for node in remaining_nodes] == [[(7,)]] * 5
 

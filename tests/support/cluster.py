@@ -134,7 +134,8 @@ class Cluster:
     def wait_for_master(self, nodes: Optional[list[Node]] = None) -> Node:
         """Waits until all of `nodes` (by default, all nodes) can serve and follow one of them."""
         members = nodes or self.nodes
-        return wait_until(lambda: Cluster.find_master(members), f"{[node.name for node in members]} agree on a master")
+        return wait_until(lambda: Cluster.find_master(members),
+                          f"{[node.name for node in members]} agree on a master")
 
     def wait_for_master_in(self, *sites: str) -> Node:
         """Waits until the master has moved to one of the sites."""
