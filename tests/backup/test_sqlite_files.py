@@ -40,7 +40,7 @@ def run_shell(path, statement):
 
 @pytest.mark.parametrize("pragmas", ["page_size = 512", "page_size = 65536; PRAGMA auto_vacuum = FULL",
                                      "journal_mode = WAL", "encoding = 'UTF-16be'"])
-def test_cluster_starts_from_a_sqlite_file(deploy, tmp_path, pragmas):
+def test_imported_sqlite_file_seeds_a_cluster(deploy, tmp_path, pragmas):
     # The open connection keeps the commits in the WAL file.
     with contextlib.closing(sqlite3.connect(tmp_path / "app.sqlite")) as source:
         source.executescript(f"PRAGMA {pragmas}; {SCRIPT}")
