@@ -68,4 +68,4 @@ rate. Parallel runs of 8 entries would nearly always conflict, since one entry i
   `catch-up` fell behind at about the same age.
 - **That state, sampled once** after 330 s of `catch-up`. All six nodes were in a checkpoint, and the one disk wrote 630 MB/s and read 220. The master's queue was 240 ms with only 1.3% conflicts, and its workers used 2.7 cores,
   about 15% of that in RocksDB's filters for request IDs. An execution took 195 µs of wall time, against 50 in a new cluster. The wiped node was replaying the log from index 0, because the log still reached back that far, and stood still with its
-  page cache full of dirty pages. Next: send a snapshot when it is smaller than the replay is long; check whether the busiest accounts' rebuilds, by then 70,000 rows, hold up the pipelines that write to them.
+  page cache full of dirty pages. Next: send a snapshot when it is smaller than the replay is long; check whether the busiest accounts' rebuilds, by calculation then 70,000 rows, hold up the pipelines that write to them.
