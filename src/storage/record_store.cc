@@ -163,6 +163,9 @@ class RecordStore::Database {
     rocksdb::ReadOptions options;
     options.snapshot = snapshot;
     options.iterate_upper_bound = &upper_bound;
+    // There are none. While it looks for them, RocksDB 7.8 skips a table whose first block it cannot read,
+    // and reports no error (RocksDB pull request 11782).
+    options.ignore_range_deletions = true;
     const std::unique_ptr<rocksdb::Iterator> iterator(rocksdb_->NewIterator(options, &get_family(begin)));
     for (iterator->Seek(begin); iterator->Valid(); iterator->Next()) {
       records.push_back({iterator->key().ToString(), iterator->value().ToString()});

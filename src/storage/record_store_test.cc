@@ -1,6 +1,7 @@
 #include "storage/record_store.h"
 
 #include <gmock/gmock.h>
+#include <rocksdb/db.h>
 
 #include <map>
 #include <random>
@@ -10,6 +11,7 @@
 #include "base/file.h"
 #include "base/temporary_directory.h"
 #include "base/thread.h"
+#include "storage/record_store_options.h"
 
 namespace quorate::storage {
 namespace {
@@ -154,6 +156,36 @@ TEST_F(RecordStoreTest, ReportsDamagedAndMissingTablesAsCorruption) {
     }
     EXPECT_THROW(RecordStore(path, kMemoryBytes).read_record("r1"), CorruptionError);
   }
+}
+
+// Compacts transient records into one level of small table files, and returns those files in key order.
+std::vector<rocksdb::SstFileMetaData> write_small_tables(const std::filesystem::path& path) {
+  const RecordStoreOptions store_options = make_record_store_options(kMemoryBytes);
+  rocksdb::Options options(store_options.database, store_options.transient);
+  options.target_file_size_base = 1;
+  rocksdb::DB* handle = nullptr;
+  EXPECT_TRUE(rocksdb::DB::Open(options, path, &handle).ok());
+  const std::unique_ptr<rocksdb::DB> database(handle);
+  for (int number = 100; number < 200; ++number) {
+    EXPECT_TRUE(database->Put({}, fmt::format("j{}", number), std::string(kKiB, 'x')).ok());
+  }
+  rocksdb::CompactRangeOptions compaction;
+  compaction.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForce;
+  EXPECT_TRUE(database->CompactRange(compaction, nullptr, nullptr).ok());
+  rocksdb::ColumnFamilyMetaData metadata;
+  database->GetColumnFamilyMetaData(&metadata);
+  return metadata.levels.back().files;
+}
+
+TEST_F(RecordStoreTest, ScanReportsADamagedFirstBlockOfALaterTable) {
+  const std::vector<rocksdb::SstFileMetaData> tables = write_small_tables(get_path());
+  ASSERT_GE(tables.size(), 3);
+  get_posix_file_system()
+      .open_file(get_path() / tables[1].relative_filename, Caching::kBuffered)
+      ->write_at(10, std::string("damage"));
+  RecordStore store(get_path(), kMemoryBytes);
+  apply_counter(store, 1);
+  EXPECT_THROW(store.scan_records("j", "k", 100), CorruptionError);
 }
 
 TEST_F(RecordStoreTest, RefusesADirectoryThatIsInUse) {
