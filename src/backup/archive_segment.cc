@@ -13,20 +13,26 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kSegmentExtension = ".segment";
 
-}  // namespace
-
-std::map<Index, fs::path> list_segments(const fs::path& directory) {
-  std::map<Index, fs::path> paths;
-  for (const fs::path name : get_posix_file_system().list_directory(directory)) {
-    if (Index index;
-        name.extension() == kSegmentExtension && absl::SimpleAtoi(name.stem().string(), &index.value)) {
-      paths.emplace(index, directory / name);
-    }
-  }
-  return paths;
+fs::path get_segment_path(const fs::path& directory, Index first_index) {
+  return directory / fmt::format("{:020}{}", first_index, kSegmentExtension);
 }
 
-ArchiveSegment read_segment(const fs::path& path, consensus::ClusterId cluster_id) {
+}  // namespace
+
+std::vector<Index> list_segments(const fs::path& directory) {
+  std::vector<Index> first_indexes;
+  for (const fs::path& path : fs::directory_iterator(directory)) {
+    if (Index index;
+        path.extension() == kSegmentExtension && absl::SimpleAtoi(path.stem().string(), &index.value)) {
+      first_indexes.push_back(index);
+    }
+  }
+  std::ranges::sort(first_indexes);
+  return first_indexes;
+}
+
+ArchiveSegment read_segment(const fs::path& directory, Index first_index, consensus::ClusterId cluster_id) {
+  const fs::path path = get_segment_path(directory, first_index);
   auto segment = decode<ArchiveSegment>(read_checked_input(path, kArchiveFormatVersion));
   if (segment.cluster_id != cluster_id) {
     throw StorageError(fmt::format("{} belongs to another cluster: its cluster ID is {:016x}, not {:016x}",
@@ -37,8 +43,9 @@ ArchiveSegment read_segment(const fs::path& path, consensus::ClusterId cluster_i
 }
 
 void write_segment(const fs::path& directory, const ArchiveSegment& segment) {
-  const std::string name = fmt::format("{:020}{}", segment.batches.front().first_index, kSegmentExtension);
-  write_checked_file(get_posix_file_system(), directory / name, kArchiveFormatVersion, encode(segment));
+  write_checked_file(get_posix_file_system(),
+                     get_segment_path(directory, segment.batches.front().first_index), kArchiveFormatVersion,
+                     encode(segment));
 }
 
 std::string format_time(int64_t time_us) {

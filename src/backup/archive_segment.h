@@ -2,7 +2,7 @@
 #pragma once
 
 #include <filesystem>
-#include <map>
+#include <vector>
 
 #include "base/batch.h"
 #include "consensus/cluster_id.h"
@@ -19,10 +19,11 @@ struct ArchiveSegment {
   std::vector<Batch> batches;    // At least one.
 };
 
-// Returns the segments' files by their first index.
-std::map<Index, std::filesystem::path> list_segments(const std::filesystem::path& directory);
+// Returns the segments' first indexes, in ascending order. A month's archive has millions.
+std::vector<Index> list_segments(const std::filesystem::path& directory);
 // Throws StorageError if the file is damaged, or is not from the cluster `cluster_id`.
-ArchiveSegment read_segment(const std::filesystem::path& path, consensus::ClusterId cluster_id);
+ArchiveSegment read_segment(const std::filesystem::path& directory, Index first_index,
+                            consensus::ClusterId cluster_id);
 // Atomic and durable.
 void write_segment(const std::filesystem::path& directory, const ArchiveSegment& segment);
 

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/error.h"
+
 namespace quorate::backup {
 namespace {
 
@@ -22,16 +24,16 @@ Archiver::Archiver(const ClusterConfig& config, const std::filesystem::path& dir
   const Source source = cluster_.find_sources().front();
   cluster_id_ = source.state.cluster_id;
   if (consensus::is_provisional(cluster_id_)) throw node::TransferError("the cluster has not formed yet");
-  const auto segments = list_segments(directory_);
+  const std::vector<Index> segments = list_segments(directory_);
   archived_index_ = segments.empty()
                         ? source.state.log_start_index
-                        : read_segment(segments.rbegin()->second, cluster_id_).batches.back().last_index;
+                        : read_segment(directory_, segments.back(), cluster_id_).batches.back().last_index;
 }
 
 void Archiver::archive_new_batches() {
   try {
     if (!source_name_) {
-      const Source source = find_best_source(cluster_.find_sources());
+      const Source source = find_best_source();
       if (source.state.log_start_index > archived_index_) {
         spdlog::error(
             "the archive has a gap: no node that answers has the indexes {} to {}; take a new backup",
@@ -49,7 +51,17 @@ void Archiver::archive_new_batches() {
 }
 
 // Among the current nodes, the first whose log continues the archive, or else the one with the least gap.
-const Source& Archiver::find_best_source(const std::vector<Source>& sources) const {
+Source Archiver::find_best_source() {
+  std::vector<Source> sources = cluster_.find_sources();
+  const Source first = sources.front();
+  std::erase_if(sources, [this](const Source& source) { return source.state.cluster_id != cluster_id_; });
+  if (sources.empty()) {
+    if (!first.state.is_current) throw node::TransferError("no node of this archive's cluster answers");
+    throw StorageError(
+        fmt::format("node {} belongs to another cluster: its cluster ID is {:016x}, not {:016x}; "
+                    "start a new archive",
+                    first.name, first.state.cluster_id, cluster_id_));
+  }
   return *std::ranges::min_element(sources, {}, [this](const Source& source) {
     return std::pair(!source.state.is_current, std::max(source.state.log_start_index, archived_index_));
   });

@@ -16,11 +16,12 @@ class Archiver {
   Archiver(const ClusterConfig& config, const std::filesystem::path& directory);
 
   // Archives all that has committed. If its source fails, it logs that, and the next call takes another. The
-  // time between calls is the resolution of a restore to a time. Throws StorageError.
+  // time between calls is the resolution of a restore to a time. Throws StorageError, also if another
+  // cluster has replaced the archive's.
   void archive_new_batches();
 
  private:
-  const Source& find_best_source(const std::vector<Source>& sources) const;
+  Source find_best_source();
   void copy_from(const std::string& node_name);
 
   const std::filesystem::path directory_;

@@ -1,5 +1,6 @@
 #include "backup/node_copy.h"
 
+#include "base/error.h"
 #include "node/snapshot_receiver.h"
 
 namespace quorate::backup {
@@ -11,6 +12,8 @@ constexpr int kMaxAttemptCount = 5;
 constexpr Duration kRetryDelay = std::chrono::milliseconds(500);
 constexpr Duration kLogPollInterval = std::chrono::milliseconds(20);
 constexpr Duration kCommitTimeout = std::chrono::seconds(30);
+// The last pages wait for a whole checkpoint of the source.
+constexpr std::chrono::minutes kStallTimeout{5};
 
 template <typename Transfer>
 auto retry_transfer(const std::string& node_name, Transfer transfer) {
@@ -26,68 +29,103 @@ auto retry_transfer(const std::string& node_name, Transfer transfer) {
   }
 }
 
-// Returns at least one batch.
-std::vector<Batch> read_log(node::SnapshotClient& client, const std::string& node_name, Index first_index) {
-  const TimePoint deadline = Clock::now() + kCommitTimeout;
-  while (true) {
-    auto [state, batches] =
-        retry_transfer(node_name, [&] { return client.call_source(protocol::ReadLog{first_index}); });
-    if (!batches.empty()) return std::move(batches);
-    if (first_index <= state.log_start_index) {
-      throw node::TransferError(
-          fmt::format("the log of node {} no longer has index {}; raise log_retention or --max-rate",
-                      node_name, first_index));
-    }
-    if (Clock::now() > deadline) {
-      throw node::TransferError(
-          fmt::format("node {} has no committed batch at index {}", node_name, first_index));
-    }
-    std::this_thread::sleep_for(kLogPollInterval);
-  }
-}
+// Called after each reply. Reports progress, and throws StorageError once the replies have held no data for
+// kStallTimeout: the receiver itself polls for the source's checkpoint without limit.
+class TransferMonitor {
+ public:
+  explicit TransferMonitor(Source source) : source_(std::move(source)) {}
 
-// The receiver would wait without limit for the checkpoint of a node that is cut off.
-void wait_for_commit(node::SnapshotClient& client, const Source& source, Index index) {
-  const TimePoint deadline = Clock::now() + kCommitTimeout;
-  for (Index commit_index = source.state.commit_index; commit_index < index;) {
-    if (Clock::now() > deadline) {
-      throw node::TransferError(fmt::format("node {} is at index {}, behind the cluster at index {}",
-                                            source.name, commit_index, index));
+  void operator()(uint64_t received_bytes) {
+    if (received_bytes - std::exchange(received_bytes_, received_bytes) >= storage::kPageBytes)
+      last_data_at_ = Clock::now();
+    if (Clock::now() - last_data_at_ > kStallTimeout) {
+      throw StorageError(
+          fmt::format("node {} has sent no data for {} minutes; its checkpoint does not advance",
+                      source_.name, kStallTimeout.count()));
     }
-    std::this_thread::sleep_for(kLogPollInterval);
-    commit_index =
-        retry_transfer(source.name, [&] { return client.call_source(protocol::Describe{}); }).commit_index;
+    progress_.report_progress("{}: received {} MiB; the database file has {} MiB", source_.name,
+                              received_bytes / kMiB, source_.state.database_bytes / kMiB);
   }
-}
+
+ private:
+  Source source_;
+  ProgressReporter progress_;
+  uint64_t received_bytes_ = 0;
+  TimePoint last_data_at_ = Clock::now();
+};
 
 }  // namespace
 
 NodeCopy::NodeCopy(ClusterClient& cluster, const Source& source, const std::filesystem::path& directory,
                    Index min_index, size_t max_bytes_per_second)
-    : node_name_(source.name),
-      client_(cluster.make_snapshot_client(
-          source.name,
-          {.max_bytes_per_second = max_bytes_per_second,
-           .on_progress = [source, progress = ProgressReporter()](uint64_t received_bytes) mutable {
-             progress.report_progress("{}: received {} MiB; the database file has {} MiB", source.name,
-                                      received_bytes / kMiB, source.state.database_bytes / kMiB);
-           }})) {
-  wait_for_commit(client_, source, min_index);
-  retry_transfer(node_name_, [&] { return client_.open_session(/*discards_session=*/true); });
-  retry_transfer(node_name_, [&] {
-    node::SnapshotReceiver(client_, get_posix_file_system(), directory, min_index).receive_snapshot();
+    : source_(source),
+      client_(cluster.make_snapshot_client(source.name, {.max_bytes_per_second = max_bytes_per_second})) {
+  wait_for_commit(min_index);
+  node::SnapshotClient snapshot_client = cluster.make_snapshot_client(
+      source.name, {.max_bytes_per_second = max_bytes_per_second, .on_progress = TransferMonitor(source)});
+  retry_transfer(source_.name, [&] { return snapshot_client.open_session(/*discards_session=*/true); });
+  retry_transfer(source_.name, [&] {
+    describe_source();
+    node::SnapshotReceiver(snapshot_client, get_posix_file_system(), directory, min_index).receive_snapshot();
+    describe_source();
   });
-  client_.close_session();
+  snapshot_client.close_session();
   replica_.emplace(directory);
 }
 
 void NodeCopy::roll_forward(Index index) {
   while (replica_->get_position().index < index) {
-    for (Batch& batch : read_log(client_, node_name_, replica_->get_position().index + 1)) {
+    for (Batch& batch : read_log(replica_->get_position().index + 1)) {
       if (batch.first_index <= index) replica_->replay_batch(std::move(batch));
     }
   }
   replica_->write_checkpoint();
+}
+
+void NodeCopy::check_cluster_id(consensus::ClusterId id) const {
+  if (id == source_.state.cluster_id || consensus::can_become(source_.state.cluster_id, id)) return;
+  throw StorageError(fmt::format(
+      "the data of node {} was replaced during the copy: its cluster ID is {:016x}, but was {:016x}",
+      source_.name, id, source_.state.cluster_id));
+}
+
+protocol::SourceState NodeCopy::describe_source() {
+  const protocol::SourceState state = client_.call_source(protocol::Describe{});
+  check_cluster_id(state.cluster_id);
+  return state;
+}
+
+// A node that is cut off fails here, long before kStallTimeout.
+void NodeCopy::wait_for_commit(Index index) {
+  const TimePoint deadline = Clock::now() + kCommitTimeout;
+  for (Index commit_index = source_.state.commit_index; commit_index < index;) {
+    if (Clock::now() > deadline) {
+      throw node::TransferError(fmt::format("node {} is at index {}, behind the cluster at index {}",
+                                            source_.name, commit_index, index));
+    }
+    std::this_thread::sleep_for(kLogPollInterval);
+    commit_index = retry_transfer(source_.name, [&] { return describe_source(); }).commit_index;
+  }
+}
+
+std::vector<Batch> NodeCopy::read_log(Index first_index) {
+  const TimePoint deadline = Clock::now() + kCommitTimeout;
+  while (true) {
+    auto [state, batches] =
+        retry_transfer(source_.name, [&] { return client_.call_source(protocol::ReadLog{first_index}); });
+    check_cluster_id(state.cluster_id);
+    if (!batches.empty()) return std::move(batches);
+    if (first_index <= state.log_start_index) {
+      throw node::TransferError(
+          fmt::format("the log of node {} no longer has index {}; raise log_retention or --max-rate",
+                      source_.name, first_index));
+    }
+    if (Clock::now() > deadline) {
+      throw node::TransferError(
+          fmt::format("node {} has no committed batch at index {}", source_.name, first_index));
+    }
+    std::this_thread::sleep_for(kLogPollInterval);
+  }
 }
 
 Index get_highest_commit_index(const std::vector<Source>& sources) {

@@ -6,7 +6,8 @@
 namespace quorate::backup {
 
 // A local copy of a running node's state: a snapshot, which is then rolled forward with the node's log.
-// Methods block, and throw TransferError, ReplayError or StorageError. Not thread-safe.
+// Methods block, with a timeout on each wait for the node, and throw TransferError, ReplayError or
+// StorageError. Not thread-safe.
 class NodeCopy {
  public:
   // Transfers the snapshot into `directory`. It is no older than `min_index`.
@@ -18,8 +19,15 @@ class NodeCopy {
   void roll_forward(Index index);
 
  private:
-  const std::string node_name_;
-  node::SnapshotClient client_;
+  // Throws StorageError unless `id` is that of the cluster in which the copy began.
+  void check_cluster_id(consensus::ClusterId id) const;
+  node::snapshot_protocol::SourceState describe_source();
+  void wait_for_commit(Index index);
+  // Returns at least one batch.
+  std::vector<Batch> read_log(Index first_index);
+
+  const Source source_;
+  node::SnapshotClient client_;  // For the requests that need no session.
   std::optional<OfflineReplica> replica_;
 };
 

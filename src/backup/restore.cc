@@ -50,13 +50,13 @@ void check_targets(const Manifest& manifest, const RestoreOptions& options) {
 // Replays the archive's segments, and returns whether it has reached a target.
 bool replay_segments(const Manifest& manifest, const RestoreOptions& options, OfflineReplica& replica) {
   const Index last_index = options.until_index.value_or(Index{std::numeric_limits<uint64_t>::max()});
-  const auto segments = list_segments(options.archive_directory);
+  const std::vector<Index> segments = list_segments(options.archive_directory);
   if (segments.empty())
     throw ConfigError(fmt::format("{} holds no archive segment", options.archive_directory.string()));
-  auto entry = segments.upper_bound(manifest.position.index + 1);
+  auto entry = std::ranges::upper_bound(segments, manifest.position.index + 1);
   if (entry != segments.begin()) --entry;
   for (; entry != segments.end() && replica.get_position().index < last_index; ++entry) {
-    ArchiveSegment segment = read_segment(entry->second, manifest.cluster_id);
+    ArchiveSegment segment = read_segment(options.archive_directory, *entry, manifest.cluster_id);
     const Index next_index = replica.get_position().index + 1;
     if (segment.batches.back().last_index < next_index) continue;
     if (segment.batches.front().first_index > next_index) {

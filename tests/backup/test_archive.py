@@ -3,10 +3,12 @@
 import datetime
 import os
 import shutil
+import subprocess
 from types import SimpleNamespace
 
 import pytest
 
+from support.cluster import BINARY
 from support.deployment import Deployment
 from support.sql import receive_outcomes, send_commands
 from support.waiting import wait_until
@@ -117,6 +119,21 @@ def test_restored_cluster_does_not_continue_the_archive(deploy, history):
     deployment = deploy()
     deployment.start_from_backup(history.backup)
     assert "another cluster" in get_archiver_error(deployment, history.archive)
+
+
+def test_archiver_exits_if_its_cluster_is_replaced(deploy, tmp_path):
+    deployment = deploy()
+    deployment.start_nodes()
+    [node] = deployment.nodes
+    command = [BINARY, "archive", "--config", deployment.config_file, "--output", tmp_path / "archive"]
+    process = deployment.enter_context(subprocess.Popen(command, stderr=subprocess.PIPE, text=True))
+    deployment.callback(process.kill)
+    assert any("archiving from" in line for line in process.stderr)
+    deployment.kill_node(node)
+    shutil.rmtree(node.data_directory)
+    deployment.start_nodes()
+    assert "start a new archive" in process.communicate(timeout=60)[1]
+    assert process.returncode == 1
 
 
 def test_archiver_follows_the_cluster_through_failures(deploy, tmp_path):
