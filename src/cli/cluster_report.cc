@@ -46,6 +46,7 @@ ClusterReport make_report(const ClusterConfig& config, const ClusterView& view) 
     if (status == nullptr) continue;
     node.role = status->role;
     node.can_serve = view.can_serve(node.name);
+    node.wait_reason = status->wait_reason;
     node.version = status->version;
     node.lag_count = report.commit_index - status->applied_index;
     node.pending_job_count = status->pending_job_count;
@@ -65,6 +66,7 @@ json::object convert_to_json(const ClusterReport& report) {
                      {"voter", node.is_voter},
                      {"role", node.role},
                      {"can_serve", node.can_serve},
+                     {"wait_reason", convert_optional(node.wait_reason)},
                      {"version", convert_optional(node.version)},
                      {"lag_count", convert_optional(node.lag_count)},
                      {"round_trip_ms", convert_optional(node.round_trip_ms)},

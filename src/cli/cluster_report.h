@@ -14,6 +14,7 @@ struct NodeReport {
   bool is_voter = false;
   std::string role;
   bool can_serve = false;
+  std::optional<std::string> wait_reason;
   std::optional<std::string> version;
   std::optional<uint64_t> lag_count;    // Committed log entries that the node has not applied.
   std::optional<double> round_trip_ms;  // From the master.

@@ -54,7 +54,11 @@ std::string format_table(const ClusterReport& report) {
                         format_cell(node.round_trip_ms), format_cell(node.pending_job_count),
                         format_cell(node.version));
   }
-  return table + "\n" + format_summary(report);
+  table += "\n" + format_summary(report);
+  for (const NodeReport& node : report.nodes) {
+    if (node.wait_reason) table += fmt::format("\n{} cannot recover yet: {}", node.name, *node.wait_reason);
+  }
+  return table;
 }
 
 bool can_all_members_serve(const ClusterReport& report) {

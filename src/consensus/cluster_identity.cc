@@ -7,15 +7,17 @@ namespace quorate::consensus {
 bool ClusterIdentity::admit_message(NodeId from, const Message& message) {
   ClusterId& own_id = context_.durable.cluster_id;
   const ClusterId id = message.cluster_id;
-  if (id == own_id || can_become(id, own_id)) {
-    other_ids_.erase(from);
+  std::map<NodeId, ClusterId>& other_ids = context_.other_cluster_ids;
+  if (id == own_id) {
+    other_ids.erase(from);
     return true;
   }
-  const bool is_first_refusal = std::exchange(other_ids_[from], id) != id;
+  const bool is_first_refusal = std::exchange(other_ids[from], id) != id;
+  if (can_become(id, own_id)) return true;
   // One peer may have been started on the wrong directory. A set that intersects every quorum is the cluster.
   const bool is_prevailing = context_.get_quorum().is_blocked([&](NodeId voter) {
-    const auto entry = other_ids_.find(voter);
-    return entry != other_ids_.end() && entry->second == id;
+    const auto entry = other_ids.find(voter);
+    return entry != other_ids.end() && entry->second == id;
   });
 
   if (can_become(own_id, id)) {

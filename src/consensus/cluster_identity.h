@@ -1,7 +1,5 @@
 #pragma once
 
-#include <map>
-
 #include "consensus/context.h"
 
 namespace quorate::consensus {
@@ -16,7 +14,6 @@ class ClusterIdentity {
 
  private:
   Context& context_;
-  std::map<NodeId, ClusterId> other_ids_;  // Of the peers whose last message was refused.
 };
 
 }  // namespace quorate::consensus

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <random>
 #include <vector>
@@ -52,7 +53,8 @@ struct Context {
   bool is_healthy = true;
   bool is_log_hung = false;
   bool is_shutting_down = false;
-  std::optional<Index> missing_index;  // An index that no peer's log could supply.
+  std::optional<Index> missing_index;             // An index that no peer's log could supply.
+  std::map<NodeId, ClusterId> other_cluster_ids;  // Of the peers whose last message had another ID.
 
   std::optional<NodeId> master;
   bool has_master_resigned = false;  // In the current term.

@@ -383,6 +383,10 @@ const Membership& Core::get_committed_membership() const {
   return components_->context.log.get_memberships().get_committed().membership;
 }
 
+std::optional<std::string> Core::get_wait_reason() const {
+  return components_->recovery.get_wait_reason();
+}
+
 std::optional<Duration> Core::get_round_trip(NodeId peer) const {
   return components_->peers.get_round_trip(peer);
 }

@@ -77,6 +77,8 @@ class Core {
   ClusterId get_cluster_id() const;
   // Whether this node is a member that has caught up since its start, and needs no snapshot.
   bool can_serve_reads() const;
+  // Why recovery cannot proceed, if that depends on other nodes.
+  std::optional<std::string> get_wait_reason() const;
   const Membership& get_membership() const;  // The latest, committed or not.
   const Membership& get_committed_membership() const;
   std::optional<Duration> get_round_trip(NodeId peer) const;  // nullopt while unreachable.

@@ -71,30 +71,38 @@ void Recovery::run_timers() {
     const auto peer = find_most_recent_peer();
     const LogPosition end = peer ? find_reply(*peer)->log_end : log.get_end();
     if (!target_ || is_more_recent(*target_, end)) target_ = end;
-  } else if (!target_ && now >= report_time_) {
+  } else if (const auto reason = now >= report_time_ ? get_wait_reason() : std::nullopt) {
     report_time_ = now + kWaitReportInterval;
-    report_wait();
+    context_.output.actions.emplace_back(Alarm{"this node cannot recover yet: " + *reason});
   }
   if (target_ && !is_more_recent(*target_, get_position(log.get_shape(), log.get_flushed_index())))
     complete();
 }
 
-void Recovery::report_wait() {
+std::optional<std::string> Recovery::get_wait_reason() const {
+  if (context_.is_recovered || target_) return std::nullopt;
   const Membership& membership = get_memberships().back();
+  if (membership.find_member(context_.self) == nullptr) return "it has not been added to the cluster";
   std::vector<std::string> silent_names;
+  std::vector<std::string> restored_names;
+  std::vector<std::string> empty_names;
   for (const Member& member : membership.members) {
-    if (member.id != context_.self && find_reply(member.id) == nullptr)
-      silent_names.push_back(member.config.name);
+    const bool is_self = member.id == context_.self;
+    if (!is_self && find_reply(member.id) == nullptr) silent_names.push_back(member.config.name);
+    const auto other_id = context_.other_cluster_ids.find(member.id);
+    if (!is_self && other_id == context_.other_cluster_ids.end()) continue;
+    const ClusterId id = is_self ? context_.durable.cluster_id : other_id->second;
+    if (is_provisional(id)) (id == ClusterId() ? empty_names : restored_names).push_back(member.config.name);
   }
-  std::string reason = fmt::format("it waits for {}", fmt::join(silent_names, ", "));
-  if (membership.find_member(context_.self) == nullptr) {
-    reason = "it has not been added to the cluster";
-  } else if (silent_names.empty()) {
-    reason = "too many voters have empty disks, or the cluster files differ";
-  } else if (!context_.durable.is_disk_suspect) {
-    reason += "; if they are lost for good, stop all other voters, then start them again";
+  if (!restored_names.empty() && !empty_names.empty()) {
+    return fmt::format("a backup was restored on {}, but not on {}; run `quorate restore` for every node",
+                       fmt::join(restored_names, ", "), fmt::join(empty_names, ", "));
   }
-  context_.output.actions.emplace_back(Alarm{"this node cannot recover yet: " + reason});
+  if (silent_names.empty()) return "too many voters have empty disks, or the cluster files differ";
+  return fmt::format("it waits for {}{}", fmt::join(silent_names, ", "),
+                     context_.durable.is_disk_suspect
+                         ? ""
+                         : "; if they are lost for good, stop all other voters, then start them again");
 }
 
 void Recovery::complete() {

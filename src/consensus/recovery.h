@@ -27,6 +27,8 @@ class Recovery {
   const std::vector<Membership>& get_memberships() const;
   // Returns the peer with the most recent log, if recovery waits only for that log.
   std::optional<NodeId> get_log_source() const;
+  // Tells an operator why the replies do not suffice. nullopt once they do.
+  std::optional<std::string> get_wait_reason() const;
   // The greatest commit index that the peers reported.
   Index get_peer_commit_index() const { return peer_commit_index_; }
 
@@ -50,7 +52,6 @@ class Recovery {
   bool has_all_lost_power(const Quorum& quorum) const;
   bool has_all_replies(const Quorum& quorum) const;
   bool has_enough_replies();
-  void report_wait();
   void complete();
 
   Context& context_;

@@ -55,6 +55,7 @@ void StatusMonitor::sample(const consensus::Core* core, bool has_master, TimePoi
 
 void StatusMonitor::sample_consensus(const consensus::Core& core) {
   sample_.role = consensus::get_role_name(core.get_role());
+  sample_.wait_reason = core.get_wait_reason();
   sample_.term = core.get_term();
   sample_.commit_index = std::max(sample_.commit_index, core.get_commit_index());
   sample_.master.reset();

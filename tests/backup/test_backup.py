@@ -193,6 +193,29 @@ def test_node_restored_from_another_backup_is_refused(deploy, sample_backup, tmp
     assert "belongs to another cluster" in deployment.nodes[2].read_log()
 
 
+def test_voters_that_were_not_restored_are_named(deploy, sample_backup):
+    deployment = deploy(*NODE_NAMES)
+    deployment.restore_node(deployment.nodes[0], sample_backup)
+    for node in deployment.nodes:
+        deployment.start_node(node)
+    reason = "a backup was restored on a1, but not on b1, c1; run `quorate restore` for every node"
+    wait_until(lambda: deployment.nodes[0].get_status().get("wait_reason") == reason, "a1 gives the reason")
+    wait_until(lambda: f"a1 cannot recover yet: {reason}" in deployment.run_command(
+        "status", expected_exit_code=1), "`quorate status` shows the reason")
+
+    for node in deployment.nodes[1:]:
+        wait_until(lambda: "a backup was restored on a1" in (node.get_status().get("wait_reason") or ""),
+                   f"{node.name} gives the reason")
+    for node in deployment.nodes[1:]:
+        deployment.kill_node(node)
+        shutil.rmtree(node.data_directory)
+    for node in deployment.nodes[1:]:
+        deployment.restore_node(node, sample_backup)
+        deployment.start_node(node)
+    wait_until(lambda: all(node.is_healthy() for node in deployment.nodes), "the cluster has formed")
+    assert [node.get_status()["wait_reason"] for node in deployment.nodes] == [None] * 3
+
+
 def test_survivor_of_a_lost_majority_is_backed_up(deploy, tmp_path):
     deployment = deploy(*NODE_NAMES)
     deployment.start_nodes()
@@ -227,6 +250,23 @@ def test_backup_survives_a_restart_of_its_source(deploy, tmp_path):
     assert process.returncode == 0
     query = "SELECT bytes FROM blobs"
     assert deploy().start_from_backup(tmp_path / "backup").query(query) == node.query(query)
+
+
+@pytest.mark.parametrize("command, output_option", [("backup", "--output"), ("verify", "--scratch-dir")])
+def test_copy_fails_if_its_cluster_is_replaced(deploy, tmp_path, command, output_option):
+    deployment = deploy()
+    deployment.start_nodes()
+    [node] = deployment.nodes
+    node.query("CREATE TABLE blobs (bytes BLOB); INSERT INTO blobs VALUES (randomblob(12000000))")
+    arguments = [BINARY, command, "--config", deployment.config_file, output_option, tmp_path / "output",
+                 "--max-rate", "1MiB"]
+    with subprocess.Popen(arguments, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as process:
+        assert any("received" in line for line in process.stdout)
+        deployment.kill_node(node)
+        shutil.rmtree(node.data_directory)
+        deployment.start_nodes()
+        assert "the data of node a1 was replaced" in process.communicate(timeout=120)[0]
+    assert process.returncode == 1
 
 
 @pytest.mark.parametrize("command", ["backup", "restore", "archive", "import", "export", "verify"])

@@ -1,8 +1,6 @@
 """The procedures of docs/operations.md that restart nodes. Load checks every answer when its block ends."""
 
-import json
 import os
-import re
 import secrets
 import time
 from pathlib import Path
@@ -18,22 +16,6 @@ from support.waiting import wait_until
 class OperatedDeployment(Deployment):
     wait_for_master = Cluster.wait_for_master
     check_no_divergence = Cluster.check_no_divergence
-
-    def set_keys(self, **values):
-        """Sets top-level keys of the cluster file to strings. None deletes a key."""
-        text = self.config_file.read_text()
-        for key, value in values.items():
-            text = re.sub(rf"(?m)^{key} = .*\n", "", text)
-            text = text if value is None else f'{key} = "{value}"\n{text}'
-        self.config_file.write_text(text)
-
-    def restart_nodes_in_turn(self, load):
-        master_name = json.loads(self.run_command("status", "--json"))["master"]
-        for node in sorted(self.nodes, key=lambda node: node.name == master_name):
-            self.stop_node(node)
-            self.start_node(node)
-            self.run_command("status", "--wait-seconds", 60)
-            load.wait_for_progress()
 
 
 @pytest.fixture
@@ -51,7 +33,7 @@ def test_peer_secret_is_rotated_without_a_failed_handshake(deployment, tmp_path)
         for own_secret, accepted_secret in [
                 ("cluster.secret", "next.secret"), ("next.secret", "cluster.secret"), ("next.secret", None)]:
             deployment.set_keys(secret_file=own_secret, accepted_secret_file=accepted_secret)
-            deployment.restart_nodes_in_turn(load)
+            deployment.restart_nodes_in_turn(load.wait_for_progress)
     assert not any("TLS handshake failed" in node.read_log() for node in deployment.nodes)
 
     node = deployment.nodes[0]
@@ -74,7 +56,7 @@ def test_certificate_is_rotated_under_load(deployment, tmp_path):
         deployment.run_command("issue-certificate", "--authority", authority, "--host", "localhost",
                                "--output", tmp_path / "renewed")
         deployment.set_keys(tls_certificate_file="renewed/server.crt", tls_key_file="renewed/server.key")
-        deployment.restart_nodes_in_turn(load)
+        deployment.restart_nodes_in_turn(load.wait_for_progress)
     for node in deployment.nodes:
         node.connect(host="localhost", hostaddr="127.0.0.1", **verification).close()
         expiry_time = node.get_metric("quorate_certificate_expiry_timestamp_seconds")

@@ -1,10 +1,12 @@
 """A cluster as an operator deploys it: a cluster file, and `quorate serve` for each node."""
 
 import contextlib
+import json
 import os
+import re
 import subprocess
 from pathlib import Path
-from typing import Iterator, Sequence
+from typing import Callable, Iterator, Optional, Sequence
 
 from support.administration import reserve_port
 from support.cluster import BINARY, Node
@@ -44,6 +46,14 @@ class Deployment(contextlib.ExitStack):
                                    directory / name, directory / f"{name}.log"))
         self.config_file.write_text(text)
 
+    def set_keys(self, **values: Optional[object]) -> None:
+        """Sets top-level keys of the cluster file to strings. None deletes a key."""
+        text = self.config_file.read_text()
+        for key, value in values.items():
+            text = re.sub(rf"(?m)^{key} = .*\n", "", text)
+            text = text if value is None else f'{key} = "{value}"\n{text}'
+        self.config_file.write_text(text)
+
     def run_command(self, *arguments: object, expected_exit_code: int = 0) -> str:
         """Runs a subcommand with this cluster file."""
         return run_quorate(*arguments, "--config", self.config_file, expected_exit_code=expected_exit_code)
@@ -69,18 +79,21 @@ class Deployment(contextlib.ExitStack):
         return process
 
     @contextlib.contextmanager
-    def run_archiver(self, directory: Path) -> Iterator[None]:
+    def run_archiver(self, directory: Path) -> Iterator["subprocess.Popen[str]"]:
         """Archives the log during the block, and up to its end."""
         command = [str(BINARY), "archive", "--config", str(self.config_file), "--output", str(directory)]
         with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
             try:
                 assert process.stderr is not None
                 assert any("archiving from" in line for line in process.stderr)
-                yield
+                yield process
             finally:
                 process.terminate()
                 print(process.communicate(timeout=60)[1])
         assert process.returncode == 0
+
+    def get_process_id(self, node: Node) -> int:
+        return self._processes[node.name].pid
 
     def stop_node(self, node: Node) -> None:
         self._processes[node.name].terminate()
@@ -90,9 +103,18 @@ class Deployment(contextlib.ExitStack):
         self._processes[node.name].kill()
         self._processes[node.name].wait()
 
-    def start_nodes(self) -> None:
+    def restart_nodes_in_turn(self, on_restarted: Callable[[], None] = lambda: None) -> None:
+        """The procedure of docs/operations.md."""
+        master_name = json.loads(self.run_command("status", "--json"))["master"]
+        for node in sorted(self.nodes, key=lambda node: node.name == master_name):
+            self.stop_node(node)
+            self.start_node(node)
+            self.run_command("status", "--wait-seconds", 60)
+            on_restarted()
+
+    def start_nodes(self, binary: Path = BINARY) -> None:
         """Returns once every node can serve."""
-        processes = [self.start_node(node) for node in self.nodes]
+        processes = [self.start_node(node, binary) for node in self.nodes]
 
         def are_all_healthy() -> bool:
             for node, process in zip(self.nodes, processes):

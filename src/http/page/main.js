@@ -22,10 +22,13 @@ let samples = [];
 
 // Returns the badge's text, its class and an explanation.
 function describeState(cluster) {
-  if (cluster.master === null) return ["No master", "bad", "Writes wait until a quorum elects one."];
+  const waitingNode = cluster.nodes.find(node => node.wait_reason !== null);
+  const waitSentence = waitingNode && `${waitingNode.name} cannot recover yet: ${waitingNode.wait_reason}.`;
+  if (cluster.master === null) return ["No master", "bad", waitSentence ?? "Writes wait until a quorum elects one."];
   const absentNames = cluster.nodes.filter(node => node.member && !node.can_serve).map(node => node.name);
   const sentences = [];
   if (absentNames.length > 0) sentences.push(`Not serving: ${absentNames.join(", ")}.`);
+  if (waitSentence) sentences.push(waitSentence);
   if (!cluster.can_lose_any_site) sentences.push(`Writes would stop without site ${cluster.critical_sites.join(" or ")}.`);
   return absentNames.length > 0 ? ["Degraded", "warning", sentences.join(" ")] : ["Healthy", "good", sentences.join(" ")];
 }
