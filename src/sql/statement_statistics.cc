@@ -144,6 +144,12 @@ class alignas(64) Shard {
     for (const auto& [key, counters] : entries_) totals[key].add_counters(counters);
   }
 
+  void clear() {
+    const std::lock_guard lock(mutex_);
+    aliases_.clear();
+    entries_.clear();
+  }
+
  private:
   // Also makes room for its aliases.
   Counters& find_or_add_entry(ExecutionKind kind, const Texts& texts) {
@@ -217,6 +223,10 @@ std::vector<StatementStatistics> collect_statement_statistics() {
                           counters.total_time, counters.max_time});
   }
   return statistics;
+}
+
+void reset_statement_statistics() {
+  for (Shard& shard : get_shards()) shard.clear();
 }
 
 }  // namespace quorate::sql

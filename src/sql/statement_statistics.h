@@ -43,6 +43,9 @@ void count_statement_conflict();
 // Returns one element for each kind and text. Those with the least total time may have been evicted.
 std::vector<StatementStatistics> collect_statement_statistics();
 
+// Forgets all of them.
+void reset_statement_statistics();
+
 struct TransactionContext;
 
 // Registers the table-valued view quorate_statements.

@@ -21,14 +21,19 @@ void time_command(const std::vector<std::string>& texts, Duration duration = {})
   std::this_thread::sleep_for(duration);
 }
 
-// The statistics are global, so each test uses a name of its own.
+// The statistics are global, and the entries of earlier tests could cause an eviction.
+class StatementStatisticsTest : public testing::Test {
+ protected:
+  void SetUp() override { reset_statement_statistics(); }
+};
+
 std::vector<StatementStatistics> find_statistics(std::string_view name) {
   std::vector<StatementStatistics> statistics = collect_statement_statistics();
   std::erase_if(statistics, [&](const auto& row) { return row.text.find(name) == std::string::npos; });
   return statistics;
 }
 
-TEST(StatementStatisticsTest, GroupsStatementsThatDifferInLiteralsAcrossThreads) {
+TEST_F(StatementStatisticsTest, GroupsStatementsThatDifferInLiteralsAcrossThreads) {
   time_command({"INSERT INTO grouped VALUES (1, 'a', x'00', $1) -- note"});
   count_statement_conflict();
   count_statement_conflict();
@@ -43,7 +48,7 @@ TEST(StatementStatisticsTest, GroupsStatementsThatDifferInLiteralsAcrossThreads)
   EXPECT_EQ(statistics[0].conflict_count, 1);
 }
 
-TEST(StatementStatisticsTest, NeverKeepsPartOfALiteralOrComment) {
+TEST_F(StatementStatisticsTest, NeverKeepsPartOfALiteralOrComment) {
   constexpr std::pair<const char*, const char*> kQuotes[] = {
       {"'", "'"}, {"E'\\'", "'"}, {"$tag$", "$tag$"}, {"/* /* */", "*/"}, {"--", "\n"}};
   std::mt19937 random(1);
@@ -60,7 +65,7 @@ TEST(StatementStatisticsTest, NeverKeepsPartOfALiteralOrComment) {
   }
 }
 
-TEST(StatementStatisticsTest, KeepsStatementsApartThatDifferOutsideLiterals) {
+TEST_F(StatementStatisticsTest, KeepsStatementsApartThatDifferOutsideLiterals) {
   for (const char* prefix :
        {"", "/* it's */", "-- it's\n", "\"it's\"", "[it's]", "$$it's$$,", "E'it\\'s', 1,"}) {
     for (const char* name : {"t1", "t2", "$1", "$2"})
@@ -69,13 +74,13 @@ TEST(StatementStatisticsTest, KeepsStatementsApartThatDifferOutsideLiterals) {
   EXPECT_EQ(find_statistics("apart").size(), 5 * 4);  // The first three prefixes leave the same text.
 }
 
-TEST(StatementStatisticsTest, MarksTruncatedText) {
+TEST_F(StatementStatisticsTest, MarksTruncatedText) {
   time_command({"INSERT INTO truncated VALUES ('" + std::string(100'000, 'x') + "')"});
   EXPECT_THAT(find_statistics("truncated"),
               ElementsAre(Field(&StatementStatistics::text, EndsWith("VALUES (..."))));
 }
 
-TEST(StatementStatisticsTest, EvictionKeepsTheExpensiveStatement) {
+TEST_F(StatementStatisticsTest, EvictionKeepsTheExpensiveStatement) {
   time_command({"DELETE FROM expensive"}, std::chrono::milliseconds(100));
   for (int number = 0; number < 10'000; ++number) time_command({fmt::format("DELETE FROM cheap_{}", number)});
   EXPECT_EQ(find_statistics("expensive").size(), 1);
