@@ -18,13 +18,22 @@ constexpr size_t kDirectIoAlignment = 4096;
 
 enum class Caching { kBuffered, kDirect };
 
+struct FileWrite {
+  uint64_t offset = 0;
+  std::span<const char> data;
+};
+
 class File {
  public:
+  static constexpr size_t kMaxBatchWriteCount = 32;
+
   virtual ~File() = default;
 
   // Returns the byte count read, which is short only at the end of the file.
   virtual size_t read_at(uint64_t offset, std::span<char> buffer) = 0;
   virtual void write_at(uint64_t offset, std::span<const char> data) = 0;
+  // Performs up to kMaxBatchWriteCount disjoint writes in any order, and waits for all of them.
+  virtual void write_batch(std::span<const FileWrite> writes) = 0;
   // Makes earlier writes and the size durable. After one failure, every later flush fails.
   virtual void flush() = 0;
   virtual void resize(uint64_t size) = 0;

@@ -1,12 +1,15 @@
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <libaio.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <mutex>
 #include <system_error>
 
+#include "base/check.h"
 #include "base/error.h"
 #include "base/file.h"
 
@@ -19,6 +22,46 @@ using std::filesystem::path;
                                       std::error_code error = {errno, std::generic_category()}) {
   throw StorageError(fmt::format("cannot {} {}: {}", action, target.string(), error.message()));
 }
+
+class AioContext {
+ public:
+  explicit AioContext(const path& target) {
+    if (const int result = io_setup(File::kMaxBatchWriteCount, &context_); result < 0) {
+      throw_storage_error("set up asynchronous I/O (see fs.aio-max-nr) for", target,
+                          {-result, std::generic_category()});
+    }
+  }
+  AioContext(const AioContext&) = delete;
+  ~AioContext() { io_destroy(context_); }
+
+  // Submits `writes` with one system call, and waits for them. Returns how many bytes of each were written.
+  std::array<size_t, File::kMaxBatchWriteCount> try_writes(int descriptor,
+                                                           std::span<const FileWrite> writes) {
+    std::array<iocb, File::kMaxBatchWriteCount> requests{};
+    std::array<iocb*, File::kMaxBatchWriteCount> pointers{};
+    for (size_t index = 0; index < writes.size(); ++index) {
+      const auto& [offset, data] = writes[index];
+      pointers.at(index) = &requests.at(index);
+      io_prep_pwrite(pointers[index], descriptor, const_cast<char*>(data.data()), data.size(),
+                     static_cast<off_t>(offset));
+    }
+    std::array<size_t, File::kMaxBatchWriteCount> byte_counts{};
+    std::array<io_event, File::kMaxBatchWriteCount> events{};
+    for (int running_count = io_submit(context_, std::ssize(writes), pointers.data()); running_count > 0;) {
+      const int event_count = io_getevents(context_, running_count, running_count, events.data(), nullptr);
+      if (event_count == -EINTR) continue;
+      QUORATE_CHECK(event_count >= 0);
+      for (const io_event& event : std::span(events).first(event_count)) {
+        byte_counts[event.obj - requests.data()] = std::max<int64_t>(static_cast<int64_t>(event.res), 0);
+      }
+      running_count -= event_count;
+    }
+    return byte_counts;
+  }
+
+ private:
+  io_context_t context_ = nullptr;
+};
 
 class PosixFile final : public File {
  public:
@@ -54,6 +97,15 @@ class PosixFile final : public File {
       if (byte_count < 0) throw_storage_error("write", path_);
       offset += byte_count;
       data = data.subspan(byte_count);
+    }
+  }
+
+  // write_at completes a short write, and reports the cause of a failed one.
+  void write_batch(std::span<const FileWrite> writes) override {
+    thread_local AioContext context(path_);
+    const auto byte_counts = context.try_writes(descriptor_, writes);
+    for (size_t index = 0; index < writes.size(); ++index) {
+      write_at(writes[index].offset + byte_counts[index], writes[index].data.subspan(byte_counts[index]));
     }
   }
 

@@ -190,6 +190,10 @@ class SimulatedFileSystem::OpenFile final : public File {
     throw_storage_error(path_, "injected I/O error");
   }
 
+  void write_batch(std::span<const FileWrite> writes) override {
+    for (const FileWrite& write : writes) write_at(write.offset, write.data);
+  }
+
   void flush() override {
     const std::lock_guard lock(state_.mutex);
     require_same_boot();

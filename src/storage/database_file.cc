@@ -124,7 +124,7 @@ void DatabaseFile::write_database_pages(const PaceFunction& pace,
 void DatabaseFile::copy_journal(PageWriter& writer) {
   std::vector<AlignedPage> pages;
   for (PageNumber position = 1; position <= journal_page_count_;) {
-    pages.resize(std::min<size_t>(PageWriter::kMaxPagesPerWrite, journal_page_count_ + 1 - position));
+    pages.resize(std::min<size_t>(PageWriter::kMaxBatchPageCount, journal_page_count_ + 1 - position));
     read_exactly(*journal_, directory_, kJournalFileName, position, get_bytes(pages));
     for (const AlignedPage& page : pages) {
       const std::optional<PageTrailer> trailer = verify_page(page.bytes);

@@ -1,70 +1,47 @@
 #include "storage/page_writer.h"
 
-#include <boost/asio/post.hpp>
-#include <boost/asio/thread_pool.hpp>
-
 #include "base/types.h"
 #include "storage/page_format.h"
 
 namespace quorate::storage {
 namespace {
 
-constexpr size_t kThreadCount = 8;
-constexpr size_t kMaxQueuedWriteCount = 4 * kThreadCount;
-constexpr size_t kMaxInFlightBytes = 512 * kKiB;
 constexpr size_t kMaxUnflushedBytes = 4 * kMiB;
-
-boost::asio::thread_pool& get_write_threads() {
-  static boost::asio::thread_pool threads(kThreadCount);
-  return threads;
-}
 
 }  // namespace
 
-PageWriter::~PageWriter() {
-  for (const Write& write : writes_) write.result.wait();
-}
-
 PageSpan PageWriter::add_page(PageNumber number) {
-  if (number != run_begin_ + run_.size() || run_.size() == kMaxPagesPerWrite) {
-    submit_run();
-    run_begin_ = number;
+  const uint64_t offset = get_page_offset(number);
+  const auto is_adjacent = [&] {
+    return !writes_.empty() && writes_.back().offset + writes_.back().data.size() == offset;
+  };
+  if (buffered_bytes_ == buffer_.size() || (writes_.size() == File::kMaxBatchWriteCount && !is_adjacent()))
+    write_batch();
+  const PageSpan page(buffer_.data() + buffered_bytes_, kPageBytes);
+  buffered_bytes_ += kPageBytes;
+  if (is_adjacent()) {
+    std::span<const char>& data = writes_.back().data;
+    data = {data.data(), data.size() + kPageBytes};
+  } else {
+    writes_.push_back({offset, page});
   }
-  return run_.emplace_back().bytes;
+  return page;
 }
 
 void PageWriter::finish() {
-  submit_run();
+  if (!writes_.empty()) write_batch();
   if (unflushed_bytes_ > 0) flush_file();
 }
 
-void PageWriter::submit_run() {
-  if (run_.empty()) return;
-  const size_t byte_count = run_.size() * kPageBytes;
-  pace_(byte_count);
-  while (writes_.size() >= kMaxQueuedWriteCount || in_flight_bytes_ + byte_count > kMaxInFlightBytes) {
-    wait_for_oldest_write();
-  }
-  std::packaged_task<void()> task([this, offset = get_page_offset(run_begin_), pages = run_]() mutable {
-    file_.write_at(offset, get_bytes(pages));
-  });
-  writes_.push_back({byte_count, task.get_future()});
-  boost::asio::post(get_write_threads(), [task = std::move(task)]() mutable { task(); });
-  run_.clear();
-  in_flight_bytes_ += byte_count;
-  unflushed_bytes_ += byte_count;
+void PageWriter::write_batch() {
+  pace_(buffered_bytes_);
+  file_.write_batch(writes_);
+  writes_.clear();
+  unflushed_bytes_ += std::exchange(buffered_bytes_, 0);
   if (unflushed_bytes_ >= kMaxUnflushedBytes) flush_file();
 }
 
-void PageWriter::wait_for_oldest_write() {
-  Write write = std::move(writes_.front());
-  writes_.pop_front();
-  in_flight_bytes_ -= write.byte_count;
-  write.result.get();
-}
-
 void PageWriter::flush_file() {
-  while (!writes_.empty()) wait_for_oldest_write();
   file_.flush();
   unflushed_bytes_ = 0;
 }
