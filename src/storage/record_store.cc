@@ -12,6 +12,7 @@
 #include "base/codec.h"
 #include "base/error.h"
 #include "base/file.h"
+#include "storage/key_filter.h"
 #include "storage/record_store_filter.h"
 #include "storage/record_store_options.h"
 
@@ -34,6 +35,8 @@ void check_store_status(const rocksdb::Status& status, const std::filesystem::pa
 constexpr std::string_view kStateKey = "\x01";
 constexpr std::string_view kMinRecordKey = "\x02";
 
+constexpr size_t kMemoryBytesPerKeyFilterByte = 8;
+
 struct StoreState {
   uint32_t version;
   Index applied_index;
@@ -43,9 +46,11 @@ struct StoreState {
 
 class RecordStore::Database {
  public:
-  Database(const std::filesystem::path& directory, size_t memory_bytes) : directory_(directory) {
+  Database(const std::filesystem::path& directory, size_t memory_bytes)
+      : directory_(directory), permanent_keys_(memory_bytes / kMemoryBytesPerKeyFilterByte) {
     get_posix_file_system().create_directory(directory);
-    RecordStoreOptions options = make_record_store_options(memory_bytes);
+    RecordStoreOptions options =
+        make_record_store_options(memory_bytes - memory_bytes / kMemoryBytesPerKeyFilterByte);
     options.permanent.compaction_filter_factory = filter_factory_;
     std::vector<rocksdb::ColumnFamilyHandle*> families;
     rocksdb::DB* database = nullptr;
@@ -67,7 +72,21 @@ class RecordStore::Database {
   Index get_applied_index() const { return applied_index_; }
 
   std::optional<std::string> read_record(const rocksdb::Snapshot* snapshot, std::string_view key) const {
+    if (key.starts_with(kPermanentRecordKind) && !permanent_keys_.may_contain_key(key)) return std::nullopt;
     return read_value(snapshot, get_family(key), key);
+  }
+
+  void start_key_filter() {
+    uint64_t key_count = 0;
+    rocksdb_->GetIntProperty(permanent_.get(), rocksdb::DB::Properties::kEstimateNumKeys, &key_count);
+    permanent_keys_.start_build(key_count, [this](absl::FunctionRef<bool(std::string_view)> visit_key) {
+      rocksdb::ReadOptions options;
+      options.fill_cache = false;
+      const std::unique_ptr<rocksdb::Iterator> iterator(rocksdb_->NewIterator(options, permanent_.get()));
+      for (iterator->SeekToFirst(); iterator->Valid() && visit_key(iterator->key().ToStringView());)
+        iterator->Next();
+      check_status(iterator->status());
+    });
   }
 
   std::vector<Record> scan_records(const rocksdb::Snapshot* snapshot, std::string_view begin,
@@ -94,8 +113,10 @@ class RecordStore::Database {
       reserved_bytes += 8 + write.key.size() + (write.value ? write.value->size() : 0);
     }
     rocksdb::WriteBatch batch(reserved_bytes);
+    std::vector<std::string_view> permanent_keys;
     for (const RecordWrite& write : writes) {
       rocksdb::ColumnFamilyHandle* const family = &get_family(write.key);
+      if (family == permanent_.get()) permanent_keys.push_back(write.key);
       check_status(write.value ? batch.Put(family, write.key, *write.value)
                                : batch.Delete(family, write.key));
     }
@@ -105,6 +126,7 @@ class RecordStore::Database {
 
     rocksdb::WriteOptions options;
     options.disableWAL = true;
+    const std::unique_lock lock = permanent_keys_.add_keys(permanent_keys);
     check_status(rocksdb_->Write(options, &batch));
     applied_index_ = index;
   }
@@ -197,6 +219,7 @@ class RecordStore::Database {
   std::unique_ptr<rocksdb::ColumnFamilyHandle> transient_;
   std::unique_ptr<rocksdb::ColumnFamilyHandle> permanent_;
   std::atomic<Index> applied_index_;
+  KeyFilter permanent_keys_;  // Its thread reads the members above.
 };
 
 class RecordStore::Snapshot final : public RecordReader {
@@ -231,6 +254,10 @@ std::optional<std::string> RecordStore::read_record(std::string_view key) const 
 std::vector<Record> RecordStore::scan_records(std::string_view begin, std::string_view end,
                                               size_t max_count) const {
   return database_->scan_records(nullptr, begin, end, max_count);
+}
+
+void RecordStore::start_key_filter() {
+  database_->start_key_filter();
 }
 
 Index RecordStore::get_applied_index() const {

@@ -53,6 +53,10 @@ class RecordStore : public RecordReader {
   std::vector<Record> scan_records(std::string_view begin, std::string_view end,
                                    size_t max_count) const override;
 
+  // Makes lookups of absent records of kPermanentRecordKind cheaper, once a background thread has read all
+  // their keys. Only a master needs that.
+  void start_key_filter();
+
   // The `index` of the last apply, or 0.
   Index get_applied_index() const;
   // Atomically applies `writes` in order, as the state of `index`. One thread at a time.

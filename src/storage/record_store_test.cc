@@ -50,6 +50,18 @@ TEST_F(RecordStoreTest, RemovalIsDurableTogetherWithEarlierApplies) {
   EXPECT_EQ(store.scan_records("r", "s", 100).size(), 10);
 }
 
+TEST_F(RecordStoreTest, KeyFilterHidesNoRecordWhileItIsBuilt) {
+  constexpr uint64_t kLastIndex = 20'000;
+  RecordStore store(get_path(), kMemoryBytes);
+  for (uint64_t index = 1; index <= kLastIndex; ++index) {
+    if (index == kLastIndex / 4) store.start_key_filter();
+    apply_counter(store, index);
+    ASSERT_TRUE(store.read_record("r" + std::to_string(index)));
+  }
+  for (uint64_t index = 1; index <= kLastIndex; ++index)
+    ASSERT_TRUE(store.read_record("r" + std::to_string(index)));
+}
+
 TEST_F(RecordStoreTest, MatchesAnOrderedMap) {
   RecordStore store(get_path(), kMemoryBytes);
   std::map<std::string, std::string> model;
