@@ -36,7 +36,7 @@ bool Context::is_fed_by_master() const {
 }
 
 bool Context::can_be_master() const {
-  return is_recovered && is_healthy && !is_log_hung && !is_shutting_down && !missing_index &&
+  return is_recovered && is_healthy && !log_health.is_hung() && !is_shutting_down && !missing_index &&
          !log.has_diverged() && get_quorum().has_voter(self);
 }
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "consensus/local_log.h"
+#include "consensus/log_health.h"
 #include "consensus/timing.h"
 
 namespace quorate::consensus {
@@ -47,11 +48,11 @@ struct Context {
   std::vector<Message> messages_to_self;
   DurableState durable;
   LocalLog log;
+  LogHealth log_health;
 
   Incarnation incarnation;
   bool is_recovered = false;  // Until then this node counts toward no quorum.
   bool is_healthy = true;
-  bool is_log_hung = false;
   bool is_shutting_down = false;
   std::optional<Index> missing_index;             // An index that no peer's log could supply.
   std::map<NodeId, ClusterId> other_cluster_ids;  // Of the peers whose last message had another ID.

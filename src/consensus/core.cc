@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "consensus/catch_up.h"
 #include "consensus/cluster_identity.h"
 #include "consensus/election.h"
 #include "consensus/fetch_client.h"
@@ -32,7 +33,9 @@ Options validate_options(Options options) {
 // Routes inputs to the parts of the core, and switches between the roles.
 struct Core::Components {
   Components(Options options, const InitialState& state, TimePoint now)
-      : context(validate_options(std::move(options)), state), driver_time(now) {
+      : context(validate_options(std::move(options)), state),
+        catch_up(context, peers, recovery, state.has_installed_snapshot),
+        driver_time(now) {
     peers.set_peers({make_membership(context.options.nodes)});
     context.log.learn_commit(context.durable.committed_membership);
   }
@@ -44,15 +47,14 @@ struct Core::Components {
   void end_mastership();
   void run_timers();
   void check_incarnation();
-  void check_log_health();
   void update_membership();
   void request_snapshot();
-  std::optional<NodeId> find_snapshot_source(Index min_index) const;
 
   Context context;
   ClusterIdentity identity{context};
   PeerMonitor peers{context};
   Recovery recovery{context, peers};
+  CatchUp catch_up;
   Election election{context, peers};
   FetchClient fetch_client{context, peers, recovery};
   FetchServer fetch_server{context};
@@ -63,8 +65,6 @@ struct Core::Components {
   TimePoint driver_time;
   DurableState stored_state;
   uint64_t membership_version = 0;  // That `peers` was last given after recovery.
-  Index flushed_index;
-  TimePoint flush_progress_time;
   bool has_requested_snapshot = false;
 };
 
@@ -154,7 +154,7 @@ void Core::Components::end_mastership() {
 
 void Core::Components::run_timers() {
   check_incarnation();
-  check_log_health();
+  context.log_health.update(context.log, context.now);
   if (context.master && !context.has_heard_master_within(kMasterSilenceTimeout)) context.master.reset();
   recovery.run_timers();
   update_membership();
@@ -176,6 +176,7 @@ void Core::Components::run_timers() {
     fetch_client.run_timers();
   }
   fetch_server.run_timers();
+  catch_up.run_timers();
   request_snapshot();
 }
 
@@ -186,18 +187,6 @@ void Core::Components::check_incarnation() {
   election.reset();
   if (!context.is_recovered) context.durable.is_disk_suspect = true;
   recovery.restart();
-}
-
-void Core::Components::check_log_health() {
-  const ByteWindow& unflushed = context.log.get_unflushed_window();
-  if (unflushed.get_byte_count() == 0 || flushed_index != context.log.get_flushed_index()) {
-    flushed_index = context.log.get_flushed_index();
-    flush_progress_time = context.now;
-  }
-  // A flush of one large batch takes long. A queue of small ones is no excuse.
-  const size_t byte_count = unflushed.get_byte_count() == 0 ? 0 : unflushed.find_oldest_range()->byte_count;
-  context.is_log_hung =
-      context.now - flush_progress_time > kFlushTimeout + get_transfer_allowance(byte_count);
 }
 
 void Core::Components::update_membership() {
@@ -228,19 +217,10 @@ void Core::Components::request_snapshot() {
     context.missing_index.reset();
   if (!has_diverged && !context.missing_index) return;
   const Index min_index = has_diverged ? context.log.get_refusal()->command.index : *context.missing_index;
-  const auto source = find_snapshot_source(min_index);
+  const auto source = catch_up.find_snapshot_source(min_index);
   if (!source) return;
   has_requested_snapshot = true;
   context.output.actions.emplace_back(FetchSnapshot{*source, min_index, has_diverged});
-}
-
-std::optional<NodeId> Core::Components::find_snapshot_source(Index min_index) const {
-  for (const NodeId id : peers.get_peers_by_distance()) {
-    const PeerStatus& status = *peers.find_status(id);
-    if (status.is_state_intact && std::min(status.committed.index, status.voted_index) >= min_index)
-      return id;
-  }
-  return std::nullopt;
 }
 
 std::string_view get_role_name(Role role) {
@@ -407,7 +387,19 @@ std::optional<Index> Core::get_voted_index(NodeId member) const {
 }
 
 std::optional<NodeId> Core::get_snapshot_source(Index min_index) const {
-  return components_->find_snapshot_source(min_index);
+  return components_->catch_up.find_snapshot_source(min_index);
+}
+
+std::optional<SnapshotProposal> Core::propose_snapshot() const {
+  return components_->catch_up.propose_snapshot();
+}
+
+bool Core::is_far_behind() const {
+  return components_->catch_up.is_far_behind();
+}
+
+bool Core::accept_snapshot(Index index) {
+  return components_->catch_up.accept_snapshot(index);
 }
 
 }  // namespace quorate::consensus

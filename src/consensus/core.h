@@ -84,8 +84,16 @@ class Core {
   std::optional<Duration> get_round_trip(NodeId peer) const;  // nullopt while unreachable.
   Duration get_vote_slack() const;  // How much later this node could vote without delaying a commit.
   std::optional<Index> get_voted_index(NodeId member) const;  // As last heard.
-  // The nearest reachable node with intact state that has applied `min_index`.
+  // The nearest reachable node with intact state that has applied `min_index`. A near tie spares the master.
   std::optional<NodeId> get_snapshot_source(Index min_index) const;
+
+  // Optional snapshots, which the driver may fetch while the replay goes on. There is no proposal unless the
+  // other voters commit without this node, nor between one snapshot and the end of the catch-up.
+  std::optional<SnapshotProposal> propose_snapshot() const;
+  bool is_far_behind() const;  // Once false, an optional transfer is not worth finishing.
+  // Whether to restart on the optional snapshot at `index` as for FetchSnapshot, or else discard it. If so,
+  // the driver must not trim the log any further.
+  bool accept_snapshot(Index index);
 
  private:
   struct Components;

@@ -45,6 +45,7 @@ class LocalLog {
   Index get_cluster_commit_index() const { return std::max(commit_index_, reported_commit_index_); }
   LogPosition get_committed() const { return get_position(shape_, commit_index_); }
   Index get_flushed_index() const { return flushed_index_; }
+  Index get_executed_index() const { return executed_index_; }
   Index get_voted_index() const { return std::min(flushed_index_, executed_index_); }
   const MembershipLog& get_memberships() const { return memberships_; }
   const ByteWindow& get_unflushed_window() const { return unflushed_; }

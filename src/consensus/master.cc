@@ -192,7 +192,7 @@ void Master::check_fitness() {
   if (context_.can_be_master()) return;
   if (!handover_ || !handover_->is_required) start_handover({.is_required = true});
   // A sequencer that hangs, or has diverged state, cannot be waited for.
-  const bool is_broken = !context_.is_healthy || context_.is_log_hung || context_.log.has_diverged();
+  const bool is_broken = !context_.is_healthy || context_.log_health.is_hung() || context_.log.has_diverged();
   if (sequencer_state_ == SequencerState::kPausing &&
       (is_broken || context_.now - handover_->start_time >= kPauseTimeout)) {
     stop_sequencer();

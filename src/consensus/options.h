@@ -25,6 +25,10 @@ struct Options {
   size_t max_unvoted_bytes = 8 * kMiB;   // Sent to one follower. One batch may exceed it.
   size_t max_append_bytes = 512 * kKiB;  // In one Append. One batch may exceed it.
   size_t log_tail_bytes = 32 * kMiB;     // Flushed batches kept in memory.
+
+  // What a snapshot costs besides its bytes: a checkpoint at the source, and a restart.
+  Duration snapshot_overhead = std::chrono::seconds(5);
+  uint64_t min_replay_sample_count = 32;  // Entries to replay before extrapolating their cost.
 };
 
 // What the driver found on disk. It has flushed and executed the whole log, or else calls
@@ -34,6 +38,7 @@ struct InitialState {
   // The log has lost flushed batches, or the directory is detectably a copy. The driver must keep
   // reporting that until it has stored the first Output's durable_state.
   bool has_lost_data = false;
+  bool has_installed_snapshot = false;  // At this start.
   // As storage::Log reports it. An empty log starts and ends at the checkpoint.
   LogShape log;
   // The last kMembership batch that the checkpoint covers, if any, then all later ones of the log.

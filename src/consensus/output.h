@@ -91,6 +91,13 @@ struct Alarm {
 using Action = std::variant<TruncateLog, WriteBatch, ReadLog, Commit, StartSequencer, PauseSequencer,
                             StopSequencer, ReadIndexReady, SetPeers, FetchSnapshot, CommandDropped, Alarm>;
 
+// An optional snapshot from `source` is clearly faster than the replay, if it has at most `max_bytes`.
+struct SnapshotProposal {
+  NodeId source;
+  Index min_index;
+  uint64_t max_bytes = 0;
+};
+
 struct OutgoingMessage {
   NodeId to;
   Message message;

@@ -12,6 +12,7 @@ constexpr int kMissedPingLimit = 3;
 constexpr Duration kMaxReturnDiscount = 2ms;
 // Each outweighs any round trip.
 constexpr Duration kUnpreferredSitePenalty = 10s;
+constexpr Duration kSlowDiskPenalty = 20s;
 constexpr Duration kRefusalPenalty = 100s;
 
 uint64_t to_microseconds(Duration duration) {
@@ -109,7 +110,7 @@ Duration PeerMonitor::get_vote_slack(NodeId master) const {
   const std::optional<uint64_t> cost_us = get_placement_cost_us(master);
   if (!round_trip || !cost_us) return {};
   const Duration cost = std::chrono::microseconds(*cost_us);
-  if (cost >= std::min(kUnpreferredSitePenalty, kRefusalPenalty)) return {};
+  if (cost >= std::min({kUnpreferredSitePenalty, kSlowDiskPenalty, kRefusalPenalty})) return {};
   return std::max(std::chrono::abs(cost - *round_trip) - kMaxReturnDiscount, Duration());
 }
 
@@ -123,6 +124,8 @@ std::optional<uint64_t> PeerMonitor::compute_placement_cost_us() const {
                              kMaxReturnDiscount);
   const auto& preferred_site = context_.options.preferred_master_site;
   if (preferred_site && *preferred_site != own_config_.site) cost += kUnpreferredSitePenalty;
+  const LogHealth& health = context_.log_health;
+  if (context_.master == context_.self ? health.is_slow() : health.may_be_slow()) cost += kSlowDiskPenalty;
   if (context_.log.get_refusal()) cost += kRefusalPenalty;
   return to_microseconds(cost);
 }

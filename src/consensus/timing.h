@@ -38,12 +38,18 @@ constexpr Duration kRelayBypassPeriod = 1s;
 constexpr Duration kMaxCaughtUpLag = 250ms;
 constexpr Duration kReadRequestSpacing = 1ms;
 constexpr Duration kForcedVoteDelay = 2s;
+constexpr Duration kSnapshotCooldown = 60s;  // After any snapshot, before an optional one.
 
 // Handover.
 constexpr Duration kPauseTimeout = 300ms;
 constexpr Duration kHandoverTimeout = 500ms;
 constexpr Duration kPlacementHoldPeriod = 750ms;  // A successor must stay better placed this long.
 constexpr Duration kPlacementCooldown = 10s;      // After a handover.
+
+// Slow disks.
+constexpr Duration kSlowFlushTime = 100ms;
+constexpr Duration kSlowDiskPeriod = 3s;       // Of slow flushes, after which a master hands over.
+constexpr Duration kSlowDiskHoldPeriod = 60s;  // Without such a period, after which it may return.
 
 // The extra time that timeouts allow for sending or flushing `byte_count`, at 80 Mbit/s.
 constexpr Duration get_transfer_allowance(size_t byte_count) {

@@ -49,9 +49,16 @@ consensus::Core& ConsensusDriver::use_core() {
 void ConsensusDriver::poll() {
   if (core_.get_wake_time() <= Clock::now() + kPollInterval) use_core();
   const Index checkpoint_index = parts_.engine.get_replica().get_checkpointer().get_checkpoint_index();
-  if (std::exchange(trimmed_index_, checkpoint_index) != checkpoint_index) {
+  // The log must still reach back to a snapshot that is about to be installed.
+  if (!needs_snapshot_ && std::exchange(trimmed_index_, checkpoint_index) != checkpoint_index) {
     log_writer_.trim_prefix(checkpoint_index, parts_.config.log_retention_bytes);
   }
+}
+
+bool ConsensusDriver::accept_snapshot(Index index) {
+  const bool is_accepted = use_core().accept_snapshot(index);
+  needs_snapshot_ |= is_accepted;
+  return is_accepted;
 }
 
 void ConsensusDriver::process_output() {
@@ -89,7 +96,7 @@ void ConsensusDriver::update_clients() {
   parts_.writes.get_tracker().complete_through(core_.get_commit_index(), Clock::now());
   const std::optional<NodeId> master = core_.get_master();
   const bool has_target =
-      master && executed_.term == core_.get_term() && !is_fetching_snapshot_ && !parts_.lag.is_lagging();
+      master && executed_.term == core_.get_term() && !needs_snapshot_ && !parts_.lag.is_lagging();
   parts_.writes.set_target(has_target ? std::optional(WriteRouter::Target{*master, executed_.term})
                                       : std::nullopt);
   parts_.set_can_serve_reads(core_.can_serve_reads());
@@ -205,7 +212,7 @@ void ConsensusDriver::perform_action(const consensus::SetPeers& action) {
 }
 
 void ConsensusDriver::perform_action(const consensus::FetchSnapshot& action) {
-  is_fetching_snapshot_ = true;
+  needs_snapshot_ = true;
   parts_.fetch_snapshot(action);
 }
 

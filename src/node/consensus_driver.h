@@ -39,6 +39,8 @@ class ConsensusDriver {
 
   void process_engine_events(std::vector<execution::Engine::Event> events);
   execution::Master* find_master(Term term);
+  // See Core::accept_snapshot.
+  bool accept_snapshot(Index index);
   // Call about every millisecond.
   void poll();
 
@@ -77,7 +79,7 @@ class ConsensusDriver {
   std::optional<Index> resume_index_;  // The Master resumes once this index has executed.
   Term term_after_drop_;               // The last term that opened by dropping a refused command.
   Index trimmed_index_;
-  bool is_fetching_snapshot_ = false;  // Nothing more executes, so no write would get its outcome.
+  bool needs_snapshot_ = false;  // The node is about to restart, so no write would get its outcome.
 };
 
 }  // namespace quorate::node

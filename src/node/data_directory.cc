@@ -57,7 +57,8 @@ DataDirectory::DataDirectory(FileSystem& file_system, fs::path path, const std::
   }
   check_identity(cluster_name, node_name);
   if (file_system_.has_file(path_ / kDamageMarker)) set_damaged_files_aside();
-  if (fs::exists(path_ / "complete")) install_complete_snapshot();
+  has_installed_snapshot_ = fs::exists(path_ / "complete");
+  if (has_installed_snapshot_) install_complete_snapshot();
   fs::remove_all(get_outgoing_path());
   // The state holds users' data, whatever the mode of a directory that the operator made.
   for (const fs::path& directory : {get_log_path(), get_state_path()}) {

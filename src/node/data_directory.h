@@ -49,6 +49,8 @@ class DataDirectory {
   void complete_incoming_snapshot() const { stage_state(get_incoming_path()); }
   void complete_restore() const { stage_state(get_restoring_path()); }
 
+  bool has_installed_snapshot() const { return has_installed_snapshot_; }  // At this start.
+
   void remove_damaged_files() const;
 
  private:
@@ -63,6 +65,7 @@ class DataDirectory {
   FileSystem& file_system_;
   const std::filesystem::path path_;
   boost::interprocess::file_lock lock_;
+  bool has_installed_snapshot_ = false;
 };
 
 }  // namespace quorate::node

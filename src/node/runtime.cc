@@ -8,7 +8,6 @@
 
 #include "base/limits.h"
 #include "base/thread.h"
-#include "node/snapshot_receiver.h"
 #include "sql/memory_budget.h"
 #include "sql/temporary_file.h"
 
@@ -21,7 +20,6 @@ using transport::Channel;
 constexpr Duration kPollInterval = milliseconds(1);
 constexpr Duration kSampleInterval = milliseconds(10);
 constexpr Duration kMinReadIndexInterval = milliseconds(2);
-constexpr Duration kSnapshotRetryDelay = milliseconds(500);
 constexpr Duration kSnapshotSessionPollInterval = std::chrono::seconds(10);
 constexpr Duration kHandOverStepTimeout = milliseconds(1000);
 constexpr Duration kFinalCheckpointTimeout = std::chrono::seconds(7);
@@ -67,9 +65,7 @@ Runtime::Runtime(ClusterConfig config, const std::string& node_name, DataDirecto
       monitor_(self_, engine_.get_replica()),
       snapshot_source_(engine_.get_replica(), log_, directory,
                        [this](const auto& visitor) {
-                         boost::asio::post(network_,
-                                           boost::asio::use_future([&] { visitor(consensus_->get_core()); }))
-                             .get();
+                         visit_driver([&](ConsensusDriver& driver) { visitor(driver.get_core()); });
                        }),
       rpc_(network_, transport_, snapshots_,
            std::bind_front(&SnapshotSource::answer_request, &snapshot_source_)),
@@ -119,12 +115,16 @@ void Runtime::continue_replay() {
   consensus::InitialState state = replay_.get_initial_state();
   state.durable_state = directory_.read_consensus_state();
   state.has_lost_data = directory_.has_lost_data();
+  state.has_installed_snapshot = directory_.has_installed_snapshot();
   spdlog::info("replayed the log to index {}", engine_.get_replica().get_installed_index());
   consensus_.emplace(
       ConsensusDriver::Parts{config_, self_, network_, disk_, directory_, log_, engine_, transport_, writes_,
-                             reads_, lag_, std::bind_front(&Runtime::fetch_snapshot, this),
+                             reads_, lag_,
+                             [this](const auto& request) { snapshot_fetcher_->require_snapshot(request); },
                              std::bind_front(&Runtime::set_can_serve_reads, this)},
       state);
+  snapshot_fetcher_.emplace(rpc_, directory_, std::bind_front(&Runtime::visit_driver, this),
+                            restart_process_);
   consensus_->process_engine_events(std::move(replay_refusals_));
   request_read_index();
 }
@@ -189,34 +189,8 @@ void Runtime::report_connected(NodeId peer, Channel channel) {
   }
 }
 
-void Runtime::fetch_snapshot(const consensus::FetchSnapshot& request) {
-  spdlog::warn("fetching a snapshot at or above index {}, because {}", request.min_index,
-               request.has_diverged ? "this node's data has diverged" : "no log reaches back to this node's");
-  snapshot_receiver_thread_ =
-      start_thread("snapshot", [this, request] { receive_snapshot(request.source, request.min_index); });
-}
-
-void Runtime::receive_snapshot(NodeId source, Index min_index) {
-  while (true) {
-    try {
-      SnapshotClient client(rpc_, source, {});
-      SnapshotReceiver(client, directory_.get_file_system(), directory_.get_incoming_path(), min_index)
-          .receive_snapshot();
-      directory_.complete_incoming_snapshot();
-      client.close_session();
-      spdlog::info("received a snapshot");
-      return restart_process_();
-    } catch (const TransferError& error) {
-      spdlog::warn("snapshot transfer broke off: {}", error.what());
-    }
-    std::this_thread::sleep_for(kSnapshotRetryDelay);
-    // Only the same source can resume the transfer.
-    const auto choose_source = [&] {
-      const consensus::Core& core = consensus_->get_core();
-      return core.get_round_trip(source) ? source : core.get_snapshot_source(min_index).value_or(source);
-    };
-    source = boost::asio::post(network_, boost::asio::use_future(choose_source)).get();
-  }
+void Runtime::visit_driver(const std::function<void(ConsensusDriver&)>& visitor) {
+  boost::asio::post(network_, boost::asio::use_future([&] { visitor(*consensus_); })).get();
 }
 
 void Runtime::close_idle_snapshot_sessions() {

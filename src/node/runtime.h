@@ -7,6 +7,7 @@
 #include "node/consensus_driver.h"
 #include "node/log_replay.h"
 #include "node/rpc_endpoint.h"
+#include "node/snapshot_fetcher.h"
 #include "node/snapshot_source.h"
 #include "node/status_monitor.h"
 
@@ -34,8 +35,8 @@ class Runtime {
   void request_read_index();
   void receive_message(NodeId peer, transport::Channel channel, std::string_view message);
   void report_connected(NodeId peer, transport::Channel channel);
-  void fetch_snapshot(const consensus::FetchSnapshot& request);
-  void receive_snapshot(NodeId source, Index min_index);
+  // Runs `visitor` on the network thread, and waits for it. Requires that consensus has started.
+  void visit_driver(const std::function<void(ConsensusDriver&)>& visitor);
   void close_idle_snapshot_sessions();
   void write_final_checkpoint();
   // Waits until `condition`, which runs on the network thread, holds or `timeout` passes.
@@ -69,11 +70,11 @@ class Runtime {
   LogReplay replay_;
   std::vector<execution::Engine::Event> replay_refusals_;
   std::optional<ConsensusDriver> consensus_;
+  std::optional<SnapshotFetcher> snapshot_fetcher_;
   bool can_serve_reads_ = false;
   std::atomic<bool> is_stopping_ = false;
   TimePoint next_sample_at_;
 
-  std::jthread snapshot_receiver_thread_;
   std::jthread snapshot_source_thread_;
   std::jthread disk_thread_;
   std::jthread network_thread_;

@@ -56,7 +56,7 @@ struct SourceState {
   uint64_t database_bytes = 0;
 };
 
-// This request and the next need no session.
+// This request and the following ones need no session.
 struct Describe {
   using Reply = SourceState;
 };
@@ -69,9 +69,13 @@ struct ReadLog {
   Index first_index;  // Of a batch.
 };
 
+struct MeasureState {
+  using Reply = uint64_t;  // About the bytes of a snapshot, before compression.
+};
+
 struct Request {
   uint64_t copy_id = 0;  // Ignored by Open.
-  std::variant<Open, ReadPages, ExportRecords, ReadRecordFile, Close, Describe, ReadLog> body;
+  std::variant<Open, ReadPages, ExportRecords, ReadRecordFile, Close, Describe, ReadLog, MeasureState> body;
 };
 
 constexpr size_t kChunkBytes = kMiB;

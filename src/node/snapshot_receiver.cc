@@ -18,7 +18,7 @@ constexpr Duration kMaxFinalRoundDuration = std::chrono::seconds(30);
 
 }  // namespace
 
-void SnapshotReceiver::receive_snapshot() {
+Index SnapshotReceiver::receive_snapshot() {
   const uint64_t copy_id = client_.open_session(/*discards_session=*/false);
   file_system_.create_directory(directory_);
   storage::DatabaseCopyTarget target(file_system_, directory_ / execution::kPagesDirectoryName, copy_id);
@@ -26,13 +26,16 @@ void SnapshotReceiver::receive_snapshot() {
   if (target.get_next_sequence_number() == 0) fs::remove_all(get_records_path());
   fs::create_directory(get_records_path());
 
+  Index index;
   while (!target.is_complete()) {
     const storage::DatabaseChunk last_chunk = receive_pages(target);
+    index = last_chunk.manifest->metadata.position.index;
     const TimePoint records_started_at = Clock::now();
     receive_records();
     if (Clock::now() - records_started_at < kMaxFinalRoundDuration) target.write_chunk(last_chunk);
   }
   file_system_.flush_directory(directory_);
+  return index;
 }
 
 // Returns the last chunk, unwritten.

@@ -13,9 +13,9 @@ class SnapshotReceiver {
                    Index min_index)
       : client_(client), file_system_(file_system), directory_(std::move(directory)), min_index_(min_index) {}
 
-  // Blocks until the snapshot is complete and durable. The caller then closes the client's session. Throws
-  // TransferError or StorageError.
-  void receive_snapshot();
+  // Blocks until the snapshot is complete and durable, and returns its index. The caller then closes the
+  // client's session. Throws TransferError or StorageError.
+  Index receive_snapshot();
 
  private:
   storage::DatabaseChunk receive_pages(storage::DatabaseCopyTarget& target);

@@ -73,6 +73,10 @@ std::optional<protocol::ReadLog::Reply> SnapshotSource::answer_peer(NodeId, uint
   return reply;
 }
 
+std::optional<uint64_t> SnapshotSource::answer_peer(NodeId, uint64_t, const protocol::MeasureState&) {
+  return replica_.get_pages().get_file_bytes() + replica_.get_record_store().get_permanent_bytes();
+}
+
 protocol::SourceState SnapshotSource::describe_state() const {
   protocol::SourceState state;
   visit_core_([&](const consensus::Core& core) {

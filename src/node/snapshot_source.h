@@ -45,6 +45,7 @@ class SnapshotSource {
                                                             const snapshot_protocol::Describe&);
   std::optional<snapshot_protocol::ReadLog::Reply> answer_peer(NodeId, uint64_t,
                                                                const snapshot_protocol::ReadLog& request);
+  std::optional<uint64_t> answer_peer(NodeId, uint64_t, const snapshot_protocol::MeasureState&);
   snapshot_protocol::SourceState describe_state() const;
 
   std::optional<snapshot_protocol::ReadPages::Reply> answer(Session& session,

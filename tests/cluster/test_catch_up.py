@@ -6,7 +6,7 @@ import pytest
 
 from support.load import Load
 from support.processes import get_peak_memory_bytes, limit_file_size, suspend_thread
-from support.sql import ENDLESS_QUERY, expect_sqlstate, receive_outcomes, send_commands
+from support.sql import ENDLESS_QUERY, expect_sqlstate, make_series, receive_outcomes, send_commands
 from support.waiting import wait_until
 
 MEMORY_LIMIT_MIB = 256
@@ -39,6 +39,32 @@ def test_node_behind_the_retained_log_gets_a_snapshot(start_cluster):
         load.write_megabytes(200)
         cluster.control("start c1")
     assert count_snapshots(cluster.get_node("c1")) == 1
+
+
+def test_node_takes_a_snapshot_when_the_log_would_take_much_longer_to_replay(start_cluster):
+    """The writes are expensive and serial, and go on, so the replay hardly gains on them."""
+    cluster = start_cluster("--layout", "1,1,1", "--no-emulation", "--preferred-master-site", "a")
+    master, node = cluster.wait_for_master_in("a"), cluster.get_node("c1")
+    master.query("CREATE TABLE counter AS SELECT 0 AS value")
+    statement = (f"UPDATE counter SET value = value + (SELECT min(i) FROM ({make_series(200_000)}))"
+                 " RETURNING value WITH (request_id = %s)")
+    values = []
+    cluster.control("wipe c1")
+    with master.connect() as writer:
+        def write_and_count_snapshots():
+            values.extend(writer.execute(statement, (f"write-{len(values)}",)).fetchone())
+            return count_snapshots(node)
+
+        for _ in range(300):
+            write_and_count_snapshots()
+        cluster.control("start c1")
+        wait_until(write_and_count_snapshots, "c1 has received a snapshot")
+    cluster.wait_for_master()
+    assert "faster than the replay" in node.read_log()
+    assert count_snapshots(node) == 1
+    assert node.query(statement, "write-0") == [(1,)]
+    assert values == list(range(1, len(values) + 1))
+    assert cluster.query_replicas("SELECT value FROM counter") == [(len(values),)]
 
 
 def test_one_transfer_suffices_when_it_outlasts_the_retained_log(start_cluster):

@@ -103,3 +103,18 @@ def test_master_whose_disk_hangs_is_replaced(start_cluster):
         with suspend_thread(cluster.get_process_id(master), "log"):
             cluster.wait_for_master(others)
             load.wait_for_progress()
+
+
+def test_master_leaves_a_site_whose_disks_are_slow(start_cluster):
+    cluster = start_cluster("--preferred-master-site", "a")
+    with Load(cluster) as load:
+        cluster.wait_for_master_in("a")
+        process_ids = [cluster.get_process_id(node) for node in cluster.nodes[:2]]
+
+        def delay_flush_and_check_master():
+            with suspend_thread(process_ids[0], "log"), suspend_thread(process_ids[1], "log"):
+                time.sleep(0.5)
+                return cluster.get_node("b1").get_status()["master"] not in (None, "a1", "a2")
+
+        wait_until(delay_flush_and_check_master, "the master has left site a")
+        load.wait_for_progress()

@@ -1,3 +1,4 @@
+#include "consensus/timing.h"
 #include "tests/simulation/cluster_fixture.h"
 
 namespace quorate::simulation {
@@ -140,6 +141,45 @@ TEST_F(ElectionTest, MasterWithHungDiskIsReplaced) {
   get_node("a1").conditions.is_disk_hung = true;
   EXPECT_LT(measure_failover(get_node("a1")), 2s);
   EXPECT_TRUE(cluster_->commit_write(1s));
+}
+
+TEST_F(ElectionTest, MasterLeavesASiteWithSlowDisksAndReturnsOnce) {
+  cluster_.emplace(1, kSixVoters);
+  cluster_->environment.options.preferred_master_site = "a";
+  start_and_settle(kSixVoters);
+  ASSERT_EQ(get_master().get_config().site, "a");
+  cluster_->set_write_load(20ms);
+  cluster_->run_for(consensus::kPlacementCooldown);
+  const Term first_term = get_master().get_core().get_term();
+  // The disks are slow for 10 s of every 30.
+  for (int round = 0; round < 3; ++round) {
+    for (Node* node : cluster_->get_nodes("a1 a2")) node->conditions.min_flush_time = 300ms;
+    cluster_->run_for(5s);
+    EXPECT_NE(get_master().get_config().site, "a");
+    EXPECT_LT(measure_longest_commit_gap(5s), 100ms);
+    for (Node* node : cluster_->get_nodes("a1 a2")) node->conditions = {};
+    cluster_->run_for(20s);
+    EXPECT_EQ(get_master().get_core().get_term(), first_term + 1);
+  }
+  cluster_->run_for(consensus::kSlowDiskHoldPeriod);
+  EXPECT_EQ(get_master().get_config().site, "a");
+  EXPECT_EQ(get_master().get_core().get_term(), first_term + 2);
+}
+
+TEST_F(ElectionTest, MasterStaysWhenAllDisksAreSlowOrItsOwnStallsBriefly) {
+  form_with_master_a1();
+  cluster_->set_write_load(20ms);
+  cluster_->run_for(consensus::kPlacementCooldown);
+  const Term term = get_master().get_core().get_term();
+  for (int round = 0; round < 5; ++round) {
+    get_master().conditions.min_flush_time = 500ms;
+    cluster_->run_for(1s);
+    get_master().conditions = {};
+    cluster_->run_for(2s);
+  }
+  for (Node* node : cluster_->get_all_nodes()) node->conditions.min_flush_time = 120ms;
+  cluster_->run_for(20s);
+  EXPECT_EQ(get_master().get_core().get_term(), term);
 }
 
 TEST_F(ElectionTest, MasterWithHungSequencerIsReplaced) {

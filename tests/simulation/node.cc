@@ -36,6 +36,8 @@ struct Node::Process {
   std::vector<LogOperation> log_operations;
   bool is_flush_scheduled = false;
   bool is_execution_scheduled = false;
+  bool has_optional_transfer = false;
+  bool has_accepted_snapshot = false;
   Index executed_index;
   Index commit_index;
   std::optional<consensus::Refusal> refusal;
@@ -71,6 +73,7 @@ void Node::start_process() {
   consensus::InitialState state = process->storage.recover_state(process->batches);
 
   state.has_lost_data |= std::exchange(is_copy_detected_, false);
+  state.has_installed_snapshot = std::exchange(has_installed_snapshot_, false);
   consensus::Options options = environment_.options;
   if (std::ranges::count(options.nodes, config_.name, &NodeConfig::name) == 0)
     options.nodes.push_back(config_);
@@ -169,6 +172,7 @@ void Node::process_output() {
     environment_.checker.on_recovered(*this, process_->commit_index_at_start);
   }
   process_->has_followed_master |= process_->has_recovered && core.get_master();
+  consider_optional_snapshot();
   schedule_flush();
   schedule_execution();
   schedule_tick();
@@ -190,17 +194,18 @@ void Node::schedule_flush() {
       std::exchange(process_->is_flush_scheduled, true)) {
     return;
   }
-  schedule_input(scheduler_.draw_duration(0us, conditions.max_flush_time), [this](Core&) {
-    const std::vector<LogOperation> operations = std::exchange(process_->log_operations, {});
-    process_->storage.apply_operations(operations);
-    record_disk_contents();
-    const auto& last = std::get<consensus::WriteBatch>(operations.back());
-    schedule_input(scheduler_.draw_duration(0us, conditions.max_flush_time / 4),
-                   [this, epoch = last.epoch, end = get_end(last.batch)](Core& core) {
-                     process_->is_flush_scheduled = false;
-                     core.on_flushed(epoch, end);
-                   });
-  });
+  schedule_input(conditions.min_flush_time + scheduler_.draw_duration(0us, conditions.max_flush_time),
+                 [this](Core&) {
+                   const std::vector<LogOperation> operations = std::exchange(process_->log_operations, {});
+                   process_->storage.apply_operations(operations);
+                   record_disk_contents();
+                   const auto& last = std::get<consensus::WriteBatch>(operations.back());
+                   schedule_input(scheduler_.draw_duration(0us, conditions.max_flush_time / 4),
+                                  [this, epoch = last.epoch, end = get_end(last.batch)](Core& core) {
+                                    process_->is_flush_scheduled = false;
+                                    core.on_flushed(epoch, end);
+                                  });
+                 });
 }
 
 void Node::schedule_execution() {
@@ -258,7 +263,7 @@ Checkpoint Node::make_checkpoint(Index index) const {
 }
 
 void Node::write_checkpoint() {
-  if (!is_running() || is_paused_ || conditions.is_disk_hung) return;
+  if (!is_running() || is_paused_ || conditions.is_disk_hung || process_->has_accepted_snapshot) return;
   const Index index = std::min(process_->commit_index, *get_core().get_voted_index(id_));
   process_->storage.store_checkpoint(make_checkpoint(index));
   process_->storage.trim_log();
@@ -331,19 +336,43 @@ void Node::run_action(const consensus::SetPeers& /*action*/) {}
 
 void Node::run_action(const consensus::FetchSnapshot& action) {
   schedule_input(scheduler_.draw_duration(20ms, 300ms), [this, action](Core& core) {
-    const Node& source = *environment_.nodes.at(action.source);
-    if (source.get_applied_index() < action.min_index || environment_.network.is_cut(action.source, id_)) {
-      const NodeId next_source = core.get_snapshot_source(action.min_index).value_or(action.source);
-      run_action(consensus::FetchSnapshot{next_source, action.min_index});
-      return;
-    }
-    if (source.get_applied_index() > checkpoint_index_) {
-      process_->storage.store_checkpoint(source.make_checkpoint(source.get_applied_index()));
-    }
-    ++snapshot_count_;
-    kill_process();
-    start_process();
+    if (auto checkpoint = copy_checkpoint(action.source, action.min_index))
+      return install_snapshot(std::move(*checkpoint));
+    const NodeId next_source = core.get_snapshot_source(action.min_index).value_or(action.source);
+    run_action(consensus::FetchSnapshot{next_source, action.min_index});
   });
+}
+
+// The node goes on receiving and voting during the transfer, and between the decision and the restart.
+void Node::consider_optional_snapshot() {
+  if (process_->has_optional_transfer) return;
+  const auto proposal = process_->core->propose_snapshot();
+  if (!proposal || environment_.snapshot_bytes > proposal->max_bytes) return;
+  const auto checkpoint = copy_checkpoint(proposal->source, proposal->min_index);
+  if (!checkpoint) return;
+  process_->has_optional_transfer = true;
+  schedule_input(scheduler_.draw_duration(20ms, 300ms), [this, checkpoint](Core& core) {
+    process_->has_optional_transfer = core.accept_snapshot(checkpoint->position.index);
+    if (!process_->has_optional_transfer) return;
+    process_->has_accepted_snapshot = true;
+    schedule_input(scheduler_.draw_duration(0ms, 50ms),
+                   [this, checkpoint](Core&) { install_snapshot(*checkpoint); });
+  });
+}
+
+std::optional<Checkpoint> Node::copy_checkpoint(NodeId source, Index min_index) const {
+  const Node& node = *environment_.nodes.at(source);
+  if (node.get_applied_index() < min_index || environment_.network.is_cut(source, id_)) return std::nullopt;
+  return node.make_checkpoint(node.get_applied_index());
+}
+
+void Node::install_snapshot(Checkpoint checkpoint) {
+  if (checkpoint.position.index > checkpoint_index_)
+    process_->storage.store_checkpoint(std::move(checkpoint));
+  ++snapshot_count_;
+  has_installed_snapshot_ = true;
+  kill_process();
+  start_process();
 }
 
 void Node::run_action(const consensus::CommandDropped& action) {

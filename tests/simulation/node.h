@@ -25,12 +25,14 @@ struct Environment {
   consensus::Options options;  // Without the name and the seed.
   // Whether a node fails to reproduce a batch. Optional.
   std::function<bool(const Node&, const Batch&)> should_refuse;
+  uint64_t snapshot_bytes = 0;
   Duration min_tick_interval = 0ms;  // A longer one makes runs cheaper.
 };
 
 struct NodeConditions {
   Duration max_flush_time = 1ms;
   Duration max_execution_time = 200us;  // Of one batch.
+  Duration min_flush_time{};
   bool is_disk_hung = false;
   bool is_executor_stopped = false;
   bool is_healthy = true;
@@ -100,6 +102,10 @@ class Node {
   void schedule_flush();
   void schedule_execution();
   void execute_batch(const Batch& batch);
+  void consider_optional_snapshot();
+  // Returns the checkpoint that `source` would send, unless it is cut off or behind `min_index`.
+  std::optional<Checkpoint> copy_checkpoint(NodeId source, Index min_index) const;
+  void install_snapshot(Checkpoint checkpoint);
   void record_disk_contents();
   Checkpoint make_checkpoint(Index index) const;
 
@@ -125,6 +131,7 @@ class Node {
   uint64_t process_count_ = 0;
   bool is_paused_ = false;
   bool is_copy_detected_ = false;
+  bool has_installed_snapshot_ = false;  // Until the next start.
   size_t snapshot_count_ = 0;
 
   // For the checker.

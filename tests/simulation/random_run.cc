@@ -31,6 +31,8 @@ void draw_options(Cluster& cluster) {
   options.max_unvoted_bytes = draw_one(scheduler, {kKiB, 4 * kKiB, kMiB});
   options.max_append_bytes = draw_one<size_t>(scheduler, {1, 256, kMiB});
   options.log_tail_bytes = draw_one<size_t>(scheduler, {0, kKiB, kMiB});
+  options.snapshot_overhead = draw_one<Duration>(scheduler, {0ms, 100ms, 5s});
+  options.min_replay_sample_count = 1;
   if (scheduler.draw_chance(0.2)) options.preferred_master_site = options.nodes.back().site;
 }
 

@@ -1,0 +1,115 @@
+#include "consensus/catch_up.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace quorate::consensus {
+namespace {
+
+// Half of the transfer's rate limit, since pages that change meanwhile are sent again.
+constexpr double kSnapshotBytesPerSecond = 100.0 * kMiB;
+constexpr double kMinSpeedup = 2;
+// A transfer may take this many times as long as the replay has been measured.
+constexpr double kMaxExtrapolation = 20;
+// New commits lengthen the estimate of a replay by at most this factor.
+constexpr double kMaxLoadFactor = 4;
+// A longer wait for one batch is a long command or a hung disk, and says nothing about the other batches.
+constexpr Duration kExecutionStallTimeout = 1s;
+// A peer is current if its lag is at most this node's divided by this.
+constexpr uint64_t kCurrentLagDivisor = 8;
+// Spares the master if another node of its site can be the source.
+constexpr Duration kMasterSourcePenalty = 3ms;
+
+Index get_applied_index(const PeerStatus& status) {
+  return std::min(status.committed.index, status.voted_index);
+}
+
+}  // namespace
+
+void CatchUp::run_timers() {
+  const TimePoint now = context_.now;
+  if (now - sample_time_ < kTickInterval) return;
+  const Duration step = now - std::exchange(sample_time_, now);
+  const LocalLog& log = context_.log;
+  const Index commit_index = log.get_cluster_commit_index();
+  const bool has_progress = std::exchange(executed_index_, log.get_executed_index()) != executed_index_;
+  if (executed_index_ < log.get_end().index) batch_time_ += step;
+  const Duration finished_time = has_progress ? std::exchange(batch_time_, {}) : Duration();
+
+  if (executed_index_ >= commit_index) {
+    backlog_.reset();
+    if (snapshot_time_ && now - *snapshot_time_ >= kSnapshotCooldown) snapshot_time_.reset();
+  } else if (!backlog_) {
+    backlog_ = {executed_index_, {}, commit_index, now};
+  } else if (finished_time < kExecutionStallTimeout) {
+    backlog_->execution_time += finished_time;
+  }
+}
+
+// Returns the time by which skipping the entries up to `index` would shorten the replay, or 0 if unknown.
+CatchUp::Seconds CatchUp::estimate_replay_time(Index index) const {
+  if (!backlog_ || backlog_->execution_time == Duration() || index <= executed_index_) return {};
+  const uint64_t sample_count = executed_index_ - backlog_->first_executed_index;
+  if (sample_count < context_.options.min_replay_sample_count) return {};
+  const double replay_rate = static_cast<double>(sample_count) / Seconds(backlog_->execution_time).count();
+  const double commit_rate =
+      static_cast<double>(context_.log.get_cluster_commit_index() - backlog_->first_commit_index) /
+      Seconds(context_.now - backlog_->start_time).count();
+  return Seconds(static_cast<double>(index - executed_index_) /
+                 std::max(replay_rate - commit_rate, replay_rate / kMaxLoadFactor));
+}
+
+Index CatchUp::get_min_current_index() const {
+  const Index commit_index = context_.log.get_cluster_commit_index();
+  return commit_index - (commit_index - std::min(commit_index, executed_index_)) / kCurrentLagDivisor;
+}
+
+// Installing a snapshot restarts the node, which must then recover from its peers. That cannot stall the
+// cluster if they commit without it, and without any other node that may restart for the same reason.
+bool CatchUp::has_quorum_of_current_peers() const {
+  return Quorum(recovery_.get_memberships()).is_reached([&](NodeId id) {
+    const PeerStatus* status = peers_.find_status(id);
+    return status != nullptr && status->is_following && get_applied_index(*status) >= get_min_current_index();
+  });
+}
+
+std::optional<NodeId> CatchUp::find_snapshot_source(Index min_index) const {
+  std::optional<std::pair<Duration, NodeId>> best;
+  for (const NodeId id : peers_.get_peers_by_distance()) {
+    const PeerStatus& status = *peers_.find_status(id);
+    if (!status.is_state_intact || get_applied_index(status) < min_index) continue;
+    const std::pair key(*peers_.get_round_trip(id) + (id == context_.master ? kMasterSourcePenalty : 0ms),
+                        id);
+    if (!best || key < *best) best = key;
+  }
+  return best ? std::optional(best->second) : std::nullopt;
+}
+
+std::optional<SnapshotProposal> CatchUp::propose_snapshot() const {
+  if (!is_far_behind() || batch_time_ >= kExecutionStallTimeout) return std::nullopt;
+  const Seconds transfer_time =
+      std::min(estimate_replay_time(context_.log.get_cluster_commit_index()) / kMinSpeedup,
+               Seconds(backlog_->execution_time) * kMaxExtrapolation) -
+      context_.options.snapshot_overhead;
+  if (transfer_time <= Seconds() || !has_quorum_of_current_peers()) return std::nullopt;
+  const Index min_index = get_min_current_index();
+  const std::optional<NodeId> source = find_snapshot_source(min_index);
+  if (!source) return std::nullopt;
+  return {{*source, min_index, static_cast<uint64_t>(transfer_time.count() * kSnapshotBytesPerSecond)}};
+}
+
+bool CatchUp::is_far_behind() const {
+  return !snapshot_time_ && context_.master != context_.self && !context_.missing_index &&
+         !context_.log.get_refusal() &&
+         estimate_replay_time(context_.log.get_cluster_commit_index()) >
+             context_.options.snapshot_overhead / 2;
+}
+
+bool CatchUp::accept_snapshot(Index index) {
+  const bool is_useful = is_far_behind() && index > context_.log.get_executed_index() &&
+                         estimate_replay_time(index) > context_.options.snapshot_overhead / 2;
+  snapshot_time_ = context_.now;
+  return is_useful && has_quorum_of_current_peers();
+}
+
+}  // namespace quorate::consensus

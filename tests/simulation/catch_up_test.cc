@@ -1,0 +1,109 @@
+// The choice between replaying a log that reaches back far enough and taking an optional snapshot.
+#include "consensus/timing.h"
+#include "tests/simulation/cluster_fixture.h"
+
+namespace quorate::simulation {
+namespace {
+
+class CatchUpTest : public ClusterTest {
+ protected:
+  // Commits 100 batches a second, of which `names` miss 20 s. They execute about 160 a second.
+  void fall_behind(std::string_view names) {
+    form_cluster();
+    move_mastership("a1");
+    cluster_->environment.snapshot_bytes = 100 * kMiB;
+    cluster_->set_write_load(10ms);
+    cluster_->isolate_nodes(names);
+    cluster_->run_for(20s);
+    for (Node* node : cluster_->get_nodes(names)) node->conditions.max_execution_time = 12ms;
+    get_network().heal_all_links();
+  }
+
+  bool catch_up(Duration timeout) {
+    const auto is_current = [&](const Node* node) {
+      return !node->is_running() || node->get_applied_index() + 50 > cluster_->get_commit_index();
+    };
+    const std::vector<Node*> nodes = cluster_->get_all_nodes();
+    return cluster_->run_until([&] { return std::ranges::all_of(nodes, is_current); }, timeout);
+  }
+
+  size_t count_snapshots() {
+    size_t count = 0;
+    for (const Node* node : cluster_->get_all_nodes()) count += node->get_snapshot_count();
+    return count;
+  }
+};
+
+TEST_F(CatchUpTest, BothNodesOfASiteTakeOneSnapshot) {
+  fall_behind("b1 b2");
+  EXPECT_TRUE(catch_up(5s));
+  expect_convergence();
+  EXPECT_EQ(get_node("b1").get_snapshot_count(), 1);
+  EXPECT_EQ(get_node("b2").get_snapshot_count(), 1);
+}
+
+TEST_F(CatchUpTest, WipedNodeTakesOneSnapshot) {
+  fall_behind("b1");
+  wipe_and_restart("b1");
+  EXPECT_TRUE(catch_up(5s));
+  expect_convergence();
+  EXPECT_EQ(count_snapshots(), 1);
+}
+
+TEST_F(CatchUpTest, SourceIsTheNearestCurrentNodeButNotTheMaster) {
+  for (const auto& [names, expected_source] : {std::pair("b1", "b2"), std::pair("b1 b2", "a2")}) {
+    fall_behind(names);
+    std::optional<consensus::SnapshotProposal> proposal;
+    ASSERT_TRUE(cluster_->run_until(
+        [&] { return (proposal = get_node("b1").get_core().propose_snapshot()).has_value(); }, 5s));
+    EXPECT_EQ(proposal->source, get_node(expected_source).get_id());
+  }
+}
+
+TEST_F(CatchUpTest, LargeDatabaseIsCaughtUpFromTheLog) {
+  fall_behind("b1 b2");
+  cluster_->environment.snapshot_bytes = 2048 * kGiB;
+  EXPECT_FALSE(catch_up(10s));
+  EXPECT_TRUE(catch_up(60s));
+  EXPECT_EQ(count_snapshots(), 0);
+}
+
+TEST_F(CatchUpTest, ShortReplayTakesNoSnapshot) {
+  fall_behind("b1");
+  get_node("b1").conditions.max_execution_time = 2ms;
+  EXPECT_TRUE(catch_up(10s));
+  EXPECT_EQ(count_snapshots(), 0);
+}
+
+TEST_F(CatchUpTest, StalledExecutorTakesNoSnapshot) {
+  fall_behind("b1");
+  get_node("b1").conditions.is_executor_stopped = true;
+  cluster_->run_for(10s);
+  EXPECT_EQ(count_snapshots(), 0);
+}
+
+// After restarting together, b1 and b2 could not recover until site c returns.
+TEST_F(CatchUpTest, NodesThatTheQuorumNeedsDoNotRestart) {
+  fall_behind("b1 b2");
+  cluster_->kill_processes("c1 c2");
+  cluster_->set_write_load(0ms);
+  EXPECT_TRUE(cluster_->commit_write(30s));
+  EXPECT_EQ(count_snapshots(), 0);
+}
+
+TEST_F(CatchUpTest, NodeTakesAnotherSnapshotOnlyAfterItHasCaughtUp) {
+  fall_behind("b1");
+  Node& node = get_node("b1");
+  node.conditions.max_execution_time = 100ms;
+  cluster_->run_for(consensus::kSnapshotCooldown + 10s);
+  EXPECT_EQ(count_snapshots(), 1);
+  node.conditions = {};
+  ASSERT_TRUE(catch_up(5s));
+  cluster_->run_for(1s);
+  node.conditions.max_execution_time = 100ms;
+  cluster_->run_for(10s);
+  EXPECT_EQ(count_snapshots(), 2);
+}
+
+}  // namespace
+}  // namespace quorate::simulation
