@@ -100,9 +100,8 @@ void add_common_flags(CLI::App& command, Arguments& arguments) {
 }
 
 // The six nodes, the emulator and the clients share the machine.
-void size_demo_for_machine(RunOptions& options) {
-  const double core_count = std::thread::hardware_concurrency();
-  options.rate = core_count >= 32 ? 40'000 : std::max(500.0, (core_count - 2) * 1000);
+void size_demo_for_machine(RunOptions& options, int core_count) {
+  options.rate = core_count >= 32 ? 40'000 : std::max(500, (core_count - 2) * 1000);
   const auto memory_bytes = static_cast<size_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
   options.deployment.local.memory_limit_bytes =
       std::clamp(memory_bytes / 10 / kMiB * kMiB, 512 * kMiB, 4 * kGiB);
@@ -176,15 +175,23 @@ void add_bench_command(CLI::App& app) {
 
 void add_demo_command(CLI::App& app) {
   const auto arguments = std::make_shared<Arguments>(Arguments{.scenario = "demo"});
-  size_demo_for_machine(arguments->options);
+  const cpu_set_t cpus = dev::get_usable_cpus();
+  const int core_count = CPU_COUNT(&cpus);
+  size_demo_for_machine(arguments->options, core_count);
   CLI::App& command = *app.add_subcommand(
       "demo", "Start six nodes, run a write burst, kill the master's site and check every answer");
   add_common_flags(command, *arguments);
   command.footer("Example:\n  quorate demo --rate 5000");
-  command.callback([arguments] {
-    fmt::print(stderr,
-               "This machine has {} cores. The demo sends {:.0f} commands a second (--rate changes that).\n",
-               std::thread::hardware_concurrency(), arguments->options.rate);
+  command.callback([arguments, core_count] {
+    fmt::print(stderr, "On {} cores, the demo sends {:.0f} commands a second (--rate changes that).\n",
+               core_count, arguments->options.rate);
+    bool& use_emulation = arguments->options.deployment.local.use_emulation;
+    if (use_emulation && !dev::can_emulate_links()) {
+      use_emulation = false;
+      fmt::print(stderr,
+                 "The sites have no delay between them: emulating it needs access to /dev/net/tun, and root "
+                 "or user namespaces.\n");
+    }
     run_scenario(*arguments);
   });
 }

@@ -15,6 +15,12 @@ cpu_set_t make_cpu_set(std::span<const int> numbers) {
 
 }  // namespace
 
+cpu_set_t get_usable_cpus() {
+  cpu_set_t cpus;
+  sched_getaffinity(0, sizeof cpus, &cpus);
+  return cpus;
+}
+
 CpuPartition partition_cpus(const cpu_set_t& cpus, std::span<const size_t> node_sites) {
   CpuPartition partition{cpus, std::vector(node_sites.back() + 1, cpus)};
   std::vector<int> numbers;

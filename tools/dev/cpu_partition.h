@@ -7,6 +7,9 @@
 
 namespace quorate::dev {
 
+// The calling thread's affinity mask, which std::thread::hardware_concurrency ignores.
+cpu_set_t get_usable_cpus();
+
 // Real sites share no CPU with each other or with their clients. On one machine, a site's threads would
 // otherwise queue behind those of all others, even with CPUs idle. See journal/scheduling.md.
 struct CpuPartition {

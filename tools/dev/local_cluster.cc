@@ -43,8 +43,7 @@ std::vector<size_t> list_node_sites(const LocalClusterOptions& options) {
 }
 
 CpuPartition apply_cpu_partition(const LocalClusterOptions& options) {
-  cpu_set_t cpus;
-  sched_getaffinity(0, sizeof cpus, &cpus);
+  const cpu_set_t cpus = get_usable_cpus();
   if (!options.use_cpu_partition) return {cpus, std::vector(options.sites.size(), cpus)};
   CpuPartition partition = partition_cpus(cpus, list_node_sites(options));
   sched_setaffinity(0, sizeof partition.launcher, &partition.launcher);
@@ -90,6 +89,14 @@ std::string read_log_tail(const std::filesystem::path& path) {
 }
 
 }  // namespace
+
+bool can_emulate_links() {
+  try {
+    return create_network({}) != nullptr;
+  } catch (const std::runtime_error&) {
+    return false;
+  }
+}
 
 LocalCluster::LocalCluster(const LocalClusterOptions& options)
     : executable_(options.executable),

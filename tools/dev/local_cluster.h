@@ -49,6 +49,9 @@ struct LocalClusterOptions {
   std::filesystem::path executable = "/proc/self/exe";
 };
 
+// Whether this user may set `use_emulation`. Like LocalCluster, it must precede the process's first thread.
+bool can_emulate_links();
+
 // Thread-safe. A `target` is the name of a node, the name of a site, or "all". Failures, including an
 // unknown name or a link operation without emulation, throw std::runtime_error.
 //
