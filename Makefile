@@ -60,7 +60,7 @@ sanitize-address sanitize-thread:
 	! grep -r SUMMARY $(REPORT_DIRECTORY) && exit $$status
 
 lint: configure
-	@scripts/install_packages.sh
+	@scripts/install_packages.sh CI
 	@clang-format-19 --dry-run --Werror $(CXX_FILES)
 	$(PYTHON) -m flake8
 	$(PYTHON) -m mypy
@@ -71,7 +71,7 @@ format:
 	@clang-format-19 -i $(CXX_FILES)
 
 fuzz:
-	@scripts/install_packages.sh
+	@scripts/install_packages.sh CI
 	$(CMAKE) -B build/fuzz -DCMAKE_C_COMPILER=clang-19 -DCMAKE_CXX_COMPILER=clang++-19 \
 	  -DQUORATE_SANITIZERS=address,undefined,fuzzer-no-link
 	ninja -C build/fuzz -j $(JOB_COUNT) fuzzers
