@@ -14,6 +14,8 @@ namespace quorate::execution {
 namespace {
 
 constexpr Duration kTestTimeout = std::chrono::seconds(120);
+// A scenario that needs two commands to overlap is repeated if the scheduler has separated them.
+constexpr int kMaxRoundCount = 10;
 constexpr const char* kRunawayQuery =
     "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n) INSERT INTO notes SELECT max(i), '' "
     "FROM n";
@@ -268,19 +270,27 @@ TEST_F(EngineTest, RunawayCommandDelaysNoOtherAndCanBeCancelled) {
 
 TEST_F(EngineTest, FollowerExecutesALongCommandAheadAlthoughItsRowIsBusy) {
   const double prepared_count = get_prepared_count();
-  const uint64_t number = submit({kLongCommand}, 2);
-  const int64_t credit_count = repeat_until("CALL credit(1)", 1, [&] { return results_.contains(number); });
-  EXPECT_FALSE(wait_for_result(number).error);
+  int64_t credit_count = 0;
+  for (int round = 0; round < kMaxRoundCount && get_prepared_count() == prepared_count; ++round) {
+    const uint64_t number = submit({kLongCommand}, 2);
+    credit_count += repeat_until("CALL credit(1)", 1, [&] { return results_.contains(number); });
+    EXPECT_FALSE(wait_for_result(number).error);
+    // Only the credit that its reservation stopped can follow it.
+    EXPECT_GE(execute("DELETE FROM notes RETURNING id"), credit_count - 1);
+  }
   EXPECT_EQ(get_prepared_count(), prepared_count + 1);
-  // Only the credit that its reservation stopped can follow it.
-  EXPECT_GE(execute("SELECT id FROM notes"), credit_count - 1);
   EXPECT_FALSE(refused_index_);
 }
 
 TEST_F(EngineTest, AnnouncedCommandLeavesNoTraceAfterAChangeOfMaster) {
   const double announcement_count = get_announcement_count();
-  submit({kLongCommand}, 2);
-  repeat_until("CALL credit(4000)", 1, [&] { return get_announcement_count() > announcement_count; });
+  const auto is_announced = [&] { return get_announcement_count() > announcement_count; };
+  for (int round = 0; round < kMaxRoundCount && !is_announced(); ++round) {
+    execute("DELETE FROM notes");
+    const uint64_t number = submit({kLongCommand}, 2);
+    repeat_until("CALL credit(4000)", 1, [&] { return is_announced() || results_.contains(number); });
+  }
+  ASSERT_TRUE(is_announced());
   is_committing_ = false;
   discard_uncommitted_entries();
   const int64_t note_count = execute("SELECT count(*) FROM notes");

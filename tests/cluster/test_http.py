@@ -9,11 +9,11 @@ def test_status_describes_the_node(cluster, connection, table):
     master = cluster.wait_for_master()
     index = int(connection.info.parameter_status("quorate.commit_index"))
     for node in cluster.nodes:
-        wait_until(lambda: node.get_status()["commit_index"] >= index, f"{node.name} has index {index}")
+        wait_until(lambda: node.get_status()["applied_index"] >= index, f"{node.name} has applied {index}")
         status = node.get_status()
         assert (status["name"], status["site"], status["master"]) == (node.name, node.site, master.name)
         assert status["role"] == ("master" if node == master else "follower")
-        assert status["term"] >= 1 and status["applied_index"] >= index and status["pending_job_count"] == 0
+        assert status["term"] >= 1 and status["commit_index"] >= index and status["pending_job_count"] == 0
         assert node.is_healthy()
 
 

@@ -1,5 +1,6 @@
 """Passwords, TLS, startup settings, and the ways in which the server ends a connection."""
 
+import contextlib
 import select
 from concurrent.futures import ThreadPoolExecutor
 
@@ -7,6 +8,7 @@ import psycopg
 import pytest
 
 from support.sql import expect_sqlstate
+from support.waiting import wait_until
 
 
 def check_login_is_refused(node, expected_message, **parameters):
@@ -14,15 +16,19 @@ def check_login_is_refused(node, expected_message, **parameters):
         node.connect(**parameters)
 
 
-def receive_final_sqlstates(connection):
-    """Waits for an error between statements, which libpq reports as a notice, and closes the connection."""
+@contextlib.contextmanager
+def expect_final_error(connection, expected_sqlstate):
+    """Expects an error between statements, during or after the block. libpq reports it as a notice."""
     sqlstates = []
     connection.add_notice_handler(lambda notice: sqlstates.append(notice.sqlstate))
-    assert select.select([connection.fileno()], [], [], 60)[0]
-    connection.pgconn.consume_input()
-    connection.pgconn.is_busy()  # Parses the input.
+    yield
+    connection.pgconn.is_busy()  # Parses the input that arrived with the last reply.
+    if not sqlstates:
+        assert select.select([connection.fileno()], [], [], 60)[0]
+        connection.pgconn.consume_input()
+        connection.pgconn.is_busy()
     connection.close()
-    return sqlstates
+    assert sqlstates == [expected_sqlstate]
 
 
 def test_changed_or_dropped_password_stops_working_at_every_node(cluster, unique_name):
@@ -58,8 +64,8 @@ def test_reset_restores_the_startup_value(cluster):
 
 def test_idle_block_is_ended(connection, table):
     connection.execute("SET idle_in_transaction_session_timeout = 100")
-    connection.execute(f"BEGIN; INSERT INTO {table} VALUES (1, 'a')")
-    assert receive_final_sqlstates(connection) == ["25P03"]
+    with expect_final_error(connection, "25P03"):
+        connection.execute(f"BEGIN; INSERT INTO {table} VALUES (1, 'a')")
 
 
 def test_tls_with_channel_binding_carries_large_messages(start_cluster):
@@ -77,9 +83,8 @@ def test_tls_with_channel_binding_carries_large_messages(start_cluster):
 
 def test_stopping_node_tells_its_clients(start_cluster):
     cluster = start_cluster("--layout", "1")
-    connection = cluster.nodes[0].connect()
-    cluster.control(f"stop {cluster.nodes[0].name}")
-    assert receive_final_sqlstates(connection) == ["57P01"]
+    with expect_final_error(cluster.nodes[0].connect(), "57P01"):
+        cluster.control(f"stop {cluster.nodes[0].name}")
 
 
 def test_node_without_a_quorum_accepts_logins_for_session_reads(start_cluster):
@@ -88,5 +93,7 @@ def test_node_without_a_quorum_accepts_logins_for_session_reads(start_cluster):
         cluster.control(f"kill {node.name}")
     with cluster.nodes[0].connect(options="-c quorate.read_consistency=session") as connection:
         assert connection.execute("SELECT 1").fetchone() == (1,)
+        # Until then a write is sent to the master, and so gets 40003.
+        wait_until(lambda: cluster.nodes[0].get_status()["master"] is None, "the node has no master")
         with expect_sqlstate("57P03"):
             connection.execute("CREATE TABLE t (id INTEGER)")

@@ -105,7 +105,7 @@ def test_block_resumes_after_a_timeout(connection, table):
     with connection.transaction():
         connection.execute(f"INSERT INTO {table} VALUES (1, 'a')")
         with expect_sqlstate("57014"), connection.transaction():
-            connection.execute("SET LOCAL statement_timeout = 50")
+            connection.execute("SET LOCAL statement_timeout = 1000")  # It also limits ROLLBACK TO.
             connection.execute(ENDLESS_QUERY)
         connection.execute(f"INSERT INTO {table} VALUES (2, 'a')")
     assert list_ids(connection, table) == [1, 2]

@@ -42,8 +42,13 @@ def run_cluster(*flags: str, needs_emulation: bool = False) -> Iterator[Cluster]
 
 @pytest.fixture(scope="module")
 def cluster() -> Iterator[Cluster]:
-    """Six nodes in three sites with short delays, shared by a module's tests. They must not inject faults."""
-    with run_cluster("--near-round-trip-ms", "1", "--far-round-trip-ms", "4") as shared_cluster:
+    """Six nodes in three sites with short delays, shared by a module's tests. They must not inject faults.
+
+    The master has settled in site a, so placement does not move it during a test.
+    """
+    with run_cluster("--near-round-trip-ms", "1", "--far-round-trip-ms", "4",
+                     "--preferred-master-site", "a") as shared_cluster:
+        shared_cluster.wait_for_master_in("a")
         yield shared_cluster
 
 
