@@ -64,6 +64,9 @@ void Connection::configure(JournalMode journal_mode) {
   for (const auto& [option, value] : kSettings) {
     check_result(sqlite3_db_config(get_handle(), option, value, nullptr));
   }
+  // SQLite 3.40's Bloom filters hash a text by its length, so a join under COLLATE RTRIM would lose rows.
+  constexpr unsigned kBloomFilterOptimization = 0x80000;  // SQLITE_BloomFilter in sqliteInt.h.
+  sqlite3_test_control(SQLITE_TESTCTRL_OPTIMIZATIONS, get_handle(), kBloomFilterOptimization);
   sqlite3_limit(get_handle(), SQLITE_LIMIT_ATTACHED, 0);
   sqlite3_limit(get_handle(), SQLITE_LIMIT_LENGTH, limits::kMaxValueBytes);
 

@@ -47,7 +47,7 @@ TemplateCache::Match TemplateCache::match_statement(TransactionContext& context,
         extract_literals(std::string_view(statement.get_text()).substr(0, statement.get_parsed().body_size),
                          *partial_index_names_, kMaxCachedTextBytes);
     if (!extracted) return {};
-    std::string text = mark_statement(extracted->text);
+    std::string text = mark_statement(extracted->text, get_revision(statement.get_text()));
     std::shared_ptr<StatementPlan> plan = plans_.find_entry({text, extracted->declared_types});
     if (plan == nullptr) {
       plan = std::make_shared<StatementPlan>(std::move(text), std::move(extracted->declared_types));

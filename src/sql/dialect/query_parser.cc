@@ -38,6 +38,18 @@ std::unique_ptr<Query> Parser::parse_subquery() {
   return query;
 }
 
+// SQLite 3.40 ignores DISTINCT in EXISTS, and a scalar SELECT DISTINCT returns a row that its OFFSET skips.
+// Both are right for a query in FROM.
+std::unique_ptr<Query> Parser::parse_single_row_subquery() {
+  std::unique_ptr<Query> query = parse_subquery();
+  if (cursor_.has_revision(Revision::k3) && !query->blocks.back().limits.empty() &&
+      std::ranges::any_of(query->blocks, &QueryBlock::is_distinct)) {
+    rewriter_.replace_token(query->range.begin - 1, "(SELECT * FROM (");
+    rewriter_.replace_token(query->range.end, "))");
+  }
+  return query;
+}
+
 std::vector<CommonTable> Parser::parse_common_tables() {
   std::vector<CommonTable> tables;
   if (!cursor_.accept_token("WITH")) return tables;
@@ -75,6 +87,7 @@ QueryBlock Parser::parse_query_block() {
   if (cursor_.accept_sequence({"DISTINCT", "ON"})) {
     cursor_.throw_unsupported(cursor_.get_index() - 2, "DISTINCT ON", "Use row_number() in a subquery.");
   }
+  block.is_distinct = cursor_.peek_token().is("DISTINCT");
   cursor_.accept_any({"DISTINCT", "ALL"});
   parse_result_items(block);
   if (cursor_.accept_token("FROM")) parse_joins(block);

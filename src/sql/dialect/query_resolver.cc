@@ -84,7 +84,10 @@ ResolvedColumns Resolver::resolve_query(Query& query, const Scope& outer, const 
   }
   for (size_t index = 0; index < columns.size(); ++index)
     columns[index].type = coercer_.unify_values(values[index]);
-  if (use.is_table) add_column_aliases(query.blocks.front());
+  if (use.is_table) {
+    if (cursor_.has_revision(Revision::k3)) copy_subquery_values(query.blocks.front());
+    add_column_aliases(query.blocks.front());
+  }
   return columns;
 }
 
@@ -203,6 +206,21 @@ void Resolver::resolve_clauses(QueryBlock& block, Scope& scope) {
   for (Expression& condition : block.conditions) resolve_as(condition, scope, Type::kBoolean);
   for (Expression& term : block.terms) resolve_expression(term, scope);
   for (Expression& limit : block.limits) resolve_as(limit, scope, Type::kInt8);
+}
+
+// SQLite 3.40 computes an uncorrelated subquery once. If it is a column of the right side of a LEFT JOIN, the
+// first row without a match overwrites that value with NULL for all later rows, unless the column is a copy.
+void Resolver::copy_subquery_values(const QueryBlock& block) {
+  for (const ResultItem& item : block.items) {
+    if (!item.expression) continue;
+    const Expression* operand = &skip_parentheses(*item.expression);
+    while (operand->kind == ExpressionKind::kCast) operand = &skip_parentheses(operand->operands.front());
+    if (operand->kind != ExpressionKind::kSubquery && operand->kind != ExpressionKind::kExists) continue;
+    // The cast keeps the affinity, by which text equals the number that it spells.
+    const bool is_text = is_text_type(item.expression->get_type());
+    rewriter_.wrap_range(item.expression->range, is_text ? "CAST(" : "ifnull(",
+                         is_text ? " AS TEXT)" : ", NULL)");
+  }
 }
 
 // SQLite names a column by the text of its expression, whereas `a::text` keeps the name a.

@@ -12,11 +12,13 @@ namespace quorate::sql {
 enum class Revision : uint8_t {
   k1 = 1,  // Has no mark.
   k2 = 2,
-  kCurrent = k2,
+  k3 = 3,  // Avoids defects of SQLite 3.40.
+  kCurrent = k3,
 };
 
-// Appends the mark, which so stays out of error positions and request fingerprints.
-std::string mark_statement(std::string_view text);
+// Appends the mark, which so stays out of error positions and request fingerprints. `revision` is k2 or
+// later.
+std::string mark_statement(std::string_view text, Revision revision = Revision::kCurrent);
 // Prepends it to a CREATE PROCEDURE, so that it is stored with the definition and governs each call.
 std::string mark_definition(std::string_view text);
 

@@ -72,6 +72,11 @@ struct Expression {
   Type get_type() const { return type.declared.type; }
 };
 
+inline const Expression& skip_parentheses(const Expression& expression) {
+  return expression.kind == ExpressionKind::kParentheses ? skip_parentheses(expression.operands.front())
+                                                         : expression;
+}
+
 struct ResultItem {
   std::optional<Expression> expression;  // Absent for * and table.*.
   std::optional<std::string> name;       // The alias, or the table of table.*.
@@ -92,6 +97,7 @@ struct TableReference {
 
 // One SELECT or VALUES of a compound query, or the like clauses of a write.
 struct QueryBlock {
+  bool is_distinct = false;
   std::vector<ResultItem> items;
   std::vector<std::vector<Expression>> rows;
   std::vector<TableReference> tables;

@@ -1,0 +1,74 @@
+// Statements that SQLite 3.40 gets wrong by itself. The expected results are those of later releases.
+#include <gmock/gmock.h>
+
+#include "sql/dialect/revision.h"
+#include "sql/test_database.h"
+
+namespace quorate::sql {
+namespace {
+
+class SqliteDefectTest : public testing::Test {
+ protected:
+  SqliteDefectTest() {
+    database_.run_all({"CREATE TABLE t (x INTEGER, name TEXT)",
+                       "INSERT INTO t VALUES (1, '1'), (2, '2'), (2, '2'), (3, '3')",
+                       "CREATE INDEX t_by_x ON t (x)"});
+  }
+
+  std::string run(const std::string& text, Revision revision = Revision::kCurrent) {
+    return database_.run(mark_statement(text, revision));
+  }
+
+  TestDatabase database_;
+};
+
+TEST_F(SqliteDefectTest, DistinctSubqueryHonorsItsOffset) {
+  EXPECT_EQ(run("SELECT (SELECT DISTINCT x FROM t ORDER BY x DESC LIMIT 1 OFFSET 2)"), "1");
+  EXPECT_EQ(run("SELECT (SELECT DISTINCT x FROM t ORDER BY x DESC LIMIT 1 OFFSET 3) IS NULL"), "1");
+  EXPECT_EQ(run("SELECT (SELECT 0 UNION ALL SELECT DISTINCT x FROM t OFFSET 4) IS NULL"), "1");
+  EXPECT_EQ(run("SELECT x FROM t outer_row WHERE EXISTS (SELECT DISTINCT x FROM t WHERE x <= outer_row.x "
+                "OFFSET 2)"),
+            "3");
+}
+
+TEST_F(SqliteDefectTest, SlidingExtremumHonorsItsFilter) {
+  EXPECT_EQ(run("SELECT ifnull(min(x) FILTER (WHERE x > 1) OVER (ORDER BY x ROWS 1 PRECEDING), 0) FROM t"),
+            "0;2;2;2");
+  EXPECT_EQ(run("SELECT max(x) FILTER (WHERE x < 3) OVER w FROM t "
+                "WINDOW w AS (ORDER BY x RANGE BETWEEN 1 PRECEDING AND 1 FOLLOWING)"),
+            "2;2;2;2");
+  EXPECT_EQ(run("SELECT max(x) FILTER (WHERE x < 3) OVER "
+                "(ORDER BY x ROWS BETWEEN 1 PRECEDING AND 1 FOLLOWING EXCLUDE CURRENT ROW) FROM t"),
+            "2;2;2;2");
+}
+
+TEST_F(SqliteDefectTest, LeftJoinKeepsASubqueryColumnAfterARowWithoutAMatch) {
+  ASSERT_EQ(run("CREATE VIEW v AS SELECT x, (SELECT count(*) FROM t) AS total, (SELECT name FROM t) AS name, "
+                "EXISTS (SELECT 1 FROM t) AS has_rows FROM t WHERE x <> 2"),
+            "CREATE VIEW");
+  EXPECT_EQ(run("SELECT total, v.name, has_rows FROM t LEFT JOIN v USING (x) ORDER BY t.x"),
+            "4|1|1;NULL|NULL|NULL;NULL|NULL|NULL;4|1|1");
+  EXPECT_EQ(run("SELECT count(*) FROM v WHERE name = 1 AND total = '4'"), "2");
+}
+
+TEST_F(SqliteDefectTest, JoinHonorsTheRtrimCollation) {
+  database_.run_all(
+      {"CREATE TABLE padded (name TEXT COLLATE RTRIM)", "INSERT INTO padded VALUES ('1  '), ('3 ')"});
+  EXPECT_EQ(run("SELECT x FROM t CROSS JOIN padded WHERE padded.name = t.name ORDER BY x"), "1;3");
+}
+
+TEST_F(SqliteDefectTest, RefusesARepeatedConflictTarget) {
+  database_.run_all({"CREATE TABLE u (id INTEGER PRIMARY KEY, a INTEGER, b INTEGER, UNIQUE (a, b))"});
+  const std::string insert = "REPLACE INTO u VALUES (1, 1, 1) ON CONFLICT (a, b) DO NOTHING ON CONFLICT ";
+  EXPECT_EQ(run(insert + "((B), \"a\") DO NOTHING"), "0A000");
+  EXPECT_EQ(run(insert + "(id) DO NOTHING"), "INSERT 0 1");
+}
+
+TEST_F(SqliteDefectTest, LoggedStatementOfRevision2KeepsItsResult) {
+  const std::string query = "SELECT EXISTS (SELECT DISTINCT x FROM t WHERE x > 0 OFFSET 3)";
+  EXPECT_EQ(run(query, Revision::k2), "1");
+  EXPECT_EQ(run(query), "0");
+}
+
+}  // namespace
+}  // namespace quorate::sql
