@@ -82,7 +82,8 @@ class Cluster:
         self.instance = uuid.uuid4().hex
         self.allows_divergence = False  # Set by a test that causes it.
         self.process = subprocess.Popen(
-            [BINARY, "dev", "--free-ports", "--exit-on-eof", "--instance", self.instance, *flags],
+            ["env", "--default-signal",  # Under nohup, the cluster would otherwise ignore SIGHUP.
+             BINARY, "dev", "--free-ports", "--exit-on-eof", "--instance", self.instance, *flags],
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
         self._wait_for_connection_string()
         description = json.loads(self.control("describe"))

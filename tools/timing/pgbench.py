@@ -22,6 +22,8 @@ def read_cpu_seconds(process_id: int) -> float:
 def read_log(directory: Path) -> tuple[list[int], float]:
     """Returns the latencies of the successful runs in microseconds, and the seconds that they span."""
     rows = [line.split() for path in directory.glob("log.*") for line in path.read_text().splitlines()]
+    if not rows:
+        raise RuntimeError("pgbench finished no run: its logins count toward --seconds, so raise that")
     end_times = [int(row[4]) + int(row[5]) / 1e6 for row in rows]
     return [int(row[2]) for row in rows if row[2].isdigit()], max(end_times) - min(end_times)
 
