@@ -3,7 +3,7 @@
 #include <type_traits>
 
 #include "node/database.h"
-#include "pgwire/mailbox.h"
+#include "pgwire/callback_mailbox.h"
 #include "pgwire/task.h"
 
 namespace quorate::pgwire {
@@ -19,8 +19,8 @@ using ReaderResult = std::variant<std::invoke_result_t<Function&, node::LocalTra
 class DatabaseClient {
  public:
   // `on_result` is called after each result has been delivered.
-  DatabaseClient(node::Database& database, node::ConnectionId connection_id, std::shared_ptr<Mailbox> mailbox,
-                 Event& event, Callback<> on_result)
+  DatabaseClient(node::Database& database, node::ConnectionId connection_id,
+                 std::shared_ptr<CallbackMailbox> mailbox, Event& event, Callback<> on_result)
       : database_(database),
         connection_id_(connection_id),
         mailbox_(std::move(mailbox)),
@@ -105,7 +105,7 @@ class DatabaseClient {
  private:
   node::Database& database_;
   node::ConnectionId connection_id_;
-  std::shared_ptr<Mailbox> mailbox_;
+  std::shared_ptr<CallbackMailbox> mailbox_;
   Event& event_;
   std::shared_ptr<Callback<>> on_result_;  // Callbacks hold it weakly, to detect the destruction.
   std::shared_ptr<std::atomic<bool>> is_cancelled_ = std::make_shared<std::atomic<bool>>(false);

@@ -6,7 +6,7 @@
 #include <utility>  // Boost 1.81's Asio omits it.
 
 #include "base/thread.h"
-#include "pgwire/mailbox.h"
+#include "pgwire/callback_mailbox.h"
 
 namespace quorate::pgwire {
 
@@ -20,7 +20,7 @@ class EventLoop {
   ~EventLoop() { join(); }
 
   boost::asio::io_context& get_io_context() { return io_context_; }
-  const std::shared_ptr<Mailbox>& get_mailbox() const { return mailbox_; }
+  const std::shared_ptr<CallbackMailbox>& get_mailbox() const { return mailbox_; }
 
   // Ends the thread. No handler or task runs afterwards.
   void join() {
@@ -37,8 +37,8 @@ class EventLoop {
 
   boost::asio::io_context io_context_{/*concurrency_hint=*/1};
   boost::asio::executor_work_guard<boost::asio::io_context::executor_type> work_{io_context_.get_executor()};
-  std::shared_ptr<Mailbox> mailbox_ =
-      std::make_shared<Mailbox>([this] { boost::asio::post(io_context_, [this] { run_tasks(); }); });
+  std::shared_ptr<CallbackMailbox> mailbox_ =
+      std::make_shared<CallbackMailbox>([this] { boost::asio::post(io_context_, [this] { run_tasks(); }); });
   Callback<> after_tasks_;
   std::jthread thread_;
 };

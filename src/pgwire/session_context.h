@@ -16,7 +16,7 @@ struct SessionResources {
   std::string database_name;
   std::shared_ptr<const Credentials> credentials;
   MemoryBudget& memory_budget;
-  std::shared_ptr<Mailbox> mailbox;
+  std::shared_ptr<CallbackMailbox> mailbox;
   StatementCache statement_cache;
 };
 

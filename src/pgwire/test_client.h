@@ -64,7 +64,7 @@ class TestClient {
                       size_t memory_budget_bytes = kGiB)
       : budget_(memory_budget_bytes),
         resources_{database, "ledger", get_credentials(), budget_,
-                   std::make_shared<Mailbox>([this] { has_tasks_ = true; })},
+                   std::make_shared<CallbackMailbox>([this] { has_tasks_ = true; })},
         session(std::in_place, resources_,
                 ClientIdentity{1, {1, 2}, "admin", Settings("admin", {}), std::move(unconfirmed_login)},
                 [] {}) {

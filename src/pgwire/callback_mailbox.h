@@ -7,11 +7,12 @@
 
 namespace quorate::pgwire {
 
-// Carries tasks from any thread to one consumer thread. A burst of tasks costs one wake-up.
-class Mailbox {
+// Carries tasks from any thread to one consumer thread. A burst of tasks costs one wake-up. Unlike a Mailbox,
+// it may outlive its consumer, which closes it first.
+class CallbackMailbox {
  public:
   // `wake_consumer` is called under a lock. It must make the consumer call run_tasks later.
-  explicit Mailbox(Callback<> wake_consumer) : wake_consumer_(std::move(wake_consumer)) {}
+  explicit CallbackMailbox(Callback<> wake_consumer) : wake_consumer_(std::move(wake_consumer)) {}
 
   void post(Callback<> task) {
     const std::lock_guard lock(mutex_);
