@@ -6,7 +6,6 @@ namespace quorate::sqlstate {
 inline constexpr const char* kWarning = "01000";
 inline constexpr const char* kProtocolViolation = "08P01";
 inline constexpr const char* kFeatureNotSupported = "0A000";
-inline constexpr const char* kCardinalityViolation = "21000";
 inline constexpr const char* kDataException = "22000";
 inline constexpr const char* kStringDataRightTruncation = "22001";
 inline constexpr const char* kNumericValueOutOfRange = "22003";
