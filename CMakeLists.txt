@@ -29,11 +29,9 @@ find_package(Threads REQUIRED)
 enable_testing()
 include(cmake/module.cmake)
 
-# Each directory may include only those before it.
-foreach(directory src/base src/storage src/sql src/execution src/consensus src/transport src/node
+# Each directory may include only those before it; tests/test_include_order.py checks that.
+foreach(directory src/base src/storage src/sql/dialect src/sql src/execution src/consensus src/transport src/node
                   src/backup src/pgwire src/http src/setup tools/emulator tools/link_delay tools/dev tools/bench src/cli
                   packaging tests)
-  if(EXISTS ${CMAKE_SOURCE_DIR}/${directory}/CMakeLists.txt)
-    add_subdirectory(${directory})
-  endif()
+  add_subdirectory(${directory})
 endforeach()

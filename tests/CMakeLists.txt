@@ -1,8 +1,5 @@
-foreach(directory simulation model)
-  if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/${directory}/CMakeLists.txt)
-    add_subdirectory(${directory})
-  endif()
-endforeach()
+add_subdirectory(simulation)
+add_subdirectory(model)
 
 # Each src/<module>/**/*_fuzzer.cc is a libFuzzer program for that module. `make fuzz` builds and runs them.
 # Other builds only compile them, so that they stay correct.

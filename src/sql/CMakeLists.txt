@@ -1,4 +1,3 @@
-add_subdirectory(dialect)
 add_module(sql DEPENDS quorate_dialect quorate_storage absl::node_hash_map libsqlite3.a)
 target_compile_definitions(quorate_sql PRIVATE SQLITE_ENABLE_PREUPDATE_HOOK)
 

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/error.h"
-#include "sql/value.h"
+#include "sql/dialect/value.h"
 
 namespace quorate::sql {
 
@@ -46,13 +46,6 @@ struct Command {
   std::vector<Statement> statements;
   bool is_block = false;         // Form 3, even if it has one statement.
   std::string block_request_id;  // From SET LOCAL quorate.request_id, or empty.
-};
-
-struct Column {
-  std::string name;
-  Type type = Type::kUnknown;
-
-  bool operator==(const Column&) const = default;
 };
 
 struct StatementResult {

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/error.h"
-#include "sql/value.h"
+#include "sql/dialect/value.h"
 #include "storage/record_store.h"
 
 namespace quorate::sql {

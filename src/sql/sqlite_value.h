@@ -6,7 +6,7 @@
 #include <span>
 #include <string_view>
 
-#include "sql/value.h"
+#include "sql/dialect/value.h"
 
 namespace quorate::sql {
 

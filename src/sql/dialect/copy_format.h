@@ -7,7 +7,8 @@
 #include <string_view>
 #include <vector>
 
-#include "sql/command.h"
+#include "base/error.h"
+#include "sql/dialect/value.h"
 
 namespace quorate::sql {
 

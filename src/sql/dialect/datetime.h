@@ -5,7 +5,7 @@
 #include <string>
 #include <string_view>
 
-#include "sql/value.h"
+#include "sql/dialect/value.h"
 
 namespace quorate::sql {
 

@@ -11,7 +11,7 @@
 #include <cstddef>
 #include <span>
 
-#include "sql/value.h"
+#include "sql/dialect/value.h"
 
 namespace quorate::sql {
 

@@ -6,8 +6,9 @@
 
 #include <span>
 
-#include "sql/command.h"
+#include "base/error.h"
 #include "sql/dialect/schema.h"
+#include "sql/dialect/value.h"
 
 namespace quorate::sql {
 

@@ -58,4 +58,11 @@ struct Blob {
 // One of SQLite's five storage classes. Each Type has one canonical stored form among them.
 using Value = std::variant<Null, int64_t, double, std::string, Blob>;
 
+struct Column {
+  std::string name;
+  Type type = Type::kUnknown;
+
+  bool operator==(const Column&) const = default;
+};
+
 }  // namespace quorate::sql
