@@ -3,6 +3,7 @@
 #include <boost/asio/ip/host_name.hpp>
 
 #include "base/thread.h"
+#include "node/format_versions.h"
 
 namespace quorate::backup {
 namespace {
@@ -31,6 +32,7 @@ ClusterClient::ClusterClient(const ClusterConfig& config)
     : nodes_(config.nodes),
       transport_(network_, config,
                  {.name = reserve_client_name(name_reservation_), .peer_address = {"127.0.0.1", 0}},
+                 node::get_format_versions(),
                  {.on_message =
                       [this](NodeId peer, transport::Channel channel, std::string_view message) {
                         if (channel == transport::Channel::kSnapshot) rpc_.receive_message(peer, message);

@@ -8,6 +8,7 @@
 
 #include "base/limits.h"
 #include "base/thread.h"
+#include "node/format_versions.h"
 #include "sql/memory_budget.h"
 #include "sql/temporary_file.h"
 
@@ -56,7 +57,7 @@ Runtime::Runtime(ClusterConfig config, const std::string& node_name, DataDirecto
       reads_([this] { boost::asio::post(network_, [this] { read_index_pacer_.request_run(); }); }),
       log_(directory.get_file_system(), directory.get_log_path()),
       engine_(directory.get_file_system(), make_engine_options()),
-      transport_(network_, config_, self_,
+      transport_(network_, config_, self_, get_format_versions(),
                  {std::bind_front(&Runtime::receive_message, this),
                   std::bind_front(&Runtime::report_connected, this)}),
       writes_(network_, transport_, make_node_id(self_.name), engine_.get_origin(),

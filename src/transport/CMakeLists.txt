@@ -1,1 +1,1 @@
-add_module(transport DEPENDS quorate_base OpenSSL::SSL isal sqlite3)
+add_module(transport DEPENDS quorate_base OpenSSL::SSL isal)

@@ -4,9 +4,6 @@
 
 #include <random>
 
-#include "base/codec.h"
-#include "transport/hello.h"
-
 namespace quorate::transport {
 namespace {
 
@@ -40,29 +37,6 @@ TEST(FramingTest, ReassemblesAStreamThatIsSplitAnywhere) {
     while (const auto message = buffer.read_message(part)) messages.emplace_back(*message);
   }
   EXPECT_TRUE(messages == expected);
-}
-
-TEST(HelloTest, NamesBothVersionsOnAMismatch) {
-  EXPECT_THAT([] { parse_hello(encode(99U) + "any later format", "test", "a"); },
-              testing::ThrowsMessage<DecodeError>(testing::HasSubstr(R"(version is "99", but this node's)")));
-}
-
-TEST(HelloTest, AcceptsAMutatedHelloOnlyIfItIsValid) {
-  std::mt19937_64 random(1);
-  int rejected_count = 0;
-  for (int count = 0; count < 5000; ++count) {
-    std::string bytes = encode(Hello{.cluster_name = "test", .sender_name = "b", .receiver_name = "a"});
-    bytes[random() % bytes.size()] = static_cast<char>(random());
-    try {
-      const Hello hello = parse_hello(bytes, "test", "a");
-      ASSERT_EQ(hello.cluster_name, "test");
-      ASSERT_NE(hello.sender_name, "a");
-      ASSERT_LT(static_cast<size_t>(hello.channel), kChannelNames.size());
-    } catch (const DecodeError&) {
-      ++rejected_count;
-    }
-  }
-  EXPECT_GT(rejected_count, 0);
 }
 
 }  // namespace

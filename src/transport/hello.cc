@@ -19,13 +19,14 @@ void require_version(std::string_view field, uint32_t actual, uint32_t expected)
 
 }  // namespace
 
-Hello parse_hello(std::string_view message, std::string_view cluster_name, std::string_view node_name) {
+Hello parse_hello(std::string_view message, const FormatVersions& versions, std::string_view cluster_name,
+                  std::string_view node_name) {
   require_version("protocol version", Decoder(message).read<uint32_t>(), kProtocolVersion);
   auto hello = decode<Hello>(message);
-  require_equal("SQLite version", hello.sqlite_version, sqlite3_libversion());
-  require_version("log payload version", hello.payload_version, execution::kPayloadVersion);
-  require_version("page store version", hello.page_store_version, storage::kPageStoreFormatVersion);
-  require_version("record store version", hello.record_store_version, storage::kRecordStoreFormatVersion);
+  require_equal("SQLite version", hello.versions.sqlite, versions.sqlite);
+  require_version("log payload version", hello.versions.log_payload, versions.log_payload);
+  require_version("page store version", hello.versions.page_store, versions.page_store);
+  require_version("record store version", hello.versions.record_store, versions.record_store);
   require_equal("cluster name", hello.cluster_name, cluster_name);
   require_equal("name for this node", hello.receiver_name, node_name);
   if (hello.sender_name == node_name) throw DecodeError("the peer has this node's name");

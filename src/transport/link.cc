@@ -60,7 +60,7 @@ void Link::maintain_connection(TimePoint now, PeerAddress* address) {
   });
   if (needs_connection && now >= next_dial_time_ &&
       std::ranges::none_of(attempts_, &Connection::is_connected, &ConnectionHandle::get)) {
-    dial(now, *address);
+    start_attempt(now, *address);
   }
 }
 
@@ -78,7 +78,7 @@ void Link::accept_connection(ConnectionHandle connection) {
   }
   connection->set_observer(*this);
   send_hello(*connection.get());
-  establish(std::move(connection));
+  adopt_connection(std::move(connection));
 }
 
 void Link::handle_authentication(Connection& connection) {
@@ -92,11 +92,11 @@ void Link::handle_message(Connection& connection, std::string_view message) {
     local_node_.handlers.on_message(peer_id_, channel_, message);
     return;
   }
-  const Hello hello = parse_hello(message, local_node_.cluster_name, local_node_.name);
+  const Hello hello = parse_hello(message, local_node_.versions, local_node_.cluster_name, local_node_.name);
   if (hello.sender_name != peer_name_ || hello.channel != channel_) {
     throw DecodeError("the reply to the hello names another node or channel");
   }
-  establish(std::move(*std::ranges::find(attempts_, &connection, &ConnectionHandle::get)));
+  adopt_connection(std::move(*std::ranges::find(attempts_, &connection, &ConnectionHandle::get)));
 }
 
 void Link::handle_failure(Connection& connection, const std::string& reason, bool is_misconfigured) {
@@ -109,7 +109,7 @@ void Link::handle_failure(Connection& connection, const std::string& reason, boo
   established_ = ConnectionHandle();
 }
 
-void Link::dial(TimePoint now, PeerAddress& address) {
+void Link::start_attempt(TimePoint now, PeerAddress& address) {
   const std::optional<Endpoint> endpoint = address.select_endpoint(attempt_count_);
   if (!endpoint) return;
   ++attempt_count_;
@@ -122,13 +122,14 @@ void Link::dial(TimePoint now, PeerAddress& address) {
 }
 
 void Link::send_hello(Connection& connection) const {
-  connection.send(encode(Hello{.cluster_name = local_node_.cluster_name,
+  connection.send(encode(Hello{.versions = local_node_.versions,
+                               .cluster_name = local_node_.cluster_name,
                                .sender_name = local_node_.name,
                                .receiver_name = peer_name_,
                                .channel = channel_}));
 }
 
-void Link::establish(ConnectionHandle connection) {
+void Link::adopt_connection(ConnectionHandle connection) {
   established_ = std::move(connection);
   attempts_.clear();
   if (channel_ != Channel::kSnapshot) established_->open_redundant_path(local_node_.datagram_socket);

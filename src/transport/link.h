@@ -37,9 +37,9 @@ class Link final : private ConnectionObserver {
   void handle_message(Connection& connection, std::string_view message) override;
   void handle_failure(Connection& connection, const std::string& reason, bool is_misconfigured) override;
 
-  void dial(TimePoint now, PeerAddress& address);
+  void start_attempt(TimePoint now, PeerAddress& address);
   void send_hello(Connection& connection) const;
-  void establish(ConnectionHandle connection);
+  void adopt_connection(ConnectionHandle connection);
   bool admit_message(size_t message_bytes);
   std::string describe_event(std::string_view event) const;
 

@@ -17,6 +17,7 @@ struct LocalNode {
   boost::asio::io_context& io_context;
   std::string cluster_name;
   std::string name;
+  FormatVersions versions;
   boost::asio::ssl::context tls_context;
   Handlers handlers;
   std::shared_ptr<DatagramSocket> datagram_socket;

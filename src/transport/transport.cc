@@ -39,8 +39,9 @@ class Transport::Implementation final : public std::enable_shared_from_this<Impl
                                         public ConnectionObserver {
  public:
   Implementation(asio::io_context& io_context, const ClusterConfig& config, const NodeConfig& self,
-                 Handlers handlers)
-      : local_node_{io_context, config.name, self.name, make_tls_context(config), std::move(handlers)},
+                 FormatVersions versions, Handlers handlers)
+      : local_node_{io_context,         config.name, self.name, std::move(versions), make_tls_context(config),
+                    std::move(handlers)},
         is_voter_(self.is_voter),
         acceptor_(io_context),
         timer_(io_context) {
@@ -157,7 +158,8 @@ class Transport::Implementation final : public std::enable_shared_from_this<Impl
   }
 
   void handle_message(Connection& connection, std::string_view message) override {
-    const Hello hello = parse_hello(message, local_node_.cluster_name, local_node_.name);
+    const Hello hello =
+        parse_hello(message, local_node_.versions, local_node_.cluster_name, local_node_.name);
     get_or_add_peer(hello.sender_name)
         .get_link(hello.channel)
         .accept_connection(extract_anonymous_connection(connection));
@@ -182,8 +184,9 @@ class Transport::Implementation final : public std::enable_shared_from_this<Impl
 };
 
 Transport::Transport(asio::io_context& io_context, const ClusterConfig& config, const NodeConfig& self,
-                     Handlers handlers)
-    : implementation_(std::make_shared<Implementation>(io_context, config, self, std::move(handlers))) {
+                     FormatVersions versions, Handlers handlers)
+    : implementation_(std::make_shared<Implementation>(io_context, config, self, std::move(versions),
+                                                       std::move(handlers))) {
   implementation_->run_maintenance();
 }
 

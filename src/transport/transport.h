@@ -11,6 +11,15 @@ namespace quorate::transport {
 // Each channel is its own TCP connection, so that one never queues behind another.
 enum class Channel : uint8_t { kControl, kReplication, kEscalation, kSnapshot };
 
+// What two nodes must have in common to connect. It is part of the hello.
+struct FormatVersions {
+  std::string sqlite;  // Replicas re-execute each other's commands.
+  // Batches and snapshots travel in their stored form.
+  uint32_t log_payload = 0;
+  uint32_t page_store = 0;
+  uint32_t record_store = 0;
+};
+
 // Never called from within a method of Transport.
 struct Handlers {
   // `message` is valid during the call. A DecodeError from the handler closes the connection.
@@ -26,7 +35,7 @@ class Transport {
  public:
   // Listens on the peer address of `self`, for TCP and UDP. Throws ConfigError if it cannot.
   Transport(boost::asio::io_context& io_context, const ClusterConfig& config, const NodeConfig& self,
-            Handlers handlers);
+            FormatVersions versions, Handlers handlers);
   ~Transport();
 
   // Keeps connections to these nodes, ignoring `self` among them. Also accepts any other node that

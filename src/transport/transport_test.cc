@@ -33,7 +33,7 @@ Endpoint get_endpoint(const NodeConfig& config) {
 struct TestNode {
   TestNode(asio::io_context& io_context, const NodeConfig& config, const ClusterConfig& cluster = kCluster)
       : id(make_node_id(config.name)),
-        transport(io_context, cluster, config,
+        transport(io_context, cluster, config, /*versions=*/{},
                   {[this](NodeId, Channel channel, std::string_view message) {
                      if (message == "malformed") throw DecodeError("malformed message");
                      messages[channel].emplace_back(message);
@@ -266,7 +266,7 @@ TEST_F(TransportTest, RefusesAnUnsuitableHello) {
   TestNode a(io_context_, config_a_);
   std::vector<Hello> hellos(6, make_hello());
   hellos[0].protocol_version = kProtocolVersion + 1;
-  hellos[1].sqlite_version = "3.0.0";
+  hellos[1].versions.sqlite = "3.0.0";
   hellos[2].cluster_name = "other";
   hellos[3].sender_name = "a";
   hellos[4].receiver_name = "c";
