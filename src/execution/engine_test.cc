@@ -43,9 +43,10 @@ double get_announcement_count() {
   return get_count("quorate_announcements_total", "Announcements of long commands and jobs");
 }
 
-std::unique_ptr<Engine> open_engine(const std::filesystem::path& directory) {
-  return std::make_unique<Engine>(get_posix_file_system(),
-                                  Engine::Options{directory, 64 * kMiB, 16 * kMiB, [] {}, [](Index) {}});
+std::unique_ptr<Engine> open_engine(const std::filesystem::path& directory,
+                                    size_t page_cache_bytes = 64 * kMiB) {
+  return std::make_unique<Engine>(
+      get_posix_file_system(), Engine::Options{directory, page_cache_bytes, 16 * kMiB, [] {}, [](Index) {}});
 }
 
 class EngineTest : public testing::Test {
@@ -175,7 +176,8 @@ class EngineTest : public testing::Test {
 
   TemporaryDirectory master_directory_;
   TemporaryDirectory follower_directory_;
-  std::unique_ptr<Engine> master_ = open_engine(master_directory_.get_path());
+  // The pool of changed pages is per process, so the follower's count toward the master's limit.
+  std::unique_ptr<Engine> master_ = open_engine(master_directory_.get_path(), 256 * kMiB);
   std::unique_ptr<Engine> follower_ = open_engine(follower_directory_.get_path());
   Term term_{1};
   uint64_t last_number_ = 0;
