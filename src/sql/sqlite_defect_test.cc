@@ -51,6 +51,20 @@ TEST_F(SqliteDefectTest, LeftJoinKeepsASubqueryColumnAfterARowWithoutAMatch) {
   EXPECT_EQ(run("SELECT count(*) FROM v WHERE name = 1 AND total = '4'"), "2");
 }
 
+TEST_F(SqliteDefectTest, RightJoinKeepsItsRowsAfterAConstantCondition) {
+  for (const char* condition :
+       {"false", "NULL", "'no'", "(a.x = b.x AND 1 = 0)", "a.x = b.x AND 0 AND a.x > 0"}) {
+    for (const char* join : {"RIGHT", "FULL OUTER"}) {
+      EXPECT_EQ(run(fmt::format("SELECT count(*), count(a.x) FROM t a JOIN t b ON {} {} JOIN t c ON true",
+                                condition, join)),
+                "4|0")
+          << condition;
+    }
+  }
+  EXPECT_EQ(run("SELECT count(a.x) FROM t a JOIN t b ON a.x = b.x AND 1 = 1 RIGHT JOIN t c ON c.x = a.x"),
+            "10");
+}
+
 TEST_F(SqliteDefectTest, JoinHonorsTheRtrimCollation) {
   database_.run_all(
       {"CREATE TABLE padded (name TEXT COLLATE RTRIM)", "INSERT INTO padded VALUES ('1  '), ('3 ')"});

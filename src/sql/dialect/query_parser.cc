@@ -142,7 +142,11 @@ void Parser::parse_joins(QueryBlock& block) {
     is_natural = false;
     if (cursor_.accept_token(",")) continue;
     if (!is_join_keyword(cursor_.peek_token()) && !cursor_.peek_token().is("JOIN")) return;
-    while (is_join_keyword(cursor_.peek_token())) is_natural |= cursor_.read_token().is("NATURAL");
+    while (is_join_keyword(cursor_.peek_token())) {
+      const Token& keyword = cursor_.read_token();
+      is_natural |= keyword.is("NATURAL");
+      if (keyword.is_any({"RIGHT", "FULL"})) block.right_joined_condition_count = block.conditions.size();
+    }
     cursor_.expect_token("JOIN");
   }
 }

@@ -50,6 +50,12 @@ void merge_join_columns(const TableReference& table, Source& source, const Scope
   }
 }
 
+bool has_column_reference(const Expression& expression) {
+  return expression.kind == ExpressionKind::kColumn ||
+         std::ranges::any_of(expression.operands, has_column_reference) ||
+         std::ranges::any_of(expression.clauses, has_column_reference);
+}
+
 }  // namespace
 
 ResolvedColumns Resolver::resolve_query(Query& query, const Scope& outer, const QueryUse& use) {
@@ -204,8 +210,23 @@ void Resolver::resolve_clauses(QueryBlock& block, Scope& scope) {
   }
   scope.sources.push_back(std::move(aliases));
   for (Expression& condition : block.conditions) resolve_as(condition, scope, Type::kBoolean);
+  if (cursor_.has_revision(Revision::k3)) {
+    for (const Expression& condition : std::span(block.conditions).first(block.right_joined_condition_count))
+      wrap_constant_conditions(condition);
+  }
   for (Expression& term : block.terms) resolve_expression(term, scope);
   for (Expression& limit : block.limits) resolve_as(limit, scope, Type::kInt8);
+}
+
+// SQLite 3.40 ends a query at once if a constant part of an ON clause is false, although a later RIGHT or
+// FULL JOIN has rows. It takes no subquery for a constant.
+void Resolver::wrap_constant_conditions(const Expression& condition) {
+  const Expression& operand = skip_parentheses(condition);
+  if (!has_column_reference(condition)) {
+    rewriter_.wrap_range(condition.range, "(SELECT ", ")");
+  } else if (operand.kind == ExpressionKind::kLogical && cursor_.get_token(operand.token_index).is("AND")) {
+    for (const Expression& conjunct : operand.operands) wrap_constant_conditions(conjunct);
+  }
 }
 
 // SQLite 3.40 computes an uncorrelated subquery once. If it is a column of the right side of a LEFT JOIN, the

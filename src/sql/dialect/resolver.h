@@ -107,6 +107,7 @@ class Resolver {
   ResolvedColumns get_columns(const Table& table);
   std::vector<OutputColumn> resolve_items(std::vector<ResultItem>& items, const Scope& scope);
   void resolve_clauses(QueryBlock& block, Scope& scope);
+  void wrap_constant_conditions(const Expression& condition);
   void copy_subquery_values(const QueryBlock& block);
   void add_column_aliases(QueryBlock& block);
   std::string get_column_name(const Expression& expression, const Scope& scope) const;

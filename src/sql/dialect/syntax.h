@@ -104,6 +104,7 @@ struct QueryBlock {
   std::vector<Expression> conditions;  // ON, WHERE and HAVING.
   std::vector<Expression> terms;       // GROUP BY, WINDOW and ORDER BY.
   std::vector<Expression> limits;
+  size_t right_joined_condition_count = 0;  // Of the conditions before the last RIGHT or FULL JOIN.
 };
 
 struct CommonTable {
