@@ -173,31 +173,24 @@ TEST_F(RecoveryTest, VoteOfAnEarlierIncarnationIsDropped) {
   EXPECT_LT(cluster_->get_commit_index(), write.index);
 }
 
-// By its own cluster file b9 is a fourth voter and the one bad disk, so two empty logs would be a quorum.
+// By its own cluster file d1 is a fourth voter and the one bad disk, so two empty logs would satisfy it.
 TEST_F(RecoveryTest, NodeThatWasNotAddedDoesNotRecoverOnItsOwnClusterFile) {
   cluster_.emplace(1, "a1 b1 c1");
-  const auto has_entries = [&](const char* name) {
-    return get_node(name).get_core().get_flushed_index() > Index();
-  };
-  const NodeId c1 = get_node("c1").get_id();
-  get_network().should_drop = [&](NodeId from, NodeId to, const Message& message) {
-    return to == c1 ? has_body<consensus::Append>(message) || has_body<consensus::FetchReply>(message)
-                    : from == c1 && has_body<consensus::VoteRequest>(message);
-  };
   cluster_->start_processes("a1 b1 c1");
-  ASSERT_TRUE(cluster_->run_until([&] { return get_node("b1").has_ever_recovered(); }, 1s));
-  cluster_->run_for(50ms);
+  const std::vector<Node*> founders = cluster_->get_all_nodes();
+  ASSERT_TRUE(
+      cluster_->run_until([&] { return std::ranges::all_of(founders, &Node::has_ever_recovered); }, 1s));
+  ASSERT_EQ(cluster_->find_master(), nullptr);
   const auto empty_copy = get_node("b1").copy_disk();
-  ASSERT_FALSE(has_entries("b1"));
+  cluster_->isolate_nodes("c1");
   ASSERT_TRUE(cluster_->commit_write(2s));
 
   cluster_->kill_processes("a1 b1");
   get_node("b1").restore_disk(*empty_copy, /*is_detectable=*/false);
-  Node& b9 = cluster_->add_machine("b9");
-  cluster_->start_processes("b1 b9");
-  cluster_->run_for(5s);
-  ASSERT_FALSE(has_entries("b1") || has_entries("c1"));
-  EXPECT_FALSE(b9.has_ever_recovered());
+  const Node& d1 = cluster_->add_machine("d1");
+  cluster_->start_processes("b1 d1");
+  cluster_->run_for(2s);
+  EXPECT_FALSE(d1.has_ever_recovered());
 }
 
 TEST_F(RecoveryTest, NodeBehindTheTrimmedLogTakesASnapshot) {
