@@ -42,10 +42,7 @@ DataDirectory::DataDirectory(FileSystem& file_system, fs::path path, const std::
                     "move those files into it, or away",
                     path_.string(), parent.string()));
   }
-  if (fs::create_directories(path_)) {
-    fs::permissions(path_, fs::perms::owner_all);
-    file_system_.flush_directory(fs::absolute(path_ / ".."));
-  }
+  file_system_.create_directory(path_);
   file_system_.open_file(path_ / "lock", Caching::kBuffered);
   lock_ = boost::interprocess::file_lock((path_ / "lock").c_str());
   if (!lock_.try_lock()) {

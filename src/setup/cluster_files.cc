@@ -8,6 +8,7 @@
 #include <system_error>
 
 #include "base/check.h"
+#include "base/file.h"
 
 namespace quorate::setup {
 namespace {
@@ -69,6 +70,8 @@ void create_private_file(const std::filesystem::path& path, std::string_view con
   const absl::Cleanup close_file = [&] { close(descriptor); };
   while (!contents.empty())
     contents.remove_prefix(check_result(write(descriptor, contents.data(), contents.size())));
+  check_result(fsync(descriptor));
+  get_posix_file_system().flush_directory(std::filesystem::absolute(path).parent_path());
 }
 
 }  // namespace quorate::setup
