@@ -36,15 +36,6 @@ sql::StatementDescription describe_function(const sql::SessionFunctionDetails& c
   return description;
 }
 
-void change_setting(SessionContext& context, const std::string& name, const std::optional<std::string>& value,
-                    bool is_local) {
-  context.settings.set(name, value, is_local);
-  if (value && is_same_name(name, "timezone") && !is_same_name(*value, "utc")) {
-    send_warning(context, sqlstate::kWarning,
-                 "TimeZone stays UTC: timestamps are sent in UTC, and one without an offset is read as UTC");
-  }
-}
-
 sql::Value read_setting(const SessionContext& context, Portal& portal, const std::string& name,
                         bool is_missing_ok) {
   portal.shows_commit_index = is_same_name(name, kCommitIndexSetting);
@@ -66,7 +57,11 @@ sql::Value call_function(SessionContext& context, Portal& portal, const std::str
   const bool flag = arguments.back() == sql::Value(int64_t{1});
   if (function == "set_config") {
     const auto* value = std::get_if<std::string>(&arguments.at(1));
-    change_setting(context, *name, value == nullptr ? std::nullopt : std::optional(*value), flag);
+    // NULL resets any other setting. Here it would leave the block without its request ID.
+    if (value == nullptr && is_same_name(*name, kRequestIdSetting)) {
+      throw SqlException(sqlstate::kNullValueNotAllowed, "quorate.request_id must not be NULL");
+    }
+    context.settings.set(*name, value == nullptr ? std::nullopt : std::optional<std::string_view>(*value), flag);
   }
   return read_setting(context, portal, *name, flag);
 }
@@ -97,7 +92,7 @@ void run_set(SessionContext& context, const sql::ParsedStatement& parsed) {
   if (parsed.kind == sql::StatementKind::kReset && setting.name == kAllSettings) {
     context.settings.reset_all();
   } else {
-    change_setting(context, setting.name, setting.value, setting.is_local);
+    context.settings.set(setting.name, setting.value, setting.is_local);
   }
 }
 

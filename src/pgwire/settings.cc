@@ -11,7 +11,6 @@
 namespace quorate::pgwire {
 namespace {
 
-constexpr std::string_view kRequestIdSetting = "quorate.request_id";
 constexpr std::string_view kReadOnlySetting = "transaction_read_only";
 
 std::string make_key(std::string_view name) {
@@ -82,7 +81,14 @@ void throw_unknown_setting(std::string_view name) {
 Settings::Settings(const std::string& user, const NameValuePairs& startup_values) {
   auto values = std::make_shared<SettingValues>();
   values->texts["session_authorization"] = user;
-  for (const auto& [name, text] : startup_values) assign_value(*values, make_key(name), text);
+  for (const auto& [name, text] : startup_values) {
+    const std::string key = make_key(name);
+    if (key == "timezone" && !is_utc(text)) {
+      has_ignored_time_zone_ = true;
+    } else {
+      assign_value(*values, key, text);
+    }
+  }
   if (!values->request_id.empty()) throw_session_request_id();
   defaults_ = committed_ = state_.session = state_.current = std::move(values);
 }

@@ -11,6 +11,7 @@
 namespace quorate::pgwire {
 
 inline constexpr std::string_view kCommitIndexSetting = "quorate.commit_index";
+inline constexpr std::string_view kRequestIdSetting = "quorate.request_id";
 
 // Throws SqlException unless `text` is high, normal or low.
 Priority parse_priority(std::string_view text);
@@ -46,6 +47,8 @@ class Settings {
   Settings(const std::string& user, const NameValuePairs& startup_values);
 
   const SettingValues& get_values() const { return *state_.current; }
+  // Whether `startup_values` had a zone other than UTC. That is no error, because pgJDBC always sends the JVM's.
+  bool has_ignored_time_zone() const { return has_ignored_time_zone_; }
 
   // Returns the name as PostgreSQL capitalizes it, and the value. The caller answers kCommitIndexSetting.
   std::optional<std::pair<std::string, std::string>> find(std::string_view name) const;
@@ -69,6 +72,7 @@ class Settings {
   std::shared_ptr<const SettingValues> committed_;
   std::shared_ptr<const SettingValues> reported_;  // Null before the first report.
   State state_;
+  bool has_ignored_time_zone_ = false;
 };
 
 [[noreturn]] void throw_unknown_setting(std::string_view name);

@@ -210,6 +210,14 @@ Task<> Transaction::commit_and_wait() {
   end(/*is_committed=*/true);
 }
 
+// With autocommit, the ID would end with its SET LOCAL, and a retry of the next write would be applied twice.
+void Transaction::check_request_id_is_used() const {
+  if (is_open() || context_.settings.get_values().request_id.empty()) return;
+  throw SqlException(Error{.sqlstate = sqlstate::kNoActiveSqlTransaction,
+                           .message = "quorate.request_id was set outside a transaction block",
+                           .hint = "Send BEGIN first, or end the statement in WITH (request_id = ...)."});
+}
+
 Task<> Transaction::synchronize() {
   Pipeline& pipeline = context_.pipeline;
   if (state_.status == TransactionStatus::kFailed) co_return;
@@ -225,6 +233,7 @@ Task<> Transaction::synchronize() {
     if (pipeline.has_writes()) co_await pipeline.wait_for_writes();
     pipeline.submit_read(context_.user, std::move(state_.deferred), context_.make_snapshot_request());
   } else {
+    check_request_id_is_used();
     co_return co_await commit_and_wait();
   }
   end(/*is_committed=*/true);

@@ -70,6 +70,7 @@ class Transaction {
   };
 
   void record_access(const sql::ParsedStatement& parsed);
+  void check_request_id_is_used() const;
   Task<> run_deferred_statements(bool ends_with_savepoint = false);
   Task<> commit_and_wait();
   node::WriteRequest take_write_request();
