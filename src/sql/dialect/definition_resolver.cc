@@ -26,6 +26,33 @@ std::string_view get_affinity_name(Type type) {
   return is_text_type(type) ? "TEXT" : "";
 }
 
+// SQLite takes any words for a type, so a misspelled constraint or a missing comma would become part of one.
+void check_type_words(const TokenCursor& cursor, TokenRange type_range) {
+  for (uint32_t index = type_range.begin + 1; index < type_range.end; ++index) {
+    const Token& word = cursor.get_token(index);
+    if (!word.is_identifier() || parse_declared_type(word.text).type != Type::kUnknown ||
+        word.is_any({"BIG", "SIGNED", "UNSIGNED", "VARYING", "PRECISION", "LARGE", "OBJECT", "WITH",
+                     "WITHOUT", "TIME", "ZONE"})) {
+      continue;
+    }
+    cursor.throw_error(
+        index, sqlstate::kSyntaxError,
+        fmt::format("{} is neither part of a type nor a constraint", quote_for_message(word.text)),
+        "Check its spelling, and the comma before it.");
+  }
+}
+
+// SQLite accepts MATCH FULL, but enforces MATCH SIMPLE. They differ only for a key of several columns.
+void check_match_type(const TokenCursor& cursor, const Constraint& constraint) {
+  if (constraint.columns.size() < 2) return;
+  for (uint32_t index = constraint.references_range.begin; index < constraint.references_range.end; ++index) {
+    if (cursor.get_token(index).is("MATCH") && cursor.get_token(index + 1).is_any({"FULL", "PARTIAL"})) {
+      cursor.throw_unsupported(index, "MATCH FULL or PARTIAL on several columns",
+                               "Add a CHECK that the columns are all NULL or all not NULL.");
+    }
+  }
+}
+
 }  // namespace
 
 void Resolver::translate_definition() {
@@ -126,6 +153,7 @@ void Resolver::translate_alter_table() {
 void Resolver::translate_columns(TableDefinition& table, Source source) {
   for (ColumnDefinition& column : table.columns) {
     if (cursor_.has_revision(Revision::k2)) avoid_numeric_affinity(column);
+    if (cursor_.has_revision(Revision::k3)) check_type_words(cursor_, column.type_range);
     source.columns.push_back({column.name, {column.type, true}});
   }
   const Scope scope{.sources = {std::move(source)}};
@@ -138,6 +166,7 @@ void Resolver::translate_columns(TableDefinition& table, Source source) {
     }
   }
   for (Constraint& constraint : table.constraints) {
+    if (cursor_.has_revision(Revision::k3)) check_match_type(cursor_, constraint);
     if (constraint.condition) resolve_expression(*constraint.condition, scope);
   }
 }

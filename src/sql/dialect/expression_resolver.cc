@@ -307,6 +307,9 @@ void Resolver::type_pattern(Expression& expression) {
     rewriter_.replace_token(expression.token_index, "LIKE");
     for (const Expression& operand : expression.operands)
       rewriter_.wrap_range(operand.range, "quorate_fold_case(", ")");
+    // ILIKE is PostgreSQL's operator, so it has PostgreSQL's default escape character.
+    if (expression.operands.size() == 2 && cursor_.has_revision(Revision::k3))
+      rewriter_.wrap_range(expression.operands.back().range, "", R"( ESCAPE '\')");
   } else if (symbol.kind == TokenKind::kOperator) {
     const TokenRange between{expression.operands[0].range.end, expression.operands[1].range.begin};
     const bool is_negated = symbol.text.starts_with('!') != cursor_.get_token(between.begin).is("NOT");
