@@ -2,6 +2,7 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
+#include <sys/stat.h>
 
 #include <atomic>
 
@@ -83,6 +84,7 @@ std::unique_ptr<node::Node> start_node(const ClusterConfig& config, const ServeO
 }
 
 [[noreturn]] void run_node(const ServeOptions& options, char** arguments) {
+  umask(S_IRWXG | S_IRWXO);  // RocksDB creates its files readable by all.
   const ClusterConfig config = load_cluster_config(options.config_path);
   const NodeConfig& node_config = config.get_node(options.node_name);
   prctl(PR_SET_THP_DISABLE, config.memory_limit_bytes < kMinHugePageMemoryLimitBytes ? 1UL : 0UL, 0UL, 0UL,
