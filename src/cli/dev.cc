@@ -7,6 +7,7 @@
 #include "base/thread.h"
 #include "cli/commands.h"
 #include "cli/signals.h"
+#include "tools/dev/cluster_files.h"
 #include "tools/dev/cluster_flags.h"
 #include "tools/dev/cluster_report.h"
 #include "tools/dev/control_command.h"
@@ -60,12 +61,16 @@ class DevSession {
       print_error(error);
       exit_process(EXIT_FAILURE);
     }
-    print_output(fmt::format(
-        "{}\nData and logs are in {}\n"
-        "Type commands here, or pass them to `quorate dev control`; `help` lists them. Connect with:\n"
-        "psql {}\n",
-        dev::format_node_table(cluster_), cluster_.get_directory().string(),
-        cluster_.get_connection_string(cluster_.get_config().nodes.front().name)));
+    const ClusterConfig& config = cluster_.get_config();
+    const NodeConfig& node = config.nodes.front();
+    print_output(
+        fmt::format("{}\nData and logs are in {}\n"
+                    "Type commands here, or pass them to `quorate dev control`; `help` lists them.\n"
+                    "Connect a driver to {} or run:\n"
+                    "psql \"host={} port={} dbname={} user=admin passfile='{}'\"\n",
+                    dev::format_node_table(cluster_), cluster_.get_directory().string(),
+                    cluster_.get_connection_string(node.name), node.sql_address.host, node.sql_address.port,
+                    config.name, (cluster_.get_directory() / dev::kLibpqPasswordFile).string()));
   }
 
   static bool is_quit_command(const std::string& line) { return absl::StripAsciiWhitespace(line) == "quit"; }

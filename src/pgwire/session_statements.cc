@@ -61,7 +61,8 @@ sql::Value call_function(SessionContext& context, Portal& portal, const std::str
     if (value == nullptr && is_same_name(*name, kRequestIdSetting)) {
       throw SqlException(sqlstate::kNullValueNotAllowed, "quorate.request_id must not be NULL");
     }
-    context.settings.set(*name, value == nullptr ? std::nullopt : std::optional<std::string_view>(*value), flag);
+    context.settings.set(*name, value == nullptr ? std::nullopt : std::optional<std::string_view>(*value),
+                         flag);
   }
   return read_setting(context, portal, *name, flag);
 }

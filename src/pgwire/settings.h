@@ -47,7 +47,8 @@ class Settings {
   Settings(const std::string& user, const NameValuePairs& startup_values);
 
   const SettingValues& get_values() const { return *state_.current; }
-  // Whether `startup_values` had a zone other than UTC. That is no error, because pgJDBC always sends the JVM's.
+  // Whether `startup_values` had a zone other than UTC. That is no error, because pgJDBC always sends the
+  // JVM's.
   bool has_ignored_time_zone() const { return has_ignored_time_zone_; }
 
   // Returns the name as PostgreSQL capitalizes it, and the value. The caller answers kCommitIndexSetting.

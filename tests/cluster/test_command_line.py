@@ -51,7 +51,7 @@ def test_dev_takes_commands_on_standard_input(unique_name):
     result = run_quorate("dev", "--layout", "1", "--no-emulation", "--free-ports", "--instance", unique_name,
                          input="kill z9\ncut a a\nkill a1\nstatus\nquit\n")
     assert result.returncode == 0
-    assert "psql postgresql://admin:" in result.stdout and "stopped" in result.stdout
+    assert "postgresql://admin:" in result.stdout and "stopped" in result.stdout
     assert 'no node or site is named "z9"' in result.stderr and "no emulated links" in result.stderr
 
 

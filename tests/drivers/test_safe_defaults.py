@@ -1,6 +1,7 @@
 """Mistakes that would otherwise succeed with a wrong value, a lost constraint or a leaked file."""
 
 import stat
+import subprocess
 
 import psycopg
 import pytest
@@ -39,6 +40,36 @@ def test_other_time_zone_at_startup_gets_a_warning(run_client, zone, has_warning
     assert ("TimeZone stays UTC" in process.stderr) == has_warning
 
 
+@pytest.mark.parametrize("columns", ["a INTEGER PRIMRY KEY", "a TEXT UNIQE", "a INTEGER b TEXT",
+                                     "a INT AUTO_INCREMENT PRIMARY KEY"])
+def test_stray_word_after_a_type_is_refused(connection, unique_name, columns):
+    with pytest.raises(psycopg.errors.SyntaxError, match="neither part of a type nor a constraint"):
+        connection.execute(f"CREATE TABLE {unique_name} ({columns})")
+
+
+def test_types_of_several_words_are_accepted(connection, unique_name):
+    connection.execute(f"""CREATE TABLE {unique_name} (a UNSIGNED BIG INT, b NATIONAL CHARACTER VARYING(5),
+        c DOUBLE PRECISION, d TIMESTAMP(3) WITH TIME ZONE, e TIME WITHOUT TIME ZONE, f INT UNSIGNED)""")
+    assert len(connection.execute(f"SELECT * FROM {unique_name}").description) == 6
+
+
+def test_unenforced_match_full_is_refused(connection, unique_name):
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="MATCH FULL"):
+        connection.execute(f"""CREATE TABLE {unique_name} (a INT, b INT, UNIQUE (a, b),
+                               FOREIGN KEY (b, a) REFERENCES {unique_name} (a, b) MATCH FULL)""")
+
+
+def test_backslash_escapes_a_wildcard_of_ilike(connection):
+    query = r"""SELECT 'A_b' ILIKE %(pattern)s, 'axb' ILIKE %(pattern)s, 'axb' NOT ILIKE 'a\_b' = true,
+                       'a\b' ILIKE 'a\_' ESCAPE '!'"""
+    assert connection.execute(query, {"pattern": r"a\_b"}).fetchall() == [(True, False, True, True)]
+
+
+def test_printed_psql_command_has_no_password(cluster):
+    assert cluster.password not in cluster.psql_command
+    assert subprocess.check_output(cluster.psql_command.strip() + " -XwAtc 'SELECT 7'", shell=True) == b"7\n"
+
+
 def test_data_files_are_private(cluster):
     records = cluster.nodes[0].data_directory / "state/records"
-    assert [path for path in (records, records / "CURRENT") if stat.S_IMODE(path.stat().st_mode) & 0o077] == []
+    assert [stat.S_IMODE(path.stat().st_mode) for path in (records, records / "CURRENT")] == [0o700, 0o600]

@@ -85,7 +85,7 @@ class Cluster:
             ["env", "--default-signal",  # Under nohup, the cluster would otherwise ignore SIGHUP.
              BINARY, "dev", "--free-ports", "--exit-on-eof", "--instance", self.instance, *flags],
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
-        self._wait_for_connection_string()
+        self.psql_command = self._wait_for_psql_command()
         description = json.loads(self.control("describe"))
         self.name: str = description["name"]
         self.password: str = description["password"]
@@ -97,12 +97,12 @@ class Cluster:
                  node["connection_string"], Path(node["data_directory"]), Path(node["log_file"]))
             for node in description["nodes"]]
 
-    def _wait_for_connection_string(self) -> None:
+    def _wait_for_psql_command(self) -> str:
         assert self.process.stdout is not None
         output = ""
         for line in self.process.stdout:
             if line.startswith("psql "):
-                return
+                return str(line)
             output += line
         self.close()
         raise ClusterError(output)

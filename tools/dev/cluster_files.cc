@@ -1,5 +1,7 @@
 #include "tools/dev/cluster_files.h"
 
+#include <absl/strings/str_replace.h>
+
 #include "setup/certificate.h"
 #include "setup/cluster_files.h"
 
@@ -27,6 +29,13 @@ void write_cluster_files(const std::filesystem::path& config_path, const Cluster
   }
   std::filesystem::remove(config_path);
   setup::create_private_file(config_path, setup::format_cluster_file(config, use_tls));
+}
+
+void write_libpq_password_file(const std::filesystem::path& directory, const std::string& admin_password) {
+  std::filesystem::remove(directory / kLibpqPasswordFile);
+  setup::create_private_file(
+      directory / kLibpqPasswordFile,
+      "*:*:*:admin:" + absl::StrReplaceAll(admin_password, {{"\\", "\\\\"}, {":", "\\:"}}) + "\n");
 }
 
 std::filesystem::path get_namespace_link_path(const std::filesystem::path& config_path) {

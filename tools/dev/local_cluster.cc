@@ -106,6 +106,7 @@ LocalCluster::LocalCluster(const LocalClusterOptions& options)
       cleanup_(options.directory.empty() ? directory_ : std::filesystem::path()) {
   write_cluster_files(get_config_path(), make_config(options), options.use_tls);
   config_ = load_cluster_config(get_config_path());
+  write_libpq_password_file(directory_, config_.admin_password);
   processes_.resize(config_.nodes.size());
   const std::filesystem::path namespace_link = get_namespace_link_path(get_config_path());
   std::filesystem::remove(namespace_link);

@@ -7,6 +7,8 @@ import tempfile
 import time
 from pathlib import Path
 
+from psycopg.conninfo import conninfo_to_dict, make_conninfo
+
 from support.cluster import Cluster, Node
 from support.waiting import wait_until
 from timing.shapes import VARIABLES, Shape
@@ -30,12 +32,15 @@ def read_log(directory: Path) -> tuple[list[int], float]:
 
 def run_pgbench(node: Node, shape: Shape, seconds: int, rate: int) -> tuple[list[int], float]:
     """A rate of 0 runs the clients in a closed loop. Otherwise latency counts from the scheduled start."""
+    login = conninfo_to_dict(node.connection_string)
+    environment = {**os.environ, "PGPASSWORD": login.pop("password")}  # Other users can read arguments.
     with tempfile.TemporaryDirectory() as directory:
         arguments = ["pgbench", "--no-vacuum", "--file=-", f"--protocol={shape.mode}", "--jobs=4",
                      f"--client={shape.client_count}", f"--time={seconds}", "--max-tries=10", "--log",
                      f"--log-prefix={directory}/log", "--define=is_first_run=1", "--random-seed=rand",
-                     *([f"--rate={rate}"] if rate else []), node.connection_string]
-        process = subprocess.run(arguments, input=VARIABLES + shape.script, text=True, capture_output=True)
+                     *([f"--rate={rate}"] if rate else []), make_conninfo(**login)]
+        process = subprocess.run(arguments, input=VARIABLES + shape.script, text=True, capture_output=True,
+                                 env=environment)
         # pgbench ends a client at a busy error, and goes on with the others.
         busy_count = process.stderr.count("retry_after_ms")
         if process.returncode != 0 and process.stderr.count("aborted in command") != (busy_count or -1):
