@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/thread.h"
-#include "node/snapshot_receiver.h"
 
 namespace quorate::node {
 namespace {
@@ -59,7 +58,7 @@ void SnapshotFetcher::fetch_required_snapshot(const consensus::FetchSnapshot& re
   for (NodeId source = request.source;;) {
     try {
       SnapshotClient client(rpc_, source, {});
-      receive_snapshot(client, request.min_index);
+      make_receiver(client, request.min_index).receive_snapshot();
       return install_snapshot(client);
     } catch (const TransferError& error) {
       spdlog::warn("snapshot transfer broke off: {}", error.what());
@@ -106,7 +105,7 @@ void SnapshotFetcher::fetch_optional_snapshot(const consensus::SnapshotProposal&
   };
   SnapshotClient& client =
       optional_client_.emplace(rpc_, proposal.source, SnapshotClient::Options{.on_progress = check_need});
-  const Index index = receive_snapshot(client, proposal.min_index);
+  const Index index = make_receiver(client, proposal.min_index).receive_snapshot(/*prefetches_records=*/true);
   bool is_accepted = false;
   visit_driver_([&](ConsensusDriver& driver) { is_accepted = driver.accept_snapshot(index); });
   if (is_accepted) return install_snapshot(client);
@@ -114,9 +113,8 @@ void SnapshotFetcher::fetch_optional_snapshot(const consensus::SnapshotProposal&
   discard_transfer();
 }
 
-Index SnapshotFetcher::receive_snapshot(SnapshotClient& client, Index min_index) {
-  return SnapshotReceiver(client, directory_.get_file_system(), directory_.get_incoming_path(), min_index)
-      .receive_snapshot();
+SnapshotReceiver SnapshotFetcher::make_receiver(SnapshotClient& client, Index min_index) const {
+  return {client, directory_.get_file_system(), directory_.get_incoming_path(), min_index};
 }
 
 void SnapshotFetcher::install_snapshot(SnapshotClient& client) {

@@ -5,7 +5,7 @@
 
 #include "base/wakeup.h"
 #include "node/consensus_driver.h"
-#include "node/snapshot_client.h"
+#include "node/snapshot_receiver.h"
 
 namespace quorate::node {
 
@@ -29,7 +29,7 @@ class SnapshotFetcher {
   void fetch_required_snapshot(const consensus::FetchSnapshot& request);
   void consider_optional_snapshot();
   void fetch_optional_snapshot(const consensus::SnapshotProposal& proposal);
-  Index receive_snapshot(SnapshotClient& client, Index min_index);
+  SnapshotReceiver make_receiver(SnapshotClient& client, Index min_index) const;
   void install_snapshot(SnapshotClient& client);
   void discard_transfer();
 

@@ -18,13 +18,14 @@ constexpr Duration kMaxFinalRoundDuration = std::chrono::seconds(30);
 
 }  // namespace
 
-Index SnapshotReceiver::receive_snapshot() {
+Index SnapshotReceiver::receive_snapshot(bool prefetches_records) {
   const uint64_t copy_id = client_.open_session(/*discards_session=*/false);
   file_system_.create_directory(directory_);
   storage::DatabaseCopyTarget target(file_system_, directory_ / execution::kPagesDirectoryName, copy_id);
   // File names identify contents only within one session.
   if (target.get_next_sequence_number() == 0) fs::remove_all(get_records_path());
   fs::create_directory(get_records_path());
+  if (prefetches_records) receive_records();
 
   Index index;
   while (!target.is_complete()) {

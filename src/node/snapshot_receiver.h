@@ -15,7 +15,9 @@ class SnapshotReceiver {
 
   // Blocks until the snapshot is complete and durable, and returns its index. The caller then closes the
   // client's session. Throws TransferError or StorageError.
-  Index receive_snapshot();
+  // `prefetches_records` shortens the time between the snapshot's checkpoint and the return, but pins the
+  // source's record files while the pages are copied.
+  Index receive_snapshot(bool prefetches_records = false);
 
  private:
   storage::DatabaseChunk receive_pages(storage::DatabaseCopyTarget& target);

@@ -74,7 +74,8 @@ std::optional<protocol::ReadLog::Reply> SnapshotSource::answer_peer(NodeId, uint
 }
 
 std::optional<uint64_t> SnapshotSource::answer_peer(NodeId, uint64_t, const protocol::MeasureState&) {
-  return replica_.get_pages().get_file_bytes() + replica_.get_record_store().get_permanent_bytes();
+  const storage::PageStore& pages = replica_.get_pages();
+  return pages.get_file_bytes() + pages.get_dirty_bytes() + replica_.get_record_store().get_permanent_bytes();
 }
 
 protocol::SourceState SnapshotSource::describe_state() const {

@@ -6,7 +6,7 @@ namespace quorate::storage {
 namespace {
 
 constexpr auto kCopyIdleTimeout = std::chrono::seconds(1);
-constexpr int kStarvingRoundCount = 4;
+constexpr int kStarvingRoundCount = 2;
 
 }  // namespace
 

@@ -30,7 +30,7 @@ class CopyTracker {
   // True if a copy that is making progress has read the whole file once, and so gains from a delay of
   // the next checkpoint.
   bool has_finishing_copy() const;
-  // True if such a copy has been overtaken by several checkpoints, and would finish within `duration` at its
+  // True if such a copy has been overtaken by two checkpoints, and would finish within `duration` at its
   // rate since the last one. It may never finish unless the next one waits even when memory is short.
   bool has_starving_copy(Duration duration) const;
   void begin_checkpoint();

@@ -1,6 +1,7 @@
 #include "storage/database_copy.h"
 
 #include <algorithm>
+#include <future>
 #include <random>
 
 #include "base/check.h"
@@ -13,6 +14,8 @@ constexpr const char* kProgressFileName = "copy_progress";
 // Saving the progress costs two flushes. A resumed copy repeats up to this many chunks.
 constexpr uint64_t kChunksPerProgressWrite = 16;
 static_assert(kChunksPerProgressWrite < DatabaseCopySource::kWindowChunkCount / 2);
+// Changed pages are scattered. Read one at a time, they would fall behind the checkpoints of a burst.
+constexpr size_t kRangesPerThread = 16;
 
 uint64_t make_copy_id() {
   std::random_device device;
@@ -82,15 +85,23 @@ std::optional<DatabaseChunk> DatabaseCopySource::read_chunk(uint64_t sequence_nu
 }
 
 std::string DatabaseCopySource::read_pages(const std::vector<PageRange>& ranges) {
-  std::string pages;
-  std::vector<AlignedPage> buffer;
-  for (const PageRange& range : ranges) {
-    buffer.resize(range.end - range.begin);
-    const std::span<char> bytes = get_bytes(buffer);
-    store_.file_.read_pages(range.begin, bytes);
-    pages.append(bytes.data(), bytes.size());
-  }
-  return pages;
+  std::vector<size_t> offsets{0};
+  for (const PageRange& range : ranges)
+    offsets.push_back(offsets.back() + (range.end - range.begin) * kPageBytes);
+  std::vector<AlignedPage> buffer(offsets.back() / kPageBytes);
+  const std::span<char> bytes = get_bytes(buffer);
+  const auto read_ranges = [&](size_t first) {
+    for (size_t index = first; index < std::min(first + kRangesPerThread, ranges.size()); ++index) {
+      store_.file_.read_pages(ranges[index].begin,
+                              bytes.subspan(offsets[index], offsets[index + 1] - offsets[index]));
+    }
+  };
+  std::vector<std::future<void>> reads;
+  for (size_t first = kRangesPerThread; first < ranges.size(); first += kRangesPerThread)
+    reads.push_back(std::async(std::launch::async, read_ranges, first));
+  read_ranges(0);
+  for (std::future<void>& read : reads) read.get();
+  return {bytes.data(), bytes.size()};
 }
 
 DatabaseCopyTarget::DatabaseCopyTarget(FileSystem& file_system, std::filesystem::path directory,
