@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "backup/interruption.h"
 #include "backup/sqlite_database.h"
 #include "sql/dialect/statement.h"
 #include "sql/hasher.h"
@@ -64,6 +65,7 @@ void hash_records(const storage::RecordReader& reader, int64_t request_horizon_m
     for (std::string begin(1, kind);;) {
       const std::vector<storage::Record> records = reader.scan_records(begin, end, kRecordsPerScan);
       if (records.empty()) break;
+      throw_if_interrupted();
       for (const storage::Record& record : records) {
         const auto time_ms =
             kind == sql::kRequestKind ? sql::parse_request_time_ms(record.key) : std::nullopt;

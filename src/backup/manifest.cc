@@ -60,7 +60,10 @@ void verify_pages(const fs::path& pages_directory) {
   {
     storage::PageStore pages(get_posix_file_system(), {.directory = pages_directory, .cache_bytes = kMiB});
     storage::DatabaseCopySource source(pages);  // It checks each page that it reads.
-    for (uint64_t number = 0; source.get_remaining_bytes() > 0; ++number) source.read_chunk(number);
+    for (uint64_t number = 0; source.get_remaining_bytes() > 0; ++number) {
+      throw_if_interrupted();
+      source.read_chunk(number);
+    }
   }
   fs::remove(pages_directory / storage::kJournalFileName);
   if (const auto damage =

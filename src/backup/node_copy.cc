@@ -18,6 +18,7 @@ constexpr std::chrono::minutes kStallTimeout{5};
 template <typename Transfer>
 auto retry_transfer(const std::string& node_name, Transfer transfer) {
   for (int attempt_count = 1;; ++attempt_count) {
+    throw_if_interrupted();
     try {
       return transfer();
     } catch (const node::TransferError& error) {

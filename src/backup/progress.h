@@ -1,15 +1,17 @@
-// Progress messages, which go to standard error.
+// Progress messages, which go to standard error. Each report first calls throw_if_interrupted.
 #pragma once
 
 #include <cstdio>
 #include <utility>
 
+#include "backup/interruption.h"
 #include "base/types.h"
 
 namespace quorate::backup {
 
 template <typename... Arguments>
 void report_step(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  throw_if_interrupted();
   fmt::print(stderr, "{}\n", fmt::format(format, std::forward<Arguments>(arguments)...));
 }
 
@@ -18,6 +20,7 @@ class ProgressReporter {
  public:
   template <typename... Arguments>
   void report_progress(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+    throw_if_interrupted();
     if (Clock::now() < next_report_at_) return;
     next_report_at_ = Clock::now() + kInterval;
     report_step(format, std::forward<Arguments>(arguments)...);

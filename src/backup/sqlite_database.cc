@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "backup/interruption.h"
 #include "execution/replica.h"
 #include "sql/dialect/statement.h"
 #include "sql/schema_cache.h"
@@ -13,7 +14,10 @@ namespace {
 using sql::get_text;
 using sql::quote_literal;
 
+constexpr int kInstructionsPerInterruptionCheck = 10'000;
+
 void check_result(sqlite3* handle, int code) {
+  throw_if_interrupted();
   if (code != SQLITE_OK && code != SQLITE_ROW && code != SQLITE_DONE)
     throw SqliteError(sqlite3_errmsg(handle));
 }
@@ -103,6 +107,8 @@ SqliteDatabase::SqliteDatabase(const std::filesystem::path& path, int flags)
   handle_.reset(handle);
   try {
     check_result(handle, code);
+    sqlite3_progress_handler(
+        handle, kInstructionsPerInterruptionCheck, [](void*) { return is_interrupted() ? 1 : 0; }, nullptr);
     run_query("PRAGMA cache_size = -32768");  // In KiB. Also reads the schema.
   } catch (const SqliteError& error) {
     throw SqliteError(fmt::format("cannot open {}: {}", path.string(), error.what()));

@@ -6,14 +6,13 @@
 
 #include "backup/archiver.h"
 #include "backup/backup.h"
+#include "backup/interruption.h"
 #include "backup/restore.h"
 #include "backup/sqlite_export.h"
 #include "backup/sqlite_import.h"
 #include "backup/verify.h"
 #include "base/thread.h"
-#include "base/wakeup.h"
 #include "cli/commands.h"
-#include "cli/signals.h"
 #include "sql/dialect/datetime.h"
 #include "tools/dev/cluster_files.h"
 #include "tools/emulator/network_namespace.h"
@@ -40,6 +39,7 @@ struct Options {
 // Files are private, and a node on the same machine gets the CPU first.
 void prepare_process() {
   umask(S_IRWXG | S_IRWXO);
+  backup::catch_termination_signals();
   setpriority(PRIO_PROCESS, 0, kNiceValue);
   spdlog::set_default_logger(spdlog::stderr_logger_mt("command"));
   spdlog::set_pattern("%l: %v");
@@ -160,19 +160,12 @@ void add_restore_command(CLI::App& app) {
 
 void run_archiver(const Options& options) {
   const ClusterConfig config = load_running_cluster(options.config_path);
-  const TerminationSignals signals;
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %l %v", spdlog::pattern_time_type::utc);
   spdlog::set_level(spdlog::level::info);
   backup::Archiver archiver(config, options.output_path);
-  Wakeup stop;
-  const std::jthread thread = start_thread("archive", [&] {
-    do {
-      archiver.archive_new_batches();
-    } while (stop.wait(kArchiveInterval));
+  for (; !backup::is_interrupted(); std::this_thread::sleep_for(kArchiveInterval))
     archiver.archive_new_batches();
-  });
-  signals.wait_for_signal();
-  stop.close();
+  archiver.archive_new_batches();
 }
 
 void add_archive_command(CLI::App& app) {
@@ -226,6 +219,7 @@ void run_verification(const Options& options, std::set<std::string> node_names) 
   const backup::Verification result =
       backup::verify_nodes(config, node_names, options.max_bytes_per_second, scratch_directory);
   for (const std::string& problem : result.problems) fmt::print("{}\n", problem);
+  std::fflush(stdout);
   if (!result.problems.empty())
     throw std::runtime_error(fmt::format("verification failed at commit index {}", result.index));
   for (const auto& [part, digest] : result.digests.begin()->second) {

@@ -3,6 +3,7 @@
 import contextlib
 import dataclasses
 import os
+import re
 import shutil
 import stat
 import subprocess
@@ -235,38 +236,53 @@ def test_survivor_of_a_lost_majority_is_backed_up(deploy, tmp_path):
         check_sample_database(deploy().start_from_backup(tmp_path / name))
 
 
+def start_slow_copy(deployment, command, output_path):
+    """Starts the nodes and the subcommand, and returns its process once it is receiving pages."""
+    deployment.start_nodes()
+    deployment.nodes[0].query("CREATE TABLE blobs AS SELECT randomblob(10000000) AS bytes")
+    process = deployment.enter_context(subprocess.Popen(
+        [BINARY, command, "--scratch-dir" if command == "verify" else "--output", output_path, "--config",
+         deployment.config_file, "--max-rate", "1MiB"],
+        stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True))
+    deployment.callback(process.kill)
+    assert any(re.search("received [1-9]", line) for line in process.stdout)
+    return process
+
+
 def test_backup_survives_a_restart_of_its_source(deploy, tmp_path):
     deployment = deploy()
-    deployment.start_nodes()
     [node] = deployment.nodes
-    node.query("CREATE TABLE blobs (bytes BLOB); INSERT INTO blobs VALUES (randomblob(6000000))")
-    command = [BINARY, "backup", "--config", deployment.config_file, "--output", tmp_path / "backup",
-               "--max-rate", "1MiB"]
-    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
-        assert any("received" in line for line in process.stderr)
-        deployment.kill_node(node)
-        deployment.start_nodes()
-        assert "retrying" in process.communicate(timeout=120)[1]
+    process = start_slow_copy(deployment, "backup", tmp_path / "backup")
+    deployment.kill_node(node)
+    deployment.start_nodes()
+    assert "retrying" in process.communicate(timeout=120)[0]
     assert process.returncode == 0
     query = "SELECT bytes FROM blobs"
     assert deploy().start_from_backup(tmp_path / "backup").query(query) == node.query(query)
 
 
-@pytest.mark.parametrize("command, output_option", [("backup", "--output"), ("verify", "--scratch-dir")])
-def test_copy_fails_if_its_cluster_is_replaced(deploy, tmp_path, command, output_option):
+@pytest.mark.parametrize("command", ["backup", "verify"])
+def test_copy_fails_if_its_cluster_is_replaced(deploy, tmp_path, command):
     deployment = deploy()
-    deployment.start_nodes()
     [node] = deployment.nodes
-    node.query("CREATE TABLE blobs (bytes BLOB); INSERT INTO blobs VALUES (randomblob(12000000))")
-    arguments = [BINARY, command, "--config", deployment.config_file, output_option, tmp_path / "output",
-                 "--max-rate", "1MiB"]
-    with subprocess.Popen(arguments, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as process:
-        assert any("received" in line for line in process.stdout)
-        deployment.kill_node(node)
-        shutil.rmtree(node.data_directory)
-        deployment.start_nodes()
-        assert "the data of node a1 was replaced" in process.communicate(timeout=120)[0]
+    process = start_slow_copy(deployment, command, tmp_path / "output")
+    deployment.kill_node(node)
+    shutil.rmtree(node.data_directory)
+    deployment.start_nodes()
+    assert "the data of node a1 was replaced" in process.communicate(timeout=120)[0]
     assert process.returncode == 1
+
+
+@pytest.mark.parametrize("command", ["backup", "export", "verify"])
+def test_interrupted_copy_leaves_no_file(deploy, tmp_path, command):
+    output_directory = tmp_path / "output"
+    output_directory.mkdir()
+    output_path = output_directory / "export.sqlite" if command == "export" else output_directory
+    process = start_slow_copy(deploy(), command, output_path)
+    process.terminate()
+    assert "interrupted by a signal" in process.communicate(timeout=120)[0]
+    assert process.returncode == 1
+    assert list(output_directory.iterdir()) == []
 
 
 @pytest.mark.parametrize("command", ["backup", "restore", "archive", "import", "export", "verify"])
