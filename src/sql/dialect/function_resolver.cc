@@ -25,15 +25,13 @@ const Signature* find_signature(const std::string& name) {
          "json_array_length json_valid sign enqueue enqueue_unique quorate_subtract_dates quorate_nextval",
          {kInt8}},
         {"ntile", {kInt8, {kInt8}}},
-        {"julianday percent_rank cume_dist pi bm25 date_part", {kFloat8}},
+        {"julianday percent_rank cume_dist pi date_part", {kFloat8}},
         {"avg total sqrt exp ln log log10 log2 pow power mod sin cos tan asin acos atan atan2 sinh cosh tanh "
-         "asinh "
-         "acosh atanh degrees radians",
+         "asinh acosh atanh degrees radians",
          {kFloat8, {kFloat8, kFloat8}}},
         {"round", {kFloat8, {kFloat8, kInt8}}},
         {"lower upper trim ltrim rtrim replace hex quote typeof printf format group_concat soundex time "
-         "datetime "
-         "strftime json_type highlight snippet quorate_fold_case quorate_concat quorate_concat_ws "
+         "datetime strftime json_type quorate_fold_case quorate_concat quorate_concat_ws "
          "quorate_left quorate_right",
          {kText, {}, false}},
         {"substr substring", {kText, {kUnknown, kInt8, kInt8}, false}},

@@ -48,7 +48,7 @@ class Parser {
   // The lower-case column names of ON CONFLICT (...). Any other expression is an empty name.
   using ConflictTarget = std::multiset<std::string>;
 
-  // Counts one level of recursion while it lives.
+  // Counts one level of recursion while it exists.
   class NestingGuard {
    public:
     explicit NestingGuard(Parser& parser);

@@ -41,7 +41,7 @@ class Resolver {
   void render_text(Translation& translation) { rewriter_.render_text(translation); }
 
  private:
-  // Counts one level of recursion while it lives.
+  // Counts one level of recursion while it exists.
   class DepthGuard {
    public:
     explicit DepthGuard(ResolverContext& context, size_t level_count = 1);

@@ -34,19 +34,19 @@ bool set_result(ParsedStatement& statement, StatementKind kind, std::string verb
   return true;
 }
 
-std::string read_isolation_level(TokenCursor& cursor) {
-  if (cursor.accept_token("SERIALIZABLE")) return "serializable";
-  if (cursor.accept_sequence({"REPEATABLE", "READ"})) return "repeatable read";
-  if (cursor.accept_sequence({"READ", "COMMITTED"})) return "read committed";
-  if (cursor.accept_sequence({"READ", "UNCOMMITTED"})) return "read uncommitted";
-  cursor.throw_syntax_error();
+// Every level runs as serializable.
+void skip_isolation_level(TokenCursor& cursor) {
+  if (!cursor.accept_token("SERIALIZABLE") && !cursor.accept_sequence({"REPEATABLE", "READ"}) &&
+      !cursor.accept_sequence({"READ", "COMMITTED"}) && !cursor.accept_sequence({"READ", "UNCOMMITTED"})) {
+    cursor.throw_syntax_error();
+  }
 }
 
 TransactionDetails read_transaction_modes(TokenCursor& cursor) {
   TransactionDetails modes;
   while (!cursor.is_at_end()) {
     if (cursor.accept_sequence({"ISOLATION", "LEVEL"})) {
-      modes.isolation_level = read_isolation_level(cursor);
+      skip_isolation_level(cursor);
     } else if (cursor.accept_sequence({"READ", "ONLY"})) {
       modes.is_read_only = true;
     } else if (cursor.accept_sequence({"READ", "WRITE"})) {

@@ -93,7 +93,6 @@ struct NameDetails {
 };
 
 struct TransactionDetails {
-  std::optional<std::string> isolation_level;  // In lower case, such as "read committed".
   std::optional<bool> is_read_only;
 };
 

@@ -119,7 +119,6 @@ TEST(StatementTest, ReadsSettingsAndModes) {
   EXPECT_TRUE(setting.is_local);
   EXPECT_EQ(parse_details<SettingDetails>("SHOW TRANSACTION ISOLATION LEVEL").name, "transaction_isolation");
   const auto modes = parse_details<TransactionDetails>("BEGIN ISOLATION LEVEL READ COMMITTED, READ ONLY");
-  EXPECT_EQ(modes.isolation_level, "read committed");
   EXPECT_EQ(modes.is_read_only, true);
   EXPECT_EQ(parse_details<SessionFunctionDetails>("SELECT set_config('a', $1, true)").arguments.size(), 3);
 }

@@ -20,6 +20,12 @@ Error catch_error(Function function) {
   }
 }
 
+inline Value decode_text_value(std::string_view text, Type type) {
+  Value value = std::string(text);
+  convert_value(value, type == Type::kUnknown ? Type::kText : type);
+  return value;
+}
+
 // A table t with a column of each type, a view v, and a procedure p.
 class TestSchema final : public Schema {
  public:

@@ -235,10 +235,6 @@ void append_storage_class(std::string& output, const Value& value) {
 
 }  // namespace
 
-Value decode_text_value(std::string_view bytes, Type type) {
-  return get_converted_value(std::string(bytes), type == Type::kUnknown ? Type::kText : type);
-}
-
 Value decode_binary_value(std::string_view bytes, Type type) {
   BinaryReader reader(bytes, type);
   Value value = read_value(reader, type);

@@ -8,8 +8,7 @@
 
 namespace quorate::sql {
 
-// Each returns the stored form (see types.h). kUnknown is read as text.
-Value decode_text_value(std::string_view bytes, Type type);
+// Returns the stored form (see types.h). kUnknown is read as text. convert_value reads the text format.
 Value decode_binary_value(std::string_view bytes, Type type);
 // Likewise, but a NUMERIC stays text with its trailing zeros, because it may be written to a text column.
 Value decode_binary_parameter(std::string_view bytes, Type type);
