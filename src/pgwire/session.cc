@@ -5,6 +5,7 @@
 #include "pgwire/bind_message.h"
 #include "pgwire/message_writer.h"
 #include "pgwire/session_statements.h"
+#include "sql/dialect/text.h"
 
 namespace quorate::pgwire {
 namespace {
@@ -22,10 +23,6 @@ std::pair<char, std::string_view> read_target(std::string_view body) {
     MessageReader::throw_malformed("the target is neither a statement nor a portal");
   }
   return {target, name};
-}
-
-uint32_t count_characters(std::string_view text) {
-  return std::ranges::count_if(text, [](char byte) { return (byte & 0xC0) != 0x80; });
 }
 
 std::shared_ptr<Portal> make_query_portal(std::string_view text, uint32_t query_offset) {
@@ -186,7 +183,7 @@ Task<> Session::handle_query(std::string_view body) {
   for (const std::string_view text : texts) {
     if (transaction_.is_commit_requested()) co_await commit_block(/*ends_command=*/true);
     const size_t preceding_bytes = text.data() - uncounted_text.data();
-    query_offset += count_characters(uncounted_text.substr(0, preceding_bytes));
+    query_offset += sql::count_characters(uncounted_text.substr(0, preceding_bytes));
     uncounted_text.remove_prefix(preceding_bytes);
     co_await runner_.execute(make_query_portal(text, query_offset), 0);
   }

@@ -1,6 +1,6 @@
 #include "pgwire/session_statements.h"
 
-#include <absl/strings/match.h>
+#include "sql/dialect/ascii.h"
 
 namespace quorate::pgwire {
 namespace {
@@ -8,10 +8,6 @@ namespace {
 using sql::Type;
 
 constexpr std::string_view kAllSettings = "all";
-
-bool is_same_name(std::string_view left, std::string_view right) {
-  return absl::EqualsIgnoreCase(std::string(left), std::string(right));
-}
 
 std::vector<sql::Column> describe_show(const SessionContext& context, const std::string& name) {
   if (name == kAllSettings) return {{"name", Type::kText}, {"setting", Type::kText}};
@@ -38,7 +34,7 @@ sql::StatementDescription describe_function(const sql::SessionFunctionDetails& c
 
 sql::Value read_setting(const SessionContext& context, Portal& portal, const std::string& name,
                         bool is_missing_ok) {
-  portal.shows_commit_index = is_same_name(name, kCommitIndexSetting);
+  portal.shows_commit_index = sql::equals_ignoring_case(name, kCommitIndexSetting);
   if (const auto setting = context.settings.find(name)) return setting->second;
   if (!portal.shows_commit_index && !is_missing_ok) throw_unknown_setting(name);
   return sql::Null{};
@@ -58,7 +54,7 @@ sql::Value call_function(SessionContext& context, Portal& portal, const std::str
   if (function == "set_config") {
     const auto* value = std::get_if<std::string>(&arguments.at(1));
     // NULL resets any other setting. Here it would leave the block without its request ID.
-    if (value == nullptr && is_same_name(*name, kRequestIdSetting)) {
+    if (value == nullptr && sql::equals_ignoring_case(*name, kRequestIdSetting)) {
       throw SqlException(sqlstate::kNullValueNotAllowed, "quorate.request_id must not be NULL");
     }
     context.settings.set(*name, value == nullptr ? std::nullopt : std::optional<std::string_view>(*value),
@@ -82,7 +78,6 @@ sql::StatementDescription describe_session_statement(const SessionContext& conte
 
 void apply_transaction_modes(SessionContext& context, const sql::TransactionDetails& modes,
                              bool is_session_default) {
-  // Every isolation level runs as serializable.
   if (!modes.is_read_only) return;
   context.settings.set(is_session_default ? "default_transaction_read_only" : "transaction_read_only",
                        *modes.is_read_only ? "on" : "off", /*is_local=*/!is_session_default);

@@ -7,10 +7,12 @@
 #include <cmath>
 
 #include "pgwire/errors.h"
+#include "sql/dialect/ascii.h"
 
 namespace quorate::pgwire {
 namespace {
 
+using sql::to_lower;
 using std::chrono::milliseconds;
 using Text = std::optional<std::string>;
 
@@ -19,10 +21,6 @@ constexpr std::string_view kBooleans = "on or off";
 constexpr std::string_view kDurations = "a duration of up to 24 days, in ms or with us, ms, s, min, h or d";
 constexpr std::string_view kIsolationLevels =
     "serializable, repeatable read, read committed or read uncommitted";
-
-std::string to_lower(std::string_view text) {
-  return absl::AsciiStrToLower(std::string(text));
-}
 
 bool is_any_of(std::string_view text, std::initializer_list<std::string_view> candidates) {
   return std::ranges::find(candidates, to_lower(text)) != candidates.end();

@@ -1,11 +1,9 @@
 #include "pgwire/settings.h"
 
-#include <absl/strings/ascii.h>
-#include <absl/strings/match.h>
-
 #include "pgwire/backend_messages.h"
 #include "pgwire/errors.h"
 #include "pgwire/setting_definitions.h"
+#include "sql/dialect/ascii.h"
 #include "sql/dialect/types.h"
 
 namespace quorate::pgwire {
@@ -13,15 +11,11 @@ namespace {
 
 constexpr std::string_view kReadOnlySetting = "transaction_read_only";
 
-std::string make_key(std::string_view name) {
-  return absl::AsciiStrToLower(std::string(name));
-}
-
 const SettingDefinition* find_definition(std::string_view key) {
   static const auto kDefinitionsByKey = [] {
     std::map<std::string, const SettingDefinition*, std::less<>> definitions;
     for (const SettingDefinition& definition : get_setting_definitions()) {
-      definitions[make_key(definition.name)] = &definition;
+      definitions[sql::to_lower(definition.name)] = &definition;
     }
     return definitions;
   }();
@@ -82,7 +76,7 @@ Settings::Settings(const std::string& user, const NameValuePairs& startup_values
   auto values = std::make_shared<SettingValues>();
   values->texts["session_authorization"] = user;
   for (const auto& [name, text] : startup_values) {
-    const std::string key = make_key(name);
+    const std::string key = sql::to_lower(name);
     if (key == "timezone" && !is_utc(text)) {
       has_ignored_time_zone_ = true;
     } else {
@@ -94,7 +88,7 @@ Settings::Settings(const std::string& user, const NameValuePairs& startup_values
 }
 
 std::optional<std::pair<std::string, std::string>> Settings::find(std::string_view name) const {
-  const std::string key = make_key(name);
+  const std::string key = sql::to_lower(name);
   std::optional<std::string> text = find_text(get_values(), key);
   if (!text) return std::nullopt;
   const SettingDefinition* definition = find_definition(key);
@@ -110,7 +104,7 @@ NameValuePairs Settings::list_all() const {
 }
 
 void Settings::set(std::string_view name, std::optional<std::string_view> value, bool is_local) {
-  const std::string key = make_key(name);
+  const std::string key = sql::to_lower(name);
   if (key == kRequestIdSetting && value && !is_local) throw_session_request_id();
   const auto copy_with_change = [&](const SettingValues& old_values) {
     auto values = std::make_shared<SettingValues>(old_values);
@@ -153,7 +147,7 @@ void Settings::append_changes(std::string& output) {
   if (reported_ == state_.current) return;
   for (const SettingDefinition& definition : get_setting_definitions()) {
     if (!definition.is_reported) continue;
-    const std::string key = make_key(definition.name);
+    const std::string key = sql::to_lower(definition.name);
     const std::optional<std::string> text = find_text(get_values(), key);
     if (!reported_ || find_text(*reported_, key) != text) {
       append_parameter_status(output, definition.name, *text);
