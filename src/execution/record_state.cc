@@ -11,8 +11,6 @@ namespace {
 
 constexpr std::string_view kPendingJobCountKey = "mpending_job_count";
 constexpr std::string_view kRequestHorizonKey = "mrequest_horizon_ms";
-constexpr size_t kMaxCachedJobCount = 28'000;
-constexpr size_t kMaxCachedJobBytes = 256;
 
 std::string make_sequence_key(std::string_view name) {
   return 's' + std::string(name);
@@ -25,24 +23,13 @@ RecordState::RecordState(storage::RecordStore& store)
 
 // A write leaves the overlay only after the store has it, so looking in this order misses none.
 std::optional<std::string> RecordState::read_record(std::string_view key) const {
-  {
-    const std::lock_guard lock(mutex_);
-    if (const auto found = overlay_.find(key); found != overlay_.end()) return found->second->value;
-    const auto cached = cached_jobs_.find(absl::string_view(key.data(), key.size()));
-    if (cached != cached_jobs_.end()) return cached->second;
-  }
+  if (auto value = overlay_.find_record(key)) return std::move(*value);
   return store_.read_record(key);
 }
 
 std::vector<storage::Record> RecordState::scan_records(std::string_view begin, std::string_view end,
                                                        size_t max_count) const {
-  absl::btree_map<std::string, std::optional<std::string>> merged;
-  {
-    const std::lock_guard lock(mutex_);
-    for (const auto& [key, write] : overlay_) {
-      if (key >= begin && key < end) merged.emplace(key, write->value);
-    }
-  }
+  auto merged = overlay_.list_unapplied_writes(begin, end);
   // Each overlay entry hides at most one stored record.
   for (storage::Record& record : store_.scan_records(begin, end, max_count + merged.size())) {
     merged.try_emplace(std::move(record.key), std::move(record.value));
@@ -76,6 +63,7 @@ void RecordState::install(Index index, RecordChanges changes) {
 }
 
 void RecordState::discard_after(Index index) {
+  const std::lock_guard release_lock(release_mutex_);
   const std::lock_guard lock(mutex_);
   while (!unapplied_.empty() && unapplied_.back().index > index) unapplied_.pop_back();
   int64_t horizon_ms = read_stored_request_horizon_ms();
@@ -87,9 +75,9 @@ void RecordState::discard_after(Index index) {
 }
 
 void RecordState::set_has_overlay(bool has_overlay) {
+  const std::lock_guard release_lock(release_mutex_);
   const std::lock_guard lock(mutex_);
   has_overlay_ = has_overlay;
-  cached_jobs_.clear();
   rebuild_overlay();
 }
 
@@ -141,38 +129,27 @@ std::vector<sql::PendingJobHeader> RecordState::apply_through(Index index) {
   }
   if (index > stored_index) store_.apply(index, writes);
   pending_job_count_ += pending_job_delta;
-
-  std::vector<InstalledChanges> applied;  // Freed after the lock is released.
-  applied.reserve(committed.size());
-  const std::lock_guard lock(mutex_);
-  while (applied.size() < committed.size()) {
-    if (has_overlay_) remove_from_overlay(unapplied_.front());
-    applied.push_back(std::move(unapplied_.front()));
-    unapplied_.pop_front();
-  }
+  release_applied_changes(committed);
   return pending_jobs;
 }
 
 void RecordState::add_to_overlay(const InstalledChanges& installed) {
-  for (const storage::RecordWrite& write : installed.changes.writes) {
-    overlay_.erase(write.key);  // An existing map key views the older write.
-    overlay_.emplace(write.key, &write);
-  }
+  for (const storage::RecordWrite& write : installed.changes.writes) overlay_.add_unapplied_write(write);
 }
 
-void RecordState::remove_from_overlay(const InstalledChanges& installed) {
-  for (const storage::RecordWrite& write : installed.changes.writes) {
-    const auto found = overlay_.find(write.key);
-    if (found != overlay_.end() && found->second == &write) overlay_.erase(found);
-    update_job_cache(write);
+// `applied` are the first elements of `unapplied_`.
+void RecordState::release_applied_changes(std::span<const InstalledChanges* const> applied) {
+  const std::lock_guard release_lock(release_mutex_);
+  if (has_overlay_) {
+    for (const InstalledChanges* installed : applied) {
+      for (const storage::RecordWrite& write : installed->changes.writes) overlay_.mark_applied(write);
+    }
   }
-}
-
-void RecordState::update_job_cache(const storage::RecordWrite& write) {
-  if (!write.key.starts_with(sql::kPendingJobKind) && !write.key.starts_with(sql::kUniqueJobKind)) return;
-  cached_jobs_.erase(write.key);
-  if (!write.value || write.value->size() > kMaxCachedJobBytes) return;
-  if (cached_jobs_.size() < kMaxCachedJobCount) cached_jobs_.emplace(write.key, *write.value);
+  std::vector<InstalledChanges> released;  // Freed after `mutex_` is unlocked.
+  released.reserve(applied.size());
+  const std::lock_guard lock(mutex_);
+  for (; released.size() < applied.size(); unapplied_.pop_front())
+    released.push_back(std::move(unapplied_.front()));
 }
 
 int64_t RecordState::read_stored_request_horizon_ms() const {

@@ -7,6 +7,7 @@
 #include <mutex>
 
 #include "base/adaptive_mutex.h"
+#include "execution/record_cache.h"
 #include "sql/job_record.h"
 #include "storage/record_store.h"
 
@@ -67,21 +68,18 @@ class RecordState final : public storage::RecordReader {
 
   void rebuild_overlay();
   void add_to_overlay(const InstalledChanges& installed);
-  void remove_from_overlay(const InstalledChanges& installed);
-  void update_job_cache(const storage::RecordWrite& write);
+  void release_applied_changes(std::span<const InstalledChanges* const> applied);
   int64_t read_stored_integer(std::string_view key) const;
 
   storage::RecordStore& store_;
   std::atomic<int64_t> pending_job_count_;
   std::atomic<int64_t> request_horizon_ms_ = read_stored_request_horizon_ms();
 
-  mutable AdaptiveMutex mutex_;
+  std::mutex release_mutex_;  // Keeps a rebuild of the overlay apart from a release. Locked before `mutex_`.
+  AdaptiveMutex mutex_;
   std::deque<InstalledChanges> unapplied_;
-  bool has_overlay_ = false;
-  // The last write in `unapplied_` to each key. The map's key is a view of that write's key.
-  absl::flat_hash_map<std::string_view, const storage::RecordWrite*> overlay_;
-  // Some of the store's pending and unique jobs. Most commands that queue a unique job find it here.
-  absl::flat_hash_map<std::string, std::string> cached_jobs_;
+  bool has_overlay_ = false;  // Changes under both mutexes.
+  RecordCache overlay_;
   absl::flat_hash_map<std::string, Counter> sequences_;
 };
 

@@ -165,7 +165,7 @@ size_t get_default_concurrency() {
   constexpr int kMaxUsefulConcurrency = 6;  // Past this, conflicts and the sequencer take the gain.
   cpu_set_t usable_cpus;
   sched_getaffinity(0, sizeof usable_cpus, &usable_cpus);
-  return std::clamp(CPU_COUNT(&usable_cpus) - 2, 1, kMaxUsefulConcurrency);
+  return std::clamp(CPU_COUNT(&usable_cpus) / 2, 1, kMaxUsefulConcurrency);
 }
 
 }  // namespace quorate::execution

@@ -74,7 +74,7 @@ class WorkerPool {
   std::vector<Worker*> idle_workers_;  // A stack, so that the next worker has a warm cache.
 };
 
-// The concurrency that suits this machine.
+// Half of the usable CPUs, since the other threads of a busy node need the rest.
 size_t get_default_concurrency();
 
 }  // namespace quorate::execution

@@ -26,7 +26,8 @@ struct PageVersion {
 
 static_assert(sizeof(PageVersion) <= kPageAnnotationBytes && std::is_trivially_destructible_v<PageVersion>);
 
-struct CachedPage {
+// A cache line of its own, so that writes to other pages do not slow the readers of a hot one.
+struct alignas(kCacheLineBytes) CachedPage {
   PageNumber number = 0;
   std::atomic<uint8_t> clock_count = 1;  // Passes of the eviction clock that the page will survive.
   // Set while the page has one version and the database file holds the same contents.
@@ -42,7 +43,7 @@ struct CachedPage {
 class PageCache {
  public:
   // A buffer, its version and page records, and its share of the table and of the collector's lists.
-  static constexpr size_t kBytesPerVersion = kPageBytes + 160;
+  static constexpr size_t kBytesPerVersion = kPageBytes + 176;
 
   enum class SearchFrom { kNewest, kCommitted };
 
