@@ -60,7 +60,7 @@ receipt, but it lists only ten failed jobs, so that run does not show that none 
 | --- | --- | --- |
 | Memory can pass `memory_limit`. | With 1 GiB, nodes peaked at 1,166 to 1,311 MiB while clients asked for results of over 64 MiB: [large-data.md](large-data.md#on-separate-machines). | Open. Not reproduced alone, and not on d83f876. |
 | Log replay dominates a restart. | After a power loss of all nodes, writes resumed in 6 to 16 s, of which 1 to 2 s passed before the restart. In run 4 one node replayed for 22 s, and its neighbour for 6 s. With a site down it was needed, so writes stopped for 30 s. | Open. Replay executes long commands again, which is the suspect. |
-| A disk at 30 operations a second on the master's whole site nearly stops writes. | 0 to 600 a second for those 12 s in runs 0 and 1, with no change of master. | Open. |
+| A disk at 30 operations a second on the master's whole site nearly stops writes. | 0 to 600 a second for those 12 s in runs 0 and 1, with no change of master. | The master now hands over: [slow-disks.md](slow-disks.md). |
 | `quorate verify` can wait without limit. | Its cluster was replaced under it by an empty one with the same secret. It printed the same progress line for 8 minutes. | Open. |
 | Two concurrent copies of a node log RocksDB's "File Deletions Disabled, but already disabled" as a warning. | Runs 0 to 2, on nodes that probably served two snapshots. | Noise. |
 

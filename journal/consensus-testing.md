@@ -44,7 +44,8 @@ The scripted scenarios found the faults in replication-fan-out.md and election-t
 
 In seed 89209 a node that had not been added yet asked two voters with empty logs, one of them rolled back. No log named a membership, so it used its own cluster file,
 in which it was a fourth voter and so the one bad disk. It counted as recovered without index 1. No write was lost. Now a node without any log to go by waits while a peer's file differs from its own.
-With that, the seed passes, and so do seeds 0 to 29,999.
+With that, the seed passes, and so do seeds 0 to 29,999. Any change to the simulator changes what a seed does, so `NodeThatWasNotAddedDoesNotRecoverOnItsOwnClusterFile` scripts the case.
+Without the fix it fails with "d1: recovered without committed index 2". Its first version passed without the fix: the new node shared a site with the rolled-back one, which the rule for bad sites covers.
 
 A run ends without a verdict if nodes trust their disks after a quorum has restarted, and an undetectable rollback is pending. That is two lost sites.
 

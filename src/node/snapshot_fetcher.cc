@@ -80,8 +80,9 @@ void SnapshotFetcher::consider_optional_snapshot() {
       discard_transfer();
     return;
   }
+  bool is_accepted = false;
   try {
-    fetch_optional_snapshot(*proposal);
+    is_accepted = fetch_optional_snapshot(*proposal);
   } catch (const TransferError& error) {
     spdlog::info("the snapshot transfer ended, and the replay goes on: {}", error.what());
   } catch (const StorageError& error) {
@@ -89,14 +90,16 @@ void SnapshotFetcher::consider_optional_snapshot() {
     has_storage_failed_ = true;
     discard_transfer();
   }
+  if (is_accepted) install_snapshot(*optional_client_);
 }
 
-void SnapshotFetcher::fetch_optional_snapshot(const consensus::SnapshotProposal& proposal) {
+// Returns whether a snapshot is complete and the driver has accepted it.
+bool SnapshotFetcher::fetch_optional_snapshot(const consensus::SnapshotProposal& proposal) {
   const uint64_t size_bytes =
       SnapshotClient(rpc_, proposal.source, {}).call_source(snapshot_protocol::MeasureState{});
   if (size_bytes > proposal.max_bytes ||
       size_bytes > fs::space(directory_.get_state_path()).available / kMinFreeBytesPerSnapshotByte) {
-    return;
+    return false;
   }
   spdlog::info("fetching a snapshot of {} MiB at or above index {}, because that is faster than the replay",
                size_bytes / kMiB, proposal.min_index);
@@ -108,9 +111,10 @@ void SnapshotFetcher::fetch_optional_snapshot(const consensus::SnapshotProposal&
   const Index index = make_receiver(client, proposal.min_index).receive_snapshot(/*prefetches_records=*/true);
   bool is_accepted = false;
   visit_driver_([&](ConsensusDriver& driver) { is_accepted = driver.accept_snapshot(index); });
-  if (is_accepted) return install_snapshot(client);
+  if (is_accepted) return true;
   spdlog::info("discarding the snapshot at index {}: a restart would not be faster than the replay", index);
   discard_transfer();
+  return false;
 }
 
 SnapshotReceiver SnapshotFetcher::make_receiver(SnapshotClient& client, Index min_index) const {

@@ -28,7 +28,7 @@ class SnapshotFetcher {
   std::optional<consensus::FetchSnapshot> get_requirement();
   void fetch_required_snapshot(const consensus::FetchSnapshot& request);
   void consider_optional_snapshot();
-  void fetch_optional_snapshot(const consensus::SnapshotProposal& proposal);
+  bool fetch_optional_snapshot(const consensus::SnapshotProposal& proposal);
   SnapshotReceiver make_receiver(SnapshotClient& client, Index min_index) const;
   void install_snapshot(SnapshotClient& client);
   void discard_transfer();
