@@ -9,10 +9,11 @@
 namespace quorate::execution {
 namespace {
 
-// By ClassIndex.
-constexpr std::array<int, 6> kWeights = {8, 4, 1, 2, 1, 1};
+// By class: the priorities, then jobs.
+constexpr std::array kWeights = {get_weight(Priority::kHigh), get_weight(Priority::kNormal),
+                                 get_weight(Priority::kLow), 2};
 // Each class has threads of its own, however long the tasks of the others are.
-constexpr std::array<size_t, 6> kMaxRunningCounts = {16, 32, 8, 16, 6, 2};
+constexpr std::array<size_t, kWeights.size()> kMaxRunningCounts = {16, 32, 8, 16};
 static_assert(std::reduce(kMaxRunningCounts.begin(), kMaxRunningCounts.end()) ==
               CommandQueue::kMaxRunningCount);
 // One long command must not stop its whole class while the others catch up with it.
@@ -46,9 +47,9 @@ void CommandQueue::push(Task task) {
 CommandQueue::Lane* CommandQueue::pop() {
   const std::lock_guard lock(mutex_);
   Class* next = nullptr;
-  for (size_t index = 0; index < kClassCount; ++index) {
-    if (can_run(index) && (next == nullptr || classes_[index].virtual_time < next->virtual_time)) {
-      next = &classes_[index];
+  for (Class& candidate : classes_) {
+    if (candidate.runnable_count > 0 && (next == nullptr || candidate.virtual_time < next->virtual_time)) {
+      next = &candidate;
     }
   }
   if (next == nullptr) return nullptr;
@@ -57,11 +58,9 @@ CommandQueue::Lane* CommandQueue::pop() {
   virtual_time_ = std::max(virtual_time_, next->virtual_time);
 
   do {
-    next->next_origin = (next->next_origin + 1) % next->origins.size();
-  } while (next->origins[next->next_origin].lanes.empty());
-  std::deque<Lane*>& lanes = next->origins[next->next_origin].lanes;
-  Lane* lane = lanes.front();
-  lanes.pop_front();
+    next->kind_index = (next->kind_index + 1) % kProducerKindCount;
+  } while (count_runnable_lanes(next - classes_.data(), next->kind_index) == 0);
+  Lane* lane = &next->ready_lanes[next->kind_index].pop();
   if (std::exchange(lane->is_unparked_, false)) --next->unparked_count;
   --next->ready_count;
   ++next->running_count;
@@ -78,17 +77,22 @@ void CommandQueue::finish(Lane& lane, Usage usage) {
   const auto key = get_lane_key(finished.front());
   --classes_[lane.class_index_].running_count;
 
-  if (lane.class_index_ == kJob) {
+  if (lane.class_index_ == kJobClassIndex) {
     job_balance_.record_job();
-  } else if (const auto kind = job_balance_.record_command(usage.pending_job_delta)) {
-    if (job_producers_.size() >= kMaxJobProducerCount) job_producers_.clear();
-    job_producers_[key] = kind == JobBalance::kBulk ? kBulkProducer : kSmallProducer;
-  } else if (lane.class_index_ >= kSmallProducer) {
-    job_producers_.erase(key);
+  } else {
+    if (const ProducerKind kind = job_balance_.classify_command(usage.pending_job_delta);
+        kind != ProducerKind::kNone) {
+      if (job_producers_.size() >= kMaxJobProducerCount) job_producers_.clear();
+      job_producers_[key] = kind;
+    } else if (lane.producer_kind_ != ProducerKind::kNone) {
+      job_producers_.erase(key);
+    }
+    job_balance_.record_command(static_cast<Priority>(lane.class_index_), usage.pending_job_delta);
   }
   Duration& class_time = classes_[lane.class_index_].virtual_time;
   class_time += usage.execution_time / kWeights[lane.class_index_];
-  if (lane.class_index_ <= kLow) class_time = std::min(class_time, virtual_time_ + kMaxPriorityDebt);
+  if (lane.class_index_ != kJobClassIndex)
+    class_time = std::min(class_time, virtual_time_ + kMaxPriorityDebt);
 
   if (lane.tasks_.empty()) {
     lanes_.erase(key);
@@ -103,6 +107,23 @@ void CommandQueue::requeue(Lane& lane) {
   --classes_[lane.class_index_].running_count;
   make_ready(lane);
   update_ready_count();
+}
+
+bool CommandQueue::must_throttle(const Lane& lane, int64_t pending_job_delta) {
+  if (!has_job_debt_ || lane.class_index_ == kJobClassIndex) return false;
+  const std::lock_guard lock(mutex_);
+  const ProducerKind kind = job_balance_.classify_command(pending_job_delta);
+  // A lane's kind only rises, so a command is throttled at most twice.
+  return kind > lane.producer_kind_ &&
+         !job_balance_.can_run_command(static_cast<Priority>(lane.class_index_), kind);
+}
+
+void CommandQueue::throttle(Lane& lane, int64_t pending_job_delta) {
+  {
+    const std::lock_guard lock(mutex_);
+    lane.producer_kind_ = job_balance_.classify_command(pending_job_delta);
+  }
+  requeue(lane);
 }
 
 void CommandQueue::park(Lane& lane) {
@@ -139,13 +160,11 @@ void CommandQueue::start_current_task(Lane& lane) {
   Task& task = lane.tasks_.front();
   lane.current_task_ = &task;
   lane.current_task_bytes_ = get_task_bytes(task);
-  if (task.is_job()) {
-    lane.class_index_ = kJob;
-  } else if (!job_producers_.empty() && job_producers_.contains(get_lane_key(task))) {
-    lane.class_index_ = job_producers_.at(get_lane_key(task));
-  } else {
-    lane.class_index_ = std::min<size_t>(static_cast<size_t>(task.priority), kLow);
-  }
+  lane.class_index_ =
+      task.is_job() ? kJobClassIndex : static_cast<size_t>(std::min(task.priority, Priority::kLow));
+  const auto producer =
+      job_producers_.empty() ? job_producers_.end() : job_producers_.find(get_lane_key(task));
+  lane.producer_kind_ = producer == job_producers_.end() ? ProducerKind::kNone : producer->second;
   make_ready(lane);
 }
 
@@ -154,38 +173,38 @@ void CommandQueue::make_ready(Lane& lane, Turn turn) {
   // An idle class earns no credit.
   if (target.ready_count++ == 0) target.virtual_time = std::max(target.virtual_time, virtual_time_);
   const OriginId origin = lane.current_task_->id.origin;
-  auto queue = std::ranges::find(target.origins, origin, &OriginQueue::origin);
-  if (queue == target.origins.end()) {
-    // Origins change as nodes restart, so a new one takes over an empty queue.
-    queue =
-        std::ranges::find_if(target.origins, [](const OriginQueue& other) { return other.lanes.empty(); });
-    if (queue == target.origins.end()) queue = target.origins.emplace(queue);
-    queue->origin = origin;
+  if (turn == Turn::kLast) {
+    return target.ready_lanes[static_cast<size_t>(lane.producer_kind_)].push_back(origin, lane);
   }
-  if (turn == Turn::kLast) return queue->lanes.push_back(&lane);
-  // Other parked lanes wait for this one, so its class's debt must not delay it.
-  queue->lanes.push_front(&lane);
+  // Other parked lanes wait for this one, so no debt may delay it.
+  target.ready_lanes[static_cast<size_t>(ProducerKind::kNone)].push_front(origin, lane);
   lane.is_unparked_ = true;
   ++target.unparked_count;
   target.virtual_time = std::min(target.virtual_time, virtual_time_ + kMaxPriorityDebt);
 }
 
-bool CommandQueue::can_run(size_t class_index) const {
+size_t CommandQueue::count_runnable_lanes(size_t class_index, size_t kind_index) const {
   const Class& candidate = classes_[class_index];
-  if (candidate.ready_count == 0 || candidate.running_count >= kMaxRunningCounts[class_index]) return false;
-  // Parked tasks wait for one that has been unparked, so nothing holds that one back.
-  if (candidate.unparked_count > 0) return true;
-  if (class_index == kJob) return job_balance_.can_run_job();
-  if (class_index == kSmallProducer) return job_balance_.can_run_producer(JobBalance::kSmall);
-  return class_index != kBulkProducer || job_balance_.can_run_producer(JobBalance::kBulk);
+  const bool can_run = class_index == kJobClassIndex
+                           ? candidate.unparked_count > 0 || job_balance_.can_run_job()
+                           : job_balance_.can_run_command(static_cast<Priority>(class_index),
+                                                          static_cast<ProducerKind>(kind_index));
+  return can_run ? candidate.ready_lanes[kind_index].get_size() : 0;
 }
 
 void CommandQueue::update_ready_count() {
   size_t ready_count = 0;
-  for (size_t index = 0; index < kClassCount; ++index) {
-    if (can_run(index)) ready_count += classes_[index].ready_count;
+  for (size_t class_index = 0; class_index < classes_.size(); ++class_index) {
+    Class& target = classes_[class_index];
+    target.runnable_count = 0;
+    if (target.ready_count == 0 || target.running_count >= kMaxRunningCounts[class_index]) continue;
+    for (size_t kind_index = 0; kind_index < kProducerKindCount; ++kind_index) {
+      target.runnable_count += count_runnable_lanes(class_index, kind_index);
+    }
+    ready_count += target.runnable_count;
   }
   ready_count_.store(ready_count);
+  has_job_debt_.store(job_balance_.has_debt(), std::memory_order_relaxed);
 }
 
 }  // namespace quorate::execution

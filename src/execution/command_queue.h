@@ -5,7 +5,6 @@
 
 #include <array>
 #include <atomic>
-#include <deque>
 #include <list>
 #include <memory>
 
@@ -14,6 +13,7 @@
 #include "execution/conflict_table.h"
 #include "execution/entry.h"
 #include "execution/job_balance.h"
+#include "execution/lane_rotation.h"
 
 namespace quorate::execution {
 
@@ -38,14 +38,15 @@ struct Task {
 };
 
 // The master's waiting commands and jobs. A connection's tasks form a lane and run one at a time, in
-// order. Classes of lanes share the execution time by weight; within a class, origins take turns, and so
-// do an origin's lanes. Every operation takes constant time. Thread-safe.
+// order. The priorities and the jobs are classes of lanes, which share the execution time by weight. Within a
+// class, origins take turns, and so do an origin's lanes. Lanes that add to an excessive job backlog also
+// wait for JobBalance. Every operation takes constant time. Thread-safe.
 class CommandQueue {
  public:
   class Lane;
 
   // More tasks than this never run at once.
-  static constexpr size_t kMaxRunningCount = 80;
+  static constexpr size_t kMaxRunningCount = 72;
 
   // What a finished task used.
   struct Usage {
@@ -55,10 +56,14 @@ class CommandQueue {
 
   void push(Task task);
   // Returns a lane whose current task the caller must run, or null. The caller then passes the lane to
-  // finish, requeue or park.
+  // finish, requeue, throttle or park.
   Lane* pop();
   void finish(Lane& lane, Usage usage);
   void requeue(Lane& lane);
+  // Whether the lane's command has turned out to queue jobs, and so should have waited for JobBalance.
+  bool must_throttle(const Lane& lane, int64_t pending_job_delta);
+  // Requeues such a command.
+  void throttle(Lane& lane, int64_t pending_job_delta);
   // Sets the lane aside until unpark.
   void park(Lane& lane);
   void unpark(Lane& lane);
@@ -87,21 +92,20 @@ class CommandQueue {
     Task* current_task_ = nullptr;  // The front of `tasks_`, readable without the lock.
     size_t current_task_bytes_ = 0;
     size_t class_index_ = 0;
+    ProducerKind producer_kind_ = ProducerKind::kNone;
     bool is_unparked_ = false;
     std::atomic<uint64_t> cancelled_through_ = 0;
   };
 
  private:
-  enum ClassIndex : size_t { kHigh, kNormal, kLow, kJob, kSmallProducer, kBulkProducer, kClassCount };
+  // The classes before it are the priorities.
+  static constexpr size_t kJobClassIndex = kPriorityCount;
 
-  struct OriginQueue {
-    OriginId origin;
-    std::deque<Lane*> lanes;
-  };
   struct Class {
-    std::vector<OriginQueue> origins;  // As many as there are nodes.
-    size_t next_origin = 0;
+    std::array<LaneRotation<Lane>, kProducerKindCount> ready_lanes;  // These take turns.
+    size_t kind_index = 0;                                           // Of the kind served last.
     size_t ready_count = 0;
+    size_t runnable_count = 0;  // Of the ready lanes, those that nothing holds back.
     size_t unparked_count = 0;  // Of the ready lanes.
     size_t running_count = 0;
     Duration virtual_time{};  // Execution time divided by weight.
@@ -110,19 +114,20 @@ class CommandQueue {
   void start_current_task(Lane& lane);
   enum class Turn { kLast, kFirst };
   void make_ready(Lane& lane, Turn turn = Turn::kLast);
-  bool can_run(size_t class_index) const;
-
+  size_t count_runnable_lanes(size_t class_index, size_t kind_index) const;
   void update_ready_count();
 
   AdaptiveMutex mutex_;
   absl::node_hash_map<std::pair<OriginId, uint64_t>, Lane> lanes_;
-  std::array<Class, kClassCount> classes_;
+  std::array<Class, kJobClassIndex + 1> classes_;
   Duration virtual_time_{};  // Of the class served last.
   JobBalance job_balance_;
 
-  // Connections whose last command added to an excessive job backlog.
-  absl::flat_hash_map<std::pair<OriginId, uint64_t>, ClassIndex> job_producers_;
+  // Connections whose last command added to an excessive job backlog. Their next one probably does too, so it
+  // waits before it runs, and need not run twice.
+  absl::flat_hash_map<std::pair<OriginId, uint64_t>, ProducerKind> job_producers_;
 
+  std::atomic<bool> has_job_debt_ = false;
   std::atomic<size_t> ready_count_ = 0;
   std::atomic<size_t> task_count_ = 0;
   std::atomic<size_t> queued_bytes_ = 0;

@@ -80,6 +80,47 @@ TEST(CommandQueue, ProducersOfAnExcessiveBacklogQueueFewerJobsThanRun) {
   EXPECT_NEAR(counts[2], 5000, 5);
 }
 
+TEST(CommandQueue, ProducersKeepTheRatiosOfTheirPriorities) {
+  for (const int job_time_us : {1, 20, 2000}) {
+    CommandQueue queue;
+    queue.push(make_task(1, 1, 1, Priority::kHigh));
+    queue.push(make_task(1, 2, 1, Priority::kNormal));
+    for (uint64_t connection_id = 10; connection_id < 20; ++connection_id) {
+      queue.push(make_task(1, connection_id, 1, Priority::kLow));
+    }
+    queue.push(make_task(0, 4, 4));
+    const auto get_usage = [&](const Task& task) {
+      return task.is_job() ? CommandQueue::Usage{microseconds(job_time_us)}
+                           : CommandQueue::Usage{microseconds(50), 1};
+    };
+    auto counts = run_saturated(queue, 100'000, get_usage, 2 * limits::kJobBacklogLimitCount);
+    const double low_count = 100'000 - counts[1] - counts[2] - counts[4];
+    EXPECT_NEAR(counts[1] / low_count, 8, 1) << job_time_us;
+    EXPECT_NEAR(counts[2] / low_count, 4, 0.5) << job_time_us;
+    EXPECT_GE(counts[4] + 10, (100'000 - counts[4]) * 5 / 4) << job_time_us;
+  }
+}
+
+TEST(CommandQueue, FirstCommandOfAConnectionIsThrottledOnlyIfItQueuesJobs) {
+  CommandQueue queue;
+  queue.set_backlog(0, 2 * limits::kJobBacklogLimitCount);
+  queue.push(make_task(1, 1, 1));
+  queue.finish(*queue.pop(), {microseconds(20), 1});
+
+  queue.push(make_task(1, 2, 2));
+  CommandQueue::Lane* lane = queue.pop();
+  EXPECT_FALSE(queue.must_throttle(*lane, 0));
+  ASSERT_TRUE(queue.must_throttle(*lane, 1));
+  queue.throttle(*lane, 1);
+  for (const uint64_t job_id : {1, 2}) {
+    ASSERT_EQ(queue.pop(), nullptr);
+    queue.push(make_task(0, job_id, job_id));
+    queue.finish(*queue.pop(), {});
+  }
+  ASSERT_EQ(queue.pop(), lane);
+  EXPECT_FALSE(queue.must_throttle(*lane, 1));
+}
+
 TEST(CommandQueue, BulkProducerDoesNotStopSmallOnes) {
   CommandQueue queue;
   queue.push(make_task(1, 1, 1));

@@ -1,63 +1,43 @@
 #pragma once
 
-#include <algorithm>
 #include <array>
 #include <deque>
-#include <optional>
 
 #include "base/limits.h"
+#include "base/priority.h"
 
 namespace quorate::execution {
+
+// How many jobs a command adds to an excessive backlog. Each kind has its own debt, so that a command with
+// very many jobs does not stop those with a few.
+enum class ProducerKind : uint8_t { kNone, kSmall, kBulk };
+constexpr size_t kProducerKindCount = 3;
 
 // Keeps jobs and commands from crowding each other out where execution time is not the scarce resource.
 //
 // Jobs pass no admission, so a backlog would fill a narrow link or the followers' queues, and the origins
 // would refuse every command. So the log's unapplied entries may hold only a few more jobs than commands.
-// In turn, commands that add to an excessive backlog wait until more jobs than they queued have finished.
+// In turn, commands that add to an excessive backlog incur a debt, and others of their priority and kind wait
+// until finished jobs have repaid it. The debts are repaid in proportion to the priorities' weights.
 // Not thread-safe.
 class JobBalance {
  public:
-  // Each kind has its own debt, so that a command with very many jobs does not stop those with a few.
-  enum ProducerKind : size_t { kSmall, kBulk };
-
   bool can_run_job() const {
     const uint64_t unapplied_command_count = entry_count_ - applied_count_ - unapplied_jobs_.size();
     return unapplied_jobs_.size() < unapplied_command_count + kMaxJobSurplusCount;
   }
-  bool can_run_producer(ProducerKind kind) const { return debts_[kind] <= 0; }
-
-  void record_job() {
-    unapplied_jobs_.push_back(++entry_count_);
-    const int64_t debtor_count = std::ranges::count_if(debts_, [](int64_t debt) { return debt > 0; });
-    for (int64_t& debt : debts_) {
-      if (debt > 0) debt -= kRepaymentPerFinishedJob / debtor_count;
-    }
+  bool can_run_command(Priority priority, ProducerKind kind) const {
+    return debts_[static_cast<size_t>(priority)][static_cast<size_t>(kind)] <= 0;
   }
+  bool has_debt() const { return debtor_weight_ > 0; }
+  ProducerKind classify_command(int64_t pending_job_delta) const;
 
-  // Returns the command's kind if it added to an excessive backlog.
-  std::optional<ProducerKind> record_command(int64_t pending_job_delta) {
-    ++entry_count_;
-    if (pending_job_delta <= 0) return std::nullopt;
-    excess_job_count_ += pending_job_delta;
-    if (excess_job_count_ <= 0) return std::nullopt;
-    const ProducerKind kind = pending_job_delta > kMaxSmallJobCount ? kBulk : kSmall;
-    debts_[kind] += std::min(pending_job_delta, excess_job_count_) * kDebtPerQueuedJob;
-    return kind;
-  }
-
-  void set_backlog(uint64_t unapplied_entry_count, int64_t pending_job_count) {
-    applied_count_ = std::max(applied_count_, entry_count_ - std::min(entry_count_, unapplied_entry_count));
-    while (!unapplied_jobs_.empty() && unapplied_jobs_.front() <= applied_count_) unapplied_jobs_.pop_front();
-    excess_job_count_ = pending_job_count - limits::kJobBacklogLimitCount;
-    if (excess_job_count_ <= 0) debts_ = {};
-  }
+  void record_job();
+  void record_command(Priority priority, int64_t pending_job_delta);
+  void set_backlog(uint64_t unapplied_entry_count, int64_t pending_job_count);
 
  private:
   static constexpr uint64_t kMaxJobSurplusCount = 1024;
-  static constexpr int64_t kMaxSmallJobCount = 100;
-  // Five jobs finish for every four that are queued.
-  static constexpr int64_t kDebtPerQueuedJob = 5;
-  static constexpr int64_t kRepaymentPerFinishedJob = 4;
 
   // Entries are numbered from 1, in the order in which they were recorded.
   uint64_t entry_count_ = 0;
@@ -65,7 +45,8 @@ class JobBalance {
   std::deque<uint64_t> unapplied_jobs_;
 
   int64_t excess_job_count_ = -limits::kJobBacklogLimitCount;
-  std::array<int64_t, 2> debts_{};
+  std::array<std::array<double, kProducerKindCount>, kPriorityCount> debts_{};  // In finished jobs.
+  int debtor_weight_ = 0;  // The sum of the weights of the positive debts.
 };
 
 }  // namespace quorate::execution

@@ -131,6 +131,9 @@ bool Master::run_task() {
   if (progress == Progress::kAbandoned) {
     task.long_task.reset();
     queue_.requeue(*lane);
+  } else if (progress == Progress::kThrottled) {
+    task.long_task.reset();
+    queue_.throttle(*lane, run.usage.pending_job_delta);
   } else if (progress == Progress::kDeferred) {
     task.long_task.reset();
     parked_tasks_.defer(*lane, Clock::now() + run.deferral);
@@ -184,6 +187,8 @@ Master::Progress Master::run_attempt(Run& run) {
   ReusableInputs reusable_inputs = task.long_task ? task.long_task->reusable_inputs : ReusableInputs{};
   RecordingEnvironment environment(replica_.get_records(), reusable_inputs, check);
   Attempt attempt = execute_work(task, work, environment);
+  run.usage.pending_job_delta = attempt.records.pending_job_delta;
+  if (queue_.must_throttle(run.lane, run.usage.pending_job_delta)) return Progress::kThrottled;
   environment.add_read_set_to(attempt.read_set);
   if (const std::optional<int64_t> time_ms = environment.get_oldest_request_time_ms()) {
     check_request_time(replica_, sequencer_, request_id_retention_, *time_ms);
@@ -240,7 +245,6 @@ void Master::fail_crashed_task(const Task& task, const Error& error) {
 
 Master::Progress Master::sequence_attempt(Run& run, Attempt& attempt, std::string_view inputs,
                                           TimePoint started_at) {
-  const int64_t pending_job_delta = attempt.records.pending_job_delta;
   const Sequencer::Verdict verdict = sequencer_.sequence(run.task, inputs, attempt);
   adapt_concurrency(verdict != Sequencer::Verdict::kValid);
   if (verdict == Sequencer::Verdict::kReserved) return block_task(run, attempt);
@@ -248,7 +252,6 @@ Master::Progress Master::sequence_attempt(Run& run, Attempt& attempt, std::strin
     reserve_after_conflict(run, attempt, Clock::now() - started_at);
     return Progress::kConflict;
   }
-  run.usage.pending_job_delta = pending_job_delta;
   return Progress::kSequenced;
 }
 

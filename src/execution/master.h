@@ -45,7 +45,7 @@ class Master {
   Duration get_longest_disk_wait() const { return workers_.get_longest_wait(); }
 
  private:
-  enum class Progress { kSequenced, kConflict, kReserved, kDeferred, kAbandoned };
+  enum class Progress { kSequenced, kConflict, kReserved, kDeferred, kThrottled, kAbandoned };
   // The state of a task between its pop and its return to the queue.
   struct Run {
     CommandQueue::Lane& lane;

@@ -17,7 +17,8 @@ constexpr size_t kMinContendingConnectionCount = 3;
 constexpr Duration kMinRetryDelay = milliseconds(5);
 constexpr Duration kMaxRetryDelay = milliseconds(1000);
 
-std::array<prometheus::Gauge*, 3> get_priority_gauges(const std::string& name, const std::string& help) {
+std::array<prometheus::Gauge*, kPriorityCount> get_priority_gauges(const std::string& name,
+                                                                   const std::string& help) {
   const auto get_gauge = [&](const char* priority) {
     return &metrics::get_gauge(name, help, {{"priority", priority}});
   };
@@ -61,8 +62,10 @@ bool Admission::has_room(const PriorityClass& target, size_t connection_write_co
 
 void Admission::record_commit(Priority priority, TimePoint submitted_at, Index index, TimePoint now) {
   PriorityClass& target = get_class(priority);
-  if (!target.window.record_completion(
-          {submitted_at, now, latency_floor_, target.refusal_count, target.outstanding_count, index})) {
+  const double fair_share =
+      get_weight(priority) / static_cast<double>(get_weight(Priority::kNormal) * origin_count_);
+  if (!target.window.record_completion({submitted_at, now, latency_floor_, fair_share, target.refusal_count,
+                                        target.outstanding_count, index})) {
     return;
   }
   target.window_size = target.window.get_size().value_or(kNoWindow);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <limits>
@@ -25,6 +26,8 @@ class Admission {
   void record_commit(Priority priority, TimePoint submitted_at, Index index, TimePoint now);
   // An upper estimate of a write's latency when no queue delays it.
   void set_latency_floor(Duration floor) { latency_floor_ = floor; }
+  // The nodes that are each due an equal share of the log.
+  void set_origin_count(size_t count) { origin_count_ = std::max<size_t>(count, 1); }
   // The number of connections that have outstanding writes.
   void set_busy_connection_count(size_t count) { busy_connection_count_ = count; }
   void restart_measurement(TimePoint now);
@@ -47,9 +50,10 @@ class Admission {
   PriorityClass& get_class(Priority priority) { return classes_[static_cast<size_t>(priority)]; }
   bool has_room(const PriorityClass& target, size_t connection_write_count) const;
 
-  std::array<PriorityClass, 3> classes_;
+  std::array<PriorityClass, kPriorityCount> classes_;
   std::atomic<size_t> busy_connection_count_ = 0;
   Duration latency_floor_{};
+  size_t origin_count_ = 1;
 };
 
 // Counts a refusal, and returns 53000 with a retry_after_ms of one to three times `retry_delay`. Thread-safe.

@@ -152,7 +152,10 @@ void Runtime::sample_status(TimePoint now) {
                   writes_.get_tracker().has_master() && !is_stopping_, now);
   if (!consensus_) return;
   gateway_.get_cluster_changes().advance_changes(consensus_->use_core(), now);
-  writes_.get_tracker().set_latency_floor(monitor_.estimate_latency_floor(consensus_->get_core()));
+  Admission& admission = writes_.get_tracker().get_admission();
+  admission.set_latency_floor(monitor_.estimate_latency_floor(consensus_->get_core()));
+  admission.set_origin_count(
+      std::ranges::count_if(consensus_->get_core().get_membership().members, &consensus::Member::is_voter));
   consensus_->use_core().set_healthy(monitor_.is_healthy(now, engine_.get_longest_disk_wait()));
 }
 

@@ -22,7 +22,7 @@ class StatusMonitor {
   Status get_status() const;
   // False while the state's disk hangs: `disk_wait` is long, or committed entries are not being applied.
   bool is_healthy(TimePoint now, Duration disk_wait) const;
-  // See WriteTracker::set_latency_floor.
+  // See Admission::set_latency_floor.
   Duration estimate_latency_floor(const consensus::Core& core) const;
 
  private:

@@ -35,8 +35,6 @@ class WriteTracker {
   void connect_master(Term term, TimePoint now);
   void disconnect_master(TimePoint now);
   bool has_master() const { return !masterless_since_; }
-  // An upper estimate of a write's latency when no queue delays it.
-  void set_latency_floor(Duration floor) { admission_.set_latency_floor(floor); }
 
   void record_results(std::vector<execution::OwnResult> results);
   void discard_results_after(Index index);

@@ -18,6 +18,7 @@ class WriteWindow {
     TimePoint submitted_at;
     TimePoint completed_at;
     Duration latency_floor{};    // An upper estimate of the latency with all queues empty.
+    double fair_share = 1;       // The fraction of the log's entries that is due to this origin and priority.
     uint64_t refusal_count = 0;  // Since the node started.
     size_t outstanding_count = 0;
     Index index;  // Of its log entry.
@@ -49,7 +50,7 @@ class WriteWindow {
     Duration latency{};
     uint64_t refusal_count = 0;
     double log_rate = 0;        // Entries a second, of all origins.
-    double relative_share = 0;  // Of those entries; 1 is an equal share.
+    double relative_share = 0;  // Of those entries; 1 is the fair share.
   };
 
   // A period in which the latency has been above the target without a window.
@@ -59,9 +60,10 @@ class WriteWindow {
     int64_t completion_count = 0;  // Since `rising_since`.
   };
 
+  // Each returns the completions a second if the queue is growing.
+  std::optional<double> detect_rising_latency(Duration latency, TimePoint now);
+  std::optional<double> detect_flood(size_t outstanding_count, TimePoint now);
   void detect_overload(Duration latency, size_t outstanding_count, TimePoint now);
-  void detect_flood(size_t outstanding_count, TimePoint now);
-  void start_window(double size, TimePoint now);
   void adjust_size(const Measurement& measurement, TimePoint now);
 
   Round round_;

@@ -14,11 +14,17 @@ using std::chrono::milliseconds;
 using std::chrono::seconds;
 
 constexpr Duration kFloor = milliseconds(40);
-constexpr size_t kOriginCount = 6;
 
 // Origins that share a first-in, first-out server with a delay behind it, in simulated time.
 class SimulatedCluster {
  public:
+  // There is one origin for each weight.
+  explicit SimulatedCluster(uint32_t seed, const std::vector<int>& weights = std::vector(6, 1))
+      : random_(seed) {
+    const double total_weight = std::reduce(weights.begin(), weights.end());
+    for (const int weight : weights) origins_.push_back({.fair_share = weight / total_weight});
+  }
+
   // Rates are writes a millisecond, of all origins together.
   struct Conditions {
     int offered_rate = 0;
@@ -29,7 +35,7 @@ class SimulatedCluster {
   };
 
   struct Totals {
-    std::array<int, kOriginCount> completed_counts{};
+    std::vector<int> completed_counts;
     int refused_count = 0;
     Duration max_latency{};
 
@@ -37,7 +43,7 @@ class SimulatedCluster {
   };
 
   Totals run(Duration duration, const Conditions& conditions) {
-    Totals totals;
+    Totals totals{std::vector<int>(origins_.size())};
     for (const TimePoint end = now_ + duration; now_ < end; now_ += milliseconds(1)) {
       for (int index = 0; index < conditions.offered_rate; ++index) offer_write(totals);
       if (random_() % 50 == 0) jitter_ = milliseconds(random_() % (conditions.max_jitter_ms + 1));
@@ -45,7 +51,7 @@ class SimulatedCluster {
         Write& write = queued_.front();
         write.index = ++last_index_;
         // A far origin's writes take 10 ms longer than its round trip of 40 ms explains.
-        const bool is_far = conditions.has_far_origins && write.origin_index >= kOriginCount - 2;
+        const bool is_far = conditions.has_far_origins && write.origin_index >= origins_.size() * 2 / 3;
         write.floor = kFloor + milliseconds(is_far ? 40 : 0);
         origins_[write.origin_index].served.emplace_back(
             now_ + conditions.delay + jitter_ + milliseconds(is_far ? 50 : 0), write);
@@ -67,6 +73,7 @@ class SimulatedCluster {
     Duration floor{};
   };
   struct Origin {
+    double fair_share = 0;
     WriteWindow window;
     size_t outstanding_count = 0;
     uint64_t refusal_count = 0;
@@ -74,7 +81,7 @@ class SimulatedCluster {
   };
 
   void offer_write(Totals& totals) {
-    const size_t origin_index = random_() % kOriginCount;
+    const size_t origin_index = random_() % origins_.size();
     Origin& origin = origins_[origin_index];
     if (origin.outstanding_count < origin.window.get_size().value_or(SIZE_MAX)) {
       ++origin.outstanding_count;
@@ -88,44 +95,48 @@ class SimulatedCluster {
   void complete_write(const Write& write, Totals& totals) {
     Origin& origin = origins_[write.origin_index];
     --origin.outstanding_count;
-    origin.window.record_completion(
-        {write.submitted_at, now_, write.floor, origin.refusal_count, origin.outstanding_count, write.index});
+    origin.window.record_completion({write.submitted_at, now_, write.floor, origin.fair_share,
+                                     origin.refusal_count, origin.outstanding_count, write.index});
     totals.max_latency = std::max(totals.max_latency, now_ - write.submitted_at);
     ++totals.completed_counts[write.origin_index];
   }
 
   TimePoint now_ = TimePoint() + std::chrono::hours(1);
-  std::mt19937 random_{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  std::mt19937 random_;
   Duration jitter_{};
-  std::array<Origin, kOriginCount> origins_;
+  std::vector<Origin> origins_;
   std::deque<Write> queued_;
   Index last_index_;
 };
 
-TEST(WriteWindow, RefusesNothingInABurstOrAfterAStall) {
-  SimulatedCluster cluster;
+// The parameter is the seed.
+class WriteWindowTest : public testing::TestWithParam<uint32_t> {};
+INSTANTIATE_TEST_SUITE_P(Seeds, WriteWindowTest, testing::Range(1U, 11U));
+
+TEST_P(WriteWindowTest, RefusesNothingInABurstOrAfterAStall) {
+  SimulatedCluster cluster(GetParam());
   cluster.run(seconds(1), {2, 60});
   EXPECT_EQ(cluster.run(seconds(1), {40, 60}).refused_count, 0);
   EXPECT_EQ(cluster.run(seconds(1), {40, 0}).refused_count, 0);
   EXPECT_EQ(cluster.run(seconds(3), {40, 60}).refused_count, 0);
 }
 
-TEST(WriteWindow, RefusesNothingWhenABurstStartsSlowly) {
-  SimulatedCluster cluster;
+TEST_P(WriteWindowTest, RefusesNothingWhenABurstStartsSlowly) {
+  SimulatedCluster cluster(GetParam());
   cluster.run(seconds(1), {2, 60});
   EXPECT_EQ(cluster.run(milliseconds(500), {40, 28}).refused_count, 0);
   EXPECT_EQ(cluster.run(seconds(3), {40, 50}).refused_count, 0);
 }
 
-TEST(WriteWindow, RefusesNothingWhenTheLatencyIsHighAndSteady) {
-  SimulatedCluster cluster;
+TEST_P(WriteWindowTest, RefusesNothingWhenTheLatencyIsHighAndSteady) {
+  SimulatedCluster cluster(GetParam());
   cluster.run(seconds(1), {40, 60});
   EXPECT_EQ(cluster.run(seconds(5), {40, 60, milliseconds(300)}).refused_count, 0);
 }
 
-TEST(WriteWindow, HoldsGoodputAndLatencyUnderOverloadThenRecovers) {
+TEST_P(WriteWindowTest, HoldsGoodputAndLatencyUnderOverloadThenRecovers) {
   for (const int capacity : {4, 30, 150}) {
-    SimulatedCluster cluster;
+    SimulatedCluster cluster(GetParam());
     cluster.run(seconds(3), {3 * capacity, capacity});
     const auto overload = cluster.run(seconds(10), {3 * capacity, capacity});
     EXPECT_GT(overload.get_completed_count(), 10'000 * capacity * 98 / 100);
@@ -140,32 +151,46 @@ TEST(WriteWindow, HoldsGoodputAndLatencyUnderOverloadThenRecovers) {
   }
 }
 
-TEST(WriteWindow, HoldsGoodputWhenTheLatencyExceedsTheTargetWithoutAQueue) {
+TEST_P(WriteWindowTest, HoldsGoodputWhenTheLatencyExceedsTheTargetWithoutAQueue) {
   for (const int delay_ms : {45, 60, 120, 300}) {
-    SimulatedCluster cluster;
+    SimulatedCluster cluster(GetParam());
     const SimulatedCluster::Conditions conditions{90, 30, milliseconds(delay_ms), 30};
     cluster.run(seconds(10), conditions);
     EXPECT_GT(cluster.run(seconds(20), conditions).get_completed_count(), 20'000 * 30 * 90 / 100) << delay_ms;
   }
 }
 
-TEST(WriteWindow, NearOriginsLeaveFarOnesTheirShare) {
-  SimulatedCluster cluster;
-  const SimulatedCluster::Conditions conditions{.offered_rate = 120, .capacity = 40, .has_far_origins = true};
-  cluster.run(seconds(3), conditions);
-  const auto overload = cluster.run(seconds(10), conditions);
-  EXPECT_GT(overload.get_completed_count(), 10'000 * 40 * 98 / 100);
-  EXPECT_GT(std::ranges::min(overload.completed_counts), overload.get_completed_count() / kOriginCount / 2);
+TEST_P(WriteWindowTest, NearOriginsLeaveFarOnesTheirShare) {
+  for (const int origin_count : {3, 6, 12}) {
+    SimulatedCluster cluster(GetParam(), std::vector(origin_count, 1));
+    const SimulatedCluster::Conditions conditions{
+        .offered_rate = 120, .capacity = 40, .has_far_origins = true};
+    cluster.run(seconds(3), conditions);
+    const auto overload = cluster.run(seconds(10), conditions);
+    EXPECT_GT(overload.get_completed_count(), 10'000 * 40 * 98 / 100);
+    EXPECT_GT(std::ranges::min(overload.completed_counts), overload.get_completed_count() / origin_count / 2)
+        << origin_count;
+  }
 }
 
-TEST(WriteWindow, StartsBeforeAFloodHasQueuedHalfASecondOfWork) {
-  SimulatedCluster cluster;
+TEST_P(WriteWindowTest, LowPriorityGetsLessThanNormalButIsNotStarved) {
+  SimulatedCluster cluster(GetParam(), {4, 1, 4, 1, 4, 1});
+  cluster.run(seconds(3), {120, 40});
+  const std::vector<int> counts = cluster.run(seconds(10), {120, 40}).completed_counts;
+  for (size_t index = 0; index < counts.size(); index += 2) {
+    EXPECT_GT(counts[index], 2 * counts[index + 1]);
+    EXPECT_LT(counts[index], 8 * counts[index + 1]);
+  }
+}
+
+TEST_P(WriteWindowTest, StartsBeforeAFloodHasQueuedHalfASecondOfWork) {
+  SimulatedCluster cluster(GetParam());
   cluster.run(seconds(1), {10, 45});
   EXPECT_LT(cluster.run(seconds(3), {135, 45}).max_latency, milliseconds(500));
 }
 
-TEST(WriteWindow, FollowsTheCapacity) {
-  SimulatedCluster cluster;
+TEST_P(WriteWindowTest, FollowsTheCapacity) {
+  SimulatedCluster cluster(GetParam());
   cluster.run(seconds(3), {60, 40});
   cluster.run(seconds(6), {60, 5});
   const auto narrow = cluster.run(seconds(2), {60, 5});

@@ -2,15 +2,17 @@
 
 import json
 import re
+import socket
 import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 
 import psycopg
 
 from support.cluster import BINARY
-from support.sql import make_series, receive_outcomes, send_commands
+from support.sql import ENDLESS_QUERY, make_series, receive_outcomes, send_commands
 from support.waiting import wait_until
 
 
@@ -70,3 +72,41 @@ def test_retry_joins_the_attempt_in_flight(start_cluster):
         receive_outcomes(first, 1)
     assert master.get_metric("quorate_joined_retries_total") == 1
     assert cluster.query_replicas("SELECT value FROM draws") == rows
+
+
+def test_queued_command_is_dropped_after_its_timeout(start_cluster):
+    node = start_cluster("--layout", "1").wait_for_master()
+    node.query("CREATE TABLE numbers (number INTEGER)")
+    with node.connect() as connection:
+        send_commands(connection, ["SET statement_timeout = 3000", f"INSERT INTO numbers {ENDLESS_QUERY}",
+                                   "SET statement_timeout = 1", "INSERT INTO numbers VALUES (1)",
+                                   "SET statement_timeout = 0", "INSERT INTO numbers VALUES (2)"])
+        assert receive_outcomes(connection, 6)[3].sqlstate in ("57014", "40003")
+    assert node.query("SELECT number FROM numbers") == [(2,)]
+
+
+def test_queued_command_is_dropped_after_its_client_disconnects(start_cluster):
+    node = start_cluster("--layout", "1").wait_for_master()
+    node.query("CREATE TABLE numbers (number INTEGER)")
+    connection = node.connect()
+    send_commands(connection, [f"INSERT INTO numbers {ENDLESS_QUERY}", "INSERT INTO numbers VALUES (1)"])
+    wait_until(lambda: node.get_metric("quorate_master_queued_tasks") == 2, "the master has both commands")
+    with socket.fromfd(connection.fileno(), socket.AF_INET, socket.SOCK_STREAM) as duplicate:
+        duplicate.shutdown(socket.SHUT_RDWR)
+    connection.close()
+    wait_until(lambda: node.get_metric("quorate_master_queued_tasks") == 0, "the master's queue is empty")
+    assert node.query("SELECT number FROM numbers") == []
+
+
+def test_established_client_is_served_during_a_storm_of_logins(start_cluster):
+    node = start_cluster("--layout", "1", "--tls").wait_for_master()
+    node.query("CREATE TABLE numbers (number INTEGER)")
+    with node.connect() as established, ExitStack() as stack, ThreadPoolExecutor(32) as executor:
+        for _ in range(200):  # These logins never finish.
+            stack.enter_context(socket.create_connection(("127.0.0.1", node.sql_port)))
+        logins = [executor.submit(node.query, "SELECT 1") for _ in range(200)]
+        write_count = 0
+        while not all(login.done() for login in logins):
+            write_count += established.execute("INSERT INTO numbers VALUES (1)").rowcount
+    assert [login.result() for login in logins] == [[(1,)]] * 200
+    assert node.query("SELECT count(*) FROM numbers") == [(write_count,)]

@@ -1,5 +1,7 @@
 #include "tools/bench/connector.h"
 
+#include <sys/resource.h>
+
 #include "base/thread.h"
 #include "tools/bench/sql_result.h"
 
@@ -33,6 +35,9 @@ std::string Connector::get_last_error() const {
 
 void Connector::open_connections() {
   constexpr auto kRetryDelay = std::chrono::milliseconds(100);
+  // Logins must not delay the generator's sending. On Linux, PRIO_PROCESS with ID 0 is the calling thread.
+  constexpr int kNiceIncrement = 10;
+  setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + kNiceIncrement);
   std::unique_lock lock(mutex_);
   while (true) {
     changed_.wait(lock, [&] { return is_stopping_ || opened_.size() + opening_count_ < missing_count_; });

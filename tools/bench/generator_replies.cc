@@ -108,6 +108,7 @@ void Generator::acknowledge_write(const Request& request, int64_t job_id, uint64
     finish_request(request, router_.get_added_latency(request.node_index));
     write.is_acknowledged = true;
     ++progress_.counters.acknowledged_count;
+    progress_.counters.low_priority_acknowledged_count += write.is_low_priority;
     progress_.counters.late_count += write.latency_us > kPeakLatency;
     progress_.latencies_us.push_back(write.latency_us);
   }

@@ -1,8 +1,6 @@
 // Scenarios that run on a large backlog of jobs.
 #include <algorithm>
-#include <cmath>
 
-#include "tools/bench/parallel.h"
 #include "tools/bench/scenario.h"
 #include "tools/bench/sql_client.h"
 
@@ -13,28 +11,34 @@ using enum Scenario::Requirement;
 
 constexpr double kOverloadFactor = 3;
 
-// Queues `call`, an expression of `number`, `job_count` times. The server slows a connection that has added
-// to a large backlog, so each command has a connection of its own.
-void enqueue_jobs(Run& run, std::string_view call, int64_t job_count) {
-  constexpr int64_t kJobsPerCommand = 10'000;
-  constexpr size_t kConnectionCount = 2;
-  run.hold_transition("queue jobs", 0, 0);
-  const NodeConfig& master = run.wait_for_master();
-  std::atomic<int64_t> remaining_count = job_count;
-  run_in_parallel(kConnectionCount, [&](size_t) {
-    for (int64_t count = 0; (count = remaining_count.fetch_sub(kJobsPerCommand)) > 0;) {
-      SqlClient(run.get_topology(), {master})
-          .execute(fmt::format("WITH RECURSIVE numbers(number) AS (SELECT 1 UNION ALL SELECT number + 1 FROM "
-                               "numbers WHERE number < {}) SELECT count({}) FROM numbers",
-                               std::min(count, kJobsPerCommand), call));
-    }
-  });
-  sleep_for_seconds(1);  // For /status to show the backlog.
-}
-
 double get_pending_job_count(const Sample& sample) {
   const node::Status* master = sample.status.find_master();
   return master != nullptr ? static_cast<double>(master->pending_job_count) : 0;
+}
+
+// Queues `call`, an expression of `number`, `job_count` times. The server slows the commands that add to a
+// large backlog, so jobs do it.
+void enqueue_jobs(Run& run, std::string_view call, int64_t job_count) {
+  constexpr int64_t kJobsPerBatch = 1000;
+  const auto make_query = [](std::string_view expression, int64_t count) {
+    return fmt::format(
+        "WITH RECURSIVE numbers(number) AS (SELECT 1 UNION ALL SELECT number + 1 FROM numbers "
+        "WHERE number < {}) SELECT max({}) FROM numbers",
+        count, expression);
+  };
+  run.hold_transition("queue jobs", 0, 0);
+  SqlClient client(run.get_topology(), {run.wait_for_master()});
+  client.execute(fmt::format("CREATE OR REPLACE PROCEDURE enqueue_batch() AS $$ {}; $$",
+                             make_query(call, kJobsPerBatch)));
+  const int64_t last_job_id =
+      client.execute(make_query("enqueue('enqueue_batch')", (job_count + kJobsPerBatch - 1) / kJobsPerBatch))
+          .get_integer(0, 0);
+  while (
+      client.execute(fmt::format("SELECT 1 WHERE job_state({}) = 'pending'", last_job_id)).get_row_count() >
+      0) {
+    sleep_for_seconds(0.05);
+  }
+  sleep_for_seconds(0.2);  // For /status to show the backlog.
 }
 
 double get_percent_of_log(const Phase& phase, uint64_t count) {
@@ -62,29 +66,25 @@ void configure_starvation(RunOptions& options) {
 }
 
 void play_starvation(Run& run) {
-  constexpr double kMinSharePercent = 5;  // The smallest class has a weight of 1 in 17.
-  const auto job_count = static_cast<double>(run.get_options().job_count.value_or(1'000'000));
+  constexpr double kMinSharePercent = 5;  // The smallest class has a weight of 1 in 15.
+  const int64_t job_count = run.get_options().job_count.value_or(1'000'000);
   const Phase& empty = run.hold_phase("no backlog", run.get_rate() / 4, run.get_seconds(20) / 2);
-  // The jobs rebuild users without receipts. Some run while the rest are queued.
-  for (double pending_count = 0; pending_count < job_count + 5000;
-       pending_count = get_pending_job_count({.status = run.get_status()})) {
-    constexpr double kSurplusCount = 150'000;
-    enqueue_jobs(run, "enqueue('rebuild_summary', -number)",
-                 std::llround(job_count - pending_count + kSurplusCount));
-  }
+  // The jobs rebuild users without receipts. Some run before the phase starts.
+  constexpr int64_t kSurplusCount = 100'000;
+  enqueue_jobs(run, "enqueue('rebuild_summary', -number)", job_count + kSurplusCount);
   const Phase& overload = run.hold_phase("overload", kOverloadFactor * run.get_rate(), run.get_seconds(20));
   run.finish();
 
-  run.expect_at_least("overload: jobs pending at the start", get_pending_job_count(overload.begin), job_count,
-                      "");
+  run.expect_at_least("overload: jobs pending at the start", get_pending_job_count(overload.begin),
+                      static_cast<double>(job_count), "");
   run.expect_at_most("overload: jobs pending at the end", get_pending_job_count(overload.end),
                      get_pending_job_count(overload.begin), "");
   const double command_percent = get_percent_of_log(overload, overload.counters.acknowledged_count);
   const double low_priority_percent =
-      get_percent_of_log(overload, overload.statistics.low_priority_acknowledged_count);
+      get_percent_of_log(overload, overload.counters.low_priority_acknowledged_count);
   run.expect_at_least("overload: share of jobs in the log", 100 - command_percent, kMinSharePercent, "%");
   run.expect_at_least("overload: share of normal commands in the log", command_percent - low_priority_percent,
-                      kMinSharePercent, "%");
+                      std::max(kMinSharePercent, low_priority_percent), "%");
   run.expect_at_least("overload: share of low-priority commands in the log", low_priority_percent,
                       kMinSharePercent, "%");
   run.expect_at_most("overload: follower CPU time a log entry", get_cpu_us_per_entry(overload, false),

@@ -36,6 +36,7 @@ constexpr Micros kPeakLatency = 50 * kMillisecond;  // The p99 that defines the 
 // Replies since the start of the load.
 struct Counters {
   uint64_t acknowledged_count = 0;
+  uint64_t low_priority_acknowledged_count = 0;
   uint64_t late_count = 0;       // Acknowledged later than kPeakLatency.
   uint64_t duplicate_count = 0;  // Second copies that reported success.
   uint64_t read_count = 0;

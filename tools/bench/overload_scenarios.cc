@@ -13,6 +13,8 @@ void configure_connections(RunOptions& options) {
   options.deployment.local.use_tls = true;
   options.load.write_connection_count = options.load.write_connection_count.value_or(10'000);
   options.load.max_write_depth = 1;
+  // Each command has its own TLS record and system calls.
+  options.load.threads_per_site = options.load.threads_per_site.value_or(2);
 }
 
 void play_connections(Run& run) {

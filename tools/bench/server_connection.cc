@@ -10,6 +10,7 @@
 #include <boost/asio/local/stream_protocol.hpp>
 #include <boost/endian/conversion.hpp>
 
+#include "base/check.h"
 #include "pgwire/message_stream.h"
 #include "tools/bench/sql_result.h"
 
@@ -41,6 +42,16 @@ Endpoint resolve_address(const Address& address) {
   }
 }
 
+// X25519 comes first, as in OpenSSL's default. If a host's configuration puts P-384 first, a login costs
+// each side several times as much, and the result would depend on the host. See journal/login.md.
+SSL_CTX* make_tls_context() {
+  SSL_CTX* const context = SSL_CTX_new(TLS_client_method());
+  QUORATE_CHECK(context != nullptr && SSL_CTX_set1_groups_list(context, "X25519:P-256:P-521:P-384") == 1);
+  SSL_CTX_set_mode(context, SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER |
+                                SSL_MODE_RELEASE_BUFFERS);
+  return context;
+}
+
 }  // namespace
 
 ServerConnection::ServerConnection(const Address& address, TimePoint deadline) {
@@ -64,10 +75,8 @@ bool ServerConnection::negotiate_tls(TimePoint deadline) {
   check_transfer(recv(get_socket(), &answer, 1, 0));
   if (answer != 'S') return false;
 
-  static SSL_CTX* const context = SSL_CTX_new(TLS_client_method());
+  static SSL_CTX* const context = make_tls_context();
   tls_.reset(SSL_new(context));
-  SSL_set_mode(tls_.get(), SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER |
-                               SSL_MODE_RELEASE_BUFFERS);
   SSL_set_fd(tls_.get(), get_socket());
   while (check_transfer(SSL_connect(tls_.get())) == 0) {
     wait_for_socket(SSL_want_write(tls_.get()) ? POLLOUT : POLLIN, deadline);

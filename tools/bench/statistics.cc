@@ -50,7 +50,6 @@ WindowStatistics compute_statistics(const std::deque<History>& histories, Window
       statistics.abandoned_count += !write.is_acknowledged;
       generator_lag.push_back(write.lag_us);
       if (write.is_low_priority) {
-        statistics.low_priority_acknowledged_count += write.is_acknowledged;
         low_priority_commit.push_back(write.latency_us);
       } else {
         site.commit.push_back(write.latency_us);

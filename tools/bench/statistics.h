@@ -41,7 +41,6 @@ struct WindowStatistics {
   std::map<std::string, SiteStatistics> sites;
   size_t offered_count = 0;
   size_t timely_count = 0;  // Acknowledged within 1 s of the due time.
-  size_t low_priority_acknowledged_count = 0;
   size_t abandoned_count = 0;
   Distribution low_priority_commit;
   Distribution generator_lag;
