@@ -75,9 +75,8 @@ std::unique_ptr<node::Node> start_node(const ClusterConfig& config, const ServeO
   if (options.peer_network_namespace.empty()) {
     construct_node();
   } else {
-    const emulator::Descriptor network_namespace(
-        open(options.peer_network_namespace.c_str(), O_RDONLY | O_CLOEXEC),
-        "open " + options.peer_network_namespace.string());
+    const Descriptor network_namespace(open(options.peer_network_namespace.c_str(), O_RDONLY | O_CLOEXEC),
+                                       "open " + options.peer_network_namespace.string());
     emulator::run_in_network_namespace(network_namespace, construct_node);
   }
   return node;

@@ -1,5 +1,7 @@
 #include "pgwire/client_socket.h"
 
+#include <sys/socket.h>
+
 #include "base/check.h"
 
 namespace quorate::pgwire {
@@ -7,8 +9,10 @@ namespace {
 
 namespace asio = boost::asio;
 
-std::optional<size_t> check_transfer(const boost::system::error_code& error, size_t byte_count) {
-  return !error || error == asio::error::would_block ? std::optional(byte_count) : std::nullopt;
+// Takes the result of recv or send.
+std::optional<size_t> check_transfer(ssize_t result) {
+  if (result > 0) return result;
+  return result < 0 && errno == EAGAIN ? std::optional<size_t>(0) : std::nullopt;
 }
 
 }  // namespace
@@ -37,19 +41,9 @@ asio::ssl::context make_tls_context(const ClusterConfig& cluster) {
   return context;
 }
 
-ClientSocket::ClientSocket(TcpSocket socket) : socket_(std::move(socket)) {
-  socket_.non_blocking(true);
-}
-
-void ClientSocket::move_to(asio::io_context& io_context) {
-  const auto protocol = socket_.local_endpoint().protocol();
-  socket_ = TcpSocket(io_context, protocol, socket_.release());
-  socket_.non_blocking(true);
-}
-
 void ClientSocket::start_tls(asio::ssl::context& context) {
   tls_.reset(SSL_new(context.native_handle()));
-  QUORATE_CHECK(tls_ && SSL_set_fd(tls_.get(), socket_.native_handle()) == 1);
+  QUORATE_CHECK(tls_ && SSL_set_fd(tls_.get(), descriptor_) == 1);
 }
 
 ClientSocket::HandshakeStatus ClientSocket::continue_handshake() {
@@ -89,31 +83,27 @@ std::optional<size_t> ClientSocket::check_tls_transfer(int result, size_t byte_c
 }
 
 std::optional<size_t> ClientSocket::read_some(std::span<char> buffer) {
-  size_t byte_count = 0;
   if (tls_) {
+    size_t byte_count = 0;
     const int result = SSL_read_ex(tls_.get(), buffer.data(), buffer.size(), &byte_count);
     has_buffered_input_ = result == 1 && SSL_has_pending(tls_.get()) == 1;
     return check_tls_transfer(result, byte_count);
   }
-  boost::system::error_code error;
-  byte_count = socket_.read_some(asio::buffer(buffer.data(), buffer.size()), error);
-  return check_transfer(error, byte_count);
+  return check_transfer(recv(descriptor_, buffer.data(), buffer.size(), 0));
 }
 
 std::optional<size_t> ClientSocket::write_some(std::string_view bytes) {
-  size_t byte_count = 0;
   if (tls_) {
+    size_t byte_count = 0;
     const int result = SSL_write_ex(tls_.get(), bytes.data(), bytes.size(), &byte_count);
     return check_tls_transfer(result, byte_count);
   }
-  boost::system::error_code error;
-  byte_count = socket_.write_some(asio::buffer(bytes), error);
-  return check_transfer(error, byte_count);
+  return check_transfer(send(descriptor_, bytes.data(), bytes.size(), MSG_NOSIGNAL));
 }
 
 void ClientSocket::finish_sending() {
   if (tls_ && SSL_shutdown(tls_.get()) < 0) ERR_clear_error();
-  ::shutdown(socket_.native_handle(), SHUT_WR);  // The next read reports a failure.
+  ::shutdown(descriptor_, SHUT_WR);  // The next read reports a failure.
 }
 
 }  // namespace quorate::pgwire

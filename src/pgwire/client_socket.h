@@ -1,7 +1,5 @@
 #pragma once
 
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ssl/context.hpp>
 #include <optional>
 #include <span>
@@ -11,22 +9,17 @@
 
 namespace quorate::pgwire {
 
-using TcpSocket = boost::asio::ip::tcp::socket;
-
 // Throws ConfigError if the certificate or the key is unusable.
 boost::asio::ssl::context make_tls_context(const ClusterConfig& cluster);
 
-// A non-blocking socket, with or without TLS. It calls OpenSSL directly, because Asio's TLS stream keeps
+// Transfers on a socket, with or without TLS. It calls OpenSSL directly, because Asio's TLS stream keeps
 // about 70 KiB of buffers for every idle connection. Not thread-safe.
 class ClientSocket {
  public:
   enum class HandshakeStatus { kDone, kNeedsRead, kNeedsWrite, kFailed };
 
-  explicit ClientSocket(TcpSocket socket);
-
-  // For waiting and closing.
-  TcpSocket& get_tcp_socket() { return socket_; }
-  void move_to(boost::asio::io_context& io_context);
+  // The caller owns `descriptor`, and makes it non-blocking.
+  explicit ClientSocket(int descriptor) : descriptor_(descriptor) {}
 
   void start_tls(boost::asio::ssl::context& context);
   HandshakeStatus continue_handshake();
@@ -47,7 +40,7 @@ class ClientSocket {
  private:
   std::optional<size_t> check_tls_transfer(int result, size_t byte_count) const;
 
-  TcpSocket socket_;
+  int descriptor_;
   std::unique_ptr<SSL, decltype(&SSL_free)> tls_{nullptr, SSL_free};
   bool has_buffered_input_ = false;
 };

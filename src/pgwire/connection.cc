@@ -13,25 +13,30 @@ constexpr std::chrono::milliseconds kLingerTimeout{500};
 
 Connection::Connection(IoThread& thread, AdmittedClient client)
     : thread_(thread),
+      process_id_(client.identity.cancel_key.process_id),
       count_reference_(std::move(client.count_reference)),
+      descriptor_(std::move(client.descriptor)),
       socket_(std::move(client.socket)),
-      timer_(thread.get_io_context()),
       session_(thread.get_resources(), std::move(client.identity), [this] { schedule_update(); }) {}
 
-auto Connection::make_handler(void (Connection::*method)()) {
-  return [connection = weak_from_this(), method](const boost::system::error_code& error = {}) {
-    const std::shared_ptr<Connection> self = connection.lock();
-    if (self && error != boost::asio::error::operation_aborted) std::invoke(method, self);
-  };
+void Connection::schedule_update() {
+  if (!std::exchange(is_update_scheduled_, true)) thread_.schedule_update(process_id_);
 }
 
-void Connection::schedule_update() {
-  if (!std::exchange(is_update_scheduled_, true)) thread_.schedule_update(shared_from_this());
+void Connection::run_scheduled_update() {
+  is_update_scheduled_ = false;
+  if (socket_.has_buffered_input() && needs_input()) return read_input();
+  update();
+}
+
+void Connection::handle_events(uint32_t events) {
+  if ((events & EPOLLOUT) != 0) is_waiting_for_writability_ = false;
+  if ((events & EPOLLIN) != 0) return read_input();
+  if ((events & (EPOLLHUP | EPOLLERR)) != 0) return close();
+  update();
 }
 
 void Connection::update() {
-  is_update_scheduled_ = false;
-  if (is_closed_) return;
   // Sending makes room for more replies, which may let the session read more messages.
   session_.advance();
   while (!is_waiting_for_writability_ && !session_.get_output().empty()) {
@@ -39,8 +44,10 @@ void Connection::update() {
     session_.advance();
   }
   if (session_.is_finished() && session_.get_output().empty() && !close_deadline_) start_closing();
-  if (session_.can_accept_input() || close_deadline_) wait_for_input();
-  update_timer();
+  if (socket_.has_buffered_input() && needs_input()) schedule_update();
+  update_events();
+  // A deadline that moves later leaves the timer as it is, which keeps timers off the path of a statement.
+  if (const TimePoint deadline = get_deadline(); deadline < timer_expiry_) set_timer(deadline);
 }
 
 // Returns false if the connection has ended.
@@ -50,7 +57,6 @@ bool Connection::send_output() {
   if (*byte_count == 0) {
     is_waiting_for_writability_ = true;
     write_deadline_ = std::min(write_deadline_, Clock::now() + session_.get_unread_reply_timeout());
-    socket_.get_tcp_socket().async_wait(TcpSocket::wait_write, make_handler(&Connection::handle_writability));
   } else {
     write_deadline_ = TimePoint::max();
     session_.consume_output(*byte_count);
@@ -58,23 +64,8 @@ bool Connection::send_output() {
   return true;
 }
 
-void Connection::handle_writability() {
-  is_waiting_for_writability_ = false;
-  update();
-}
-
-void Connection::wait_for_input() {
-  if (std::exchange(is_waiting_for_input_, true)) return;
-  if (socket_.has_buffered_input()) {
-    boost::asio::post(thread_.get_io_context(), make_handler(&Connection::read_input));
-  } else {
-    socket_.get_tcp_socket().async_wait(TcpSocket::wait_read, make_handler(&Connection::read_input));
-  }
-}
-
 // Reads once, so that a deep pipeline does not keep the thread from its other connections.
 void Connection::read_input() {
-  is_waiting_for_input_ = false;
   const std::span<char> buffer = thread_.get_read_buffer();
   const std::optional<size_t> byte_count = socket_.read_some(buffer);
   if (!byte_count) return close();
@@ -87,17 +78,21 @@ void Connection::start_closing() {
   close_deadline_ = Clock::now() + kLingerTimeout;
 }
 
+void Connection::update_events() {
+  uint32_t events = 0;
+  if (needs_input()) events |= EPOLLIN;
+  if (is_waiting_for_writability_) events |= EPOLLOUT;
+  if (std::exchange(watched_events_, events) != events) {
+    thread_.get_poller().set_events(descriptor_.get_number(), process_id_, events);
+  }
+}
+
 TimePoint Connection::get_deadline() const {
   return close_deadline_.value_or(std::min(write_deadline_, session_.get_idle_deadline()));
 }
 
-// A deadline that moves later leaves the timer as it is, which keeps timers off the path of a statement.
-void Connection::update_timer() {
-  const TimePoint deadline = get_deadline();
-  if (deadline >= timer_expiry_) return;
-  timer_expiry_ = deadline;
-  timer_.expires_at(deadline);
-  timer_.async_wait(make_handler(&Connection::handle_timer));
+void Connection::set_timer(TimePoint expiry) {
+  thread_.move_timer(process_id_, std::exchange(timer_expiry_, expiry), expiry);
 }
 
 void Connection::handle_timer() {
@@ -112,9 +107,9 @@ void Connection::handle_timer() {
 }
 
 void Connection::close() {
-  if (std::exchange(is_closed_, true)) return;
+  is_closed_ = true;
+  set_timer(TimePoint::max());
   session_.handle_disconnection();
-  thread_.remove_connection(session_.get_cancel_key().process_id);
 }
 
 }  // namespace quorate::pgwire

@@ -1,7 +1,8 @@
 #pragma once
 
-#include <boost/asio/steady_timer.hpp>
+#include <sys/epoll.h>
 
+#include "base/descriptor.h"
 #include "pgwire/client_socket.h"
 #include "pgwire/connection_count.h"
 #include "pgwire/session.h"
@@ -12,46 +13,52 @@ class IoThread;
 
 // A client that has logged in.
 struct AdmittedClient {
+  Descriptor descriptor;  // Of `socket`.
   ClientSocket socket;
   ClientIdentity identity;
   ConnectionCount::Reference count_reference;
 };
 
-// Moves bytes between a socket and its Session, and enforces the timeouts. It belongs to one IoThread.
-class Connection : public std::enable_shared_from_this<Connection> {
+// Moves bytes between a socket and its Session, and enforces the timeouts. It belongs to one IoThread, which
+// destroys it once it is closed.
+class Connection {
  public:
+  // What the thread's Poller must watch for when the connection is constructed.
+  static constexpr uint32_t kInitialEvents = EPOLLIN;
+
   Connection(IoThread& thread, AdmittedClient client);
 
   Session& get_session() { return session_; }
+  bool is_closed() const { return is_closed_; }
 
-  // Has the thread call update after the current burst of mailbox tasks, so that they share one write.
+  // Has the thread call run_scheduled_update after the current events, so that their results share one write.
   void schedule_update();
-  // Advances the session, sends its output, and waits for what it needs next.
-  void update();
+  void run_scheduled_update();
+  void handle_events(uint32_t events);
+  void handle_timer();
 
  private:
+  // Advances the session, sends its output, and waits for what it needs next.
+  void update();
   bool send_output();
-  void wait_for_input();
+  bool needs_input() const { return session_.can_accept_input() || close_deadline_; }
   void read_input();
-  void handle_writability();
   void start_closing();
+  void update_events();
   TimePoint get_deadline() const;
-  void update_timer();
-  void handle_timer();
+  void set_timer(TimePoint expiry);
   void close();
 
-  // Returns a completion handler that calls `method`, unless the connection is gone or the wait cancelled.
-  auto make_handler(void (Connection::*method)());
-
   IoThread& thread_;
+  const uint32_t process_id_;
   ConnectionCount::Reference count_reference_;
+  Descriptor descriptor_;
   ClientSocket socket_;
-  boost::asio::steady_timer timer_;
+  uint32_t watched_events_ = kInitialEvents;
   TimePoint timer_expiry_ = TimePoint::max();
   TimePoint write_deadline_ = TimePoint::max();
   std::optional<TimePoint> close_deadline_;  // Set once everything has been sent.
   bool is_update_scheduled_ = false;
-  bool is_waiting_for_input_ = false;
   bool is_waiting_for_writability_ = false;
   bool is_closed_ = false;
   Session session_;

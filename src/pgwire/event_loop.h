@@ -13,10 +13,8 @@ namespace quorate::pgwire {
 // A thread with its own io_context and mailbox.
 class EventLoop {
  public:
-  // `after_tasks` runs on the thread after each burst of mailbox tasks.
-  EventLoop(std::string thread_name, Callback<> after_tasks)
-      : after_tasks_(std::move(after_tasks)),
-        thread_(start_thread(std::move(thread_name), [this] { io_context_.run(); })) {}
+  explicit EventLoop(std::string thread_name)
+      : thread_(start_thread(std::move(thread_name), [this] { io_context_.run(); })) {}
   ~EventLoop() { join(); }
 
   boost::asio::io_context& get_io_context() { return io_context_; }
@@ -30,16 +28,10 @@ class EventLoop {
   }
 
  private:
-  void run_tasks() {
-    mailbox_->run_tasks();
-    after_tasks_();
-  }
-
   boost::asio::io_context io_context_{/*concurrency_hint=*/1};
   boost::asio::executor_work_guard<boost::asio::io_context::executor_type> work_{io_context_.get_executor()};
-  std::shared_ptr<CallbackMailbox> mailbox_ =
-      std::make_shared<CallbackMailbox>([this] { boost::asio::post(io_context_, [this] { run_tasks(); }); });
-  Callback<> after_tasks_;
+  std::shared_ptr<CallbackMailbox> mailbox_ = std::make_shared<CallbackMailbox>(
+      [this] { boost::asio::post(io_context_, [this] { mailbox_->run_tasks(); }); });
   std::jthread thread_;
 };
 

@@ -1,11 +1,15 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
+#include <thread>
+
 #include "pgwire/connection.h"
-#include "pgwire/event_loop.h"
+#include "pgwire/poller.h"
 
 namespace quorate::pgwire {
 
-// A thread and the logged-in connections that it serves.
+// A thread and the logged-in connections that it serves. A connection is named by its process ID.
 class IoThread {
  public:
   // Sets resources.mailbox.
@@ -16,23 +20,31 @@ class IoThread {
   void add_client(AdmittedClient client);
   void cancel(CancelKey key);
   void stop();
-  boost::asio::io_context& get_io_context() { return loop_.get_io_context(); }
 
   // These are for the thread's connections.
   SessionResources& get_resources() { return resources_; }
+  Poller& get_poller() { return poller_; }
   std::span<char> get_read_buffer() { return read_buffer_; }
-  void schedule_update(std::shared_ptr<Connection> connection);
-  void remove_connection(uint32_t process_id) { connections_.erase(process_id); }
+  void schedule_update(uint32_t process_id) { scheduled_process_ids_.push_back(process_id); }
+  // TimePoint::max() stands for no timer.
+  void move_timer(uint32_t process_id, TimePoint old_expiry, TimePoint new_expiry);
 
  private:
-  void update_scheduled_connections();
+  void run_event_loop();
+  void expire_timers();
+  // Calls `method` if the connection exists, and destroys the connection if that closed it.
+  template <typename... Arguments>
+  void call_connection(uint32_t process_id, void (Connection::*method)(Arguments...), Arguments... arguments);
 
-  EventLoop loop_;
+  Poller poller_;
   SessionResources resources_;
   std::array<char, 64 * kKiB> read_buffer_{};
-  absl::flat_hash_map<uint32_t, std::shared_ptr<Connection>> connections_;  // By process ID.
-  std::vector<std::shared_ptr<Connection>> scheduled_connections_;
+  absl::btree_set<std::pair<TimePoint, uint32_t>> timers_;
+  std::vector<uint32_t> scheduled_process_ids_;
+  absl::flat_hash_map<uint32_t, std::unique_ptr<Connection>> connections_;
   bool is_stopping_ = false;
+  bool is_exiting_ = false;
+  std::jthread thread_;
 };
 
 }  // namespace quorate::pgwire

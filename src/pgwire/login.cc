@@ -3,6 +3,8 @@
 #include <absl/strings/escaping.h>
 #include <spdlog/spdlog.h>
 
+#include <boost/asio/steady_timer.hpp>
+
 #include "pgwire/message_reader.h"
 #include "pgwire/message_writer.h"
 
@@ -45,7 +47,8 @@ class Login : public std::enable_shared_from_this<Login> {
  public:
   Login(LoginResources& resources, EventLoop& loop, TcpSocket socket)
       : resources_(resources),
-        socket_(std::move(socket)),
+        tcp_socket_(std::move(socket)),
+        socket_(tcp_socket_.native_handle()),
         timer_(loop.get_io_context(), limits::kLoginTimeout),
         client_(resources.database, 0, loop.get_mailbox(), event_, [this] { event_.notify(); }) {}
 
@@ -83,7 +86,7 @@ class Login : public std::enable_shared_from_this<Login> {
     if (const auto* key = std::get_if<CancelKey>(&packet)) co_return resources_.on_cancel_request(*key);
     const auto& startup = std::get<StartupMessage>(packet);
     if (!socket_.has_tls() && !resources_.allow_plaintext_clients &&
-        !is_loopback(socket_.get_tcp_socket().remote_endpoint().address())) {
+        !is_loopback(tcp_socket_.remote_endpoint().address())) {
       throw FatalError(sqlstate::kInvalidAuthorizationSpecification,
                        "a client that is not on loopback must use TLS (see allow_plaintext_clients)");
     }
@@ -106,7 +109,10 @@ class Login : public std::enable_shared_from_this<Login> {
     ClientIdentity identity{connection_id, make_cancel_key(connection_id), startup.user,
                             Settings(startup.user, startup.settings), std::move(unconfirmed_login)};
     co_await send_output();
-    resources_.on_login({std::move(socket_), std::move(identity), std::move(count_reference)});
+    resources_.on_login({{tcp_socket_.release(), "release"},
+                         std::move(socket_),
+                         std::move(identity),
+                         std::move(count_reference)});
   }
 
   // Returns a CancelKey or a StartupMessage.
@@ -215,7 +221,7 @@ class Login : public std::enable_shared_from_this<Login> {
   }
 
   Event::Awaiter wait_for_socket(TcpSocket::wait_type type) {
-    socket_.get_tcp_socket().async_wait(type, [login = weak_from_this()](const boost::system::error_code&) {
+    tcp_socket_.async_wait(type, [login = weak_from_this()](const boost::system::error_code&) {
       if (const std::shared_ptr<Login> self = login.lock()) self->event_.notify();
     });
     return event_.wait();
@@ -223,6 +229,7 @@ class Login : public std::enable_shared_from_this<Login> {
 
   LoginResources& resources_;
   ConnectionCount::Reference count_reference_ = resources_.login_count.acquire();
+  TcpSocket tcp_socket_;  // For waiting.
   ClientSocket socket_;
   asio::steady_timer timer_;
   Event event_;
@@ -238,6 +245,7 @@ void start_login(LoginResources& resources, EventLoop& loop, TcpSocket socket) {
   boost::system::error_code error;
   if (socket.set_option(asio::ip::tcp::no_delay(true), error)) return;
   if (socket.set_option(TcpSocket::keep_alive(true), error)) return;
+  if (socket.non_blocking(true, error)) return;
   std::make_shared<Login>(resources, loop, std::move(socket))->start();
 }
 

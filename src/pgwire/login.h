@@ -1,9 +1,13 @@
 #pragma once
 
+#include <boost/asio/ip/tcp.hpp>
+
 #include "pgwire/connection.h"
 #include "pgwire/event_loop.h"
 
 namespace quorate::pgwire {
+
+using TcpSocket = boost::asio::ip::tcp::socket;
 
 // What all logins share. The callbacks are thread-safe.
 struct LoginResources {

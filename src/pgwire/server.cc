@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
+#include <boost/asio/steady_timer.hpp>
 #include <csignal>
 
 #include "pgwire/io_thread.h"
@@ -98,7 +99,7 @@ class Server::Impl {
                                  login_resources_.credentials, memory_budget_};
       io_threads_.push_back(
           std::make_unique<IoThread>(fmt::format("pgwire-{}", index), std::move(resources)));
-      login_loops_.push_back(std::make_unique<EventLoop>(fmt::format("login-{}", index), [] {}));
+      login_loops_.push_back(std::make_unique<EventLoop>(fmt::format("login-{}", index)));
       // On Linux, PRIO_PROCESS with ID 0 is the calling thread.
       login_loops_.back()->get_mailbox()->post(
           [] { setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + kLoginNiceIncrement); });

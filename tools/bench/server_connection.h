@@ -8,8 +8,8 @@
 #include <string_view>
 
 #include "base/cluster_config.h"
+#include "base/descriptor.h"
 #include "base/types.h"
-#include "tools/emulator/descriptor.h"
 
 namespace quorate::bench {
 
@@ -54,7 +54,7 @@ class ServerConnection {
   // Takes the result of a read or a write, and returns the byte count, or 0 if the call would block.
   size_t check_transfer(ssize_t result) const;
 
-  emulator::Descriptor socket_;
+  Descriptor socket_;
   std::unique_ptr<SSL, decltype(&SSL_free)> tls_{nullptr, SSL_free};
   std::string output_;
   std::string input_;

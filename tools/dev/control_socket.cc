@@ -8,8 +8,6 @@
 namespace quorate::dev {
 namespace {
 
-using emulator::check_system_call;
-using emulator::Descriptor;
 using Endpoint = boost::asio::local::stream_protocol::endpoint;
 
 // A request and its reply are one message each. The first byte of a reply is one of these.

@@ -5,7 +5,7 @@
 #include <functional>
 #include <string>
 
-#include "tools/emulator/descriptor.h"
+#include "base/descriptor.h"
 
 namespace quorate::dev {
 
@@ -18,7 +18,7 @@ class ControlListener {
   void serve_command(const std::function<std::string(const std::string&)>& run_command) const;
 
  private:
-  emulator::Descriptor socket_;
+  Descriptor socket_;
 };
 
 // Returns the command's output. Throws std::runtime_error with its error.

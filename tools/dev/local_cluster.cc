@@ -14,8 +14,6 @@
 namespace quorate::dev {
 namespace {
 
-using emulator::check_system_call;
-
 constexpr size_t kMaxSiteCount = 26;  // Sites are named by one letter.
 constexpr size_t kFirstSqlPort = 5441;
 constexpr size_t kFirstPeerPort = 7441;

@@ -128,7 +128,7 @@ class LocalCluster {
   std::unique_ptr<emulator::Network> network_;  // Null without emulation. Its hosts are the nodes, in order.
   std::filesystem::path directory_;
   CleanupProcess cleanup_;
-  std::vector<emulator::Descriptor> port_reservations_;
+  std::vector<Descriptor> port_reservations_;
   ClusterConfig config_;
   mutable std::mutex mutex_;                              // Guards processes_.
   std::vector<std::unique_ptr<ChildProcess>> processes_;  // By node index. Null if never started or killed.

@@ -15,9 +15,6 @@
 namespace quorate::dev {
 namespace {
 
-using emulator::check_system_call;
-using emulator::Descriptor;
-
 int open_process_descriptor(pid_t process_id) {
   return static_cast<int>(syscall(SYS_pidfd_open, process_id, 0));
 }

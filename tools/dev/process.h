@@ -10,7 +10,7 @@
 #include <string>
 #include <vector>
 
-#include "tools/emulator/descriptor.h"
+#include "base/descriptor.h"
 
 namespace quorate::dev {
 
@@ -28,7 +28,7 @@ class CleanupProcess {
   void finish();
 
  private:
-  emulator::Descriptor socket_;
+  Descriptor socket_;
   pid_t process_id_;
   std::once_flag finish_flag_;
 };
@@ -55,7 +55,7 @@ class ChildProcess {
 
  private:
   pid_t process_id_;  // Stays valid, because only the destructor reaps the process.
-  emulator::Descriptor exit_descriptor_;
+  Descriptor exit_descriptor_;
 };
 
 }  // namespace quorate::dev

@@ -4,7 +4,7 @@
 #include <functional>
 #include <string>
 
-#include "tools/emulator/descriptor.h"
+#include "base/descriptor.h"
 
 namespace quorate::emulator {
 

@@ -8,7 +8,7 @@
 #include <system_error>
 #include <utility>
 
-namespace quorate::emulator {
+namespace quorate {
 
 // Returns `result`, or throws std::system_error with errno if it is negative.
 template <typename Result>
@@ -37,4 +37,4 @@ class Descriptor {
   int number_ = -1;
 };
 
-}  // namespace quorate::emulator
+}  // namespace quorate
