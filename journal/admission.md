@@ -113,3 +113,25 @@ With the master's site lost at 40,000 a second, the window started on the backlo
 The target was the round trip to the farthest voter plus 10 ms, and that voter was now in the quorum: the work on the way took the whole 10 ms. Over 20 trials the backlog grew to 550,000.
 The target is now 50 ms higher while a voter is unreachable or 20,000 entries behind, and the backlog of a failover drains in 2 to 5 s. It is not always that high, because clients
 in the far site would then exceed a timeout of 100 ms in every overload.
+
+## The model's tests passed by their seed
+
+On ten seeds, the jitter test failed in 13 of 40 cases. Two other tests, with a small capacity and with a falling one, were as fragile. Each row has 10 to 30 seeds. Goodput is the
+worst and the mean, with 30 ms of jitter and no queue; latency is the highest.
+
+| variant | goodput at 45 ms | at 300 ms | latency at 4,000 a second | after capacity falls to an eighth |
+| --- | --- | --- | --- | --- |
+| before | 83%, 89% | 54%, 87% | 384 ms | 471 ms |
+| restore the size after reductions without effect | 88%, 95% | 78%, 95% | 537 ms | 586 ms |
+| reduce to the target, not below it | 98%, 100% | 71%, 93% | 523 ms | 497 ms |
+| target decays by 1% a round, not 2% | 89%, 94% | 78%, 94% | 416 ms | 469 ms |
+| grow by the whole ratio of target to latency, not half | 95%, 98% | 82%, 95% | 429 ms | 522 ms |
+| no raise while the log's rate holds, from half a fair share, not a whole one | 84%, 87% | 62%, 85% | 68 ms | 369 ms |
+| the last two | 94%, 96% | 87%, 94% | 73 ms | 475 ms |
+| those, and a raise at most doubles the target | 92%, 96% | 43%, 68% | 73 ms | 92 ms |
+| **the last two, a decay of 1%, and no raise while the latency rises by 15% a round** | 92%, 96% | 91%, 95% | 73 ms | 74 ms |
+
+The price is latency under jitter: at 45 ms, a run's highest latency averages 188 ms instead of 124. The tests now run on ten seeds, with the same thresholds.
+
+The fair share was a sixth of the log for every window, so a low-priority window, which has a small share, tolerated more delay than a normal one. It is now the priority's weight over
+`normal`'s, divided by the number of voters. In the model, normal gets 3.6 times as much as low. Nodes that do not vote are not counted: 24 read replicas would make every writing node's share look large.

@@ -37,3 +37,23 @@ misses the scenario's target of 10%, and I did not find its cause. 10,000,000 ha
 | 1,000 | 37 µs | 30 µs | 27 ms |
 | 100,000 | 55 µs | 34 µs | 45 ms |
 | 1,000,000 | 53 µs | 32 µs | 41 ms |
+
+## Priorities among the producers
+
+`starvation` then reported jobs 83%, low priority 12.5% and normal 4.2%. There were three causes.
+
+1. Every producer left its priority for one class, in which connections took turns. In that scenario every command is a producer, so priorities had no effect.
+2. That class had half the weight of the jobs, which are cheaper than the commands. So the weight, not the debt, held commands to a sixth of the log.
+3. The scenario counted all commands by the time of their reply, but low ones by their due time, with those that committed after the phase. Normal was the difference.
+
+| option | result |
+| --- | --- |
+| a second fair queue inside the producers' class | not built: the class needs one weight, which is too small for `normal` or too large for `low` |
+| producers stay in their priority, with one debt | not built: while jobs take most of the time, every priority is at the limit of its credit, so they alternate |
+| **producers stay in their priority, with a debt each, repaid by weight** | 8 : 4 : 1 in the unit test, with jobs of 1, 20 and 2,000 µs |
+
+`starvation --rate 8000 --seconds 6 --jobs 400000`, one run at a load average of 130: jobs 69.7%, normal 21.1%, low 9.2%.
+
+The master knew a producer only by its connection's previous command, so clients that connect for each command could grow the backlog without bound. The benchmark's
+set-up relied on that. Now an attempt that turns out to queue jobs while its debt is unpaid is discarded, and waits. The connection's history remains, as it saves that second
+execution. The set-up queues its jobs from jobs.
