@@ -103,6 +103,7 @@ RecordStoreOptions make_record_store_options(size_t memory_bytes) {
   options.transient.level0_file_num_compaction_trigger = 2;  // Scans step over every tombstone.
   options.transient.level_compaction_dynamic_level_bytes = true;
   options.permanent.memtable_factory = make_hashed_memtable_factory(common.write_buffer_size);
+  options.permanent.memtable_prefix_bloom_size_ratio = 0;  // The hash table is as fast.
   options.permanent.compaction_style = rocksdb::kCompactionStyleUniversal;
   options.permanent.level0_file_num_compaction_trigger = 8;
   options.permanent.compaction_options_universal.min_merge_width = 4;
