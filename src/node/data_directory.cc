@@ -28,6 +28,17 @@ uint64_t get_inode_number(const fs::path& path) {
   return status.st_ino;
 }
 
+// A node deletes these subdirectories at times, so it must not adopt another program's.
+void check_no_foreign_subdirectory(const fs::path& path) {
+  if (fs::exists(path / "lock") || fs::exists(path / "identity")) return;
+  for (const char* name : {"log", "state", "incoming", "outgoing", "complete", "damaged"}) {
+    if (!fs::is_directory(path / name) || fs::is_empty(path / name)) continue;
+    throw ConfigError(
+        fmt::format("{} is not a node's data directory, but has files in {}/; use an empty directory",
+                    path.string(), name));
+  }
+}
+
 }  // namespace
 
 DataDirectory::DataDirectory(FileSystem& file_system, fs::path path, const std::string& cluster_name,
@@ -42,6 +53,7 @@ DataDirectory::DataDirectory(FileSystem& file_system, fs::path path, const std::
                     "move those files into it, or away",
                     path_.string(), parent.string()));
   }
+  check_no_foreign_subdirectory(path_);
   file_system_.create_directory(path_);
   file_system_.open_file(path_ / "lock", Caching::kBuffered);
   lock_ = boost::interprocess::file_lock((path_ / "lock").c_str());

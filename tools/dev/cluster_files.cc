@@ -1,6 +1,7 @@
 #include "tools/dev/cluster_files.h"
 
 #include <absl/strings/str_replace.h>
+#include <fmt/format.h>
 
 #include "setup/certificate.h"
 #include "setup/cluster_files.h"
@@ -19,6 +20,13 @@ void create_missing_file(const std::filesystem::path& path, std::string_view con
 void write_cluster_files(const std::filesystem::path& config_path, const ClusterConfig& config,
                          bool use_tls) {
   const std::filesystem::path directory = config_path.parent_path();
+  // Only a local cluster keeps its logs beside its cluster file.
+  if (std::filesystem::exists(config_path) &&
+      !std::filesystem::exists(directory / (config.nodes.front().name + ".log"))) {
+    throw std::runtime_error(
+        fmt::format("{} belongs to another cluster, and would be overwritten; choose another --directory",
+                    config_path.string()));
+  }
   create_missing_file(directory / setup::kSecretFile, setup::make_secret());
   create_missing_file(directory / setup::kPasswordFile, setup::make_password());
   if (use_tls) {
