@@ -4,6 +4,7 @@
 #include "node/read_barrier.h"
 #include "node/reader_pool.h"
 #include "node/write_router.h"
+#include "sql/user_creations.h"
 
 namespace quorate::node {
 
@@ -21,6 +22,9 @@ class ClientGateway final : public Database {
     cluster_changes_.submit_change(std::move(change), std::move(interrupt), std::move(on_outcome));
   }
   uint64_t get_schema_version() const override { return replica_.get_committed_schema_version(); }
+  uint64_t count_user_creations(const std::string& name) const override {
+    return sql::count_user_creations(name);
+  }
 
   ClusterChangeTracker& get_cluster_changes() { return cluster_changes_; }
   void refuse_new_writes() { is_stopping_ = true; }

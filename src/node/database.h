@@ -87,6 +87,8 @@ class Database {
 
   // Changes whenever the committed schema, a procedure or a user does, so that it can key caches.
   virtual uint64_t get_schema_version() const = 0;
+  // Rises before the schema version does, when a user of this name is created.
+  virtual uint64_t count_user_creations(const std::string& name) const = 0;
 };
 
 }  // namespace quorate::node

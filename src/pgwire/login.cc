@@ -91,7 +91,7 @@ class Login : public std::enable_shared_from_this<Login> {
                        "a client that is not on loopback must use TLS (see allow_plaintext_clients)");
     }
     append_protocol_negotiation(output_, startup);
-    std::optional<UnconfirmedLogin> unconfirmed_login = co_await authenticate(startup.user);
+    CheckedAccount account = co_await authenticate(startup.user);
 
     if (startup.database != resources_.database_name) {
       throw FatalError(
@@ -107,7 +107,7 @@ class Login : public std::enable_shared_from_this<Login> {
     }
     const node::ConnectionId connection_id = ++resources_.last_connection_id;
     ClientIdentity identity{connection_id, make_cancel_key(connection_id), startup.user,
-                            Settings(startup.user, startup.settings), std::move(unconfirmed_login)};
+                            Settings(startup.user, startup.settings), std::move(account)};
     co_await send_output();
     resources_.on_login({{tcp_socket_.release(), "release"},
                          std::move(socket_),
@@ -141,7 +141,7 @@ class Login : public std::enable_shared_from_this<Login> {
     }
   }
 
-  Task<std::optional<UnconfirmedLogin>> authenticate(const std::string& user_name) {
+  Task<CheckedAccount> authenticate(const std::string& user_name) {
     const std::string channel_binding = socket_.get_channel_binding();
     const auto mechanisms = ScramExchange::list_mechanisms(!channel_binding.empty());
     std::string mechanism_list;
@@ -149,9 +149,11 @@ class Login : public std::enable_shared_from_this<Login> {
     append_authentication(output_, AuthenticationCode::kSasl, mechanism_list + '\0');
     co_await send_output();
 
-    std::optional<UnconfirmedLogin> unconfirmed_login;
     const std::string first_message = co_await read_password_message();
-    const std::optional<sql::User> user = co_await find_user(user_name, unconfirmed_login);
+    CheckedAccount account{.schema_version = resources_.database.get_schema_version()};
+    const std::optional<sql::User> user = co_await find_user(user_name, account);
+    if (user) account.scram_verifier = user->scram_verifier;
+    account.creation_count = resources_.database.count_user_creations(user_name);
     ScramExchange exchange(resources_.credentials->get_verifier(user_name, user), channel_binding,
                            absl::Base64Escape(make_random_bytes(kNonceBytes)));
     MessageReader reader(first_message);
@@ -165,22 +167,19 @@ class Login : public std::enable_shared_from_this<Login> {
     const auto server_final = exchange.handle_final_message(co_await read_password_message());
     if (!server_final) throw make_authentication_error(user_name);
     append_authentication(output_, AuthenticationCode::kSaslFinal, *server_final);
-    co_return unconfirmed_login;
+    co_return account;
   }
 
-  // Without a quorum it sets `unconfirmed_login`, so that session reads stay available.
-  Task<std::optional<sql::User>> find_user(const std::string& name,
-                                           std::optional<UnconfirmedLogin>& unconfirmed_login) {
+  // Without a quorum it leaves `account` unconfirmed, so that session reads stay available.
+  Task<std::optional<sql::User>> find_user(const std::string& name, CheckedAccount& account) {
     node::SnapshotRequest request{.interrupt = client_.make_interrupt(Clock::now() + kQuorumTimeout)};
     try {
       co_return co_await client_.find_user(request, name);
     } catch (const SqlException&) {
-      unconfirmed_login = {.schema_version = resources_.database.get_schema_version()};
+      account = {.schema_version = resources_.database.get_schema_version(), .is_confirmed = false};
     }
     request = {.is_linearizable = false, .interrupt = client_.make_interrupt(timer_.expiry())};
-    std::optional<sql::User> user = co_await client_.find_user(request, name);
-    if (user) unconfirmed_login->scram_verifier = user->scram_verifier;
-    co_return user;
+    co_return co_await client_.find_user(request, name);
   }
 
   Task<std::string> read_password_message() {

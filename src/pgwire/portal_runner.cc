@@ -35,7 +35,7 @@ Task<> PortalRunner::execute(std::shared_ptr<Portal> portal, size_t max_row_coun
   } else if (is_savepoint_statement(kind)) {
     co_return co_await transaction_.run_savepoint_statement(portal);
   } else if (is_executor_statement(kind)) {
-    if (context_.unconfirmed_login) co_await confirm_login(kind);
+    if (must_confirm_login(kind)) co_await confirm_login();
     sql::Statement statement = take_statement(*portal);
     if (kind == StatementKind::kCopyFrom) statement.copy_data = co_await receive_copy_data(prepared);
     if (const auto* user = std::get_if<sql::UserDetails>(&prepared.parsed.details); user && user->password) {
@@ -47,7 +47,7 @@ Task<> PortalRunner::execute(std::shared_ptr<Portal> portal, size_t max_row_coun
       throw SqlException(sqlstate::kActiveSqlTransaction,
                          "a change of the cluster cannot run in a transaction");
     }
-    if (context_.unconfirmed_login) co_await confirm_login(kind);
+    if (must_confirm_login(kind)) co_await confirm_login();
     co_await run_cluster_function(context_, *portal);
   } else {
     if (kind == StatementKind::kRollback && transaction_.has_deferred_work()) co_await transaction_.resolve();
@@ -56,18 +56,31 @@ Task<> PortalRunner::execute(std::shared_ptr<Portal> portal, size_t max_row_coun
   context_.pipeline.get_open_reply().add_execution(std::move(portal), max_row_count, statement_index);
 }
 
-// Until its password has been checked with a quorum, a client may only read what the node already had.
-Task<> PortalRunner::confirm_login(StatementKind kind) {
-  const UnconfirmedLogin& login = *context_.unconfirmed_login;
-  node::SnapshotRequest request = context_.make_snapshot_request();
-  if ((kind == StatementKind::kRead || kind == StatementKind::kCopyTo) && !request.is_linearizable &&
-      context_.resources.database.get_schema_version() == login.schema_version) {
-    co_return;
+bool PortalRunner::must_confirm_login(StatementKind kind) {
+  CheckedAccount& account = context_.account;
+  const node::Database& database = context_.resources.database;
+  const uint64_t schema_version = database.get_schema_version();
+  // Until its password has been checked with a quorum, a client may only read what the node already had.
+  if (!account.is_confirmed) {
+    return (kind != StatementKind::kRead && kind != StatementKind::kCopyTo) ||
+           context_.settings.get_values().is_linearizable || schema_version != account.schema_version;
   }
+  if (schema_version == account.schema_version) return false;
+  // A connection outlasts a change of its password, but must not act as a later user of the same name.
+  if (database.count_user_creations(context_.user) != account.creation_count) return true;
+  account.schema_version = schema_version;
+  return false;
+}
+
+Task<> PortalRunner::confirm_login() {
+  const uint64_t schema_version = context_.resources.database.get_schema_version();
+  node::SnapshotRequest request = context_.make_snapshot_request();
   request.is_linearizable = true;
   const std::optional<sql::User> user = co_await context_.client.find_user(request, context_.user);
-  if (!user || user->scram_verifier != login.scram_verifier) throw make_authentication_error(context_.user);
-  context_.unconfirmed_login.reset();
+  CheckedAccount& account = context_.account;
+  if (!user || user->scram_verifier != account.scram_verifier) throw make_authentication_error(context_.user);
+  account.schema_version = schema_version;
+  account.is_confirmed = true;
 }
 
 // Returns the text with a verifier for the password, which so stays out of the log.

@@ -16,7 +16,8 @@ class PortalRunner {
   Task<> execute(std::shared_ptr<Portal> portal, size_t max_row_count);
 
  private:
-  Task<> confirm_login(sql::StatementKind kind);
+  bool must_confirm_login(sql::StatementKind kind);
+  Task<> confirm_login();
   Task<std::string> hash_password(const PreparedStatement& statement);
   Task<std::string> receive_copy_data(const PreparedStatement& statement);
   // Returns the statement index for the portal's slot, if the result depends on a commit.

@@ -20,10 +20,12 @@ struct SessionResources {
   StatementCache statement_cache;
 };
 
-// A password check against a snapshot that may have been stale, because the node had no quorum.
-struct UnconfirmedLogin {
+// The account that the client's password was checked against.
+struct CheckedAccount {
   std::string scram_verifier;
-  uint64_t schema_version = 0;
+  uint64_t schema_version = 0;  // Until it changes, the check need not be repeated.
+  uint64_t creation_count = 0;  // Database::count_user_creations at the login.
+  bool is_confirmed = true;     // False if the snapshot may have been stale, because the node had no quorum.
 };
 
 // The result of a login.
@@ -32,7 +34,7 @@ struct ClientIdentity {
   CancelKey cancel_key;
   std::string user;
   Settings settings;
-  std::optional<UnconfirmedLogin> unconfirmed_login;
+  CheckedAccount account;
 };
 
 struct SessionContext : ClientIdentity {

@@ -149,7 +149,8 @@ TEST_F(SessionTest, SurvivesAMalformedBodyButNotAMalformedHeader) {
 }
 
 TEST(UnconfirmedLoginTest, AllowsOnlySessionReadsUntilThePasswordIsChecked) {
-  TestClient client(UnconfirmedLogin{"old verifier", 1});
+  TestClient client(
+      CheckedAccount{.scram_verifier = "old verifier", .schema_version = 1, .is_confirmed = false});
   client.database.has_quorum = false;
   EXPECT_EQ(client.query("SET quorate.read_consistency = session; SELECT 1"), "C(SET) T D(1) C(SELECT) Z(I)");
   EXPECT_EQ(client.query("DELETE FROM t"), "E(57P03) Z(I)");

@@ -60,13 +60,13 @@ inline const std::string kFlush = make_raw_message('H');
 
 class TestClient {
  public:
-  explicit TestClient(std::optional<UnconfirmedLogin> unconfirmed_login = std::nullopt,
-                      size_t memory_budget_bytes = kGiB)
+  explicit TestClient(std::optional<CheckedAccount> account = std::nullopt, size_t memory_budget_bytes = kGiB)
       : budget_(memory_budget_bytes),
         resources_{database, "ledger", get_credentials(), budget_,
                    std::make_shared<CallbackMailbox>([this] { has_tasks_ = true; })},
         session(std::in_place, resources_,
-                ClientIdentity{1, {1, 2}, "admin", Settings("admin", {}), std::move(unconfirmed_login)},
+                ClientIdentity{
+                    1, {1, 2}, "admin", Settings("admin", {}), std::move(account).value_or(CheckedAccount())},
                 [] {}) {
     read_replies();
   }

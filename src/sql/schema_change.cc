@@ -6,6 +6,7 @@
 #include "sql/authorizer.h"
 #include "sql/dialect/token_cursor.h"
 #include "sql/procedure.h"
+#include "sql/user_creations.h"
 
 namespace quorate::sql {
 namespace {
@@ -98,6 +99,7 @@ void create_user(TransactionContext& context, const UserDetails& user) {
     throw SqlException(sqlstate::kDuplicateObject, fmt::format("user \"{}\" already exists", user.name));
   }
   store_account(context, user, {});
+  record_user_creation(user.name);
 }
 
 void drop_user(TransactionContext& context, const UserDetails& user) {

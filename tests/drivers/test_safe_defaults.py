@@ -1,10 +1,12 @@
-"""Mistakes that would otherwise succeed with a wrong value, a lost constraint or a leaked file."""
+"""Mistakes that would otherwise succeed with a wrong value, a lost constraint or file, or a leak."""
 
 import stat
 import subprocess
 
 import psycopg
 import pytest
+
+from support.cluster import Cluster, ClusterError
 
 
 @pytest.mark.parametrize("statement", ["SET LOCAL quorate.request_id = 'r'",
@@ -68,6 +70,34 @@ def test_backslash_escapes_a_wildcard_of_ilike(connection):
 def test_printed_psql_command_has_no_password(cluster):
     assert cluster.password not in cluster.psql_command
     assert subprocess.check_output(cluster.psql_command.strip() + " -XwAtc 'SELECT 7'", shell=True) == b"7\n"
+
+
+def test_connection_does_not_become_a_later_user_of_its_name(cluster, connection, unique_name):
+    connection.execute(f"CREATE USER {unique_name} PASSWORD 'first' ROLE read_only")
+    with cluster.nodes[-1].connect(user=unique_name, password="first") as old_connection:
+        connection.execute(f"ALTER USER {unique_name} PASSWORD 'second'")
+        connection.execute("SELECT 1")  # Waits until the node has applied the change.
+        assert old_connection.execute("SELECT current_user").fetchall() == [(unique_name,)]
+        connection.execute(f"DROP USER {unique_name}; CREATE USER {unique_name} PASSWORD 'third' ROLE admin")
+        connection.execute("SELECT 1")
+        with pytest.raises(psycopg.OperationalError, match="authentication failed"):
+            old_connection.execute(f"CREATE TABLE {unique_name} (a)")
+
+
+def test_serve_keeps_the_files_of_a_foreign_directory(cluster, tmp_path):
+    invoice = tmp_path / "outgoing/invoice.txt"
+    invoice.parent.mkdir()
+    invoice.touch()
+    result = subprocess.run(cluster.make_serve_command(cluster.nodes[0], tmp_path), capture_output=True)
+    assert b"is not a node's data directory" in result.stderr
+    assert invoice.exists()
+
+
+def test_dev_keeps_a_foreign_cluster_file(tmp_path):
+    (tmp_path / "cluster.toml").write_text("name = 'production'")
+    with pytest.raises(ClusterError, match="belongs to another cluster"):
+        Cluster("--layout", "1", "--no-emulation", "--directory", str(tmp_path))
+    assert (tmp_path / "cluster.toml").read_text() == "name = 'production'"
 
 
 def test_data_files_are_private(cluster):
