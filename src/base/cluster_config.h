@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/limits.h"
 #include "base/types.h"
 
 namespace quorate {
@@ -39,7 +40,7 @@ struct ClusterConfig {
   bool allow_plaintext_clients = false;
   bool allow_single_site = false;
   std::optional<std::string> preferred_master_site;
-  size_t memory_limit_bytes = 4 * kGiB;
+  size_t memory_limit_bytes = limits::kDefaultMemoryLimitBytes;
   size_t log_retention_bytes = 4 * kGiB;  // Log kept for followers that fall behind.
   std::optional<std::chrono::seconds> request_id_retention;
   std::vector<NodeConfig> nodes;

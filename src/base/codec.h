@@ -26,6 +26,12 @@ class DecodeError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// A field that is left out of the encoding.
+template <typename T>
+struct Unencoded {
+  T value;
+};
+
 namespace codec_detail {
 template <typename T, template <typename...> typename Template>
 constexpr bool kIsInstance = false;
@@ -64,7 +70,7 @@ void encode_to(std::string& output, const T& value) {
   } else if constexpr (kIsInstance<T, std::variant>) {
     encode_to(output, value.index());
     std::visit([&](const auto& alternative) { encode_to(output, alternative); }, value);
-  } else if constexpr (!std::is_empty_v<T>) {
+  } else if constexpr (!std::is_empty_v<T> && !kIsInstance<T, Unencoded>) {
     boost::pfr::for_each_field(value, [&](const auto& field) { encode_to(output, field); });
   }
 }
@@ -120,7 +126,7 @@ class Decoder {
       constexpr size_t kCount = std::variant_size_v<T>;
       boost::mp11::mp_with_index<kCount>(
           read_varint(kCount - 1), [&](auto index) { this->read_into(value.template emplace<index>()); });
-    } else if constexpr (!std::is_empty_v<T>) {
+    } else if constexpr (!std::is_empty_v<T> && !kIsInstance<T, Unencoded>) {
       boost::pfr::for_each_field(value, [&](auto& field) { this->read_into(field); });
     }
   }

@@ -32,7 +32,7 @@ void refill_reserve(size_t reserve_bytes) {
 HeapReserve::HeapReserve(size_t reserve_bytes)
     : thread_(start_thread("heap_reserve", [this, reserve_bytes] {
         do {
-          refill_reserve(reserve_bytes);
+          if (!is_paused_) refill_reserve(reserve_bytes);
         } while (wakeup_.wait(kRefillInterval));
       })) {}
 

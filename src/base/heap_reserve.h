@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <thread>
 
 #include "base/wakeup.h"
@@ -14,7 +15,11 @@ class HeapReserve {
   explicit HeapReserve(size_t reserve_bytes);
   ~HeapReserve();
 
+  // While paused, the reserve is used up and not refilled. Thread-safe.
+  void set_paused(bool is_paused) { is_paused_ = is_paused; }
+
  private:
+  std::atomic<bool> is_paused_ = false;
   Wakeup wakeup_;
   std::jthread thread_;
 };

@@ -1,4 +1,5 @@
-// The fixed limits that users can meet. docs/limits.md describes each.
+// The fixed limits that users can meet. docs/limits.md describes each. memory_shares.h has those that follow
+// from memory_limit.
 #pragma once
 
 #include "base/types.h"
@@ -12,8 +13,7 @@ constexpr size_t kMaxRequestIdBytes = 128;
 constexpr size_t kMaxValueBytes = 64 * kMiB;           // One string, blob or row.
 constexpr size_t kMaxRecordWriteBytes = 128 * kMiB;    // Jobs and recorded results that one command writes.
 constexpr size_t kMaxWorkingMemoryBytes = 512 * kMiB;  // What SQLite allocates for one command or read.
-constexpr size_t kWorkingMemoryDivisor = 8;  // All of them together get memory_limit over this, if more.
-constexpr size_t kMaxCommandInputBytes = 64 * kMiB;  // Job and request records that one command reads.
+constexpr size_t kMaxCommandInputBytes = 64 * kMiB;    // Job and request records that one command reads.
 constexpr std::chrono::seconds kMaxDefaultExecutionTime{30};  // Applies without a statement_timeout.
 constexpr int64_t kJobBacklogLimitCount = 100000;             // Past it, commands that queue jobs are slowed.
 // A job's arguments, and separately its error. A stored job must stay below kMaxCommandInputBytes, or no
@@ -23,10 +23,9 @@ constexpr size_t kMaxJobBytes = 16 * kMiB;
 constexpr std::chrono::microseconds kUniqueJobDelay = std::chrono::seconds(1);
 
 // Waiting at the client's node.
-constexpr std::chrono::seconds kMaxMasterWait{5};    // For a master, a read index or a commit index.
-constexpr size_t kMaxOutstandingWriteCount = 65536;  // Of each priority.
-constexpr size_t kMaxOutstandingWriteBytes = 64 * kMiB;
-constexpr size_t kMaxOpenTransactionCount = 2048;  // Reads and interactive blocks.
+constexpr std::chrono::seconds kMaxMasterWait{5};      // For a master, a read index or a commit index.
+constexpr size_t kOutstandingWriteCountFloor = 65536;  // Of each priority. A large node allows more.
+constexpr size_t kMaxOpenTransactionCount = 2048;      // Reads and interactive blocks.
 
 // Client connections.
 constexpr size_t kMaxConnectionCount = 20'000;
@@ -34,7 +33,6 @@ constexpr size_t kMaxLoginMessageBytes = 10'000;
 constexpr std::chrono::seconds kLoginTimeout{30};
 constexpr std::chrono::seconds kUnreadReplyTimeout{60};  // Disconnects a client that reads nothing.
 constexpr std::chrono::seconds kDefaultIdleInTransactionTimeout{60};
-constexpr size_t kClientMemoryDivisor = 8;  // All connections together get memory_limit over this.
 // Each connection. Past one of these four the node stops reading from the socket.
 constexpr size_t kMaxPipelineDepth = 16'384;
 constexpr size_t kMaxPipelinedReadCount = 256;
@@ -76,6 +74,7 @@ constexpr size_t kMaxConfigLineBytes = 4 * kKiB;
 constexpr size_t kMaxConfigNameBytes = 63;  // Names of the cluster, its sites and its nodes.
 constexpr size_t kMinSecretBytes = 32;
 constexpr size_t kMinMemoryLimitBytes = 256 * kMiB;
+constexpr size_t kDefaultMemoryLimitBytes = 4 * kGiB;
 
 // HTTP endpoints.
 constexpr size_t kMaxHttpConnections = 256;  // One more closes the oldest.

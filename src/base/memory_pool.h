@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <utility>
 
 #include "base/error.h"
 #include "base/metrics.h"
@@ -18,39 +19,54 @@ class MemoryPool {
                                   {{"pool", name}})) {}
 
   void set_limit(size_t limit_bytes) { limit_bytes_ = limit_bytes; }
+  size_t get_used_bytes() const { return used_bytes_; }
+
+  // While the process's memory is exhausted, every pool counts as full.
+  static void set_memory_exhausted(bool is_exhausted) { is_memory_exhausted_ = is_exhausted; }
+  static bool is_memory_exhausted() { return is_memory_exhausted_; }
 
  private:
   friend class MemoryLease;
+
+  static inline std::atomic<bool> is_memory_exhausted_ = false;
 
   prometheus::Gauge& gauge_;
   std::atomic<size_t> limit_bytes_ = 0;
   std::atomic<size_t> used_bytes_ = 0;
 };
 
-// One execution's part of a MemoryPool. It only grows. Not thread-safe.
+// One execution's part of a MemoryPool. Not thread-safe.
 //
-// The pool's limit counts as at least `max_bytes`, the execution's own limit. So an execution that is alone
-// is never refused, nor is one without a limit, such as a follower's.
+// The pool's limit counts as at least `max_bytes`, the execution's own limit, so an execution that is alone
+// fits. One with a `max_bytes` of SIZE_MAX, such as a follower's, is never refused.
 class MemoryLease {
  public:
+  // Ordinary commands stay below this, so they are never refused and touch no shared state.
+  static constexpr size_t kFreeBytes = 256 * kKiB;
+
   MemoryLease(MemoryPool& pool, size_t max_bytes) : pool_(pool), max_bytes_(max_bytes) {}
-  MemoryLease(const MemoryLease&) = delete;
-  ~MemoryLease() {
-    if (leased_bytes_ == 0) return;
-    pool_.used_bytes_ -= leased_bytes_;
-    pool_.gauge_.Decrement(static_cast<double>(leased_bytes_));
-  }
+  MemoryLease(MemoryLease&& other) noexcept
+      : pool_(other.pool_),
+        max_bytes_(other.max_bytes_),
+        leased_bytes_(std::exchange(other.leased_bytes_, 0)) {}
+  ~MemoryLease() { shrink(0); }
 
   // Returns whether the execution may hold `total_bytes`, which must not exceed `max_bytes`.
   bool try_grow(size_t total_bytes) {
     return total_bytes <= kFreeBytes + leased_bytes_ || lease_bytes(total_bytes);
   }
 
- private:
-  // Ordinary commands stay below this, so they are never refused and touch no shared state.
-  static constexpr size_t kFreeBytes = 256 * kKiB;
+  // Returns to the pool what the lease holds above `total_bytes`.
+  void shrink(size_t total_bytes) {
+    if (leased_bytes_ <= total_bytes) return;
+    const size_t released_bytes = std::exchange(leased_bytes_, total_bytes) - total_bytes;
+    pool_.used_bytes_ -= released_bytes;
+    pool_.gauge_.Decrement(static_cast<double>(released_bytes));
+  }
 
+ private:
   bool lease_bytes(size_t total_bytes) {
+    if (max_bytes_ != SIZE_MAX && MemoryPool::is_memory_exhausted()) return false;
     const size_t added_bytes = total_bytes - leased_bytes_;
     if (pool_.used_bytes_.fetch_add(added_bytes) + added_bytes >
         std::max(max_bytes_, pool_.limit_bytes_.load())) {

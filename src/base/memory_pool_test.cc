@@ -26,5 +26,26 @@ TEST(MemoryPool, LoneLeaseReachesItsOwnLimit) {
   EXPECT_TRUE(MemoryLease(pool, 8 * kMiB).try_grow(8 * kMiB));
 }
 
+TEST(MemoryPool, MovedLeaseHoldsItsBytesUntilItShrinks) {
+  MemoryPool pool("test");
+  std::optional<MemoryLease> first(std::in_place, pool, 8 * kMiB);
+  EXPECT_TRUE(first->try_grow(8 * kMiB));
+  MemoryLease moved(std::move(*first));
+  first.reset();
+  EXPECT_FALSE(MemoryLease(pool, 8 * kMiB).try_grow(kMiB));
+  moved.shrink(7 * kMiB);
+  EXPECT_TRUE(MemoryLease(pool, 8 * kMiB).try_grow(kMiB));
+  EXPECT_FALSE(MemoryLease(pool, 8 * kMiB).try_grow(2 * kMiB));
+}
+
+TEST(MemoryPool, ExhaustedMemoryRefusesOnlyLargeLeasesThatHaveALimit) {
+  MemoryPool pool("test");
+  MemoryPool::set_memory_exhausted(true);
+  EXPECT_FALSE(MemoryLease(pool, 8 * kMiB).try_grow(kMiB));
+  EXPECT_TRUE(MemoryLease(pool, 8 * kMiB).try_grow(100 * kKiB));
+  EXPECT_TRUE(MemoryLease(pool, SIZE_MAX).try_grow(kMiB));
+  MemoryPool::set_memory_exhausted(false);
+}
+
 }  // namespace
 }  // namespace quorate

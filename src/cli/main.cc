@@ -8,7 +8,7 @@
 #include "tools/bench/command.h"
 
 // jemalloc's options. Huge pages save TLB misses, which are slow in a virtual machine. With the others, any
-// allocation can use the memory that HeapReserve keeps resident, and no request's thread returns memory to
+// allocation can use the memory that HeapReserve keeps resident, and only node::MemoryGuard returns memory to
 // the kernel. See journal/memory-stalls.md.
 const char* malloc_conf =
     "thp:always,metadata_thp:auto,narenas:1,bin_shards:1-4096:4,"

@@ -1,5 +1,7 @@
 #include "cli/node_endpoints.h"
 
+#include <spdlog/async.h>
+
 #include <boost/json/serialize.hpp>
 #include <future>
 
@@ -25,6 +27,8 @@ std::string serialize_metrics(const std::filesystem::path& data_directory) {
     metrics::get_gauge("quorate_disk_capacity_bytes", "Size of the data directory's file system")
         .Set(static_cast<double>(space.capacity));
   }
+  metrics::get_gauge("quorate_queued_log_lines", "Lines that wait to be written to the process's log")
+      .Set(static_cast<double>(spdlog::thread_pool()->queue_size()));
   return metrics::serialize_all();
 }
 

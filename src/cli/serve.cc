@@ -6,6 +6,7 @@
 
 #include <atomic>
 
+#include "base/memory_shares.h"
 #include "base/thread.h"
 #include "cli/commands.h"
 #include "cli/logging.h"
@@ -86,6 +87,7 @@ std::unique_ptr<node::Node> start_node(const ClusterConfig& config, const ServeO
   umask(S_IRWXG | S_IRWXO);  // RocksDB creates its files readable by all.
   const ClusterConfig config = load_cluster_config(options.config_path);
   const NodeConfig& node_config = config.get_node(options.node_name);
+  set_memory_limit(config.memory_limit_bytes);
   prctl(PR_SET_THP_DISABLE, config.memory_limit_bytes < kMinHugePageMemoryLimitBytes ? 1UL : 0UL, 0UL, 0UL,
         0UL);
   const TerminationSignals signals;

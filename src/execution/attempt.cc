@@ -61,6 +61,7 @@ Attempt::Attempt(storage::PageStore& page_store, const Work& work, EntryEnvironm
   read_set.assign(pages_read.begin(), pages_read.end());
   if (locality_key) store.record_read_set(*locality_key, pages_read.subspan(1));
   pages = std::move(execution.pages);
+  page_lease.emplace(transaction.take_lease());
   records = {std::move(execution.records), environment.take_drawn_values(), execution.pending_job_delta};
   if (const auto* advance = std::get_if<AdvanceRequestHorizon>(&work))
     records.request_horizon_ms = advance->time_ms;

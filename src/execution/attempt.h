@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/memory_pool.h"
 #include "execution/conflict_table.h"
 #include "execution/entry.h"
 #include "execution/input_tape.h"
@@ -24,6 +25,7 @@ struct Attempt {
   ResourceSet read_set;  // Pages. The master adds the records.
   ResourceSet write_set;
   storage::PageChanges pages;
+  std::optional<MemoryLease> page_lease;  // Until `pages` are installed.
   RecordChanges records;
   sql::CommandResult result;
   ShortDigest digest{};

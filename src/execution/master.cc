@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/limits.h"
+#include "base/memory_shares.h"
 #include "base/metrics.h"
 #include "execution/crash_guard.h"
 #include "execution/interrupt_errors.h"
@@ -14,7 +14,6 @@ namespace quorate::execution {
 namespace {
 
 constexpr size_t kTasksPerWorker = 12;
-constexpr size_t kMaxQueuedBytes = 4 * limits::kMaxCommandBytes;
 // An entry holds about four page versions until it commits.
 constexpr size_t kCacheBytesPerUnappliedEntry = 64 * kKiB;
 
@@ -72,7 +71,7 @@ Master::~Master() {
 void Master::submit(Task task) {
   if (irreproducible_commands_.contains(task.id)) {
     replace_with_failure(task, {sqlstate::kInternalError, "the other nodes could not reproduce the command"});
-  } else if (!task.is_job() && queue_.get_queued_bytes() > kMaxQueuedBytes) {
+  } else if (!task.is_job() && queue_.get_queued_bytes() > get_memory_shares().master_queue_bytes) {
     replace_with_failure(task, {sqlstate::kBusy, "the master's queue is full", "retry_after_ms=500"});
   }
   queue_.push(std::move(task));

@@ -109,6 +109,9 @@ void Preparer::cancel_all() {
 }
 
 void Preparer::poll() {
+  static auto& gauge =
+      metrics::get_gauge("quorate_queued_preparations", "Announced commands that wait for a thread");
+  gauge.Set(static_cast<double>(queued_count_));
   if (queued_count_ > 0) workers_.wake_workers();
 }
 
@@ -154,7 +157,7 @@ std::unique_ptr<Attempt> Preparer::execute_preparation(Preparation& preparation)
       throw AttemptAbandoned();
     }
   };
-  environment.emplace(preparation.inputs, limits::kMaxWorkingMemoryBytes, check_interrupt);
+  environment.emplace(preparation.inputs, get_memory_shares().max_working_bytes, check_interrupt);
   try {
     return replay_work(replica_, crashes_, preparation.position, preparation.work, *environment,
                        replica_.get_max_overlay_bytes());

@@ -15,8 +15,9 @@ constexpr size_t kEntriesPerWorker = 32;
 constexpr size_t kStartableEntriesPerWorker = 2;
 // One crash may be an accident, and a refusal can cost a snapshot.
 constexpr int kCrashesBeforeRefusal = 2;
-// Only the master applies limits: whatever it finished, followers must finish.
-constexpr size_t kNoLimit = std::numeric_limits<size_t>::max();
+// Whatever the master finished, followers must finish, so the next entry to install has no memory limit. One
+// that runs ahead gets this fraction of the master's limits. Past that, it runs again when it is the next.
+constexpr size_t kLookaheadLimitDivisor = 16;
 
 }  // namespace
 
@@ -49,7 +50,10 @@ void Replayer::poll() {
   preparer_.poll();
   static auto& entry_gauge =
       metrics::get_gauge("quorate_replay_lookahead_entries", "Decoded entries that await installation");
+  static auto& byte_gauge =
+      metrics::get_gauge("quorate_replay_queued_bytes", "Received batches that await installation");
   const Lock lock(mutex_);
+  byte_gauge.Set(static_cast<double>(queued_bytes_));
   entry_gauge.Set(static_cast<double>(slots_.size()));
 }
 
@@ -167,11 +171,12 @@ void Replayer::decode_batch(Lock& lock) {
 
 void Replayer::execute_next_slot(Lock& lock) {
   Slot& slot = slots_[schedule_.get_first_startable() - slots_.front().index];
+  const bool is_next = &slot == &slots_.front();
   schedule_.remove_first_startable();
   update_ready_count();
   lock.unlock();
   try {
-    slot.attempt = execute_entry(slot);
+    slot.attempt = execute_entry(slot, is_next);
   } catch (const AttemptAbandoned&) {
     lock.lock();
     return schedule_.add_entry(slot.index, slot.dependency);
@@ -182,14 +187,18 @@ void Replayer::execute_next_slot(Lock& lock) {
   finished_bytes_ += slot.attempt_bytes;
 }
 
-std::unique_ptr<Attempt> Replayer::execute_entry(const Slot& slot) {
+std::unique_ptr<Attempt> Replayer::execute_entry(const Slot& slot, bool is_next) {
   if (has_crashed_repeatedly(slot)) return nullptr;
   const auto check_interrupt = [&] {
     if (workers_.is_paused()) throw AttemptAbandoned();
   };
-  ReplayingEnvironment environment(slot.entry.inputs, kNoLimit, check_interrupt);
-  std::unique_ptr<Attempt> attempt =
-      replay_work(replica_, crashes_, slot.get_position(), slot.entry.work, environment, kNoLimit);
+  const auto get_limit = [&](size_t max_bytes) {
+    return is_next ? SIZE_MAX : max_bytes / kLookaheadLimitDivisor;
+  };
+  ReplayingEnvironment environment(slot.entry.inputs, get_limit(get_memory_shares().max_working_bytes),
+                                   check_interrupt);
+  std::unique_ptr<Attempt> attempt = replay_work(replica_, crashes_, slot.get_position(), slot.entry.work,
+                                                 environment, get_limit(replica_.get_max_overlay_bytes()));
   if (attempt && slot.entry.id.origin != origin_) attempt->result = {};
   return attempt;
 }
@@ -199,7 +208,8 @@ bool Replayer::has_crashed_repeatedly(const Slot& slot) const {
 }
 
 void Replayer::install_finished_slots(Lock& lock) {
-  while (can_install() && !is_refusing_ && !workers_.is_paused()) {
+  // An installation may execute its entry again, so a run of them could overfill the page cache.
+  while (can_install() && !is_refusing_ && !workers_.is_paused() && !replica_.is_backlogged()) {
     is_installing_ = true;
     Slot& slot = slots_.front();
     update_ready_count();
@@ -234,12 +244,13 @@ Replayer::Outcome Replayer::install_slot(Slot& slot) {
 std::unique_ptr<Attempt> Replayer::take_valid_attempt(Slot& slot) {
   static auto& conflict_count =
       metrics::get_counter("quorate_replay_conflicts_total", "Replayed entries that were executed again");
-  if (slot.entry.id == kAnnouncementId) return execute_entry(slot);
+  if (slot.entry.id == kAnnouncementId) return execute_entry(slot, /*is_next=*/true);
   std::unique_ptr<Attempt> attempt =
       slot.preparation ? preparer_.take_valid_attempt(*slot.preparation, workers_) : std::move(slot.attempt);
   if (attempt && replica_.is_valid(*attempt)) return attempt;
   conflict_count.Increment();
-  return execute_entry(slot);
+  attempt.reset();
+  return execute_entry(slot, /*is_next=*/true);
 }
 
 Replayer::Outcome Replayer::install_entry(Slot& slot) {

@@ -66,6 +66,7 @@ Index Replica::install(Attempt& attempt) {
   // Records first: an execution whose page snapshot has `index` must see its records too.
   records_.install(index, std::move(attempt.records));
   pages_.install(index, std::exchange(attempt.pages, {}));
+  attempt.page_lease.reset();
   installed_index_.store(index, std::memory_order_release);
   return index;
 }

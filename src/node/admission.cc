@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <random>
 
-#include "base/limits.h"
+#include "base/memory_shares.h"
 #include "base/metrics.h"
 #include "base/sqlstate.h"
 
@@ -52,7 +52,7 @@ std::optional<Error> Admission::admit_write(Priority priority, size_t connection
 bool Admission::has_room(const PriorityClass& target, size_t connection_write_count) const {
   const size_t outstanding_count = target.outstanding_count;
   const size_t window_size = target.window_size;
-  if (outstanding_count >= limits::kMaxOutstandingWriteCount) return false;
+  if (outstanding_count >= get_memory_shares().outstanding_write_count) return false;
   if (outstanding_count < window_size) return true;
   // Deep pipelines may fill the window, but a connection with far less than an equal share is admitted.
   const size_t connection_count = busy_connection_count_;

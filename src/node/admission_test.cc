@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "base/limits.h"
+#include "base/memory_shares.h"
 
 namespace quorate::node {
 namespace {
@@ -58,7 +58,7 @@ TEST_F(AdmissionTest, FloodOfConnectionsDoesNotPassAsALonePipeline) {
 
 TEST_F(AdmissionTest, LonePipelineMeetsOnlyTheFixedLimit) {
   fill_window(1);
-  EXPECT_EQ(admitted_count_, limits::kMaxOutstandingWriteCount);
+  EXPECT_EQ(admitted_count_, get_memory_shares().outstanding_write_count);
 }
 
 }  // namespace

@@ -1,6 +1,6 @@
 #include "node/client_gateway.h"
 
-#include "base/limits.h"
+#include "base/memory_shares.h"
 #include "base/sqlstate.h"
 
 namespace quorate::node {
@@ -21,9 +21,9 @@ void ClientGateway::submit_write(WriteRequest request, Callback<WriteOutcome> on
   std::string work = encode(execution::Work(std::move(request.command)));
   if (is_stopping_) {
     on_outcome({.result = {.error = Error{sqlstate::kCannotConnectNow, "this node is shutting down"}}});
-  } else if (work.size() > limits::kMaxCommandBytes) {
+  } else if (work.size() > get_memory_shares().max_command_bytes) {
     const std::string message = fmt::format("command of {} bytes exceeds the limit of {} bytes", work.size(),
-                                            limits::kMaxCommandBytes);
+                                            get_memory_shares().max_command_bytes);
     on_outcome({.result = {.error = Error{sqlstate::kProgramLimitExceeded, message}}});
   } else {
     writes_.submit({request.connection_id, request.priority, Clock::now(), request.deadline, std::move(work),

@@ -1,5 +1,6 @@
 #include "node/cluster_change_tracker.h"
 
+#include "base/metrics.h"
 #include "base/sqlstate.h"
 #include "node/interrupt.h"
 
@@ -138,6 +139,9 @@ void ClusterChangeTracker::submit_change(ClusterChange change, Interrupt interru
 
 void ClusterChangeTracker::advance_changes(Core& core, TimePoint now) {
   const std::lock_guard lock(mutex_);
+  static auto& gauge = metrics::get_gauge("quorate_pending_cluster_changes",
+                                          "Changes of the cluster that have no outcome yet");
+  gauge.Set(static_cast<double>(requests_.size()));
   for (Request& request : std::exchange(requests_, {})) {
     if (OptionalOutcome outcome = advance_request(core, request, now)) {
       request.on_outcome(std::move(*outcome));

@@ -5,6 +5,8 @@
 #include <boost/asio/post.hpp>
 #include <random>
 
+#include "base/memory_shares.h"
+
 namespace quorate::node {
 namespace {
 
@@ -22,7 +24,8 @@ consensus::Options make_core_options(const ClusterConfig& config, const NodeConf
           .nodes = config.nodes,
           .allow_single_site = config.allow_single_site,
           .preferred_master_site = config.preferred_master_site,
-          .random_seed = std::uniform_int_distribution<uint64_t>()(random)};
+          .random_seed = std::uniform_int_distribution<uint64_t>()(random),
+          .log_tail_bytes = get_memory_shares().log_tail_bytes};
 }
 
 }  // namespace

@@ -12,6 +12,12 @@ namespace {
 constexpr Duration kSparePollInterval = std::chrono::milliseconds(20);
 constexpr Duration kSpareRetryDelay = std::chrono::seconds(1);
 
+prometheus::Gauge& get_unflushed_gauge() {
+  static auto& gauge =
+      metrics::get_gauge("quorate_unflushed_batches", "Batches that wait for the log's disk");
+  return gauge;
+}
+
 }  // namespace
 
 LogWriter::LogWriter(storage::Log& log, std::function<void(consensus::LogEpoch, LogPosition)> on_flushed)
@@ -45,6 +51,7 @@ void LogWriter::prepare_spare_segment() {
 }
 
 void LogWriter::push_operation(Operation operation) {
+  if (std::holds_alternative<Append>(operation)) get_unflushed_gauge().Increment();
   if (operations_.push(std::move(operation))) write_wakeup_.notify();
 }
 
@@ -70,6 +77,7 @@ void LogWriter::write_batches(std::vector<Batch> batches) {
   if (batches.empty()) return;
   const TimePoint started_at = Clock::now();
   log_.append(batches);
+  get_unflushed_gauge().Decrement(static_cast<double>(batches.size()));
   phase.observe(Clock::now() - started_at);
   on_flushed_(epoch_, {batches.back().last_index, batches.back().term});
 }

@@ -67,6 +67,8 @@ void ReadBarrier::release_reads(std::unique_lock<std::mutex> lock) {
 }
 
 void ReadBarrier::expire_reads(TimePoint now, bool is_lagging) {
+  static auto& gauge = metrics::get_gauge("quorate_waiting_reads", "Reads that wait for an index");
+  size_t waiting_count = 0;
   std::vector<std::pair<OnPassed, Error>> expired;
   // Returns true if no read is left.
   const auto take_expired = [&](Reads& reads) {
@@ -80,6 +82,7 @@ void ReadBarrier::expire_reads(TimePoint now, bool is_lagging) {
       if (error) expired.emplace_back(std::move(read.on_passed), std::move(*error));
       return error.has_value();
     });
+    waiting_count += reads.size();
     return reads.empty();
   };
   {
@@ -88,6 +91,7 @@ void ReadBarrier::expire_reads(TimePoint now, bool is_lagging) {
     absl::erase_if(by_request_id_, [&](auto& element) { return take_expired(element.second); });
     absl::erase_if(by_index_, [&](auto& element) { return take_expired(element.second); });
   }
+  gauge.Set(static_cast<double>(waiting_count));
   for (auto& [on_passed, error] : expired) on_passed(std::move(error));
 }
 

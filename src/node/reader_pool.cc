@@ -9,7 +9,6 @@ namespace {
 
 constexpr size_t kMaxThreadCount = 64;
 constexpr size_t kTasksPerWorker = 4;
-constexpr size_t kMaxIdleExecutorCount = 256;
 
 void report_queue_length(size_t task_count) {
   static auto& gauge = metrics::get_gauge("quorate_queued_reads", "Reads that wait for a thread");
@@ -144,7 +143,10 @@ LocalTransactionOrError ReaderPool::begin_transaction(Interrupt interrupt) {
 void ReaderPool::return_executor(std::unique_ptr<sql::Executor> executor) {
   const std::lock_guard lock(mutex_);
   --open_transaction_count_;
-  if (idle_executors_.size() < kMaxIdleExecutorCount) idle_executors_.push_back(std::move(executor));
+  if (idle_executors_.size() < get_memory_shares().idle_executor_count &&
+      !MemoryPool::is_memory_exhausted()) {
+    idle_executors_.push_back(std::move(executor));
+  }
 }
 
 }  // namespace quorate::node

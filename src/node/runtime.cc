@@ -6,7 +6,7 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/use_future.hpp>
 
-#include "base/limits.h"
+#include "base/memory_shares.h"
 #include "base/thread.h"
 #include "node/format_versions.h"
 #include "sql/memory_budget.h"
@@ -27,15 +27,6 @@ constexpr Duration kFinalCheckpointTimeout = std::chrono::seconds(7);
 constexpr int kMaxFinalCheckpointCount = 3;
 constexpr uint64_t kShortReplayEntryCount = 20'000;
 
-// Of memory_limit, this much goes to code, threads and buffers of a fixed size. The caches get shares of the
-// remainder. The rest is for queues, connections, results and the allocator's slack.
-constexpr size_t kFixedMemoryBytes = 160 * kMiB;
-static_assert(kFixedMemoryBytes < limits::kMinMemoryLimitBytes);
-constexpr size_t kPageCachePercent = 55;
-constexpr size_t kRecordCachePercent = 15;
-// Enough for the uncommitted page versions of a burst that starts at once.
-constexpr size_t kMaxHeapReserveBytes = 128 * kMiB;
-
 std::jthread start_io_thread(std::string name, boost::asio::io_context& io_context) {
   return start_thread(std::move(name), [&io_context] {
     prctl(PR_SET_TIMERSLACK, 1);
@@ -52,11 +43,11 @@ Runtime::Runtime(ClusterConfig config, const std::string& node_name, DataDirecto
       self_(config_.get_node(node_name)),
       directory_(directory),
       restart_process_(std::move(restart_process)),
-      heap_reserve_(std::min(config_.memory_limit_bytes / 32, kMaxHeapReserveBytes)),
       read_index_pacer_(network_, kMinReadIndexInterval, [this] { request_read_index(); }),
       reads_([this] { boost::asio::post(network_, [this] { read_index_pacer_.request_run(); }); }),
       log_(directory.get_file_system(), directory.get_log_path()),
       engine_(directory.get_file_system(), make_engine_options()),
+      memory_guard_(get_memory_shares(), engine_.get_replica().get_pages()),
       transport_(network_, config_, self_, get_format_versions(),
                  {std::bind_front(&Runtime::receive_message, this),
                   std::bind_front(&Runtime::report_connected, this)}),
@@ -71,7 +62,7 @@ Runtime::Runtime(ClusterConfig config, const std::string& node_name, DataDirecto
       rpc_(network_, transport_, snapshots_,
            std::bind_front(&SnapshotSource::answer_request, &snapshot_source_)),
       replay_(log_, engine_, directory) {
-  sql::get_working_memory_pool().set_limit(config_.memory_limit_bytes / limits::kWorkingMemoryDivisor);
+  sql::get_working_memory_pool().set_limit(get_memory_shares().working_bytes);
   sql::TemporaryFileBudget::set_limit(config_.memory_limit_bytes);
   reads_.set_applied_index(engine_.get_replica().get_applied_index());
   boost::asio::post(network_, [this] { poll(); });
@@ -82,10 +73,9 @@ Runtime::Runtime(ClusterConfig config, const std::string& node_name, DataDirecto
 }
 
 execution::Engine::Options Runtime::make_engine_options() {
-  const size_t cache_budget_bytes = config_.memory_limit_bytes - kFixedMemoryBytes;
   return {.directory = directory_.get_state_path(),
-          .page_cache_bytes = cache_budget_bytes / 100 * kPageCachePercent,
-          .record_cache_bytes = cache_budget_bytes / 100 * kRecordCachePercent,
+          .page_cache_bytes = get_memory_shares().page_cache_bytes,
+          .record_cache_bytes = get_memory_shares().record_cache_bytes,
           .on_event = [this] { boost::asio::post(network_, [this] { process_engine_events(); }); },
           .on_applied = [this](Index index) { reads_.set_applied_index(index); },
           .request_id_retention = config_.request_id_retention};

@@ -2,10 +2,10 @@
 
 #include <boost/asio/executor_work_guard.hpp>
 
-#include "base/heap_reserve.h"
 #include "node/client_gateway.h"
 #include "node/consensus_driver.h"
 #include "node/log_replay.h"
+#include "node/memory_guard.h"
 #include "node/rpc_endpoint.h"
 #include "node/snapshot_fetcher.h"
 #include "node/snapshot_source.h"
@@ -46,7 +46,6 @@ class Runtime {
   const NodeConfig& self_;
   DataDirectory& directory_;
   const std::function<void()> restart_process_;
-  HeapReserve heap_reserve_;
 
   boost::asio::io_context network_{1};
   boost::asio::io_context disk_{1};
@@ -59,6 +58,7 @@ class Runtime {
 
   storage::Log log_;
   execution::Engine engine_;
+  MemoryGuard memory_guard_;
   transport::Transport transport_;
   WriteRouter writes_;
   ClientGateway gateway_;

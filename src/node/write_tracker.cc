@@ -1,6 +1,7 @@
 #include "node/write_tracker.h"
 
 #include "base/limits.h"
+#include "base/memory_shares.h"
 #include "base/metrics.h"
 #include "execution/interrupt_errors.h"
 
@@ -31,7 +32,7 @@ void WriteTracker::submit(SubmittedWrite write, TimePoint now) {
   if (masterless_since_ && now - *masterless_since_ > limits::kMaxMasterWait) {
     return deliver_outcome(write, {.result = {.error = make_no_master_error()}});
   }
-  if (outstanding_bytes_ >= limits::kMaxOutstandingWriteBytes) {
+  if (outstanding_bytes_ >= get_memory_shares().outstanding_write_bytes) {
     return deliver_outcome(write, {.result = {.error = make_busy_error(kRetryDelayWhenFull)}});
   }
   // Only its position in the master's queue makes a retry execute before its connection's next write.

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "base/error.h"
+#include "base/memory_shares.h"
 #include "base/sqlstate.h"
 
 namespace quorate::pgwire {
@@ -17,7 +18,8 @@ struct FatalError : std::runtime_error {
   Error error;
 };
 
-// Throws SqlException (54000) if `amount` exceeds `limit`. `limit_name` is its name in base/limits.h.
+// Throws SqlException (54000) if `amount` exceeds `limit`. `limit_name` is its name in base/limits.h,
+// or the formula that gives it.
 inline void check_limit(size_t amount, size_t limit, std::string_view quantity, std::string_view limit_name) {
   if (amount <= limit) return;
   throw SqlException(sqlstate::kProgramLimitExceeded, fmt::format("{} is {}, above the limit of {} ({})",
@@ -37,6 +39,13 @@ inline FatalError make_authentication_error(const std::string& user) {
 
 inline FatalError make_shutdown_error() {
   return {sqlstate::kAdminShutdown, "terminating connection because the node is shutting down"};
+}
+
+// Throws 54000 if `byte_count`, which `quantity` names, is more than one command may have on this node.
+inline void check_command_bytes(size_t byte_count, std::string_view quantity) {
+  const size_t max_bytes = get_memory_shares().max_command_bytes;
+  check_limit(byte_count, max_bytes, quantity,
+              max_bytes == limits::kMaxCommandBytes ? "kMaxCommandBytes" : "memory_limit / 32");
 }
 
 }  // namespace quorate::pgwire

@@ -5,6 +5,7 @@
 
 #include <boost/asio/steady_timer.hpp>
 
+#include "base/memory_shares.h"
 #include "pgwire/message_reader.h"
 #include "pgwire/message_writer.h"
 
@@ -100,10 +101,11 @@ class Login : public std::enable_shared_from_this<Login> {
                 .hint = fmt::format("This cluster's database is \"{}\".", resources_.database_name)});
     }
     ConnectionCount::Reference count_reference = resources_.session_count.acquire();
-    if (resources_.session_count.get_value() > limits::kMaxConnectionCount) {
-      throw FatalError(sqlstate::kTooManyConnections,
-                       fmt::format("too many clients: the limit is {} (kMaxConnectionCount)",
-                                   limits::kMaxConnectionCount));
+    if (resources_.session_count.get_value() > get_memory_shares().max_connection_count) {
+      throw FatalError(
+          sqlstate::kTooManyConnections,
+          fmt::format("too many clients: the limit is {} (kMaxConnectionCount, or memory_limit / 96 KiB)",
+                      get_memory_shares().max_connection_count));
     }
     const node::ConnectionId connection_id = ++resources_.last_connection_id;
     ClientIdentity identity{connection_id, make_cancel_key(connection_id), startup.user,
@@ -240,7 +242,7 @@ class Login : public std::enable_shared_from_this<Login> {
 }  // namespace
 
 void start_login(LoginResources& resources, EventLoop& loop, TcpSocket socket) {
-  if (resources.login_count.get_value() >= limits::kMaxConnectionCount) return;
+  if (resources.login_count.get_value() >= get_memory_shares().max_connection_count) return;
   boost::system::error_code error;
   if (socket.set_option(asio::ip::tcp::no_delay(true), error)) return;
   if (socket.set_option(TcpSocket::keep_alive(true), error)) return;

@@ -35,6 +35,15 @@ class MemoryAccount {
     bytes_ = bytes;
   }
 
+  // Adds to the account until the next set_bytes, if the budget has room.
+  bool try_add_bytes(size_t bytes) {
+    if (budget_.used_bytes + bytes > budget_.limit_bytes) return false;
+    set_bytes(bytes_ + bytes);
+    return true;
+  }
+
+  size_t get_limit_bytes() const { return budget_.limit_bytes; }
+
   // Whether the budget is exceeded and this account holds more than an equal share of it. If such accounts
   // stop growing, the total stays below twice the limit.
   bool is_over_limit() const {

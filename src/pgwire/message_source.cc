@@ -24,10 +24,10 @@ void MessageSource::request_flush() {
 
 bool MessageSource::must_pause(size_t held_bytes) {
   const Pipeline& pipeline = context_.pipeline;
-  memory_.set_bytes(held_bytes + stream_.get_unread_bytes() + pipeline.estimate_bytes() +
-                    transaction_.estimate_bytes() + statements_.estimate_bytes() +
-                    context_.portals.estimate_bytes());
-  if (!memory_.is_over_limit()) return pipeline.is_full();
+  context_.memory.set_bytes(held_bytes + stream_.get_unread_bytes() + pipeline.estimate_bytes() +
+                            transaction_.estimate_bytes() + statements_.estimate_bytes() +
+                            context_.portals.estimate_bytes());
+  if (!context_.memory.is_over_limit()) return pipeline.is_full();
   if (!pipeline.is_empty() || !pipeline.get_output().empty()) return true;
   // Waiting would free nothing, and connections could wait for each other forever.
   throw FatalError(Error{.sqlstate = sqlstate::kBusy,

@@ -10,10 +10,7 @@ namespace quorate::pgwire {
 class MessageSource {
  public:
   MessageSource(SessionContext& context, Transaction& transaction, const StatementTable& statements)
-      : context_(context),
-        transaction_(transaction),
-        statements_(statements),
-        memory_(context.resources.memory_budget) {}
+      : context_(context), transaction_(transaction), statements_(statements) {}
 
   void append(std::string_view bytes);
   bool can_accept_input() const;
@@ -38,7 +35,6 @@ class MessageSource {
   SessionContext& context_;
   Transaction& transaction_;
   const StatementTable& statements_;
-  MemoryAccount memory_;
   MessageStream stream_;
   std::optional<FatalError> interruption_;
   std::optional<TimePoint> idle_start_;

@@ -1,6 +1,6 @@
 #include "pgwire/message_stream.h"
 
-#include "base/limits.h"
+#include "base/memory_shares.h"
 #include "pgwire/message_reader.h"
 
 namespace quorate::pgwire {
@@ -13,7 +13,7 @@ constexpr uint32_t kMaxPlausibleLength = kGiB;
 }  // namespace
 
 std::string_view Message::get_body() const {
-  check_limit(size, limits::kMaxCommandBytes, "message size in bytes", "kMaxCommandBytes");
+  check_command_bytes(size, "message size in bytes");
   return *body;
 }
 
@@ -56,7 +56,7 @@ std::optional<Message> MessageStream::read_buffered_message() {
   }
 
   Message message{.type = static_cast<MessageType>(type), .size = length - sizeof length};
-  if (message.size > limits::kMaxCommandBytes) {
+  if (message.size > get_memory_shares().max_command_bytes) {
     discard_count_ = message.size;
   } else if (unread.size() < kMessageHeaderBytes + message.size) {
     return std::nullopt;

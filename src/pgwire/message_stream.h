@@ -29,7 +29,7 @@ constexpr size_t kMessageHeaderBytes = 5;
 struct Message {
   MessageType type = MessageType::kSync;
   size_t size = 0;  // Of the body.
-  // Absent if `size` exceeds limits::kMaxCommandBytes. Such a body is discarded as it arrives.
+  // Absent if `size` exceeds the limit of a command. Such a body is discarded as it arrives.
   std::optional<std::string_view> body;
 
   // Throws SqlException (54000) if `body` is absent.

@@ -90,22 +90,10 @@ void Pipeline::start_read(Entry& entry, node::SnapshotRequest snapshot) {
     } else {
       entry.commit_index = std::get<ReadOutcome>(response).commit_index;
       entry.result = std::move(std::get<ReadOutcome>(response).result);
-      if (entry.result && memory_budget_.used_bytes > memory_budget_.limit_bytes)
-        refuse_large_result(*entry.result);
     }
   };
   run_on_snapshot(client_.get_database(), std::move(snapshot), std::move(run_read),
                   client_.bind_to_thread(store_outcome));
-}
-
-// Otherwise each connection of a client that reads slowly could hold a result of the largest size.
-void Pipeline::refuse_large_result(sql::CommandResult& result) {
-  const size_t result_bytes = pgwire::estimate_bytes(result);
-  if (result_bytes <= limits::kMaxUnsentReplyBytes) return;
-  *read_result_bytes_ -= result_bytes;
-  result = {.error = Error{sqlstate::kBusy, "clients hold their whole share of memory_limit",
-                           "retry_after_ms=1000"}};
-  *read_result_bytes_ += pgwire::estimate_bytes(result);
 }
 
 // Overlapping reads may get their snapshots out of order. A read that is older than the one before it runs
@@ -146,7 +134,7 @@ void Pipeline::resolve_open_reply(Outcome outcome, Index commit_index) {
   QUORATE_CHECK(queue_.empty());
   commit_index_ = std::max(commit_index_, commit_index);
   Reply reply = std::exchange(open_reply_, {});
-  if (auto error = reply.render(std::move(outcome), commit_index_, output_)) {
+  if (auto error = reply.render(std::move(outcome), commit_index_, output_, memory_)) {
     throw SqlException(std::move(*error));
   }
 }
@@ -169,7 +157,7 @@ bool Pipeline::is_full() const {
 }
 
 size_t Pipeline::estimate_bytes() const {
-  return open_reply_.estimate_bytes() + queued_bytes_ + *read_result_bytes_ + output_.size();
+  return open_reply_.estimate_bytes() + queued_bytes_ + *read_result_bytes_ + output_.capacity();
 }
 
 bool Pipeline::render_finished_replies() {
@@ -191,7 +179,7 @@ void Pipeline::render_entry(Entry& entry) {
   commit_index_ = std::max(commit_index_, entry.commit_index);
   const bool is_committed_write = entry.is_write && !entry.result->error;
   Outcome outcome{.result = std::move(*entry.result), .is_committed_write = is_committed_write};
-  if (const auto error = entry.reply.render(std::move(outcome), commit_index_, output_)) {
+  if (const auto error = entry.reply.render(std::move(outcome), commit_index_, output_, memory_)) {
     append_error(output_, *error, Severity::kError);
   }
   if (entry.start_time) observe_latency(entry.is_write, *entry.start_time);

@@ -14,8 +14,8 @@ namespace quorate::pgwire {
 // Writes overlap with writes, and reads with reads. The queue never holds both.
 class Pipeline {
  public:
-  Pipeline(DatabaseClient& client, Event& event, const MemoryBudget& memory_budget)
-      : client_(client), event_(event), memory_budget_(memory_budget) {}
+  Pipeline(DatabaseClient& client, Event& event, MemoryAccount& memory)
+      : client_(client), event_(event), memory_(memory) {}
 
   Reply& get_open_reply() { return open_reply_; }
 
@@ -77,13 +77,12 @@ class Pipeline {
 
   Entry& push_open_reply(size_t command_bytes);
   void start_read(Entry& entry, node::SnapshotRequest snapshot);
-  void refuse_large_result(sql::CommandResult& result);
   bool restart_read_if_needed(Entry& entry);
   void render_entry(Entry& entry);
 
   DatabaseClient& client_;
   Event& event_;
-  const MemoryBudget& memory_budget_;
+  MemoryAccount& memory_;
   Reply open_reply_;
   std::list<Entry> queue_;
   size_t queued_bytes_ = 0;

@@ -107,8 +107,7 @@ Task<std::string> PortalRunner::receive_copy_data(const PreparedStatement& state
     const Message message = co_await messages_.read_message(data.size());
     if (message.type == MessageType::kCopyDone) co_return data;
     if (message.type == MessageType::kCopyData) {
-      check_limit(data.size() + message.size, limits::kMaxCommandBytes, "COPY data size in bytes",
-                  "kMaxCommandBytes");
+      check_command_bytes(data.size() + message.size, "COPY data size in bytes");
       data.append(message.get_body());
     } else if (message.type == MessageType::kCopyFail) {
       const std::string_view cause = MessageReader(message.get_body()).read_string();

@@ -21,7 +21,30 @@ void render_description(Portal& portal, std::string& output) {
   append_row_description(output, columns, portal.result_formats);
 }
 
-void render_rows(Portal& portal, size_t max_row_count, std::string& output) {
+// Close to the size of `values` as text.
+size_t estimate_rendered_bytes(std::span<const sql::Value> values) {
+  constexpr size_t kFixedBytes = 16;
+  size_t bytes = values.size() * kFixedBytes;
+  for (const sql::Value& value : values) {
+    if (const auto* text = std::get_if<std::string>(&value)) bytes += text->size();
+    if (const auto* blob = std::get_if<sql::Blob>(&value)) bytes += 2 * blob->bytes.size();
+  }
+  return bytes;
+}
+
+// Otherwise each connection of a client that reads slowly could hold a reply of the largest size.
+void reserve_output(std::span<const sql::Value> values, std::string& output, MemoryAccount& memory) {
+  const size_t bytes = estimate_rendered_bytes(values);
+  if (bytes <= limits::kMaxUnsentReplyBytes) return;
+  check_limit(bytes, memory.get_limit_bytes(), "reply size in bytes", "memory_limit / 8");
+  if (!memory.try_add_bytes(bytes)) {
+    throw SqlException(
+        Error{sqlstate::kBusy, "clients hold their whole share of memory_limit", "retry_after_ms=1000"});
+  }
+  output.reserve(output.size() + bytes + kKiB);
+}
+
+void render_rows(Portal& portal, size_t max_row_count, std::string& output, MemoryAccount& memory) {
   const sql::StatementResult& result = *portal.result;
   const size_t column_count = result.columns.size();
   if (portal.query_offset) {
@@ -33,6 +56,9 @@ void render_rows(Portal& portal, size_t max_row_count, std::string& output) {
   const size_t row_count = column_count == 0 ? 0 : result.values.size() / column_count;
   const size_t first_row = portal.sent_row_count;
   const size_t end_row = max_row_count == 0 ? row_count : std::min(row_count, first_row + max_row_count);
+  reserve_output(
+      std::span(result.values).subspan(first_row * column_count, (end_row - first_row) * column_count),
+      output, memory);
   for (size_t row = first_row; row < end_row; ++row) {
     append_data_row(output, std::span(result.values).subspan(row * column_count, column_count),
                     result.columns, portal.result_formats);
@@ -45,7 +71,8 @@ void render_rows(Portal& portal, size_t max_row_count, std::string& output) {
                           sql::format_command_tag(portal.statement->parsed.verb, end_row - first_row));
 }
 
-void render_execution(Portal& portal, size_t max_row_count, Index commit_index, std::string& output) {
+void render_execution(Portal& portal, size_t max_row_count, Index commit_index, std::string& output,
+                      MemoryAccount& memory) {
   if (!portal.result) {
     throw SqlException(sqlstate::kObjectNotInPrerequisiteState, "portal cannot be run after its failure");
   }
@@ -54,8 +81,9 @@ void render_execution(Portal& portal, size_t max_row_count, Index commit_index, 
   if (parsed.kind == StatementKind::kEmpty) {
     return append_empty_message(output, EmptyMessage::kEmptyQueryResponse);
   }
-  if (!is_copy(portal)) return render_rows(portal, max_row_count, output);
+  if (!is_copy(portal)) return render_rows(portal, max_row_count, output, memory);
   if (parsed.kind == StatementKind::kCopyTo) {
+    reserve_output(portal.result->values, output, memory);
     append_copy_out(output, *portal.result, std::get<sql::CopyDetails>(parsed.details).options);
   }
   append_command_complete(output, portal.result->tag);
@@ -84,7 +112,8 @@ void Reply::add_skip_flag(std::shared_ptr<bool> is_skipped) {
   skip_flags_.push_back({bytes_.size(), std::move(is_skipped)});
 }
 
-std::optional<Error> Reply::render(Outcome outcome, Index commit_index, std::string& output) {
+std::optional<Error> Reply::render(Outcome outcome, Index commit_index, std::string& output,
+                                   MemoryAccount& memory) {
   const Slot* failed_slot = find_failed_slot(outcome);
   distribute_results(outcome, failed_slot);
   size_t offset = 0;
@@ -97,7 +126,7 @@ std::optional<Error> Reply::render(Outcome outcome, Index commit_index, std::str
       if (slot.kind == SlotKind::kDescription) {
         render_description(*slot.portal, output);
       } else {
-        render_execution(*slot.portal, slot.max_row_count, commit_index, output);
+        render_execution(*slot.portal, slot.max_row_count, commit_index, output, memory);
       }
     } catch (const SqlException& exception) {
       output.resize(size_before_slot);

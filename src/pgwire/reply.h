@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "base/types.h"
+#include "pgwire/memory_budget.h"
 #include "pgwire/portal.h"
 
 namespace quorate::pgwire {
@@ -34,8 +35,10 @@ class Reply {
   bool is_empty() const { return bytes_.empty() && slots_.empty(); }
   size_t estimate_bytes() const { return bytes_.size() + slot_bytes_; }
 
-  // Appends the responses up to the first error, and returns that error for the caller to send.
-  std::optional<Error> render(Outcome outcome, Index commit_index, std::string& output);
+  // Appends the responses up to the first error, and returns that error for the caller to send. Rows for
+  // which `memory` has no room are such an error.
+  std::optional<Error> render(Outcome outcome, Index commit_index, std::string& output,
+                              MemoryAccount& memory);
 
  private:
   enum class SlotKind : uint8_t { kDescription, kExecution };

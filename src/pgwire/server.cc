@@ -6,6 +6,7 @@
 #include <boost/asio/steady_timer.hpp>
 #include <csignal>
 
+#include "base/memory_shares.h"
 #include "pgwire/io_thread.h"
 #include "pgwire/login.h"
 
@@ -23,11 +24,6 @@ size_t choose_thread_count() {
   constexpr size_t kCoresPerThread = 4;
   constexpr size_t kMaxThreadCount = 2;
   return std::clamp<size_t>(std::thread::hardware_concurrency() / kCoresPerThread, 1, kMaxThreadCount);
-}
-
-// One command of the largest size must always fit, with the copies that are made of it.
-size_t choose_memory_budget_bytes(const ClusterConfig& cluster) {
-  return std::max(cluster.memory_limit_bytes / limits::kClientMemoryDivisor, 4 * limits::kMaxCommandBytes);
 }
 
 tcp::acceptor open_acceptor(asio::io_context& io_context, const ClusterConfig& cluster,
@@ -54,7 +50,7 @@ tcp::acceptor open_acceptor(asio::io_context& io_context, const ClusterConfig& c
 class Server::Impl {
  public:
   Impl(const ClusterConfig& cluster, const NodeConfig& node, node::Database& database)
-      : memory_budget_(choose_memory_budget_bytes(cluster)),
+      : memory_budget_(get_memory_shares().client_bytes),
         login_resources_{.database = database,
                          .database_name = cluster.name,
                          .credentials = std::make_shared<const Credentials>(cluster),

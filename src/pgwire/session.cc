@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/memory_shares.h"
 #include "pgwire/bind_message.h"
 #include "pgwire/message_writer.h"
 #include "pgwire/session_statements.h"
@@ -29,7 +30,7 @@ std::shared_ptr<Portal> make_query_portal(std::string_view text, uint32_t query_
   auto statement = std::make_shared<PreparedStatement>();
   statement->text = text;
   try {
-    statement->parsed = sql::parse_statement(text);
+    statement->parsed = sql::parse_statement(text, get_memory_shares().max_token_count);
   } catch (const SqlException& exception) {
     Error error = exception.get_error();
     if (error.position != 0) error.position += query_offset;

@@ -42,7 +42,8 @@ struct SessionContext : ClientIdentity {
       : ClientIdentity(std::move(identity)),
         resources(shared_resources),
         client(resources.database, connection_id, resources.mailbox, event, std::move(on_result)),
-        pipeline(client, event, resources.memory_budget) {}
+        memory(resources.memory_budget),
+        pipeline(client, event, memory) {}
 
   // The bytes of the open reply.
   std::string& get_output() { return pipeline.get_open_reply().get_bytes(); }
@@ -68,6 +69,7 @@ struct SessionContext : ClientIdentity {
   SessionResources& resources;
   Event event;  // Notified whenever anything that the session may wait for has happened.
   DatabaseClient client;
+  MemoryAccount memory;
   Pipeline pipeline;
   PortalTable portals;
   // Rises whenever this connection's view of the schema changes through its own transactions.

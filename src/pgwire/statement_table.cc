@@ -1,5 +1,6 @@
 #include "pgwire/statement_table.h"
 
+#include "base/memory_shares.h"
 #include "pgwire/session_statements.h"
 
 namespace quorate::pgwire {
@@ -129,7 +130,7 @@ Task<std::shared_ptr<const PreparedStatement>> StatementTable::describe(
   auto statement = std::make_shared<PreparedStatement>();
   statement->text = text;
   statement->declared_types = std::move(declared_types);
-  statement->parsed = sql::parse_statement(text);
+  statement->parsed = sql::parse_statement(text, get_memory_shares().max_token_count);
   check_transaction_accepts(transaction_, statement->parsed.kind);
 
   std::optional<Index> snapshot_index;

@@ -1,5 +1,6 @@
 #include "pgwire/transaction.h"
 
+#include "base/memory_pool.h"
 #include "pgwire/local_run.h"
 
 namespace quorate::pgwire {
@@ -29,7 +30,7 @@ size_t Transaction::defer_statement(sql::Statement statement, const sql::ParsedS
   const size_t bytes = state_.bytes + pgwire::estimate_bytes(statement);
   check_limit(index + 1, limits::kMaxTransactionStatementCount, "statement count of the transaction",
               "kMaxTransactionStatementCount");
-  check_limit(bytes, limits::kMaxCommandBytes, "command size in bytes", "kMaxCommandBytes");
+  check_command_bytes(bytes, "command size in bytes");
   if (parsed.priority) {
     const auto* text = std::get_if<std::string>(&parsed.priority->get_value(statement.parameters));
     state_.priority = parse_priority(text == nullptr ? std::string_view() : *text);
@@ -149,6 +150,8 @@ Task<> Transaction::run_deferred_statements(bool ends_with_savepoint) {
   node::SnapshotRequest request = context_.make_snapshot_request();
   LocalRunResult result;
   try {
+    // An open block keeps an SQLite connection, whose cache grows with each statement.
+    if (!state_.is_commit_requested && MemoryPool::is_memory_exhausted()) throw make_pool_exhausted_error();
     result = co_await context_.client.run_local(state_.local, std::move(request), std::move(execute));
   } catch (const SqlException& exception) {
     result.command.error = exception.get_error();

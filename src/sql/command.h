@@ -6,8 +6,13 @@
 #include <string>
 #include <vector>
 
+#include "base/codec.h"
 #include "base/error.h"
 #include "sql/dialect/value.h"
+
+namespace quorate {
+class MemoryLease;
+}  // namespace quorate
 
 namespace quorate::sql {
 
@@ -52,6 +57,8 @@ struct StatementResult {
   std::string tag;  // Of CommandComplete, such as "INSERT 0 1".
   std::vector<Column> columns;
   std::vector<Value> values;  // Row-major.
+  // Of a large result: its part of the working memory pool, which lasts as long as the result.
+  Unencoded<std::shared_ptr<MemoryLease>> lease;
 };
 
 // With an error, nothing took effect, and `statements` holds the results before the failing statement.

@@ -115,7 +115,7 @@ void CompiledStatement::append_row(std::vector<Value>& values) {
           .hint = "Fetch the rows in ranges of their key."});
     }
   }
-  MemoryBudget::set_result_bytes(context_.result_bytes);
+  MemoryBudget::set_result_bytes(context_.result_bytes + values.capacity() * sizeof(Value));
 }
 
 }  // namespace quorate::sql

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/limits.h"
+#include "base/memory_shares.h"
 #include "sql/command.h"
 #include "storage/record_store.h"
 
@@ -31,7 +31,7 @@ class Environment {
 
   // Past it the execution is stopped with 54000. A follower must finish what the master finished, so it
   // returns SIZE_MAX, which also lifts the limit on temporary files.
-  virtual size_t get_max_working_memory_bytes() const { return limits::kMaxWorkingMemoryBytes; }
+  virtual size_t get_max_working_memory_bytes() const { return get_memory_shares().max_working_bytes; }
 };
 
 }  // namespace quorate::sql

@@ -16,7 +16,13 @@ auto call_session(Session& session, Method method, Arguments&... arguments) {
   MemoryBudget budget(session.get_max_working_memory_bytes());
   TemporaryFileBudget file_budget(/*is_limited=*/session.get_max_working_memory_bytes() != SIZE_MAX);
   try {
-    return (session.*method)(arguments...);
+    auto outcome = (session.*method)(arguments...);
+    if constexpr (std::is_same_v<decltype(outcome), StatementResult>) {
+      budget.transfer_lease(outcome);
+    } else if constexpr (std::is_same_v<decltype(outcome), Execution>) {
+      if (!outcome.result.statements.empty()) budget.transfer_lease(outcome.result.statements.back());
+    }
+    return outcome;
   } catch (NondeterministicError& failure) {
     file_budget.throw_if_exceeded();
     throw SqlException(std::move(failure.error));

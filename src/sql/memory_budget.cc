@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "base/limits.h"
+
 namespace quorate::sql {
 namespace {
 
@@ -27,9 +29,18 @@ MemoryBudget::~MemoryBudget() {
 void MemoryBudget::throw_if_exceeded() const {
   if (failure_ == Failure::kNone) return;
   if (failure_ == Failure::kPoolLimit) throw make_pool_exhausted_error();
-  throw SqlException(
+  Error error{
       sqlstate::kProgramLimitExceeded,
-      fmt::format("the statement exceeds the limit of {} MiB of working memory", max_bytes_ / kMiB));
+      fmt::format("the statement exceeds the limit of {} MiB of working memory, which includes its result",
+                  max_bytes_ / kMiB)};
+  if (max_bytes_ < limits::kMaxWorkingMemoryBytes) error.hint = "A larger memory_limit raises the limit.";
+  throw SqlException(std::move(error));
+}
+
+void MemoryBudget::transfer_lease(StatementResult& result) {
+  if (static_cast<size_t>(result_bytes_) <= MemoryLease::kFreeBytes) return;
+  lease_.shrink(result_bytes_);
+  result.lease.value = std::make_shared<MemoryLease>(std::move(lease_));
 }
 
 bool MemoryBudget::add_bytes(int64_t byte_count) {
@@ -52,6 +63,11 @@ void MemoryBudget::set_result_bytes(size_t byte_count) {
   const auto result_bytes = static_cast<int64_t>(byte_count);
   if (!add_bytes(result_bytes - thread_budget->result_bytes_)) throw std::bad_alloc();
   thread_budget->result_bytes_ = result_bytes;
+}
+
+void MemoryBudget::reserve_bytes(size_t byte_count) {
+  if (!add_bytes(static_cast<int64_t>(byte_count))) throw std::bad_alloc();
+  add_bytes(-static_cast<int64_t>(byte_count));
 }
 
 sqlite3_mem_methods MemoryBudget::wrap_allocator(const sqlite3_mem_methods& allocator) {

@@ -3,6 +3,7 @@
 #include <sqlite3.h>
 
 #include "base/memory_pool.h"
+#include "sql/command.h"
 
 namespace quorate::sql {
 
@@ -16,9 +17,14 @@ class MemoryBudget {
 
   // Throws 54000 or 53000 if it has made an allocation fail.
   void throw_if_exceeded() const;
+  // Leaves the result's part of the pool, if it has one, with `result`. Ends the budget's use.
+  void transfer_lease(StatementResult& result);
 
   // Counts the result so far in this thread's budget. Throws bad_alloc past it.
   static void set_result_bytes(size_t byte_count);
+  // Leases room for `byte_count` of short-lived memory that is not SQLite's. Throws bad_alloc past the
+  // budget.
+  static void reserve_bytes(size_t byte_count);
   // Returns `allocator` with the enforcement of budgets added, for SQLITE_CONFIG_MALLOC. Called once.
   static sqlite3_mem_methods wrap_allocator(const sqlite3_mem_methods& allocator);
 

@@ -1,5 +1,8 @@
 #include "sql/plan_cache.h"
 
+#include "base/memory_shares.h"
+#include "sql/memory_budget.h"
+
 namespace quorate::sql {
 namespace {
 
@@ -26,6 +29,7 @@ StatementPlan::StatementPlan(std::string text, std::vector<Type> declared_types,
 
 CompiledStatement& StatementPlan::compile(TransactionContext& context) {
   if (compiled_) return *compiled_;
+  MemoryBudget::reserve_bytes(parsed_.token_count * MemoryShares::kBytesPerToken);
   if (template_ == nullptr && templates_ != nullptr) {
     TemplateCache::Match match = templates_->match_statement(context, *this);
     template_ = std::move(match.plan);

@@ -37,15 +37,16 @@ class BufferPool {
     move_buffers(input, spare_, count);
   }
 
-  void trim_buffers(size_t max_spare_count) {
+  bool trim_buffers(size_t max_spare_count) {
     std::vector<PageBytes*> buffers;
     std::unique_lock lock(mutex_);
-    if (spare_.size() <= max_spare_count + kMinSpareCount) return;
+    if (spare_.size() <= max_spare_count + kMinSpareCount) return false;
     move_buffers(spare_, buffers, kTransferCount);
     lock.unlock();
     for (PageBytes* buffer : buffers) madvise(buffer, kPageBytes, MADV_DONTNEED);
     lock.lock();
     move_buffers(buffers, nonresident_, kTransferCount);
+    return true;
   }
 
  private:
@@ -112,8 +113,8 @@ void copy_page(std::span<const char> source, PageSpan destination) {
   std::memcpy(destination.data(), source.data(), source.size());
 }
 
-void trim_spare_page_buffers(size_t max_spare_count) {
-  get_pool().trim_buffers(max_spare_count);
+bool trim_spare_page_buffers(size_t max_spare_count) {
+  return get_pool().trim_buffers(max_spare_count);
 }
 
 }  // namespace quorate::storage

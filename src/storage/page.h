@@ -29,7 +29,8 @@ using PageBuffer = std::unique_ptr<PageBytes, PageBufferDeleter>;
 // free it, and any other can then reuse it.
 PageBuffer allocate_page_buffer();
 // Gives a few free buffers back to the kernel, if the pool has 4 MiB more than `max_spare_count`.
-void trim_spare_page_buffers(size_t max_spare_count);
+// Returns whether it found any.
+bool trim_spare_page_buffers(size_t max_spare_count);
 
 // Each buffer comes with kPageAnnotationBytes of uninitialized memory for its owner's bookkeeping. Either
 // address is computed from the other, so the CPU can load both at once.

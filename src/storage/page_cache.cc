@@ -152,7 +152,7 @@ CachedPage* PageCache::find_page(PageNumber number) {
 }
 
 bool PageCache::has_room(size_t version_count) const {
-  return version_count_ + external_count_ + version_count <= max_version_count_;
+  return get_used_count() + version_count <= max_version_count_;
 }
 
 void PageCache::sweep_bucket(size_t bucket_index, Garbage& garbage) {

@@ -81,8 +81,10 @@ class PageCache {
   bool make_room(size_t version_count);
   // Memory held elsewhere that counts against the capacity.
   void set_external_bytes(size_t bytes) { external_count_ = bytes / kBytesPerVersion; }
+  // The same, for a second owner.
+  void set_withheld_bytes(size_t bytes) { withheld_count_ = bytes / kBytesPerVersion; }
 
-  size_t get_used_bytes() const { return (version_count_ + external_count_) * kBytesPerVersion; }
+  size_t get_used_bytes() const { return get_used_count() * kBytesPerVersion; }
   size_t get_unevictable_bytes() const;
 
  private:
@@ -95,6 +97,7 @@ class PageCache {
   std::atomic<CachedPage*>& get_bucket(size_t number) { return buckets_[number & (buckets_.size() - 1)]; }
   AdaptiveMutex& get_mutex(PageNumber number) { return stripes_[number % kStripeCount].mutex; }
   CachedPage* find_page(PageNumber number);
+  size_t get_used_count() const { return version_count_ + external_count_ + withheld_count_; }
   bool has_room(size_t version_count) const;
   void sweep_bucket(size_t bucket_index, Garbage& garbage);
 
@@ -107,6 +110,7 @@ class PageCache {
   std::vector<std::atomic<CachedPage*>> buckets_;  // A power of two, and a multiple of kStripeCount.
   std::atomic<Index> checkpoint_index_;
   std::atomic<size_t> external_count_ = 0;
+  std::atomic<size_t> withheld_count_ = 0;
   std::array<Stripe, kStripeCount> stripes_;
   Reclaimer reclaimer_;
   alignas(kCacheLineBytes) std::atomic<size_t> version_count_ = 0;

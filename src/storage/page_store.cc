@@ -69,8 +69,19 @@ void PageStore::commit(Index index) {
 void PageStore::collect_garbage() {
   collector_.collect_garbage();
   cache_.make_room(0);
-  const size_t unused_bytes = options_.cache_bytes - std::min(options_.cache_bytes, get_used_bytes());
-  trim_spare_page_buffers(unused_bytes / kPageBytes);
+  trim_spare_page_buffers(get_unused_page_count());
+}
+
+void PageStore::withhold_memory(size_t byte_count) {
+  cache_.set_withheld_bytes(byte_count);
+  cache_.make_room(0);
+  cache_.retire({});  // Each retirement frees the one before.
+  while (trim_spare_page_buffers(get_unused_page_count())) {
+  }
+}
+
+size_t PageStore::get_unused_page_count() const {
+  return (options_.cache_bytes - std::min(options_.cache_bytes, get_used_bytes())) / kPageBytes;
 }
 
 void PageStore::begin_checkpoint(CheckpointMetadata metadata) {

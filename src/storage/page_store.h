@@ -55,6 +55,9 @@ class PageStore {
   void commit(Index index);
   // Frees the versions that no snapshot can see, and evicts clean pages. Called after commit.
   void collect_garbage();
+  // Leaves `byte_count` of `cache_bytes` unused from now on, and returns the memory of clean pages that no
+  // longer fit to the kernel. The withheld bytes count as dirty. Any thread may call it.
+  void withhold_memory(size_t byte_count);
 
   // Memory that only a commit or a checkpoint can free. The caller checkpoints as it grows, and stops
   // installing when it nears `cache_bytes`.
@@ -101,6 +104,7 @@ class PageStore {
   void load_page(const Snapshot& snapshot, PageNumber number, absl::FunctionRef<void(ConstPageSpan)> visitor);
   void wait_for_readers(Index index, const PaceFunction& pace);
   void collect_all_garbage();
+  size_t get_unused_page_count() const;
   void update_external_bytes();
 
   const PageStoreOptions options_;

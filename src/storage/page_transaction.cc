@@ -12,6 +12,7 @@ namespace {
 constexpr size_t kTypicalReadCount = 32;
 constexpr size_t kTypicalWriteCount = 14;
 constexpr size_t kMinDeduplicatedReadCount = 1024;
+constexpr size_t kEvictionIntervalPageCount = 256;
 
 // All overlays together get as much as one may.
 MemoryPool& get_overlay_pool() {
@@ -69,6 +70,10 @@ void PageTransaction::write_page(PageNumber number, ConstPageSpan contents) {
                                      max_overlay_page_count_ * kPageBytes));
     }
     if (!overlay_lease_.try_grow((overlay_.size() + 1) * kPageBytes)) throw make_pool_exhausted_error();
+    // Large overlays take their buffers from clean pages, so that they add nothing to the cache's share.
+    if ((overlay_.size() + 1) % kEvictionIntervalPageCount == 0) {
+      store_.make_room(get_overlay_pool().get_used_bytes() / kPageBytes);
+    }
     written = overlay_.emplace(number, allocate_page_buffer()).first;
   }
   copy_page(contents, *written->second);

@@ -38,6 +38,8 @@ class PageTransaction {
   // Ends the transaction, after SQLite's COMMIT. Sets `changes_schema` if page 1 changed, which covers
   // DDL but not ANALYZE.
   PageChanges take_changes();
+  // For the owner of the changes: their part of the overlay pool.
+  MemoryLease take_lease() { return std::move(overlay_lease_); }
   // The pages read from the snapshot, page 1 always among them. May hold duplicates.
   std::span<const PageNumber> get_read_set() const { return read_set_; }
 

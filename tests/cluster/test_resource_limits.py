@@ -1,8 +1,9 @@
-"""A runaway statement, a huge result and a client that reads nothing each meet a limit."""
+"""A runaway statement, a huge result, a slow reader and a client that reads nothing each meet a limit."""
 
 import contextlib
 import itertools
 import select
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
@@ -30,12 +31,26 @@ def insert_mebibytes(count):
 def test_huge_result_and_working_memory_are_refused(node):
     large_strings = ", ".join(f"hex(zeroblob({20 * MIB + index} + i))" for index in range(16))
     with node.connect() as connection:
-        with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="result exceeds"):
+        with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="result exceeds the limit of 64 MiB"):
+            connection.execute(select_mebibytes(-1))
+        with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="128 MiB of working memory"):
             connection.execute(ENDLESS_SERIES)
         with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="working memory"):
             connection.execute(f"SELECT length(max({large_strings})) FROM ({make_series(1)})")
         assert connection.execute("SELECT 1").fetchall() == [(1,)]
     assert node.get_metric("quorate_pool_bytes") == 0
+
+
+def test_small_node_refuses_what_it_has_no_memory_for(start_cluster):
+    node = start_cluster("--layout", "1", "--no-emulation", "--memory-limit", "256MiB").nodes[0]
+    with node.connect() as connection:
+        with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="memory_limit / 32"):
+            connection.execute("SELECT length(%b)", (bytes(9 * MIB),))
+        with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="reply size.*memory_limit / 8"):
+            connection.execute(select_mebibytes(20))
+        with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="167772 tokens"):
+            connection.execute(f"SELECT 1 IN ({'1,' * 100_000} 1)")
+        assert connection.execute("SELECT length(%b)", (bytes(7 * MIB),)).fetchall() == [(7 * MIB,)]
 
 
 def test_temporary_files_are_limited(start_cluster):
@@ -69,8 +84,20 @@ def test_changed_pages_of_all_transactions_share_one_limit(node):
 def test_runaway_statement_ends_at_the_default_time_limit(node):
     """Takes 30 s, because no setting shortens the default."""
     node.query("CREATE TABLE totals (total INTEGER)")
-    with expect_sqlstate("54000"):
-        node.query(f"INSERT INTO totals SELECT count(*) FROM ({ENDLESS_SERIES})")
+    query = f"SELECT count(*) FROM ({ENDLESS_SERIES})"
+    with ThreadPoolExecutor() as executor:
+        for future in [executor.submit(node.query, prefix + query) for prefix in ("", "INSERT INTO totals ")]:
+            with expect_sqlstate("54000"):
+                future.result()
+
+
+def test_slow_reader_is_paused_and_then_gets_every_reply(node):
+    with node.connect() as connection:
+        send_commands(connection, [select_mebibytes(1)] * 300)
+        assert select.select([connection], [], [], 60)[0], "no reply has started"
+        assert node.query("SELECT 1") == [(1,)]
+        assert node.get_metric("quorate_reads_total") < 300
+        assert [outcome.sqlstate for outcome in receive_outcomes(connection, 300)] == [None] * 300
 
 
 def test_client_that_reads_nothing_is_disconnected(node):

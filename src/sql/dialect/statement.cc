@@ -221,12 +221,13 @@ std::vector<std::string_view> split_statements(std::string_view text) {
   return statements;
 }
 
-ParsedStatement parse_statement(std::string_view text) {
+ParsedStatement parse_statement(std::string_view text, size_t max_token_count) {
   check_utf8(text);
-  TokenCursor cursor(text);
+  TokenCursor cursor(text, Revision::kCurrent, max_token_count);
   remove_terminator(cursor);
   ParsedStatement statement;
   if (cursor.is_at_end()) return statement;
+  statement.token_count = cursor.get_token_count();
   statement.parameter_count = count_parameters(cursor);
   remove_options_clause(cursor, statement);
   statement.body_size = cursor.get_token(cursor.get_token_count() - 1).text.end() - text.begin();

@@ -7,6 +7,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/limits.h"
 #include "sql/dialect/copy_format.h"
 #include "sql/dialect/revision.h"
 #include "sql/dialect/types.h"
@@ -121,6 +122,7 @@ struct ParsedStatement {
   std::variant<std::monostate, ProcedureDetails, UserDetails, CopyDetails, NameDetails, TransactionDetails,
                SettingDetails, SessionFunctionDetails>
       details;
+  size_t token_count = 0;
 };
 
 // Returns the non-empty statements of `text`, without their semicolons.
@@ -128,7 +130,7 @@ std::vector<std::string_view> split_statements(std::string_view text);
 
 // Parses one statement, which may end in a semicolon. Checks the syntax of kRead, kWrite, kDdl and kCall
 // only as far as classification needs; translate_statement checks the rest.
-ParsedStatement parse_statement(std::string_view text);
+ParsedStatement parse_statement(std::string_view text, size_t max_token_count = limits::kMaxStatementTokens);
 
 // Returns the text of a kCreateUser or kAlterUser statement with `password` as its password.
 std::string replace_password(std::string_view text, std::string_view password);

@@ -9,15 +9,16 @@
 
 namespace quorate::sql {
 
-TokenCursor::TokenCursor(std::string_view text, Revision revision) : text_(text), revision_(revision) {
+TokenCursor::TokenCursor(std::string_view text, Revision revision, size_t max_token_count)
+    : text_(text), revision_(revision) {
   tokens_.reserve(48);
   Tokenizer tokenizer(text);
   do {
-    if (tokens_.size() > limits::kMaxStatementTokens) {
-      throw SqlException(Error{
-          .sqlstate = sqlstate::kProgramLimitExceeded,
-          .message = fmt::format("statement exceeds the limit of {} tokens", limits::kMaxStatementTokens),
-          .hint = "Use COPY, or split the statement."});
+    if (tokens_.size() > max_token_count) {
+      throw SqlException(
+          Error{.sqlstate = sqlstate::kProgramLimitExceeded,
+                .message = fmt::format("statement exceeds the limit of {} tokens", max_token_count),
+                .hint = "Use COPY, or split the statement."});
     }
     tokens_.push_back(tokenizer.read_token());
     if (tokens_.back().is_identifier()) check_identifier_size(get_token_count());

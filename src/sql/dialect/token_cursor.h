@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "base/limits.h"
 #include "sql/dialect/revision.h"
 #include "sql/dialect/tokenizer.h"
 #include "sql/dialect/types.h"
@@ -20,7 +21,8 @@ struct TokenRange {
 class TokenCursor {
  public:
   // `text` must outlive the cursor.
-  explicit TokenCursor(std::string_view text, Revision revision = Revision::kCurrent);
+  explicit TokenCursor(std::string_view text, Revision revision = Revision::kCurrent,
+                       size_t max_token_count = limits::kMaxStatementTokens);
 
   // Whether the changes of `revision` apply to the statement.
   bool has_revision(Revision revision) const { return revision_ >= revision; }

@@ -1,0 +1,80 @@
+#include "node/memory_guard.h"
+
+#include <unistd.h>
+
+#include <fstream>
+
+#include "base/memory_pool.h"
+#include "base/metrics.h"
+#include "base/thread.h"
+
+// jemalloc's. It is null in unit tests and under sanitizers, whose resident size no limit describes.
+extern "C" [[gnu::weak]] int mallctl(const char* name, void* old_value, size_t* old_size, void* new_value,
+                                     size_t new_size);
+
+namespace quorate::node {
+namespace {
+
+constexpr Duration kCheckInterval = std::chrono::milliseconds(5);
+// Each check gives this fraction of the memory that has become available back to the page cache.
+constexpr size_t kRestorationDivisor = 64;
+
+size_t read_resident_bytes() {
+  size_t virtual_page_count = 0;
+  size_t resident_page_count = 0;
+  // Stays open, so that it still works when clients have used up the descriptors.
+  static std::ifstream file("/proc/self/statm");
+  file.seekg(0) >> virtual_page_count >> resident_page_count;
+  return resident_page_count * getpagesize();
+}
+
+void purge_free_memory() {
+  static auto& purge_count = metrics::get_counter("quorate_memory_purges_total",
+                                                  "Times that free memory was returned to the kernel");
+  purge_count.Increment();
+  mallctl("arena.0.purge", nullptr, nullptr, nullptr, 0);
+}
+
+}  // namespace
+
+MemoryGuard::MemoryGuard(const MemoryShares& shares, storage::PageStore& pages)
+    : shares_(shares),
+      pages_(pages),
+      heap_reserve_(shares.heap_reserve_bytes),
+      thread_(start_thread("memory_guard", [this] {
+        while (mallctl != nullptr && wakeup_.wait(kCheckInterval)) check_resident_size();
+      })) {}
+
+MemoryGuard::~MemoryGuard() {
+  wakeup_.close();
+}
+
+void MemoryGuard::check_resident_size() {
+  const size_t target_bytes = shares_.limit_bytes - shares_.margin_bytes;
+  size_t resident_bytes = read_resident_bytes();
+  heap_reserve_.set_paused(withheld_bytes_ != 0 ||
+                           resident_bytes + shares_.heap_reserve_bytes > target_bytes);
+  if (resident_bytes > target_bytes) {
+    purge_free_memory();
+    resident_bytes = read_resident_bytes();
+  }
+  MemoryPool::set_memory_exhausted(resident_bytes > target_bytes + shares_.margin_bytes / 2);
+  if (resident_bytes > target_bytes) {
+    // The other half lets writes and checkpoints go on.
+    set_withheld_bytes(
+        std::min(withheld_bytes_ + resident_bytes - target_bytes, shares_.page_cache_bytes / 2));
+  } else if (withheld_bytes_ != 0) {
+    const size_t restored_bytes = (target_bytes - resident_bytes) / kRestorationDivisor;
+    set_withheld_bytes(withheld_bytes_ - std::min(withheld_bytes_, restored_bytes));
+  }
+}
+
+void MemoryGuard::set_withheld_bytes(size_t byte_count) {
+  static auto& gauge = metrics::get_gauge("quorate_withheld_page_cache_bytes",
+                                          "Part of the page cache's share that other memory has taken");
+  gauge.Set(static_cast<double>(byte_count));
+  withheld_bytes_ = byte_count;
+  pages_.withhold_memory(byte_count);
+}
+
+}  // namespace quorate::node

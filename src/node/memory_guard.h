@@ -1,0 +1,32 @@
+#pragma once
+
+#include "base/heap_reserve.h"
+#include "base/memory_shares.h"
+#include "storage/page_store.h"
+
+namespace quorate::node {
+
+// Holds the process's resident size below memory_limit when the shares alone do not: the allocator keeps
+// freed memory, and connections, threads and open blocks have overheads that no share counts.
+//
+// Within the margin, it returns the allocator's free memory to the kernel, and if that is not enough, it
+// shrinks the page cache. Within half of the margin, it also marks memory as exhausted, which refuses large
+// requests. Outside the margin it touches nothing that other threads use. See journal/memory-limit.md.
+class MemoryGuard {
+ public:
+  MemoryGuard(const MemoryShares& shares, storage::PageStore& pages);
+  ~MemoryGuard();
+
+ private:
+  void check_resident_size();
+  void set_withheld_bytes(size_t byte_count);
+
+  const MemoryShares shares_;
+  storage::PageStore& pages_;
+  HeapReserve heap_reserve_;
+  size_t withheld_bytes_ = 0;  // From the page cache.
+  Wakeup wakeup_;
+  std::jthread thread_;
+};
+
+}  // namespace quorate::node
