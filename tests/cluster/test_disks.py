@@ -77,8 +77,11 @@ def test_node_whose_record_table_fails_an_assertion_takes_its_state_from_a_peer(
         cluster.control("kill c1")
         for path in node.data_directory.rglob("*.sst"):
             table = bytearray(path.read_bytes())
+            metaindex_key_offset = table.rfind(b"partitionedfilter.rocksdb.")
+            if metaindex_key_offset < 0:  # The kill interrupted this table's flush, so the store ignores it.
+                continue
             # The properties block's last byte precedes a 5-byte trailer and the metaindex's entry header.
-            table[table.rindex(b"partitionedfilter.rocksdb.") - 3 - 5 - 1] ^= 0xFF
+            table[metaindex_key_offset - 3 - 5 - 1] ^= 0xFF
             path.write_bytes(table)
         cluster.control("start c1")
     assert "a record table is corrupt" in node.read_log()
