@@ -10,7 +10,9 @@ namespace quorate::execution {
 namespace {
 
 constexpr size_t kMaxWindowJobCount = 32'768;
-constexpr size_t kScanJobCount = 1024;
+// Of those, the jobs that are due. More would only take the master's queue out of the CPU's caches.
+constexpr size_t kMaxStartedJobCount = 2048;
+constexpr size_t kScanJobCount = 512;
 constexpr Duration kPollInterval = std::chrono::milliseconds(2);
 
 prometheus::Gauge& get_job_age_gauge() {
@@ -21,9 +23,8 @@ prometheus::Gauge& get_job_age_gauge() {
 
 }  // namespace
 
-JobScheduler::JobScheduler(const storage::RecordReader& store,
-                           std::function<void(std::span<const int64_t>)> start_jobs)
-    : store_(store), start_jobs_(std::move(start_jobs)), thread_(start_thread("jobs", [this] {
+JobScheduler::JobScheduler(RecordState& records, std::function<void(std::span<const int64_t>)> start_jobs)
+    : records_(records), start_jobs_(std::move(start_jobs)), thread_(start_thread("jobs", [this] {
         do {
           process_events();
           scan_store();
@@ -59,14 +60,13 @@ void JobScheduler::process_events() {
 
 void JobScheduler::scan_store() {
   if (!has_unscanned_jobs_ || window_.size() >= kMaxWindowJobCount) return;
-  const std::string end(1, sql::kPendingJobKind + 1);
-  const auto records = store_.scan_records(sql::make_pending_job_key(cursor_), end, kScanJobCount);
-  for (const storage::Record& record : records) {
-    const sql::PendingJobHeader job = sql::decode_pending_job_header(record.key, record.value);
+  if (window_.size() >= waiting_.size() + kMaxStartedJobCount) return;
+  const std::vector<sql::PendingJobHeader> jobs = records_.load_pending_jobs(cursor_, kScanJobCount);
+  for (const sql::PendingJobHeader& job : jobs) {
     schedule_job(job);
     cursor_ = job.id + 1;
   }
-  has_unscanned_jobs_ = records.size() == kScanJobCount;
+  has_unscanned_jobs_ = jobs.size() == kScanJobCount;
 }
 
 void JobScheduler::schedule_job(const sql::PendingJobHeader& job) {

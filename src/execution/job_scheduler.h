@@ -10,8 +10,7 @@
 
 #include "base/mailbox.h"
 #include "base/wakeup.h"
-#include "sql/job_record.h"
-#include "storage/record_store.h"
+#include "execution/record_state.h"
 
 namespace quorate::execution {
 
@@ -21,7 +20,7 @@ namespace quorate::execution {
 class JobScheduler {
  public:
   // `start_jobs` is called on the scheduler's thread.
-  JobScheduler(const storage::RecordReader& store, std::function<void(std::span<const int64_t>)> start_jobs);
+  JobScheduler(RecordState& records, std::function<void(std::span<const int64_t>)> start_jobs);
   ~JobScheduler();
 
   // Reports jobs that the store has had since an apply.
@@ -42,7 +41,7 @@ class JobScheduler {
   void start_due_jobs();
   void publish_oldest_job_age();
 
-  const storage::RecordReader& store_;
+  RecordState& records_;
   const std::function<void(std::span<const int64_t>)> start_jobs_;
   Mailbox<std::variant<sql::PendingJobHeader, Released>> events_;
 

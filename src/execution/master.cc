@@ -57,7 +57,7 @@ Master::Master(Replica& replica, Options options)
                 .is_paused = true,
                 .run_task = [this] { return run_task(); },
                 .get_ready_count = [this] { return get_ready_count(); }}),
-      jobs_(replica.get_record_store(), [this](std::span<const int64_t> job_ids) { start_jobs(job_ids); }) {
+      jobs_(replica.get_records(), [this](std::span<const int64_t> job_ids) { start_jobs(job_ids); }) {
   replica_.get_records().set_has_overlay(true);
   replica_.get_record_store().start_key_filter();
 }

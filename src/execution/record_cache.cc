@@ -58,6 +58,13 @@ void RecordCache::mark_applied(const storage::RecordWrite& write) {
   }
 }
 
+void RecordCache::add_stored_job(storage::Record record) {
+  if (record.value.size() > kMaxJobBytes) return;
+  Shard& shard = get_shard(record.key);
+  const std::lock_guard lock(shard.mutex);
+  shard.jobs.try_emplace(std::move(record.key), std::move(record.value));
+}
+
 void RecordCache::clear() {
   for (Shard& shard : shards_) {
     const std::lock_guard lock(shard.mutex);

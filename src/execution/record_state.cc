@@ -41,6 +41,26 @@ std::vector<storage::Record> RecordState::scan_records(std::string_view begin, s
   return records;
 }
 
+std::vector<sql::PendingJobHeader> RecordState::load_pending_jobs(int64_t first_job_id, size_t max_count) {
+  std::unique_lock release_lock(release_mutex_);
+  if (has_overlay_) keys_released_during_scan_.emplace();
+  release_lock.unlock();
+  std::vector<storage::Record> records = store_.scan_records(
+      sql::make_pending_job_key(first_job_id), std::string(1, sql::kPendingJobKind + 1), max_count);
+  std::vector<sql::PendingJobHeader> jobs;
+  jobs.reserve(records.size());
+  for (const storage::Record& record : records)
+    jobs.push_back(sql::decode_pending_job_header(record.key, record.value));
+
+  release_lock.lock();
+  if (const auto stale_keys = std::exchange(keys_released_during_scan_, std::nullopt)) {
+    for (storage::Record& record : records) {
+      if (!stale_keys->contains(record.key)) overlay_.add_stored_job(std::move(record));
+    }
+  }
+  return jobs;
+}
+
 int64_t RecordState::draw_sequence_values(std::string_view name, int64_t count) {
   const std::lock_guard lock(mutex_);
   Counter& counter = sequences_[std::string(name)];
@@ -78,6 +98,7 @@ void RecordState::set_has_overlay(bool has_overlay) {
   const std::lock_guard release_lock(release_mutex_);
   const std::lock_guard lock(mutex_);
   has_overlay_ = has_overlay;
+  keys_released_during_scan_.reset();
   rebuild_overlay();
 }
 
@@ -142,7 +163,12 @@ void RecordState::release_applied_changes(std::span<const InstalledChanges* cons
   const std::lock_guard release_lock(release_mutex_);
   if (has_overlay_) {
     for (const InstalledChanges* installed : applied) {
-      for (const storage::RecordWrite& write : installed->changes.writes) overlay_.mark_applied(write);
+      for (const storage::RecordWrite& write : installed->changes.writes) {
+        overlay_.mark_applied(write);
+        if (keys_released_during_scan_ && write.key.starts_with(sql::kPendingJobKind)) {
+          keys_released_during_scan_->insert(write.key);
+        }
+      }
     }
   }
   std::vector<InstalledChanges> released;  // Freed after `mutex_` is unlocked.

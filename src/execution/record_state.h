@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <atomic>
 #include <deque>
@@ -27,7 +28,8 @@ struct RecordChanges {
 };
 
 // The records and sequences as of the last installed entry: the committed store, under an overlay of
-// the entries that it does not have yet. Thread-safe, except that apply_through has one caller.
+// the entries that it does not have yet. Thread-safe, except that apply_through and load_pending_jobs each
+// have one caller.
 class RecordState final : public storage::RecordReader {
  public:
   explicit RecordState(storage::RecordStore& store);
@@ -35,6 +37,10 @@ class RecordState final : public storage::RecordReader {
   std::optional<std::string> read_record(std::string_view key) const override;
   std::vector<storage::Record> scan_records(std::string_view begin, std::string_view end,
                                             size_t max_count) const override;
+
+  // Returns up to `max_count` of the store's pending jobs, from `first_job_id` on. It caches them until they
+  // finish, so that running a job costs no lookup in the store, however large the backlog is.
+  std::vector<sql::PendingJobHeader> load_pending_jobs(int64_t first_job_id, size_t max_count);
 
   // Returns the last of `count` values above all that were drawn here or by an installed entry.
   int64_t draw_sequence_values(std::string_view name, int64_t count);
@@ -76,6 +82,9 @@ class RecordState final : public storage::RecordReader {
   std::atomic<int64_t> request_horizon_ms_ = read_stored_request_horizon_ms();
 
   std::mutex release_mutex_;  // Keeps a rebuild of the overlay apart from a release. Locked before `mutex_`.
+  // While load_pending_jobs scans, the pending jobs' keys that have been released: the scan may have older
+  // values. Guarded by `release_mutex_`.
+  std::optional<absl::flat_hash_set<std::string>> keys_released_during_scan_;
   AdaptiveMutex mutex_;
   std::deque<InstalledChanges> unapplied_;
   bool has_overlay_ = false;  // Changes under both mutexes.

@@ -13,6 +13,7 @@
 
 #include "base/types.h"
 #include "storage/record_store_memtable.h"
+#include "storage/record_store_numbered_keys.h"
 
 namespace quorate::storage {
 namespace {
@@ -102,6 +103,11 @@ RecordStoreOptions make_record_store_options(size_t memory_bytes) {
   RecordStoreOptions options{make_database_options(), common, common};
   options.transient.level0_file_num_compaction_trigger = 2;  // Scans step over every tombstone.
   options.transient.level_compaction_dynamic_level_bytes = true;
+  // Each flush spans the whole queue of jobs, and so rewrites the base level.
+  options.transient.max_bytes_for_level_base = 8 * kMiB;
+  options.transient.target_file_size_base = 8 * kMiB;
+  options.transient.sst_partitioner_factory = std::make_shared<NumberedKeyPartitionerFactory>();
+  options.transient.memtable_insert_with_hint_prefix_extractor = std::make_shared<NumberedKeyPrefix>();
   options.permanent.memtable_factory = make_hashed_memtable_factory(common.write_buffer_size);
   options.permanent.memtable_prefix_bloom_size_ratio = 0;  // The hash table is as fast.
   options.permanent.compaction_style = rocksdb::kCompactionStyleUniversal;

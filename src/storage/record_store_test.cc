@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <rocksdb/db.h>
 
+#include <boost/endian/conversion.hpp>
 #include <map>
 #include <random>
 
@@ -92,6 +93,32 @@ TEST_F(RecordStoreTest, MatchesAnOrderedMap) {
     ASSERT_EQ(encode(store.scan_records(begin, end, max_count)), encode(expected));
     ASSERT_EQ(store.read_record(end), model.contains(end) ? std::optional(model[end]) : std::nullopt);
   }
+}
+
+TEST_F(RecordStoreTest, KeepsAQueueOfNumberedKeysThroughCompactions) {
+  constexpr uint64_t kLength = 20'000;
+  constexpr uint64_t kBatchSize = 1000;
+  constexpr uint64_t kEndNumber = 10 * kLength;
+  const auto make_key = [](char kind, uint64_t number) {
+    std::string key(1 + sizeof number, kind);
+    boost::endian::store_big_u64(reinterpret_cast<uint8_t*>(&key[1]), 100 * number);
+    return key;
+  };
+  RecordStore store(get_path(), kMemoryBytes);
+  for (uint64_t number = 0; number < kEndNumber;) {
+    std::vector<RecordWrite> writes;
+    for (const uint64_t end = number + kBatchSize; number < end; ++number) {
+      writes.push_back({make_key('p', number), std::to_string(number)});
+      if (number < kLength) continue;
+      writes.push_back({make_key('p', number - kLength), std::nullopt});
+      writes.push_back({make_key('c', number - kLength), ""});
+    }
+    store.apply({number}, writes);
+  }
+  const std::vector<Record> pending = store.scan_records("p", "q", kEndNumber);
+  ASSERT_EQ(pending.size(), kLength);
+  EXPECT_EQ(pending.front().value, std::to_string(kEndNumber - kLength));
+  EXPECT_EQ(store.scan_records("c", "d", kEndNumber).size(), kEndNumber - kLength);
 }
 
 TEST_F(RecordStoreTest, SnapshotIgnoresLaterApplies) {
