@@ -90,9 +90,9 @@ void play_site_loss(Run& run) {
   std::vector<SiteLoss> trials;
   for (size_t trial = 0; trial < run.get_options().trial_count; ++trial) {
     run.hold_transition("steady", run.get_rate(), kSteadySeconds);
-    trials.push_back(lose_master_site(run, &dev::LocalCluster::isolate, run.get_seconds(2)));
+    trials.push_back(lose_master_site(run, &dev::LocalCluster::isolate_nodes, run.get_seconds(2)));
     run.hold_transition("heal", run.get_rate(), 0);
-    run.get_cluster().heal();
+    run.get_cluster().heal_links();
     wait_for_catch_up(run, "all");
   }
   run.finish();
@@ -101,9 +101,9 @@ void play_site_loss(Run& run) {
 
 void play_demo(Run& run) {
   const Phase& burst = run.hold_phase("burst", run.get_rate(), run.get_seconds(20));
-  const SiteLoss loss = lose_master_site(run, &dev::LocalCluster::kill, run.get_seconds(20) / 2);
+  const SiteLoss loss = lose_master_site(run, &dev::LocalCluster::kill_nodes, run.get_seconds(20) / 2);
   run.begin_phase("restart site " + loss.site, run.get_rate());
-  run.get_cluster().start(loss.site);
+  run.get_cluster().start_nodes(loss.site);
   sleep_for_seconds(run.get_seconds(20) / 2);
   run.finish();
   expect_burst_targets(run, burst);
@@ -124,10 +124,10 @@ void play_node_loss(Run& run) {
     repair(node);
     wait_for_catch_up(run, node);
   };
-  hold_fault("kill", std::bind_front(&dev::LocalCluster::kill, &cluster),
-             std::bind_front(&dev::LocalCluster::start, &cluster));
-  hold_fault("pause", std::bind_front(&dev::LocalCluster::pause, &cluster),
-             std::bind_front(&dev::LocalCluster::resume, &cluster));
+  hold_fault("kill", std::bind_front(&dev::LocalCluster::kill_nodes, &cluster),
+             std::bind_front(&dev::LocalCluster::start_nodes, &cluster));
+  hold_fault("pause", std::bind_front(&dev::LocalCluster::pause_nodes, &cluster),
+             std::bind_front(&dev::LocalCluster::resume_nodes, &cluster));
   std::optional<SlowDisk> slow_disk;
   hold_fault(
       "slow disk",
@@ -147,7 +147,7 @@ void play_rolling_restart(Run& run) {
   std::vector<const Phase*> phases;
   for (const NodeConfig& node : run.get_topology().config.nodes) {
     phases.push_back(&run.begin_phase("restart " + node.name, run.get_rate()));
-    run.get_cluster().restart(node.name);
+    run.get_cluster().restart_nodes(node.name);
     wait_for_catch_up(run, node.name);
     sleep_for_seconds(run.get_seconds(3));
   }
@@ -159,8 +159,8 @@ void play_rolling_restart(Run& run) {
 void play_crash_all(Run& run) {
   run.hold_phase("before", run.get_rate(), run.get_seconds(10));
   run.begin_phase("crash", run.get_rate());
-  run.get_cluster().kill("all");
-  run.get_cluster().start("all");
+  run.get_cluster().kill_nodes("all");
+  run.get_cluster().start_nodes("all");
   wait_for_catch_up(run, "all");
   run.hold_phase("after", run.get_rate(), run.get_seconds(10));
   run.finish();
@@ -174,20 +174,20 @@ void play_catch_up(Run& run) {
   std::vector<Return> returns;
   const auto restart_target = [&](const std::string& name, const std::string& target, uint64_t last_index) {
     const Phase& phase = run.begin_phase(name, run.get_rate());
-    run.get_cluster().start(target);
+    run.get_cluster().start_nodes(target);
     wait_for_catch_up(run, target);
     returns.push_back({&phase, phase.begin.status.max_commit_index - last_index});
   };
   run.hold_transition("steady", run.get_rate(), kSteadySeconds);
   const NodeConfig& follower = find_near_follower(run);
   const Phase& absence = run.begin_phase("without site " + follower.site, run.get_rate());
-  run.get_cluster().kill(follower.site);
+  run.get_cluster().kill_nodes(follower.site);
   sleep_for_seconds(run.get_seconds(120));
   restart_target("site returns", follower.site, absence.begin.status.max_commit_index);
 
   run.hold_transition("steady", run.get_rate(), kSteadySeconds);
   const std::string wiped_node = find_near_follower(run).name;
-  run.get_cluster().wipe(wiped_node);
+  run.get_cluster().wipe_nodes(wiped_node);
   restart_target("wiped node", wiped_node, 0);
   run.finish();
   for (const auto& [phase, missed_entry_count] : returns) {

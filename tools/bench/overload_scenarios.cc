@@ -77,13 +77,13 @@ void play_storm_failover(Run& run) {
   run.hold_phase("storm", storm_rate, half_seconds);
   const std::string master = run.wait_for_master().name;
   run.begin_phase("kill " + master, storm_rate);
-  run.get_cluster().kill(master);
+  run.get_cluster().kill_nodes(master);
   sleep_for_seconds(3);
   const Phase& storm = run.hold_phase("storm without " + master, storm_rate, half_seconds);
   run.hold_transition("recovery", normal_rate, 2);
   const Phase& after = run.hold_phase("after", normal_rate, 3);
   run.hold_transition("restart " + master, 0, 0);
-  run.get_cluster().start(master);
+  run.get_cluster().start_nodes(master);
   run.finish();
   run.expect_at_least(storm.name + ": goodput", storm.get_goodput(), 0.9 * run.get_rate(), "/s");
   expect_no_election(run, storm);

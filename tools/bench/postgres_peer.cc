@@ -72,7 +72,7 @@ PostgresLauncher::PostgresLauncher(const fs::path& bin_directory, const dev::Loc
 PostgresPeer::PostgresPeer(dev::LocalCluster& cluster, const fs::path& bin_directory,
                            const std::vector<std::string>& settings, Topology& topology)
     : cluster_(cluster) {
-  cluster.wipe("all");
+  cluster.wipe_nodes("all");
   ClusterConfig& config = topology.config;
   config.name = "postgres";
   const NodeConfig primary = config.nodes.front();
@@ -94,7 +94,7 @@ PostgresPeer::PostgresPeer(dev::LocalCluster& cluster, const fs::path& bin_direc
         fmt::arg("further_settings", fmt::join(settings, "\n")));
     node.sql_address = {directory, node.peer_address.port};
   }
-  cluster.start("all");
+  cluster.start_nodes("all");
   for (const NodeConfig& node : config.nodes)
     SqlClient(topology, {node}, std::chrono::seconds(30)).execute("SELECT 1");
   // A load that began without the near standbys would commit through the far ones.

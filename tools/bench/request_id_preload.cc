@@ -30,7 +30,7 @@ storage::RecordWrite make_record(uint64_t seed, uint64_t number) {
 }  // namespace
 
 void preload_request_ids(dev::LocalCluster& cluster, uint64_t seed, uint64_t request_id_count) {
-  cluster.terminate("all");
+  cluster.terminate_nodes("all");
   const ClusterConfig& config = cluster.get_config();
   run_in_parallel(config.nodes.size(), [&](size_t node_index) {
     const std::string& name = config.nodes[node_index].name;
@@ -47,7 +47,7 @@ void preload_request_ids(dev::LocalCluster& cluster, uint64_t seed, uint64_t req
     }
     store.flush();
   });
-  cluster.start("all");
+  cluster.start_nodes("all");
   cluster.wait_until_healthy("all", std::chrono::minutes(1));
 }
 

@@ -162,7 +162,7 @@ void Run::finish() {
     for (const NodeConfig& node : cluster->get_config().nodes) {
       if (cluster->get_process_id(node.name)) continue;
       violations_.add(fmt::format("node {} exited during the run", node.name));
-      cluster->start(node.name);
+      cluster->start_nodes(node.name);
     }
   }
   fmt::print(stderr, "Waiting for the jobs, and checking every receipt on every node\n");

@@ -151,11 +151,11 @@ void play_replicas(Run& run) {
   };
   const Phase& all = run.hold_phase("with replicas", run.get_rate(), run.get_seconds(30));
   run.hold_transition("stop replicas", run.get_rate(), 0);
-  apply_to_replicas(&dev::LocalCluster::kill);
+  apply_to_replicas(&dev::LocalCluster::kill_nodes);
   sleep_for_seconds(3);
   const Phase& voters = run.hold_phase("voters only", run.get_rate(), run.get_seconds(30));
   run.hold_transition("start replicas", 0, 0);
-  apply_to_replicas(&dev::LocalCluster::start);
+  apply_to_replicas(&dev::LocalCluster::start_nodes);
   run.get_cluster().wait_until_healthy("all", std::chrono::minutes(10));
   run.hold_transition("read rates", 0, 0);
   const auto [voter_read_rate, read_rate] = compare_read_rates(run);

@@ -72,13 +72,14 @@ std::string cut_targets(LocalCluster& cluster, Arguments& arguments) {
   bool is_one_way = false;
   arguments.get_parser().add_flag("--one-way", is_one_way);
   const std::vector<std::string> targets = arguments.parse_targets(2);
-  std::invoke(is_one_way ? &LocalCluster::cut_one_way : &LocalCluster::cut, cluster, targets[0], targets[1]);
+  std::invoke(is_one_way ? &LocalCluster::cut_links_one_way : &LocalCluster::cut_links, cluster, targets[0],
+              targets[1]);
   return fmt::format("cut {} {} {}\n", targets[0], is_one_way ? "->" : "<->", targets[1]);
 }
 
 std::string heal_targets(LocalCluster& cluster, Arguments& arguments) {
   const std::vector<std::string> targets = arguments.parse_targets(2, false);
-  cluster.heal(targets[0], targets[1]);
+  cluster.heal_links(targets[0], targets[1]);
   return fmt::format("healed {} <-> {}\n", targets[0], targets[1]);
 }
 
@@ -134,14 +135,14 @@ std::string run_control_command(LocalCluster& cluster, const std::string& line) 
       {"links", make_report_command(format_link_table)},
       {"describe", make_report_command(format_cluster_json)},
       {"wait", wait_for_target},
-      {"kill", make_target_command(&LocalCluster::kill, "killed")},
-      {"stop", make_target_command(&LocalCluster::terminate, "stopped")},
-      {"start", make_target_command(&LocalCluster::start, "started")},
-      {"restart", make_target_command(&LocalCluster::restart, "restarted")},
-      {"wipe", make_target_command(&LocalCluster::wipe, "wiped")},
-      {"pause", make_target_command(&LocalCluster::pause, "paused")},
-      {"resume", make_target_command(&LocalCluster::resume, "resumed")},
-      {"isolate", make_target_command(&LocalCluster::isolate, "isolated")},
+      {"kill", make_target_command(&LocalCluster::kill_nodes, "killed")},
+      {"stop", make_target_command(&LocalCluster::terminate_nodes, "stopped")},
+      {"start", make_target_command(&LocalCluster::start_nodes, "started")},
+      {"restart", make_target_command(&LocalCluster::restart_nodes, "restarted")},
+      {"wipe", make_target_command(&LocalCluster::wipe_nodes, "wiped")},
+      {"pause", make_target_command(&LocalCluster::pause_nodes, "paused")},
+      {"resume", make_target_command(&LocalCluster::resume_nodes, "resumed")},
+      {"isolate", make_target_command(&LocalCluster::isolate_nodes, "isolated")},
       {"cut", cut_targets},
       {"heal", heal_targets},
       {"link", change_link}};

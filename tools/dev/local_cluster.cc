@@ -112,7 +112,7 @@ LocalCluster::LocalCluster(const LocalClusterOptions& options)
     std::filesystem::create_symlink(get_namespace_path(*network_, 0), namespace_link);
     set_initial_link_conditions(options);
   }
-  start("all");
+  start_nodes("all");
 }
 
 ClusterConfig LocalCluster::make_config(const LocalClusterOptions& options) {
@@ -271,14 +271,14 @@ void LocalCluster::signal_nodes(const std::vector<size_t>& node_indexes, int sig
   }
 }
 
-void LocalCluster::kill(const std::string& target) {
+void LocalCluster::kill_nodes(const std::string& target) {
   const std::vector<size_t> indexes = get_node_indexes(target);
   const std::scoped_lock lock(mutex_);
   signal_nodes(indexes, SIGKILL);
   for (const size_t index : indexes) processes_[index].reset();
 }
 
-void LocalCluster::terminate(const std::string& target) {
+void LocalCluster::terminate_nodes(const std::string& target) {
   const std::vector<size_t> indexes = get_node_indexes(target);
   const TimePoint deadline = Clock::now() + kTerminateTimeout;
   {
@@ -296,7 +296,7 @@ void LocalCluster::terminate(const std::string& target) {
   }
 }
 
-void LocalCluster::start(const std::string& target) {
+void LocalCluster::start_nodes(const std::string& target) {
   const std::scoped_lock lock(mutex_);
   for (const size_t index : get_node_indexes(target)) {
     if (is_running(index)) continue;
@@ -311,25 +311,25 @@ void LocalCluster::start(const std::string& target) {
   }
 }
 
-void LocalCluster::restart(const std::string& target) {
-  terminate(target);
-  start(target);
+void LocalCluster::restart_nodes(const std::string& target) {
+  terminate_nodes(target);
+  start_nodes(target);
 }
 
-void LocalCluster::wipe(const std::string& target) {
-  kill(target);
+void LocalCluster::wipe_nodes(const std::string& target) {
+  kill_nodes(target);
   for (const std::string& node : get_node_names(target))
     std::filesystem::remove_all(get_data_directory(node));
 }
 
-void LocalCluster::pause(const std::string& target) {
+void LocalCluster::pause_nodes(const std::string& target) {
   const std::scoped_lock lock(mutex_);
   for (const size_t index : get_node_indexes(target)) {
     if (is_running(index)) processes_[index]->pause();
   }
 }
 
-void LocalCluster::resume(const std::string& target) {
+void LocalCluster::resume_nodes(const std::string& target) {
   const std::scoped_lock lock(mutex_);
   signal_nodes(get_node_indexes(target), SIGCONT);
 }
@@ -347,23 +347,23 @@ void LocalCluster::set_cuts(const std::string& source, const std::string& destin
   }
 }
 
-void LocalCluster::isolate(const std::string& target) {
+void LocalCluster::isolate_nodes(const std::string& target) {
   const std::vector<std::string> isolated_nodes = get_node_names(target);
   for (const NodeConfig& node : config_.nodes) {
     if (std::ranges::count(isolated_nodes, node.name) == 0) cut(target, node.name);
   }
 }
 
-void LocalCluster::cut(const std::string& first, const std::string& second) {
+void LocalCluster::cut_links(const std::string& first, const std::string& second) {
   set_cuts(first, second, true);
   set_cuts(second, first, true);
 }
 
-void LocalCluster::cut_one_way(const std::string& source, const std::string& destination) {
+void LocalCluster::cut_links_one_way(const std::string& source, const std::string& destination) {
   set_cuts(source, destination, true);
 }
 
-void LocalCluster::heal(const std::string& first, const std::string& second) {
+void LocalCluster::heal_links(const std::string& first, const std::string& second) {
   set_cuts(first, second, false);
   set_cuts(second, first, false);
 }

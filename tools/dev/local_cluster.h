@@ -85,21 +85,21 @@ class LocalCluster {
   void wait_until_healthy(const std::string& target, std::chrono::milliseconds timeout) const;
 
   // These return once the processes have exited or started, and skip nodes already in that state.
-  void kill(const std::string& target);       // SIGKILL.
-  void terminate(const std::string& target);  // SIGTERM.
-  void start(const std::string& target);
-  void restart(const std::string& target);  // terminate, then start.
-  void wipe(const std::string& target);     // kill, then delete the data directories. Call start next.
-  void pause(const std::string& target);    // SIGSTOP.
-  void resume(const std::string& target);
+  void kill_nodes(const std::string& target);       // SIGKILL.
+  void terminate_nodes(const std::string& target);  // SIGTERM.
+  void start_nodes(const std::string& target);
+  void restart_nodes(const std::string& target);  // With SIGTERM.
+  void wipe_nodes(const std::string& target);     // Kills them, and deletes their data directories.
+  void pause_nodes(const std::string& target);    // SIGSTOP.
+  void resume_nodes(const std::string& target);
 
   // Drops all packets between `target` and the nodes outside it. Clients can still connect.
-  void isolate(const std::string& target);
+  void isolate_nodes(const std::string& target);
   // Drops all packets between two targets, in both directions or only from `source` to `destination`.
-  void cut(const std::string& first, const std::string& second);
-  void cut_one_way(const std::string& source, const std::string& destination);
+  void cut_links(const std::string& first, const std::string& second);
+  void cut_links_one_way(const std::string& source, const std::string& destination);
   // Removes the cuts between two targets, in both directions.
-  void heal(const std::string& first = "all", const std::string& second = "all");
+  void heal_links(const std::string& first = "all", const std::string& second = "all");
 
   // One direction of the link between two sites.
   emulator::LinkConditions get_link_conditions(const std::string& source_site,
