@@ -9,35 +9,37 @@ constexpr uint32_t kProtocolVersion = 1;
 // Leaves room for arithmetic on terms, indexes and incarnations.
 constexpr uint64_t kMaxCounter = uint64_t{1} << 62;
 
-void require(bool condition, const char* violation) {
+void check_message(bool condition, const char* violation) {
   if (!condition) throw DecodeError(fmt::format("invalid consensus message: {}", violation));
 }
 
 void validate_shape(const LogShape& shape, Term message_term) {
   LogPosition previous = shape.start;
   for (const LogPosition& start : shape.term_starts) {
-    require(start.index > previous.index && start.term >= previous.term, "term starts are out of order");
+    check_message(start.index > previous.index && start.term >= previous.term,
+                  "term starts are out of order");
     previous = start;
   }
-  require(shape.end.index >= previous.index && shape.end.term == previous.term,
-          "log end does not follow the last term start");
-  require(shape.end.term <= message_term && shape.end.index.value < kMaxCounter, "log end is out of range");
+  check_message(shape.end.index >= previous.index && shape.end.term == previous.term,
+                "log end does not follow the last term start");
+  check_message(shape.end.term <= message_term && shape.end.index.value < kMaxCounter,
+                "log end is out of range");
 }
 
 void validate_batches(const std::vector<Batch>& batches, Term previous_term, Term message_term) {
   const Batch* previous = nullptr;
   for (const Batch& batch : batches) {
-    require(batch.commit_index < batch.first_index && batch.first_index <= batch.last_index &&
-                batch.last_index.value < kMaxCounter,
-            "batch indexes are out of order");
-    require(previous == nullptr || batch.first_index == previous->last_index + 1, "batches have a gap");
-    require(previous_term <= batch.term && batch.term <= message_term, "batch terms are out of order");
+    check_message(batch.commit_index < batch.first_index && batch.first_index <= batch.last_index &&
+                      batch.last_index.value < kMaxCounter,
+                  "batch indexes are out of order");
+    check_message(previous == nullptr || batch.first_index == previous->last_index + 1, "batches have a gap");
+    check_message(previous_term <= batch.term && batch.term <= message_term, "batch terms are out of order");
     if (batch.kind == BatchKind::kMembership) {
-      require(batch.first_index == batch.last_index, "membership batch has several indexes");
+      check_message(batch.first_index == batch.last_index, "membership batch has several indexes");
       decode_membership_record(*batch.payload);
     } else {
-      require(batch.kind == BatchKind::kCommands, "batch kind is unknown");
-      require(batch.term == previous_term, "term does not start with a membership batch");
+      check_message(batch.kind == BatchKind::kCommands, "batch kind is unknown");
+      check_message(batch.term == previous_term, "term does not start with a membership batch");
     }
     previous_term = batch.term;
     previous = &batch;
@@ -45,22 +47,22 @@ void validate_batches(const std::vector<Batch>& batches, Term previous_term, Ter
 }
 
 void validate_memberships(const std::vector<Membership>& memberships) {
-  require(memberships.size() == 1 || memberships.size() == 2, "membership count is not 1 or 2");
+  check_message(memberships.size() == 1 || memberships.size() == 2, "membership count is not 1 or 2");
   for (const Membership& membership : memberships) {
-    require(!find_membership_error(membership, /*allow_single_site=*/true), "membership is invalid");
+    check_message(!find_membership_error(membership, /*allow_single_site=*/true), "membership is invalid");
   }
 }
 
 void validate_refusal(const std::optional<Refusal>& refusal) {
-  require(!refusal ||
-              (refusal->batch_first_index.value > 0 && refusal->batch_first_index <= refusal->command.index),
-          "refused command is outside its batch");
+  check_message(!refusal || (refusal->batch_first_index.value > 0 &&
+                             refusal->batch_first_index <= refusal->command.index),
+                "refused command is outside its batch");
 }
 
 void validate_message(const Message& message) {
   const Term term = message.term;
-  require(term.value < kMaxCounter && message.incarnation.value < kMaxCounter,
-          "term or incarnation is out of range");
+  check_message(term.value < kMaxCounter && message.incarnation.value < kMaxCounter,
+                "term or incarnation is out of range");
   std::visit(Overloaded{
                  [&](const Append& body) { validate_batches(body.batches, body.previous_term, term); },
                  [&](const FetchReply& body) { validate_batches(body.batches, body.previous_term, term); },
@@ -94,7 +96,7 @@ Message decode_message(std::string_view bytes) {
         fmt::format("consensus message has version {}, expected {}", version, kProtocolVersion));
   }
   auto message = decoder.read<Message>();
-  require(decoder.is_at_end(), "trailing bytes");
+  check_message(decoder.is_at_end(), "trailing bytes");
   validate_message(message);
   return message;
 }

@@ -87,7 +87,7 @@ void Replicator::on_probe_reply(NodeId from, const ProbeReply& reply) {
   if (!common_index) return;
   follower->probe_id.reset();
   follower->received_index = *common_index;
-  rewind(*follower);
+  rewind_follower(*follower);
 }
 
 void Replicator::on_peer_connected(NodeId peer) {
@@ -100,7 +100,7 @@ void Replicator::start_probe(Progress& follower) {
 }
 
 // Sends again all that `follower` has not received.
-void Replicator::rewind(Progress& follower) {
+void Replicator::rewind_follower(Progress& follower) {
   follower.next_index = follower.received_index + 1;
   follower.announced_commit_index = {};
   follower.relayed.reset();
@@ -144,12 +144,12 @@ void Replicator::detect_loss(Progress& follower) {
   } else if (relay->received_index < oldest->last_index) {
     // The batches may be queued behind the relay's own, so the relay's progress counts.
     follower.receipt_time = context_.now;
-    if (!can_relay(*relay)) rewind(follower);
+    if (!can_relay(*relay)) rewind_follower(follower);
   } else if (get_receipt_delay(follower) >= kRelayTimeout) {
     // After a relay that worked, a late report is more likely a lost packet than a broken link.
     if (follower.received_index < relayed->first_index)
       follower.relay_bypass_end = context_.now + kRelayBypassPeriod;
-    rewind(follower);
+    rewind_follower(follower);
   }
 }
 

@@ -32,7 +32,7 @@ class Replicator {
   Progress* find_mutable_follower(NodeId id);
   Progress make_progress(const Member& member);
   void start_probe(Progress& follower);
-  static void rewind(Progress& follower);
+  static void rewind_follower(Progress& follower);
   Duration get_round_trip(const Progress& follower) const;
   Duration get_receipt_delay(const Progress& follower) const;
   void detect_loss(Progress& follower);

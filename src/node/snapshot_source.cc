@@ -29,7 +29,7 @@ std::optional<typename Body::Reply> SnapshotSource::answer_peer(NodeId peer, uin
   const auto found = sessions_.find(peer);
   if (found == sessions_.end() || found->second.pages.get_copy_id() != copy_id) return std::nullopt;
   found->second.last_used_at = Clock::now();
-  std::optional<typename Body::Reply> reply = answer(found->second, request);
+  std::optional<typename Body::Reply> reply = handle_operation(found->second, request);
   if constexpr (std::is_same_v<Body, protocol::Close>) sessions_.erase(found);
   return reply;
 }
@@ -94,12 +94,12 @@ protocol::SourceState SnapshotSource::describe_state() const {
   return state;
 }
 
-std::optional<bool> SnapshotSource::answer(Session&, const protocol::Close&) {
+std::optional<bool> SnapshotSource::handle_operation(Session&, const protocol::Close&) {
   return true;
 }
 
-std::optional<protocol::ReadPages::Reply> SnapshotSource::answer(Session& session,
-                                                                 const protocol::ReadPages& request) {
+std::optional<protocol::ReadPages::Reply> SnapshotSource::handle_operation(
+    Session& session, const protocol::ReadPages& request) {
   if (!session.pages.can_read_chunk(request.sequence_number)) return {{.is_in_window = false}};
   std::optional<storage::DatabaseChunk> chunk = session.pages.read_chunk(request.sequence_number);
   if (chunk && chunk->manifest && chunk->manifest->metadata.position.index < request.min_index) {
@@ -109,8 +109,8 @@ std::optional<protocol::ReadPages::Reply> SnapshotSource::answer(Session& sessio
   return {{.chunk = std::move(chunk)}};
 }
 
-std::optional<std::vector<protocol::RecordFile>> SnapshotSource::answer(Session& session,
-                                                                        const protocol::ExportRecords&) {
+std::optional<std::vector<protocol::RecordFile>> SnapshotSource::handle_operation(
+    Session& session, const protocol::ExportRecords&) {
   fs::remove_all(session.export_path);
   fs::create_directories(directory_.get_outgoing_path());
   replica_.get_record_store().export_to(session.export_path);
@@ -121,7 +121,8 @@ std::optional<std::vector<protocol::RecordFile>> SnapshotSource::answer(Session&
   return files;
 }
 
-std::optional<std::string> SnapshotSource::answer(Session& session, const protocol::ReadRecordFile& request) {
+std::optional<std::string> SnapshotSource::handle_operation(Session& session,
+                                                            const protocol::ReadRecordFile& request) {
   FileSystem& file_system = directory_.get_file_system();
   const fs::path path = session.export_path / request.name;
   if (!protocol::is_plain_file_name(request.name) || !file_system.has_file(path)) return std::nullopt;

@@ -48,12 +48,13 @@ class SnapshotSource {
   std::optional<uint64_t> answer_peer(NodeId, uint64_t, const snapshot_protocol::MeasureState&);
   snapshot_protocol::SourceState describe_state() const;
 
-  std::optional<snapshot_protocol::ReadPages::Reply> answer(Session& session,
-                                                            const snapshot_protocol::ReadPages& request);
-  std::optional<std::vector<snapshot_protocol::RecordFile>> answer(Session& session,
-                                                                   const snapshot_protocol::ExportRecords&);
-  std::optional<std::string> answer(Session& session, const snapshot_protocol::ReadRecordFile& request);
-  static std::optional<bool> answer(Session& session, const snapshot_protocol::Close&);
+  std::optional<snapshot_protocol::ReadPages::Reply> handle_operation(
+      Session& session, const snapshot_protocol::ReadPages& request);
+  std::optional<std::vector<snapshot_protocol::RecordFile>> handle_operation(
+      Session& session, const snapshot_protocol::ExportRecords&);
+  std::optional<std::string> handle_operation(Session& session,
+                                              const snapshot_protocol::ReadRecordFile& request);
+  static std::optional<bool> handle_operation(Session& session, const snapshot_protocol::Close&);
 
   execution::Replica& replica_;
   const storage::Log& log_;

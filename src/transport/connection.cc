@@ -124,7 +124,7 @@ void Connection::deliver_bytes(std::string_view bytes) {
       observer_->handle_message(*this, *message);
     }
   } catch (const DecodeError& error) {
-    fail(error.what(), true);
+    report_failure(error.what(), true);
   }
 }
 
@@ -152,16 +152,17 @@ void Connection::write_next_chunk() {
 bool Connection::check_result(const error_code& error) {
   if (!error) return observer_ != nullptr;
   if (!is_authenticated_ && error.category() == asio::error::get_ssl_category()) {
-    fail(fmt::format("TLS handshake failed; check that the cluster name and secret are the same: {}",
-                     error.message()),
-         true);
+    report_failure(
+        fmt::format("TLS handshake failed; check that the cluster name and secret are the same: {}",
+                    error.message()),
+        true);
   } else {
-    fail(error.message(), false);
+    report_failure(error.message(), false);
   }
   return false;
 }
 
-void Connection::fail(const std::string& reason, bool is_misconfigured) {
+void Connection::report_failure(const std::string& reason, bool is_misconfigured) {
   ConnectionObserver* const observer = observer_;
   if (observer == nullptr) return;
   close();

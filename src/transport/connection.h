@@ -75,7 +75,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void write_next_chunk();
   // Returns whether the connection is still open after an operation that ended with `error`.
   bool check_result(const boost::system::error_code& error);
-  void fail(const std::string& reason, bool is_misconfigured);
+  void report_failure(const std::string& reason, bool is_misconfigured);
 
   boost::asio::ssl::stream<Socket> stream_;
   const Endpoint remote_endpoint_;
