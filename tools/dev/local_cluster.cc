@@ -350,7 +350,7 @@ void LocalCluster::set_cuts(const std::string& source, const std::string& destin
 void LocalCluster::isolate_nodes(const std::string& target) {
   const std::vector<std::string> isolated_nodes = get_node_names(target);
   for (const NodeConfig& node : config_.nodes) {
-    if (std::ranges::count(isolated_nodes, node.name) == 0) cut(target, node.name);
+    if (std::ranges::count(isolated_nodes, node.name) == 0) cut_links(target, node.name);
   }
 }
 
