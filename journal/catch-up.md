@@ -42,6 +42,15 @@ pages a second, so that checkpoints of about 450 MiB follow each other without a
 The first pass was never the limit: it is sequential. Afterwards, not measured separately: a copy holds a checkpoint despite a shortage of memory after two lost rounds instead of four, and an
 optional snapshot copies the records before the pages too, so that only new tables remain for the end.
 
+## Resuming after a restart
+
+Found by reading: only the same source can resume a transfer, but a restarted node took the first peer that answered a ping. It also stayed with a source that was reachable but had diverged or been wiped.
+The source is now stored with the partial snapshot, preferred while its state is intact, and awaited for 10 s.
+
+## The simulator
+
+Its executor is so fast that 10,000 seeds had about as many snapshots as before this change. Half of the seeds now replay committed batches 15 ms slower, which gives about 300 optional snapshots in 1,000 seeds.
+
 ## What remains
 
 A restarted node replays its own log from its checkpoint before it contacts its peers, even if it then takes a snapshot. The same replay delays writes after a total power loss, and there it cannot be skipped,

@@ -73,11 +73,12 @@ bool CatchUp::has_quorum_of_current_peers() const {
   });
 }
 
-std::optional<NodeId> CatchUp::find_snapshot_source(Index min_index) const {
+std::optional<NodeId> CatchUp::find_snapshot_source(Index min_index, NodeId preferred) const {
   std::optional<std::pair<Duration, NodeId>> best;
   for (const NodeId id : peers_.get_peers_by_distance()) {
     const PeerStatus& status = *peers_.find_status(id);
     if (!status.is_state_intact || get_applied_index(status) < min_index) continue;
+    if (id == preferred) return id;
     const std::pair key(*peers_.get_round_trip(id) + (id == context_.master ? kMasterSourcePenalty : 0ms),
                         id);
     if (!best || key < *best) best = key;

@@ -21,7 +21,7 @@ class CatchUp {
   void run_timers();
 
   // See the methods of Core with the same names.
-  std::optional<NodeId> find_snapshot_source(Index min_index) const;
+  std::optional<NodeId> find_snapshot_source(Index min_index, NodeId preferred = {}) const;
   std::optional<SnapshotProposal> propose_snapshot() const;
   bool is_far_behind() const;
   bool accept_snapshot(Index index);

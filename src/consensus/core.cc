@@ -217,10 +217,9 @@ void Core::Components::request_snapshot() {
     context.missing_index.reset();
   if (!has_diverged && !context.missing_index) return;
   const Index min_index = has_diverged ? context.log.get_refusal()->command.index : *context.missing_index;
-  const auto source = catch_up.find_snapshot_source(min_index);
-  if (!source) return;
+  if (!catch_up.find_snapshot_source(min_index)) return;
   has_requested_snapshot = true;
-  context.output.actions.emplace_back(FetchSnapshot{*source, min_index, has_diverged});
+  context.output.actions.emplace_back(FetchSnapshot{min_index, has_diverged});
 }
 
 std::string_view get_role_name(Role role) {
@@ -386,8 +385,8 @@ std::optional<Index> Core::get_voted_index(NodeId member) const {
   return status == nullptr ? std::nullopt : std::optional(status->voted_index);
 }
 
-std::optional<NodeId> Core::get_snapshot_source(Index min_index) const {
-  return components_->catch_up.find_snapshot_source(min_index);
+std::optional<NodeId> Core::get_snapshot_source(Index min_index, NodeId preferred) const {
+  return components_->catch_up.find_snapshot_source(min_index, preferred);
 }
 
 std::optional<SnapshotProposal> Core::propose_snapshot() const {

@@ -85,7 +85,8 @@ class Core {
   Duration get_vote_slack() const;  // How much later this node could vote without delaying a commit.
   std::optional<Index> get_voted_index(NodeId member) const;  // As last heard.
   // The nearest reachable node with intact state that has applied `min_index`. A near tie spares the master.
-  std::optional<NodeId> get_snapshot_source(Index min_index) const;
+  // Returns `preferred` instead if it is such a node.
+  std::optional<NodeId> get_snapshot_source(Index min_index, NodeId preferred = {}) const;
 
   // Optional snapshots, which the driver may fetch while the replay goes on. There is no proposal unless the
   // other voters commit without this node, nor between one snapshot and the end of the catch-up.

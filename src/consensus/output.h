@@ -67,10 +67,9 @@ struct SetPeers {
   std::vector<NodeConfig> peers;
 };
 
-// Fetch a snapshot at or above `min_index` from `source`, or on failure from get_snapshot_source(), then
+// Fetch a snapshot at or above `min_index` from get_snapshot_source(), then
 // restart on it. Keep the DurableState, and the log if it holds the snapshot's position. Occurs once.
 struct FetchSnapshot {
-  NodeId source;
   Index min_index;
   bool has_diverged = false;  // A command that this node refused has committed.
 };

@@ -147,6 +147,7 @@ void DataDirectory::set_damaged_files_aside() const {
     fs::remove_all(directory);
   }
   file_system_.flush_directory(path_ / "damaged");
+  fs::remove_all(get_incoming_path());  // The damage may be there.
   remove_marker(kDamageMarker);
 }
 

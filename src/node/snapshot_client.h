@@ -26,6 +26,9 @@ class SnapshotClient {
   SnapshotClient(RpcEndpoint& rpc, NodeId source, Options options)
       : rpc_(rpc), source_(source), options_(std::move(options)) {}
 
+  NodeId get_source() const { return source_; }
+  uint64_t get_received_bytes() const { return received_bytes_; }  // After decompression.
+
   // Returns the copy ID. Abandons the calls of any earlier attempt.
   uint64_t open_session(bool discards_session);
   // Never throws: the source also closes a session that stays idle.

@@ -11,7 +11,10 @@ namespace fs = std::filesystem;
 using consensus::Core;
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(250);
-constexpr Duration kRetryDelay = std::chrono::milliseconds(500);
+// Also precedes the first attempt, so that a node that has just started knows all sources.
+constexpr Duration kRetryDelay = std::chrono::seconds(1);
+constexpr Duration kPreviousSourceTimeout = std::chrono::seconds(10);
+constexpr uint32_t kSourceFileVersion = 1;
 // The replay that goes on during an optional transfer grows the node's own files by up to the same size.
 constexpr uint64_t kMinFreeBytesPerSnapshotByte = 3;
 
@@ -55,21 +58,28 @@ std::optional<consensus::FetchSnapshot> SnapshotFetcher::get_requirement() {
 void SnapshotFetcher::fetch_required_snapshot(const consensus::FetchSnapshot& request) {
   spdlog::warn("fetching a snapshot at or above index {}, because {}", request.min_index,
                request.has_diverged ? "this node's data has diverged" : "no log reaches back to this node's");
-  for (NodeId source = request.source;;) {
+  const TimePoint switch_time = Clock::now() + kPreviousSourceTimeout;
+  while (true) {
+    std::this_thread::sleep_for(kRetryDelay);
+    const std::optional<NodeId> source = choose_source(request.min_index, Clock::now() >= switch_time);
+    if (!source) continue;
     try {
-      SnapshotClient client(rpc_, source, {});
-      make_receiver(client, request.min_index).receive_snapshot();
+      SnapshotClient client(rpc_, *source, {});
+      prepare_receiver(client, request.min_index).receive_snapshot();
       return install_snapshot(client);
     } catch (const TransferError& error) {
       spdlog::warn("snapshot transfer broke off: {}", error.what());
     }
-    std::this_thread::sleep_for(kRetryDelay);
-    // Only the same source can resume the transfer.
-    source = query_core([&](const Core& core) {
-      return core.get_round_trip(source) ? source
-                                         : core.get_snapshot_source(request.min_index).value_or(source);
-    });
   }
+}
+
+// Only the same source can resume a transfer, also one of an earlier run.
+std::optional<NodeId> SnapshotFetcher::choose_source(Index min_index, bool can_switch) {
+  const auto stored = read_checked_file(directory_.get_file_system(), get_source_path(), kSourceFileVersion);
+  const NodeId previous = stored ? decode<NodeId>(*stored) : NodeId();
+  const auto source =
+      query_core([&](const Core& core) { return core.get_snapshot_source(min_index, previous); });
+  return !stored || can_switch || source == previous ? source : std::nullopt;
 }
 
 void SnapshotFetcher::consider_optional_snapshot() {
@@ -108,7 +118,8 @@ bool SnapshotFetcher::fetch_optional_snapshot(const consensus::SnapshotProposal&
   };
   SnapshotClient& client =
       optional_client_.emplace(rpc_, proposal.source, SnapshotClient::Options{.on_progress = check_need});
-  const Index index = make_receiver(client, proposal.min_index).receive_snapshot(/*prefetches_records=*/true);
+  const Index index =
+      prepare_receiver(client, proposal.min_index).receive_snapshot(/*prefetches_records=*/true);
   bool is_accepted = false;
   visit_driver_([&](ConsensusDriver& driver) { is_accepted = driver.accept_snapshot(index); });
   if (is_accepted) return true;
@@ -117,14 +128,22 @@ bool SnapshotFetcher::fetch_optional_snapshot(const consensus::SnapshotProposal&
   return false;
 }
 
-SnapshotReceiver SnapshotFetcher::make_receiver(SnapshotClient& client, Index min_index) const {
-  return {client, directory_.get_file_system(), directory_.get_incoming_path(), min_index};
+SnapshotReceiver SnapshotFetcher::prepare_receiver(SnapshotClient& client, Index min_index) const {
+  FileSystem& file_system = directory_.get_file_system();
+  file_system.create_directory(directory_.get_incoming_path());
+  write_checked_file(file_system, get_source_path(), kSourceFileVersion, encode(client.get_source()));
+  return {client, file_system, directory_.get_incoming_path(), min_index};
+}
+
+fs::path SnapshotFetcher::get_source_path() const {
+  return directory_.get_incoming_path() / "source";
 }
 
 void SnapshotFetcher::install_snapshot(SnapshotClient& client) {
+  directory_.get_file_system().remove_file(get_source_path());
   directory_.complete_incoming_snapshot();
   client.close_session();
-  spdlog::info("received a snapshot");
+  spdlog::info("received a snapshot; the last attempt copied {} MiB", client.get_received_bytes() / kMiB);
   restart_process_();
 }
 

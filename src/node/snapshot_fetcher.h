@@ -27,9 +27,11 @@ class SnapshotFetcher {
   auto query_core(Function function);
   std::optional<consensus::FetchSnapshot> get_requirement();
   void fetch_required_snapshot(const consensus::FetchSnapshot& request);
+  std::optional<NodeId> choose_source(Index min_index, bool can_switch);
   void consider_optional_snapshot();
   bool fetch_optional_snapshot(const consensus::SnapshotProposal& proposal);
-  SnapshotReceiver make_receiver(SnapshotClient& client, Index min_index) const;
+  SnapshotReceiver prepare_receiver(SnapshotClient& client, Index min_index) const;
+  std::filesystem::path get_source_path() const;
   void install_snapshot(SnapshotClient& client);
   void discard_transfer();
 

@@ -35,7 +35,9 @@ struct Gauges {
 }  // namespace
 
 StatusMonitor::StatusMonitor(const NodeConfig& self, execution::Replica& replica)
-    : replica_(replica), sample_{.name = self.name, .site = self.site}, status_(sample_) {}
+    : replica_(replica), sample_{.name = self.name, .site = self.site}, status_(sample_) {
+  sample(nullptr, /*has_master=*/false, Clock::now());  // /status can be read before the first poll.
+}
 
 void StatusMonitor::sample(const consensus::Core* core, bool has_master, TimePoint now) {
   sample_.commit_index = sample_.applied_index = replica_.get_applied_index();

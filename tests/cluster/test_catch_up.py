@@ -1,6 +1,7 @@
 """Nodes that fall behind under load. Load checks every answer when its block ends."""
 
 import os
+import re
 
 import pytest
 
@@ -92,12 +93,16 @@ def test_transfer_that_fails_halfway_is_completed_unaided(start_cluster, fault):
         cluster.control("start c1")
         wait_for_transfer(node)
         if fault == "crash":
+            wait_until(lambda: node.get_metric("quorate_snapshot_received_bytes_total") > 64 * 2**20,
+                       "c1 has received 64 MiB")
             cluster.control("kill c1")
             cluster.control("start c1")
         else:
             with limit_file_size(cluster.get_process_id(node), 2**20):
                 wait_until(lambda: "File too large" in node.read_log(), "a write fails")
         limit_bandwidth(cluster, 0)
+    if fault == "crash":
+        assert int(re.search(r"last attempt copied (\d+) MiB", node.read_log())[1]) < 190, "it must resume"
 
 
 def test_slow_follower_keeps_every_node_within_its_memory_limit(start_cluster):

@@ -30,6 +30,7 @@ struct Totals {
     sum.commit_count += result.commit_count;
     sum.mastership_count += result.mastership_count;
     sum.snapshot_count += result.snapshot_count;
+    sum.optional_snapshot_count += result.optional_snapshot_count;
     sum.dropped_command_count += result.dropped_command_count;
   }
 
@@ -70,8 +71,8 @@ int main(int argc, char** argv) {
   }
   fmt::print("{} seeds: {} failed, {} left the fault model, {} forced votes\n", seed_count,
              totals.failure_count, totals.exceeded_count, totals.forced_count);
-  fmt::print("{} events, {} commits, {} masterships, {} snapshots, {} dropped commands\n",
+  fmt::print("{} events, {} commits, {} masterships, {} snapshots ({} optional), {} dropped commands\n",
              totals.sum.event_count, totals.sum.commit_count, totals.sum.mastership_count,
-             totals.sum.snapshot_count, totals.sum.dropped_command_count);
+             totals.sum.snapshot_count, totals.sum.optional_snapshot_count, totals.sum.dropped_command_count);
   return totals.failure_count == 0 ? 0 : 1;
 }

@@ -210,13 +210,17 @@ void Node::schedule_flush() {
 
 void Node::schedule_execution() {
   if (process_->refusal || conditions.is_executor_stopped || process_->is_execution_scheduled) return;
-  if (process_->find_batch_after(process_->executed_index) == process_->batches.end()) return;
+  const auto next = process_->find_batch_after(process_->executed_index);
+  if (next == process_->batches.end()) return;
   process_->is_execution_scheduled = true;
-  schedule_input(scheduler_.draw_duration(0us, conditions.max_execution_time), [this](Core&) {
-    process_->is_execution_scheduled = false;
-    const auto batch = process_->find_batch_after(process_->executed_index);
-    if (batch != process_->batches.end()) execute_batch(*batch);
-  });
+  const bool is_replay = next->last_index < process_->commit_index;
+  schedule_input((is_replay ? environment_.replay_delay : 0ms) +
+                     scheduler_.draw_duration(0us, conditions.max_execution_time),
+                 [this](Core&) {
+                   process_->is_execution_scheduled = false;
+                   const auto batch = process_->find_batch_after(process_->executed_index);
+                   if (batch != process_->batches.end()) execute_batch(*batch);
+                 });
 }
 
 void Node::execute_batch(const Batch& batch) {
@@ -336,10 +340,9 @@ void Node::run_action(const consensus::SetPeers& /*action*/) {}
 
 void Node::run_action(const consensus::FetchSnapshot& action) {
   schedule_input(scheduler_.draw_duration(20ms, 300ms), [this, action](Core& core) {
-    if (auto checkpoint = copy_checkpoint(action.source, action.min_index))
-      return install_snapshot(std::move(*checkpoint));
-    const NodeId next_source = core.get_snapshot_source(action.min_index).value_or(action.source);
-    run_action(consensus::FetchSnapshot{next_source, action.min_index});
+    const std::optional<NodeId> source = core.get_snapshot_source(action.min_index);
+    auto checkpoint = source ? copy_checkpoint(*source, action.min_index) : std::nullopt;
+    checkpoint ? install_snapshot(std::move(*checkpoint)) : run_action(action);
   });
 }
 
@@ -355,6 +358,7 @@ void Node::consider_optional_snapshot() {
     process_->has_optional_transfer = core.accept_snapshot(checkpoint->position.index);
     if (!process_->has_optional_transfer) return;
     process_->has_accepted_snapshot = true;
+    ++environment_.optional_snapshot_count;
     schedule_input(scheduler_.draw_duration(0ms, 50ms),
                    [this, checkpoint](Core&) { install_snapshot(*checkpoint); });
   });

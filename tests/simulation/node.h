@@ -25,8 +25,10 @@ struct Environment {
   consensus::Options options;  // Without the name and the seed.
   // Whether a node fails to reproduce a batch. Optional.
   std::function<bool(const Node&, const Batch&)> should_refuse;
+  Duration replay_delay{};  // Added to the execution of a batch once a later one has committed.
   uint64_t snapshot_bytes = 0;
-  Duration min_tick_interval = 0ms;  // A longer one makes runs cheaper.
+  uint64_t optional_snapshot_count = 0;  // That nodes have accepted.
+  Duration min_tick_interval = 0ms;      // A longer one makes runs cheaper.
 };
 
 struct NodeConditions {

@@ -33,6 +33,7 @@ void draw_options(Cluster& cluster) {
   options.log_tail_bytes = draw_one<size_t>(scheduler, {0, kKiB, kMiB});
   options.snapshot_overhead = draw_one<Duration>(scheduler, {0ms, 100ms, 5s});
   options.min_replay_sample_count = 1;
+  environment.replay_delay = draw_one<Duration>(scheduler, {0ms, 15ms});
   if (scheduler.draw_chance(0.2)) options.preferred_master_site = options.nodes.back().site;
 }
 
@@ -106,6 +107,7 @@ RunResult run_random_simulation(uint64_t seed, bool is_tracing) {
   result.dropped_command_count = checker.get_dropped_commands().size();
   result.has_forced_votes = checker.has_forced_votes();
   for (const Node* node : cluster.get_all_nodes()) result.snapshot_count += node->get_snapshot_count();
+  result.optional_snapshot_count = cluster.environment.optional_snapshot_count;
   return result;
 }
 

@@ -13,6 +13,7 @@ struct RunResult {
   uint64_t commit_count = 0;
   uint64_t mastership_count = 0;
   uint64_t snapshot_count = 0;
+  uint64_t optional_snapshot_count = 0;
   uint64_t dropped_command_count = 0;
   bool has_forced_votes = false;
 
