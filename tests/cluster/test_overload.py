@@ -10,10 +10,13 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
 import psycopg
+import pytest
 
 from support.cluster import BINARY
 from support.sql import ENDLESS_QUERY, make_series, receive_outcomes, send_commands
 from support.waiting import wait_until
+
+LINK_COMMANDS_PER_S = 450  # About what a link of 3 Mbit/s carries.
 
 
 def test_overload_gives_busy_errors_that_have_no_effect(start_cluster):
@@ -46,15 +49,18 @@ def test_overload_gives_busy_errors_that_have_no_effect(start_cluster):
     assert cluster.wait_for_master().get_status()["term"] == term
 
 
-def test_goodput_returns_unaided_after_a_retry_storm(start_cluster, tmp_path):
-    """The link is the bottleneck, so the storm is an overload on any machine."""
+@pytest.mark.parametrize("rate", [LINK_COMMANDS_PER_S, 1200])
+def test_goodput_returns_unaided_after_a_retry_storm(start_cluster, tmp_path, rate):
+    """The link is the bottleneck, so the storm of 3 * rate is an overload on any machine."""
     cluster = start_cluster("--layout", "1,1,1", "--bandwidth-mbit", "3", needs_emulation=True)
     report_file = tmp_path / "report.json"
-    subprocess.run([BINARY, "bench", "retry-storm", "--config", cluster.config_file, "--rate", "1200",
+    subprocess.run([BINARY, "bench", "retry-storm", "--config", cluster.config_file, "--rate", str(rate),
                     "--connections", "60", "--seconds", "4", "--json", report_file], check=True, timeout=180)
     phases = {phase["name"]: phase for phase in json.loads(report_file.read_text())["phases"]}
     assert phases["late storm"]["busy_count"] > 0 and phases["late storm"]["acknowledged_count"] > 0
-    assert phases["after"]["acknowledged_count"] > 0 and phases["after"]["abandoned_count"] == 0
+    assert phases["after"]["acknowledged_count"] > 0
+    if rate == LINK_COMMANDS_PER_S:  # Above it, the later load of rate / 3 and its resends can fill the link.
+        assert phases["after"]["abandoned_count"] == 0
     assert sum(phase["election_count"] for phase in phases.values()) == 0
 
 
