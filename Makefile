@@ -42,19 +42,22 @@ demo: all
 test: configure
 	@scripts/install_packages.sh Lint
 	ninja -C $(BUILD_DIRECTORY) -j $(JOB_COUNT)
-	ctest --test-dir $(BUILD_DIRECTORY) -j $(CORE_COUNT) --output-on-failure
+	ctest --test-dir $(BUILD_DIRECTORY) -j $(CORE_COUNT) --output-on-failure $(CTEST_FLAGS)
 	QUORATE_BINARY=$(abspath $(BUILD_DIRECTORY))/quorate $(PYTHON) -m pytest -n $(TEST_JOB_COUNT)
 
 sanitize: sanitize-address sanitize-thread
 
 sanitize-address: SANITIZERS := address,undefined
 sanitize-thread: SANITIZERS := thread
+# These have one thread each, and would take most of the time.
+sanitize-thread: export CTEST_FLAGS := --exclude-regex '^(simulation|model_)'
 # The reports go to files, because a cluster test may pass although one of its nodes has crashed.
+# Of undefined behavior only the summary does; its stack is in the node's log.
 sanitize-address sanitize-thread: REPORT_DIRECTORY = $(abspath build/$@/reports)
 sanitize-address sanitize-thread:
 	rm -rf $(REPORT_DIRECTORY) && mkdir -p $(REPORT_DIRECTORY)
 	export ASAN_OPTIONS=log_path=$(REPORT_DIRECTORY)/address \
-	  UBSAN_OPTIONS=log_path=$(REPORT_DIRECTORY)/undefined:print_stacktrace=1 \
+	  UBSAN_OPTIONS=log_path=$(REPORT_DIRECTORY)/undefined:print_stacktrace=1:print_summary=1 \
 	  TSAN_OPTIONS=log_path=$(REPORT_DIRECTORY)/thread:suppressions=$(abspath tests/thread_sanitizer.supp); \
 	$(MAKE) test BUILD_DIRECTORY=build/$@ SANITIZERS=$(SANITIZERS); status=$$?; \
 	! grep -r SUMMARY $(REPORT_DIRECTORY) && exit $$status
