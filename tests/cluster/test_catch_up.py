@@ -6,7 +6,7 @@ import re
 import pytest
 
 from support.load import Load
-from support.processes import get_peak_memory_bytes, limit_file_size, suspend_thread
+from support.processes import get_peak_memory_bytes, has_sanitizer, limit_file_size, suspend_thread
 from support.sql import ENDLESS_QUERY, expect_sqlstate, make_series, receive_outcomes, send_commands
 from support.waiting import wait_until
 
@@ -28,6 +28,8 @@ def wait_for_transfer(node):
 
 
 def check_peak_memory(cluster):
+    if has_sanitizer(cluster.get_process_id(cluster.nodes[0])):
+        pytest.skip("the resident memory includes the sanitizer's")
     peaks_mib = {node.name: get_peak_memory_bytes(cluster.get_process_id(node)) // 2**20
                  for node in cluster.nodes}
     assert max(peaks_mib.values()) <= MEMORY_LIMIT_MIB, peaks_mib

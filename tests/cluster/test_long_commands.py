@@ -74,6 +74,10 @@ def test_master_fails_between_announcement_and_entry(cluster):
         cluster.control("kill a1")
         assert report.result() == 0
         cluster.control("start a1")
+        # a1 refuses clients if executing the two reports puts it 2 s behind, even after it has served.
+        wait_until(lambda: client.fetch_value("SELECT count(*) FROM reports") == 2, "the job commits")
+        commit_index = max(node.get_status()["commit_index"] for node in cluster.nodes[1:])
+        wait_until(lambda: master.get_status().get("applied_index", 0) >= commit_index, "a1 applies both")
         cluster.wait_for_master()
         wait_for_jobs(master)
     assert len(cluster.query_replicas("SELECT * FROM reports")) == 2

@@ -20,6 +20,11 @@ def get_peak_memory_bytes(process_id: int) -> int:
     return int(match[1]) * 1024
 
 
+def has_sanitizer(process_id: int) -> bool:
+    """Whether a sanitizer's shadow memory and allocator add to the process's resident memory."""
+    return re.search(r"/lib[at]san\.so", Path(f"/proc/{process_id}/maps").read_text()) is not None
+
+
 @contextlib.contextmanager
 def limit_file_size(process_id: int, size_bytes: int) -> Iterator[None]:
     """Fails every write past size_bytes of a file, as a full disk would."""
