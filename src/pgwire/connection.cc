@@ -38,10 +38,10 @@ void Connection::handle_events(uint32_t events) {
 
 void Connection::update() {
   // Sending makes room for more replies, which may let the session read more messages.
-  session_.advance();
+  session_.make_progress();
   while (!is_waiting_for_writability_ && !session_.get_output().empty()) {
     if (!send_output()) return close();
-    session_.advance();
+    session_.make_progress();
   }
   if (session_.is_finished() && session_.get_output().empty() && !close_deadline_) start_closing();
   if (socket_.has_buffered_input() && needs_input()) schedule_update();
@@ -69,7 +69,7 @@ void Connection::read_input() {
   const std::span<char> buffer = thread_.get_read_buffer();
   const std::optional<size_t> byte_count = socket_.read_some(buffer);
   if (!byte_count) return close();
-  if (*byte_count != 0 && !close_deadline_) session_.receive({buffer.data(), *byte_count});
+  if (*byte_count != 0 && !close_deadline_) session_.receive_input({buffer.data(), *byte_count});
   update();
 }
 
@@ -100,8 +100,8 @@ void Connection::handle_timer() {
   const TimePoint now = Clock::now();
   if (now >= close_deadline_.value_or(write_deadline_)) return close();
   if (now >= session_.get_idle_deadline()) {
-    session_.terminate({sqlstate::kIdleInTransactionSessionTimeout,
-                        "terminating connection due to idle-in-transaction timeout"});
+    session_.end_with_error({sqlstate::kIdleInTransactionSessionTimeout,
+                             "terminating connection due to idle-in-transaction timeout"});
   }
   update();
 }

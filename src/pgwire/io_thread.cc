@@ -24,7 +24,7 @@ void IoThread::add_client(AdmittedClient client) {
       return;
     Connection& connection =
         *(connections_[process_id] = std::make_unique<Connection>(*this, std::move(client)));
-    if (is_stopping_) connection.get_session().terminate(make_shutdown_error());
+    if (is_stopping_) connection.get_session().end_with_error(make_shutdown_error());
     connection.schedule_update();
   });
 }
@@ -42,7 +42,7 @@ void IoThread::stop() {
   resources_.mailbox->post([this] {
     is_stopping_ = true;
     for (const auto& [process_id, connection] : connections_) {
-      connection->get_session().terminate(make_shutdown_error());
+      connection->get_session().end_with_error(make_shutdown_error());
       connection->schedule_update();
     }
   });

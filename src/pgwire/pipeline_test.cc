@@ -77,7 +77,7 @@ TEST_F(PipelineTest, StopsReadingAtTheDepthLimit) {
 TEST_F(PipelineTest, PostponesLargeReadsUntilTheClientReads) {
   constexpr size_t kReadCount = 10;
   database.row_count = limits::kMaxUnsentReplyBytes / 6;
-  session->receive(repeat_text(make_query("SELECT 1"), kReadCount));
+  session->receive_input(repeat_text(make_query("SELECT 1"), kReadCount));
   advance();
   EXPECT_LE(database.local_statements.size(), 2);
   while (!session->get_output().empty()) {
@@ -106,7 +106,7 @@ TEST_F(PipelineTest, CancelAffectsOnlyStartedReads) {
 
 TEST_F(PipelineTest, ShutdownFollowsTheRepliesToSubmittedCommands) {
   send(make_query("DELETE FROM t") + make_statement("DELETE FROM t"));
-  session->terminate(make_shutdown_error());
+  session->end_with_error(make_shutdown_error());
   EXPECT_EQ(send(kSync), "");
   EXPECT_FALSE(session->is_finished());
   database.finish_write(0);

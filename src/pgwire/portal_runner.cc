@@ -50,7 +50,8 @@ Task<> PortalRunner::execute(std::shared_ptr<Portal> portal, size_t max_row_coun
     if (must_confirm_login(kind)) co_await confirm_login();
     co_await run_cluster_function(context_, *portal);
   } else {
-    if (kind == StatementKind::kRollback && transaction_.has_deferred_work()) co_await transaction_.resolve();
+    if (kind == StatementKind::kRollback && transaction_.has_deferred_work())
+      co_await transaction_.finish_deferred_work();
     statement_index = run_session_statement(*portal);
   }
   context_.pipeline.get_open_reply().add_execution(std::move(portal), max_row_count, statement_index);
@@ -99,7 +100,7 @@ Task<std::string> PortalRunner::hash_password(const PreparedStatement& statement
 }
 
 Task<std::string> PortalRunner::receive_copy_data(const PreparedStatement& statement) {
-  if (transaction_.has_deferred_work()) co_await transaction_.resolve();
+  if (transaction_.has_deferred_work()) co_await transaction_.finish_deferred_work();
   const size_t column_count = co_await statements_.count_copy_columns(statement);
   append_copy_in_response(context_.get_output(), column_count);
   std::string data;

@@ -47,7 +47,7 @@ std::shared_ptr<Portal> make_query_portal(std::string_view text, uint32_t query_
 Session::Session(SessionResources& resources, ClientIdentity identity, Callback<> on_result)
     : context_(resources, std::move(identity), std::move(on_result)), task_(process_messages()) {}
 
-void Session::advance() {
+void Session::make_progress() {
   context_.pipeline.render_finished_replies();
   do {
     context_.event.notify();
@@ -114,7 +114,7 @@ Task<> Session::process_next_message() {
     }
     if (type != MessageType::kSync) co_await handle_message(message);
     if (needs_ready_for_query && must_await_block()) co_await commit_block(/*ends_command=*/true);
-    if (needs_ready_for_query) co_await transaction_.synchronize();
+    if (needs_ready_for_query) co_await transaction_.handle_sync();
   } catch (const SqlException& exception) {
     error = exception.get_error();
   }
@@ -133,13 +133,13 @@ Task<> Session::report_error(Error error) {
     if (transaction_.has_deferred_work() && error.sqlstate == sqlstate::kProgramLimitExceeded) {
       co_await transaction_.reject_deferred_statements(error);
     } else if (transaction_.has_deferred_work()) {
-      co_await transaction_.resolve();
+      co_await transaction_.finish_deferred_work();
     }
   } catch (const SqlException& exception) {
     error = exception.get_error();
   }
   append_error(context_.get_output(), error, Severity::kError);
-  transaction_.fail();
+  transaction_.record_error();
   is_skipping_to_sync_ = true;
 }
 
@@ -206,7 +206,7 @@ bool Session::has_overlapping_command() const {
 Task<> Session::commit_block(bool ends_command) {
   const bool is_block = transaction_.get_status() == TransactionStatus::kInBlock;
   try {
-    co_await transaction_.resolve();
+    co_await transaction_.finish_deferred_work();
   } catch (const SqlException&) {
     if (ends_command) is_pipelining_ |= messages_.has_unread_input();
     // report_error then marks the block as aborted.

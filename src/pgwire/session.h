@@ -6,18 +6,18 @@ namespace quorate::pgwire {
 
 // The protocol of one logged-in client: bytes in, bytes out, and no socket. Not thread-safe.
 //
-// After any other call, and after `on_result`, the owner calls advance and sends the output.
+// After any other call, and after `on_result`, the owner calls make_progress and sends the output.
 class Session {
  public:
   // `on_result` is called from a task of resources.mailbox when the database has answered.
   Session(SessionResources& resources, ClientIdentity identity, Callback<> on_result);
 
-  void receive(std::string_view bytes) { messages_.append(bytes); }
+  void receive_input(std::string_view bytes) { messages_.append(bytes); }
   // False while the session has as much input as it may buffer.
   bool can_accept_input() const { return !task_.is_done() && messages_.can_accept_input(); }
 
   // Processes messages and renders replies as far as possible without waiting.
-  void advance();
+  void make_progress();
 
   std::string_view get_output() const { return context_.pipeline.get_output(); }
   void consume_output(size_t byte_count) { context_.pipeline.consume_output(byte_count); }
@@ -30,7 +30,7 @@ class Session {
   // Cancels the unfinished commands, unless the client has said Terminate after them.
   void handle_disconnection();
   // Reads no more messages, and sends `error` after the replies to the submitted commands.
-  void terminate(FatalError error) { messages_.interrupt(std::move(error)); }
+  void end_with_error(FatalError error) { messages_.interrupt(std::move(error)); }
 
   // When idle_in_transaction_session_timeout expires, or TimePoint::max().
   TimePoint get_idle_deadline() const;

@@ -95,7 +95,7 @@ Task<std::shared_ptr<const PreparedStatement>> StatementTable::get_validated(std
 
 Task<size_t> StatementTable::count_copy_columns(PreparedStatement statement) {
   if (transaction_.has_ddl()) {
-    statement.description = co_await transaction_.describe(statement);
+    statement.description = co_await transaction_.describe_statement(statement);
   } else {
     co_await describe_on_snapshot(statement);
   }
@@ -137,7 +137,7 @@ Task<std::shared_ptr<const PreparedStatement>> StatementTable::describe(
   if (!needs_schema(statement->parsed.kind)) {
     statement->description = describe_session_statement(context_, statement->parsed);
   } else if (transaction_.has_ddl()) {
-    statement->description = co_await transaction_.describe(*statement);
+    statement->description = co_await transaction_.describe_statement(*statement);
   } else {
     try {
       snapshot_index = co_await describe_on_snapshot(*statement);

@@ -76,7 +76,7 @@ class TestClient {
     do {
       has_tasks_ = false;
       resources_.mailbox->run_tasks();
-      if (session) session->advance();
+      if (session) session->make_progress();
     } while (has_tasks_);
   }
 
@@ -95,7 +95,7 @@ class TestClient {
   }
 
   std::string send(std::string_view bytes) {
-    session->receive(bytes);
+    session->receive_input(bytes);
     return read_replies();
   }
 

@@ -68,16 +68,16 @@ size_t Transaction::request_commit() {
 }
 
 void Transaction::roll_back() {
-  end(/*is_committed=*/false);
+  end_transaction(/*is_committed=*/false);
 }
 
-void Transaction::fail() {
+void Transaction::record_error() {
   if (state_.status == TransactionStatus::kIdle || state_.is_commit_requested) return roll_back();
   if (state_.savepoints.empty()) roll_back();  // Nothing can resume it, so its snapshot is released now.
   state_.status = TransactionStatus::kFailed;
 }
 
-void Transaction::end(bool is_committed) {
+void Transaction::end_transaction(bool is_committed) {
   if (is_committed) {
     context_.settings.commit();
   } else {
@@ -122,7 +122,7 @@ Task<> Transaction::run_savepoint_statement(std::shared_ptr<Portal> portal) {
   }
 }
 
-Task<> Transaction::resolve() {
+Task<> Transaction::finish_deferred_work() {
   return state_.is_commit_requested ? commit_and_wait() : run_deferred_statements();
 }
 
@@ -210,7 +210,7 @@ Task<> Transaction::commit_and_wait() {
     roll_back();
     throw;
   }
-  end(/*is_committed=*/true);
+  end_transaction(/*is_committed=*/true);
 }
 
 // With autocommit, the ID would end with its SET LOCAL, and a retry of the next write would be applied twice.
@@ -221,7 +221,7 @@ void Transaction::check_request_id_is_used() const {
                            .hint = "Send BEGIN first, or end the statement in WITH (request_id = ...)."});
 }
 
-Task<> Transaction::synchronize() {
+Task<> Transaction::handle_sync() {
   Pipeline& pipeline = context_.pipeline;
   if (state_.status == TransactionStatus::kFailed) co_return;
   if (state_.status == TransactionStatus::kInBlock && !state_.is_commit_requested) {
@@ -239,18 +239,17 @@ Task<> Transaction::synchronize() {
     check_request_id_is_used();
     co_return co_await commit_and_wait();
   }
-  end(/*is_committed=*/true);
+  end_transaction(/*is_committed=*/true);
 }
 
-Task<sql::StatementDescription> Transaction::describe(const PreparedStatement& statement) {
+Task<sql::StatementDescription> Transaction::describe_statement(const PreparedStatement& statement) {
   co_await run_deferred_statements();
-  auto describe_statement = [user = context_.user, text = statement.text,
-                             types = statement.declared_types](node::LocalTransaction& transaction) {
+  auto describe = [user = context_.user, text = statement.text,
+                   types = statement.declared_types](node::LocalTransaction& transaction) {
     return transaction.describe(user, text, types);
   };
   node::SnapshotRequest request = context_.make_snapshot_request();
-  co_return co_await context_.client.run_local(state_.local, std::move(request),
-                                               std::move(describe_statement));
+  co_return co_await context_.client.run_local(state_.local, std::move(request), std::move(describe));
 }
 
 }  // namespace quorate::pgwire

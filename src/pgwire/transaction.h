@@ -18,9 +18,10 @@ class Transaction {
   bool is_commit_requested() const { return state_.is_commit_requested; }
   bool has_ddl() const { return state_.has_ddl; }
   bool has_deferred_statements() const { return !state_.deferred.empty(); }
-  // After resolve has failed a commit: whether the error is a statement's, and not the command's as a whole.
+  // After finish_deferred_work has failed a commit: whether the error is a statement's, and not the command's
+  // as a whole.
   bool has_failed_before_commit() const { return has_failed_before_commit_; }
-  // Whether the open reply cannot be rendered before resolve or synchronize.
+  // Whether the open reply cannot be rendered before finish_deferred_work or handle_sync.
   bool has_deferred_work() const { return !state_.deferred.empty() || state_.is_commit_requested; }
   size_t estimate_bytes() const { return state_.bytes; }
 
@@ -32,20 +33,20 @@ class Transaction {
   size_t request_commit();
   void roll_back();
   // Records an error that the client is told of.
-  void fail();
+  void record_error();
 
   // Runs SAVEPOINT, RELEASE or ROLLBACK TO.
   Task<> run_savepoint_statement(std::shared_ptr<Portal> portal);
 
   // Finishes the deferred work and renders the open reply.
-  Task<> resolve();
+  Task<> finish_deferred_work();
   // Renders the open reply as if the first deferred statement had failed, and throws `error`.
   Task<> reject_deferred_statements(Error error);
   // Handles a Sync. It commits unless a block stays open, and may leave the open reply in the pipeline.
-  Task<> synchronize();
+  Task<> handle_sync();
 
   // Describes `statement` with the transaction's own schema changes.
-  Task<sql::StatementDescription> describe(const PreparedStatement& statement);
+  Task<sql::StatementDescription> describe_statement(const PreparedStatement& statement);
 
  private:
   struct Savepoint {
@@ -74,7 +75,7 @@ class Transaction {
   Task<> run_deferred_statements(bool ends_with_savepoint = false);
   Task<> commit_and_wait();
   node::WriteRequest take_write_request();
-  void end(bool is_committed);
+  void end_transaction(bool is_committed);
 
   SessionContext& context_;
   State state_;
