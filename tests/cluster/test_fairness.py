@@ -74,7 +74,8 @@ def test_low_priority_commands_and_their_jobs_commit_once_across_a_failover(star
     master.query("CREATE PROCEDURE add_number(number INTEGER) AS $$ INSERT INTO numbers VALUES (:number); $$")
     delay = f"(SELECT max(i) FROM ({make_series(20_000)}))"
     with follower.connect(options="-c quorate.priority=low") as connection:
-        send_commands(connection, [f"SELECT enqueue('add_number', {index}) FROM {delay}" for index in range(300)])
+        send_commands(connection,
+                      [f"SELECT enqueue('add_number', {index}) FROM {delay}" for index in range(300)])
         cluster.control(f"kill {master.name}")
         outcomes = receive_outcomes(connection, 300)
     assert {outcome.sqlstate for outcome in outcomes} == {None}

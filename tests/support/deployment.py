@@ -105,7 +105,7 @@ class Deployment(contextlib.ExitStack):
 
     def restart_nodes_in_turn(self, on_restarted: Callable[[], None] = lambda: None) -> None:
         """The procedure of docs/operations.md."""
-        master_name = json.loads(self.run_command("status", "--json"))["master"]
+        master_name: str = json.loads(self.run_command("status", "--json"))["master"]
         for node in sorted(self.nodes, key=lambda node: node.name == master_name):
             self.stop_node(node)
             self.start_node(node)
