@@ -1,4 +1,4 @@
-"""Command line: times drivers or shapes of work on a local cluster, from the master's site."""
+"""Command line: times drivers, shapes of work or a backlog of tracked commands on a local cluster."""
 
 import argparse
 import collections
@@ -6,6 +6,7 @@ import os
 import statistics
 
 from support.cluster import Cluster, Node
+from timing import tracking
 from timing.drivers import CLIENTS
 from timing.pgbench import HEADER, time_shape
 from timing.shapes import SCHEMA, SHAPES
@@ -21,6 +22,11 @@ def parse_arguments() -> argparse.Namespace:
     shapes.add_argument("--seconds", type=int, default=10, help="duration of each shape")
     shapes.add_argument("--rate", type=int,
                         help="runs a second, or 0 for a closed loop (default: the shape's own)")
+    backlog = commands.add_parser("tracking", help="the cost of a write while its node tracks many others")
+    backlog.add_argument("--counts", nargs="+", type=int, default=[1000, 1_000_000] * 3,
+                         help="tracked commands in each run, up to 1,048,576")
+    backlog.add_argument("--seconds", type=int, default=10, help="duration of each run")
+    backlog.add_argument("--rate", type=int, default=3000, help="timed writes a second")
     return parser.parse_args()
 
 
@@ -46,8 +52,16 @@ def print_shape_timings(cluster: Cluster, origin: Node, arguments: argparse.Name
         print(f"{name:24}", time_shape(cluster, origin, SHAPES[name], arguments.seconds, rate), flush=True)
 
 
+def print_tracking_timings(arguments: argparse.Namespace) -> None:
+    print(tracking.HEADER)
+    for count in arguments.counts:
+        print(tracking.time_with_backlog(count, arguments.seconds, arguments.rate), flush=True)
+
+
 def main() -> None:
     arguments = parse_arguments()
+    if arguments.command == "tracking":
+        return print_tracking_timings(arguments)
     cluster = Cluster("--preferred-master-site", "a")
     try:
         master = cluster.wait_for_master_in("a")
