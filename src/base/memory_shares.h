@@ -42,7 +42,7 @@ struct MemoryShares {
   size_t heap_reserve_bytes = std::min(limit_bytes / 32, 128 * kMiB);
 
   // node::MemoryGuard acts once the resident size is this close to `limit_bytes`.
-  size_t margin_bytes = std::max(limit_bytes / 12, 48 * kMiB);
+  size_t margin_bytes = std::max(limit_bytes / 8, 64 * kMiB);
 };
 
 namespace memory_shares_detail {

@@ -16,8 +16,10 @@ namespace quorate::node {
 namespace {
 
 constexpr Duration kCheckInterval = std::chrono::milliseconds(5);
+// Within twice the margin. A few threads can take several MiB in this time.
+constexpr Duration kShortCheckInterval = std::chrono::milliseconds(1);
 // Each check gives this fraction of the memory that has become available back to the page cache.
-constexpr size_t kRestorationDivisor = 64;
+constexpr size_t kRestorationDivisor = 256;
 
 size_t read_resident_bytes() {
   size_t virtual_page_count = 0;
@@ -42,23 +44,27 @@ MemoryGuard::MemoryGuard(const MemoryShares& shares, storage::PageStore& pages)
       pages_(pages),
       heap_reserve_(shares.heap_reserve_bytes),
       thread_(start_thread("memory_guard", [this] {
-        while (mallctl != nullptr && wakeup_.wait(kCheckInterval)) check_resident_size();
+        while (mallctl != nullptr && wakeup_.wait(check_resident_size())) {
+        }
       })) {}
 
 MemoryGuard::~MemoryGuard() {
   wakeup_.close();
 }
 
-void MemoryGuard::check_resident_size() {
+Duration MemoryGuard::check_resident_size() {
   const size_t target_bytes = shares_.limit_bytes - shares_.margin_bytes;
   size_t resident_bytes = read_resident_bytes();
   heap_reserve_.set_paused(withheld_bytes_ != 0 ||
                            resident_bytes + shares_.heap_reserve_bytes > target_bytes);
+  const size_t exhausted_bytes = target_bytes + shares_.margin_bytes / 4;
+  // A purge takes long enough for large requests to use up the rest.
+  if (resident_bytes > exhausted_bytes) MemoryPool::set_memory_exhausted(true);
   if (resident_bytes > target_bytes) {
     purge_free_memory();
     resident_bytes = read_resident_bytes();
   }
-  MemoryPool::set_memory_exhausted(resident_bytes > target_bytes + shares_.margin_bytes / 2);
+  MemoryPool::set_memory_exhausted(resident_bytes > exhausted_bytes);
   if (resident_bytes > target_bytes) {
     // The other half lets writes and checkpoints go on.
     set_withheld_bytes(
@@ -67,6 +73,7 @@ void MemoryGuard::check_resident_size() {
     const size_t restored_bytes = (target_bytes - resident_bytes) / kRestorationDivisor;
     set_withheld_bytes(withheld_bytes_ - std::min(withheld_bytes_, restored_bytes));
   }
+  return resident_bytes + shares_.margin_bytes > target_bytes ? kShortCheckInterval : kCheckInterval;
 }
 
 void MemoryGuard::set_withheld_bytes(size_t byte_count) {

@@ -10,15 +10,16 @@ namespace quorate::node {
 // freed memory, and connections, threads and open blocks have overheads that no share counts.
 //
 // Within the margin, it returns the allocator's free memory to the kernel, and if that is not enough, it
-// shrinks the page cache. Within half of the margin, it also marks memory as exhausted, which refuses large
-// requests. Outside the margin it touches nothing that other threads use. See journal/memory-limit.md.
+// shrinks the page cache. Past a quarter of the margin, it also marks memory as exhausted, which refuses
+// large requests. Outside the margin it touches nothing that other threads use. See journal/memory-limit.md.
 class MemoryGuard {
  public:
   MemoryGuard(const MemoryShares& shares, storage::PageStore& pages);
   ~MemoryGuard();
 
  private:
-  void check_resident_size();
+  // Returns the time until the next check.
+  Duration check_resident_size();
   void set_withheld_bytes(size_t byte_count);
 
   const MemoryShares shares_;

@@ -19,6 +19,8 @@ constexpr auto kMinCheckpointWait = std::chrono::milliseconds(200);
 constexpr auto kCollectionPause = std::chrono::microseconds(50);
 // A free range is in the allocator and, during a checkpoint, in three layouts and a manifest.
 constexpr size_t kBytesPerFreeRange = 64;
+// Each page that goes back to the kernel costs a system call, and the caller must not be held for long.
+constexpr int kMaxTrimRoundCount = 16;
 
 void check_not_cancelled(const Snapshot& snapshot) {
   if (!snapshot.is_cancelled()) return;
@@ -76,7 +78,8 @@ void PageStore::withhold_memory(size_t byte_count) {
   cache_.set_withheld_bytes(byte_count);
   cache_.make_room(0);
   cache_.retire({});  // Each retirement frees the one before.
-  while (trim_spare_page_buffers(get_unused_page_count())) {
+  for (int round = 0; round < kMaxTrimRoundCount; ++round) {
+    if (!trim_spare_page_buffers(get_unused_page_count())) return;
   }
 }
 

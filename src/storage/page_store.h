@@ -55,8 +55,9 @@ class PageStore {
   void commit(Index index);
   // Frees the versions that no snapshot can see, and evicts clean pages. Called after commit.
   void collect_garbage();
-  // Leaves `byte_count` of `cache_bytes` unused from now on, and returns the memory of clean pages that no
-  // longer fit to the kernel. The withheld bytes count as dirty. Any thread may call it.
+  // Leaves `byte_count` of `cache_bytes` unused from now on, and evicts the clean pages that no longer
+  // fit. Each call returns 2 MiB of them to the kernel. The withheld bytes count as dirty. Any thread may
+  // call it.
   void withhold_memory(size_t byte_count);
 
   // Memory that only a commit or a checkpoint can free. The caller checkpoints as it grows, and stops
