@@ -39,6 +39,7 @@ random schedules rarely do. A clean random run is therefore weak evidence about 
 | 3 | 100,000 | Needless waits in recovery (48806). |
 | 4 | 100,000 | Nothing; 19 runs ended without a verdict. |
 | 5, after the changes in handover.md | 100,000 | One failure, 89209; 15 runs ended without a verdict. See below. |
+| 6, after catch-up.md and slow-disks.md | 10,000 | Nothing; 2,989 of 15,893 snapshots were optional, and 3 runs ended without a verdict. |
 
 The scripted scenarios found the faults in replication-fan-out.md and election-timing.md.
 
