@@ -2,8 +2,8 @@
 
 #include <list>
 
+#include "pgwire/client_memory_budget.h"
 #include "pgwire/database_client.h"
-#include "pgwire/memory_budget.h"
 #include "pgwire/reply.h"
 
 namespace quorate::pgwire {

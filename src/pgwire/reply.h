@@ -3,7 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "base/types.h"
-#include "pgwire/memory_budget.h"
+#include "pgwire/client_memory_budget.h"
 #include "pgwire/portal.h"
 
 namespace quorate::pgwire {

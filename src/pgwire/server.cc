@@ -126,7 +126,7 @@ class Server::Impl {
     accept_timer_->async_wait([this](const boost::system::error_code& /*error*/) { accept_client(); });
   }
 
-  MemoryBudget memory_budget_;
+  ClientMemoryBudget memory_budget_;
   LoginResources login_resources_;
   std::vector<std::unique_ptr<IoThread>> io_threads_;
   std::vector<std::unique_ptr<EventLoop>> login_loops_;

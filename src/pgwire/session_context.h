@@ -1,8 +1,8 @@
 // The state that the parts of a session share.
 #pragma once
 
+#include "pgwire/client_memory_budget.h"
 #include "pgwire/credentials.h"
-#include "pgwire/memory_budget.h"
 #include "pgwire/pipeline.h"
 #include "pgwire/portal_table.h"
 #include "pgwire/startup_packet.h"
@@ -15,7 +15,7 @@ struct SessionResources {
   node::Database& database;
   std::string database_name;
   std::shared_ptr<const Credentials> credentials;
-  MemoryBudget& memory_budget;
+  ClientMemoryBudget& memory_budget;
   std::shared_ptr<CallbackMailbox> mailbox;
   StatementCache statement_cache;
 };

@@ -131,7 +131,7 @@ class TestClient {
     return fmt::format("D({})", size < 0 ? "NULL" : body.read_bytes(size));
   }
 
-  MemoryBudget budget_;
+  ClientMemoryBudget budget_;
   SessionResources resources_;
   bool has_tasks_ = false;
 

@@ -9,8 +9,8 @@
 namespace quorate::pgwire {
 
 // The bytes that all connections hold together. Thread-safe.
-struct MemoryBudget {
-  explicit MemoryBudget(size_t total_limit_bytes) : limit_bytes(total_limit_bytes) {}
+struct ClientMemoryBudget {
+  explicit ClientMemoryBudget(size_t total_limit_bytes) : limit_bytes(total_limit_bytes) {}
 
   const size_t limit_bytes;
   std::atomic<size_t> used_bytes = 0;
@@ -19,10 +19,10 @@ struct MemoryBudget {
       metrics::get_gauge("quorate_client_memory_bytes", "Memory that client connections hold");
 };
 
-// One connection's part of a MemoryBudget. Not thread-safe.
+// One connection's part of a ClientMemoryBudget. Not thread-safe.
 class MemoryAccount {
  public:
-  explicit MemoryAccount(MemoryBudget& budget) : budget_(budget) { ++budget_.account_count; }
+  explicit MemoryAccount(ClientMemoryBudget& budget) : budget_(budget) { ++budget_.account_count; }
   MemoryAccount(const MemoryAccount&) = delete;
   ~MemoryAccount() {
     set_bytes(0);
@@ -56,7 +56,7 @@ class MemoryAccount {
   }
 
  private:
-  MemoryBudget& budget_;
+  ClientMemoryBudget& budget_;
   size_t bytes_ = 0;
 };
 
