@@ -70,3 +70,58 @@ receipt, but it lists only ten failed jobs, so that run does not show that none 
 - The highest load under faults was 30,000 a second.
 - Damaged files, full disks, membership changes, nodes that do not vote, backups and `request_id_retention` were not part of these runs.
 - This power loss keeps direct writes and tears no 4 KiB block, so it is milder than a real disk.
+
+## Defaults
+
+Every caveat in the README, `docs/` and the `--help` texts was reread, and about 120 statements and the files of a node were tried through psycopg and psql, under a umask of 022.
+Each fault below was reproduced first, except where the row says otherwise. `tests/drivers/test_safe_defaults.py` covers them.
+
+| with default settings | now |
+| --- | --- |
+| With autocommit, `SET LOCAL quorate.request_id` succeeded and covered nothing, so a retry would be applied twice. So did a NULL in `set_config`. | 25P01 and 22004. PostgreSQL only warns for the first, but drivers hide warnings. |
+| After `DROP USER w` and `CREATE USER w … ROLE admin`, the first user's open connection dropped a table. | It ends with 28P01: see below. |
+| In a data directory of mode 755, RocksDB's files under `outgoing/` were readable by all during a backup. They hold recorded results and job arguments. | A node runs with a umask of 077. |
+| `serve` deleted an unrelated `outgoing/` in its `--data-dir`. | It refuses such a directory. Refusing every directory with files, as PostgreSQL does, would also refuse one that holds only a log. |
+| `dev --directory` overwrote a cluster file from `quorate init`. | Refused. |
+| After `SET TIME ZONE 'America/New_York'`, `'2026-04-15 23:30'` was read as UTC, with only a warning. At startup there was none. | `SET` is refused. Startup warns: it cannot refuse, because pgJDBC always sends the JVM's zone. |
+| `a INT PRIMRY KEY` and `a TEXT UNIQE` made columns without the constraint, because SQLite takes any words for a type. | 42601 in revision 3, which also catches a missing comma. |
+| `MATCH FULL` was accepted. SQLite's manual says that it enforces `MATCH SIMPLE`; no violating row was tried. | Refused for a key of several columns. |
+| `'a_b' ILIKE 'a\_b'` was false. | True in revision 3, as in PostgreSQL, whose operator it is. |
+| The `psql` command of `quorate dev`, and `pgbench` in `tools/timing`, had the password in their arguments (seen in the output and the code). | A `passfile`, and `PGPASSWORD`. |
+
+Users have no ID, so a connection cannot tell a new password from a new user of its name. The options:
+
+- Closing it whenever the verifier changes would break connection pools at each rotation of a password.
+- An ID in the users table and in each command changes two formats.
+- Chosen: each process counts the `CREATE USER` statements that it has executed for a name. After a change of the schema version, a connection whose count has
+  moved checks its verifier again. Other statements pay one comparison. A statement can still pass while its node has not applied the change, and so can a login
+  between the execution and the commit of one command that both drops and creates the user.
+
+Found safe: no password in a node's log, data files, arguments or `quorate_statements`; private files from `dev`; a demoted user's open connection loses its rights at once;
+`read_only` cannot write, queue a job or change the cluster. By reading: the control socket of `dev` checks its peer's user, and plaintext SQL is refused off loopback.
+
+Left, and documented:
+
+- SQLite's own results, since the dialect is SQLite's: `1 / 0` is NULL, `LIKE` ignores case and has no default escape, and `format('%I', …)` is NULL.
+- A view keeps its translation when its table is dropped and created with other types: `x / y` gave 3.00 instead of 3.50. Refusing that `DROP` would depart from SQLite.
+- The HTTP port has no login. It shows no data.
+- A node accepts a secret file that others can read. `init` and the manual's `install` command make them private.
+
+## Design
+
+Checked on the whole tree: the include graph; runs of six equal lines; functions, classes and constants of one name in several files; symbols that no object file refers to;
+fields that are never read; functions over 55 lines; names of one word. Read line by line: most of `src/backup`, `tools/bench` and the session code of `src/pgwire`, and about half of
+`src/sql/dialect`. `src/storage`, `src/execution`, `src/consensus` and most of `src/node` had only the searches.
+
+| found | now |
+| --- | --- |
+| Nothing checked the order of includes. | `tests/test_include_order.py` reads it from the top `CMakeLists.txt`. |
+| `src/sql` and its `dialect/` included each other. | `Value` and `Column` are the dialect's, and it needs only `src/base`. |
+| The transport included storage and execution, and linked SQLite, only for their versions. | The node passes `FormatVersions`. The hello's bytes are the same. |
+| Two classes were named `Mailbox`. | They stay two: one hands over batches of values, and the other runs callbacks and outlives its consumer. That one is `CallbackMailbox`. |
+| Two classes were named `MemoryBudget`. | They share no logic: one fails SQLite's allocations, and the other divides bytes among connections. That one is `ClientMemoryBudget`. |
+| The front end had its own copies of three text helpers. | It uses the dialect's. |
+| Dead: a parsed isolation level, a decoder that only tests called, an SQLSTATE, three functions of full-text search, and checks in CMake for directories that exist. | Removed. |
+| Names such as `resolve`, `advance`, `answer` and `LocalCluster::kill`. | About 20 have a verb and a noun. Methods whose object is their receiver, such as `Log::append`, keep one word. |
+
+No run of six equal lines stands twice. Left: `src/backup` and `src/sql` each wrap the dialect's functions for SQLite, because their errors take different paths; three listeners each resolve their own address.
