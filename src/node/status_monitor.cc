@@ -10,7 +10,7 @@ namespace {
 // While a voter is unreachable or this far behind, commits may really wait for the farthest one. The latency
 // floor then needs an allowance for the work on the way, or admission would take that for a queue.
 constexpr uint64_t kMaxCurrentVoterLagCount = 20'000;
-constexpr Duration kFarQuorumAllowance = std::chrono::milliseconds(50);
+constexpr Duration kFarQuorumAllowance = std::chrono::milliseconds(20);
 constexpr Duration kMaxDiskStall = std::chrono::seconds(5);
 // A node that is further behind the commit index reports that it cannot serve.
 constexpr uint64_t kMaxServingLagCount = 100'000;
