@@ -129,9 +129,29 @@ worst and the mean, with 30 ms of jitter and no queue; latency is the highest.
 | no raise while the log's rate holds, from half a fair share, not a whole one | 84%, 87% | 62%, 85% | 68 ms | 369 ms |
 | the last two | 94%, 96% | 87%, 94% | 73 ms | 475 ms |
 | those, and a raise at most doubles the target | 92%, 96% | 43%, 68% | 73 ms | 92 ms |
-| **the last two, a decay of 1%, and no raise while the latency rises by 15% a round** | 92%, 96% | 91%, 95% | 73 ms | 74 ms |
+| the last two, a decay of 1%, and no raise while the latency rises by 15% a round | 92%, 96% | 91%, 95% | 73 ms | 74 ms |
 
-The price is latency under jitter: at 45 ms, a run's highest latency averages 188 ms instead of 124. The tests now run on ten seeds, with the same thresholds.
+I took the last row, and it was wrong too: see the next section.
 
 The fair share was a sixth of the log for every window, so a low-priority window, which has a small share, tolerated more delay than a normal one. It is now the priority's weight over
 `normal`'s, divided by the number of voters. In the model, normal gets 3.6 times as much as low. Nodes that do not vote are not counted: 24 read replicas would make every writing node's share look large.
+
+## The target follows the log's rate
+
+At a load average of 160, that version refused a load of 5,000 a second down to 3,000. With long stalls, the model shows the same, and the original rule was little better: one
+round's latency is too noisy to show whether a reduction worked. This may also explain the storm's 21,000 a second with stolen CPUs. Goodput is the worst and the mean of 6 to 8 seeds.
+
+| variant | jitter of 100 ms | of 250 ms | 300 ms without a queue | latency after capacity falls |
+| --- | --- | --- | --- | --- |
+| original | 62%, 68% | 20%, 30% | 67%, 88% | 384 ms |
+| the last row above | 52%, 59% | 6%, 10% | 94%, 96% | 74 ms |
+| that, on the lowest latency of the last second | 93%, 95% | 19%, 26% | 2%, 27% | 65 ms |
+| judge a whole series of reductions, and undo it | 89%, 97% | 34%, 57% | 92%, 94% | 526 ms |
+| climb on the log's rate over periods of 400 ms | 99%, 100% | 83%, 89% | 68%, 74% | 70 ms |
+| that, from the latency before the queue grew; periods of 600 ms; steps of 10% | 98%, 100% | 98%, 99% | 93%, 95% | 73 ms |
+
+`LatencyTarget` is the last row, with three additions. Reductions grow after the fourth, or a target of 500 ms lasts too long. A raise that gains nothing is mostly undone: without that,
+3 of 24 seeds stayed slow after a fall in capacity. A raise is judged over five rounds: with three, 10 of 24 seeds then missed a goodput threshold. The tests run on ten seeds. On forty, 439 of 440 cases
+pass, and the other has 89.3% instead of 90%.
+
+The price is latency under stalls: with 100 ms of jitter, a run's highest latency averages 480 ms instead of 180. The constants are still tuned on this one model.

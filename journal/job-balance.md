@@ -57,3 +57,17 @@ misses the scenario's target of 10%, and I did not find its cause. 10,000,000 ha
 The master knew a producer only by its connection's previous command, so clients that connect for each command could grow the backlog without bound. The benchmark's
 set-up relied on that. Now an attempt that turns out to queue jobs while its debt is unpaid is discarded, and waits. The connection's history remains, as it saves that second
 execution. The set-up queues its jobs from jobs.
+
+## What grew with the backlog
+
+On the master, the record cache held 28,000 jobs, and a backlog filled it with the newest ones. So each job that ran was looked up in RocksDB, just after the scheduler's scan had read it. The scan now
+fills the cache. A job that finishes during the scan must not be cached, or it would run twice, so keys that are released meanwhile are left out. The master's queue also held 32,768 due jobs, and now 2,048.
+On every node, compactions grew: see [record-store.md](record-store.md#a-queue-of-jobs).
+
+`backlog --rate 2000 --jobs 1000000 --layout 1,1,1 --no-emulation`, one run each at load averages of 90 to 130. The changes were not timed one by one, and the second build also has the sharded record cache.
+
+| pending jobs | master, before | after | follower, before | after |
+| --- | --- | --- | --- | --- |
+| 1,000 | 40.8 µs | 30.7 µs | 30.3 µs | 20.9 µs |
+| 100,000 | 55.0 µs | 31.1 µs | 29.9 µs | 22.3 µs |
+| 1,000,000 | 52.2 µs | 33.4 µs | 28.1 µs | 22.4 µs |

@@ -37,3 +37,20 @@ Putting X25519 first on the server was tried with `openssl s_server -groups X255
 accepts the client's key share if it is in the list at all, and a client on that host still got P-384. A client that offers X25519 first
 already gets it from the front end. Dropping P-384 from the list would cost the other clients a round trip.
 With 10,000 TLS connections open, the node's RSS was 23 KiB higher a connection. A psycopg client spent 14 ms of CPU a login.
+
+## Ten thousand connections
+
+`connections --rate 5000 --connections 3000` under `perf`, one run each at load averages of 100 to 160, with about 7,000 logins.
+
+| key exchange | server, CPU time a login | generator |
+| --- | --- | --- |
+| P-384, which the host's configuration puts first | 3.4 ms | 4.2 ms |
+| X25519 | 0.9 ms | 1.6 ms |
+
+The generator now offers X25519 first, as OpenSSL does by default. That changes the benchmark, not the server: a client that prefers P-384 still costs the first row. The generator already cached its SCRAM keys, and
+the certificate is P-256. Session resumption was not built, because libpq does not use it. The generator's 192 login threads had the priority of a node's threads, and now have nice 10.
+
+With one command in flight on each connection, the generator spent about 80 µs a request, two thirds of it in the kernel. At 16,700 requests a second in a site, that is more than one thread has, so the scenario uses two a site.
+
+The server's profile is flat, and half of it is the kernel. Asio called `epoll_ctl` and allocated a handler to wait again after each read, so the I/O threads now have their own level-triggered loop. A command costs
+one `epoll_wait` at most, one read and one write. Sleeping between rounds was not built: at 40,000 a second a thread has an event about every 170 µs, so it would add more latency than it saves wake-ups.

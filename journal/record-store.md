@@ -48,3 +48,20 @@ data more often as it grows. These runs stop at 3.2 million keys, too few to sho
 In one column family, every job scan would seek in each sorted run of request IDs, and job tombstones would last until a
 full compaction. Two need `atomic_flush`. Since that is all that keeps them consistent, each stores the applied index and
 opening compares them. An export flushes both by name, instead of leaving the choice to the checkpoint while writes go on.
+
+## A queue of jobs
+
+Each flush holds deletions at the head of the queue and insertions at its tail, so it overlaps every pending job. The base level was 256 MiB, so each compaction rewrote the whole backlog.
+
+The benchmark finishes and queues 4,000,000 jobs, with three writes each. Figures are µs of CPU time a job, one run each on a busy machine.
+
+| variant | 1,000 pending: apply | background | 10,000,000 pending: apply | background |
+| --- | --- | --- | --- | --- |
+| before | 8.8 | 2.4 | 8.3 | 10.1 |
+| base level of 8 MiB, files of 4 MiB | 9.3 | 2.9 | 9.1 | 6.1 |
+| base level of 1 MiB, files of 8 MiB, levels 20 times larger | 8.6 | 4.0 | 8.3 | 17.7 |
+| base level of 16 MiB, files of 4 MiB, insert hints for each 256 IDs | 3.8 | 2.1 | 3.0 | 3.9 |
+| that, and files end between kinds and at gaps in the IDs | 3.8 | 2.2 | 2.7 | 3.0 |
+| **the same with a base level and files of 8 MiB** | 3.5 | 1.7 | 2.8 | 2.7 |
+
+Hints gained nothing in the first table, where request IDs took the time. After these runs, gaps were made to end only files of 64 KiB or more, so that sparse failed jobs do not get a file each.
