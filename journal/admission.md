@@ -131,12 +131,12 @@ worst and the mean, with 30 ms of jitter and no queue; latency is the highest.
 | those, and a raise at most doubles the target | 92%, 96% | 43%, 68% | 73 ms | 92 ms |
 | the last two, a decay of 1%, and no raise while the latency rises by 15% a round | 92%, 96% | 91%, 95% | 73 ms | 74 ms |
 
-I took the last row, and it was wrong too: see the next section.
+The last row is in the code, with one addition from the next section. The tests now run on ten seeds, with the same thresholds.
 
 The fair share was a sixth of the log for every window, so a low-priority window, which has a small share, tolerated more delay than a normal one. It is now the priority's weight over
 `normal`'s, divided by the number of voters. In the model, normal gets 3.6 times as much as low. Nodes that do not vote are not counted: 24 read replicas would make every writing node's share look large.
 
-## The target follows the log's rate
+## A target that follows the log's rate: built, and taken out
 
 At a load average of 160, that version refused a load of 5,000 a second down to 3,000. With long stalls, the model shows the same, and the original rule was little better: one
 round's latency is too noisy to show whether a reduction worked. This may also explain the storm's 21,000 a second with stolen CPUs. Goodput is the worst and the mean of 6 to 8 seeds.
@@ -150,8 +150,23 @@ round's latency is too noisy to show whether a reduction worked. This may also e
 | climb on the log's rate over periods of 400 ms | 99%, 100% | 83%, 89% | 68%, 74% | 70 ms |
 | that, from the latency before the queue grew; periods of 600 ms; steps of 10% | 98%, 100% | 98%, 99% | 93%, 95% | 73 ms |
 
-`LatencyTarget` is the last row, with three additions. Reductions grow after the fourth, or a target of 500 ms lasts too long. A raise that gains nothing is mostly undone: without that,
-3 of 24 seeds stayed slow after a fall in capacity. A raise is judged over five rounds: with three, 10 of 24 seeds then missed a goodput threshold. The tests run on ten seeds. On forty, 439 of 440 cases
-pass, and the other has 89.3% instead of 90%.
+The commit "Search for the latency target by the log's rate" has the last row, with three additions. Reductions grow after the fourth, or a target of 500 ms lasts too long. A raise that gains nothing is mostly undone: without that,
+3 of 24 seeds stayed slow after a fall in capacity. A raise is judged over five rounds: with three, 10 of 24 seeds then missed a goodput threshold. On forty seeds, 439 of 440 cases pass.
 
-The price is latency under stalls: with 100 ms of jitter, a run's highest latency averages 480 ms instead of 180. The constants are still tuned on this one model.
+It lost on a real cluster. `storm-failover --rate 4000 --bandwidth-mbit 12 --connections 1000 --seconds 10`, at nice -9 and a load average of 220, one run each:
+
+| variant | goodput in the storm | without the master | client timeouts without the master |
+| --- | --- | --- | --- |
+| original | 3,670 | 3,459 | 57,633 |
+| the previous section | 4,458 | 3,722 | 35,295 |
+| the log's rate, and the smaller allowance below | 2,560 | 2,044 | 127,625 |
+
+Four more runs at normal priority were mostly noise: 302 to 2,880 for the log's rate, and 826 to 2,868 for the original. The model has no retries. With them, latency is not free: past the clients' timeout, duplicates
+fill the log. They are cheap, so I expect that they also raise its rate, which rewards the next raise. A second attempt should count only entries that are not duplicates, and model them.
+
+What stayed is that reductions without effect are undone. Mean goodput in the model is then 73% and 19% with jitter of 100 and 250 ms, against the original's 68% and 30%. Long stalls remain the weak case.
+
+## A failover in a storm
+
+With a voter down, the target was 100 ms in the master's site, 110 in the near one and 140 in the far one. So admission held every site at or above the storm's client timeout of 100 ms, and admitted writes were sent again.
+The allowance is now 20 ms instead of 50, which gives 70, 80 and 110 ms.

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "node/latency_target.h"
+#include "base/types.h"
 
 namespace quorate::node {
 
@@ -45,10 +45,12 @@ class WriteWindow {
     Duration total_latency{};
   };
 
-  struct Limit {
-    double size = 0;
-    LatencyTarget target;
-    TimePoint last_refusal_at;
+  // Of one round.
+  struct Measurement {
+    Duration latency{};
+    uint64_t refusal_count = 0;
+    double log_rate = 0;        // Entries a second, of all origins.
+    double relative_share = 0;  // Of those entries; 1 is the fair share.
   };
 
   // A period in which the latency has been above the target without a window.
@@ -59,10 +61,10 @@ class WriteWindow {
   };
 
   // Each returns the completions a second if the queue is growing.
-  std::optional<double> detect_rising_latency(Duration latency, Duration min_target, TimePoint now);
+  std::optional<double> detect_rising_latency(Duration latency, TimePoint now);
   std::optional<double> detect_flood(size_t outstanding_count, TimePoint now);
-  void detect_overload(Duration latency, const Completion& completion);
-  void adjust_size(Duration latency, const Completion& completion);
+  void detect_overload(Duration latency, size_t outstanding_count, TimePoint now);
+  void adjust_size(const Measurement& measurement, TimePoint now);
 
   Round round_;
   Duration previous_latency_{};
@@ -70,7 +72,12 @@ class WriteWindow {
   size_t previous_outstanding_count_ = 0;
   int growing_round_count_ = 0;
   std::optional<Congestion> congestion_;
-  std::optional<Limit> limit_;
+  std::optional<double> size_;
+  Duration target_latency_{};
+  int reduction_count_ = 0;  // Consecutive.
+  double log_rate_before_reductions_ = 0;
+  double size_before_reductions_ = 0;
+  TimePoint last_refusal_at_;
   Duration retry_delay_{};
 };
 

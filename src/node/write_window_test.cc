@@ -160,24 +160,6 @@ TEST_P(WriteWindowTest, HoldsGoodputWhenTheLatencyExceedsTheTargetWithoutAQueue)
   }
 }
 
-TEST_P(WriteWindowTest, HoldsGoodputThroughLongStalls) {
-  for (const int max_jitter_ms : {100, 250}) {
-    SimulatedCluster cluster(GetParam());
-    const SimulatedCluster::Conditions conditions{
-        .offered_rate = 30, .capacity = 10, .max_jitter_ms = max_jitter_ms};
-    cluster.run(seconds(10), conditions);
-    EXPECT_GT(cluster.run(seconds(20), conditions).get_completed_count(), 20'000 * 10 * 90 / 100)
-        << max_jitter_ms;
-  }
-}
-
-TEST_P(WriteWindowTest, LatencyReturnsToItsTargetAfterTheStalls) {
-  SimulatedCluster cluster(GetParam());
-  cluster.run(seconds(10), {.offered_rate = 30, .capacity = 10, .max_jitter_ms = 250});
-  cluster.run(seconds(20), {30, 10});
-  EXPECT_LT(cluster.run(seconds(2), {30, 10}).max_latency, milliseconds(100));
-}
-
 TEST_P(WriteWindowTest, NearOriginsLeaveFarOnesTheirShare) {
   for (const int origin_count : {3, 6, 12}) {
     SimulatedCluster cluster(GetParam(), std::vector(origin_count, 1));
