@@ -170,3 +170,6 @@ What stayed is that reductions without effect are undone. Mean goodput in the mo
 
 With a voter down, the target was 100 ms in the master's site, 110 in the near one and 140 in the far one. So admission held every site at or above the storm's client timeout of 100 ms, and admitted writes were sent again.
 The allowance is now 20 ms instead of 50, which gives 70, 80 and 110 ms.
+
+The same command, alternating, at load averages of 220 to 370. Goodput without the master was 2,866 and 3,446 with the final code, and 2,374 and 3,350 with the original. The noise is larger than the difference,
+so the gain is not shown.
