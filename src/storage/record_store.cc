@@ -82,7 +82,7 @@ class RecordStore::Database {
     permanent_keys_.start_build(key_count, [this](absl::FunctionRef<bool(std::string_view)> visit_key) {
       rocksdb::ReadOptions options;
       options.fill_cache = false;
-      const std::unique_ptr<rocksdb::Iterator> iterator(rocksdb_->NewIterator(options, permanent_.get()));
+      const std::unique_ptr<rocksdb::Iterator> iterator = open_iterator(options, *permanent_);
       for (iterator->SeekToFirst(); iterator->Valid() && visit_key(iterator->key().ToStringView());)
         iterator->Next();
       check_status(iterator->status());
@@ -177,6 +177,14 @@ class RecordStore::Database {
     return value;
   }
 
+  std::unique_ptr<rocksdb::Iterator> open_iterator(rocksdb::ReadOptions options,
+                                                   rocksdb::ColumnFamilyHandle& family) const {
+    // There are none. While it looks for them, RocksDB 7.8 skips a table whose first block it cannot read,
+    // and reports no error (RocksDB pull request 11782).
+    options.ignore_range_deletions = true;
+    return std::unique_ptr<rocksdb::Iterator>(rocksdb_->NewIterator(options, &family));
+  }
+
   // Appends from a range within one column family, until `records` has `max_count`.
   void scan_family(const rocksdb::Snapshot* snapshot, std::string_view begin, std::string_view end,
                    size_t max_count, std::vector<Record>& records) const {
@@ -185,10 +193,7 @@ class RecordStore::Database {
     rocksdb::ReadOptions options;
     options.snapshot = snapshot;
     options.iterate_upper_bound = &upper_bound;
-    // There are none. While it looks for them, RocksDB 7.8 skips a table whose first block it cannot read,
-    // and reports no error (RocksDB pull request 11782).
-    options.ignore_range_deletions = true;
-    const std::unique_ptr<rocksdb::Iterator> iterator(rocksdb_->NewIterator(options, &get_family(begin)));
+    const std::unique_ptr<rocksdb::Iterator> iterator = open_iterator(options, get_family(begin));
     for (iterator->Seek(begin); iterator->Valid(); iterator->Next()) {
       records.push_back({iterator->key().ToString(), iterator->value().ToString()});
       if (records.size() == max_count) break;  // Next could step over many tombstones.

@@ -197,34 +197,61 @@ TEST_F(RecordStoreTest, ReportsDamagedAndMissingTablesAsCorruption) {
   }
 }
 
-// Compacts transient records into one level of small table files, and returns those files in key order.
-std::vector<rocksdb::SstFileMetaData> write_small_tables(const std::filesystem::path& path) {
-  const RecordStoreOptions store_options = make_record_store_options(kMemoryBytes);
-  rocksdb::Options options(store_options.database, store_options.transient);
-  options.target_file_size_base = 1;
+// Compacts 100 records of `kind` into one level of small tables, and damages the first block of the second.
+void write_damaged_tables(const std::filesystem::path& path, char kind) {
+  RecordStoreOptions options = make_record_store_options(kMemoryBytes);
+  options.transient.target_file_size_base = options.permanent.target_file_size_base = 1;
+  std::vector<rocksdb::ColumnFamilyHandle*> families;
   rocksdb::DB* handle = nullptr;
-  EXPECT_TRUE(rocksdb::DB::Open(options, path, &handle).ok());
+  ASSERT_TRUE(rocksdb::DB::Open(
+                  options.database, path,
+                  {{rocksdb::kDefaultColumnFamilyName, options.transient}, {"permanent", options.permanent}},
+                  &families, &handle)
+                  .ok());
   const std::unique_ptr<rocksdb::DB> database(handle);
-  for (int number = 100; number < 200; ++number) {
-    EXPECT_TRUE(database->Put({}, fmt::format("j{}", number), std::string(kKiB, 'x')).ok());
+  const std::unique_ptr<rocksdb::ColumnFamilyHandle> transient(families[0]);
+  const std::unique_ptr<rocksdb::ColumnFamilyHandle> permanent(families[1]);
+  rocksdb::ColumnFamilyHandle* const family = families[kind == kPermanentRecordKind ? 1 : 0];
+  // Two overlapping runs, so that the compaction cannot just move one table.
+  for (int run = 0; run < 2; ++run) {
+    for (int number = 100; number < 200; ++number) {
+      ASSERT_TRUE(database->Put({}, family, fmt::format("{}{}", kind, number), std::string(kKiB, 'x')).ok());
+    }
+    ASSERT_TRUE(database->Flush({}, family).ok());
   }
   rocksdb::CompactRangeOptions compaction;
   compaction.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForce;
-  EXPECT_TRUE(database->CompactRange(compaction, nullptr, nullptr).ok());
+  ASSERT_TRUE(database->CompactRange(compaction, family, nullptr, nullptr).ok());
   rocksdb::ColumnFamilyMetaData metadata;
-  database->GetColumnFamilyMetaData(&metadata);
-  return metadata.levels.back().files;
+  database->GetColumnFamilyMetaData(family, &metadata);
+  const std::vector<rocksdb::SstFileMetaData>& tables = metadata.levels.back().files;
+  ASSERT_GE(tables.size(), 3);
+  get_posix_file_system()
+      .open_file(path / tables[1].relative_filename, Caching::kBuffered)
+      ->write_at(10, std::string("damage"));
 }
 
 TEST_F(RecordStoreTest, ScanReportsADamagedFirstBlockOfALaterTable) {
-  const std::vector<rocksdb::SstFileMetaData> tables = write_small_tables(get_path());
-  ASSERT_GE(tables.size(), 3);
-  get_posix_file_system()
-      .open_file(get_path() / tables[1].relative_filename, Caching::kBuffered)
-      ->write_at(10, std::string("damage"));
+  ASSERT_NO_FATAL_FAILURE(write_damaged_tables(get_path(), 'j'));
   RecordStore store(get_path(), kMemoryBytes);
   apply_counter(store, 1);
   EXPECT_THROW(store.scan_records("j", "k", 100), CorruptionError);
+}
+
+TEST_F(RecordStoreTest, KeyFilterReportsADamagedFirstBlockOfALaterTable) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");  // RocksDB's threads do not survive a fork.
+  // An incomplete filter would hide the last record, whose table is intact.
+  const auto read_until_hidden = [&] {
+    write_damaged_tables(get_path(), kPermanentRecordKind);
+    RecordStore store(get_path(), kMemoryBytes);
+    // The process aborts, so no destructor removes its directory.
+    set_fatal_error_handler(
+        [&](const std::exception&) { std::filesystem::remove_all(directory_.get_path()); });
+    ASSERT_TRUE(store.read_record("r199"));  // Opens its table before the handler can remove it.
+    store.start_key_filter();
+    while (store.read_record("r199")) std::this_thread::yield();
+  };
+  EXPECT_DEATH(read_until_hidden(), "checksum mismatch");
 }
 
 TEST_F(RecordStoreTest, RefusesADirectoryThatIsInUse) {
