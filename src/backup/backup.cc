@@ -13,7 +13,8 @@ namespace fs = std::filesystem;
 void copy_running_node(const ClusterConfig& config, const std::string& node_name, size_t max_bytes_per_second,
                        const fs::path& directory) {
   ClusterClient cluster(config);
-  const std::vector<Source> sources = cluster.find_sources();
+  const std::vector<Source> sources =
+      node_name.empty() ? cluster.find_sources() : cluster.find_sources({node_name});
   const Source& source = choose_source(sources, node_name);
   const bool has_master =
       std::ranges::any_of(sources, [](const Source& other) { return other.state.is_master; });

@@ -9,6 +9,8 @@ namespace quorate::backup {
 namespace {
 
 constexpr Duration kDescribeTimeout = std::chrono::seconds(3);
+// On a saturated machine, the handshakes alone can take longer than kDescribeTimeout.
+constexpr int kMaxRoundCount = 3;
 // A request is dropped while its link is connecting. The timeout doubles with each attempt.
 constexpr Duration kFirstAttemptTimeout = std::chrono::milliseconds(50);
 
@@ -64,7 +66,7 @@ std::optional<Source> ClusterClient::describe_node(const std::string& name) {
   return std::nullopt;
 }
 
-std::vector<Source> ClusterClient::find_sources() {
+std::vector<Source> ClusterClient::describe_nodes() {
   std::vector<std::future<std::optional<Source>>> replies(nodes_.size());
   std::ranges::transform(nodes_, replies.begin(), [this](const NodeConfig& node) {
     return std::async(std::launch::async, &ClusterClient::describe_node, this, node.name);
@@ -72,6 +74,18 @@ std::vector<Source> ClusterClient::find_sources() {
   std::vector<Source> sources;
   for (auto& reply : replies) {
     if (std::optional<Source> source = reply.get()) sources.push_back(std::move(*source));
+  }
+  return sources;
+}
+
+std::vector<Source> ClusterClient::find_sources(const std::set<std::string>& expected_names) {
+  std::vector<Source> sources;
+  const auto has_answered = [&](const std::string& name) {
+    return std::ranges::count(sources, name, &Source::name) > 0;
+  };
+  for (int round = 0; round < kMaxRoundCount; ++round) {
+    sources = describe_nodes();
+    if (!sources.empty() && std::ranges::all_of(expected_names, has_answered)) break;
   }
   if (sources.empty()) {
     throw node::TransferError(

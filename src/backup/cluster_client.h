@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/asio/local/datagram_protocol.hpp>
+#include <set>
 #include <thread>
 
 #include "node/snapshot_client.h"
@@ -21,8 +22,9 @@ class ClusterClient {
   ~ClusterClient();
 
   // Returns the nodes that answer within a few seconds, best source first: those that are current, among them
-  // followers before the master, then the nearest. Throws TransferError if none answers.
-  std::vector<Source> find_sources();
+  // followers before the master, then the nearest. Waits longer for the first node, and for
+  // `expected_names`. Throws TransferError if none answers.
+  std::vector<Source> find_sources(const std::set<std::string>& expected_names = {});
 
   node::SnapshotClient make_snapshot_client(const std::string& node_name,
                                             node::SnapshotClient::Options options = {}) {
@@ -31,6 +33,7 @@ class ClusterClient {
 
  private:
   std::optional<Source> describe_node(const std::string& name);
+  std::vector<Source> describe_nodes();
 
   const std::vector<NodeConfig> nodes_;
   boost::asio::io_context network_{1};

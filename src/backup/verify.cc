@@ -32,7 +32,7 @@ Verification verify_nodes(const ClusterConfig& config, const std::set<std::strin
   for (const std::string& name : node_names) config.get_node(name);
   const OutputDirectory scratch(scratch_directory);
   ClusterClient cluster(config);
-  const std::vector<Source> sources = cluster.find_sources();
+  const std::vector<Source> sources = cluster.find_sources(node_names);
   Verification result{get_highest_commit_index(sources)};
   std::set<std::string> names = node_names;
 
