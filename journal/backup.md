@@ -82,3 +82,27 @@ The effect on the burst's latency is not known yet. At 10,000 commands a second 
 is therefore a guess: half the rate of catch-up, and above the 64 MiB a second at which checkpoints start.
 
 The copy's target flushed three times for each MiB, two of them to save its progress. It now saves that once in 16 chunks; the gain was not measured.
+
+## Waits without a limit
+
+`verify` never ended if its cluster was replaced. A retry opened a session on the new node, and the snapshot receiver then polled for a checkpoint at an
+index of the old cluster. Had the new cluster been past that index, `backup` would have copied it without a word.
+
+| option | verdict |
+| --- | --- |
+| One timeout for the whole command | Any value is too short for some database. |
+| A limit in the receiver | A node that catches up should wait. It would also report a replaced cluster late, and not at all if the index is reached. |
+| Compare the cluster ID around each attempt and in each read of the log, and fail after 5 minutes without data | Chosen. No test waits for the 5 minutes. |
+
+The archiver had the same fault in another form: it warned for ever, and could take the new cluster's log start for a gap in its own archive.
+
+With all six nodes stopped by `SIGSTOP`, `status` ended after 1 s, `backup`, `export`, `verify` and `archive` after 3 to 4 s, the membership commands at their timeout,
+and `bench` after 37 s. On saturated CPUs those 3 s were too few for healthy nodes, so a search that finds no node, or lacks a named one, now has three rounds.
+
+One wait is left open: a copy whose `--max-rate` is below the node's checkpoint rate reports progress and never converges. A bound on the received bytes would need the size of the
+records, which the source does not report.
+
+## Interruption
+
+`SIGINT` left a copy of each node in `/var/tmp`. Removing the files from a signal thread would race with the threads that write them, so the signal sets a flag, and the progress
+reports and SQLite's progress handler throw. On 141 MiB the exit took 0.06 to 0.4 s, but 4 s during the import's `quick_check`. A second signal ends the process at once.

@@ -54,6 +54,21 @@ In the last trial the four lost nodes then returned, and formed the old cluster 
 procedure takes a new certificate authority, with which psql refused them. `quorate status` with the old file counted the new c1 and c2 as
 followers; it now counts only nodes that follow the reported master.
 
+## The procedures at two sizes
+
+docs/operations.md has the table. The machine was shared. The first runs, at load averages of 100 to 180, had a p99 of 12 to 90 ms in every procedure.
+Later runs of a later build, at 100 to 370, had a p99 of 1.7 to 29 s in several, with busy errors, even where no node was touched. Whether the machine or the build
+caused that was not separated. In one of them a 1 GiB snapshot took 54 s and outlasted the load, and the script stopped before its final check.
+
+A node's memory is about 140 MiB after a restart, and about 350 MiB once a disk has been replaced, at both sizes. Only `import` and a restore from an archive use more at
+the larger size; both have a page cache of fixed size to fill.
+
+A second walk with the package, under systemd in a minimal Debian 12, covered `init`, the deployment, a restore to a time, the loss of a majority, a full tmpfs, both rotations,
+an expired request ID, a refused older peer, a reinstall and a purge. It found the files that an interruption leaves ([backup.md](backup.md)).
+
+One restored voter and its empty peers only logged that they waited for each other, although all were up: an empty node refuses a restored one's messages until enough voters
+have that ID. The reason is now derived from the peers' cluster IDs, and is in `/status` at once instead of in the log after 6 s.
+
 ## Sanitizers
 
 Only the `quorate` binary was built, at `-O1`, and part of the end-to-end tests ran. `make sanitize` has not run whole.
