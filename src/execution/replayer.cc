@@ -13,12 +13,6 @@ constexpr size_t kMaxDecodedBytes = 4 * kMiB;
 constexpr size_t kMaxThreadCount = 48;
 constexpr size_t kEntriesPerWorker = 32;
 constexpr size_t kStartableEntriesPerWorker = 2;
-// The lock and its data move between cores at each use, so a worker takes several entries at a time. It
-// leaves most of the startable ones to other workers, and gives the rest back after a large one.
-constexpr size_t kMaxTakenCount = 4;
-constexpr size_t kStartableEntriesPerTakenEntry = 3;
-constexpr size_t kMaxTakenAttemptBytes = 256 * kKiB;
-constexpr size_t kMaxInstalledCount = 16;
 // One crash may be an accident, and a refusal can cost a snapshot.
 constexpr int kCrashesBeforeRefusal = 2;
 // Whatever the master finished, followers must finish, so the next entry to install has no memory limit. One
@@ -136,7 +130,7 @@ bool Replayer::run_task() {
   }
   if (!can_install()) {
     if (!can_start()) return false;
-    execute_next_slots(lock);
+    execute_next_slot(lock);
   }
   install_finished_slots(lock);
   update_ready_count();
@@ -175,32 +169,22 @@ void Replayer::decode_batch(Lock& lock) {
   update_ready_count();
 }
 
-void Replayer::execute_next_slots(Lock& lock) {
-  const size_t max_count =
-      std::clamp<size_t>(schedule_.get_startable_count() / kStartableEntriesPerTakenEntry, 1, kMaxTakenCount);
-  const Index next_index = slots_.front().index;
-  absl::InlinedVector<Slot*, kMaxTakenCount> taken;
-  for (; taken.size() < max_count && can_start(); schedule_.remove_first_startable()) {
-    taken.push_back(&slots_[schedule_.get_first_startable() - next_index]);
-  }
+void Replayer::execute_next_slot(Lock& lock) {
+  Slot& slot = slots_[schedule_.get_first_startable() - slots_.front().index];
+  const bool is_next = &slot == &slots_.front();
+  schedule_.remove_first_startable();
   update_ready_count();
   lock.unlock();
-  size_t executed_count = 0;
-  size_t executed_bytes = 0;
   try {
-    for (; executed_count < taken.size() && executed_bytes < kMaxTakenAttemptBytes; ++executed_count) {
-      Slot& slot = *taken[executed_count];
-      slot.attempt = execute_entry(slot, slot.index == next_index);
-      if (slot.attempt) slot.attempt_bytes = slot.attempt->pages.written.size() * storage::kPageBytes;
-      executed_bytes += slot.attempt_bytes;
-    }
-  } catch (const AttemptAbandoned&) {  // NOLINT(bugprone-empty-catch): the rest is scheduled again.
+    slot.attempt = execute_entry(slot, is_next);
+  } catch (const AttemptAbandoned&) {
+    lock.lock();
+    return schedule_.add_entry(slot.index, slot.dependency);
   }
+  if (slot.attempt) slot.attempt_bytes = slot.attempt->pages.written.size() * storage::kPageBytes;
   lock.lock();
-  finished_bytes_ += executed_bytes;
-  for (Slot* slot : std::span(taken).first(executed_count)) slot->is_finished = true;
-  for (Slot* slot : std::span(taken).subspan(executed_count))
-    schedule_.add_entry(slot->index, slot->dependency);
+  slot.is_finished = true;
+  finished_bytes_ += slot.attempt_bytes;
 }
 
 std::unique_ptr<Attempt> Replayer::execute_entry(const Slot& slot, bool is_next) {
@@ -227,27 +211,17 @@ void Replayer::install_finished_slots(Lock& lock) {
   // An installation may execute its entry again, so a run of them could overfill the page cache.
   while (can_install() && !is_refusing_ && !workers_.is_paused() && !replica_.is_backlogged()) {
     is_installing_ = true;
-    absl::InlinedVector<Slot*, kMaxInstalledCount> finished;
-    for (Slot& slot : slots_) {
-      if (!slot.is_finished || finished.size() == kMaxInstalledCount) break;
-      finished.push_back(&slot);
-    }
+    Slot& slot = slots_.front();
     update_ready_count();
     lock.unlock();
-    size_t installed_count = 0;
-    Outcome outcome = Outcome::kInstalled;
-    for (; installed_count < finished.size(); ++installed_count) {
-      outcome = install_slot(*finished[installed_count]);
-      if (outcome != Outcome::kInstalled) break;
-    }
+    const Outcome outcome = install_slot(slot);
     lock.lock();
     is_installing_ = false;
     is_refusing_ = outcome == Outcome::kRefused;
-    for (; installed_count > 0; --installed_count, slots_.pop_front()) {
-      schedule_.set_installed_index(slots_.front().index);
-      release_slot(slots_.front());
-    }
     if (outcome != Outcome::kInstalled) return;
+    schedule_.set_installed_index(slot.index);
+    release_slot(slot);
+    slots_.pop_front();
   }
 }
 

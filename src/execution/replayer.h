@@ -73,7 +73,7 @@ class Replayer {
   bool can_start() const;
   void update_ready_count();
   void decode_batch(Lock& lock);
-  void execute_next_slots(Lock& lock);
+  void execute_next_slot(Lock& lock);
   std::unique_ptr<Attempt> execute_entry(const Slot& slot, bool is_next);
   bool has_crashed_repeatedly(const Slot& slot) const;
   void install_finished_slots(Lock& lock);
