@@ -60,8 +60,8 @@ docs/operations.md has the table. The machine was shared. The first runs, at loa
 Later runs of a later build, at 100 to 370, had a p99 of 1.7 to 29 s in several, with busy errors, even where no node was touched. Whether the machine or the build
 caused that was not separated. In one of them a 1 GiB snapshot took 54 s and outlasted the load, and the script stopped before its final check.
 
-A node's memory is about 140 MiB after a restart, and about 350 MiB once a disk has been replaced, at both sizes. Only `import` and a restore from an archive use more at
-the larger size; both have a page cache of fixed size to fill.
+A node's memory is about 140 MiB after a restart, and about 350 MiB once a disk has been replaced, at both sizes. `import`, `backup`, `export` and a restore from an archive use
+1.3 to 1.8 times as much at the larger size. They have caches of fixed size to fill, and earlier runs of `import` used the same at 235 and 941 MiB.
 
 A second walk with the package, under systemd in a minimal Debian 12, covered `init`, the deployment, a restore to a time, the loss of a majority, a full tmpfs, both rotations,
 an expired request ID, a refused older peer, a reinstall and a purge. It found the files that an interruption leaves ([backup.md](backup.md)).
