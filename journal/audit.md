@@ -125,3 +125,51 @@ fields that are never read; functions over 55 lines; names of one word. Read lin
 | Names such as `resolve`, `advance`, `answer` and `LocalCluster::kill`. | About 20 have a verb and a noun. Methods whose object is their receiver, such as `Log::append`, keep one word. |
 
 No run of six equal lines stands twice. Left: `src/backup` and `src/sql` each wrap the dialect's functions for SQLite, because their errors take different paths; three listeners each resolve their own address.
+
+## A new user
+
+A clean clone, as the user `nobody`, pinned to 2 of 32 CPUs, with the packages already installed. The machine was shared, at a load average of 90 to 240, so the times are upper bounds.
+The build ran beforehand on more CPUs, and took 40 CPU-minutes with an empty cache.
+
+| command | time | result |
+| --- | --- | --- |
+| `make demo` | 49 s; 53 s on 5cd612f | all answers right, after the first two fixes below |
+| `make test` | 18 min, of which ctest 80 s | 387 end-to-end tests passed, and 1 failed: the record table below |
+
+That user could not open `/dev/net/tun`, so 30 tests that need emulated links were skipped. They ran as root, on 4 CPUs.
+
+| finding | fix |
+| --- | --- |
+| The demo sized its rate by `hardware_concurrency`, which ignores the affinity mask: 40,000 a second on 2 CPUs. | It counts the usable CPUs. |
+| Without `/dev/net/tun` the demo stopped, and named a flag that `make demo` cannot pass. | It says so, and runs without link delays. |
+| `make` and `openssl` were not in packages.txt. | Added. All 37 packages whose files the build reads are among those that a simulated installation on an empty system selects. |
+| Debian's matplotlib is too old for `plot.py`, and conflicts with Boost 1.81. | The page says where to get it. |
+| docs/log-format.md gave version 1 for the peer protocol, and omitted the payload's version. | Corrected. |
+| `timing shapes` raised `ValueError` when the logins used up `--seconds`. | It names the cause. |
+
+The examples of the README, of examples/ledger and of docs/ ran, except those of operations.md and backup.md. The benchmarks ran at lower rates, and not the long scenarios.
+`test_documented_sql.py` now runs the SQL examples of three pages.
+
+### Tests that failed by chance
+
+Each unit test program ran 20 times on 4 contended CPUs, half of them shuffled, and half with random stops of up to 400 ms. After the fixes, all but the simulator's ran 12 times more without a failure.
+The end-to-end tests ran with 5 and with 10 workers on those CPUs; `make test` would start one.
+
+| test | cause | evidence | change |
+| --- | --- | --- | --- |
+| `ParallelExecutionAndReplayAreSerializable` | Both engines share the process's pool of changed pages, so the follower's could give the master 53000. | 7 of 200 runs failed; now 0 of 200 | The master has a larger cache, and so a larger limit. |
+| `test_node_whose_record_table_fails_an_assertion…` | The test raised `ValueError` on a table file without a metaindex. The kill had presumably interrupted its flush. | once | It still damages every complete table. |
+| `test_goodput_returns_unaided_after_a_retry_storm` | It gave 1,200 as the peak of a link that carries about 450, so the later "normal" load and its resends nearly filled the link. | 7 of 10 contended runs; 0 of 4 at a raised priority | "No write is abandoned" is checked at 450, and all else at both rates. At 600, 1 of 8 still failed. A bound of half at 1,200 failed too. |
+| `test_dev_leaves_nothing_behind` | Under `nohup` the cluster inherits an ignored SIGHUP. | always, under `nohup` | Clusters start with default signal dispositions. |
+| two tests of announcements in `EngineTest` | Two commands had to overlap. One test would otherwise loop for ever. | by reading | Up to 10 rounds, with the invariants checked in each. |
+| `test_status_describes_the_node` | It waited for the commit index, and asserted the applied index. | by reading | The reverse. |
+| tests of the shared cluster | Placement could move the master during a test. | by reading | It has a preferred site. |
+| `test_idle_block_is_ended` | The error could arrive before the notice handler was set. | by reading | The handler is set first. |
+| `test_node_without_a_quorum_accepts_logins…` | A write gets 40003 while the node still knows a master. | by reading | It waits until the node knows none. |
+| `test_block_resumes_after_a_timeout` | The timeout of 50 ms also covered `ROLLBACK TO`. | by reading | 1 s. |
+
+Still dependent on time:
+
+- With 10 workers on 4 CPUs, `quorate backup` and `verify` each once found no node of a healthy cluster. They allow about 3 s for that, at nice level 10, which is the suspect.
+- The retry storm's verdict has a deadline of 1 s, and tests that assert no election need nodes to be scheduled within 350 ms.
+- `test_retry_joins_the_attempt_in_flight` and `test_unrelated_commits_pass_a_slow_command` need the client to act while a long command runs.
