@@ -138,6 +138,9 @@ def test_slow_read_that_spans_checkpoints_stalls_no_write_and_pins_bounded_memor
         writer.execute("CREATE TABLE blobs (id INTEGER PRIMARY KEY, bytes BLOB)")
         for number in range(row_count):
             writer.execute("INSERT INTO blobs VALUES (%s, zeroblob(1048576))", (number,))
+        # The read outlasts all writes at any speed, and a write that waits for it fails.
+        reader.execute("SET statement_timeout = '1h'")
+        writer.execute("SET statement_timeout = '30s'")
         send_commands(reader, [f"SELECT ({ENDLESS_QUERY}), length(bytes) FROM blobs"])
         first_index = node.get_status()["commit_index"]
         for number in range(row_count):

@@ -101,6 +101,9 @@ def test_statement_timeout_stops_a_statement(connection, table, statement):
 def test_slow_write_does_not_stall_unrelated_commits(cluster, connection, table):
     connection.execute(f"CREATE TABLE {table}_slow (id INTEGER)")
     with cluster.nodes[2].connect() as slow_writer:
+        # The slow write outlasts the others at any speed, and one that waits for it fails.
+        slow_writer.execute("SET statement_timeout = '1h'")
+        connection.execute("SET statement_timeout = '30s'")
         send_commands(slow_writer, [f"INSERT INTO {table}_slow SELECT * FROM ({ENDLESS_QUERY})"])
         for number in range(100):
             connection.execute(f"INSERT INTO {table} VALUES (%s, 'a')", (number,))
