@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/memory_exhaustion.h"
 #include "base/metrics.h"
 #include "base/sqlstate.h"
 
@@ -21,14 +22,8 @@ class MemoryPool {
   void set_limit(size_t limit_bytes) { limit_bytes_ = limit_bytes; }
   size_t get_used_bytes() const { return used_bytes_; }
 
-  // While the process's memory is exhausted, every pool counts as full.
-  static void set_memory_exhausted(bool is_exhausted) { is_memory_exhausted_ = is_exhausted; }
-  static bool is_memory_exhausted() { return is_memory_exhausted_; }
-
  private:
   friend class MemoryLease;
-
-  static inline std::atomic<bool> is_memory_exhausted_ = false;
 
   prometheus::Gauge& gauge_;
   std::atomic<size_t> limit_bytes_ = 0;
@@ -38,7 +33,8 @@ class MemoryPool {
 // One execution's part of a MemoryPool. Not thread-safe.
 //
 // The pool's limit counts as at least `max_bytes`, the execution's own limit, so an execution that is alone
-// fits. One with a `max_bytes` of SIZE_MAX, such as a follower's, is never refused.
+// fits, unless the process's memory is exhausted. One with a `max_bytes` of SIZE_MAX, such as a follower's,
+// is never refused.
 class MemoryLease {
  public:
   // Ordinary commands stay below this, so they are never refused and touch no shared state.
@@ -66,7 +62,7 @@ class MemoryLease {
 
  private:
   bool lease_bytes(size_t total_bytes) {
-    if (max_bytes_ != SIZE_MAX && MemoryPool::is_memory_exhausted()) return false;
+    if (max_bytes_ != SIZE_MAX && check_memory_exhausted()) return false;
     const size_t added_bytes = total_bytes - leased_bytes_;
     if (pool_.used_bytes_.fetch_add(added_bytes) + added_bytes >
         std::max(max_bytes_, pool_.limit_bytes_.load())) {

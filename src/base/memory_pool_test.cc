@@ -40,11 +40,12 @@ TEST(MemoryPool, MovedLeaseHoldsItsBytesUntilItShrinks) {
 
 TEST(MemoryPool, ExhaustedMemoryRefusesOnlyLargeLeasesThatHaveALimit) {
   MemoryPool pool("test");
-  MemoryPool::set_memory_exhausted(true);
+  set_max_resident_bytes(0);
   EXPECT_FALSE(MemoryLease(pool, 8 * kMiB).try_grow(kMiB));
   EXPECT_TRUE(MemoryLease(pool, 8 * kMiB).try_grow(100 * kKiB));
   EXPECT_TRUE(MemoryLease(pool, SIZE_MAX).try_grow(kMiB));
-  MemoryPool::set_memory_exhausted(false);
+  set_max_resident_bytes(SIZE_MAX);
+  EXPECT_TRUE(MemoryLease(pool, 8 * kMiB).try_grow(kMiB));
 }
 
 }  // namespace

@@ -1,10 +1,6 @@
 #include "node/memory_guard.h"
 
-#include <unistd.h>
-
-#include <fstream>
-
-#include "base/memory_pool.h"
+#include "base/memory_exhaustion.h"
 #include "base/metrics.h"
 #include "base/thread.h"
 
@@ -21,15 +17,6 @@ constexpr Duration kShortCheckInterval = std::chrono::milliseconds(1);
 // Each check gives this fraction of the memory that has become available back to the page cache.
 constexpr size_t kRestorationDivisor = 256;
 
-size_t read_resident_bytes() {
-  size_t virtual_page_count = 0;
-  size_t resident_page_count = 0;
-  // Stays open, so that it still works when clients have used up the descriptors.
-  static std::ifstream file("/proc/self/statm");
-  file.seekg(0) >> virtual_page_count >> resident_page_count;
-  return resident_page_count * getpagesize();
-}
-
 void purge_free_memory() {
   static auto& purge_count = metrics::get_counter("quorate_memory_purges_total",
                                                   "Times that free memory was returned to the kernel");
@@ -44,7 +31,9 @@ MemoryGuard::MemoryGuard(const MemoryShares& shares, storage::PageStore& pages)
       pages_(pages),
       heap_reserve_(shares.heap_reserve_bytes),
       thread_(start_thread("memory_guard", [this] {
-        while (mallctl != nullptr && wakeup_.wait(check_resident_size())) {
+        if (mallctl == nullptr) return;
+        set_max_resident_bytes(shares_.limit_bytes - shares_.margin_bytes / 4 * 3);
+        while (wakeup_.wait(check_resident_size())) {
         }
       })) {}
 
@@ -57,14 +46,11 @@ Duration MemoryGuard::check_resident_size() {
   size_t resident_bytes = read_resident_bytes();
   heap_reserve_.set_paused(withheld_bytes_ != 0 ||
                            resident_bytes + shares_.heap_reserve_bytes > target_bytes);
-  const size_t exhausted_bytes = target_bytes + shares_.margin_bytes / 4;
-  // A purge takes long enough for large requests to use up the rest.
-  if (resident_bytes > exhausted_bytes) MemoryPool::set_memory_exhausted(true);
   if (resident_bytes > target_bytes) {
     purge_free_memory();
     resident_bytes = read_resident_bytes();
   }
-  MemoryPool::set_memory_exhausted(resident_bytes > exhausted_bytes);
+  check_memory_exhausted();
   if (resident_bytes > target_bytes) {
     // The other half lets writes and checkpoints go on.
     set_withheld_bytes(

@@ -10,7 +10,7 @@ namespace quorate::node {
 // freed memory, and connections, threads and open blocks have overheads that no share counts.
 //
 // Within the margin, it returns the allocator's free memory to the kernel, and if that is not enough, it
-// shrinks the page cache. Past a quarter of the margin, it also marks memory as exhausted, which refuses
+// shrinks the page cache. Past a quarter of the margin, memory also counts as exhausted, which refuses
 // large requests. Outside the margin it touches nothing that other threads use. See journal/memory-limit.md.
 class MemoryGuard {
  public:

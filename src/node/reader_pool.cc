@@ -143,8 +143,7 @@ LocalTransactionOrError ReaderPool::begin_transaction(Interrupt interrupt) {
 void ReaderPool::return_executor(std::unique_ptr<sql::Executor> executor) {
   const std::lock_guard lock(mutex_);
   --open_transaction_count_;
-  if (idle_executors_.size() < get_memory_shares().idle_executor_count &&
-      !MemoryPool::is_memory_exhausted()) {
+  if (idle_executors_.size() < get_memory_shares().idle_executor_count && !is_memory_exhausted()) {
     idle_executors_.push_back(std::move(executor));
   }
 }

@@ -3,7 +3,7 @@
 #include <atomic>
 
 #include "base/limits.h"
-#include "base/memory_pool.h"
+#include "base/memory_exhaustion.h"
 #include "base/metrics.h"
 
 namespace quorate::pgwire {
@@ -39,7 +39,7 @@ class MemoryAccount {
 
   // Adds to the account until the next set_bytes, if the budget has room.
   bool try_add_bytes(size_t bytes) {
-    if (budget_.used_bytes + bytes > budget_.limit_bytes || MemoryPool::is_memory_exhausted()) return false;
+    if (budget_.used_bytes + bytes > budget_.limit_bytes || check_memory_exhausted()) return false;
     set_bytes(bytes_ + bytes);
     return true;
   }
@@ -50,7 +50,7 @@ class MemoryAccount {
   // stop growing, the total stays below twice the limit. While the process's memory is exhausted, every large
   // account is over the limit.
   bool is_over_limit() const {
-    if (bytes_ > limits::kMaxUnsentReplyBytes && MemoryPool::is_memory_exhausted()) return true;
+    if (bytes_ > limits::kMaxUnsentReplyBytes && is_memory_exhausted()) return true;
     return bytes_ != 0 && budget_.used_bytes > budget_.limit_bytes &&
            bytes_ > budget_.limit_bytes / budget_.account_count;
   }

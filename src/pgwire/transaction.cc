@@ -151,7 +151,7 @@ Task<> Transaction::run_deferred_statements(bool ends_with_savepoint) {
   LocalRunResult result;
   try {
     // An open block keeps an SQLite connection, whose cache grows with each statement.
-    if (!state_.is_commit_requested && MemoryPool::is_memory_exhausted()) throw make_pool_exhausted_error();
+    if (!state_.is_commit_requested && is_memory_exhausted()) throw make_pool_exhausted_error();
     result = co_await context_.client.run_local(state_.local, std::move(request), std::move(execute));
   } catch (const SqlException& exception) {
     result.command.error = exception.get_error();
