@@ -93,11 +93,11 @@ def test_runaway_statement_ends_at_the_default_time_limit(node):
 
 def test_slow_reader_is_paused_and_then_gets_every_reply(node):
     with node.connect() as connection:
-        send_commands(connection, [select_mebibytes(1)] * 300)
+        send_commands(connection, ["SELECT zeroblob(100000)"] * 1000)
         assert select.select([connection], [], [], 60)[0], "no reply has started"
         assert node.query("SELECT 1") == [(1,)]
-        assert node.get_metric("quorate_reads_total") < 300
-        assert [outcome.sqlstate for outcome in receive_outcomes(connection, 300)] == [None] * 300
+        assert node.get_metric("quorate_reads_total") < 1000
+        assert [outcome.sqlstate for outcome in receive_outcomes(connection, 1000)] == [None] * 1000
 
 
 def test_client_that_reads_nothing_is_disconnected(node):

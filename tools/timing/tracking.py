@@ -1,5 +1,6 @@
 """Times normal writes while their node tracks a backlog of other commands that it has sent to the master."""
 
+import collections
 import contextlib
 import dataclasses
 import re
@@ -110,9 +111,10 @@ def time_with_backlog(tracked_count: int, seconds: int, rate: int) -> str:
 
         for blocker in blockers:
             blocker.cancel()
-        error_count = sum(outcome.sqlstate is not None for sender, numbers in zip(senders, shares)
-                          for outcome in receive_outcomes(sender, len(numbers)))
+        sqlstates = collections.Counter(outcome.sqlstate for sender, numbers in zip(senders, shares)
+                                        for outcome in receive_outcomes(sender, len(numbers)))
         [counts] = cluster.query_replicas("SELECT count(*), count(DISTINCT number) FROM backlog")
-        if error_count != 0 or counts != (tracked_count, tracked_count):
-            raise RuntimeError(f"{tracked_count} commands gave {error_count} errors and the counts {counts}")
+        if sqlstates != {None: tracked_count} or counts != (tracked_count, tracked_count):
+            raise RuntimeError(f"{line}\n{tracked_count} commands gave {sqlstates} and the counts {counts}\n"
+                               + cluster.format_logs(10))
     return f"{tracked_count:9} {line}"

@@ -1,0 +1,79 @@
+# Making `memory_limit` a bound
+
+All runs shared a 32-core machine with builds and other clusters, at load averages of 100 to 240.
+
+## The problem
+
+`memory_limit` is a node's total, but a node with 1 GiB had reached 1,311 MiB. `tests/cluster/test_memory_limit.py` fills the page caches of three nodes and
+then sends large requests from 16 or more clients. Peak resident MiB of the worst node, at a limit of 256 MiB:
+
+| clients | 19287e8 | now |
+| --- | --- | --- |
+| results of 15 MiB of blobs | 867 | 191 |
+| endless results of integers | 6,316 | 200 |
+| all kinds of large request on all nodes | 2,261 | 199 to 248 |
+| 200 clients that read no replies | 553 | 192 |
+| open blocks: 600 then, 300 now | 914 | 209 |
+
+## Owners of memory
+
+| owner | fault | change |
+| --- | --- | --- |
+| working memory and connections | floors of 512 and 256 MiB, whatever the limit | an eighth of the limit each |
+| results | a value counted 8 bytes and took 40; the count ended with the statement | The vector's capacity counts, and the lease travels with the result. |
+| rendered replies | checked after the fact, and only for pipelined reads | Reserved before rendering, for every reply. |
+| the translator | about 180 bytes a token, not counted: a statement of 2 MB took a node to 425 MiB | Leased before translation. The origin limits tokens. |
+| commands, which exist in about seven copies | 64 MiB on any node | at most 1/32 of the limit |
+| changed pages | beside a full cache, and the pages evicted for them were freed one eviction later | Evict while the overlay grows. An idle node of 1 GiB went from 750 to 660 MiB. |
+| finished attempts that wait | their lease had ended | It lasts until installation. |
+| a follower's lookahead | up to 48 entries at once, without a limit | Only the next entry has no limit. The others get 1/16 of the master's, and run again if they need more. |
+| a follower's run of installations | did not stop for a full page cache: 1,342 MiB of 1,024 | It stops. |
+| the master's queue, outstanding writes, the log's tail, idle SQLite connections, client connections | fixed sizes | shares |
+| open blocks, threads, the conflict history, the allocator's free memory | not counted | the guard |
+
+## Options
+
+1. **Static shares alone.** Not built. To hold a follower's unrefusable entry, the copies of a command and every overhead at once, a node of 4 GiB would lose about
+   1 GiB of page cache, by calculation, and freed memory would still be unbounded.
+2. **Admission by measured size alone.** Not built. A request would succeed on a fresh node and fail for ever once the caches are full, and a follower's caches may be fuller than the master's.
+3. **Purging by decay.** It brought page faults back to the hot path: [memory-stalls.md](memory-stalls.md).
+4. **Chosen: shares, and a guard for what they miss.** `base/memory_shares.h` makes limits predictable, and is unchanged in effect at 4 GiB: a result of 8,388,608 integers,
+   a parameter of 63 MiB, 530 MiB of changed pages and 1,980,000 tokens all still pass there. Near the limit, the guard purges, then shrinks the page cache, and large requests are refused.
+   Far from it, the guard reads `/proc/self/statm` 200 times a second, and an ordinary command touches no new shared state.
+
+## Tuning the guard
+
+The range is over the nodes' highest peak in each run of the mixed test.
+
+| version | limit | peaks |
+| --- | --- | --- |
+| margin of 1/12, and one call returns all withheld pages | 1,024 | 1,001 to 1,070 in 3 runs |
+| margin of 1/8, 2 MiB a call, connections are refused too | 1,024 | 919 to 965 in 4 runs |
+| the same, with a margin of 48 MiB | 256 | 223 to 252 in 8 runs |
+| checks every millisecond, refusals from a quarter of the margin | 256 | 209 to 253 in 28 runs |
+| margin of 64 MiB | 256 | 203 to 243 in 19 runs |
+| the same with commands of half the size. I had blamed their copies, wrongly. | 256 | 204 to 243 in 24 runs |
+| each growth of a lease measures the resident size itself | 256 | 199 to 248 in 26 runs, all but one below 230 |
+| the same without `COPY` and parameters of the largest size, as the test now is | 256 | 191 to 215 in 42 runs, 10 of them on 2 CPUs |
+
+## What is left
+
+- The bound is enforced by measurement and a margin, not proved. The next entry of the log and the copies of a command in transit cannot be refused. No run of the
+  final code passed its limit, but with both in the mix one came within 8 MiB, so the test sends the largest commands only by themselves.
+- Compiled statements in the plan caches are limited by count, not by bytes, and the guard cannot free them.
+- Tokens inside a procedure's body are not leased.
+- A client that reads a few bytes a minute keeps its reply, and so its part of the connections' share.
+
+## A million tracked commands
+
+`python3 -m timing tracking` holds `low` commands in the master's queue behind eight endless ones, and times 3,000 inserts a second through the same origin.
+The limit on outstanding writes follows `memory_limit`, so 128 GiB raises it to 1,048,576 without a switch. CPU time includes a node's fixed costs and the logins.
+*Vote* is the mean time on the origin from a batch's arrival to the end of its execution.
+
+| tracked | p50 ms | vote ms | origin µs | master µs | follower µs | origin MiB | master MiB |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1,000, 3 runs | 25 to 32 | 0.37 to 0.62 | 172 to 212 | 293 to 473 | 95 to 104 | 480 | 2,943 |
+| 1,000,000, 4 runs | 26 to 32 | 0.34 to 0.85 | 144 to 247 | 167 to 539 | 85 to 128 | 1,900 | 3,200 |
+
+The difference is below the noise. A tracked command takes 1.5 KB at its origin, with its connection's pipeline, and 270 bytes at the master.
+In one more run every command took effect once, but 34,235 got an error while the backlog drained. The script did not print SQLSTATEs then, and two reruns had no error.

@@ -1,0 +1,170 @@
+"""Whatever clients ask for, the peak resident size of every node stays within memory_limit.
+
+QUORATE_TEST_MEMORY_LIMIT_MIB scales the tests to another limit than the smallest.
+"""
+
+import contextlib
+import os
+import select
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+
+from support.processes import get_peak_memory_bytes
+from support.sql import make_series, send_commands
+from support.waiting import wait_until
+
+MIB = 1 << 20
+LIMIT_MIB = int(os.environ.get("QUORATE_TEST_MEMORY_LIMIT_MIB", 256))
+# Requests that one client at a time can make.
+COMMAND_MIB = min(LIMIT_MIB // 32, 64) - 1
+RESULT_MIB = min(LIMIT_MIB // 16, 64) - 1
+OVERLAY_MIB = (LIMIT_MIB - 160) // 10
+CLIENT_COUNT = 16
+
+
+def select_mebibytes(count):
+    return f"SELECT zeroblob({MIB}) FROM ({make_series(count)})"
+
+
+def read_large_blobs(connection):
+    assert len(connection.execute(select_mebibytes(RESULT_MIB)).fetchall()) == RESULT_MIB
+
+
+def read_many_integers(connection):
+    row_count = RESULT_MIB * MIB // 100
+    assert connection.execute(make_series(row_count)).rowcount == row_count
+
+
+def read_endless_result(connection):
+    with pytest.raises(psycopg.errors.ProgramLimitExceeded):
+        connection.execute(make_series(-1))
+
+
+def sort_rows(connection):
+    rows = f"SELECT printf('%0100000d', -i) AS digits FROM ({make_series(LIMIT_MIB * 2)})"
+    query = f"SELECT count(*) FROM (SELECT digits FROM ({rows}) ORDER BY 1 LIMIT -1 OFFSET 1)"
+    assert connection.execute(query).fetchall() == [(LIMIT_MIB * 2 - 1,)]
+
+
+def write_many_pages(connection):
+    connection.execute(f"INSERT INTO blobs {select_mebibytes(OVERLAY_MIB)}")
+
+
+def write_many_pages_in_block(connection):
+    with connection.transaction():
+        write_many_pages(connection)
+
+
+def write_with_large_result(connection):
+    connection.execute(f"INSERT INTO blobs SELECT x'00' FROM ({make_series(RESULT_MIB)})"
+                       f" RETURNING zeroblob({MIB})")
+
+
+def write_large_parameter(connection):
+    connection.execute("INSERT INTO blobs VALUES (%b)", (os.urandom(COMMAND_MIB * MIB),))
+
+
+def write_many_literals(connection):
+    connection.execute("INSERT INTO numbers VALUES " + ",".join(["(1)"] * min(LIMIT_MIB * 100, 400_000)))
+
+
+def read_with_many_tokens(connection):
+    query = "SELECT 1 IN (" + ",".join(["1"] * min(LIMIT_MIB * 250, 900_000)) + ")"
+    assert connection.execute(query).fetchall() == [(True,)]
+
+
+def copy_rows(connection):
+    with connection.cursor().copy("COPY texts FROM STDIN") as copy:
+        for _ in range(COMMAND_MIB * 16):
+            copy.write(os.urandom(MIB // 32).hex() + "\n")
+
+
+REQUESTS = [read_large_blobs, read_many_integers, read_endless_result, sort_rows, write_many_pages,
+            write_many_pages_in_block, write_with_large_result, write_large_parameter, write_many_literals,
+            read_with_many_tokens, copy_rows]
+
+
+def try_request(node, request):
+    """Returns False after an error that allows a retry."""
+    try:
+        with contextlib.closing(node.connect()) as connection:
+            request(connection)
+    except psycopg.Error as error:
+        # None is a connection that the node closed with 53000 while the client was still sending.
+        if error.sqlstate not in ("53000", "40001", "40003", "57P03", None):
+            raise
+        return False
+    return True
+
+
+def run_request(node, request):
+    wait_until(lambda: try_request(node, request), f"{request.__name__} succeeds")
+
+
+def run_concurrently(nodes, requests):
+    with ThreadPoolExecutor(len(requests)) as executor:
+        list(executor.map(try_request, nodes * len(requests), requests))
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    """Three nodes with full page caches. Checks their peak memory after the test."""
+    cluster = start_cluster("--layout", "1,1,1", "--no-emulation", "--memory-limit", f"{LIMIT_MIB}MiB")
+    process_ids = {node.name: cluster.get_process_id(node) for node in cluster.nodes}
+    cluster.nodes[0].query("CREATE TABLE blobs (contents BLOB); CREATE TABLE texts (contents TEXT);"
+                           "CREATE TABLE numbers (number INTEGER)")
+    for _ in range(7):
+        run_request(cluster.nodes[0], write_many_pages)
+    yield cluster
+    counts = " UNION ALL ".join(f"SELECT count(*) FROM {table}" for table in ("blobs", "texts", "numbers"))
+    for node in cluster.nodes:
+        run_request(node, lambda connection: connection.execute(counts))
+    cluster.query_replicas(counts)
+    peaks_mib = {name: get_peak_memory_bytes(process_id) // MIB for name, process_id in process_ids.items()}
+    print("peak MiB:", peaks_mib)
+    assert max(peaks_mib.values()) <= LIMIT_MIB, peaks_mib
+
+
+@pytest.mark.parametrize("request_", REQUESTS)
+def test_many_clients_make_the_same_large_request(cluster, request_):
+    run_concurrently(cluster.nodes[-1:], [request_] * CLIENT_COUNT)
+    run_request(cluster.nodes[-1], request_)
+
+
+def test_clients_of_all_nodes_mix_large_requests(cluster):
+    """With commands of the largest size too, the peak depends on timing. See journal/memory-limit.md."""
+    requests = [request for request in REQUESTS if request not in (write_large_parameter, copy_rows)]
+    run_concurrently(cluster.nodes, requests * len(cluster.nodes) * 2)
+
+
+def test_clients_read_no_replies(cluster):
+    with contextlib.ExitStack() as stack:
+        for index in range(200):
+            connection = stack.enter_context(contextlib.closing(cluster.nodes[0].connect()))
+            send_commands(connection, [select_mebibytes(RESULT_MIB if index < 16 else 1)] * 8)
+            assert select.select([connection], [], [], 60)[0], "no reply has started"
+        assert cluster.nodes[0].query("SELECT 1") == [(1,)]
+
+
+def test_many_blocks_stay_open(cluster):
+    query = "SELECT instr(contents, x'01') FROM blobs WHERE rowid = 1"  # It fills SQLite's cache.
+    with contextlib.ExitStack() as stack:
+        for _ in range(300):
+            connection = stack.enter_context(contextlib.closing(cluster.nodes[0].connect(autocommit=False)))
+            with contextlib.suppress(psycopg.errors.InsufficientResources):
+                connection.execute(query)
+        assert cluster.nodes[0].query("SELECT 1") == [(1,)]
+
+
+def test_follower_catches_up_on_large_commands(cluster):
+    master = cluster.wait_for_master()
+    follower = next(node for node in cluster.nodes if node != master)
+    cluster.control(f"pause {follower.name}")
+    for index in range(16):
+        master.query(f"CREATE TABLE t{index} (contents BLOB)")
+    for index in range(16):
+        run_request(master, lambda connection: connection.execute(
+            f"INSERT INTO t{index} {select_mebibytes(OVERLAY_MIB)}"))
+    cluster.control(f"resume {follower.name}")
