@@ -54,3 +54,13 @@ With one command in flight on each connection, the generator spent about 80 µs 
 
 The server's profile is flat, and half of it is the kernel. Asio called `epoll_ctl` and allocated a handler to wait again after each read, so the I/O threads now have their own level-triggered loop. A command costs
 one `epoll_wait` at most, one read and one write. Sleeping between rounds was not built: at 40,000 a second a thread has an event about every 170 µs, so it would add more latency than it saves wake-ups.
+
+The generator still lagged, with little CPU time used. Samples of its sending threads' `wchan` showed a futex wait 35% of the time during the logins, and stacks showed jemalloc: the program has one arena, and login
+threads were preempted while they held its locks. With an arena for those threads, no sample had a futex wait. `connections --rate 10000 --seconds 3`, one run each at a load average of 150:
+
+| login threads | generator's lag, p99 | all reconnect | p99 on established connections |
+| --- | --- | --- | --- |
+| shared arena | 390 ms | 19.3 s | 579 ms |
+| separate arena | 108 ms | 11.1 s | 161 ms |
+
+A node's two login threads share its arena in the same way. I left that: sessions would keep memory in an arena that the rest of the node cannot reuse.

@@ -1,12 +1,9 @@
 #include "node/memory_guard.h"
 
+#include "base/mallctl.h"
 #include "base/memory_exhaustion.h"
 #include "base/metrics.h"
 #include "base/thread.h"
-
-// jemalloc's. It is null in unit tests and under sanitizers, whose resident size no limit describes.
-extern "C" [[gnu::weak]] int mallctl(const char* name, void* old_value, size_t* old_size, void* new_value,
-                                     size_t new_size);
 
 namespace quorate::node {
 namespace {

@@ -2,10 +2,30 @@
 
 #include <sys/resource.h>
 
+#include "base/mallctl.h"
 #include "base/thread.h"
 #include "tools/bench/sql_result.h"
 
 namespace quorate::bench {
+namespace {
+
+// Logins must not delay the generator's sending. So the calling thread gets a lower priority, and a separate
+// arena: in the shared one it would hold locks while it is preempted.
+void isolate_login_thread() {
+  constexpr int kNiceIncrement = 10;
+  setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + kNiceIncrement);  // On Linux, of this thread.
+  if (mallctl == nullptr) return;
+  static const unsigned kArenaIndex = [] {
+    unsigned index = 0;
+    size_t size = sizeof index;
+    mallctl("arenas.create", &index, &size, nullptr, 0);
+    return index;
+  }();
+  unsigned arena_index = kArenaIndex;
+  mallctl("thread.arena", nullptr, nullptr, &arena_index, sizeof arena_index);
+}
+
+}  // namespace
 
 Connector::Connector(const Topology& topology, NodeConfig node, size_t thread_count)
     : topology_(topology), node_(std::move(node)) {
@@ -35,9 +55,7 @@ std::string Connector::get_last_error() const {
 
 void Connector::open_connections() {
   constexpr auto kRetryDelay = std::chrono::milliseconds(100);
-  // Logins must not delay the generator's sending. On Linux, PRIO_PROCESS with ID 0 is the calling thread.
-  constexpr int kNiceIncrement = 10;
-  setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + kNiceIncrement);
+  isolate_login_thread();
   std::unique_lock lock(mutex_);
   while (true) {
     changed_.wait(lock, [&] { return is_stopping_ || opened_.size() + opening_count_ < missing_count_; });
