@@ -5,7 +5,7 @@ with 4 CPUs stolen, and 33,000 a second at 160 s, with only 0.6 stolen. I stoppe
 
 | in that run | at 45 s | at 170 s |
 | --- | --- | --- |
-| RocksDB's lookups, as a share of the master's workers | 29% | 21%, with only three sorted runs |
+| RocksDB's lookups, as a share of the master's workers | 29% | about 20%, with only three sorted runs |
 | the master's checkpoint thread and page writers, in cores | none running | 0.14 and 0.35, with 7,000 wake-ups a second |
 | the one disk, MB/s written and read | 222, 15 | 699, 472 |
 | the master's site | | 7.8 of 9 CPUs; workers waited in run queues as long as they ran |
@@ -19,7 +19,7 @@ Each sorted run costs a search of its top-level index, a locked lookup in the bl
 | partitions of 32 to 64 KiB | by calculation 9 misses instead of 14 |
 | whole filters, pinned | one miss a run, but their memory grows with the data, and a copied file keeps the layout of the node that wrote it |
 | the origin looks the ID up, and tells the master at which index | moves the cost, and needs a protocol change |
-| **one Bloom filter of fixed size over all IDs, on the master** | one miss. A new master fills it from the store in the background, and uses RocksDB until then. 0.6% of the workers' time afterwards |
+| **one Bloom filter of fixed size over all IDs, on the master** | one miss. A new master fills it from the store in the background, and uses RocksDB until then. 0.8% of the workers' time afterwards |
 
 It has an eighth of the record store's memory, 74 MiB with the default limit, and is not built for more than 16 IDs in 8 bytes: 155 million.
 
@@ -67,4 +67,4 @@ A follower spends about 72 µs a command at 40,000 a second, and 62 in overload,
 `append` on 8-core machines reaches 25,000 entries a second. One worker takes 40 µs for each, jobs included, and a follower 30 to 35. Several commands in one SQLite transaction would save the
 commit and the reads of hot pages: by callgrind 11,000 of the 64,000 instructions. That falls short of 40,000, so it was not built.
 
-With 4 GiB of data and `memory_limit = "1GiB"`, a follower's replay took 62 µs an entry at 24,000 a second, and the master was out of CPU time. About an eighth of its workers' time was in `pread`.
+With 4 GiB of data and `memory_limit = "1GiB"`, a follower's replay took 62 µs an entry at 24,000 a second, and the master was out of CPU time. Its workers' `pread` was 7.5% of its profile.
