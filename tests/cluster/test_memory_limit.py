@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
-from support.processes import get_peak_memory_bytes
+from support.processes import get_peak_memory_bytes, has_sanitizer
 from support.sql import make_series, send_commands
 from support.waiting import wait_until
 
@@ -124,7 +124,8 @@ def cluster(start_cluster):
     cluster.query_replicas(counts)
     peaks_mib = {name: get_peak_memory_bytes(process_id) // MIB for name, process_id in process_ids.items()}
     print("peak MiB:", peaks_mib)
-    assert max(peaks_mib.values()) <= LIMIT_MIB, peaks_mib
+    if not has_sanitizer(process_ids["a1"]):
+        assert max(peaks_mib.values()) <= LIMIT_MIB, peaks_mib
 
 
 @pytest.mark.parametrize("request_", REQUESTS)
