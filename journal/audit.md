@@ -135,6 +135,7 @@ The build ran beforehand on more CPUs, and took 40 CPU-minutes with an empty cac
 | --- | --- | --- |
 | `make demo` | 49 s; 53 s on 5cd612f | all answers right, after the first two fixes below |
 | `make test` | 18 min, of which ctest 80 s | 387 end-to-end tests passed, and 1 failed: the record table below |
+| `make test`, on a second clone at 5cd612f | 19 min, of which ctest 69 s | all passed: 23 of ctest, and 429 end-to-end tests |
 
 That user could not open `/dev/net/tun`, so 30 tests that need emulated links were skipped. They ran as root, on 4 CPUs.
 
@@ -161,6 +162,7 @@ The end-to-end tests ran with 5 and with 10 workers on those CPUs; `make test` w
 | `test_node_whose_record_table_fails_an_assertion…` | The test raised `ValueError` on a table file without a metaindex. The kill had presumably interrupted its flush. | once | It still damages every complete table. |
 | `test_goodput_returns_unaided_after_a_retry_storm` | It gave 1,200 as the peak of a link that carries about 450, so the later "normal" load and its resends nearly filled the link. | 7 of 10 contended runs; 0 of 4 at a raised priority | "No write is abandoned" is checked at 450, and all else at both rates. At 600, 1 of 8 still failed. A bound of half at 1,200 failed too. |
 | `test_dev_leaves_nothing_behind` | Under `nohup` the cluster inherits an ignored SIGHUP. | always, under `nohup` | Clusters start with default signal dispositions. |
+| `test_slow_read_that_spans_checkpoints…` | The writes took over 30 s, so the read ended at the default time limit, with 54000. | once, with 5 workers | The reader has a `statement_timeout` of 1 h. The assertions are unchanged. |
 | two tests of announcements in `EngineTest` | Two commands had to overlap. One test would otherwise loop for ever. | by reading | Up to 10 rounds, with the invariants checked in each. |
 | `test_status_describes_the_node` | It waited for the commit index, and asserted the applied index. | by reading | The reverse. |
 | tests of the shared cluster | Placement could move the master during a test. | by reading | It has a preferred site. |

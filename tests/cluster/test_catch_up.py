@@ -134,7 +134,8 @@ def test_slow_read_that_spans_checkpoints_stalls_no_write_and_pins_bounded_memor
     cluster = start_cluster("--layout", "1", "--no-emulation", "--memory-limit", f"{MEMORY_LIMIT_MIB}MiB")
     (node,) = cluster.nodes
     row_count = MEMORY_LIMIT_MIB + 50
-    with node.connect() as reader, node.connect() as writer:
+    # The writes may outlast the default limit of 30 s for a read.
+    with node.connect(options="-c statement_timeout=1h") as reader, node.connect() as writer:
         writer.execute("CREATE TABLE blobs (id INTEGER PRIMARY KEY, bytes BLOB)")
         for number in range(row_count):
             writer.execute("INSERT INTO blobs VALUES (%s, zeroblob(1048576))", (number,))
