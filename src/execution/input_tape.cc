@@ -17,7 +17,7 @@ void EntryEnvironment::check_interrupt() {
 
 int64_t EntryEnvironment::draw_sequence_values(std::string_view name, int64_t count) {
   const int64_t value = get_last_drawn_value(name, count);
-  const auto found = std::ranges::find(drawn_values_, name, &SequenceValue::name);
+  const auto found = std::ranges::find(drawn_values_, name, &DrawnValue::name);
   if (found == drawn_values_.end()) {
     drawn_values_.push_back({std::string(name), value});
   } else {

@@ -22,7 +22,7 @@ class EntryEnvironment : public sql::Environment {
 
   // Returns the last of `count` consecutive values.
   int64_t draw_sequence_values(std::string_view name, int64_t count);
-  std::vector<SequenceValue> take_drawn_values() { return std::move(drawn_values_); }
+  std::vector<DrawnValue> take_drawn_values() { return std::move(drawn_values_); }
 
   // The transaction of the attempt that uses this environment. Valid only during an interrupt check.
   const storage::PageTransaction& get_transaction() const { return *transaction_; }
@@ -32,7 +32,7 @@ class EntryEnvironment : public sql::Environment {
   virtual int64_t get_last_drawn_value(std::string_view name, int64_t count) = 0;
 
   absl::FunctionRef<void()> check_interrupt_;
-  std::vector<SequenceValue> drawn_values_;
+  std::vector<DrawnValue> drawn_values_;
   const storage::PageTransaction* transaction_ = nullptr;
 };
 

@@ -14,7 +14,7 @@
 
 namespace quorate::execution {
 
-struct SequenceValue {
+struct DrawnValue {
   std::string name;
   int64_t value = 0;
 };
@@ -22,7 +22,7 @@ struct SequenceValue {
 // What one entry did outside the pages.
 struct RecordChanges {
   std::vector<storage::RecordWrite> writes;
-  std::vector<SequenceValue> drawn_values;  // The highest of each sequence.
+  std::vector<DrawnValue> drawn_values;  // The highest of each sequence.
   int64_t pending_job_delta = 0;
   int64_t request_horizon_ms = 0;  // No effect unless it is above the current one.
 };
