@@ -80,8 +80,15 @@ def _poll_status(endpoint: Endpoint, is_stopping: threading.Event) -> list[Statu
 
 def _read_final_state(endpoints: list[Endpoint]) -> dict[str, Replica]:
     """A command whose client has gone may still commit, so this reads until the first node is unchanged."""
+    def try_read_replica(endpoint: Endpoint) -> Optional[Replica]:
+        try:
+            return _read_replica(endpoint)
+        except psycopg.errors.SerializationFailure:  # The snapshot delayed a checkpoint of another workload.
+            return None
+
     def read_replica(endpoint: Endpoint) -> Replica:
-        return wait_for_progress(lambda: _read_replica(endpoint), f"{endpoint.name} did not finish its jobs")
+        return wait_for_progress(lambda: try_read_replica(endpoint),
+                                 f"{endpoint.name} did not finish its jobs, or each read got 40001")
 
     def read_if_stable() -> Optional[dict[str, Replica]]:
         replicas = {endpoint.name: read_replica(endpoint) for endpoint in endpoints}
