@@ -17,6 +17,8 @@ auto call_session(Session& session, Method method, Arguments&... arguments) {
   TemporaryFileBudget file_budget(/*is_limited=*/session.get_max_working_memory_bytes() != SIZE_MAX);
   try {
     auto outcome = (session.*method)(arguments...);
+    // SQLite ignores some failed allocations, and json_valid then returns 0.
+    budget.throw_if_exceeded();
     if constexpr (std::is_same_v<decltype(outcome), StatementResult>) {
       budget.transfer_lease(outcome);
     } else if constexpr (std::is_same_v<decltype(outcome), Execution>) {
@@ -26,7 +28,7 @@ auto call_session(Session& session, Method method, Arguments&... arguments) {
   } catch (NondeterministicError& failure) {
     file_budget.throw_if_exceeded();
     throw SqlException(std::move(failure.error));
-  } catch (const std::bad_alloc&) {
+  } catch (const std::exception&) {
     budget.throw_if_exceeded();
     throw;
   }

@@ -53,6 +53,17 @@ def test_small_node_refuses_what_it_has_no_memory_for(start_cluster):
         assert connection.execute("SELECT length(%b)", (bytes(7 * MIB),)).fetchall() == [(7 * MIB,)]
 
 
+def test_allocation_failure_that_sqlite_ignores_fails_the_statement(start_cluster):
+    """json_valid returns 0 if it cannot allocate the parse tree, which is above the limit of 32 MiB here."""
+    node = start_cluster("--layout", "1", "--no-emulation", "--memory-limit", "256MiB").nodes[0]
+    node.query("CREATE TABLE verdicts (is_valid INTEGER)")
+    query = "SELECT json_valid('[' || replace(hex(zeroblob(2500000)), '00', '1,') || '1]')"
+    for prefix in ("", "INSERT INTO verdicts "):
+        with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="working memory"):
+            node.query(prefix + query)
+    assert node.query("SELECT count(*) FROM verdicts") == [(0,)]
+
+
 def test_temporary_files_are_limited(start_cluster):
     node = start_cluster("--layout", "1", "--no-emulation", "--memory-limit", "256MiB").nodes[0]
     node.query("CREATE TABLE totals (total INTEGER)")
