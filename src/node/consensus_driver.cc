@@ -58,6 +58,10 @@ void ConsensusDriver::poll() {
   }
 }
 
+std::optional<consensus::SnapshotProposal> ConsensusDriver::propose_snapshot() const {
+  return parts_.lag.is_lagging() ? core_.propose_snapshot() : std::nullopt;
+}
+
 bool ConsensusDriver::accept_snapshot(Index index) {
   const bool is_accepted = use_core().accept_snapshot(index);
   needs_snapshot_ |= is_accepted;

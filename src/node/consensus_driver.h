@@ -39,6 +39,8 @@ class ConsensusDriver {
 
   void process_engine_events(std::vector<execution::Engine::Event> events);
   execution::Master* find_master(Term term);
+  // See Core::propose_snapshot. There is none while the node serves clients, whom a restart would disconnect.
+  std::optional<consensus::SnapshotProposal> propose_snapshot() const;
   // See Core::accept_snapshot.
   bool accept_snapshot(Index index);
   // Call about every millisecond.

@@ -83,7 +83,9 @@ std::optional<NodeId> SnapshotFetcher::choose_source(Index min_index, bool can_s
 }
 
 void SnapshotFetcher::consider_optional_snapshot() {
-  const auto proposal = has_storage_failed_ ? std::nullopt : query_core(&Core::propose_snapshot);
+  std::optional<consensus::SnapshotProposal> proposal;
+  if (!has_storage_failed_)
+    visit_driver_([&](ConsensusDriver& driver) { proposal = driver.propose_snapshot(); });
   if (!proposal) {
     // A transfer that broke off, also in an earlier run, is kept while it may be resumed.
     if (query_core([](const Core& core) { return core.can_serve_reads() && !core.is_far_behind(); }))
