@@ -175,3 +175,74 @@ Still dependent on time:
 - With 10 workers on 4 CPUs, `quorate backup` and `verify` each once found no node of a healthy cluster. They allow about 3 s for that, at nice level 10, which is the suspect.
 - The retry storm's verdict has a deadline of 1 s, and tests that assert no election need nodes to be scheduled within 350 ms.
 - `test_retry_joins_the_attempt_in_flight` and `test_unrelated_commits_pass_a_slow_command` need the client to act while a long command runs.
+
+## Assumptions
+
+The code was read against what it relies on: SQLite 3.40.1, RocksDB 7.8.3 and OpenSSL 3.0, as Debian 12 has them. The faults came from one source that earlier reviews
+had not used, the libraries' *later* release notes. "Read" means compared with the reviewer's knowledge of the named source, and not run.
+
+### Mismatches
+
+| assumption | source | evidence | now |
+| --- | --- | --- | --- |
+| A RocksDB iterator that meets a damaged block reports it. | RocksDB pull request 11782 | With the first block of a level's second table damaged, a scan returned without an error. Jobs and `verify` use such scans; a level has two tables from 64 MiB on. | `ignore_range_deletions` avoids that path. `ScanReportsADamagedFirstBlockOfALaterTable` failed before. |
+| `ON CONFLICT` keeps indexes right. | SQLite 3.45.2's notes | `REPLACE` with two clauses for one key left 2 rows in the table and 3 in its index. | Refused. |
+| A subquery honors `DISTINCT` with `OFFSET`. | SQLite's forum | `(SELECT DISTINCT x … ORDER BY x DESC LIMIT 1 OFFSET 3)` of three values gave 1, not NULL. `EXISTS` ignored `DISTINCT`. | Wrapped in `SELECT * FROM`. |
+| `min` and `max` honor `FILTER` in a sliding frame. | forum post e9126d554a | They returned filtered values. | `EXCLUDE NO OTHERS` is added, which computes each frame anew. |
+| A view's subquery column survives a `LEFT JOIN`. | forum post 402f05296d | It was NULL in every row after the first without a match. | The column is copied through `ifnull` or `CAST`. `OFFSET 0` would have stopped the push-down of conditions. |
+| `RIGHT JOIN` keeps its rows. | forum posts f3f546025a, 96cd4a7e9e | `a JOIN b ON false RIGHT JOIN c` was empty. | Constant conditions become subqueries. |
+| A join honors its collation. | forum post 0846211821 | Under `RTRIM` it found 0 of 500 rows. | Bloom filters are off, for every revision. The cost to large joins was not measured. |
+| A new data directory is durable, and so are the files of `quorate init`. | fsync(2) | Only the last new level was flushed, and the keys not at all. Read; no test. | Both are flushed. |
+
+The SQLite results were compared with 3.54.1, on 22 hand-picked cases of which 17 differed. The changes of translation form dialect revision 3, tested in `sqlite_defect_test.cc`.
+Four defects remain and are in [the manual](../docs/sql.md#known-defects-of-sqlite-340), and a fifth concerns `UNION ALL` of a text and an integer. **The sample is not complete: the root
+cause is the age of the library.** A newer SQLite would change the peer handshake and the results of logged statements, so it needs an upgrade path of its own.
+
+### No mismatch
+
+| assumption | source | verdict |
+| --- | --- | --- |
+| The page at 1 GiB is never used, free, or read by a copy. | SQLite's file format, 1.4 | Read. A unit test covers the allocator and the checkpoint. |
+| Page numbers stay below 2^30, and offsets have 64 bits. | `SQLITE_MAX_PAGE_COUNT` | Read. None comes near 2^31. |
+| SQLite takes an empty trunk page itself, leaves six entries of a trunk unused, and ignores reserved bytes. | file format, 1.3.4 and 1.5; `btree.c` | Read. |
+| Zeros at offset 24 make SQLite drop its cache, and the header's page count is valid. | `pager.c`; file format, 1.3.7 | Read. |
+| The page cache may discard pinned pages in `xTruncate`, and replaces a key in `xRekey`. | `sqlite3_pcache_methods2` | Read. |
+| SQLite's own randomness reaches no result. | rowid allocation; duplicate column names | Both are handled. Seven equal column names were run. |
+| Without a WAL, `atomic_flush` keeps both column families at one apply, and a checkpoint copies one version. | RocksDB's change log to 7.10 | Read. The two known faults need parallel flushes or merged memtables, which are off. Nothing is ingested. |
+| A failed flush or compaction fails later writes, and a store that lost its tail is noticed. | RocksDB's error handler | Read. The replica refuses records that end before its checkpoint. |
+| A peer without the key cannot connect in either role, and a reflected connection is refused. | `SSL_CTX_set_psk_*`, `SSL_CTX_set_verify` | Read. Only TLS 1.3, no trusted certificate, and the hello names both ends. |
+| A datagram nonce is never reused; a client's error does not reach another through the thread's queue; a retried write keeps its bytes. | RFC 5116; `SSL_get_error`, `SSL_write` | Read. |
+| `fdatasync` covers the size and blocks from `fallocate`; renames are followed by a flush of the directory. | fsync(2) | Read. |
+| A failed flush is not retried as if it had lost nothing. | fsync(2) | Read. The error is kept, the process restarts, and the log and pages bypass the page cache. |
+| Short writes, also asynchronous ones, `EINTR`, `SIGPIPE`, `SIGXFSZ` and descriptors across a restart are handled. | write(2), io_submit(2), execve(2) | Read. |
+| Start-up, SCRAM with channel binding, errors up to `Sync`, `COPY`, and binary dates and decimals. | PostgreSQL's protocol chapter | Read; some values were run in both formats. |
+
+### Left
+
+- A query can compute text that is not UTF-8, such as `char(55296)`, and the client gets those bytes. A `TEXT` column refuses them.
+- OpenSSL does not renew a TLS 1.3 key. RFC 8446, 5.5 advises it after about 360 GB, which a busy peer connection passes within days. The margin of confidentiality shrinks slowly.
+- RocksDB's rate limiter can lose a wake-up (its issue 11742). By reading, that needs three writers at the limit at once. Not reproduced.
+- RocksDB refuses a file system without `O_DIRECT`, although the log and the pages would accept it. Not run.
+
+## Sanitizers
+
+**No sanitizer found a memory error, undefined behavior or a race. Neither `make sanitize` target has passed in one piece.** Both ran at once, at idle priority, on 12 CPUs of a
+machine whose load average was 100 to 240. `ctest` and `pytest` were started separately. The sqllogictest corpus was left out.
+
+| build | commit | unit tests | end-to-end tests |
+| --- | --- | --- | --- |
+| address, undefined | 19287e8 | 22 of 23 programs; the other had the new test of scans without its fix | 414 passed and 4 failed, in 26 minutes |
+| thread | 78491ad | 22 of 23; the single-threaded simulation was stopped after 10 minutes, and is now excluded | 402 passed and 13 failed; stopped at 96% after 30 minutes |
+
+| finding | now |
+| --- | --- |
+| Undefined behavior in a node wrote no report file: GCC's runtime needs `print_summary=1`. The run above lacked it, and would have shown only a node that exited. | Set, and checked with a program that overflows. |
+| Two tests compared peak memory, which includes shadow memory. | That check is skipped under a sanitizer. |
+| In two tests an endless statement met its 30 s limit. | It has an hour, and each other write has 30 s. Both pass under the sanitizer that they had failed with. |
+| `test_master_fails_between_announcement_and_entry` queried a node that may fall 2 s behind after it has served. | It waits for that node's applied index, and passes under the thread sanitizer. |
+| `test_goodput_returns_unaided_after_a_retry_storm` failed in both builds, and at one of its two rates in a rerun. | Open. It assumes that the link is the bottleneck. |
+| Under the thread sanitizer, nine more tests met a timeout, a count that needs speed, or an unknown outcome. Four of them take a snapshot. | Open. Lack of CPU is likely, but they were not rerun on a quiet machine. |
+| Under the thread sanitizer, two tests of followers that crash timed out. Three report files show a `SIGSEGV` whose address is the process's own ID, as when a test sends it. | Open, and not diagnosed. |
+
+`tests/thread_sanitizer.supp` has one line, `race:librocksdb.so`. It also hides races in the memtable and the compaction filter, whose stacks pass through RocksDB. Those were read instead:
+one has a single writer, and the other a mutex. It stays, because only an instrumented RocksDB would allow a narrower one.
