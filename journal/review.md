@@ -97,3 +97,48 @@ Left:
 - The conflict table's history, up to an eighth of the page cache's size, is not charged to that cache.
 - A parked task notices its deadline or a cancellation only when the reservation that it waits for is released.
 - `~RequestReclaimer` waits for a running compaction of all request records.
+
+## Catch-up, memory limits and overload (since 19287e8)
+
+A review by someone who wrote none of the changes. The machine was shared, so the times only steer.
+
+### Faults fixed
+
+| fault | how it was seen | fix |
+| --- | --- | --- |
+| `json_valid` ignores a failed allocation. Past the working memory limit it returned 0 for a valid document. By reading, a follower that ran such an entry ahead, at a sixteenth of the limit, would have refused it. | An array of 2.5 million elements gave 0 with a `memory_limit` of 256 MiB, and 1 with 1 GiB. | Any refused allocation fails the execution, whatever SQLite returns. |
+| A follower that still served clients restarted on an optional snapshot, and so closed their connections. | Two of the four failures below. The log had about 100 entries. | No snapshot is proposed until the lag detector refuses clients. |
+| Dozens of long commands on 2 CPUs delayed heartbeats past the election timeout. | See below. | Long tasks take turns, one on each CPU. |
+
+### Long tasks and heartbeats
+
+A worker in a long task does not count toward its pool's concurrency, so a master ran up to 32 normal commands at once, and a follower up to 48.
+The table counts passes of `test_overload_gives_busy_errors_that_have_no_effect`, with several copies of the test pinned to the same 2 CPUs.
+
+| design | 1 copy | 2 copies | 4 copies |
+| --- | --- | --- | --- |
+| no bound | 2 of 2, in 17 s | 3 of 6 | 0 of 4 |
+| slices of 2 ms that start at a limited rate | | | 1 of 4 |
+| chosen: a fair semaphore with a permit for each CPU, released every 2 ms | 2 of 2, in 21–22 s | 6 of 6 | 4 of 4 |
+
+The rate limit was a wrong guess: it assumes that the process gets its CPUs. When it does not, woken threads accumulate in the run queue as before.
+A lower scheduling priority was not tried: an unprivileged thread cannot raise it again, and workers hold locks that the network thread needs.
+A task's first 2 ms need no permit, so short commands never wait. The effect on the benchmark's rebuild jobs was not measured.
+
+### Changed tests
+
+Every changed assertion, limit, timing and workload in `tests`, the unit tests and the benchmark's fault, job and overload scenarios was read. `tools/history` is unchanged.
+
+- **Less strict:** `test_goodput_returns_unaided_after_a_retry_storm` checks that nothing is abandoned after the storm at 150 commands a second, formerly 400.
+  That is not restored. At 400 the link is about 90% full, and clients resend after 100 ms and give up after 1 s, so the verdict depends on the scheduler (audit.md has the counts).
+  A deterministic check needs simulated time for the link, the clients and the nodes together. Recovery at that utilization is now unchecked.
+- **Slightly less strict:** two tests of announcements in `EngineTest` allow 10 rounds for an overlap. `test_master_fails_between_announcement_and_entry` waits for the restarted node to apply both reports.
+  `test_node_without_a_quorum_accepts_logins_for_session_reads` waits until the master is forgotten. Their assertions about data are unchanged.
+- The others are as strict or stricter.
+
+### Left
+
+- SQLite's Bloom filters are off for every dialect revision. An entry of 19287e8 whose join under `COLLATE RTRIM` lost rows has another digest when it is replayed.
+- During a rolling upgrade, a node of 19287e8 executes a statement of revision 3 as revision 2. Where the two differ, it diverges and takes a snapshot.
+- A failure of `io_setup`, as when `fs.aio-max-nr` is used up, fails the checkpoint.
+- A follower has no memory limit for the next entry, so a `memory_limit` below the master's does not bound its resident size.

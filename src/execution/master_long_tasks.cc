@@ -82,6 +82,7 @@ void Master::wait_for_followers(Run& run) {
       std::min(run.task.deadline, long_task.announced_at + scale_execution_time(kMaxFollowerTimePercent));
   const Duration report_validity = std::max(kMinReportValidity, scale_execution_time(kReportValidityPercent));
   WorkerPool::report_progress();
+  WorkerPool::release_cpu();
   while (!run.lane.is_cancelled() && !workers_.is_paused()) {
     const TimePoint reported_end = follower_reports_.get_report_time(run.task.id) + report_validity;
     const Duration remaining = std::min(std::max(earliest_end, reported_end), latest_end) - Clock::now();

@@ -85,6 +85,7 @@ std::unique_ptr<Attempt> Preparer::take_valid_attempt(Preparation& preparation,
   static auto& prepared_count = metrics::get_counter(
       "quorate_replay_prepared_total", "Long commands and jobs that were executed ahead of their entry");
   const TimePoint started_at = Clock::now();
+  WorkerPool::release_cpu();
   std::unique_lock lock(mutex_);
   preparation.is_awaited = true;
   const absl::Cleanup end_wait = [&] { preparation.is_awaited = false; };

@@ -1,9 +1,11 @@
 #include "execution/worker_pool.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/thread.h"
 #include "base/wakeup.h"
+#include "execution/fair_semaphore.h"
 
 namespace quorate::execution {
 namespace {
@@ -17,15 +19,39 @@ constexpr size_t kTasksBetweenAdjustments = 16;
 constexpr Duration kMaxSpinDuration = std::chrono::microseconds(80);
 // A worker that makes a task ready takes it within this time, and has its pages in cache.
 constexpr Duration kTakeOverDelay = std::chrono::microseconds(4);
+// A long task's first slice needs no permit.
+constexpr Duration kTimeSliceDuration = std::chrono::milliseconds(2);
+// Then a slice runs without one, since the holders may be waiting for this task.
+constexpr Duration kPermitTimeout = std::chrono::seconds(1);
 // The value of task_started_at that makes a worker count as not busy.
 constexpr TimePoint kNotBusy{};
+
+int count_usable_cpus() {
+  cpu_set_t usable_cpus;
+  sched_getaffinity(0, sizeof usable_cpus, &usable_cpus);
+  return CPU_COUNT(&usable_cpus);
+}
+
+// Long tasks of all pools take turns, one on each CPU. The kernel treats all threads alike, so dozens of such
+// tasks would delay heartbeats past the election timeout. See journal/review.md.
+FairSemaphore& get_cpu_permits() {
+  static FairSemaphore permits(count_usable_cpus());
+  return permits;
+}
 
 }  // namespace
 
 struct WorkerPool::Worker {
+  void release_permit() {
+    if (std::exchange(has_permit, false)) get_cpu_permits().release();
+  }
+
   WorkerPool* pool = nullptr;
   std::atomic<TimePoint> task_started_at = kNotBusy;
   std::atomic<TimePoint> blocked_at = TimePoint::max();
+  // Of a long task. Only the worker's thread uses these two.
+  TimePoint slice_started_at;
+  bool has_permit = false;
   bool is_active = false;  // Guarded by the pool's mutex.
   Wakeup activated;
   std::jthread thread;
@@ -69,8 +95,13 @@ void WorkerPool::resume() {
   wake_workers();
 }
 
+void WorkerPool::release_cpu() {
+  if (current_worker != nullptr) current_worker->release_permit();
+}
+
 void WorkerPool::report_blocking(bool is_blocked) {
   if (current_worker == nullptr) return;
+  current_worker->release_permit();
   const TimePoint now = Clock::now();
   current_worker->task_started_at.store(is_blocked ? kNotBusy : now, std::memory_order_relaxed);
   current_worker->blocked_at.store(is_blocked ? now : TimePoint::max(), std::memory_order_relaxed);
@@ -80,9 +111,17 @@ void WorkerPool::report_blocking(bool is_blocked) {
 void WorkerPool::report_progress() {
   if (current_worker == nullptr) return;
   const TimePoint started_at = current_worker->task_started_at.load(std::memory_order_relaxed);
-  if (started_at == kNotBusy || Clock::now() - started_at <= kLongTaskDuration) return;
-  current_worker->task_started_at.store(kNotBusy, std::memory_order_relaxed);
-  current_worker->pool->wake_workers();
+  const TimePoint now = Clock::now();
+  if (started_at == kNotBusy) {
+    if (now - current_worker->slice_started_at < kTimeSliceDuration) return;
+    current_worker->release_permit();
+    current_worker->has_permit = get_cpu_permits().try_acquire_for(kPermitTimeout);
+    current_worker->slice_started_at = Clock::now();
+  } else if (now - started_at > kLongTaskDuration) {
+    current_worker->slice_started_at = now;
+    current_worker->task_started_at.store(kNotBusy, std::memory_order_relaxed);
+    current_worker->pool->wake_workers();
+  }
 }
 
 Duration WorkerPool::get_longest_wait() const {
@@ -141,7 +180,9 @@ void WorkerPool::run_tasks(Worker& worker) {
   wake_workers();
   for (size_t task_count = 0; task_count < kTasksBetweenAdjustments && !is_paused(); ++task_count) {
     worker.task_started_at.store(Clock::now(), std::memory_order_relaxed);
-    if (!options_.run_task() && !spin_until_ready()) return;
+    const bool has_run_task = options_.run_task();
+    worker.release_permit();
+    if (!has_run_task && !spin_until_ready()) return;
   }
 }
 
@@ -163,9 +204,7 @@ bool WorkerPool::spin_until_ready() {
 
 size_t get_default_concurrency() {
   constexpr int kMaxUsefulConcurrency = 6;  // Past this, conflicts and the sequencer take the gain.
-  cpu_set_t usable_cpus;
-  sched_getaffinity(0, sizeof usable_cpus, &usable_cpus);
-  return std::clamp(CPU_COUNT(&usable_cpus) / 2, 1, kMaxUsefulConcurrency);
+  return std::clamp(count_usable_cpus() / 2, 1, kMaxUsefulConcurrency);
 }
 
 }  // namespace quorate::execution

@@ -48,8 +48,10 @@ class WorkerPool {
 
   // Tells the calling thread's pool, if it has one, that the thread starts or stops waiting.
   static void report_blocking(bool is_blocked);
-  // Tells it that the task is still computing.
+  // Tells it that the task is still computing. Waits for its turn if long tasks outnumber the CPUs.
   static void report_progress();
+  // Ends that turn, before a wait that is not for the disk.
+  static void release_cpu();
 
  private:
   struct Worker;
