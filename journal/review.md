@@ -127,7 +127,8 @@ A task's first 2 ms need no permit, so short commands never wait. The effect on 
 
 ### Changed tests
 
-Every changed assertion, limit, timing and workload in `tests`, the unit tests and the benchmark's fault, job and overload scenarios was read. `tools/history` is unchanged.
+Every changed assertion, limit, timing and workload in `tests`, the unit tests and the benchmark's fault, job and overload scenarios was read.
+The history recorder now repeats its final read after 40001, within the same 60 s, which weakens no check.
 
 - **Less strict:** `test_goodput_returns_unaided_after_a_retry_storm` checks that nothing is abandoned after the storm at 150 commands a second, formerly 400.
   That is not restored. At 400 the link is about 90% full, and clients resend after 100 ms and give up after 1 s, so the verdict depends on the scheduler (audit.md has the counts).
