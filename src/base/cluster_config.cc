@@ -117,6 +117,14 @@ std::string read_secret(const TableReader& root, std::string_view key) {
   return secret;
 }
 
+// A missing file is reported by the code that reads it.
+bool is_world_readable(const std::filesystem::path& path) {
+  using std::filesystem::perms;
+  std::error_code error;
+  const perms permissions = std::filesystem::status(path, error).permissions();
+  return !error && (permissions & perms::others_read) != perms::none;
+}
+
 void read_credentials(const TableReader& root, ClusterConfig& config) {
   config.secret = read_secret(root, "secret_file");
   if (root.has_key("accepted_secret_file"))
@@ -130,6 +138,11 @@ void read_credentials(const TableReader& root, ClusterConfig& config) {
     config.tls_key_file = root.get_path("tls_key_file");
   }
   config.allow_plaintext_clients = root.get_boolean("allow_plaintext_clients", false);
+
+  for (const char* key : {"secret_file", "accepted_secret_file", "admin_password_file", "tls_key_file"}) {
+    if (root.has_key(key) && is_world_readable(root.get_path(key)))
+      config.world_readable_files.push_back(root.get_path(key).string());
+  }
 }
 
 std::chrono::seconds parse_duration(const std::string& text) {

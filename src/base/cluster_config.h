@@ -37,6 +37,7 @@ struct ClusterConfig {
   std::string admin_password;                  // Contents of admin_password_file.
   std::filesystem::path tls_certificate_file;
   std::filesystem::path tls_key_file;
+  std::vector<std::string> world_readable_files;  // Among the secret, password and TLS key files.
   bool allow_plaintext_clients = false;
   bool allow_single_site = false;
   std::optional<std::string> preferred_master_site;

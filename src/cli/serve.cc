@@ -92,6 +92,10 @@ std::unique_ptr<node::Node> start_node(const ClusterConfig& config, const ServeO
         0UL);
   const TerminationSignals signals;
   start_logging();
+  if (!config.world_readable_files.empty()) {
+    spdlog::warn("secret files are readable by all users; run chmod o-rwx on {}",
+                 fmt::join(config.world_readable_files, ", "));
+  }
   Restarter restarter(arguments);
 
   std::unique_ptr<node::Node> node;

@@ -1,12 +1,15 @@
 """Mistakes that would otherwise succeed with a wrong value, a lost constraint or file, or a leak."""
 
+import contextlib
 import stat
 import subprocess
+import tomllib
 
 import psycopg
 import pytest
 
 from support.cluster import Cluster, ClusterError
+from support.waiting import wait_until
 
 
 @pytest.mark.parametrize("statement", ["SET LOCAL quorate.request_id = 'r'",
@@ -103,3 +106,18 @@ def test_dev_keeps_a_foreign_cluster_file(tmp_path):
 def test_data_files_are_private(cluster):
     records = cluster.nodes[0].data_directory / "state/records"
     assert [stat.S_IMODE(path.stat().st_mode) for path in (records, records / "CURRENT")] == [0o700, 0o600]
+
+
+def test_world_readable_secrets_get_one_warning():
+    with contextlib.closing(Cluster("--layout", "1", "--no-emulation", "--tls")) as cluster:
+        node = cluster.nodes[0]
+        settings = tomllib.loads(cluster.config_file.read_text())
+        paths = [cluster.config_file.parent / settings[key]
+                 for key in ("secret_file", "admin_password_file", "tls_key_file")]
+        for path in paths:
+            path.chmod(0o644)
+        cluster.control(f"stop {node.name}")
+        cluster.control(f"start {node.name}")
+        wait_until(lambda: node.read_log().count("serves SQL") == 2, "the node has started again")
+        warnings = [line for line in node.read_log().splitlines() if "readable by all users" in line]
+        assert len(warnings) == 1 and all(str(path) in warnings[0] for path in paths)
