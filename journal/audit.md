@@ -103,9 +103,9 @@ Found safe: no password in a node's log, data files, arguments or `quorate_state
 Left, and documented:
 
 - SQLite's own results, since the dialect is SQLite's: `1 / 0` is NULL, `LIKE` ignores case and has no default escape, and `format('%I', …)` is NULL.
-- A view keeps its translation when its table is dropped and created with other types: `x / y` gave 3.00 instead of 3.50. Refusing that `DROP` would depart from SQLite.
+- A view keeps its translation when its table is dropped and created with other types: `x / y` gave 3.00 instead of 3.50. Refusing that `DROP` would depart from SQLite. Since fixed: see [sqlite-defects.md](sqlite-defects.md).
 - The HTTP port has no login. It shows no data.
-- A node accepts a secret file that others can read. `init` and the manual's `install` command make them private.
+- A node accepts a secret file that others can read. `init` and the manual's `install` command make them private. It now logs a warning.
 
 ## Design
 

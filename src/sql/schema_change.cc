@@ -5,6 +5,7 @@
 #include "base/sqlstate.h"
 #include "sql/authorizer.h"
 #include "sql/dialect/token_cursor.h"
+#include "sql/dropped_columns.h"
 #include "sql/procedure.h"
 #include "sql/user_creations.h"
 
@@ -12,15 +13,19 @@ namespace quorate::sql {
 namespace {
 
 constexpr std::string_view kVerifierPrefix = "SCRAM-SHA-256$";
-constexpr const char* kDependentObjectsStillExist = "2BP01";
+
+// Returns the name in a DROP statement.
+std::string parse_dropped_name(std::string_view statement_text) {
+  TokenCursor cursor(statement_text);
+  cursor.accept_token("DROP");
+  cursor.read_token();
+  cursor.accept_sequence({"IF", "EXISTS"});
+  std::string name = unquote_token(cursor.read_token());
+  return cursor.accept_token(".") ? unquote_token(cursor.read_token()) : name;
+}
 
 // SQLite deletes a table's rows before it drops the table, and runs the ON DELETE actions of other tables.
-void check_drop_changes_no_other_table(TransactionContext& context, std::string_view statement_text) {
-  TokenCursor cursor(statement_text);
-  cursor.accept_sequence({"DROP", "TABLE"});
-  cursor.accept_sequence({"IF", "EXISTS"});
-  std::string table = unquote_token(cursor.read_token());
-  if (cursor.accept_token(".")) table = unquote_token(cursor.read_token());
+void check_drop_changes_no_other_table(TransactionContext& context, const std::string& table) {
   if (context.schema.find_table(table) == nullptr) return;
 
   for (const Row& key : context.connection.run_query(
@@ -47,11 +52,16 @@ void run_ddl(TransactionContext& context, StatementPlan& plan, std::span<const V
     if (object.type == "table") old_tables.insert(std::move(object.name));
   }
   CompiledStatement& statement = plan.compile(context);
-  if (plan.get_parsed().verb == "DROP TABLE") check_drop_changes_no_other_table(context, plan.get_text());
+  const std::string& verb = plan.get_parsed().verb;
+  const bool checks_dependents = get_revision(plan.get_text()) >= Revision::k3;
+  if (verb == "DROP TABLE") check_drop_changes_no_other_table(context, parse_dropped_name(plan.get_text()));
+  if (checks_dependents && (verb == "DROP TABLE" || verb == "DROP VIEW"))
+    record_dropped_columns(context, parse_dropped_name(plan.get_text()));
   statement.run(parameters, nullptr);
 
-  const bool creates_table = plan.get_parsed().verb.starts_with("CREATE");
+  const bool creates_table = verb.starts_with("CREATE");
   context.rows.clear_layouts();
+  if (checks_dependents) check_dropped_columns(context);
   context.rows.begin_statement();
   for (const SchemaObject& object : context.schema.list_objects()) {
     context.effects.add_values(object);

@@ -250,14 +250,18 @@ void Resolver::translate_create_index() {
   if (cursor_.accept_token("CONCURRENTLY")) rewriter_.replace_token(cursor_.get_index() - 1, "");
   parse_new_name();
   cursor_.expect_token("ON");
-  const Scope scope{.sources = {get_source(parser_.parse_table_name())}};
+  const TableReference table = parser_.parse_table_name();
+  const Scope scope{.sources = {get_source(table)}};
   if (cursor_.accept_sequence({"USING", "btree"}))
     rewriter_.erase_range(cursor_.get_range_from(cursor_.get_index() - 2));
   std::vector<Expression> expressions;
   cursor_.expect_token("(");
   parser_.parse_ordering_terms(expressions);
   cursor_.expect_token(")");
-  if (cursor_.accept_token("WHERE")) expressions.push_back(parser_.parse_expression());
+  if (cursor_.accept_token("WHERE")) {
+    if (cursor_.has_revision(Revision::k3)) check_stored_right_joins(table);
+    expressions.push_back(parser_.parse_expression());
+  }
   cursor_.expect_end();
   for (Expression& expression : expressions) resolve_expression(expression, scope);
 }

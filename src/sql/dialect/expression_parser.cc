@@ -28,6 +28,13 @@ bool is_pattern_operator(const Token& token) {
   return token.is_any({"LIKE", "ILIKE", "GLOB", "REGEXP", "MATCH", "~", "!~", "~*", "!~*"});
 }
 
+bool is_aggregate_name(const Token& token) {
+  constexpr auto kNames = std::to_array<std::string_view>(
+      {"count", "sum", "total", "avg", "min", "max", "bool_and", "bool_or", "group_concat", "string_agg",
+       "json_group_array", "json_group_object"});
+  return std::ranges::find(kNames, to_lower(unquote_token(token))) != kNames.end();
+}
+
 bool is_literal(const Token& token) {
   return token.kind == TokenKind::kNumber || token.kind == TokenKind::kString ||
          token.kind == TokenKind::kBlob || token.is_any({"NULL", "TRUE", "FALSE"});
@@ -338,9 +345,13 @@ void Parser::parse_call(Expression& expression) {
   if (cursor_.peek_token().is("OVER") && cursor_.peek_token(1).is("(")) {
     cursor_.read_token();
     parse_window(expression.clauses);
+    expression.has_window = true;
   } else if (cursor_.peek_token(1).is_identifier() && !is_reserved_word(cursor_.peek_token(1)) &&
              cursor_.accept_token("OVER")) {
     cursor_.read_name();
+    expression.has_window = true;
+  } else if (is_aggregate_name(cursor_.get_token(expression.token_index))) {
+    ++aggregate_call_count_;
   }
 }
 

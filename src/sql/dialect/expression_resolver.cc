@@ -82,6 +82,7 @@ void Resolver::resolve_expression(Expression& expression, const Scope& scope) {
     default:
       resolve_children(expression, scope);
       type_operator(expression);
+      if (expression.kind == ExpressionKind::kComparison) hide_not_null_constraint(expression, scope);
   }
 }
 

@@ -126,6 +126,9 @@ void Resolver::type_function(Expression& call) {
     return;
   }
   apply_signature(call, name);
+  if (name == "group_concat" && call.has_window && !call.operands.empty() &&
+      cursor_.has_revision(Revision::k3))
+    mark_concatenated_values(call);
 }
 
 void Resolver::apply_signature(Expression& call, const std::string& name) {

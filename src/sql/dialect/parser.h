@@ -116,6 +116,7 @@ class Parser {
   TokenCursor& cursor_;
   Rewriter& rewriter_;
   size_t nesting_ = 0;
+  size_t aggregate_call_count_ = 0;
   std::optional<bool> may_have_filtered_extremum_;
 };
 

@@ -50,12 +50,6 @@ void merge_join_columns(const TableReference& table, Source& source, const Scope
   }
 }
 
-bool has_column_reference(const Expression& expression) {
-  return expression.kind == ExpressionKind::kColumn ||
-         std::ranges::any_of(expression.operands, has_column_reference) ||
-         std::ranges::any_of(expression.clauses, has_column_reference);
-}
-
 }  // namespace
 
 ResolvedColumns Resolver::resolve_query(Query& query, const Scope& outer, const QueryUse& use) {
@@ -76,6 +70,7 @@ ResolvedColumns Resolver::resolve_query(Query& query, const Scope& outer, const 
   for (QueryBlock& block : query.blocks) {
     Scope scope{.parent = &query_scope};
     resolve_tables(block, scope);
+    scope.may_have_no_row = block.may_aggregate_no_rows;
     for (size_t index = 0; OutputColumn & output : resolve_items(block.items, scope)) {
       add_value(index++, std::move(output.name), *output.expression);
     }
@@ -85,6 +80,8 @@ ResolvedColumns Resolver::resolve_query(Query& query, const Scope& outer, const 
         add_value(index, fmt::format("column{}", index + 1), row[index]);
       }
     }
+    if (use.is_table && query.blocks.size() == 1 && cursor_.has_revision(Revision::k3))
+      hide_outer_columns(block, scope);
     resolve_clauses(block, scope);
     if (use.publish_columns && &block == &query.blocks.front()) use.publish_columns(columns);
   }
@@ -142,6 +139,7 @@ ResolvedColumns Resolver::resolve_table(TableReference& table, const Scope& scop
     rewriter_.replace_range(table.name_range, fmt::format("({}){}", relation->query, alias));
     return get_columns(relation->table);
   }
+  if (table.is_right_joined && cursor_.has_revision(Revision::k3)) avoid_partial_indexes(table);
   const Table* definition = find_table(table);
   return definition != nullptr ? get_columns(*definition) : ResolvedColumns();
 }
@@ -209,39 +207,18 @@ void Resolver::resolve_clauses(QueryBlock& block, Scope& scope) {
     if (item.expression && item.name) aliases.columns.push_back({*item.name, item.expression->type});
   }
   scope.sources.push_back(std::move(aliases));
-  for (Expression& condition : block.conditions) resolve_as(condition, scope, Type::kBoolean);
+  for (Expression& condition : block.conditions) {
+    scope.may_have_no_row =
+        block.may_aggregate_no_rows && block.has_having && &condition == &block.conditions.back();
+    resolve_as(condition, scope, Type::kBoolean);
+  }
+  scope.may_have_no_row = block.may_aggregate_no_rows;
   if (cursor_.has_revision(Revision::k3)) {
     for (const Expression& condition : std::span(block.conditions).first(block.right_joined_condition_count))
-      wrap_constant_conditions(condition);
+      wrap_constant_conditions(condition, std::span(scope.sources).first(scope.sources.size() - 1));
   }
   for (Expression& term : block.terms) resolve_expression(term, scope);
   for (Expression& limit : block.limits) resolve_as(limit, scope, Type::kInt8);
-}
-
-// SQLite 3.40 ends a query at once if a constant part of an ON clause is false, although a later RIGHT or
-// FULL JOIN has rows. It takes no subquery for a constant.
-void Resolver::wrap_constant_conditions(const Expression& condition) {
-  const Expression& operand = skip_parentheses(condition);
-  if (!has_column_reference(condition)) {
-    rewriter_.wrap_range(condition.range, "(SELECT ", ")");
-  } else if (operand.kind == ExpressionKind::kLogical && cursor_.get_token(operand.token_index).is("AND")) {
-    for (const Expression& conjunct : operand.operands) wrap_constant_conditions(conjunct);
-  }
-}
-
-// SQLite 3.40 computes an uncorrelated subquery once. If it is a column of the right side of a LEFT JOIN, the
-// first row without a match overwrites that value with NULL for all later rows, unless the column is a copy.
-void Resolver::copy_subquery_values(const QueryBlock& block) {
-  for (const ResultItem& item : block.items) {
-    if (!item.expression) continue;
-    const Expression* operand = &skip_parentheses(*item.expression);
-    while (operand->kind == ExpressionKind::kCast) operand = &skip_parentheses(operand->operands.front());
-    if (operand->kind != ExpressionKind::kSubquery && operand->kind != ExpressionKind::kExists) continue;
-    // The cast keeps the affinity, by which text equals the number that it spells.
-    const bool is_text = is_text_type(item.expression->get_type());
-    rewriter_.wrap_range(item.expression->range, is_text ? "CAST(" : "ifnull(",
-                         is_text ? " AS TEXT)" : ", NULL)");
-  }
 }
 
 // SQLite names a column by the text of its expression, whereas `a::text` keeps the name a.

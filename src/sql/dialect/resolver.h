@@ -107,10 +107,18 @@ class Resolver {
   ResolvedColumns get_columns(const Table& table);
   std::vector<OutputColumn> resolve_items(std::vector<ResultItem>& items, const Scope& scope);
   void resolve_clauses(QueryBlock& block, Scope& scope);
-  void wrap_constant_conditions(const Expression& condition);
-  void copy_subquery_values(const QueryBlock& block);
   void add_column_aliases(QueryBlock& block);
   std::string get_column_name(const Expression& expression, const Scope& scope) const;
+
+  // defect_resolver.cc
+  void avoid_partial_indexes(const TableReference& table);
+  void check_stored_right_joins(const TableReference& table);
+  void wrap_constant_conditions(const Expression& condition, std::span<const Source> tables);
+  bool has_column_of(const Expression& expression, std::span<const Source> tables) const;
+  void hide_not_null_constraint(const Expression& comparison, const Scope& scope);
+  void hide_outer_columns(QueryBlock& block, const Scope& scope);
+  void copy_subquery_values(const QueryBlock& block);
+  void mark_concatenated_values(const Expression& call);
 
   // write_resolver.cc
   ResolvedColumns resolve_data_statement(const Scope& outer);

@@ -43,7 +43,7 @@ class Schema {
   virtual const Table* find_table(std::string_view name) = 0;
   virtual const ProcedureDetails* find_procedure(std::string_view name) = 0;
 
-  // The users' objects in rowid order, without internal ones. Only catalog queries call it.
+  // The users' objects in rowid order, without internal ones. It reads the whole schema.
   virtual std::vector<SchemaObject> list_objects() = 0;
 
   // Called for each SERIAL or identity column that a statement creates. The name must be new, and the

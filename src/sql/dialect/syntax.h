@@ -55,6 +55,7 @@ struct Expression {
   TokenRange range;
   uint32_t token_index = 0;  // Of the operator, the literal, or the function's or column's name.
   uint32_t depth = 1;
+  bool has_window = false;  // Of a function: it has an OVER clause.
   std::vector<Expression> operands;
   std::vector<Expression> clauses;
   std::unique_ptr<Query> query;
@@ -91,6 +92,9 @@ struct TableReference {
   std::unique_ptr<Query> query;
   std::vector<std::string> column_names;
   std::vector<Expression> arguments;
+  TokenRange index_hint_range;  // Follows the alias, even if it is empty.
+  bool is_parenthesized = false;
+  bool is_right_joined = false;  // It alone is the right operand of a RIGHT or FULL JOIN.
   bool is_natural_join = false;
   std::vector<std::string> using_columns;
 };
@@ -98,6 +102,8 @@ struct TableReference {
 // One SELECT or VALUES of a compound query, or the like clauses of a write.
 struct QueryBlock {
   bool is_distinct = false;
+  bool may_aggregate_no_rows = false;  // It has no GROUP BY, and an aggregate call among its items.
+  bool has_having = false;
   std::vector<ResultItem> items;
   std::vector<std::vector<Expression>> rows;
   std::vector<TableReference> tables;
