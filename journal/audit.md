@@ -1,6 +1,6 @@
 # Audit of the promises
 
-By a reader who wrote none of the server and none of the checker. **No run broke a promise.** What was not run is [at the end](#not-covered).
+By a reader who wrote none of the server and none of the checker. **No run gave a wrong answer.** A [second check](#second-check) found one fault by reading, and missed one limit of progress.
 
 ## The promises, and what checked each
 
@@ -70,6 +70,32 @@ receipt, but it lists only ten failed jobs, so that run does not show that none 
 - The highest load under faults was 30,000 a second.
 - Damaged files, full disks, membership changes, nodes that do not vote, backups and `request_id_retention` were not part of these runs.
 - This power loss keeps direct writes and tears no 4 KiB block, so it is milder than a real disk.
+
+## Second check
+
+Three databases side by side, each on six virtual machines, under the same power losses (3 of all nodes and 3 of a site in run 5), partitions, slow disks and packet loss, and their own signals and clock jumps.
+One site was wiped and rolled back. New: full disks, damaged files (run 5), a node that does not vote, the removal and return of a voter (5c), and `request_id_retention`, with no ID old enough to expire.
+A further client repeated old and recent request IDs without pause, so that each new master got some while it built its key filter. Run 5 is shortly before a22c767, for 560 s, and run 6 is ecde693, for 400 s.
+
+| run | memory limit, peak in MiB | load a second | masters | history | repeated IDs | benchmark's receipts | `verify` |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 5a | 4,096, 2,771 | 25,000 | 34 | **no progress in 60 s**; record lost | the same | not finished | not finished |
+| 5b | 512, 471 | 8,000 | 48 | record lost | 420,136 right | 3,937,880 right | equal |
+| 5c | 1,024, 863 | 5,000 | 40 | 151,277 commands passed | 443,652 right | 2,860,298 right | equal |
+| 6a | 4,096, 2,910 | 22,000 | 33 | 48,980 passed | 302,636 right | not finished | not finished |
+| 6b | 512, 452 | 8,000 | 32 | 86,374 passed | verdict lost | 3,134,966 right | equal |
+| 6c | 1,024, 865 | 5,000 | 25 | 99,286 passed | 356,616 right | 2,118,935 right | equal |
+
+So 29 of 48 recorded minutes have a checked history. No process exited unasked, and none diverged. In 5b and 6b the benchmark again listed ten planned job failures, which could hide its own.
+
+| finding | evidence | state |
+| --- | --- | --- |
+| **A damaged table could hide request IDs from the master**, which would then execute retries again. | The key filter's scan lacked the workaround of b0531f6, so it ended without an error at a table with a damaged first block. In a unit test 84 of 100 stored keys read as absent. Found by reading; not reproduced through a client. | Fixed in fc86801. |
+| A large snapshot outlasts the checker's 60 s. | In 5a the last transfer sent 5,204 MiB in 103 s. Earlier ones ended with restarts of either side, or the next disk fault. 6a wipes the site while the database is small, and so does not repeat this case. | Open. Bound by these links, presumably. |
+| Restarts that overlap stop writes for long. | At 25,000 a second a killed node replayed for up to 18 s before it voted. With a fault every few seconds, 5a had no writes in 268 of 585 s, and 6a in 125 of 425. | Open, as above. |
+| With 512 MiB and 8,000 writes a second, a read of a few seconds can get 40001. | It is the documented "snapshot too old". It ended the final reads of 5b's recorder and 6b's extra client. | The recorder repeats the read: de0b047. |
+
+Not covered: backups, the expiry of request IDs, and runs on one machine.
 
 ## Defaults
 
