@@ -11,7 +11,7 @@ constexpr size_t kLookaheadCount = 256;
 constexpr size_t kMaxFinishedBytes = 16 * kMiB;
 constexpr size_t kMaxDecodedBytes = 4 * kMiB;
 constexpr size_t kMaxThreadCount = 48;
-constexpr size_t kEntriesPerWorker = 32;
+constexpr size_t kEntriesPerWorker = 64;
 constexpr size_t kStartableEntriesPerWorker = 2;
 // One crash may be an accident, and a refusal can cost a snapshot.
 constexpr int kCrashesBeforeRefusal = 2;
