@@ -10,8 +10,8 @@ namespace {
 
 // A checkpoint is due at any of these. The last two bound the replay after a restart.
 constexpr double kDueDirtyFraction = 0.3;
-constexpr double kDueEntryCount = 1'500'000;
-constexpr Duration kDueInterval = std::chrono::seconds(60);
+constexpr double kDueEntryCount = 800'000;
+constexpr Duration kDueInterval = std::chrono::seconds(30);
 
 constexpr double kBaseBytesPerSecond = 64.0 * kMiB;
 constexpr double kStoppingBytesPerSecond = 512.0 * kMiB;
