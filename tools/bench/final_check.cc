@@ -13,6 +13,8 @@ namespace {
 constexpr auto kPollInterval = std::chrono::milliseconds(50);
 constexpr auto kMarkerTimeout = std::chrono::minutes(10);
 constexpr auto kJobProgressTimeout = std::chrono::minutes(2);
+// Not tied to the CPUs, since the threads that check a far node mostly wait for round trips.
+constexpr size_t kMaxThreadCount = 48;
 constexpr size_t kMaxThreadsPerNode = 8;
 
 void wait_for_jobs(SqlClient& client, Violations& violations) {
@@ -42,8 +44,8 @@ std::vector<uint64_t> check_node(const Topology& topology, const NodeConfig& nod
                                  const std::string& marker, Violations& violations) {
   std::vector<uint64_t> digests(checker.get_range_count());
   std::atomic<size_t> next_range_index = 0;
-  const size_t thread_count = std::clamp<size_t>(
-      std::thread::hardware_concurrency() / topology.config.nodes.size(), 1, kMaxThreadsPerNode);
+  const size_t thread_count =
+      std::clamp<size_t>(kMaxThreadCount / topology.config.nodes.size(), 1, kMaxThreadsPerNode);
   run_in_parallel(thread_count, [&](size_t) {
     SqlClient client(topology, {node}, kMarkerTimeout);
     wait_for_marker(client, marker);
