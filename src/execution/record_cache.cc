@@ -58,11 +58,11 @@ void RecordCache::mark_applied(const storage::RecordWrite& write) {
   }
 }
 
-void RecordCache::add_stored_job(storage::Record record) {
+void RecordCache::add_stored_job(const storage::Record& record) {
   if (record.value.size() > kMaxJobBytes) return;
   Shard& shard = get_shard(record.key);
   const std::lock_guard lock(shard.mutex);
-  shard.jobs.try_emplace(std::move(record.key), std::move(record.value));
+  shard.jobs.try_emplace(record.key, record.value);
 }
 
 void RecordCache::clear() {

@@ -27,7 +27,7 @@ class RecordCache {
   // Call in the order of the writes, once the store has them.
   void mark_applied(const storage::RecordWrite& write);
   // `record` is a pending job that is about to run. The caller bounds the number of those.
-  void add_stored_job(storage::Record record);
+  void add_stored_job(const storage::Record& record);
   void clear();
 
  private:

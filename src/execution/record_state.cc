@@ -45,7 +45,7 @@ std::vector<sql::PendingJobHeader> RecordState::load_pending_jobs(int64_t first_
   std::unique_lock release_lock(release_mutex_);
   if (has_overlay_) keys_released_during_scan_.emplace();
   release_lock.unlock();
-  std::vector<storage::Record> records = store_.scan_records(
+  const std::vector<storage::Record> records = store_.scan_records(
       sql::make_pending_job_key(first_job_id), std::string(1, sql::kPendingJobKind + 1), max_count);
   std::vector<sql::PendingJobHeader> jobs;
   jobs.reserve(records.size());
@@ -54,8 +54,8 @@ std::vector<sql::PendingJobHeader> RecordState::load_pending_jobs(int64_t first_
 
   release_lock.lock();
   if (const auto stale_keys = std::exchange(keys_released_during_scan_, std::nullopt)) {
-    for (storage::Record& record : records) {
-      if (!stale_keys->contains(record.key)) overlay_.add_stored_job(std::move(record));
+    for (const storage::Record& record : records) {
+      if (!stale_keys->contains(record.key)) overlay_.add_stored_job(record);
     }
   }
   return jobs;

@@ -83,7 +83,7 @@ void Pipeline::start_read(Entry& entry, node::SnapshotRequest snapshot) {
     *result_bytes += pgwire::estimate_bytes(*outcome.result);
     return outcome;
   };
-  auto store_outcome = [this, &entry](std::variant<ReadOutcome, Error> response) {
+  auto store_outcome = [&entry](std::variant<ReadOutcome, Error> response) {
     entry.is_running = false;
     if (auto* error = std::get_if<Error>(&response)) {
       entry.result = {.error = std::move(*error)};
