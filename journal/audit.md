@@ -1,6 +1,7 @@
 # Audit of the promises
 
 By a reader who wrote none of the server and none of the checker. **No run gave a wrong answer.** A [second check](#second-check) found one fault by reading, and missed one limit of progress.
+A [third check](#third-check), of 72 minutes on 75e3ebf, found one wrong exit status, and handovers from slow disks that take longer than documented.
 
 ## The promises, and what checked each
 
@@ -58,17 +59,21 @@ receipt, but it lists only ten failed jobs, so that run does not show that none 
 
 | finding | evidence | state |
 | --- | --- | --- |
-| Memory can pass `memory_limit`. | With 1 GiB, nodes peaked at 1,166 to 1,311 MiB while clients asked for results of over 64 MiB: [large-data.md](large-data.md#on-separate-machines). | Open. Not reproduced alone, and not on d83f876. |
-| Log replay dominates a restart. | After a power loss of all nodes, writes resumed in 6 to 16 s, of which 1 to 2 s passed before the restart. In run 4 one node replayed for 22 s, and its neighbour for 6 s. With a site down it was needed, so writes stopped for 30 s. | Open. Replay executes long commands again, which is the suspect. |
-| A disk at 30 operations a second on the master's whole site nearly stops writes. | 0 to 600 a second for those 12 s in runs 0 and 1, with no change of master. | The master now hands over: [slow-disks.md](slow-disks.md). |
-| `quorate verify` can wait without limit. | Its cluster was replaced under it by an empty one with the same secret. It printed the same progress line for 8 minutes. | Open. |
+| Memory can pass `memory_limit`. | With 1 GiB, nodes peaked at 1,166 to 1,311 MiB while clients asked for results of over 64 MiB: [large-data.md](large-data.md#on-separate-machines). | Fixed: [memory-limit.md](memory-limit.md). No node passed its limit in runs 5 to 8. |
+| Log replay dominates a restart. | After a power loss of all nodes, writes resumed in 6 to 16 s, of which 1 to 2 s passed before the restart. In run 4 one node replayed for 22 s, and its neighbour for 6 s. With a site down it was needed, so writes stopped for 30 s. | Open. Checkpoints are about twice as frequent since c2e383e, but a replay still took over 14 s in run 7. |
+| A disk at 30 operations a second on the master's whole site nearly stops writes. | 0 to 600 a second for those 12 s in runs 0 and 1, with no change of master. | The master now hands over: [slow-disks.md](slow-disks.md). The [third check](#third-check) timed that. |
+| `quorate verify` can wait without limit. | Its cluster was replaced under it by an empty one with the same secret. It printed the same progress line for 8 minutes. | Fixed in a7c790f: it fails if the cluster is replaced, or after 5 minutes without data. |
 | Two concurrent copies of a node log RocksDB's "File Deletions Disabled, but already disabled" as a warning. | Runs 0 to 2, on nodes that probably served two snapshots. | Noise. |
 
 ## Not covered
 
-- The recording on d83f876 is 26 minutes, not an hour, and none of it is on one machine. Later commits, which change admission, were not checked.
-- The highest load under faults was 30,000 a second.
-- Damaged files, full disks, membership changes, nodes that do not vote, backups and `request_id_retention` were not part of these runs.
+After all three checks:
+
+- Commits after 75e3ebf, and runs on one machine, which [fault-tests.md](fault-tests.md) has for earlier commits.
+- Backups under faults, and the expiry of request IDs.
+- A steady load above 30,000 a second, or on 75e3ebf above 22,000. Retries after an outage passed 60,000 for single seconds.
+- A snapshot of several GiB within the checker's 60 s. Run 5a missed that, and later runs wipe the largest databases only while they are small.
+- The harder procedures of runs 0 to 4, with long commands and 6 MB rows. Runs 7c and 7f had only 274 slow writes.
 - This power loss keeps direct writes and tears no 4 KiB block, so it is milder than a real disk.
 
 ## Second check
@@ -95,7 +100,41 @@ So 29 of 48 recorded minutes have a checked history. No process exited unasked, 
 | Restarts that overlap stop writes for long. | At 25,000 a second a killed node replayed for up to 18 s before it voted. With a fault every few seconds, 5a had no writes in 268 of 585 s, and 6a in 125 of 425. | Open, as above. |
 | With 512 MiB and 8,000 writes a second, a read of a few seconds can get 40001. | It is the documented "snapshot too old". It ended the final reads of 5b's recorder and 6b's extra client. | The recorder repeats the read: de0b047. |
 
-Not covered: backups, the expiry of request IDs, and runs on one machine.
+## Third check
+
+Commit 75e3ebf, with the clients and checks of the second, and six databases side by side. Databases d to f have the settings of a to c, and their own signals and clock jumps.
+Run 7 has the length of run 5, 560 s. Run 8 repeats the first 160 s of its schedule with another seed, to pass an hour in all. **All 72 minutes have a checked history, and every history passed.**
+All repeated IDs and receipts were right. `verify` found equal contents on all nodes, or in a and d on one in each site.
+
+| run | memory limit, peak in MiB | load a second | terms | commands in the history | repeated IDs | acknowledged receipts | seconds without writes |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 7a | 4,096, 2,978 | 22,000 | 49 | 79,117 | 362,471 | 10,827,093 | 173 of 585 |
+| 7b | 512, 453 | 8,000 | 42 | 81,673 | 278,228 | 3,060,614 | 122 |
+| 7c | 1,024, 878 | 5,000 | 40 | 149,910 | 630,257 | 2,905,302 | 81 |
+| 7d | 4,096, 2,870 | 22,000 | 50 | 90,250 | 383,046 | 10,313,248 | 179 |
+| 7e | 512, 453 | 8,000 | 55 | 112,034 | 379,833 | 3,544,589 | 87 |
+| 7f | 1,024, 884 | 5,000 | 39 | 116,914 | 412,501 | 2,798,108 | 121 |
+| 8a to 8f | each below its peak in run 7 | the same | 73 | 248,808 | 998,552 | 12,857,857 | 8 to 13 of 185 |
+
+| fault, summed over the databases | count |
+| --- | --- |
+| power loss of all nodes; of a site | 24; 24 |
+| partitions | 54, of which 6 one-way and 6 partial |
+| SIGKILL, SIGTERM, SIGSTOP of a node | 173, 53, 151; and 20 kills to copy a directory |
+| clock jumps of 20 s or 2 hours | 52 |
+| a wiped site; a site rolled back; a voter removed, wiped and added | 8; 6; 2 |
+| a damaged file; a full disk | 10; 12 |
+| a site's disks at 30 operations a second, for 14 s | 24 |
+| 40 s of packet loss, duplication and reordering | 6 |
+
+No node diverged or exited unasked. Every critical or error line in a node's log follows a full disk or a damaged file. In 7b and 7e the benchmark exited with 1 for ten of the history's planned
+job failures; a query afterwards found no other failed job. In 7f one `add-node` timed out during a power loss of all nodes, and its repeat succeeded.
+
+| finding | evidence | state on 75e3ebf |
+| --- | --- | --- |
+| **A node exited with status 1 after SIGTERM**, where the manual promises 0. | Once in 53, in 7f. Its snapshot arrived 1.5 s after the signal. `Restarter` turns every restart of a stopping node into a failure, also this one. The next start used the snapshot. | Open. A restart for a snapshot should exit with 0. |
+| **The handover from slow disks can take far longer than the documented 4 s.** | In five cases the master stayed for 8 s or more, twice for all 14 s. In 8a it had been master for 2 s, and `kPlacementCooldown` held it for 10. In 7d two other voters were down, so every quorum needed the slow disks. In 7a, 8b and 8c other voters were catching up; the cause is not established. | Open. The cooldown need not apply to a master with a slow disk. |
+| With a site cut off, two restarts stop writes until it returns. | For 26, 50 and 25 s in 7a, 7b and 7d. In 7b one of the two was a node's own restart for a required snapshot. | Documented: [recovery.md](recovery.md). |
 
 ## Defaults
 
