@@ -12,6 +12,7 @@
 #include "cli/logging.h"
 #include "cli/node_endpoints.h"
 #include "cli/signals.h"
+#include "node/failure_handler.h"
 #include "pgwire/server.h"
 #include "tools/emulator/network_namespace.h"
 
@@ -42,7 +43,7 @@ class Restarter {
   explicit Restarter(char** arguments) {
     start_thread("restarter", [this, arguments] {
       is_requested_.wait(false);
-      if (is_stopping_) exit_process(EXIT_FAILURE);
+      if (is_stopping_) exit_process(node::has_node_failed() ? EXIT_FAILURE : EXIT_SUCCESS);
       spdlog::warn("restarting the process");
       flush_log();
       close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <atomic>
 #include <mutex>
 #include <thread>
 
@@ -15,6 +16,8 @@ namespace {
 constexpr Duration kMinRunDuration = std::chrono::seconds(2);
 const TimePoint kProcessStartTime = Clock::now();
 
+std::atomic<bool> has_failed = false;
+
 }  // namespace
 
 void handle_node_failure(const std::exception& error, const DataDirectory& directory,
@@ -25,6 +28,7 @@ void handle_node_failure(const std::exception& error, const DataDirectory& direc
     fmt::print(stderr, "error: {}\n", error.what());
     std::_Exit(EXIT_FAILURE);
   }
+  has_failed = true;
   spdlog::critical("restarting after a failure: {}", error.what());
   try {
     if (dynamic_cast<const CorruptionError*>(&error) != nullptr) directory.mark_damaged();
@@ -34,6 +38,10 @@ void handle_node_failure(const std::exception& error, const DataDirectory& direc
   std::this_thread::sleep_until(kProcessStartTime + kMinRunDuration);
   restart_process();
   std::abort();
+}
+
+bool has_node_failed() {
+  return has_failed;
 }
 
 }  // namespace quorate::node

@@ -12,4 +12,7 @@ namespace quorate::node {
 [[noreturn]] void handle_node_failure(const std::exception& error, const DataDirectory& directory,
                                       const std::function<void()>& restart_process);
 
+// Tells a restart after a failure from one that installs a snapshot.
+bool has_node_failed();
+
 }  // namespace quorate::node
