@@ -51,6 +51,17 @@ The source is now stored with the partial snapshot, preferred while its state is
 
 Its executor is so fast that 10,000 seeds had about as many snapshots as before this change. Half of the seeds now replay committed batches 15 ms slower, which gives about 300 optional snapshots in 1,000 seeds.
 
+## At full rate
+
+| run | result |
+| --- | --- |
+| one machine, 40,000 a second, 4.7 CPUs stolen | The four remaining nodes did not hold the load. The snapshots came at 24 MB/s from a saturated site, and I stopped the run after 100 s of them. |
+| one machine, 25,000 a second | The site needed 81 s, and the wiped node 61 s. All answers were right. |
+| six 8-core machines, 40,000 a second | The site had missed 5.2 million entries. One node copied 3.4 GiB in 46 s; both were current after 74 s. The wiped node copied 3.9 GiB in 31 s, and was current after 49 s. All answers were right. |
+
+A faster checkpoint for a node that is behind was not built. By calculation the pace, which doubles with each tenth of the cache, already allows 8 GB before the cache fills. The disk was the limit.
+Checkpoints are now due after 800,000 entries or 30 s, about half as far apart as before.
+
 ## What remains
 
 A restarted node replays its own log from its checkpoint before it contacts its peers, even if it then takes a snapshot. The same replay delays writes after a total power loss, and there it cannot be skipped,

@@ -43,6 +43,9 @@ On 8-core machines, with the master's workers confined by affinity during one ov
 So a pool now runs workers on half of the CPUs at most. Pinning each worker to one CPU gained nothing. In every variant 1.5 to 2.7 CPUs stayed idle while threads waited: this kernel packs
 threads onto about three quarters of the vCPUs. The overlay of records was also sharded, because an apply held its one lock for a whole batch. That was not timed alone.
 
+A follower now starts its second replay worker at 64 waiting entries instead of 32. In alternating runs of 4 s, followers took 62 to 66 µs a command instead of 65 to 69. With 128 they took 61 to 62.
+That was not taken, since entries of 100 µs would then queue for 13 ms.
+
 ## What did not help
 
 Each is an alternating comparison on an otherwise empty 32-core machine.
@@ -68,3 +71,26 @@ A follower spends about 72 µs a command at 40,000 a second, and 62 in overload,
 commit and the reads of hot pages: by callgrind 11,000 of the 64,000 instructions. That falls short of 40,000, so it was not built.
 
 With 4 GiB of data and `memory_limit = "1GiB"`, a follower's replay took 62 µs an entry at 24,000 a second, and the master was out of CPU time. Its workers' `pread` was 7.5% of its profile.
+
+## Afterwards
+
+`site-loss`, with its 20 trials, is the longest run at 40,000 a second. Before these changes it fell behind for good in the sixth trial, after about 90 s. Two runs on 0bd21d0 and 75e3ebf:
+
+| run | result |
+| --- | --- |
+| 1 | Held for 200 s. Then, while a site returned, commits dwindled over 3 s and no node was master for 10 s. The same master came back, and the load never recovered. No CPU was stolen, and no logs were kept. |
+| 2, to diagnose it, with logs and disk statistics | Held for all 20 trials. The disk wrote 500 to 900 MB/s from the first minute on. No node took a snapshot. |
+
+So the outage is unexplained. All nodes declare themselves unhealthy when their common disk stalls, which fits the symptoms. The runs on separate machines showed nothing like it.
+
+On separate machines a burst held for 150 to 270 s, and then fell behind for 10 to 50 s at a time. In one sample of that state the master was checkpointing and compacting, and its workers waited 1.4 times as long as they ran.
+
+## The load generator's own stalls
+
+In about a third of the short runs the generator's lag has a p99 of 5 to 14 ms instead of 1, and one site's `session` reads then have a p99 of 20 to 60 ms while the other sites' do not. So one generator thread stalls.
+It shares six CPUs with three real-time emulator threads, and its heap has no reserve of resident pages. Neither suspect was tested. These stalls count in every published latency.
+
+## A storm's cost
+
+At 135,000 offered, the front end takes 0.9 to 1.05 cores on each node, against 0.4 to 0.5 in a burst, for 100,000 refusals and three times the reads. All CPUs that the kernel will use are then busy,
+so any steal comes out of the goodput. Holding refusals back would not help: clients resend after 100 ms anyway.
