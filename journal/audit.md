@@ -2,6 +2,7 @@
 
 By a reader who wrote none of the server and none of the checker. **No run gave a wrong answer.** A [second check](#second-check) found one fault by reading, and missed one limit of progress.
 A [third check](#third-check), of 72 minutes on 75e3ebf, found one wrong exit status, and handovers from slow disks that take longer than documented.
+A [fourth check](#fourth-check), of 72 minutes on 480be3d, confirmed the fix of the first, and found the causes of the second, which are open.
 
 ## The promises, and what checked each
 
@@ -67,13 +68,13 @@ receipt, but it lists only ten failed jobs, so that run does not show that none 
 
 ## Not covered
 
-After all three checks:
+After all four checks:
 
-- Commits after 75e3ebf, and runs on one machine, which [fault-tests.md](fault-tests.md) has for earlier commits.
+- Commits after 480be3d, and that commit on one machine. There, four campaigns of 150 s with 5,000 commands a second each, seeds 300 to 303, passed on 75e3ebf.
 - Backups under faults, and the expiry of request IDs.
-- A steady load above 30,000 a second, or on 75e3ebf above 22,000. Retries after an outage passed 60,000 for single seconds.
+- A steady load above 30,000 a second, or since 75e3ebf above 22,000. Retries after an outage passed 60,000 for single seconds.
 - A snapshot of several GiB within the checker's 60 s. Run 5a missed that, and later runs wipe the largest databases only while they are small.
-- The harder procedures of runs 0 to 4, with long commands and 6 MB rows. Runs 7c and 7f had only 274 slow writes.
+- The harder procedures of runs 0 to 4, with long commands and 6 MB rows. Runs 7c and 7f had only 274 slow writes, and 9c and 9f had 244.
 - This power loss keeps direct writes and tears no 4 KiB block, so it is milder than a real disk.
 
 ## Second check
@@ -135,6 +136,30 @@ job failures; a query afterwards found no other failed job. In 7f one `add-node`
 | **A node exited with status 1 after SIGTERM**, where the manual promises 0. | Once in 53, in 7f. Its snapshot arrived 1.5 s after the signal. `Restarter` turns every restart of a stopping node into a failure, also this one. The next start used the snapshot. | Open. A restart for a snapshot should exit with 0. |
 | **The handover from slow disks can take far longer than the documented 4 s.** | In five cases the master stayed for 8 s or more, twice for all 14 s. In 8a it had been master for 2 s, and `kPlacementCooldown` held it for 10. In 7d two other voters were down, so every quorum needed the slow disks. In 7a, 8b and 8c other voters were catching up; the cause is not established. | Open. The cooldown need not apply to a master with a slow disk. |
 | With a site cut off, two restarts stop writes until it returns. | For 26, 50 and 25 s in 7a, 7b and 7d. In 7b one of the two was a node's own restart for a required snapshot. | Documented: [recovery.md](recovery.md). |
+
+## Fourth check
+
+Commit 480be3d, with the databases, clients and checks of the third. Runs 9 and 10 repeat the schedules of 7 and 8 with seeds 31 and 32. **All 12 histories, 72 minutes, passed.**
+All repeated IDs and receipts were right, `verify` found equal contents as before, and no node diverged, exited unasked or passed its memory limit.
+In 9c and 9e the benchmark exited with 1 for ten of the history's planned job failures; no other job had failed. In 9f a snapshot arrived 0.8 s after SIGTERM, and the node exited with 0.
+
+| run | terms | commands in the history | repeated IDs | acknowledged receipts | seconds without writes |
+| --- | --- | --- | --- | --- | --- |
+| 9a to 9f | 283 | 580,871 | 2,277,270 | 33,675,652 | 66 to 197 of 585 |
+| 10a to 10f | 80 | 230,432 | 926,360 | 12,563,562 | 7 to 35 of 185 |
+
+The faults: 24 power losses of all nodes and 24 of a site, 60 partitions, 164 SIGKILL, 63 SIGTERM, 159 SIGSTOP, 53 clock jumps, 8 wiped and 6 rolled-back sites, 2 replaced voters,
+10 damaged files, 11 full disks, 24 periods of slow disks and 6 of packet loss.
+
+**Slow disks broke the sentence that `docs/guarantees.md` had on 480be3d**, which blamed a recent change of master or voters that catch up. Each node's metrics were sampled every 0.4 s. All findings are open.
+
+| finding | evidence |
+| --- | --- |
+| `LogHealth` can miss a saturated disk. It subtracts each flush under 100 ms, counts a long one as 1 s at most, and does not see page reads. | In 9b the master stayed for 10 s, until a SIGTERM: 32 of its 75 flushes took under 100 ms, although it was flushing nearly all the time. In 9e it stayed for 9 s. Neither had a cooldown, and four fast voters were current. 7a, 8b and 8c had no cooldown either and the same low throughput, so this is their likely cause; they have no samples. |
+| The handover can end in an election by timeout. | 7a, 8c, 9a and 9e. By reading, `WorkerPool::pause` blocks the consensus thread until the workers finish their page reads. |
+| A node with a slow disk can win an election, and then not sequence. | In 10c it had 18,755 entries left to execute. It flushed nothing and made progress, so it counted as neither slow nor unhealthy. Writes stopped for 7 s, until the fault ended. |
+| Elections repeat if the quorum needs a slow voter. | Terms 13 to 20 in 9a, and 13 to 17 in 10a. In 9a that voter took 0.5 s to store each vote, and the candidate's timeout has no backoff. |
+| A SIGTERM can be lost during a restart. | By reading only: `Restarter` checks `is_stopping_`, flushes the log and calls `execv`. The main thread can consume a signal in between. |
 
 ## Defaults
 
