@@ -241,6 +241,8 @@ That user could not open `/dev/net/tun`, so 30 tests that need emulated links we
 The examples of the README, of examples/ledger and of docs/ ran, except those of operations.md and backup.md. The benchmarks ran at lower rates, and not the long scenarios.
 `test_documented_sql.py` now runs the SQL examples of three pages.
 
+On 480be3d, as root and pinned to 2 CPUs, `make demo` took 56 s and `make test` passed in 28 minutes, with the other CPUs busy. `.ci/run` passed on a clean clone in 8 minutes on 30 CPUs.
+
 ### Tests that failed by chance
 
 Each unit test program ran 20 times on 4 contended CPUs, half of them shuffled, and half with random stops of up to 400 ms. After the fixes, all but the simulator's ran 12 times more without a failure.

@@ -75,5 +75,8 @@ The limit on outstanding writes follows `memory_limit`, so 128 GiB raises it to 
 | 1,000, 3 runs | 25 to 32 | 0.37 to 0.62 | 172 to 212 | 293 to 473 | 95 to 104 | 480 | 2,943 |
 | 1,000,000, 4 runs | 26 to 32 | 0.34 to 0.85 | 144 to 247 | 167 to 539 | 85 to 128 | 1,900 | 3,200 |
 
+On 480be3d, on a nearly idle machine, three runs with 1,000,000 tracked took 262 to 302 µs at the origin, 228 to 247 on the master and 142 to 157 on a follower, against 278 to 312, 218 to 493 and 139 to 159 with 1,000.
+Votes took 0.13 to 0.24 ms in both. In one of the three, 112 of 128 clients ended at a busy error and the p99 was 2 s; I did not find out why.
+
 The difference is below the noise. A tracked command takes 1.5 KB at its origin, with its connection's pipeline, and 270 bytes at the master.
 In one more run every command took effect once, but 34,235 got an error while the backlog drained. The script did not print SQLSTATEs then, and two reruns had no error.
