@@ -252,7 +252,7 @@ The end-to-end tests ran with 5 and with 10 workers on those CPUs; `make test` w
 | --- | --- | --- | --- |
 | `ParallelExecutionAndReplayAreSerializable` | Both engines share the process's pool of changed pages, so the follower's could give the master 53000. | 7 of 200 runs failed; now 0 of 200 | The master has a larger cache, and so a larger limit. |
 | `test_node_whose_record_table_fails_an_assertion…` | The test raised `ValueError` on a table file without a metaindex. The kill had presumably interrupted its flush. | once | It still damages every complete table. |
-| `test_goodput_returns_unaided_after_a_retry_storm` | It gave 1,200 as the peak of a link that carries about 450, so the later "normal" load and its resends nearly filled the link. | 7 of 10 contended runs; 0 of 4 at a raised priority | "No write is abandoned" is checked at 450, and all else at both rates. At 600, 1 of 8 still failed. A bound of half at 1,200 failed too. |
+| `test_goodput_returns_unaided_after_a_retry_storm` | It gave 1,200 as the peak of a link that carries about 450, so the later "normal" load and its resends nearly filled the link. | 7 of 10 contended runs; 0 of 4 at a raised priority | "No write is abandoned" is checked at 450, and all else at both rates. At 600, 1 of 8 still failed. A bound of half at 1,200 failed too. That made it less strict, so the assertion was restored: [review.md](review.md#changed-tests). |
 | `test_dev_leaves_nothing_behind` | Under `nohup` the cluster inherits an ignored SIGHUP. | always, under `nohup` | Clusters start with default signal dispositions. |
 | `test_slow_read_that_spans_checkpoints…` | The writes took over 30 s, so the read ended at the default time limit, with 54000. | once, with 5 workers | The reader has a `statement_timeout` of 1 h. The assertions are unchanged. |
 | two tests of announcements in `EngineTest` | Two commands had to overlap. One test would otherwise loop for ever. | by reading | Up to 10 rounds, with the invariants checked in each. |

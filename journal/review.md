@@ -132,7 +132,8 @@ The history recorder now repeats its final read after 40001, within the same 60 
 
 - **Less strict:** `test_goodput_returns_unaided_after_a_retry_storm` checks that nothing is abandoned after the storm at 150 commands a second, formerly 400.
   That is not restored. At 400 the link is about 90% full, and clients resend after 100 ms and give up after 1 s, so the verdict depends on the scheduler (audit.md has the counts).
-  A deterministic check needs simulated time for the link, the clients and the nodes together. Recovery at that utilization is now unchecked.
+  A deterministic check needs simulated time for the link, the clients and the nodes together. Recovery at that utilization was then unchecked.
+  **The assertion is back at both rates.** On 480be3d it passed 20 of 20 runs, ten at a time, four of them pinned to 2 CPUs. On heavily contended CPUs it can still fail.
 - **Slightly less strict:** two tests of announcements in `EngineTest` allow 10 rounds for an overlap. `test_master_fails_between_announcement_and_entry` waits for the restarted node to apply both reports.
   `test_node_without_a_quorum_accepts_logins_for_session_reads` waits until the master is forgotten. Their assertions about data are unchanged.
 - The others are as strict or stricter.

@@ -58,9 +58,7 @@ def test_goodput_returns_unaided_after_a_retry_storm(start_cluster, tmp_path, ra
                     "--connections", "60", "--seconds", "4", "--json", report_file], check=True, timeout=180)
     phases = {phase["name"]: phase for phase in json.loads(report_file.read_text())["phases"]}
     assert phases["late storm"]["busy_count"] > 0 and phases["late storm"]["acknowledged_count"] > 0
-    assert phases["after"]["acknowledged_count"] > 0
-    if rate == LINK_COMMANDS_PER_S:  # Above it, the later load of rate / 3 and its resends can fill the link.
-        assert phases["after"]["abandoned_count"] == 0
+    assert phases["after"]["acknowledged_count"] > 0 and phases["after"]["abandoned_count"] == 0
     assert sum(phase["election_count"] for phase in phases.values()) == 0
 
 
