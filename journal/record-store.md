@@ -36,8 +36,8 @@ from scratch could sort faster, but would need `LookupKey` and `Arena`, which ar
 | hashed, compaction at 4 sorted runs instead of 8 | 2.1 | 8.1 | 5.2 |
 
 The apply thread is 4 times faster, and the sort adds 2.4 µs in the background. Lookups were slower in this run; I did
-not find out whether that is the memtable or the load. The Bloom filter stays, since it also covers the immutable
-memtables.
+not find out whether that is the memtable or the load. The Bloom filter stayed, since it also covers the immutable
+memtables. It went once the master had [its own filter](sustained-load.md#request-ids).
 
 A lookup's cost follows the number of sorted runs. Fewer runs, or leveled compaction, make it cheaper and rewrite the
 data more often as it grows. These runs stop at 3.2 million keys, too few to show that cost, so universal compaction with

@@ -46,6 +46,14 @@ threads onto about three quarters of the vCPUs. The overlay of records was also 
 A follower now starts its second replay worker at 64 waiting entries instead of 32. In alternating runs of 4 s, followers took 62 to 66 µs a command instead of 65 to 69. With 128 they took 61 to 62.
 That was not taken, since entries of 100 µs would then queue for 13 ms.
 
+## Gains by themselves
+
+Only the second replay worker's threshold was timed alone. The filter, the batched writes, the worker limit and the sharded overlay were timed together with the front end's new event loop,
+19287e8 against 05517d3, in three alternating bursts of 20 s with 0.6 to 11 CPUs stolen. The master took 94 to 97 µs a command instead of 102 to 116. Followers took 72 to 78 instead of 72 to 92,
+which is within the noise. For the first two, the profile shares above are the only separate evidence.
+
+Not timed at all: a cache line for each `CachedPage`, and checkpoints about twice as often. The hashed memtable lost its Bloom filter on the strength of [record-store.md](record-store.md)'s 1.7 against 2.2 µs a write.
+
 ## What did not help
 
 Each is an alternating comparison on an otherwise empty 32-core machine.
