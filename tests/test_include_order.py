@@ -7,7 +7,7 @@ ROOT = Path(__file__).parents[1]
 DIRECTORIES = re.search(r"foreach\(directory ([^)]*)\)", (ROOT / "CMakeLists.txt").read_text())[1].split()
 # These directories use less than the order allows, so that they can be tested alone.
 ALLOWED_DEPENDENCIES = {
-    "src/sql/dialect": {"src/base"},
+    "src/dialect": {"src/base"},
     "src/consensus": {"src/base"},
     "src/transport": {"src/base"},
 }
@@ -26,7 +26,10 @@ def list_includes():
                     yield source, ROOT / name if (ROOT / name).exists() else ROOT / "src" / name
 
 
-def is_allowed(directory, included_directory):
+def is_allowed(source, header):
+    directory, included_directory = find_directory(source), find_directory(header)
+    if included_directory == "src/testing" and re.search(r"(^|_)(test|fuzzer|benchmark)", source.stem):
+        return True
     earlier_directories = DIRECTORIES[:DIRECTORIES.index(directory)]
     return included_directory in {directory, *ALLOWED_DEPENDENCIES.get(directory, earlier_directories)}
 
@@ -35,4 +38,4 @@ def test_each_directory_includes_only_earlier_ones():
     includes = list(list_includes())
     assert includes
     assert [f"{source} includes {header}" for source, header in includes
-            if not is_allowed(find_directory(source), find_directory(header))] == []
+            if not is_allowed(source, header)] == []

@@ -4,7 +4,7 @@
 
 #include "backup/files.h"
 #include "base/error.h"
-#include "sql/dialect/types.h"
+#include "dialect/types/types.h"
 
 namespace quorate::backup {
 namespace {

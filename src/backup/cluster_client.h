@@ -4,7 +4,7 @@
 #include <set>
 #include <thread>
 
-#include "node/snapshot_client.h"
+#include "node/snapshot/snapshot_client.h"
 
 namespace quorate::backup {
 

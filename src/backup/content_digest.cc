@@ -6,10 +6,10 @@
 
 #include "backup/interruption.h"
 #include "backup/sqlite_database.h"
-#include "sql/dialect/statement.h"
+#include "dialect/syntax/statement.h"
 #include "sql/hasher.h"
-#include "sql/job_record.h"
-#include "sql/request_record.h"
+#include "sql/jobs/job_record.h"
+#include "sql/request_ids/request_record.h"
 
 namespace quorate::backup {
 namespace {

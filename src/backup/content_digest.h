@@ -4,8 +4,8 @@
 #include <filesystem>
 #include <map>
 
-#include "sql/command.h"
-#include "storage/record_store.h"
+#include "dialect/command.h"
+#include "storage/records/record_store.h"
 
 namespace quorate::backup {
 

@@ -5,7 +5,7 @@
 #include "backup/sqlite_database.h"
 #include "base/temporary_directory.h"
 #include "execution/replica.h"
-#include "sql/request_record.h"
+#include "sql/request_ids/request_record.h"
 
 namespace quorate::backup {
 namespace {

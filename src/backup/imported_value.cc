@@ -6,8 +6,8 @@
 
 #include "base/error.h"
 #include "base/sqlstate.h"
-#include "sql/dialect/conversion.h"
-#include "sql/dialect/datetime.h"
+#include "dialect/types/conversion.h"
+#include "dialect/types/datetime.h"
 
 namespace quorate::backup {
 namespace {

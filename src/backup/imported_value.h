@@ -1,6 +1,6 @@
 #pragma once
 
-#include "sql/dialect/types.h"
+#include "dialect/types/types.h"
 
 namespace quorate::backup {
 

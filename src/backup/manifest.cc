@@ -11,7 +11,7 @@
 #include "backup/sqlite_database.h"
 #include "consensus/membership.h"
 #include "execution/replica.h"
-#include "node/snapshot_protocol.h"
+#include "node/snapshot/snapshot_protocol.h"
 
 namespace quorate::backup {
 namespace {

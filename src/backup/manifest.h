@@ -7,7 +7,7 @@
 
 #include "base/batch.h"
 #include "consensus/cluster_id.h"
-#include "sql/command.h"
+#include "dialect/command.h"
 
 namespace quorate::backup {
 

@@ -1,7 +1,7 @@
 #include "backup/node_copy.h"
 
 #include "base/error.h"
-#include "node/snapshot_receiver.h"
+#include "node/snapshot/snapshot_receiver.h"
 
 namespace quorate::backup {
 namespace {

@@ -1,8 +1,8 @@
 #include "backup/plain_definition.h"
 
-#include "sql/authorizer.h"
-#include "sql/dialect/functions.h"
-#include "sql/dialect/token_cursor.h"
+#include "dialect/functions/functions.h"
+#include "dialect/syntax/token_cursor.h"
+#include "sqlite/authorizer.h"
 
 namespace quorate::backup {
 namespace {

@@ -3,10 +3,10 @@
 #include <fmt/ranges.h>
 
 #include "backup/interruption.h"
+#include "dialect/syntax/statement.h"
 #include "execution/replica.h"
-#include "sql/dialect/statement.h"
-#include "sql/schema_cache.h"
-#include "sql/sqlite_value.h"
+#include "sql/schema/schema_cache.h"
+#include "sqlite/sqlite_value.h"
 
 namespace quorate::backup {
 namespace {

@@ -3,8 +3,8 @@
 
 #include <filesystem>
 
-#include "sql/connection.h"
-#include "sql/dialect/types.h"
+#include "dialect/types/types.h"
+#include "sqlite/connection.h"
 
 namespace quorate::backup {
 

@@ -9,8 +9,8 @@
 #include "backup/plain_definition.h"
 #include "backup/progress.h"
 #include "backup/sqlite_database.h"
-#include "sql/authorizer.h"
-#include "sql/dialect/statement.h"
+#include "dialect/syntax/statement.h"
+#include "sqlite/authorizer.h"
 
 namespace quorate::backup {
 namespace {

@@ -5,10 +5,10 @@
 #include "backup/sqlite_database.h"
 #include "base/cluster_config.h"
 #include "base/sqlstate.h"
+#include "dialect/syntax/statement.h"
 #include "execution/replica.h"
-#include "sql/dialect/statement.h"
 #include "sql/executor.h"
-#include "sql/schema_cache.h"
+#include "sql/schema/schema_cache.h"
 
 namespace quorate::backup {
 namespace {

@@ -4,10 +4,10 @@
 
 #include <set>
 
-#include "base/aligned_buffer.h"
 #include "base/error.h"
-#include "base/simulated_file_system.h"
+#include "base/memory/aligned_buffer.h"
 #include "base/temporary_directory.h"
+#include "testing/simulated_file_system.h"
 
 namespace quorate {
 namespace {

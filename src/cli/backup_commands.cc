@@ -13,7 +13,7 @@
 #include "backup/verify.h"
 #include "base/thread.h"
 #include "cli/commands.h"
-#include "sql/dialect/datetime.h"
+#include "dialect/types/datetime.h"
 #include "tools/dev/cluster_files.h"
 #include "tools/emulator/network_namespace.h"
 

@@ -4,7 +4,7 @@
 #include <map>
 
 #include "base/cluster_config.h"
-#include "node/status.h"
+#include "node/status/status.h"
 
 namespace quorate::cli {
 

@@ -6,14 +6,14 @@
 
 #include <atomic>
 
-#include "base/memory_shares.h"
+#include "base/memory/memory_shares.h"
 #include "base/thread.h"
 #include "cli/commands.h"
 #include "cli/logging.h"
 #include "cli/node_endpoints.h"
 #include "cli/signals.h"
 #include "node/failure_handler.h"
-#include "pgwire/server.h"
+#include "pgwire/server/server.h"
 #include "tools/emulator/network_namespace.h"
 
 namespace quorate::cli {

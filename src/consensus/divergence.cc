@@ -5,12 +5,12 @@
 namespace quorate::consensus {
 namespace {
 
-struct Testimony {
+struct RefusalReport {
   std::optional<Refusal> refusal;
   bool has_never_voted = false;
 };
 
-Testimony get_testimony(const Context& context, const Replicator& replicator, NodeId id) {
+RefusalReport get_refusal_report(const Context& context, const Replicator& replicator, NodeId id) {
   if (id == context.self) {
     const std::optional<Refusal>& refusal = context.log.get_refusal();
     return {refusal, refusal && context.log.has_never_voted_for(refusal->command)};
@@ -29,13 +29,13 @@ bool is_uncommitted(const Context& context, const std::optional<Refusal>& refusa
 std::optional<Refusal> find_droppable_batch(const Context& context, const Replicator& replicator) {
   const Quorum& quorum = context.get_quorum();
   for (const NodeId voter : quorum.get_voters()) {
-    const std::optional<Refusal> refusal = get_testimony(context, replicator, voter).refusal;
+    const std::optional<Refusal> refusal = get_refusal_report(context, replicator, voter).refusal;
     if (!is_uncommitted(context, refusal)) continue;
     const bool is_inherited = refusal->command.term != context.durable.term;
     const auto testifies = [&](NodeId id) {
-      const Testimony testimony = get_testimony(context, replicator, id);
-      return testimony.refusal && testimony.refusal->batch_first_index == refusal->batch_first_index &&
-             (!is_inherited || testimony.has_never_voted);
+      const RefusalReport report = get_refusal_report(context, replicator, id);
+      return report.refusal && report.refusal->batch_first_index == refusal->batch_first_index &&
+             (!is_inherited || report.has_never_voted);
     };
     if (quorum.is_blocked(testifies)) return refusal;
   }
@@ -45,13 +45,13 @@ std::optional<Refusal> find_droppable_batch(const Context& context, const Replic
 bool is_stalled_by_refusal(const Context& context, const Replicator& replicator) {
   const Quorum& quorum = context.get_quorum();
   const auto refuses_uncommitted = [&](NodeId id) {
-    return is_uncommitted(context, get_testimony(context, replicator, id).refusal);
+    return is_uncommitted(context, get_refusal_report(context, replicator, id).refusal);
   };
   return std::ranges::any_of(quorum.get_voters(), refuses_uncommitted) && !quorum.is_reached([&](NodeId id) {
     const Progress* follower = replicator.find_follower(id);
     const bool can_vote =
         id == context.self || (follower->is_active(context.now) && follower->acknowledgement.is_recovered);
-    return can_vote && !get_testimony(context, replicator, id).refusal;
+    return can_vote && !get_refusal_report(context, replicator, id).refusal;
   });
 }
 

@@ -110,7 +110,7 @@ void Master::run_timers() {
     if (const auto successor = placement_.propose_move(); successor && !handover_)
       start_handover({successor});
   }
-  check_fitness();
+  check_master_eligibility();
   if (handover_) advance_handover();
 }
 
@@ -188,7 +188,7 @@ void Master::resolve_refusals() {
   start_handover({.successor = successor, .is_required = true});
 }
 
-void Master::check_fitness() {
+void Master::check_master_eligibility() {
   if (context_.can_be_master()) return;
   if (!handover_ || !handover_->is_required) start_handover({.is_required = true});
   // A sequencer that hangs, or has diverged state, cannot be waited for.

@@ -51,7 +51,7 @@ class Master {
   bool can_change_membership() const;
   void promote_learner();
   void resolve_refusals();
-  void check_fitness();
+  void check_master_eligibility();
   void start_handover(Handover handover);
   void advance_handover();
   bool is_ready_to_succeed(NodeId id) const;

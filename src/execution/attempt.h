@@ -1,10 +1,10 @@
 #pragma once
 
-#include "base/memory_pool.h"
+#include "base/memory/memory_pool.h"
 #include "execution/conflict_table.h"
 #include "execution/entry.h"
-#include "execution/input_tape.h"
-#include "storage/page_store.h"
+#include "execution/recorded_inputs.h"
+#include "storage/pages/page_store.h"
 
 namespace quorate::execution {
 

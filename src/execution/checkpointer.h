@@ -4,8 +4,8 @@
 #include <thread>
 
 #include "base/wakeup.h"
-#include "storage/page_store.h"
-#include "storage/record_store.h"
+#include "storage/pages/page_store.h"
+#include "storage/records/record_store.h"
 
 namespace quorate::execution {
 

@@ -14,7 +14,7 @@
 #include <vector>
 
 #include "base/types.h"
-#include "storage/page.h"
+#include "storage/pages/page.h"
 
 namespace quorate::execution {
 

@@ -1,9 +1,9 @@
 #pragma once
 
 #include "base/mailbox.h"
-#include "execution/master.h"
-#include "execution/replayer.h"
-#include "execution/request_retention.h"
+#include "execution/master/master.h"
+#include "execution/master/request_retention.h"
+#include "execution/replay/replayer.h"
 
 namespace quorate::execution {
 

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/batch.h"
-#include "sql/command.h"
+#include "dialect/command.h"
 
 namespace quorate::execution {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "execution/input_tape.h"
+#include "execution/recorded_inputs.h"
 
 namespace quorate::execution {
 

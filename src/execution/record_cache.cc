@@ -1,7 +1,7 @@
 #include "execution/record_cache.h"
 
 #include "execution/conflict_table.h"
-#include "sql/job_record.h"
+#include "sql/jobs/job_record.h"
 
 namespace quorate::execution {
 namespace {

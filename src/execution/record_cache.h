@@ -6,8 +6,8 @@
 #include <array>
 
 #include "base/adaptive_mutex.h"
-#include "storage/record_store.h"
-#include "storage/thread_sharded.h"
+#include "storage/pages/thread_sharded.h"
+#include "storage/records/record_store.h"
 
 namespace quorate::execution {
 

@@ -9,8 +9,8 @@
 
 #include "base/adaptive_mutex.h"
 #include "execution/record_cache.h"
-#include "sql/job_record.h"
-#include "storage/record_store.h"
+#include "sql/jobs/job_record.h"
+#include "storage/records/record_store.h"
 
 namespace quorate::execution {
 

@@ -6,7 +6,7 @@
 #include <string>
 
 #include "base/cluster_config.h"
-#include "node/status.h"
+#include "node/status/status.h"
 
 namespace quorate::http {
 

@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "base/cluster_config.h"
-#include "node/status.h"
+#include "node/status/status.h"
 
 namespace quorate::http {
 

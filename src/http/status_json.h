@@ -4,7 +4,7 @@
 #include <string>
 #include <string_view>
 
-#include "node/status.h"
+#include "node/status/status.h"
 
 namespace quorate::http {
 

@@ -1,6 +1,6 @@
 #include "node/client_gateway.h"
 
-#include "base/memory_shares.h"
+#include "base/memory/memory_shares.h"
 #include "base/sqlstate.h"
 
 namespace quorate::node {

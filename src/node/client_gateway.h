@@ -1,10 +1,10 @@
 #pragma once
 
 #include "node/cluster_change_tracker.h"
-#include "node/read_barrier.h"
-#include "node/reader_pool.h"
-#include "node/write_router.h"
-#include "sql/user_creations.h"
+#include "node/read/read_barrier.h"
+#include "node/read/reader_pool.h"
+#include "node/write/write_router.h"
+#include "sql/schema/user_creations.h"
 
 namespace quorate::node {
 

@@ -5,7 +5,7 @@
 #include <boost/asio/post.hpp>
 #include <random>
 
-#include "base/memory_shares.h"
+#include "base/memory/memory_shares.h"
 
 namespace quorate::node {
 namespace {

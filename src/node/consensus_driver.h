@@ -2,10 +2,10 @@
 
 #include "consensus/core.h"
 #include "node/data_directory.h"
-#include "node/lag_detector.h"
 #include "node/log_writer.h"
-#include "node/read_barrier.h"
-#include "node/write_router.h"
+#include "node/read/read_barrier.h"
+#include "node/snapshot/lag_detector.h"
+#include "node/write/write_router.h"
 
 namespace quorate::node {
 

@@ -8,8 +8,8 @@
 
 #include "base/priority.h"
 #include "base/types.h"
+#include "dialect/command.h"
 #include "node/cluster_change.h"
-#include "sql/command.h"
 #include "sql/executor.h"
 
 namespace quorate::node {

@@ -3,8 +3,8 @@
 #include <sqlite3.h>
 
 #include "execution/entry.h"
-#include "storage/checkpoint_manifest.h"
-#include "storage/record_store.h"
+#include "storage/checkpoint/checkpoint_manifest.h"
+#include "storage/records/record_store.h"
 #include "transport/transport.h"
 
 namespace quorate::node {

@@ -3,7 +3,7 @@
 #include "consensus/options.h"
 #include "execution/engine.h"
 #include "node/data_directory.h"
-#include "storage/log.h"
+#include "storage/log/log.h"
 
 namespace quorate::node {
 

@@ -7,7 +7,7 @@
 #include "base/mailbox.h"
 #include "base/wakeup.h"
 #include "consensus/output.h"
-#include "storage/log.h"
+#include "storage/log/log.h"
 
 namespace quorate::node {
 

@@ -1,7 +1,7 @@
 #include "node/memory_guard.h"
 
-#include "base/mallctl.h"
-#include "base/memory_exhaustion.h"
+#include "base/memory/mallctl.h"
+#include "base/memory/memory_exhaustion.h"
 #include "base/metrics.h"
 #include "base/thread.h"
 

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "base/heap_reserve.h"
-#include "base/memory_shares.h"
-#include "storage/page_store.h"
+#include "base/memory/heap_reserve.h"
+#include "base/memory/memory_shares.h"
+#include "storage/pages/page_store.h"
 
 namespace quorate::node {
 

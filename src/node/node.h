@@ -7,7 +7,7 @@
 
 #include "base/cluster_config.h"
 #include "node/database.h"
-#include "node/status.h"
+#include "node/status/status.h"
 
 namespace quorate::node {
 

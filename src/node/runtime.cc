@@ -6,11 +6,11 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/use_future.hpp>
 
-#include "base/memory_shares.h"
+#include "base/memory/memory_shares.h"
 #include "base/thread.h"
 #include "node/format_versions.h"
-#include "sql/memory_budget.h"
-#include "sql/temporary_file.h"
+#include "sqlite/memory_budget.h"
+#include "sqlite/temporary_file.h"
 
 namespace quorate::node {
 namespace {

@@ -7,9 +7,9 @@
 #include "node/log_replay.h"
 #include "node/memory_guard.h"
 #include "node/rpc_endpoint.h"
-#include "node/snapshot_fetcher.h"
-#include "node/snapshot_source.h"
-#include "node/status_monitor.h"
+#include "node/snapshot/snapshot_fetcher.h"
+#include "node/snapshot/snapshot_source.h"
+#include "node/status/status_monitor.h"
 
 namespace quorate::node {
 

@@ -4,7 +4,7 @@
 #include <fmt/format.h>
 
 #include "base/error.h"
-#include "base/memory_shares.h"
+#include "base/memory/memory_shares.h"
 #include "base/sqlstate.h"
 
 namespace quorate::pgwire {

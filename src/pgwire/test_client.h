@@ -4,9 +4,9 @@
 #include <absl/functional/function_ref.h>
 
 #include "base/check.h"
-#include "pgwire/message_reader.h"
-#include "pgwire/message_writer.h"
-#include "pgwire/session.h"
+#include "pgwire/protocol/message_reader.h"
+#include "pgwire/protocol/message_writer.h"
+#include "pgwire/session/session.h"
 #include "pgwire/test_database.h"
 
 namespace quorate::pgwire {

@@ -4,8 +4,8 @@
 #include <deque>
 
 #include "base/sqlstate.h"
+#include "dialect/syntax/statement.h"
 #include "node/database.h"
-#include "sql/dialect/statement.h"
 
 namespace quorate::pgwire {
 

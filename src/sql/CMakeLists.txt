@@ -1,5 +1,4 @@
-add_module(sql DEPENDS quorate_dialect quorate_storage absl::node_hash_map libsqlite3.a)
-target_compile_definitions(quorate_sql PRIVATE SQLITE_ENABLE_PREUPDATE_HOOK)
+add_module(sql DEPENDS quorate_sqlite absl::node_hash_map)
 
-add_executable(executor_benchmark EXCLUDE_FROM_ALL benchmark/main.cc)
-target_link_libraries(executor_benchmark PRIVATE quorate_sql jemalloc)
+add_executable(executor_benchmark EXCLUDE_FROM_ALL executor_benchmark.cc)
+target_link_libraries(executor_benchmark PRIVATE quorate_sql quorate_testing jemalloc)

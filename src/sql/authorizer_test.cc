@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "base/sqlstate.h"
-#include "sql/test_database.h"
+#include "testing/test_database.h"
 
 namespace quorate::sql {
 namespace {

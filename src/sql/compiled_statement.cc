@@ -4,11 +4,11 @@
 
 #include "base/limits.h"
 #include "base/sqlstate.h"
-#include "sql/authorizer.h"
-#include "sql/constraint_names.h"
-#include "sql/memory_budget.h"
-#include "sql/page_number_check.h"
-#include "sql/sqlite_value.h"
+#include "sql/schema/constraint_names.h"
+#include "sql/schema/page_number_check.h"
+#include "sqlite/authorizer.h"
+#include "sqlite/memory_budget.h"
+#include "sqlite/sqlite_value.h"
 
 namespace quorate::sql {
 namespace {

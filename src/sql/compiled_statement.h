@@ -1,6 +1,6 @@
 #pragma once
 
-#include "sql/dialect/translator.h"
+#include "dialect/translator.h"
 #include "sql/transaction_context.h"
 
 namespace quorate::sql {

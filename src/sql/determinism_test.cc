@@ -7,8 +7,8 @@
 
 #include "base/codec.h"
 #include "base/sqlstate.h"
-#include "sql/sqlite_value.h"
-#include "sql/test_database.h"
+#include "sqlite/sqlite_value.h"
+#include "testing/test_database.h"
 
 namespace quorate::sql {
 namespace {

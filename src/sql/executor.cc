@@ -2,10 +2,10 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "sql/memory_budget.h"
-#include "sql/nondeterministic_error.h"
 #include "sql/session.h"
-#include "sql/temporary_file.h"
+#include "sqlite/memory_budget.h"
+#include "sqlite/nondeterministic_error.h"
+#include "sqlite/temporary_file.h"
 
 namespace quorate::sql {
 namespace {

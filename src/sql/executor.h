@@ -3,9 +3,9 @@
 
 #include <memory>
 
-#include "sql/command.h"
-#include "sql/environment.h"
-#include "storage/page_transaction.h"
+#include "dialect/command.h"
+#include "sqlite/environment.h"
+#include "storage/pages/page_transaction.h"
 
 namespace quorate::sql {
 

@@ -4,8 +4,8 @@
 #include <gmock/gmock.h>
 
 #include "base/sqlstate.h"
-#include "sql/temporary_file.h"
-#include "sql/test_database.h"
+#include "sqlite/temporary_file.h"
+#include "testing/test_database.h"
 
 namespace quorate::sql {
 namespace {

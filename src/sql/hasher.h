@@ -3,7 +3,7 @@
 #include <string>
 
 #include "base/codec.h"
-#include "sql/command.h"
+#include "dialect/command.h"
 
 namespace quorate::sql {
 

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "sql/dialect/conversion.h"
+#include "dialect/types/conversion.h"
 
 namespace quorate::sql {
 

@@ -5,7 +5,7 @@
 #include <span>
 
 #include "base/error.h"
-#include "sql/dialect/translator.h"
+#include "dialect/translator.h"
 
 namespace quorate::sql {
 

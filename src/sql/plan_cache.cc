@@ -1,7 +1,7 @@
 #include "sql/plan_cache.h"
 
-#include "base/memory_shares.h"
-#include "sql/memory_budget.h"
+#include "base/memory/memory_shares.h"
+#include "sqlite/memory_budget.h"
 
 namespace quorate::sql {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "dialect/syntax/literal_template.h"
 #include "sql/compiled_statement.h"
-#include "sql/dialect/literal_template.h"
 #include "sql/lru_cache.h"
 
 namespace quorate::sql {

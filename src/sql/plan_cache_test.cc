@@ -4,8 +4,8 @@
 
 #include <random>
 
-#include "sql/dialect/literal_template.h"
-#include "sql/test_database.h"
+#include "dialect/syntax/literal_template.h"
+#include "testing/test_database.h"
 
 namespace quorate::sql {
 namespace {

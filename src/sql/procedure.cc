@@ -1,7 +1,7 @@
 #include "sql/procedure.h"
 
 #include "base/sqlstate.h"
-#include "sql/authorizer.h"
+#include "sqlite/authorizer.h"
 
 namespace quorate::sql {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "base/limits.h"
 #include "base/sqlstate.h"
-#include "sql/nondeterministic_error.h"
+#include "sqlite/nondeterministic_error.h"
 
 namespace quorate::sql {
 namespace {

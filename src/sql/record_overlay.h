@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "sql/environment.h"
+#include "sqlite/environment.h"
 
 namespace quorate::sql {
 

@@ -1,10 +1,10 @@
 #include "sql/row_observer.h"
 
 #include "base/sqlstate.h"
-#include "sql/authorizer.h"
-#include "sql/schema_cache.h"
-#include "sql/sqlite_error.h"
-#include "sql/sqlite_value.h"
+#include "sql/schema/schema_cache.h"
+#include "sqlite/authorizer.h"
+#include "sqlite/sqlite_error.h"
+#include "sqlite/sqlite_value.h"
 
 namespace quorate::sql {
 namespace {

@@ -2,9 +2,9 @@
 
 #include <absl/container/node_hash_map.h>
 
-#include "sql/connection.h"
-#include "sql/dialect/types.h"
+#include "dialect/types/types.h"
 #include "sql/hasher.h"
+#include "sqlite/connection.h"
 
 namespace quorate::sql {
 

@@ -7,10 +7,10 @@
 #include "base/check.h"
 #include "base/metrics.h"
 #include "base/sqlstate.h"
-#include "sql/jobs.h"
-#include "sql/nondeterministic_error.h"
+#include "sql/jobs/jobs.h"
 #include "sql/sql_functions.h"
 #include "sql/statement_statistics.h"
+#include "sqlite/nondeterministic_error.h"
 
 namespace quorate::sql {
 namespace {

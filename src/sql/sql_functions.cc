@@ -6,7 +6,7 @@
 
 #include "base/limits.h"
 #include "base/sqlstate.h"
-#include "sql/sqlite_error.h"
+#include "sqlite/sqlite_error.h"
 
 namespace quorate::sql {
 namespace {

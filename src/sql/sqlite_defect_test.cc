@@ -1,8 +1,8 @@
 // Statements that SQLite 3.40 gets wrong by itself. The expected results are those of later releases.
 #include <gmock/gmock.h>
 
-#include "sql/dialect/revision.h"
-#include "sql/test_database.h"
+#include "dialect/revision.h"
+#include "testing/test_database.h"
 
 namespace quorate::sql {
 namespace {

@@ -3,10 +3,10 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/sqlstate.h"
-#include "sql/dialect/decimal.h"
+#include "dialect/types/decimal.h"
 #include "sql/parameter_error.h"
 #include "sql/procedure.h"
-#include "sql/schema_change.h"
+#include "sql/schema/schema_change.h"
 
 namespace quorate::sql {
 namespace {

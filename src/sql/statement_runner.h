@@ -1,7 +1,7 @@
 #pragma once
 
 #include "sql/plan_cache.h"
-#include "sql/request_record.h"
+#include "sql/request_ids/request_record.h"
 
 namespace quorate::sql {
 

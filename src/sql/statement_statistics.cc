@@ -8,7 +8,7 @@
 #include <atomic>
 #include <mutex>
 
-#include "sql/dialect/tokenizer.h"
+#include "dialect/syntax/tokenizer.h"
 
 namespace quorate::sql {
 namespace {

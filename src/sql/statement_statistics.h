@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/types.h"
-#include "sql/command.h"
+#include "dialect/command.h"
 
 namespace quorate::sql {
 

@@ -1,10 +1,10 @@
 #pragma once
 
-#include "sql/connection.h"
 #include "sql/hasher.h"
 #include "sql/record_overlay.h"
 #include "sql/row_observer.h"
-#include "sql/schema_cache.h"
+#include "sql/schema/schema_cache.h"
+#include "sqlite/connection.h"
 
 namespace quorate::sql {
 

@@ -1,9 +1,9 @@
 // Runs translated statements on the executor, and checks the values and types that a client gets.
 #include <gmock/gmock.h>
 
-#include "sql/dialect/revision.h"
-#include "sql/dialect/wire_format.h"
-#include "sql/test_database.h"
+#include "dialect/revision.h"
+#include "dialect/types/wire_format.h"
+#include "testing/test_database.h"
 
 namespace quorate::sql {
 namespace {

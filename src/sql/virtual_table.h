@@ -2,8 +2,8 @@
 #pragma once
 
 #include "base/check.h"
-#include "sql/sqlite_value.h"
 #include "sql/transaction_context.h"
+#include "sqlite/sqlite_value.h"
 
 namespace quorate::sql {
 

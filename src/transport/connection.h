@@ -5,8 +5,8 @@
 #include <boost/asio/ssl/stream.hpp>
 #include <memory>
 
+#include "transport/datagram/redundant_path.h"
 #include "transport/framing.h"
-#include "transport/redundant_path.h"
 #include "transport/window_primer.h"
 
 namespace quorate::transport {

@@ -4,7 +4,7 @@
 
 #include <boost/asio/ssl/context.hpp>
 
-#include "transport/datagram_socket.h"
+#include "transport/datagram/datagram_socket.h"
 #include "transport/transport.h"
 
 namespace quorate::transport {

@@ -1,4 +1,4 @@
-add_module(simulation DEPENDS quorate_consensus quorate_storage)
+add_module(simulation DEPENDS quorate_consensus quorate_storage quorate_testing)
 
 add_executable(simulate main.cc)
 target_link_libraries(simulate PRIVATE quorate_simulation)

@@ -6,8 +6,8 @@
 #include <set>
 #include <string>
 
-#include "base/simulated_file_system.h"
 #include "consensus/core.h"
+#include "testing/simulated_file_system.h"
 #include "tests/simulation/checker.h"
 #include "tests/simulation/network.h"
 #include "tests/simulation/node_storage.h"

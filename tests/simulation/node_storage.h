@@ -6,7 +6,7 @@
 
 #include "consensus/options.h"
 #include "consensus/output.h"
-#include "storage/log.h"
+#include "storage/log/log.h"
 
 namespace quorate::simulation {
 

@@ -5,8 +5,8 @@
 #include <gmock/gmock.h>
 #include <sqlite3.h>
 
-#include "pgwire/message_stream.h"
-#include "pgwire/message_writer.h"
+#include "pgwire/protocol/message_stream.h"
+#include "pgwire/protocol/message_writer.h"
 #include "tools/bench/read_check.h"
 #include "tools/bench/receipt.h"
 

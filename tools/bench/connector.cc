@@ -2,7 +2,7 @@
 
 #include <sys/resource.h>
 
-#include "base/mallctl.h"
+#include "base/memory/mallctl.h"
 #include "base/thread.h"
 #include "tools/bench/sql_result.h"
 

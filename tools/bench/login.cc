@@ -7,10 +7,10 @@
 #include <map>
 #include <mutex>
 
-#include "pgwire/backend_messages.h"
-#include "pgwire/message_reader.h"
-#include "pgwire/message_writer.h"
-#include "pgwire/scram.h"
+#include "pgwire/auth/scram.h"
+#include "pgwire/protocol/backend_messages.h"
+#include "pgwire/protocol/message_reader.h"
+#include "pgwire/protocol/message_writer.h"
 #include "tools/bench/sql_result.h"
 
 namespace quorate::bench {

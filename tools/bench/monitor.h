@@ -3,7 +3,7 @@
 #include <map>
 #include <mutex>
 
-#include "node/status.h"
+#include "node/status/status.h"
 #include "tools/bench/deployment.h"
 #include "tools/bench/load.h"
 #include "tools/bench/periodic_task.h"

@@ -2,8 +2,8 @@
 
 #include <charconv>
 
-#include "pgwire/message_reader.h"
-#include "pgwire/message_writer.h"
+#include "pgwire/protocol/message_reader.h"
+#include "pgwire/protocol/message_writer.h"
 
 namespace quorate::bench {
 

@@ -4,7 +4,7 @@
 
 #include "execution/replica.h"
 #include "node/data_directory.h"
-#include "sql/request_record.h"
+#include "sql/request_ids/request_record.h"
 #include "tools/bench/parallel.h"
 #include "tools/bench/random.h"
 #include "tools/bench/receipt.h"

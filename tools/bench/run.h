@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "base/heap_reserve.h"
+#include "base/memory/heap_reserve.h"
 #include "tools/bench/deployment.h"
 #include "tools/bench/load.h"
 #include "tools/bench/monitor.h"

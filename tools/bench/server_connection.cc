@@ -11,7 +11,7 @@
 #include <boost/endian/conversion.hpp>
 
 #include "base/check.h"
-#include "pgwire/message_stream.h"
+#include "pgwire/protocol/message_stream.h"
 #include "tools/bench/sql_result.h"
 
 namespace quorate::bench {

@@ -2,7 +2,7 @@
 
 #include <thread>
 
-#include "pgwire/message_writer.h"
+#include "pgwire/protocol/message_writer.h"
 #include "tools/bench/login.h"
 
 namespace quorate::bench {

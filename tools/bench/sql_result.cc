@@ -4,7 +4,7 @@
 #include <charconv>
 
 #include "base/sqlstate.h"
-#include "pgwire/message_reader.h"
+#include "pgwire/protocol/message_reader.h"
 
 namespace quorate::bench {
 

@@ -1,0 +1,75 @@
+// A command and its result. Both are encoded into the log with base/codec.h.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/codec.h"
+#include "base/error.h"
+#include "dialect/types/value.h"
+
+namespace quorate {
+class MemoryLease;
+}  // namespace quorate
+
+namespace quorate::sql {
+
+using Digest = std::array<uint8_t, 16>;
+using RandomSeed = std::array<uint8_t, 32>;
+
+struct SequenceValue {
+  std::string sequence_name;
+  int64_t value = 0;
+};
+
+// What a statement of an interactive block consumed and returned on the client's node. The master
+// executes it with the same inputs, and another result gives 40001.
+struct Expectation {
+  std::optional<int64_t> time_us;
+  std::optional<RandomSeed> random_seed;
+  std::vector<SequenceValue> sequence_values;
+  // Of the result or the error. All zeros if the node stopped the statement, as on a timeout: the client
+  // learned nothing from it, so the master skips it.
+  Digest result_digest{};
+};
+
+struct Statement {
+  std::string text;  // One statement as the client wrote it, with its options clause.
+  // As declared by the client. A missing or kUnknown type is inferred.
+  std::vector<Type> parameter_types;
+  // The executor converts each to its declared or inferred type, so text is always acceptable.
+  std::vector<Value> parameters;
+  std::string copy_data;  // The input of COPY FROM STDIN.
+  std::optional<Expectation> expectation;
+};
+
+// One write transaction.
+struct Command {
+  std::string user;
+  std::vector<Statement> statements;
+  bool is_block = false;         // Form 3, even if it has one statement.
+  std::string block_request_id;  // From SET LOCAL quorate.request_id, or empty.
+};
+
+struct StatementResult {
+  std::string tag;  // Of CommandComplete, such as "INSERT 0 1".
+  std::vector<Column> columns;
+  std::vector<Value> values;  // Row-major.
+  // Of a large result: its part of the working memory pool, which lasts as long as the result.
+  Unencoded<std::shared_ptr<MemoryLease>> lease;
+};
+
+// With an error, nothing took effect, and `statements` holds the results before the failing statement.
+struct CommandResult {
+  std::vector<StatementResult> statements;
+  std::optional<Error> error;
+};
+
+struct StatementDescription {
+  std::vector<Type> parameter_types;
+  std::vector<Column> columns;
+};
+
+}  // namespace quorate::sql

@@ -1,0 +1,128 @@
+#include "dialect/functions/text.h"
+
+#include <fmt/format.h>
+#include <unicode/uchar.h>
+#include <unicode/utf16.h>
+#include <unicode/utf8.h>
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+#include <cstring>
+
+#include "base/error.h"
+#include "base/sqlstate.h"
+
+namespace quorate::sql {
+namespace {
+
+constexpr size_t kMaxQuotedCharacters = 100;
+
+// Returns a negative value for a malformed sequence.
+UChar32 read_code_point(std::string_view text, size_t& offset) {
+  UChar32 code_point = 0;
+  // NOLINTNEXTLINE(bugprone-inc-dec-in-conditions): inside ICU's macro.
+  U8_NEXT(reinterpret_cast<const uint8_t*>(text.data()), offset, text.size(), code_point);
+  return code_point;
+}
+
+void append_code_point(std::string& output, UChar32 code_point) {
+  std::array<uint8_t, U8_MAX_LENGTH> bytes{};
+  size_t size = 0;
+  U8_APPEND_UNSAFE(bytes, size, code_point);
+  output.append(bytes.begin(), bytes.begin() + size);
+}
+
+// Whether the eight bytes at `data` are all in the range 1 to 127.
+bool is_ascii_word(const char* data) {
+  uint64_t word = 0;
+  std::memcpy(&word, data, sizeof(word));
+  return ((word | (word - 0x0101010101010101)) & 0x8080808080808080) == 0;
+}
+
+// Reads up to `max_digit_count` digits into `number`, and returns how many there were.
+size_t read_digits(std::string_view text, size_t offset, size_t max_digit_count, int base, uint32_t& number) {
+  const std::string_view digits = text.substr(offset, max_digit_count);
+  return std::from_chars(digits.begin(), digits.end(), number, base).ptr - digits.begin();
+}
+
+}  // namespace
+
+void check_utf8(std::string_view text) {
+  for (size_t offset = 0; offset < text.size();) {
+    if (offset + sizeof(uint64_t) <= text.size() && is_ascii_word(text.data() + offset)) {
+      offset += sizeof(uint64_t);
+      continue;
+    }
+    const auto first_byte = static_cast<uint8_t>(text[offset]);
+    if (read_code_point(text, offset) <= 0) {
+      throw SqlException(sqlstate::kCharacterNotInRepertoire,
+                         fmt::format("invalid byte sequence for encoding \"UTF8\": {:#04x}", first_byte));
+    }
+  }
+}
+
+size_t count_characters(std::string_view text) {
+  return std::ranges::count_if(text, [](char byte) { return !U8_IS_TRAIL(byte); });
+}
+
+std::string_view get_text_prefix(std::string_view text, size_t character_count) {
+  size_t offset = 0;
+  for (; character_count > 0 && offset < text.size(); --character_count) read_code_point(text, offset);
+  return text.substr(0, offset);
+}
+
+std::string fold_case(std::string_view text) {
+  check_utf8(text);
+  std::string folded;
+  for (size_t offset = 0; offset < text.size();) {
+    append_code_point(folded, u_foldCase(read_code_point(text, offset), U_FOLD_CASE_DEFAULT));
+  }
+  return folded;
+}
+
+std::string quote_for_message(std::string_view text) {
+  const std::string_view prefix = get_text_prefix(text, kMaxQuotedCharacters);
+  std::string quoted = "\"";
+  for (size_t offset = 0; offset < prefix.size();) {
+    const UChar32 code_point = read_code_point(prefix, offset);
+    append_code_point(quoted, code_point > 0 ? code_point : '?');
+  }
+  return quoted + (prefix.size() < text.size() ? "...\"" : "\"");
+}
+
+char read_backslash_escape(std::string_view text, size_t& offset) {
+  uint32_t number = 0;
+  if (const size_t digit_count = read_digits(text, offset, 3, 8, number)) {
+    offset += digit_count;
+    return static_cast<char>(number);
+  }
+  const char letter = text[offset++];
+  if (const size_t digit_count = letter == 'x' ? read_digits(text, offset, 2, 16, number) : 0) {
+    offset += digit_count;
+    return static_cast<char>(number);
+  }
+  const size_t index = std::string_view("bfnrtv").find(letter);
+  return index == std::string_view::npos ? letter : "\b\f\n\r\t\v"[index];
+}
+
+bool append_unicode_escape(std::string& output, std::string_view text, size_t& offset) {
+  if (text[offset] != 'u' && text[offset] != 'U') return false;
+  const size_t digit_count = text[offset++] == 'u' ? 4 : 8;
+  uint32_t code_point = 0;
+  const bool is_complete = read_digits(text, offset, digit_count, 16, code_point) == digit_count;
+  offset += digit_count;
+  uint32_t trail = 0;
+  if (is_complete && U16_IS_LEAD(code_point) && text.substr(offset).starts_with("\\u") &&
+      read_digits(text, offset + 2, 4, 16, trail) == 4 && U16_IS_TRAIL(trail)) {
+    code_point = U16_GET_SUPPLEMENTARY(code_point, trail);
+    offset += 6;
+  }
+  if (!is_complete || code_point > UCHAR_MAX_VALUE || U_IS_SURROGATE(code_point)) {
+    throw SqlException(sqlstate::kSyntaxError, "invalid Unicode escape in a string literal");
+  }
+  append_code_point(output, static_cast<UChar32>(code_point));
+  return true;
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,301 @@
+// Translates CREATE, ALTER and DROP.
+#include <fmt/format.h>
+
+#include "base/limits.h"
+#include "base/sqlstate.h"
+#include "dialect/functions/text.h"
+#include "dialect/resolve/resolver.h"
+#include "dialect/types/conversion.h"
+
+namespace quorate::sql {
+namespace {
+
+bool is_in_primary_key(const TableDefinition& table, const ColumnDefinition& column) {
+  return std::ranges::any_of(table.constraints, [&](const Constraint& constraint) {
+    return constraint.kind == ConstraintKind::kPrimaryKey &&
+           std::ranges::any_of(constraint.columns, [&](const std::string& name) {
+             return equals_ignoring_case(name, column.name);
+           });
+  });
+}
+
+// The name of the SQLite type that parse_declared_type maps back to `type`, or "" if there is none.
+std::string_view get_affinity_name(Type type) {
+  if (is_integer_type(type)) return "INTEGER";
+  if (is_float_type(type)) return "REAL";
+  return is_text_type(type) ? "TEXT" : "";
+}
+
+// SQLite takes any words for a type, so a misspelled constraint or a missing comma would become part of one.
+void check_type_words(const TokenCursor& cursor, TokenRange type_range) {
+  for (uint32_t index = type_range.begin + 1; index < type_range.end; ++index) {
+    const Token& word = cursor.get_token(index);
+    if (!word.is_identifier() || parse_declared_type(word.text).type != Type::kUnknown ||
+        word.is_any({"BIG", "SIGNED", "UNSIGNED", "VARYING", "PRECISION", "LARGE", "OBJECT", "WITH",
+                     "WITHOUT", "TIME", "ZONE"})) {
+      continue;
+    }
+    cursor.throw_error(
+        index, sqlstate::kSyntaxError,
+        fmt::format("{} is neither part of a type nor a constraint", quote_for_message(word.text)),
+        "Check its spelling, and the comma before it.");
+  }
+}
+
+// SQLite accepts MATCH FULL, but enforces MATCH SIMPLE. They differ only for a key of several columns.
+void check_match_type(const TokenCursor& cursor, const Constraint& constraint) {
+  if (constraint.columns.size() < 2) return;
+  for (uint32_t index = constraint.references_range.begin; index < constraint.references_range.end; ++index) {
+    if (cursor.get_token(index).is("MATCH") && cursor.get_token(index + 1).is_any({"FULL", "PARTIAL"})) {
+      cursor.throw_unsupported(index, "MATCH FULL or PARTIAL on several columns",
+                               "Add a CHECK that the columns are all NULL or all not NULL.");
+    }
+  }
+}
+
+}  // namespace
+
+void Resolver::translate_definition() {
+  if (cursor_.accept_sequence({"CREATE", "TABLE"})) {
+    translate_create_table();
+  } else if (cursor_.accept_sequence({"ALTER", "TABLE"})) {
+    translate_alter_table();
+  } else if (cursor_.accept_sequence({"CREATE", "INDEX"}) ||
+             cursor_.accept_sequence({"CREATE", "UNIQUE", "INDEX"})) {
+    translate_create_index();
+  } else if (cursor_.accept_sequence({"CREATE", "VIEW"})) {
+    is_stored_ = true;
+    translate_create_view();
+  } else if (cursor_.accept_sequence({"CREATE", "TRIGGER"})) {
+    is_stored_ = true;
+    translate_create_trigger();
+  } else if (cursor_.accept_token("DROP")) {
+    cursor_.read_token();
+    cursor_.accept_sequence({"IF", "EXISTS"});
+    parser_.parse_table_name();
+    if (cursor_.peek_token().is_any({"CASCADE", ","})) {
+      cursor_.throw_unsupported(cursor_.get_index(), "DROP with CASCADE or of several objects",
+                                "Drop the objects one by one.");
+    }
+    cursor_.expect_end();
+  }
+}
+
+TableReference Resolver::parse_new_name() {
+  cursor_.accept_sequence({"IF", "NOT", "EXISTS"});
+  TableReference name = parser_.parse_table_name();
+  if (!name.schema.empty() && name.schema != "public" && name.schema != "main") {
+    cursor_.throw_unsupported(name.name_range.begin, "a schema other than public");
+  }
+  return name;
+}
+
+Source Resolver::get_source(const TableReference& table) {
+  const Table* definition = find_table(table);
+  return {table.name, definition != nullptr ? get_columns(*definition) : ResolvedColumns()};
+}
+
+void Resolver::translate_create_table() {
+  const TableReference name = parse_new_name();
+  if (cursor_.accept_token("AS")) return translate_create_table_as();
+  TableDefinition table = parser_.parse_table_definition();
+  translate_columns(table, {name.name});
+}
+
+// SQLite declares the new columns by their affinity alone.
+void Resolver::translate_create_table_as() {
+  Query query = parser_.parse_query();
+  cursor_.expect_end();
+  const ResolvedColumns columns = resolve_query(query, {}, {});
+  std::vector<std::string> names;
+  std::vector<std::string> values;
+  for (const ResolvedColumn& column : columns) {
+    const Type type = column.type.declared.type;
+    const std::string_view affinity = get_affinity_name(type);
+    if (affinity.empty() && type != Type::kUnknown && type != Type::kBytea) {
+      cursor_.throw_unsupported(
+          query.range.begin,
+          fmt::format("CREATE TABLE AS with a column of type {}", format_type_name({type})),
+          "Create the table with its column types, then use INSERT ... SELECT.");
+    }
+    if (find_by_name(columns, column.name) != &column) {
+      cursor_.throw_error(query.range.begin, sqlstate::kDuplicateColumn,
+                          fmt::format("column {} specified more than once", quote_for_message(column.name)));
+    }
+    const std::string& name = names.emplace_back(quote_identifier(column.name));
+    const auto [prefix, suffix] = format_conversion(column.type.declared, {type}, false);
+    values.push_back(affinity.empty()
+                         ? name
+                         : fmt::format("CAST({}{}{} AS {}) AS {}", prefix, name, suffix, affinity, name));
+  }
+  if (columns.empty()) return;
+  rewriter_.wrap_range(query.range, fmt::format("WITH {}({}) AS (", kSourceTableName, fmt::join(names, ", ")),
+                       fmt::format(") SELECT {} FROM {}", fmt::join(values, ", "), kSourceTableName));
+}
+
+void Resolver::translate_alter_table() {
+  const TableReference name = parser_.parse_table_name();
+  if (cursor_.peek_token().is("ALTER") ||
+      cursor_.peek_token(1).is_any({"CONSTRAINT", "PRIMARY", "UNIQUE", "CHECK", "FOREIGN"})) {
+    cursor_.throw_unsupported(
+        cursor_.get_index(), "changing a constraint or a column's definition",
+        "Create a new table, copy the rows, drop the old table and rename the new one.");
+  }
+  if (!cursor_.accept_token("ADD")) return;
+  cursor_.accept_token("COLUMN");
+  TableDefinition table;
+  parser_.parse_column_definition(table);
+  cursor_.expect_end();
+  translate_columns(table, get_source(name));
+}
+
+// `source` holds the columns that the table already has.
+void Resolver::translate_columns(TableDefinition& table, Source source) {
+  for (ColumnDefinition& column : table.columns) {
+    if (cursor_.has_revision(Revision::k2)) avoid_numeric_affinity(column);
+    if (cursor_.has_revision(Revision::k3)) check_type_words(cursor_, column.type_range);
+    source.columns.push_back({column.name, {column.type, true}});
+  }
+  const Scope scope{.sources = {std::move(source)}};
+  for (ColumnDefinition& column : table.columns) {
+    translate_column_type(column, is_in_primary_key(table, column));
+    if (column.default_value) translate_default(column);
+    if (column.generated_value) {
+      resolve_expression(*column.generated_value, scope);
+      coercer_.assign_to(*column.generated_value, column.type);
+    }
+  }
+  for (Constraint& constraint : table.constraints) {
+    if (cursor_.has_revision(Revision::k3)) check_match_type(cursor_, constraint);
+    if (constraint.condition) resolve_expression(*constraint.condition, scope);
+  }
+}
+
+// SQLite gives NUMERIC affinity to a type name that it does not know, and then stores '0930' as 930.
+void Resolver::avoid_numeric_affinity(ColumnDefinition& column) {
+  const TokenRange range = column.type_range;
+  if (range.is_empty()) return;
+  const Token& first_word = cursor_.get_token(range.begin);
+  const bool is_strict_table = cursor_.peek_token().is("STRICT") || cursor_.peek_token(3).is("STRICT");
+  if (first_word.is("ANY") && is_strict_table) return;
+  if (first_word.is("TIME")) column.type = parse_written_type(cursor_.get_text(range));
+  if (column.type.type == Type::kTime) {
+    rewriter_.replace_range(
+        range, column.type.scale < 0 ? "TIME TEXT" : fmt::format("TIME TEXT({})", column.type.scale));
+  } else if (first_word.is("NAME")) {
+    rewriter_.replace_range(range, "TEXT");
+  } else if (column.type.type == Type::kUnknown || first_word.is("CITEXT") ||
+             cursor_.get_token(range.end - 1).is("ARRAY")) {
+    cursor_.throw_unsupported(
+        range.begin, "a column of type " + quote_for_message(cursor_.get_text(range)),
+        "Use a supported type such as TEXT, or no type for a column that takes any value.");
+  }
+}
+
+void Resolver::translate_column_type(const ColumnDefinition& column, bool is_in_primary_key) {
+  const TokenRange range = column.type_range;
+  const Token first_word = range.is_empty() ? Token() : cursor_.get_token(range.begin);
+  const DeclaredType& type = column.type;
+  if (first_word.is_any({"INTERVAL", "MONEY"}) ||
+      (!range.is_empty() && cursor_.get_token(range.end - 1).is("]"))) {
+    cursor_.throw_unsupported(range.begin, "a column of type " + quote_for_message(cursor_.get_text(range)));
+  }
+  if (type.type == Type::kNumeric && type.length > limits::kMaxNumericDigits) {
+    cursor_.throw_unsupported(
+        range.begin, fmt::format("a NUMERIC precision above {}", limits::kMaxNumericDigits),
+        "Lower the precision, or store minor units such as cents in an INTEGER column.");
+  }
+  // NUMERIC affinity would turn a JSON number into a double.
+  if (is_json_type(type.type))
+    rewriter_.replace_range(range, type.type == Type::kJson ? "JSON TEXT" : "JSONB TEXT");
+  if (is_datetime_type(type.type) && type.scale >= 0) {
+    rewriter_.replace_range(
+        range, fmt::format("TIMESTAMP{}({})", type.type == Type::kTimestampTz ? "TZ" : "", type.scale));
+  }
+  const bool has_sequence =
+      !column.identity_range.is_empty() ||
+      first_word.is_any({"SERIAL", "BIGSERIAL", "SMALLSERIAL", "SERIAL2", "SERIAL4", "SERIAL8"});
+  std::string constraints = (is_in_primary_key || has_sequence) && !column.is_not_null ? " NOT NULL" : "";
+  if (has_sequence) {
+    if (!is_integer_type(type.type) || column.default_value) {
+      cursor_.throw_error(range.begin - 1, sqlstate::kDatatypeMismatch,
+                          "a serial or identity column must have an integer type and no DEFAULT");
+    }
+    // An INTEGER PRIMARY KEY is the rowid, which ignores its DEFAULT.
+    if (type.type == Type::kInt8) rewriter_.replace_range(range, "INT");
+    rewriter_.erase_range(column.identity_range);
+    const auto [prefix, suffix] = type.type == Type::kInt8 ? std::pair<std::string, std::string>()
+                                                           : format_conversion({Type::kInt8}, type, false);
+    constraints += fmt::format(" DEFAULT ({}quorate_nextval({}){})", prefix,
+                               quote_literal(context_.schema.make_sequence_name()), suffix);
+  }
+  rewriter_.wrap_range({range.begin - 1, range.end}, "", std::move(constraints));
+}
+
+void Resolver::translate_default(ColumnDefinition& column) {
+  Expression& value = *column.default_value;
+  if (value.kind == ExpressionKind::kColumn) {
+    cursor_.throw_error(value.range.begin, sqlstate::kFeatureNotSupported,
+                        "cannot use a column reference in a DEFAULT expression",
+                        "Put a string in single quotes.");
+  }
+  resolve_expression(value, {});
+  coercer_.assign_to(value, column.type);
+  rewriter_.wrap_range(value.range, " (", ")");
+}
+
+void Resolver::translate_create_index() {
+  if (cursor_.peek_token().is("ON"))
+    cursor_.throw_unsupported(cursor_.get_index(), "an index without a name");
+  if (cursor_.accept_token("CONCURRENTLY")) rewriter_.replace_token(cursor_.get_index() - 1, "");
+  parse_new_name();
+  cursor_.expect_token("ON");
+  const TableReference table = parser_.parse_table_name();
+  const Scope scope{.sources = {get_source(table)}};
+  if (cursor_.accept_sequence({"USING", "btree"}))
+    rewriter_.erase_range(cursor_.get_range_from(cursor_.get_index() - 2));
+  std::vector<Expression> expressions;
+  cursor_.expect_token("(");
+  parser_.parse_ordering_terms(expressions);
+  cursor_.expect_token(")");
+  if (cursor_.accept_token("WHERE")) {
+    if (cursor_.has_revision(Revision::k3)) check_stored_right_joins(table);
+    expressions.push_back(parser_.parse_expression());
+  }
+  cursor_.expect_end();
+  for (Expression& expression : expressions) resolve_expression(expression, scope);
+}
+
+ResolvedColumns Resolver::translate_create_view() {
+  parse_new_name();
+  if (cursor_.peek_token().is("(")) cursor_.skip_parentheses();
+  cursor_.expect_token("AS");
+  Query query = parser_.parse_query();
+  cursor_.expect_end();
+  return resolve_query(query, {}, {.is_table = true});
+}
+
+void Resolver::translate_create_trigger() {
+  parse_new_name();
+  while (!cursor_.accept_token("ON")) cursor_.read_token();
+  const Source table = get_source(parser_.parse_table_name());
+  const Scope scope{.sources = {{"new", table.columns, true}, {"old", table.columns, true}}};
+  cursor_.accept_sequence({"FOR", "EACH", "ROW"});
+  if (cursor_.accept_token("WHEN")) {
+    Expression condition = parser_.parse_expression();
+    resolve_expression(condition, scope);
+  }
+  cursor_.expect_token("BEGIN");
+  do {
+    resolve_data_statement(scope);
+    if (cursor_.get_index() + 1 >= cursor_.get_token_count()) {
+      cursor_.throw_error(cursor_.get_index(), sqlstate::kSyntaxError,
+                          "the trigger's body must end in \"; END\"",
+                          "psql splits its input at each semicolon. There, write \\; inside the body.");
+    }
+    cursor_.expect_token(";");
+  } while (!cursor_.accept_token("END"));
+  cursor_.expect_end();
+}
+
+}  // namespace quorate::sql

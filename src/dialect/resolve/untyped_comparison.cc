@@ -1,0 +1,77 @@
+// Comparisons of an untyped parameter with a value whose type is unknown too.
+#include <fmt/format.h>
+
+#include "base/sqlstate.h"
+#include "dialect/resolve/resolver.h"
+
+namespace quorate::sql {
+namespace {
+
+bool is_untyped_parameter(const Expression& operand) {
+  return operand.is_flexible && operand.kind == ExpressionKind::kParameter;
+}
+
+bool is_equality(const TokenCursor& cursor, const Expression& comparison) {
+  return cursor.get_token(comparison.token_index).is_any({"=", "==", "<>", "!="});
+}
+
+bool is_list_test(const TokenCursor& cursor, const Expression& comparison) {
+  const Token& symbol = cursor.get_token(comparison.token_index);
+  return symbol.is("IN") || (symbol.is("NOT") && cursor.get_token(comparison.token_index + 1).is("IN"));
+}
+
+[[noreturn]] void throw_untyped_parameter(const TokenCursor& cursor, const Expression& parameter) {
+  cursor.throw_error(
+      parameter.token_index, sqlstate::kIndeterminateDatatype,
+      fmt::format("could not determine data type of parameter ${}", parameter.parameter_number),
+      "Cast it, for example with ::text or ::bigint.");
+}
+
+}  // namespace
+
+// An untyped parameter arrives as text, which never equals a number. So a value of unknown type, such as that
+// of ->>, is compared with both readings of the parameter; its order is ambiguous.
+void Resolver::compare_untyped_parameters(Expression& comparison) {
+  const Expression& left = comparison.operands.front();
+  if (left.is_flexible || left.get_type() != Type::kUnknown) return;
+  for (const Expression& operand : comparison.operands) {
+    if (!is_untyped_parameter(operand)) continue;
+    const std::string number = fmt::format(", quorate_parse_number(?{})", operand.parameter_number);
+    if (is_list_test(cursor_, comparison)) {
+      rewriter_.wrap_range(operand.range, "", number);
+    } else if (is_equality(cursor_, comparison)) {
+      const bool is_negated = !cursor_.get_token(comparison.token_index).text.starts_with('=');
+      rewriter_.replace_token(comparison.token_index, is_negated ? "NOT IN" : "IN");
+      rewriter_.wrap_range(operand.range, "(", number + ")");
+    } else if (left.kind != ExpressionKind::kColumn) {
+      throw_untyped_parameter(cursor_, operand);
+    }
+  }
+}
+
+// Covers what compare_untyped_parameters does not: against a column without a type, an untyped parameter is
+// read as a number in the rows where the column holds one.
+void Resolver::order_untyped_parameters(const Expression& comparison, std::span<Expression* const> operands) {
+  const auto untyped = std::ranges::find_if(operands, [](const Expression* operand) {
+    return !operand->is_flexible && operand->get_type() == Type::kUnknown;
+  });
+  if (untyped == operands.end()) return;
+  const bool is_left_operand = *untyped == &comparison.operands.front();
+  const bool is_column = (*untyped)->kind == ExpressionKind::kColumn;
+  if (is_left_operand &&
+      (!is_column || is_equality(cursor_, comparison) || is_list_test(cursor_, comparison)))
+    return;
+  for (const Expression* operand : operands) {
+    if (!is_untyped_parameter(*operand)) continue;
+    if (!is_column) throw_untyped_parameter(cursor_, *operand);
+    const uint32_t name_index = (*untyped)->token_index;
+    const TokenRange name{(*untyped)->range.begin == name_index ? name_index : name_index - 2,
+                          name_index + 1};
+    rewriter_.wrap_range(operand->range,
+                         fmt::format("iif(typeof({}) IN ('integer', 'real'), quorate_parse_number(?{}),",
+                                     cursor_.get_text(name), operand->parameter_number),
+                         ")");
+  }
+}
+
+}  // namespace quorate::sql

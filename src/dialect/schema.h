@@ -1,0 +1,54 @@
+// What translation needs to know about the database.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "dialect/syntax/statement.h"
+
+namespace quorate::sql {
+
+// A row of PRAGMA table_xinfo.
+struct TableColumn {
+  std::string name;
+  DeclaredType type;               // parse_declared_type of the `type` field.
+  std::string default_expression;  // Or empty.
+  bool is_hidden = false;          // hidden = 1: a virtual table's hidden column.
+  bool is_generated = false;       // hidden = 2 or 3.
+  bool is_key = false;             // Part of the primary key.
+};
+
+// A table, a virtual table (eponymous ones such as json_each too) or a view.
+struct Table {
+  std::string name;
+  std::vector<TableColumn> columns;
+  std::string view_sql;  // Of a view: its CREATE VIEW text in sqlite_schema.
+};
+
+// A row of sqlite_schema.
+struct SchemaObject {
+  std::string type;
+  std::string name;
+  std::string table_name;
+  std::string sql;
+};
+
+// Names are case-insensitive. Returned pointers are null if there is no such object, and otherwise stay
+// valid until the translation returns.
+class Schema {
+ public:
+  virtual ~Schema() = default;
+
+  virtual const Table* find_table(std::string_view name) = 0;
+  virtual const ProcedureDetails* find_procedure(std::string_view name) = 0;
+
+  // The users' objects in rowid order, without internal ones. It reads the whole schema.
+  virtual std::vector<SchemaObject> list_objects() = 0;
+
+  // Called for each SERIAL or identity column that a statement creates. The name must be new, and the
+  // same on every node.
+  virtual std::string make_sequence_name() = 0;
+};
+
+}  // namespace quorate::sql

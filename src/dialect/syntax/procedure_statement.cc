@@ -1,0 +1,105 @@
+// Parses CALL, CREATE PROCEDURE and DROP PROCEDURE.
+
+#include <fmt/format.h>
+
+#include "base/limits.h"
+#include "base/sqlstate.h"
+#include "dialect/functions/text.h"
+#include "dialect/syntax/ascii.h"
+#include "dialect/syntax/statement_parsers.h"
+
+namespace quorate::sql {
+namespace {
+
+bool has_parameter(const ProcedureDetails& procedure, std::string_view name) {
+  return std::ranges::any_of(procedure.parameters, [&](const ProcedureParameter& parameter) {
+    return equals_ignoring_case(parameter.name, name);
+  });
+}
+
+void read_parameters(TokenCursor& cursor, ProcedureDetails& procedure) {
+  cursor.expect_token("(");
+  while (!cursor.accept_token(")")) {
+    if (!procedure.parameters.empty()) cursor.expect_token(",");
+    cursor.accept_token("IN");
+    const uint32_t name_index = cursor.get_index();
+    std::string name = cursor.read_folded_name();
+    if (has_parameter(procedure, name)) {
+      cursor.throw_error(name_index, sqlstate::kDuplicateColumn,
+                         fmt::format("parameter name {} is used more than once", quote_for_message(name)));
+    }
+    if (procedure.parameters.size() == limits::kMaxProcedureParameterCount) {
+      cursor.throw_error(
+          name_index, sqlstate::kProgramLimitExceeded,
+          fmt::format("procedure exceeds the limit of {} parameters", limits::kMaxProcedureParameterCount));
+    }
+    procedure.parameters.push_back({std::move(name), cursor.read_type()});
+  }
+}
+
+void check_body_statement(std::string_view text, const ProcedureDetails& procedure) {
+  TokenCursor cursor(text);
+  ParsedStatement statement;
+  if (!classify_data_statement(cursor, statement)) {
+    cursor.throw_unsupported(0, quote_for_message(cursor.peek_token().text) + " in a procedure",
+                             "A procedure holds SELECT, INSERT, UPDATE and DELETE statements.");
+  }
+  for (uint32_t index = 0; index < cursor.get_token_count(); ++index) {
+    const Token& token = cursor.get_token(index);
+    if (token.kind == TokenKind::kParameter ||
+        (token.kind == TokenKind::kNamedParameter && !has_parameter(procedure, token.text.substr(1)))) {
+      cursor.throw_error(index, sqlstate::kUndefinedParameter,
+                         fmt::format("procedure {} has no parameter {}", quote_for_message(procedure.name),
+                                     quote_for_message(token.text)),
+                         "Refer to a parameter as :name.");
+    }
+  }
+}
+
+void read_body(TokenCursor& cursor, ProcedureDetails& procedure) {
+  cursor.accept_sequence({"LANGUAGE", "SQL"});
+  cursor.expect_token("AS");
+  const uint32_t body_index = cursor.get_index();
+  const std::string body = cursor.read_string();
+  cursor.accept_sequence({"LANGUAGE", "SQL"});
+  try {
+    for (const std::string_view text : split_statements(body)) {
+      check_body_statement(text, procedure);
+      procedure.statements.emplace_back(text);
+    }
+  } catch (const SqlException& exception) {
+    cursor.throw_error(body_index, exception.get_error());
+  }
+}
+
+}  // namespace
+
+bool parse_procedure_statement(TokenCursor& cursor, ParsedStatement& statement) {
+  ProcedureDetails procedure;
+  procedure.or_replace = cursor.accept_sequence({"CREATE", "OR", "REPLACE", "PROCEDURE"});
+  if (procedure.or_replace || cursor.accept_sequence({"CREATE", "PROCEDURE"})) {
+    statement.kind = StatementKind::kCreateProcedure;
+    statement.verb = "CREATE PROCEDURE";
+  } else if (cursor.accept_sequence({"DROP", "PROCEDURE"})) {
+    statement.kind = StatementKind::kDropProcedure;
+    statement.verb = "DROP PROCEDURE";
+    procedure.if_exists = cursor.accept_sequence({"IF", "EXISTS"});
+  } else if (cursor.accept_token("CALL")) {
+    statement.kind = StatementKind::kCall;
+    statement.verb = "CALL";
+  } else {
+    return false;
+  }
+  procedure.name = to_lower(read_object_name(cursor));
+  if (statement.kind == StatementKind::kCreateProcedure) {
+    procedure.revision = get_revision(cursor.get_text());
+    read_parameters(cursor, procedure);
+    read_body(cursor, procedure);
+  } else if (statement.kind == StatementKind::kCall || !cursor.is_at_end()) {
+    cursor.skip_parentheses();
+  }
+  statement.details = std::move(procedure);
+  return true;
+}
+
+}  // namespace quorate::sql

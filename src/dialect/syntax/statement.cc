@@ -1,0 +1,267 @@
+#include "dialect/syntax/statement.h"
+
+#include <fmt/format.h>
+
+#include <boost/algorithm/string/replace.hpp>
+
+#include "base/sqlstate.h"
+#include "dialect/syntax/ascii.h"
+#include "dialect/syntax/statement_parsers.h"
+
+namespace quorate::sql {
+namespace {
+
+// Finds the semicolon that ends a statement. A trigger's body holds semicolons, and ends in "; END".
+class TerminatorDetector {
+ public:
+  // Call with each token of one statement, in order.
+  bool is_terminator(const Token& token) {
+    if (token.kind == TokenKind::kEnd || (token.is(";") && !is_in_body_)) return true;
+    if (token.is("TRIGGER") && previous_.is_any({"CREATE", "TEMP", "TEMPORARY"})) is_trigger_ = true;
+    if (is_trigger_ && token.is("BEGIN")) is_in_body_ = true;
+    if (is_in_body_ && token.is("END") && previous_.is(";")) is_in_body_ = false;
+    previous_ = token;
+    return false;
+  }
+
+ private:
+  Token previous_;
+  bool is_trigger_ = false;
+  bool is_in_body_ = false;
+};
+
+void remove_terminator(TokenCursor& cursor) {
+  TerminatorDetector detector;
+  uint32_t end = 0;
+  while (!detector.is_terminator(cursor.get_token(end))) ++end;
+  for (uint32_t index = end; index < cursor.get_token_count(); ++index) {
+    if (!cursor.get_token(index).is(";")) {
+      cursor.throw_error(index, sqlstate::kSyntaxError,
+                         "cannot insert multiple commands into a prepared statement");
+    }
+  }
+  cursor.truncate_tokens(end);
+}
+
+uint32_t count_parameters(const TokenCursor& cursor) {
+  uint32_t parameter_count = 0;
+  for (uint32_t index = 0; index < cursor.get_token_count(); ++index) {
+    if (cursor.get_token(index).kind == TokenKind::kParameter) {
+      parameter_count = std::max(parameter_count, get_parameter_number(cursor, index));
+    }
+  }
+  return parameter_count;
+}
+
+// Reads and removes a trailing WITH (name = value, ...).
+void remove_options_clause(TokenCursor& cursor, ParsedStatement& statement) {
+  uint32_t index = cursor.get_token_count() - 1;
+  if (!cursor.get_token(index).is(")") || cursor.peek_token().is("COPY")) return;
+  for (size_t depth = 1; depth > 0 && index > 1;) {
+    const Token& token = cursor.get_token(--index);
+    if (token.is(")")) ++depth;
+    if (token.is("(")) --depth;
+  }
+  if (index < 2 || !cursor.get_token(index - 1).is("WITH")) return;
+  cursor.set_index(index + 1);
+  do {
+    if (!read_command_option(cursor, statement)) {
+      cursor.throw_error(cursor.get_index(), sqlstate::kSyntaxError, "unrecognized option in the WITH clause",
+                         "The options are request_id and priority.");
+    }
+  } while (cursor.accept_token(","));
+  cursor.expect_token(")");
+  cursor.expect_end();
+  cursor.truncate_tokens(index - 1);
+  cursor.set_index(0);
+}
+
+bool calls_job_function(const TokenCursor& cursor) {
+  for (uint32_t index = 1; index < cursor.get_token_count(); ++index) {
+    if (!cursor.get_token(index).is("(")) continue;
+    Token name = cursor.get_token(index - 1);
+    if (name.kind == TokenKind::kQuotedIdentifier) name.text = name.text.substr(1, name.text.size() - 2);
+    if (name.is_any({"enqueue", "enqueue_unique", "retry_job", "delete_job"})) return true;
+  }
+  return false;
+}
+
+void skip_with_clause(TokenCursor& cursor) {
+  if (!cursor.accept_token("WITH")) return;
+  cursor.accept_token("RECURSIVE");
+  do {
+    cursor.read_name();
+    if (cursor.peek_token().is("(")) cursor.skip_parentheses();
+    cursor.expect_token("AS");
+    cursor.accept_token("NOT");
+    cursor.accept_token("MATERIALIZED");
+    if (cursor.peek_token(1).is_any({"INSERT", "UPDATE", "DELETE"})) {
+      cursor.throw_unsupported(cursor.get_index() + 1, "a data-modifying statement inside WITH");
+    }
+    cursor.skip_parentheses();
+  } while (cursor.accept_token(","));
+}
+
+bool classify_explain(TokenCursor& cursor, ParsedStatement& statement) {
+  if (!cursor.accept_token("EXPLAIN")) return false;
+  cursor.accept_sequence({"QUERY", "PLAN"});
+  if (!classify_data_statement(cursor, statement)) cursor.throw_syntax_error();
+  statement.kind = StatementKind::kRead;
+  statement.verb = "EXPLAIN";
+  return true;
+}
+
+bool classify_definition(TokenCursor& cursor, ParsedStatement& statement) {
+  if (!cursor.peek_token().is_any({"CREATE", "DROP", "ALTER", "REINDEX", "ANALYZE"})) return false;
+  statement.kind = StatementKind::kDdl;
+  statement.verb = to_upper(cursor.read_token().text);
+  if (statement.verb != "REINDEX" && statement.verb != "ANALYZE") {
+    if (cursor.peek_token().is_any({"TEMP", "TEMPORARY"})) {
+      cursor.throw_unsupported(cursor.get_index(), "a temporary object",
+                               "Use a common table expression, or an ordinary table or view.");
+    }
+    cursor.accept_any({"UNIQUE", "VIRTUAL"});
+    if (cursor.peek_token().kind != TokenKind::kWord) cursor.throw_syntax_error();
+    const Token& object = cursor.read_token();
+    statement.verb += " " + to_upper(object.text);
+    if (object.is("OR")) cursor.throw_unsupported(1, "CREATE OR REPLACE of this object", "Drop it first.");
+    if (!object.is_any({"TABLE", "INDEX", "VIEW", "TRIGGER"})) cursor.throw_unsupported(0, statement.verb);
+  }
+  cursor.set_index(cursor.get_token_count());
+  return true;
+}
+
+[[noreturn]] void refuse_statement(const TokenCursor& cursor) {
+  const Token& first = cursor.peek_token();
+  if (first.is_any({"PRAGMA", "ATTACH", "DETACH", "VACUUM", "LISTEN", "NOTIFY", "PREPARE", "EXECUTE",
+                    "DECLARE", "FETCH", "GRANT", "REVOKE", "LOCK", "DO", "COMMENT", "MERGE"})) {
+    cursor.throw_unsupported(0, to_upper(first.text));
+  }
+  cursor.throw_syntax_error();
+}
+
+bool accepts_options(StatementKind kind) {
+  return kind >= StatementKind::kWrite && kind <= StatementKind::kCopyFrom;
+}
+
+}  // namespace
+
+bool classify_data_statement(TokenCursor& cursor, ParsedStatement& statement) {
+  skip_with_clause(cursor);
+  const Token& first = cursor.peek_token();
+  if (first.is_any({"SELECT", "VALUES"})) {
+    statement.kind = calls_job_function(cursor) ? StatementKind::kWrite : StatementKind::kRead;
+    statement.verb = "SELECT";
+  } else if (first.is_any({"INSERT", "REPLACE", "UPDATE", "DELETE", "TRUNCATE"})) {
+    statement.kind = StatementKind::kWrite;
+    statement.verb = first.is("REPLACE")    ? "INSERT"
+                     : first.is("TRUNCATE") ? "TRUNCATE TABLE"
+                                            : to_upper(first.text);
+  } else {
+    if (cursor.get_index() > 0) cursor.throw_syntax_error();
+    return false;
+  }
+  cursor.set_index(cursor.get_token_count());
+  return true;
+}
+
+std::optional<Operand> read_operand(TokenCursor& cursor) {
+  const Token& token = cursor.peek_token();
+  Operand operand;
+  int64_t integer = 0;
+  if (token.kind == TokenKind::kParameter) {
+    operand.parameter_number = get_parameter_number(cursor, cursor.get_index());
+  } else if (token.kind == TokenKind::kString) {
+    operand.literal = unquote_token(token);
+  } else if (token.kind == TokenKind::kNumber && parse_number(token.text, integer)) {
+    operand.literal = integer;
+  } else if (token.is_any({"TRUE", "FALSE"})) {
+    operand.literal = int64_t{token.is("TRUE")};
+  } else if (!token.is("NULL")) {
+    return std::nullopt;
+  }
+  cursor.read_token();
+  if (cursor.accept_token("::")) convert_value(operand.literal, cursor.read_type());
+  return operand;
+}
+
+bool read_command_option(TokenCursor& cursor, ParsedStatement& statement) {
+  if (!cursor.peek_token().is_any({"request_id", "priority"})) return false;
+  std::optional<Operand>& option =
+      cursor.read_token().is("priority") ? statement.priority : statement.request_id;
+  if (option) cursor.throw_error(cursor.get_index() - 1, sqlstate::kSyntaxError, "option is given twice");
+  cursor.accept_token("=");
+  option = read_operand(cursor);
+  if (!option) cursor.throw_syntax_error();
+  convert_value(option->literal, Type::kText);
+  return true;
+}
+
+std::string read_object_name(TokenCursor& cursor) {
+  std::string name = cursor.read_name();
+  if (!cursor.accept_token(".")) return name;
+  if (!equals_ignoring_case(name, "public") && !equals_ignoring_case(name, "main")) {
+    cursor.throw_unsupported(cursor.get_index() - 2, "a schema other than public");
+  }
+  return cursor.read_name();
+}
+
+std::vector<std::string_view> split_statements(std::string_view text) {
+  check_utf8(text);
+  std::vector<std::string_view> statements;
+  Tokenizer tokenizer(text);
+  for (Token token = tokenizer.read_token(); token.kind != TokenKind::kEnd; token = tokenizer.read_token()) {
+    const char* begin = token.text.begin();
+    const char* end = begin;
+    for (TerminatorDetector detector; !detector.is_terminator(token); token = tokenizer.read_token()) {
+      end = token.text.end();
+    }
+    if (end != begin) statements.emplace_back(begin, end);
+  }
+  return statements;
+}
+
+ParsedStatement parse_statement(std::string_view text, size_t max_token_count) {
+  check_utf8(text);
+  TokenCursor cursor(text, Revision::kCurrent, max_token_count);
+  remove_terminator(cursor);
+  ParsedStatement statement;
+  if (cursor.is_at_end()) return statement;
+  statement.token_count = cursor.get_token_count();
+  statement.parameter_count = count_parameters(cursor);
+  remove_options_clause(cursor, statement);
+  statement.body_size = cursor.get_token(cursor.get_token_count() - 1).text.end() - text.begin();
+  if (!parse_procedure_statement(cursor, statement) && !parse_session_statement(cursor, statement) &&
+      !classify_data_statement(cursor, statement) && !parse_copy_statement(cursor, statement) &&
+      !parse_user_statement(cursor, statement) && !classify_explain(cursor, statement) &&
+      !classify_definition(cursor, statement)) {
+    refuse_statement(cursor);
+  }
+  cursor.expect_end();
+  if ((statement.request_id || statement.priority) && !accepts_options(statement.kind)) {
+    throw SqlException(sqlstate::kSyntaxError, "request_id and priority apply only to statements that write");
+  }
+  return statement;
+}
+
+std::string format_command_tag(std::string_view verb, uint64_t row_count) {
+  if (verb == "INSERT") return fmt::format("INSERT 0 {}", row_count);
+  const bool has_count = verb == "SELECT" || verb == "UPDATE" || verb == "DELETE" || verb == "COPY";
+  return has_count ? fmt::format("{} {}", verb, row_count) : std::string(verb);
+}
+
+std::string quote_identifier(std::string_view name) {
+  return "\"" + boost::replace_all_copy(std::string(name), "\"", "\"\"") + "\"";
+}
+
+std::string quote_identifiers(const std::vector<std::string>& names) {
+  std::string list;
+  for (const std::string& name : names) list += (list.empty() ? "" : ", ") + quote_identifier(name);
+  return list;
+}
+
+std::string quote_literal(std::string_view text) {
+  return "'" + boost::replace_all_copy(std::string(text), "'", "''") + "'";
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,147 @@
+// Splits and classifies statements without a schema. Thread-safe; errors are SqlException.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+#include "base/limits.h"
+#include "dialect/revision.h"
+#include "dialect/types/copy_format.h"
+#include "dialect/types/types.h"
+
+namespace quorate::sql {
+
+enum class StatementKind {
+  kEmpty,
+  // The executor runs these.
+  kRead,
+  kWrite,            // INSERT, UPDATE, DELETE, TRUNCATE, or a SELECT that calls a job function that writes.
+  kDdl,              // Of tables, indexes, views and triggers; also REINDEX and ANALYZE.
+  kCall,             // ProcedureDetails: name
+  kCreateProcedure,  // ProcedureDetails
+  kDropProcedure,    // ProcedureDetails: name, if_exists
+  kCreateUser,       // UserDetails
+  kAlterUser,        // UserDetails
+  kDropUser,         // UserDetails: name, if_exists
+  kCopyFrom,         // CopyDetails
+  kCopyTo,           // CopyDetails
+  kSavepoint,        // NameDetails
+  kRelease,          // NameDetails
+  kRollbackTo,       // NameDetails
+  // The session runs these.
+  kBegin,  // TransactionDetails
+  kCommit,
+  kRollback,
+  kSetTransaction,             // TransactionDetails
+  kSetSessionCharacteristics,  // TransactionDetails
+  kSet,                        // SettingDetails
+  kReset,                      // SettingDetails: name, which is "all" for RESET ALL
+  kShow,                       // SettingDetails: name, which is "all" for SHOW ALL
+  kSessionFunction,            // SessionFunctionDetails
+  kDeallocate,                 // NameDetails; the name is empty for ALL
+  kClose,                      // NameDetails; the name is empty for ALL
+  kDiscard,                    // NameDetails: "all", "plans", "sequences" or "temp"
+  kUnlisten,
+};
+
+// A parameter or a literal.
+struct Operand {
+  uint32_t parameter_number = 0;  // n of $n, or 0 for a literal.
+  Value literal;
+
+  // `parameters` must hold ParsedStatement::parameter_count values.
+  const Value& get_value(const std::vector<Value>& parameters) const {
+    return parameter_number == 0 ? literal : parameters.at(parameter_number - 1);
+  }
+};
+
+struct ProcedureParameter {
+  std::string name;
+  DeclaredType type;
+};
+
+struct ProcedureDetails {
+  std::string name;  // In lower case.
+  bool or_replace = false;
+  bool if_exists = false;
+  std::vector<ProcedureParameter> parameters;
+  Revision revision = Revision::k1;
+  std::vector<std::string> statements;  // Each is a kRead or a kWrite, with :name parameters.
+};
+
+enum class Role { kReadOnly, kReadWrite, kAdmin };
+
+// CREATE USER name [WITH] [PASSWORD 'text'] [ROLE read_only | read_write | admin], and likewise ALTER.
+struct UserDetails {
+  std::string name;
+  bool if_exists = false;
+  std::optional<std::string> password;
+  std::optional<Role> role;
+};
+
+struct CopyDetails {
+  std::string table;                 // Empty for COPY (query) TO STDOUT.
+  std::vector<std::string> columns;  // Empty for all.
+  std::string query;                 // Of kCopyTo: a SELECT, which is generated for a table.
+  CopyOptions options;
+};
+
+struct NameDetails {
+  std::string name;  // Folded to lower case unless it was quoted.
+};
+
+struct TransactionDetails {
+  std::optional<bool> is_read_only;
+};
+
+struct SettingDetails {
+  std::string name;                  // In lower case. TIME ZONE is "timezone".
+  std::optional<std::string> value;  // Absent for DEFAULT. A list is joined with ", ".
+  bool is_local = false;
+};
+
+// A SELECT of one call of set_config, current_setting, current_database, pg_backend_pid,
+// pg_advisory_unlock_all or a function that changes the cluster. The argument count has been checked; TRUE
+// and FALSE are 1 and 0.
+struct SessionFunctionDetails {
+  std::string function;
+  std::vector<Operand> arguments;
+  std::string column_name;
+};
+
+struct ParsedStatement {
+  StatementKind kind = StatementKind::kEmpty;
+  std::string verb;              // The command tag without counts, such as "INSERT" or "CREATE TABLE".
+  uint32_t parameter_count = 0;  // The highest n of $n, in the options clause too.
+  size_t body_size = 0;          // The size of the text before the options clause and the semicolon.
+  std::optional<Operand> request_id;
+  std::optional<Operand> priority;
+  std::variant<std::monostate, ProcedureDetails, UserDetails, CopyDetails, NameDetails, TransactionDetails,
+               SettingDetails, SessionFunctionDetails>
+      details;
+  size_t token_count = 0;
+};
+
+// Returns the non-empty statements of `text`, without their semicolons.
+std::vector<std::string_view> split_statements(std::string_view text);
+
+// Parses one statement, which may end in a semicolon. Checks the syntax of kRead, kWrite, kDdl and kCall
+// only as far as classification needs; translate_statement checks the rest.
+ParsedStatement parse_statement(std::string_view text, size_t max_token_count = limits::kMaxStatementTokens);
+
+// Returns the text of a kCreateUser or kAlterUser statement with `password` as its password.
+std::string replace_password(std::string_view text, std::string_view password);
+
+// The tag of CommandComplete, such as "INSERT 0 3". Only some verbs show `row_count`.
+std::string format_command_tag(std::string_view verb, uint64_t row_count);
+
+// Returns `name` in double quotes, or `text` in single quotes, for use in SQL.
+std::string quote_identifier(std::string_view name);
+std::string quote_literal(std::string_view text);
+// Quotes each name, and joins them with commas.
+std::string quote_identifiers(const std::vector<std::string>& names);
+
+}  // namespace quorate::sql

@@ -1,0 +1,27 @@
+// The parts of parse_statement. Each parser starts at the first token, returns false without moving if the
+// statement is not of its kinds, and otherwise fills `statement`.
+#pragma once
+
+#include "dialect/syntax/statement.h"
+#include "dialect/syntax/token_cursor.h"
+
+namespace quorate::sql {
+
+bool parse_session_statement(TokenCursor& cursor, ParsedStatement& statement);
+bool parse_procedure_statement(TokenCursor& cursor, ParsedStatement& statement);
+bool parse_user_statement(TokenCursor& cursor, ParsedStatement& statement);
+bool parse_copy_statement(TokenCursor& cursor, ParsedStatement& statement);
+
+// Sets the kind and verb of the query or DML statement at the cursor, and consumes it.
+bool classify_data_statement(TokenCursor& cursor, ParsedStatement& statement);
+
+// Reads a parameter or a literal, with an optional cast. Returns nothing, and does not move, at other tokens.
+std::optional<Operand> read_operand(TokenCursor& cursor);
+
+// Reads `request_id [=] operand` or `priority [=] operand` if it is next.
+bool read_command_option(TokenCursor& cursor, ParsedStatement& statement);
+
+// Reads a table's or procedure's name, and drops the qualifier `public` or `main`.
+std::string read_object_name(TokenCursor& cursor);
+
+}  // namespace quorate::sql

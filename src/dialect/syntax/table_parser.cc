@@ -1,0 +1,146 @@
+// Parses the definitions of columns and constraints.
+#include <fmt/format.h>
+
+#include "base/limits.h"
+#include "base/sqlstate.h"
+#include "dialect/syntax/parser.h"
+
+namespace quorate::sql {
+
+TableDefinition Parser::parse_table_definition() {
+  TableDefinition table;
+  cursor_.expect_token("(");
+  do {
+    if (cursor_.peek_token().is_any({"CONSTRAINT", "PRIMARY", "UNIQUE", "CHECK", "FOREIGN"})) {
+      while (parse_constraint(table, nullptr)) {
+      }
+    } else {
+      parse_column_definition(table);
+      check_column_count(table.columns.size());
+    }
+  } while (cursor_.accept_token(","));
+  cursor_.expect_token(")");
+  return table;
+}
+
+void Parser::parse_column_definition(TableDefinition& table) {
+  ColumnDefinition column{.name = cursor_.read_name()};
+  const uint32_t type_begin = cursor_.get_index();
+  while (is_at_name() && !cursor_.peek_token().is("GENERATED")) cursor_.read_token();
+  cursor_.skip_type_suffixes();
+  column.type_range = cursor_.get_range_from(type_begin);
+  std::string type_name;
+  for (uint32_t index = type_begin; index < cursor_.get_index(); ++index) {
+    type_name += unquote_token(cursor_.get_token(index)) + " ";
+  }
+  column.type = parse_declared_type(type_name);
+  while (parse_column_option(column) || parse_constraint(table, &column)) {
+  }
+  table.columns.push_back(std::move(column));
+}
+
+bool Parser::parse_column_option(ColumnDefinition& column) {
+  if (cursor_.accept_sequence({"NOT", "NULL"})) {
+    column.is_not_null = true;
+  } else if (cursor_.accept_token("DEFAULT")) {
+    // A following COLLATE belongs to the column.
+    Expression value = parse_prefix();
+    while (get_precedence() >= kBitwise && get_precedence() != kCollate) {
+      value = parse_infix(std::move(value), get_precedence());
+    }
+    column.default_value = std::move(value);
+  } else if (cursor_.peek_token().is("COLLATE")) {
+    parse_collation();
+  } else if (cursor_.peek_token().is_any({"GENERATED", "AS"})) {
+    parse_generated_clause(column);
+  } else {
+    return cursor_.accept_any({"NULL", "ASC", "DESC", "AUTOINCREMENT"});
+  }
+  return true;
+}
+
+void Parser::parse_generated_clause(ColumnDefinition& column) {
+  const uint32_t begin = cursor_.get_index();
+  if (!cursor_.accept_sequence({"GENERATED", "ALWAYS"}))
+    cursor_.accept_sequence({"GENERATED", "BY", "DEFAULT"});
+  cursor_.expect_token("AS");
+  if (cursor_.accept_token("IDENTITY")) {
+    if (cursor_.peek_token().is("("))
+      cursor_.throw_unsupported(cursor_.get_index(), "an option of an identity column");
+    column.identity_range = cursor_.get_range_from(begin);
+    return;
+  }
+  column.generated_value = parse_parenthesized_expression();
+  cursor_.accept_any({"STORED", "VIRTUAL"});
+}
+
+// Parses a constraint of `column`, or of the table if it is null, or a clause that modifies the last one.
+bool Parser::parse_constraint(TableDefinition& table, const ColumnDefinition* column) {
+  if (cursor_.accept_sequence({"ON", "CONFLICT"}) || cursor_.accept_token("INITIALLY")) {
+    cursor_.read_token();
+    return true;
+  }
+  if (cursor_.accept_token("DEFERRABLE") || cursor_.accept_sequence({"NOT", "DEFERRABLE"})) return true;
+  Constraint constraint;
+  const bool is_named = cursor_.accept_token("CONSTRAINT");
+  if (is_named) constraint.name = cursor_.read_name();
+  if (column != nullptr) constraint.columns = {column->name};
+  if (cursor_.accept_token("CHECK")) {
+    constraint.condition = parse_parenthesized_expression();
+  } else if (cursor_.peek_token().is_any({"PRIMARY", "UNIQUE"})) {
+    constraint.kind =
+        cursor_.read_token().is("UNIQUE") ? ConstraintKind::kUnique : ConstraintKind::kPrimaryKey;
+    if (constraint.kind == ConstraintKind::kPrimaryKey) cursor_.expect_token("KEY");
+    if (column == nullptr) constraint.columns = parse_key_columns();
+  } else if (cursor_.peek_token().is(column == nullptr ? "FOREIGN" : "REFERENCES")) {
+    if (cursor_.accept_sequence({"FOREIGN", "KEY"})) constraint.columns = parse_key_columns();
+    parse_references(constraint);
+  } else {
+    return is_named;
+  }
+  table.constraints.push_back(std::move(constraint));
+  return true;
+}
+
+std::vector<std::string> Parser::parse_key_columns() {
+  std::vector<Expression> terms;
+  cursor_.expect_token("(");
+  parse_ordering_terms(terms);
+  cursor_.accept_token("AUTOINCREMENT");
+  cursor_.expect_token(")");
+  std::vector<std::string> names;
+  names.reserve(terms.size());
+  for (const Expression& term : terms) names.push_back(unquote_token(cursor_.get_token(term.range.begin)));
+  return names;
+}
+
+void Parser::parse_references(Constraint& constraint) {
+  const uint32_t begin = cursor_.get_index();
+  constraint.kind = ConstraintKind::kForeignKey;
+  cursor_.expect_token("REFERENCES");
+  constraint.referenced_table = parse_table_name().name;
+  if (cursor_.peek_token().is("(")) cursor_.skip_parentheses();
+  while (cursor_.accept_token("MATCH") || cursor_.accept_sequence({"ON", "DELETE"}) ||
+         cursor_.accept_sequence({"ON", "UPDATE"})) {
+    cursor_.accept_any({"SET", "NO"});
+    cursor_.read_token();
+  }
+  constraint.references_range = cursor_.get_range_from(begin);
+}
+
+Expression Parser::parse_parenthesized_expression() {
+  cursor_.expect_token("(");
+  Expression expression = parse_expression();
+  cursor_.expect_token(")");
+  return expression;
+}
+
+void check_column_count(size_t column_count) {
+  if (column_count > limits::kMaxColumnCount) {
+    throw SqlException(
+        sqlstate::kProgramLimitExceeded,
+        fmt::format("table or query exceeds the limit of {} columns", limits::kMaxColumnCount));
+  }
+}
+
+}  // namespace quorate::sql

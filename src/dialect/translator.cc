@@ -1,0 +1,152 @@
+#include "dialect/translator.h"
+
+#include <fmt/format.h>
+
+#include "base/sqlstate.h"
+#include "dialect/catalog/catalog.h"
+#include "dialect/functions/text.h"
+#include "dialect/resolve/resolver.h"
+
+namespace quorate::sql {
+namespace {
+
+void set_parameter_types(Translation& translation, const ResolverContext& context) {
+  for (const DeclaredType& parameter : context.parameters)
+    translation.parameter_types.push_back(parameter.type);
+}
+
+Translation translate_data_statement(std::string_view text, ResolverContext& context) {
+  Translation translation;
+  Resolver resolver(text, context);
+  for (ResolvedColumn& column : resolver.translate_data_statement()) {
+    translation.columns.push_back({std::move(column.name), column.type.declared.type});
+    translation.result_types.push_back(column.type.declared);
+  }
+  resolver.render_text(translation);
+  translation.missing_table_position = context.missing_table_position;
+  return translation;
+}
+
+// Translates a statement that the client did not write, so that a position in it would mislead.
+Translation translate_generated_statement(std::string_view text, ResolverContext& context) {
+  try {
+    Translation translation = translate_data_statement(text, context);
+    translation.source_map.clear();
+    translation.missing_table_position = 0;
+    return translation;
+  } catch (const SqlException& exception) {
+    Error error = exception.get_error();
+    error.position = 0;
+    throw SqlException(std::move(error));
+  }
+}
+
+std::vector<std::string> get_copy_columns(const CopyDetails& copy, Schema& schema) {
+  const Table* table = schema.find_table(copy.table);
+  if (table == nullptr) {
+    throw SqlException(sqlstate::kUndefinedTable,
+                       fmt::format("relation {} does not exist", quote_for_message(copy.table)));
+  }
+  if (!copy.columns.empty()) return copy.columns;
+  std::vector<std::string> names;
+  for (const TableColumn& column : table->columns) {
+    if (!column.is_hidden && !column.is_generated) names.push_back(column.name);
+  }
+  return names;
+}
+
+Translation translate_copy_from(const CopyDetails& copy, Schema& schema, Revision revision) {
+  const std::vector<std::string> names = get_copy_columns(copy, schema);
+  std::vector<std::string> parameters;
+  for (size_t number = 1; number <= names.size(); ++number) parameters.push_back(fmt::format("${}", number));
+  ResolverContext context{.schema = schema, .revision = revision, .parameters = ParameterTypes(names.size())};
+  Translation translation = translate_generated_statement(
+      fmt::format("INSERT INTO {} ({}) VALUES ({})", quote_identifier(copy.table), quote_identifiers(names),
+                  fmt::join(parameters, ", ")),
+      context);
+  set_parameter_types(translation, context);
+  for (size_t index = 0; index < names.size(); ++index) {
+    const Type type = translation.parameter_types[index];
+    translation.columns.push_back({names[index], type == Type::kUnknown ? Type::kText : type});
+    const TableColumn* column = find_by_name(schema.find_table(copy.table)->columns, names[index]);
+    translation.refuses_empty_rows |= revision >= Revision::k2 && column != nullptr && column->is_key;
+  }
+  return translation;
+}
+
+// Leaves out generated columns, so that COPY FROM can read the output.
+Translation translate_copy_to(const CopyDetails& copy, ResolverContext& context) {
+  if (copy.table.empty()) return translate_generated_statement(copy.query, context);
+  return translate_generated_statement(
+      fmt::format("SELECT {} FROM {}", quote_identifiers(get_copy_columns(copy, context.schema)),
+                  quote_identifier(copy.table)),
+      context);
+}
+
+Translation translate_body(std::string_view text, const ParsedStatement& parsed, ResolverContext& context) {
+  if (parsed.kind == StatementKind::kCopyTo)
+    return translate_copy_to(std::get<CopyDetails>(parsed.details), context);
+  if (parsed.kind != StatementKind::kCall && parsed.kind != StatementKind::kDdl) {
+    const std::optional<std::string> answer = answer_client_query(text, context.schema);
+    return answer ? translate_generated_statement(*answer, context) : translate_data_statement(text, context);
+  }
+  Translation translation;
+  Resolver resolver(text, context);
+  if (parsed.kind == StatementKind::kDdl) {
+    resolver.translate_definition();
+  } else if (auto arguments = resolver.translate_call(std::get<ProcedureDetails>(parsed.details).name)) {
+    translation.call_arguments = std::move(*arguments);
+    return translation;
+  }
+  resolver.render_text(translation);
+  return translation;
+}
+
+}  // namespace
+
+Translation translate_statement(std::string_view text, const ParsedStatement& parsed, Schema& schema,
+                                std::span<const Type> declared_types) {
+  if (parsed.kind == StatementKind::kCopyFrom)
+    return translate_copy_from(std::get<CopyDetails>(parsed.details), schema, get_revision(text));
+  ResolverContext context{.schema = schema, .revision = get_revision(text)};
+  for (const Type type : declared_types) context.parameters.push_back({type});
+  context.parameters.resize(std::max<size_t>(parsed.parameter_count, declared_types.size()));
+  Translation translation = translate_body(text.substr(0, parsed.body_size), parsed, context);
+  for (const std::optional<Operand>* option : {&parsed.request_id, &parsed.priority}) {
+    if (!*option || (*option)->parameter_number == 0) continue;
+    Type& type = context.parameters[(*option)->parameter_number - 1].type;
+    if (type == Type::kUnknown) type = Type::kText;
+  }
+  // Every other use of such a parameter converts it itself.
+  for (const uint32_t number : context.text_parameter_numbers) {
+    if (number <= declared_types.size() && declared_types[number - 1] == Type::kNumeric)
+      context.parameters[number - 1] = {Type::kText};
+  }
+  translation.parameter_columns = std::move(context.parameter_columns);
+  translation.parameter_assignments = std::move(context.parameter_assignments);
+  set_parameter_types(translation, context);
+  return translation;
+}
+
+Translation translate_procedure_statement(std::string_view text, const ProcedureDetails& procedure,
+                                          Schema& schema) {
+  ResolverContext context{.schema = schema, .revision = procedure.revision, .procedure = &procedure};
+  for (const ProcedureParameter& parameter : procedure.parameters)
+    context.parameters.push_back(parameter.type);
+  Translation translation = translate_generated_statement(text, context);
+  set_parameter_types(translation, context);
+  return translation;
+}
+
+uint32_t get_source_position(std::string_view text, const Translation& translation, size_t error_offset) {
+  const auto next =
+      std::ranges::upper_bound(translation.source_map, error_offset, {}, &SourceMapping::translated_offset);
+  if (next == translation.source_map.begin()) return 0;
+  const SourceMapping& mapping = *std::prev(next);
+  const size_t source_offset = mapping.source_offset + (error_offset - mapping.translated_offset);
+  // An offset in inserted text maps to the start of the edited token.
+  const bool is_inserted = next != translation.source_map.end() && source_offset >= next->source_offset;
+  return get_character_position(text, is_inserted ? mapping.source_offset : source_offset);
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,69 @@
+// Translates statements to SQLite's SQL and infers their types. Errors are SqlException.
+//
+// A translation stays valid until the schema or a procedure changes; that of a kDdl statement serves
+// one execution. Queries of pg_catalog and information_schema become ordinary SELECTs of constants.
+#pragma once
+
+#include <span>
+
+#include "base/error.h"
+#include "dialect/schema.h"
+#include "dialect/types/value.h"
+
+namespace quorate::sql {
+
+// From `translated_offset` on, the translated text comes from the source at `source_offset`.
+struct SourceMapping {
+  size_t translated_offset = 0;
+  size_t source_offset = 0;
+};
+
+// A parameter that the statement converts to the type of the column that it is written to.
+struct ParameterAssignment {
+  uint32_t parameter_number = 0;
+  DeclaredType target;
+};
+
+// A parameter that is the whole value of a column in INSERT or SET.
+struct ParameterColumn {
+  uint32_t parameter_number = 0;
+  std::string name;
+};
+
+struct Translation {
+  // One SQLite statement, without the options clause. Parameter n is ?n; some may not appear.
+  std::string text;
+  // One a parameter. Pass each value through convert_value before binding it.
+  std::vector<Type> parameter_types;
+  std::vector<ParameterColumn> parameter_columns;
+  std::vector<ParameterAssignment> parameter_assignments;
+  // If SQLite reports another column count, as for EXPLAIN, use its names and kUnknown.
+  std::vector<Column> columns;
+  // One a column, for convert_result_value.
+  std::vector<DeclaredType> result_types;
+  // Of a CALL whose arguments are all parameters or literals; `text` is then empty. Otherwise `text` is a
+  // SELECT of the arguments. Either way, convert each argument to the procedure's parameter type.
+  std::vector<Operand> call_arguments;
+  // Of a COPY FROM that loads a key. An INTEGER PRIMARY KEY would make a new row of a line of delimiters.
+  bool refuses_empty_rows = false;
+  std::vector<SourceMapping> source_map;
+  // Error::position of the first table that does not exist, or 0. SQLite reports that error without one.
+  uint32_t missing_table_position = 0;
+};
+
+// Translates a kRead, kWrite, kDdl or kCall statement. `parsed` is parse_statement(text). The columns of a
+// CALL are left empty: they are those of the procedure's last statement.
+//
+// kCopyTo gives its query. kCopyFrom gives a one-row INSERT with one parameter a column, and `columns`
+// describes those columns, for CopyReader.
+Translation translate_statement(std::string_view text, const ParsedStatement& parsed, Schema& schema,
+                                std::span<const Type> declared_types);
+
+// Translates one of `procedure.statements`. The procedure's nth parameter is ?n.
+Translation translate_procedure_statement(std::string_view text, const ProcedureDetails& procedure,
+                                          Schema& schema);
+
+// Maps sqlite3_error_offset to Error::position. `text` is the source of `translation`.
+uint32_t get_source_position(std::string_view text, const Translation& translation, size_t error_offset);
+
+}  // namespace quorate::sql

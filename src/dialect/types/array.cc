@@ -1,0 +1,107 @@
+// The text forms of one-dimensional arrays.
+
+#include <fmt/format.h>
+
+#include <boost/json/parse.hpp>
+#include <boost/json/serialize.hpp>
+
+#include "base/error.h"
+#include "base/limits.h"
+#include "base/sqlstate.h"
+#include "dialect/syntax/ascii.h"
+#include "dialect/types/conversion.h"
+#include "dialect/types/wire_format.h"
+
+namespace quorate::sql {
+namespace {
+
+std::optional<std::vector<Value>> parse_stored_array(std::string_view text) {
+  boost::json::error_code error;
+  const boost::json::value document = boost::json::parse(text, error);
+  if (error) return std::nullopt;
+  std::vector<Value> elements;
+  for (const boost::json::value& element : document.as_array()) {
+    if (element.is_null()) {
+      elements.emplace_back();
+    } else if (element.is_int64()) {
+      elements.emplace_back(element.get_int64());
+    } else if (element.is_string()) {
+      elements.emplace_back(std::string(element.get_string()));
+    } else {
+      return std::nullopt;
+    }
+  }
+  return elements;
+}
+
+// Consumes one element, and the white space around it.
+std::optional<Value> read_element(std::string_view& rest) {
+  rest = strip_leading_whitespace(rest);
+  const bool is_quoted = consume_prefix(rest, "\"");
+  std::string element;
+  size_t literal_size = 0;  // Of the prefix that ends in the last escaped character.
+  while (!rest.empty() && !contains_character(is_quoted ? "\"" : ",{}\"", rest.front())) {
+    if (rest.size() > 1 && consume_prefix(rest, "\\")) literal_size = element.size() + 1;
+    element += rest.front();
+    rest.remove_prefix(1);
+  }
+  if (is_quoted) {
+    if (!consume_prefix(rest, "\"")) return std::nullopt;
+    rest = strip_leading_whitespace(rest);
+    return element;
+  }
+  element.resize(std::max(literal_size, strip_whitespace(element).size()));
+  if (element.empty()) return std::nullopt;
+  return literal_size == 0 && equals_ignoring_case(element, "NULL") ? Value() : Value(std::move(element));
+}
+
+std::optional<std::vector<Value>> parse_array_literal(std::string_view text) {
+  if (!consume_prefix(text, "{") || !consume_suffix(text, "}")) return std::nullopt;
+  std::vector<Value> elements;
+  if (strip_whitespace(text).empty()) return elements;
+  do {
+    std::optional<Value> element = read_element(text);
+    if (!element) return std::nullopt;
+    elements.push_back(std::move(*element));
+    check_array_size(elements.size());
+  } while (consume_prefix(text, ","));
+  return text.empty() ? std::optional(std::move(elements)) : std::nullopt;
+}
+
+}  // namespace
+
+void check_array_size(size_t element_count) {
+  if (element_count > limits::kMaxArrayElements) {
+    throw SqlException(sqlstate::kProgramLimitExceeded,
+                       fmt::format("array exceeds the limit of {} elements", limits::kMaxArrayElements));
+  }
+}
+
+std::vector<Value> parse_array(std::string_view text, Type element_type) {
+  text = strip_whitespace(text);
+  std::optional<std::vector<Value>> elements =
+      text.starts_with('[') ? parse_stored_array(text) : parse_array_literal(text);
+  if (!elements) throw_invalid_input(text, get_array_type(element_type));
+  check_array_size(elements->size());
+  for (Value& element : *elements) convert_value(element, element_type);
+  return std::move(*elements);
+}
+
+// Fractions are JSON strings, because SQLite's JSON parser does not always round them correctly.
+std::string format_array(std::span<const Value> elements, Type element_type) {
+  boost::json::array array;
+  for (const Value& element : elements) {
+    if (std::holds_alternative<Null>(element)) {
+      array.emplace_back(nullptr);
+    } else if (const auto* integer = std::get_if<int64_t>(&element)) {
+      array.emplace_back(*integer);
+    } else {
+      std::string text;
+      append_text_value(text, element, element_type == Type::kNumeric ? element_type : Type::kUnknown);
+      array.emplace_back(text);
+    }
+  }
+  return boost::json::serialize(array);
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,322 @@
+#include "dialect/types/conversion.h"
+
+#include <fmt/format.h>
+
+#include <boost/algorithm/hex.hpp>
+#include <boost/json/parse.hpp>
+#include <charconv>
+#include <cmath>
+
+#include "base/error.h"
+#include "base/limits.h"
+#include "base/sqlstate.h"
+#include "dialect/functions/text.h"
+#include "dialect/syntax/ascii.h"
+#include "dialect/types/datetime.h"
+#include "dialect/types/decimal.h"
+#include "dialect/types/wire_format.h"
+
+namespace quorate::sql {
+namespace {
+
+// Beyond it, a double may be the rounded form of another integer.
+constexpr double kMaxExactInteger = 0x1p53;
+
+std::string format_value(const Value& value, Type type = Type::kUnknown) {
+  std::string text;
+  append_text_value(text, value, type);
+  return text;
+}
+
+[[noreturn]] void throw_out_of_range(const Value& value, Type type) {
+  throw SqlException(sqlstate::kNumericValueOutOfRange,
+                     fmt::format("value {} is out of range for type {}",
+                                 quote_for_message(format_value(value)), format_type_name({type})));
+}
+
+std::string& get_text(Value& value, Type type) {
+  if (auto* text = std::get_if<std::string>(&value)) return *text;
+  throw SqlException(
+      sqlstate::kDatatypeMismatch,
+      fmt::format("cannot convert {} to type {}", std::holds_alternative<Blob>(value) ? "a blob" : "a number",
+                  format_type_name({type})));
+}
+
+template <typename Number>
+Number read_number(Value& value, Type type) {
+  const std::string& text = get_text(value, type);
+  std::string_view digits = strip_whitespace(text);
+  if (!digits.starts_with("+-")) consume_prefix(digits, "+");
+  Number number = 0;
+  const auto [end, error] = std::from_chars(digits.begin(), digits.end(), number);
+  if (error == std::errc::invalid_argument || end != digits.end()) throw_invalid_input(text, type);
+  if (error != std::errc()) throw_out_of_range(value, type);
+  return number;
+}
+
+void convert_to_integer(Value& value, Type type) {
+  if (const auto* real = std::get_if<double>(&value)) {
+    if (!(std::abs(*real) <= kMaxExactInteger)) throw_out_of_range(value, type);
+    if (*real != std::trunc(*real)) throw_invalid_input(format_value(value), type);
+    value = static_cast<int64_t>(*real);
+  } else if (!std::holds_alternative<int64_t>(value)) {
+    value = read_number<int64_t>(value, type);
+  }
+  const int64_t integer = std::get<int64_t>(value);
+  if ((type == Type::kInt4 && !std::in_range<int32_t>(integer)) ||
+      (type == Type::kOid && !std::in_range<uint32_t>(integer)) ||
+      (type == Type::kInt2 && !std::in_range<int16_t>(integer))) {
+    throw_out_of_range(value, type);
+  }
+}
+
+void convert_to_float(Value& value, Type type) {
+  if (const auto* integer = std::get_if<int64_t>(&value)) {
+    value = static_cast<double>(*integer);
+  } else if (!std::holds_alternative<double>(value)) {
+    value = read_number<double>(value, type);
+  }
+  if (std::isnan(std::get<double>(value))) {
+    throw SqlException(sqlstate::kNumericValueOutOfRange, "NaN is not supported");
+  }
+}
+
+void convert_to_boolean(Value& value) {
+  if (const auto* integer = std::get_if<int64_t>(&value);
+      integer != nullptr && (*integer == 0 || *integer == 1)) {
+    return;
+  }
+  const std::string text = format_value(value);
+  const std::string word = to_lower(strip_whitespace(text));
+  const auto abbreviates = [&](std::string_view name) { return !word.empty() && name.starts_with(word); };
+  const bool is_true = abbreviates("true") || abbreviates("yes") || word == "on" || word == "1";
+  if (!is_true && !abbreviates("false") && !abbreviates("no") && word != "off" && word != "0") {
+    throw_invalid_input(text, Type::kBoolean);
+  }
+  value = int64_t{is_true};
+}
+
+void convert_to_numeric(Value& value, const DeclaredType& type) {
+  Decimal decimal = Decimal::convert_from_value(value);
+  if (type.length >= 0) {
+    decimal = decimal.round_to_scale(type.scale);
+    if (decimal.count_integer_digits() > type.length - type.scale) {
+      throw SqlException(sqlstate::kNumericValueOutOfRange,
+                         fmt::format("numeric field overflow: {} does not fit type {}", decimal.format_text(),
+                                     format_type_name(type)));
+    }
+  }
+  value = decimal.convert_to_value();
+}
+
+void convert_to_text(Value& value, const DeclaredType& type) {
+  if (std::holds_alternative<int64_t>(value) || std::holds_alternative<double>(value))
+    value = format_value(value);
+  const std::string& text = get_text(value, type.type);
+  check_utf8(text);
+  if (type.length >= 0 && std::cmp_greater(text.size(), type.length) &&
+      std::cmp_greater(count_characters(text), type.length)) {
+    throw SqlException(sqlstate::kStringDataRightTruncation,
+                       "value too long for type " + format_type_name(type));
+  }
+}
+
+void convert_to_json(Value& value, Type type) {
+  convert_to_text(value, {type});
+  const std::string& text = std::get<std::string>(value);
+  if (!is_valid_json(text)) throw_invalid_input(text, type);
+}
+
+bool is_hexadecimal(std::string_view digits) {
+  return digits.size() % 2 == 0 && std::ranges::all_of(digits, absl::ascii_isxdigit);
+}
+
+std::string parse_bytea(std::string_view text) {
+  if (text.starts_with("\\x")) {
+    if (!is_hexadecimal(text.substr(2))) throw_invalid_input(text, Type::kBytea);
+    return boost::algorithm::unhex(std::string(text.substr(2)));
+  }
+  std::string bytes;
+  for (size_t offset = 0; offset < text.size();) {
+    const char character = text[offset++];
+    const std::string_view escape = text.substr(offset, 3);
+    if (character == '\\' && !escape.starts_with('\\') &&
+        (escape.size() < 3 || escape[0] > '3' ||
+         escape.find_first_not_of("01234567") != std::string_view::npos)) {
+      throw_invalid_input(text, Type::kBytea);
+    }
+    bytes += character == '\\' ? read_backslash_escape(text, offset) : character;
+  }
+  return bytes;
+}
+
+void convert_to_datetime(Value& value, const DeclaredType& type) {
+  const int64_t time_us = parse_datetime(get_text(value, type.type), type.type);
+  value = format_datetime(type.scale >= 0 ? round_time(time_us, type.scale) : time_us, type.type);
+}
+
+void convert_to_time(Value& value, const DeclaredType& type) {
+  const int64_t time_us = parse_time_of_day(get_text(value, type.type));
+  value = format_time_of_day(type.scale >= 0 ? round_time(time_us, type.scale) : time_us);
+}
+
+// SQLite continues an integer computation in floating point after an overflow.
+void check_integer_overflow(const Value& value, Type type) {
+  if (is_integer_type(type) && std::holds_alternative<double>(value)) {
+    throw SqlException(sqlstate::kNumericValueOutOfRange, "bigint out of range");
+  }
+}
+
+// Replaces a value whose stored form would be misread as `target`.
+void prepare_source(Value& value, Type source, const DeclaredType& target) {
+  check_integer_overflow(value, source);
+  if (std::holds_alternative<Null>(value)) return;
+  if (source == Type::kNumeric && is_integer_type(target.type)) {
+    value = Decimal::convert_from_value(value).format_text();
+  }
+  if (!is_text_type(target.type) && !is_json_type(target.type)) return;
+  if (source == Type::kBoolean) {
+    value = value == Value(int64_t{0}) ? "false" : "true";
+  } else if (source == Type::kNumeric) {
+    convert_result_value(value, {source, -1, target.scale});
+  } else if (get_element_type(source) != Type::kUnknown) {
+    value = format_value(value, source);
+  }
+}
+
+}  // namespace
+
+void convert_value(Value& value, const DeclaredType& type) {
+  if (std::holds_alternative<Null>(value)) return;
+  switch (type.type) {
+    case Type::kUnknown:
+      return;
+    case Type::kInt2:
+    case Type::kInt4:
+    case Type::kOid:
+    case Type::kInt8:
+      return convert_to_integer(value, type.type);
+    case Type::kText:
+    case Type::kVarchar:
+    case Type::kInterval:
+      return convert_to_text(value, type);
+    case Type::kFloat4:
+    case Type::kFloat8:
+      return convert_to_float(value, type.type);
+    case Type::kBoolean:
+      return convert_to_boolean(value);
+    case Type::kNumeric:
+      return convert_to_numeric(value, type);
+    case Type::kJson:
+    case Type::kJsonb:
+      return convert_to_json(value, type.type);
+    case Type::kDate:
+    case Type::kTimestamp:
+    case Type::kTimestampTz:
+      return convert_to_datetime(value, type);
+    case Type::kTime:
+      return convert_to_time(value, type);
+    case Type::kBytea:
+      if (!std::holds_alternative<Blob>(value)) value = Blob{parse_bytea(get_text(value, type.type))};
+      return;
+    case Type::kUuid:
+      value = format_uuid(parse_uuid(get_text(value, type.type)));
+      return;
+    default:
+      const Type element_type = get_element_type(type.type);
+      if (element_type == Type::kUnknown) {
+        throw SqlException(sqlstate::kUndefinedObject,
+                           fmt::format("there is no type with OID {}", get_type_oid(type.type)));
+      }
+      value = format_array(parse_array(get_text(value, type.type), element_type), element_type);
+  }
+}
+
+void convert_result_value(Value& value, const DeclaredType& type) {
+  check_integer_overflow(value, type.type);
+  // Arithmetic on a value of unknown type is described as a float, but may give any integer.
+  if (const auto* integer = std::get_if<int64_t>(&value);
+      integer != nullptr && is_float_type(type.type) &&
+      static_cast<__int128>(static_cast<double>(*integer)) != *integer) {
+    throw SqlException(
+        Error{.sqlstate = sqlstate::kNumericValueOutOfRange,
+              .message = fmt::format("integer {} does not fit the result's type, double precision", *integer),
+              .hint = "Cast the operands, for example with ::bigint."});
+  }
+  if (type.type == Type::kNumeric && !std::holds_alternative<Null>(value)) {
+    value = Decimal::convert_from_value(value).format_text(type.scale);
+  }
+}
+
+void assign_value(Value& value, Type source, const DeclaredType& target) {
+  prepare_source(value, source, target);
+  convert_value(value, target);
+  if (const auto* text = std::get_if<std::string>(&value); text != nullptr && target.type == Type::kNumeric) {
+    throw SqlException(Error{.sqlstate = sqlstate::kNumericValueOutOfRange,
+                             .message = fmt::format("numeric value {} exceeds the limit of {} digits", *text,
+                                                    limits::kMaxNumericDigits),
+                             .hint = "Round it with round(value, scale)."});
+  }
+}
+
+void cast_value(Value& value, Type source, const DeclaredType& target) {
+  check_integer_overflow(value, source);
+  if (std::holds_alternative<Null>(value)) return;
+  if (target.type == Type::kNumeric && target.length < 0) {
+    value = Decimal::convert_from_value(value).round_to_storable().convert_to_value();
+  } else if (is_integer_type(target.type) && source == Type::kNumeric) {
+    value = Decimal::convert_from_value(value).round_to_scale(0).convert_to_value();
+  } else if (is_integer_type(target.type) && std::holds_alternative<double>(value)) {
+    value = fmt::format("{:.0f}", std::get<double>(value));
+  } else if (target.type == Type::kBoolean && std::holds_alternative<int64_t>(value)) {
+    value = int64_t{std::get<int64_t>(value) != 0};
+  } else if (is_text_type(target.type)) {
+    if (std::holds_alternative<Blob>(value) || source == Type::kTimestampTz)
+      value = format_value(value, source);
+    assign_value(value, source, {Type::kText, -1, target.scale});
+    auto& text = std::get<std::string>(value);
+    if (target.length >= 0) text.resize(get_text_prefix(text, target.length).size());
+    return;
+  }
+  assign_value(value, source, target);
+}
+
+bool is_valid_json(std::string_view text) {
+  boost::json::error_code error;
+  boost::json::parse_options options;
+  options.max_depth = limits::kMaxJsonDepth;
+  boost::json::parse(text, error, {}, options);
+  if (error == boost::json::error::too_deep) {
+    throw SqlException(
+        sqlstate::kProgramLimitExceeded,
+        fmt::format("JSON value exceeds the limit of {} nested levels", limits::kMaxJsonDepth));
+  }
+  return !error;
+}
+
+std::string parse_uuid(std::string_view text) {
+  std::string digits(text.starts_with('{') && text.ends_with('}') ? text.substr(1, text.size() - 2) : text);
+  std::erase(digits, '-');
+  if (digits.size() != 32 || !is_hexadecimal(digits)) throw_invalid_input(text, Type::kUuid);
+  return boost::algorithm::unhex(digits);
+}
+
+std::string format_uuid(std::string_view bytes) {
+  std::string text;
+  text.reserve(36);
+  for (size_t index = 0; index < bytes.size(); ++index) {
+    if (index == 4 || index == 6 || index == 8 || index == 10) text += '-';
+    const auto byte = static_cast<uint8_t>(bytes[index]);
+    text += "0123456789abcdef"[byte / 16];
+    text += "0123456789abcdef"[byte % 16];
+  }
+  return text;
+}
+
+void throw_invalid_input(std::string_view text, Type type) {
+  throw SqlException(
+      sqlstate::kInvalidTextRepresentation,
+      fmt::format("invalid input syntax for type {}: {}", format_type_name({type}), quote_for_message(text)));
+}
+
+}  // namespace quorate::sql

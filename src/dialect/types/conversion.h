@@ -1,0 +1,57 @@
+// Conversions that know the type of their source. Errors are SqlException.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "dialect/types/types.h"
+
+namespace quorate::sql {
+
+inline bool is_integer_type(Type type) {
+  return type == Type::kInt8 || type == Type::kInt4 || type == Type::kInt2 || type == Type::kOid;
+}
+inline bool is_float_type(Type type) {
+  return type == Type::kFloat8 || type == Type::kFloat4;
+}
+inline bool is_number_type(Type type) {
+  return is_integer_type(type) || is_float_type(type) || type == Type::kNumeric;
+}
+inline bool is_text_type(Type type) {
+  return type == Type::kText || type == Type::kVarchar;
+}
+inline bool is_json_type(Type type) {
+  return type == Type::kJson || type == Type::kJsonb;
+}
+inline bool is_datetime_type(Type type) {
+  return type == Type::kDate || type == Type::kTimestamp || type == Type::kTimestampTz;
+}
+
+// The types that are stored as text whose leading digits SQLite would take for a number.
+inline bool is_formatted_type(Type type) {
+  return is_datetime_type(type) || type == Type::kTime || type == Type::kUuid;
+}
+
+// Converts the value of an expression of type `source` for a column of type `target`. For a NUMERIC source
+// and a text target, `target.scale` is the source's scale.
+void assign_value(Value& value, Type source, const DeclaredType& target);
+
+// Like assign_value, but rounds a number and truncates a string that does not fit, as a cast does.
+void cast_value(Value& value, Type source, const DeclaredType& target);
+
+bool is_valid_json(std::string_view text);
+
+// The 16 bytes of a UUID, and its stored form.
+std::string parse_uuid(std::string_view text);
+std::string format_uuid(std::string_view bytes);
+
+// Reads an array's stored form, or PostgreSQL's {a,b} syntax, into the stored forms of its elements.
+std::vector<Value> parse_array(std::string_view text, Type element_type);
+void check_array_size(size_t element_count);
+// Returns the stored form of an array.
+std::string format_array(std::span<const Value> elements, Type element_type);
+
+[[noreturn]] void throw_invalid_input(std::string_view text, Type type);
+
+}  // namespace quorate::sql

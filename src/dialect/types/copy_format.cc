@@ -1,0 +1,234 @@
+#include "dialect/types/copy_format.h"
+
+#include <fmt/format.h>
+
+#include "base/sqlstate.h"
+#include "dialect/functions/text.h"
+#include "dialect/syntax/ascii.h"
+#include "dialect/types/wire_format.h"
+
+namespace quorate::sql {
+namespace {
+
+constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+constexpr std::string_view kEndMarker = "\\.";
+
+bool is_line_break(char character) {
+  return character == '\n' || character == '\r';
+}
+
+[[noreturn]] void throw_format_error(size_t line_number, std::string_view cause, std::string hint = {}) {
+  throw SqlException(Error{.sqlstate = sqlstate::kBadCopyFileFormat,
+                           .message = fmt::format("COPY line {}: {}", line_number, cause),
+                           .hint = std::move(hint)});
+}
+
+void append_csv_field(std::string& output, std::string_view field, const CopyOptions& options) {
+  const bool needs_quotes =
+      field == options.null_text || field == kEndMarker || field.starts_with(kByteOrderMark) ||
+      std::ranges::any_of(field, [&](char character) {
+        return character == options.delimiter || character == options.quote || is_line_break(character);
+      });
+  if (!needs_quotes) {
+    output += field;
+    return;
+  }
+  output += options.quote;
+  for (const char character : field) {
+    if (character == options.quote || character == options.escape) output += options.escape;
+    output += character;
+  }
+  output += options.quote;
+}
+
+void append_text_field(std::string& output, std::string_view field, const CopyOptions& options) {
+  if (field.starts_with(kByteOrderMark)) {
+    output += "\\357";
+    field.remove_prefix(1);
+  }
+  for (const char character : field) {
+    const size_t index = std::string_view("\b\f\n\r\t\v\\").find(character);
+    if (index != std::string_view::npos || character == options.delimiter) output += '\\';
+    output += index == std::string_view::npos ? character : "bfnrtv\\"[index];
+  }
+}
+
+void append_field(std::string& output, std::string_view field, const CopyOptions& options) {
+  if (options.is_csv) {
+    append_csv_field(output, field, options);
+  } else {
+    append_text_field(output, field, options);
+  }
+}
+
+}  // namespace
+
+CopyReader::CopyReader(std::string_view data, CopyOptions options, std::vector<Column> columns)
+    : data_(data), options_(std::move(options)), columns_(std::move(columns)) {
+  if (data_.starts_with(kByteOrderMark)) data_.remove_prefix(kByteOrderMark.size());
+}
+
+bool CopyReader::read_row(std::vector<Value>& row) {
+  if (offset_ == 0 && (data_.starts_with("\xFF\xFE") || data_.starts_with("\xFE\xFF"))) {
+    throw_format_error(1, "the data is UTF-16", "Save the file as UTF-8.");
+  }
+  if (offset_ == 0 && options_.header != CopyHeader::kAbsent && read_fields(row)) check_header(row);
+  if (!read_fields(row)) return false;
+  check_field_count(row);
+  for (size_t index = 0; index < row.size(); ++index) {
+    try {
+      convert_value(row[index], columns_[index].type);
+    } catch (const SqlException& exception) {
+      Error error = exception.get_error();
+      error.column = columns_[index].name;
+      error.message =
+          fmt::format("COPY line {}, column {}: {}", row_line_number_, error.column, error.message);
+      throw SqlException(std::move(error));
+    }
+  }
+  return true;
+}
+
+bool CopyReader::read_fields(std::vector<Value>& fields) {
+  // An empty line is a row only if there is one column.
+  while (columns_.size() > 1 && skip_line_break()) {
+  }
+  if (offset_ == data_.size()) return false;
+  row_line_number_ = line_number_;
+  const std::string_view rest = data_.substr(offset_);
+  if (rest.starts_with(kEndMarker) && (rest.size() == 2 || is_line_break(rest[2]))) {
+    if (!std::ranges::all_of(rest.substr(2), is_line_break)) {
+      throw_format_error(line_number_, "data follows the end-of-data marker \\.");
+    }
+    offset_ = data_.size();
+    return false;
+  }
+  fields.clear();
+  while (true) {
+    Value field = options_.is_csv ? read_csv_field() : read_text_field();
+    if (fields.size() <= columns_.size()) fields.push_back(std::move(field));
+    if (offset_ == data_.size() || skip_line_break()) return true;
+    ++offset_;
+  }
+}
+
+Value CopyReader::read_csv_field() {
+  const size_t begin = offset_;
+  if (offset_ == data_.size() || data_[offset_] != options_.quote) {
+    while (!is_at_field_end()) ++offset_;
+    const std::string_view field = data_.substr(begin, offset_ - begin);
+    const size_t first_visible = field.find_first_not_of(' ');
+    if (first_visible != std::string_view::npos && field[first_visible] == options_.quote) {
+      throw_format_error(line_number_, "a space precedes the opening quote of a CSV field");
+    }
+    return field == options_.null_text ? Value() : Value(std::string(field));
+  }
+  std::string field;
+  for (++offset_;; ++offset_) {
+    if (offset_ == data_.size()) throw_format_error(row_line_number_, "unterminated CSV quoted field");
+    const char character = data_[offset_];
+    const char next = offset_ + 1 < data_.size() ? data_[offset_ + 1] : '\0';
+    if (character == options_.escape && (next == options_.quote || next == options_.escape)) {
+      ++offset_;
+    } else if (character == options_.quote) {
+      break;
+    } else if (character == '\n' || (character == '\r' && next != '\n')) {
+      ++line_number_;
+    }
+    field += data_[offset_];
+  }
+  ++offset_;
+  if (!is_at_field_end()) {
+    throw_format_error(line_number_, "text follows the closing quote of a CSV field",
+                       "Check the DELIMITER option, and double each quote inside a quoted field.");
+  }
+  return field;
+}
+
+Value CopyReader::read_text_field() {
+  const size_t begin = offset_;
+  std::string field;
+  while (!is_at_field_end()) {
+    if (data_[offset_] == '\\') {
+      read_text_escape(field);
+    } else {
+      field += data_[offset_++];
+    }
+  }
+  return data_.substr(begin, offset_ - begin) == options_.null_text ? Value() : Value(std::move(field));
+}
+
+void CopyReader::read_text_escape(std::string& field) {
+  if (++offset_ == data_.size()) throw_format_error(line_number_, "the data ends in a backslash");
+  if (data_[offset_] == '\n') ++line_number_;
+  field += read_backslash_escape(data_, offset_);
+}
+
+bool CopyReader::is_at_field_end() const {
+  return offset_ == data_.size() || data_[offset_] == options_.delimiter || is_line_break(data_[offset_]);
+}
+
+bool CopyReader::skip_line_break() {
+  if (offset_ == data_.size() || !is_line_break(data_[offset_])) return false;
+  offset_ += data_.substr(offset_).starts_with("\r\n") ? 2 : 1;
+  ++line_number_;
+  return true;
+}
+
+// HEADER MATCH requires the column names. Plain HEADER allows other names, but refuses a column's name above
+// another column, because the values would be loaded into the wrong columns.
+void CopyReader::check_header(const std::vector<Value>& names) const {
+  if (options_.header == CopyHeader::kMatch) check_field_count(names);
+  for (size_t index = 0; index < std::min(names.size(), columns_.size()); ++index) {
+    const auto* field = std::get_if<std::string>(&names[index]);
+    const std::string_view name = field != nullptr ? strip_whitespace(*field) : "";
+    const auto has_name = [&](const Column& column) { return equals_ignoring_case(column.name, name); };
+    if (!has_name(columns_[index]) &&
+        (options_.header == CopyHeader::kMatch || std::ranges::any_of(columns_, has_name))) {
+      throw_format_error(row_line_number_,
+                         fmt::format("header field {} is {}, expected {}", index + 1, quote_for_message(name),
+                                     quote_for_message(columns_[index].name)),
+                         "List the columns in the file's order: COPY table (column, ...) FROM STDIN.");
+    }
+  }
+}
+
+void CopyReader::check_field_count(const std::vector<Value>& fields) const {
+  if (fields.size() > columns_.size()) {
+    throw_format_error(row_line_number_, "extra data after last expected column",
+                       "Quote or escape each value that contains the delimiter.");
+  }
+  if (fields.size() < columns_.size()) {
+    throw_format_error(
+        row_line_number_, "missing data for column " + quote_for_message(columns_[fields.size()].name),
+        fields.size() == 1
+            ? fmt::format("The line has no delimiter {:?}. Check the DELIMITER option.", options_.delimiter)
+            : "");
+  }
+}
+
+void append_copy_header(std::string& output, std::span<const Column> columns, const CopyOptions& options) {
+  for (size_t index = 0; index < columns.size(); ++index) {
+    if (index > 0) output += options.delimiter;
+    append_field(output, columns[index].name, options);
+  }
+  output += '\n';
+}
+
+void append_copy_row(std::string& output, std::span<const Value> row, std::span<const Column> columns,
+                     const CopyOptions& options) {
+  std::string field;
+  for (size_t index = 0; index < row.size(); ++index) {
+    if (index > 0) output += options.delimiter;
+    if (std::holds_alternative<Null>(row[index])) {
+      output += options.null_text;
+      continue;
+    }
+    field.clear();
+    append_text_value(field, row[index], columns[index].type);
+    append_field(output, field, options);
+  }
+  output += '\n';
+}
+
+}  // namespace quorate::sql

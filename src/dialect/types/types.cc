@@ -1,0 +1,210 @@
+#include "dialect/types/types.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <array>
+
+#include "base/error.h"
+#include "base/sqlstate.h"
+#include "dialect/syntax/ascii.h"
+
+namespace quorate::sql {
+namespace {
+
+constexpr auto kTypes = std::to_array<TypeProperties>({
+    {Type::kInt8, Type::kInt8Array, 8, "bigint", "int8"},
+    {Type::kText, Type::kTextArray, -1, "text", "text"},
+    {Type::kBoolean, Type::kBooleanArray, 1, "boolean", "bool"},
+    {Type::kBytea, Type::kByteaArray, -1, "bytea", "bytea"},
+    {Type::kInt2, Type::kInt2Array, 2, "smallint", "int2"},
+    {Type::kInt4, Type::kInt4Array, 4, "integer", "int4"},
+    {Type::kJson, Type::kUnknown, -1, "json", "json"},
+    {Type::kJsonb, Type::kUnknown, -1, "jsonb", "jsonb"},
+    {Type::kFloat4, Type::kFloat4Array, 4, "real", "float4"},
+    {Type::kFloat8, Type::kFloat8Array, 8, "double precision", "float8"},
+    {Type::kVarchar, Type::kVarcharArray, -1, "character varying", "varchar"},
+    {Type::kDate, Type::kDateArray, 4, "date", "date"},
+    {Type::kTime, Type::kTimeArray, 8, "time without time zone", "time"},
+    {Type::kTimestamp, Type::kTimestampArray, 8, "timestamp without time zone", "timestamp"},
+    {Type::kTimestampTz, Type::kTimestampTzArray, 8, "timestamp with time zone", "timestamptz"},
+    {Type::kInterval, Type::kUnknown, 16, "interval", "interval"},
+    {Type::kNumeric, Type::kNumericArray, -1, "numeric", "numeric"},
+    {Type::kUuid, Type::kUuidArray, 16, "uuid", "uuid"},
+    {Type::kOid, Type::kOidArray, 4, "oid", "oid"},
+});
+
+const TypeProperties* find_properties(Type type, Type TypeProperties::* field = &TypeProperties::type) {
+  const auto* properties = std::ranges::find(kTypes, type, field);
+  return type == Type::kUnknown || properties == kTypes.end() ? nullptr : properties;
+}
+
+// `name` is in lower case, with single spaces and without modifiers.
+Type find_type_by_name(std::string_view name) {
+  static const absl::flat_hash_map<std::string_view, Type> kTypesByName = {
+      {"bool", Type::kBoolean},
+      {"boolean", Type::kBoolean},
+      {"bytea", Type::kBytea},
+      {"smallint", Type::kInt2},
+      {"int2", Type::kInt2},
+      {"smallserial", Type::kInt2},
+      {"serial2", Type::kInt2},
+      {"int4", Type::kInt4},
+      {"serial", Type::kInt8},
+      {"serial4", Type::kInt8},
+      {"serial8", Type::kInt8},
+      {"bigserial", Type::kInt8},
+      {"oid", Type::kOid},
+      {"name", Type::kText},
+      {"json", Type::kJson},
+      {"json text", Type::kJson},
+      {"jsonb", Type::kJsonb},
+      {"jsonb text", Type::kJsonb},
+      {"date", Type::kDate},
+      {"time text", Type::kTime},
+      {"datetime", Type::kTimestamp},
+      {"timestamp", Type::kTimestamp},
+      {"timestamp without time zone", Type::kTimestamp},
+      {"timestamptz", Type::kTimestampTz},
+      {"timestamp with time zone", Type::kTimestampTz},
+      {"numeric", Type::kNumeric},
+      {"decimal", Type::kNumeric},
+      {"uuid", Type::kUuid},
+      {"interval", Type::kUnknown},
+      {"point", Type::kUnknown}};
+  if (const auto entry = kTypesByName.find(name); entry != kTypesByName.end()) return entry->second;
+  // SQLite's rules of affinity, in their order.
+  const auto contains = [&](std::string_view part) { return name.find(part) != std::string_view::npos; };
+  if (contains("int")) return Type::kInt8;
+  if (contains("char")) return Type::kVarchar;
+  if (contains("clob") || contains("text")) return Type::kText;
+  if (contains("blob")) return Type::kBytea;
+  if (contains("real") || contains("floa") || contains("doub")) return Type::kFloat8;
+  return Type::kUnknown;
+}
+
+bool has_fractional_seconds(Type type) {
+  return type == Type::kTime || type == Type::kTimestamp || type == Type::kTimestampTz;
+}
+
+void apply_modifiers(DeclaredType& declared, std::string_view text) {
+  const auto parts = split_once(text, ',');
+  int32_t first = 0;
+  int32_t second = 0;
+  if (!parse_number(strip_whitespace(parts.first), first) || first < 0) return;
+  if (declared.type == Type::kVarchar) declared.length = first;
+  if (has_fractional_seconds(declared.type)) declared.scale = std::min(first, 6);
+  if (declared.type != Type::kNumeric) return;
+  constexpr int32_t kMaxPrecision = 1000;  // PostgreSQL's.
+  if (first < 1 || first > kMaxPrecision ||
+      (!parts.second.empty() && !parse_number(strip_whitespace(parts.second), second)) || second < 0 ||
+      second > first) {
+    throw SqlException(sqlstate::kFeatureNotSupported,
+                       fmt::format("NUMERIC(p, s) requires 1 <= p <= {} and 0 <= s <= p", kMaxPrecision));
+  }
+  declared.length = first;
+  declared.scale = second;
+}
+
+DeclaredType parse_type_name(std::string_view name, Type (*find_type)(std::string_view)) {
+  const bool is_array = consume_suffix(name, "[]");
+  std::string words = to_lower(name);
+  std::string modifiers;
+  const size_t open = words.find('(');
+  if (const size_t close = words.find(')', open); close != std::string::npos) {
+    modifiers = words.substr(open + 1, close - open - 1);
+    words.replace(open, close - open + 1, " ");
+  }
+  DeclaredType declared{
+      find_type(absl::StrJoin(absl::StrSplit(words, absl::ByAnyChar(" \t\r\n\""), absl::SkipEmpty()), " "))};
+  if (is_array) return {get_array_type(declared.type)};
+  apply_modifiers(declared, modifiers);
+  return declared;
+}
+
+}  // namespace
+
+std::span<const TypeProperties> get_type_properties() {
+  return kTypes;
+}
+
+DeclaredType parse_declared_type(std::string_view name) {
+  return parse_type_name(name, find_type_by_name);
+}
+
+DeclaredType parse_written_type(std::string_view name) {
+  return parse_type_name(name, [](std::string_view words) {
+    return words == "time" || words == "time without time zone" ? Type::kTime : find_type_by_name(words);
+  });
+}
+
+std::string format_type_name(const DeclaredType& type) {
+  if (const Type element = get_element_type(type.type); element != Type::kUnknown) {
+    return format_type_name({element}) + "[]";
+  }
+  const TypeProperties* properties = find_properties(type.type);
+  if (properties == nullptr) return "any";
+  std::string name(properties->name);
+  if (has_fractional_seconds(type.type) && type.scale >= 0)
+    return name.insert(name.find(' '), fmt::format("({})", type.scale));
+  if (type.length < 0) return name;
+  return type.type == Type::kNumeric ? fmt::format("{}({},{})", name, type.length, type.scale)
+                                     : fmt::format("{}({})", name, type.length);
+}
+
+Type get_type_from_oid(uint32_t oid) {
+  constexpr uint32_t kNameOid = 19;
+  constexpr uint32_t kUnknownOid = 705;
+  constexpr uint32_t kBpcharOid = 1042;
+  if (oid == 0 || oid == kUnknownOid) return Type::kUnknown;
+  if (oid == kNameOid || oid == kBpcharOid) return Type::kText;
+  const auto type = static_cast<Type>(oid);
+  if (find_properties(type) != nullptr || get_element_type(type) != Type::kUnknown) return type;
+  throw SqlException(sqlstate::kFeatureNotSupported,
+                     fmt::format("the type with OID {} is not supported", oid));
+}
+
+uint32_t get_type_oid(Type type) {
+  return static_cast<uint32_t>(type == Type::kUnknown ? Type::kText : type);
+}
+
+int16_t get_type_size(Type type) {
+  const TypeProperties* properties = find_properties(type);
+  return properties != nullptr ? properties->size : int16_t{-1};
+}
+
+Type get_element_type(Type array_type) {
+  const TypeProperties* properties = find_properties(array_type, &TypeProperties::array_type);
+  return properties != nullptr ? properties->type : Type::kUnknown;
+}
+
+Type get_array_type(Type element_type) {
+  const TypeProperties* properties = find_properties(element_type);
+  return properties != nullptr ? properties->array_type : Type::kUnknown;
+}
+
+bool is_storage_class_allowed(Type type, size_t value_index) {
+  const auto is_class_of = [&](const Value& example) { return value_index == example.index(); };
+  switch (type) {
+    case Type::kUnknown:
+      return true;
+    case Type::kBoolean:
+    case Type::kInt2:
+    case Type::kInt4:
+    case Type::kOid:
+    case Type::kInt8:
+      return is_class_of(int64_t{});
+    case Type::kFloat4:
+    case Type::kFloat8:  // SQLite stores an integral REAL as an integer.
+    case Type::kNumeric:
+      return is_class_of(int64_t{}) || is_class_of(double{});
+    case Type::kBytea:
+      return is_class_of(Blob{});
+    default:
+      return is_class_of(std::string());
+  }
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,86 @@
+// Type names, and the conversion of values to each type's canonical stored form:
+//
+//   integers, BOOLEAN        int64_t; a boolean is 0 or 1
+//   floats                   double, never NaN
+//   NUMERIC                  int64_t if integral, else the double nearest to a decimal of up to 15 digits
+//   TEXT, VARCHAR, JSON      valid UTF-8 without NUL, unchanged
+//   BYTEA                    Blob
+//   DATE                     "2026-04-15"
+//   TIME                     "09:30:00.25": no trailing zeros; at most "24:00:00"
+//   TIMESTAMP, TIMESTAMPTZ   "2026-04-15 23:30:00.25": no trailing zeros or offset; TIMESTAMPTZ is in UTC
+//   UUID                     lower-case text with hyphens
+//   arrays                   a JSON array of the elements' stored forms; a BYTEA element is "\x00ff"
+//
+// SQLite's comparison of two stored forms of one type agrees with PostgreSQL's.
+#pragma once
+
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "dialect/types/value.h"
+
+namespace quorate::sql {
+
+// A type with its modifiers.
+struct DeclaredType {
+  Type type = Type::kUnknown;
+  int32_t length = -1;  // n of VARCHAR(n), p of NUMERIC(p, s), or -1.
+  int32_t scale = -1;   // s of NUMERIC(p, s), p of TIMESTAMP(p), or -1.
+
+  bool operator==(const DeclaredType&) const = default;
+};
+
+struct TypeProperties {
+  Type type;
+  Type array_type;
+  int16_t size;
+  std::string_view name;
+  std::string_view internal_name;  // pg_type.typname
+};
+
+// One entry for each type that is not an array.
+std::span<const TypeProperties> get_type_properties();
+
+// Parses a name such as "VARCHAR(80)". An unknown name gets the type of its SQLite affinity, or
+// kUnknown, which accepts any value.
+DeclaredType parse_declared_type(std::string_view name);
+// Likewise for a name in a client's statement. It differs for TIME, which the schema stores as TIME TEXT: a
+// column that is stored as TIME dates from Revision::k1, and holds any value.
+DeclaredType parse_written_type(std::string_view name);
+
+// PostgreSQL's name for the type, such as "character varying(80)".
+std::string format_type_name(const DeclaredType& type);
+
+// Maps an OID from a client to a Type. Other character types become kText, and 0 and 705 kUnknown.
+// Throws SqlException for an unsupported OID.
+Type get_type_from_oid(uint32_t oid);
+
+// The OID and size (-1 if variable) for RowDescription and ParameterDescription. kUnknown is text.
+uint32_t get_type_oid(Type type);
+int16_t get_type_size(Type type);
+
+// Each returns kUnknown if there is no such type.
+Type get_element_type(Type array_type);
+Type get_array_type(Type element_type);
+
+// Converts `value` in place to the stored form of `type`. Idempotent; text is parsed as PostgreSQL's
+// input syntax. NULL and kUnknown leave it unchanged. Throws SqlException if the value does not fit.
+void convert_value(Value& value, const DeclaredType& type);
+inline void convert_value(Value& value, Type type) {
+  convert_value(value, DeclaredType{type});
+}
+
+// Prepares a value from SQLite for a StatementResult: a NUMERIC becomes text with the scale of `type`.
+void convert_result_value(Value& value, const DeclaredType& type);
+
+// Whether a non-NULL value of `type` may have the storage class of Value's alternative `value_index`.
+bool is_storage_class_allowed(Type type, size_t value_index);
+
+// The stored form of a TIMESTAMP or TIMESTAMPTZ.
+std::string format_timestamp(int64_t unix_time_us);
+
+// Throws SqlException (22021) unless `text` is UTF-8 without NUL.
+void check_utf8(std::string_view text);
+
+}  // namespace quorate::sql

@@ -1,0 +1,313 @@
+#include "dialect/types/wire_format.h"
+
+#include <fmt/format.h>
+
+#include <bit>
+#include <boost/algorithm/hex.hpp>
+#include <boost/algorithm/string/replace.hpp>
+#include <boost/endian/conversion.hpp>
+#include <cmath>
+
+#include "base/error.h"
+#include "base/sqlstate.h"
+#include "base/types.h"
+#include "dialect/syntax/ascii.h"
+#include "dialect/types/conversion.h"
+#include "dialect/types/datetime.h"
+#include "dialect/types/decimal.h"
+
+namespace quorate::sql {
+namespace {
+
+constexpr int64_t kPostgresEpochUs = 946'684'800 * kMicrosecondsPerSecond;  // 2000-01-01
+constexpr uint8_t kJsonbVersion = 1;
+constexpr uint16_t kNumericNegative = 0x4000;
+constexpr int kNumericGroupDigits = 4;  // A binary NUMERIC has digits in base 10,000.
+
+class BinaryReader {
+ public:
+  BinaryReader(std::string_view bytes, Type type) : rest_(bytes), type_(type) {}
+
+  std::string_view read_bytes(size_t size) {
+    check_format(size <= rest_.size());
+    const std::string_view bytes = rest_.substr(0, size);
+    rest_.remove_prefix(size);
+    return bytes;
+  }
+  std::string read_rest() { return std::string(read_bytes(rest_.size())); }
+
+  template <typename Integer>
+  Integer read_integer() {
+    return boost::endian::endian_load<Integer, sizeof(Integer), boost::endian::order::big>(
+        reinterpret_cast<const unsigned char*>(read_bytes(sizeof(Integer)).data()));
+  }
+
+  void check_end() const { check_format(rest_.empty()); }
+  void check_format(bool is_valid) const {
+    if (is_valid) return;
+    throw SqlException(sqlstate::kInvalidBinaryRepresentation,
+                       "incorrect binary data format for type " + format_type_name({type_}));
+  }
+
+ private:
+  std::string_view rest_;
+  Type type_;
+};
+
+template <typename Integer>
+void append_integer(std::string& output, std::type_identity_t<Integer> integer) {
+  const Integer big_endian = boost::endian::native_to_big(integer);
+  output.append(reinterpret_cast<const char*>(&big_endian), sizeof(big_endian));
+}
+
+// Returns the text of the number.
+std::string read_numeric(BinaryReader& reader) {
+  const auto group_count = reader.read_integer<uint16_t>();
+  const auto weight = reader.read_integer<int16_t>();
+  const auto sign = reader.read_integer<uint16_t>();
+  const auto display_scale = reader.read_integer<uint16_t>();
+  if (sign != 0 && sign != kNumericNegative) {
+    throw SqlException(sqlstate::kNumericValueOutOfRange, "numeric NaN and infinity are not supported");
+  }
+  std::string text = sign == kNumericNegative ? "-0." : "0.";
+  for (uint16_t index = 0; index < group_count; ++index) {
+    const auto group = reader.read_integer<uint16_t>();
+    reader.check_format(group < 10'000);
+    text += fmt::format("{:04}", group);
+  }
+  return Decimal::convert_from_value(fmt::format("{}e{}", text, (weight + 1) * kNumericGroupDigits))
+      .format_text(display_scale);
+}
+
+// The text of a NUMERIC keeps the scale that convert_result_value gave it.
+std::string format_numeric(const Value& value) {
+  const auto* text = std::get_if<std::string>(&value);
+  const size_t point = text != nullptr ? text->find('.') : std::string::npos;
+  return Decimal::convert_from_value(value).format_text(
+      point == std::string::npos ? 0 : static_cast<int>(text->size() - point - 1));
+}
+
+void append_numeric(std::string& output, std::string_view text) {
+  const bool is_negative = consume_prefix(text, "-");
+  const auto parts = split_once(text, '.');
+  const auto make_padding = [](std::string_view digits) {
+    return std::string(-digits.size() % kNumericGroupDigits, '0');
+  };
+  const std::string digits = fmt::format("{}{}{}{}", make_padding(parts.first), parts.first, parts.second,
+                                         make_padding(parts.second));
+  int weight = static_cast<int>(parts.first.size() - 1) / kNumericGroupDigits;
+  std::string_view groups = digits;
+  while (consume_prefix(groups, "0000")) --weight;
+  while (groups.ends_with("0000")) groups.remove_suffix(kNumericGroupDigits);
+  append_integer<uint16_t>(output, groups.size() / kNumericGroupDigits);
+  append_integer<uint16_t>(output, groups.empty() ? 0 : weight);
+  append_integer<uint16_t>(output, is_negative ? kNumericNegative : 0);
+  append_integer<uint16_t>(output, parts.second.size());
+  for (; !groups.empty(); groups.remove_prefix(kNumericGroupDigits)) {
+    append_integer<uint16_t>(output, std::stoi(std::string(groups.substr(0, kNumericGroupDigits))));
+  }
+}
+
+std::string read_interval(BinaryReader& reader) {
+  const auto duration_us = reader.read_integer<int64_t>();
+  const auto day_count = reader.read_integer<int32_t>();
+  const auto month_count = reader.read_integer<int32_t>();
+  return fmt::format("{} months {} days {} microseconds", month_count, day_count, duration_us);
+}
+
+std::string read_array(BinaryReader& reader, Type element_type) {
+  const auto dimension_count = reader.read_integer<uint32_t>();
+  reader.read_integer<uint32_t>();  // Whether an element is NULL.
+  reader.check_format(get_type_from_oid(reader.read_integer<uint32_t>()) == element_type);
+  if (dimension_count > 1)
+    throw SqlException(sqlstate::kFeatureNotSupported, "an array must have one dimension");
+  std::vector<Value> elements;
+  if (dimension_count == 1) {
+    const auto element_count = reader.read_integer<uint32_t>();
+    check_array_size(element_count);
+    reader.read_integer<int32_t>();  // The lower bound.
+    while (elements.size() < element_count) {
+      const auto size = reader.read_integer<int32_t>();
+      elements.push_back(size == -1 ? Value() : decode_binary_value(reader.read_bytes(size), element_type));
+    }
+  }
+  return format_array(elements, element_type);
+}
+
+void append_binary_array(std::string& output, const std::vector<Value>& elements, Type element_type) {
+  append_integer<uint32_t>(output, elements.empty() ? 0 : 1);
+  append_integer<uint32_t>(output, std::ranges::count(elements, Value()) > 0 ? 1 : 0);
+  append_integer<uint32_t>(output, get_type_oid(element_type));
+  if (elements.empty()) return;
+  append_integer<uint32_t>(output, elements.size());
+  append_integer<uint32_t>(output, 1);
+  for (const Value& element : elements) {
+    const bool is_null = std::holds_alternative<Null>(element);
+    std::string bytes;
+    if (!is_null) append_binary_value(bytes, element, element_type);
+    append_integer<int32_t>(output, is_null ? -1 : static_cast<int32_t>(bytes.size()));
+    output += bytes;
+  }
+}
+
+void append_text_array(std::string& output, const std::vector<Value>& elements, Type element_type) {
+  output += '{';
+  for (const Value& element : elements) {
+    if (&element != elements.data()) output += ',';
+    if (std::holds_alternative<Null>(element)) {
+      output += "NULL";
+      continue;
+    }
+    std::string text;
+    append_text_value(text, element, element_type);
+    const bool needs_quotes = text.empty() || equals_ignoring_case(text, "NULL") ||
+                              text.find_first_of("{},\"\\ \t\n\r\v\f") != std::string::npos;
+    boost::replace_all(text, "\\", "\\\\");
+    boost::replace_all(text, "\"", "\\\"");
+    output += needs_quotes ? "\"" + text + "\"" : text;
+  }
+  output += '}';
+}
+
+Value read_value(BinaryReader& reader, Type type) {
+  switch (type) {
+    case Type::kBoolean:
+      return int64_t{reader.read_integer<uint8_t>() != 0};
+    case Type::kInt2:
+      return int64_t{reader.read_integer<int16_t>()};
+    case Type::kOid:
+      return int64_t{reader.read_integer<uint32_t>()};
+    case Type::kInt4:
+      return int64_t{reader.read_integer<int32_t>()};
+    case Type::kInt8:
+      return reader.read_integer<int64_t>();
+    case Type::kFloat4:  // By its shortest text, so that both formats give the same value.
+      return fmt::to_string(std::bit_cast<float>(reader.read_integer<uint32_t>()));
+    case Type::kFloat8:
+      return std::bit_cast<double>(reader.read_integer<uint64_t>());
+    case Type::kNumeric:
+      return read_numeric(reader);
+    case Type::kBytea:
+      return Blob{reader.read_rest()};
+    case Type::kUuid:
+      return format_uuid(reader.read_bytes(16));
+    case Type::kDate:
+      return format_datetime(
+          add_time_units(kPostgresEpochUs, reader.read_integer<int32_t>(), kMicrosecondsPerDay), type);
+    case Type::kTimestamp:
+    case Type::kTimestampTz:
+      return format_datetime(add_time_units(kPostgresEpochUs, reader.read_integer<int64_t>(), 1), type);
+    case Type::kTime:
+      return format_time_of_day(reader.read_integer<int64_t>());
+    case Type::kInterval:
+      return read_interval(reader);
+    case Type::kJsonb:
+      reader.check_format(reader.read_integer<uint8_t>() == kJsonbVersion);
+      return reader.read_rest();
+    default:
+      const Type element_type = get_element_type(type);
+      return element_type == Type::kUnknown ? reader.read_rest() : read_array(reader, element_type);
+  }
+}
+
+Value get_converted_value(Value value, Type type) {
+  convert_value(value, type);
+  return value;
+}
+
+void append_storage_class(std::string& output, const Value& value) {
+  std::visit(Overloaded{[](Null) {},
+                        [&](int64_t integer) {
+                          const fmt::format_int digits(integer);
+                          output.append(digits.data(), digits.size());
+                        },
+                        [&](double real) {
+                          output +=
+                              std::isinf(real) ? (real < 0 ? "-Infinity" : "Infinity") : fmt::to_string(real);
+                        },
+                        [&](const std::string& text) { output += text; },
+                        [&](const Blob& blob) {
+                          output += "\\x";
+                          boost::algorithm::hex_lower(blob.bytes, std::back_inserter(output));
+                        }},
+             value);
+}
+
+}  // namespace
+
+Value decode_binary_value(std::string_view bytes, Type type) {
+  BinaryReader reader(bytes, type);
+  Value value = read_value(reader, type);
+  reader.check_end();
+  return get_converted_value(std::move(value), type == Type::kUnknown ? Type::kText : type);
+}
+
+Value decode_binary_parameter(std::string_view bytes, Type type) {
+  if (type != Type::kNumeric) return decode_binary_value(bytes, type);
+  BinaryReader reader(bytes, type);
+  const std::string text = read_numeric(reader);
+  reader.check_end();
+  return format_written_decimal(text);
+}
+
+void append_text_value(std::string& output, const Value& value, Type type) {
+  if (type == Type::kBoolean) {
+    output += get_converted_value(value, type) == Value(int64_t{1}) ? 't' : 'f';
+  } else if (type == Type::kNumeric) {
+    output += format_numeric(value);
+  } else if (!is_storage_class_allowed(type, value.index())) {
+    append_text_value(output, get_converted_value(value, type), type);
+  } else if (const Type element_type = get_element_type(type); element_type != Type::kUnknown) {
+    append_text_array(output, parse_array(std::get<std::string>(value), element_type), element_type);
+  } else {
+    append_storage_class(output, value);
+    if (type == Type::kTimestampTz) output += "+00";
+  }
+}
+
+void append_binary_value(std::string& output, const Value& value, Type type) {
+  if (type == Type::kNumeric) return append_numeric(output, format_numeric(value));
+  if (!is_storage_class_allowed(type, value.index())) {
+    return append_binary_value(output, get_converted_value(value, type), type);
+  }
+  const auto get_integer = [&] { return std::get<int64_t>(get_converted_value(value, type)); };
+  const auto get_real = [&] { return std::get<double>(get_converted_value(value, type)); };
+  const auto get_time = [&] { return parse_datetime(std::get<std::string>(value), type) - kPostgresEpochUs; };
+  switch (type) {
+    case Type::kBoolean:
+      return append_integer<uint8_t>(output, get_integer());
+    case Type::kInt2:
+      return append_integer<uint16_t>(output, get_integer());
+    case Type::kInt4:
+    case Type::kOid:
+      return append_integer<uint32_t>(output, get_integer());
+    case Type::kInt8:
+      return append_integer<int64_t>(output, std::get<int64_t>(value));
+    case Type::kFloat4:
+      return append_integer<uint32_t>(output, std::bit_cast<uint32_t>(static_cast<float>(get_real())));
+    case Type::kFloat8:
+      return append_integer<uint64_t>(output, std::bit_cast<uint64_t>(get_real()));
+    case Type::kDate:
+      return append_integer<uint32_t>(output, get_time() / kMicrosecondsPerDay);
+    case Type::kTimestamp:
+    case Type::kTimestampTz:
+      return append_integer<int64_t>(output, get_time());
+    case Type::kTime:
+      return append_integer<int64_t>(output, parse_time_of_day(std::get<std::string>(value)));
+    case Type::kBytea:
+      output += std::get<Blob>(value).bytes;
+      return;
+    case Type::kUuid:
+      output += parse_uuid(std::get<std::string>(value));
+      return;
+    case Type::kJsonb:
+      append_integer<uint8_t>(output, kJsonbVersion);
+      return append_storage_class(output, value);
+    default:
+      const Type element_type = get_element_type(type);
+      if (element_type == Type::kUnknown) return append_storage_class(output, value);
+      append_binary_array(output, parse_array(std::get<std::string>(value), element_type), element_type);
+  }
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,210 @@
+#include "execution/master/command_queue.h"
+
+#include <algorithm>
+#include <mutex>
+#include <numeric>
+
+#include "base/metrics.h"
+
+namespace quorate::execution {
+namespace {
+
+// By class: the priorities, then jobs.
+constexpr std::array kWeights = {get_weight(Priority::kHigh), get_weight(Priority::kNormal),
+                                 get_weight(Priority::kLow), 2};
+// Each class has threads of its own, however long the tasks of the others are.
+constexpr std::array<size_t, kWeights.size()> kMaxRunningCounts = {16, 32, 8, 16};
+static_assert(std::reduce(kMaxRunningCounts.begin(), kMaxRunningCounts.end()) ==
+              CommandQueue::kMaxRunningCount);
+// One long command must not stop its whole class while the others catch up with it.
+constexpr Duration kMaxPriorityDebt = std::chrono::milliseconds(2);
+constexpr Duration kMaxCredit = std::chrono::milliseconds(2);
+// Closed connections are never reported, so the set of job producers is emptied at this size.
+constexpr size_t kMaxJobProducerCount = 100'000;
+
+size_t get_task_bytes(const Task& task) {
+  return sizeof task + task.work.size();
+}
+
+std::pair<OriginId, uint64_t> get_lane_key(const Task& task) {
+  return {task.id.origin, task.connection_id};
+}
+
+}  // namespace
+
+void CommandQueue::push(Task task) {
+  queued_bytes_ += get_task_bytes(task);
+  ++task_count_;
+  std::list<Task> node;
+  node.push_back(std::move(task));
+  const std::lock_guard lock(mutex_);
+  Lane& lane = lanes_[get_lane_key(node.front())];
+  lane.tasks_.splice(lane.tasks_.end(), node);
+  if (lane.tasks_.size() == 1) start_current_task(lane);
+  update_ready_count();
+}
+
+CommandQueue::Lane* CommandQueue::pop() {
+  const std::lock_guard lock(mutex_);
+  Class* next = nullptr;
+  for (Class& candidate : classes_) {
+    if (candidate.runnable_count > 0 && (next == nullptr || candidate.virtual_time < next->virtual_time)) {
+      next = &candidate;
+    }
+  }
+  if (next == nullptr) return nullptr;
+  // A class that JobThrottle has held back earns no credit, as an idle one does not.
+  next->virtual_time = std::max(next->virtual_time, virtual_time_ - kMaxCredit);
+  virtual_time_ = std::max(virtual_time_, next->virtual_time);
+
+  do {
+    next->kind_index = (next->kind_index + 1) % kProducerKindCount;
+  } while (count_runnable_lanes(next - classes_.data(), next->kind_index) == 0);
+  Lane* lane = &next->ready_lanes[next->kind_index].pop();
+  if (std::exchange(lane->is_unparked_, false)) --next->unparked_count;
+  --next->ready_count;
+  ++next->running_count;
+  update_ready_count();
+  return lane;
+}
+
+void CommandQueue::finish(Lane& lane, Usage usage) {
+  queued_bytes_ -= lane.current_task_bytes_;
+  --task_count_;
+  std::list<Task> finished;  // Freed after the lock is released.
+  const std::lock_guard lock(mutex_);
+  finished.splice(finished.end(), lane.tasks_, lane.tasks_.begin());
+  const auto key = get_lane_key(finished.front());
+  --classes_[lane.class_index_].running_count;
+
+  if (lane.class_index_ == kJobClassIndex) {
+    job_throttle_.record_job();
+  } else {
+    if (const ProducerKind kind = job_throttle_.classify_command(usage.pending_job_delta);
+        kind != ProducerKind::kNone) {
+      if (job_producers_.size() >= kMaxJobProducerCount) job_producers_.clear();
+      job_producers_[key] = kind;
+    } else if (lane.producer_kind_ != ProducerKind::kNone) {
+      job_producers_.erase(key);
+    }
+    job_throttle_.record_command(static_cast<Priority>(lane.class_index_), usage.pending_job_delta);
+  }
+  Duration& class_time = classes_[lane.class_index_].virtual_time;
+  class_time += usage.execution_time / kWeights[lane.class_index_];
+  if (lane.class_index_ != kJobClassIndex)
+    class_time = std::min(class_time, virtual_time_ + kMaxPriorityDebt);
+
+  if (lane.tasks_.empty()) {
+    lanes_.erase(key);
+  } else {
+    start_current_task(lane);
+  }
+  update_ready_count();
+}
+
+void CommandQueue::requeue(Lane& lane) {
+  const std::lock_guard lock(mutex_);
+  --classes_[lane.class_index_].running_count;
+  make_ready(lane);
+  update_ready_count();
+}
+
+bool CommandQueue::must_throttle(const Lane& lane, int64_t pending_job_delta) {
+  if (!has_job_debt_ || lane.class_index_ == kJobClassIndex) return false;
+  const std::lock_guard lock(mutex_);
+  const ProducerKind kind = job_throttle_.classify_command(pending_job_delta);
+  // A lane's kind only rises, so a command is throttled at most twice.
+  return kind > lane.producer_kind_ &&
+         !job_throttle_.can_run_command(static_cast<Priority>(lane.class_index_), kind);
+}
+
+void CommandQueue::throttle(Lane& lane, int64_t pending_job_delta) {
+  {
+    const std::lock_guard lock(mutex_);
+    lane.producer_kind_ = job_throttle_.classify_command(pending_job_delta);
+  }
+  requeue(lane);
+}
+
+void CommandQueue::park(Lane& lane) {
+  const std::lock_guard lock(mutex_);
+  --classes_[lane.class_index_].running_count;
+  update_ready_count();
+}
+
+void CommandQueue::unpark(Lane& lane) {
+  const std::lock_guard lock(mutex_);
+  make_ready(lane, Turn::kFirst);
+  update_ready_count();
+}
+
+void CommandQueue::set_backlog(uint64_t unapplied_entry_count, int64_t pending_job_count) {
+  static auto& task_gauge =
+      metrics::get_gauge("quorate_master_queued_tasks", "Commands and jobs in the master's queue");
+  static auto& unapplied_gauge =
+      metrics::get_gauge("quorate_master_unapplied_entries", "Entries that the master has not applied");
+  task_gauge.Set(static_cast<double>(task_count_));
+  unapplied_gauge.Set(static_cast<double>(unapplied_entry_count));
+  const std::lock_guard lock(mutex_);
+  job_throttle_.set_backlog(unapplied_entry_count, pending_job_count);
+  update_ready_count();
+}
+
+void CommandQueue::cancel(OriginId origin, uint64_t connection_id) {
+  const std::lock_guard lock(mutex_);
+  const auto found = lanes_.find({origin, connection_id});
+  if (found != lanes_.end()) found->second.cancelled_through_ = found->second.tasks_.back().id.number;
+}
+
+void CommandQueue::start_current_task(Lane& lane) {
+  Task& task = lane.tasks_.front();
+  lane.current_task_ = &task;
+  lane.current_task_bytes_ = get_task_bytes(task);
+  lane.class_index_ =
+      task.is_job() ? kJobClassIndex : static_cast<size_t>(std::min(task.priority, Priority::kLow));
+  const auto producer =
+      job_producers_.empty() ? job_producers_.end() : job_producers_.find(get_lane_key(task));
+  lane.producer_kind_ = producer == job_producers_.end() ? ProducerKind::kNone : producer->second;
+  make_ready(lane);
+}
+
+void CommandQueue::make_ready(Lane& lane, Turn turn) {
+  Class& target = classes_[lane.class_index_];
+  // An idle class earns no credit.
+  if (target.ready_count++ == 0) target.virtual_time = std::max(target.virtual_time, virtual_time_);
+  const OriginId origin = lane.current_task_->id.origin;
+  if (turn == Turn::kLast) {
+    return target.ready_lanes[static_cast<size_t>(lane.producer_kind_)].push_back(origin, lane);
+  }
+  // Other parked lanes wait for this one, so no debt may delay it.
+  target.ready_lanes[static_cast<size_t>(ProducerKind::kNone)].push_front(origin, lane);
+  lane.is_unparked_ = true;
+  ++target.unparked_count;
+  target.virtual_time = std::min(target.virtual_time, virtual_time_ + kMaxPriorityDebt);
+}
+
+size_t CommandQueue::count_runnable_lanes(size_t class_index, size_t kind_index) const {
+  const Class& candidate = classes_[class_index];
+  const bool can_run = class_index == kJobClassIndex
+                           ? candidate.unparked_count > 0 || job_throttle_.can_run_job()
+                           : job_throttle_.can_run_command(static_cast<Priority>(class_index),
+                                                           static_cast<ProducerKind>(kind_index));
+  return can_run ? candidate.ready_lanes[kind_index].get_size() : 0;
+}
+
+void CommandQueue::update_ready_count() {
+  size_t ready_count = 0;
+  for (size_t class_index = 0; class_index < classes_.size(); ++class_index) {
+    Class& target = classes_[class_index];
+    target.runnable_count = 0;
+    if (target.ready_count == 0 || target.running_count >= kMaxRunningCounts[class_index]) continue;
+    for (size_t kind_index = 0; kind_index < kProducerKindCount; ++kind_index) {
+      target.runnable_count += count_runnable_lanes(class_index, kind_index);
+    }
+    ready_count += target.runnable_count;
+  }
+  ready_count_.store(ready_count);
+  has_job_debt_.store(job_throttle_.has_debt(), std::memory_order_relaxed);
+}
+
+}  // namespace quorate::execution

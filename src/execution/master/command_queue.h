@@ -1,0 +1,136 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
+
+#include <array>
+#include <atomic>
+#include <list>
+#include <memory>
+
+#include "base/adaptive_mutex.h"
+#include "base/priority.h"
+#include "execution/conflict_table.h"
+#include "execution/entry.h"
+#include "execution/master/job_throttle.h"
+#include "execution/master/lane_rotation.h"
+
+namespace quorate::execution {
+
+struct LongTask;
+
+struct Task {
+  CommandId id;
+  uint64_t connection_id = 0;  // Unique within the origin. For a job, its ID.
+  Priority priority = Priority::kNormal;
+  TimePoint received_at;
+  TimePoint deadline = TimePoint::max();
+  std::string work;  // An encoded Work.
+  // Orders tasks that need a reservation; 0 until this one does.
+  uint64_t reservation_ticket = 0;
+  // What it read before it was parked. It reserves that when it runs again.
+  std::vector<Resource> parked_read_set;
+  Index parked_snapshot_index;
+  std::shared_ptr<LongTask> long_task;  // Null until an attempt runs long.
+  bool was_deferred = false;
+
+  bool is_job() const { return id.origin == OriginId{}; }
+};
+
+// The master's waiting commands and jobs. A connection's tasks form a lane and run one at a time, in
+// order. The priorities and the jobs are classes of lanes, which share the execution time by weight. Within a
+// class, origins take turns, and so do an origin's lanes. Lanes that add to an excessive job backlog also
+// wait for JobThrottle. Every operation takes constant time. Thread-safe.
+class CommandQueue {
+ public:
+  class Lane;
+
+  // More tasks than this never run at once.
+  static constexpr size_t kMaxRunningCount = 72;
+
+  // What a finished task used.
+  struct Usage {
+    Duration execution_time{};
+    int64_t pending_job_delta = 0;
+  };
+
+  void push(Task task);
+  // Returns a lane whose current task the caller must run, or null. The caller then passes the lane to
+  // finish, requeue, throttle or park.
+  Lane* pop();
+  void finish(Lane& lane, Usage usage);
+  void requeue(Lane& lane);
+  // Whether the lane's command has turned out to queue jobs, and so should have waited for JobThrottle.
+  bool must_throttle(const Lane& lane, int64_t pending_job_delta);
+  // Requeues such a command.
+  void throttle(Lane& lane, int64_t pending_job_delta);
+  // Sets the lane aside until unpark.
+  void park(Lane& lane);
+  void unpark(Lane& lane);
+
+  // Reports the entries that are installed but not applied, and the pending jobs. Call about every
+  // millisecond: see JobThrottle.
+  void set_backlog(uint64_t unapplied_entry_count, int64_t pending_job_count);
+
+  // Marks the tasks that the connection has pushed so far as cancelled.
+  void cancel(OriginId origin, uint64_t connection_id);
+
+  // Lanes that could run now.
+  size_t get_ready_count() const { return ready_count_; }
+  size_t get_task_count() const { return task_count_; }
+  size_t get_queued_bytes() const { return queued_bytes_; }
+
+  class Lane {
+   public:
+    Task& get_current_task() const { return *current_task_; }
+    bool is_cancelled() const { return current_task_->id.number <= cancelled_through_; }
+
+   private:
+    friend CommandQueue;
+
+    std::list<Task> tasks_;
+    Task* current_task_ = nullptr;  // The front of `tasks_`, readable without the lock.
+    size_t current_task_bytes_ = 0;
+    size_t class_index_ = 0;
+    ProducerKind producer_kind_ = ProducerKind::kNone;
+    bool is_unparked_ = false;
+    std::atomic<uint64_t> cancelled_through_ = 0;
+  };
+
+ private:
+  // The classes before it are the priorities.
+  static constexpr size_t kJobClassIndex = kPriorityCount;
+
+  struct Class {
+    std::array<LaneRotation<Lane>, kProducerKindCount> ready_lanes;  // These take turns.
+    size_t kind_index = 0;                                           // Of the kind served last.
+    size_t ready_count = 0;
+    size_t runnable_count = 0;  // Of the ready lanes, those that nothing holds back.
+    size_t unparked_count = 0;  // Of the ready lanes.
+    size_t running_count = 0;
+    Duration virtual_time{};  // Execution time divided by weight.
+  };
+
+  void start_current_task(Lane& lane);
+  enum class Turn { kLast, kFirst };
+  void make_ready(Lane& lane, Turn turn = Turn::kLast);
+  size_t count_runnable_lanes(size_t class_index, size_t kind_index) const;
+  void update_ready_count();
+
+  AdaptiveMutex mutex_;
+  absl::node_hash_map<std::pair<OriginId, uint64_t>, Lane> lanes_;
+  std::array<Class, kJobClassIndex + 1> classes_;
+  Duration virtual_time_{};  // Of the class served last.
+  JobThrottle job_throttle_;
+
+  // Connections whose last command added to an excessive job backlog. Their next one probably does too, so it
+  // waits before it runs, and need not run twice.
+  absl::flat_hash_map<std::pair<OriginId, uint64_t>, ProducerKind> job_producers_;
+
+  std::atomic<bool> has_job_debt_ = false;
+  std::atomic<size_t> ready_count_ = 0;
+  std::atomic<size_t> task_count_ = 0;
+  std::atomic<size_t> queued_bytes_ = 0;
+};
+
+}  // namespace quorate::execution

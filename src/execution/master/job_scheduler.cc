@@ -1,0 +1,95 @@
+#include "execution/master/job_scheduler.h"
+
+#include <algorithm>
+
+#include "base/limits.h"
+#include "base/metrics.h"
+#include "base/thread.h"
+
+namespace quorate::execution {
+namespace {
+
+constexpr size_t kMaxWindowJobCount = 32'768;
+// Of those, the jobs that are due. More would only take the master's queue out of the CPU's caches.
+constexpr size_t kMaxStartedJobCount = 2048;
+constexpr size_t kScanJobCount = 512;
+constexpr Duration kPollInterval = std::chrono::milliseconds(2);
+
+prometheus::Gauge& get_job_age_gauge() {
+  static auto& gauge = metrics::get_gauge("quorate_oldest_job_age_seconds",
+                                          "On the master, the age of the oldest job that has not started");
+  return gauge;
+}
+
+}  // namespace
+
+JobScheduler::JobScheduler(RecordState& records, std::function<void(std::span<const int64_t>)> start_jobs)
+    : records_(records), start_jobs_(std::move(start_jobs)), thread_(start_thread("jobs", [this] {
+        do {
+          process_events();
+          scan_store();
+          start_due_jobs();
+          publish_oldest_job_age();
+        } while (wakeup_.wait(kPollInterval));
+        get_job_age_gauge().Set(0);
+      })) {}
+
+JobScheduler::~JobScheduler() {
+  wakeup_.close();
+}
+
+void JobScheduler::add_pending_jobs(const std::vector<sql::PendingJobHeader>& jobs) {
+  for (const sql::PendingJobHeader& job : jobs) events_.push(job);
+}
+
+void JobScheduler::release_job(int64_t job_id) {
+  events_.push(Released{job_id});
+}
+
+void JobScheduler::process_events() {
+  for (const auto& event : events_.take_all()) {
+    if (const auto* released = std::get_if<Released>(&event)) {
+      window_.erase(released->job_id);
+    } else if (const auto& job = std::get<sql::PendingJobHeader>(event); job.id < cursor_) {
+      schedule_job(job);  // IDs commit out of order, and a failed job can be retried.
+    } else {
+      has_unscanned_jobs_ = true;
+    }
+  }
+}
+
+void JobScheduler::scan_store() {
+  if (!has_unscanned_jobs_ || window_.size() >= kMaxWindowJobCount) return;
+  if (window_.size() >= waiting_.size() + kMaxStartedJobCount) return;
+  const std::vector<sql::PendingJobHeader> jobs = records_.load_pending_jobs(cursor_, kScanJobCount);
+  for (const sql::PendingJobHeader& job : jobs) {
+    schedule_job(job);
+    cursor_ = job.id + 1;
+  }
+  has_unscanned_jobs_ = jobs.size() == kScanJobCount;
+}
+
+void JobScheduler::schedule_job(const sql::PendingJobHeader& job) {
+  if (!window_.insert(job.id).second) return;
+  scheduled_.push_back(job);
+  const std::chrono::microseconds age(get_wall_time_us() - job.enqueued_at_us);
+  const auto delay = job.is_unique ? std::clamp(limits::kUniqueJobDelay - age, {}, limits::kUniqueJobDelay)
+                                   : decltype(age){};
+  waiting_.emplace(Clock::now() + delay, job.id);
+}
+
+void JobScheduler::start_due_jobs() {
+  std::vector<int64_t> job_ids;
+  for (const TimePoint now = Clock::now(); !waiting_.empty() && waiting_.top().first <= now; waiting_.pop()) {
+    job_ids.push_back(waiting_.top().second);
+  }
+  if (!job_ids.empty()) start_jobs_(job_ids);
+}
+
+void JobScheduler::publish_oldest_job_age() {
+  while (!scheduled_.empty() && !window_.contains(scheduled_.front().id)) scheduled_.pop_front();
+  const int64_t age_us = scheduled_.empty() ? 0 : get_wall_time_us() - scheduled_.front().enqueued_at_us;
+  get_job_age_gauge().Set(static_cast<double>(std::max<int64_t>(age_us, 0)) / 1e6);
+}
+
+}  // namespace quorate::execution

@@ -1,0 +1,68 @@
+#include "execution/master/request_retention.h"
+
+#include "base/metrics.h"
+#include "base/sqlstate.h"
+#include "base/thread.h"
+#include "sql/request_ids/request_record.h"
+
+namespace quorate::execution {
+namespace {
+
+using std::chrono::milliseconds;
+
+// Each advance is a log entry.
+constexpr int64_t kMinHorizonStepMs = 1000;
+constexpr Duration kReclaimPollInterval = std::chrono::seconds(5);
+// A pass rewrites all request records, so the interval between passes grows with their size.
+constexpr uint64_t kReclaimedBytesPerSecond = 2 * kMiB;
+
+}  // namespace
+
+// The horizon is read after the record, so a record that was removed in between is not taken for a new ID.
+void check_request_time(Replica& replica, Sequencer& sequencer, std::optional<std::chrono::seconds> retention,
+                        int64_t request_time_ms) {
+  const RecordState& records = replica.get_records();
+  if (retention) {
+    // It also takes an ID of that time to advance the horizon. Otherwise one clock that jumps ahead would
+    // refuse all new IDs for good.
+    const int64_t expired_before_ms = get_wall_time_us() / 1000 - milliseconds(*retention).count();
+    const int64_t target_ms = std::min(expired_before_ms, request_time_ms + 1);
+    const int64_t min_step_ms = request_time_ms < target_ms ? 1 : kMinHorizonStepMs;
+    if (target_ms >= records.get_request_horizon_ms() + min_step_ms)
+      sequencer.advance_request_horizon(target_ms);
+  }
+  if (request_time_ms >= records.get_request_horizon_ms()) return;
+  throw SqlException(
+      Error{.sqlstate = sqlstate::kObjectNotInPrerequisiteState,
+            .message = "request ID has expired: its time is older than request_id_retention",
+            .detail = "This attempt had no effect. An earlier one with this request ID may have committed."});
+}
+
+RequestReclaimer::RequestReclaimer(Replica& replica)
+    : replica_(replica), thread_(start_thread("reclaim", [this] {
+        while (wakeup_.wait(kReclaimPollInterval)) reclaim_if_due();
+      })) {}
+
+RequestReclaimer::~RequestReclaimer() {
+  wakeup_.close();
+}
+
+void RequestReclaimer::reclaim_if_due() {
+  static auto& stored_bytes_gauge =
+      metrics::get_gauge("quorate_request_record_bytes", "Disk space that the records of request IDs use");
+  storage::RecordStore& store = replica_.get_record_store();
+  const uint64_t stored_bytes = store.get_permanent_bytes();
+  stored_bytes_gauge.Set(static_cast<double>(stored_bytes));
+  const int64_t horizon_ms = replica_.get_records().read_stored_request_horizon_ms();
+  if (horizon_ms == reclaimed_horizon_ms_ ||
+      Clock::now() - reclaimed_at_ < std::chrono::seconds(stored_bytes / kReclaimedBytesPerSecond)) {
+    return;
+  }
+  store.remove_permanent_records([horizon_ms](std::string_view key) {
+    return sql::parse_request_time_ms(key).value_or(horizon_ms) < horizon_ms;
+  });
+  reclaimed_horizon_ms_ = horizon_ms;
+  reclaimed_at_ = Clock::now();
+}
+
+}  // namespace quorate::execution

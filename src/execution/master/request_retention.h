@@ -1,0 +1,32 @@
+// Bounds the records of request IDs that carry their time. The *request horizon* is a replicated time that
+// only grows: an ID from before it is refused, whatever any clock or setting says later, so its record can
+// go.
+#pragma once
+
+#include "base/wakeup.h"
+#include "execution/master/sequencer.h"
+
+namespace quorate::execution {
+
+// Call on the master after an attempt has looked up a request ID with time `request_time_ms`. Advances the
+// horizon if `retention` allows it. Throws SqlException if the ID is before the horizon. Thread-safe.
+void check_request_time(Replica& replica, Sequencer& sequencer, std::optional<std::chrono::seconds> retention,
+                        int64_t request_time_ms);
+
+// Removes the records before the horizon from this node's store, on a thread of its own.
+class RequestReclaimer {
+ public:
+  explicit RequestReclaimer(Replica& replica);
+  ~RequestReclaimer();
+
+ private:
+  void reclaim_if_due();
+
+  Replica& replica_;
+  int64_t reclaimed_horizon_ms_ = 0;
+  TimePoint reclaimed_at_ = Clock::now();
+  Wakeup wakeup_;
+  std::jthread thread_;
+};
+
+}  // namespace quorate::execution

@@ -1,0 +1,74 @@
+#include "execution/recorded_inputs.h"
+
+#include <openssl/rand.h>
+
+#include "base/check.h"
+#include "base/limits.h"
+#include "base/sqlstate.h"
+#include "execution/worker_pool.h"
+#include "sql/request_ids/request_record.h"
+
+namespace quorate::execution {
+
+void EntryEnvironment::check_interrupt() {
+  WorkerPool::report_progress();
+  check_interrupt_();
+}
+
+int64_t EntryEnvironment::draw_sequence_values(std::string_view name, int64_t count) {
+  const int64_t value = get_last_drawn_value(name, count);
+  const auto found = std::ranges::find(drawn_values_, name, &DrawnValue::name);
+  if (found == drawn_values_.end()) {
+    drawn_values_.push_back({std::string(name), value});
+  } else {
+    found->value = value;
+  }
+  return value;
+}
+
+template <typename T>
+T RecordingEnvironment::record_answer(T answer) {
+  encode_to(inputs_, answer);
+  if (inputs_.size() > limits::kMaxCommandInputBytes) {
+    throw SqlException(sqlstate::kProgramLimitExceeded,
+                       fmt::format("command read more than the limit of {} bytes of job and request records",
+                                   limits::kMaxCommandInputBytes));
+  }
+  return answer;
+}
+
+int64_t RecordingEnvironment::get_time_us() {
+  if (!reusable_inputs_.time_us) reusable_inputs_.time_us = get_wall_time_us();
+  return record_answer(*reusable_inputs_.time_us);
+}
+
+sql::RandomSeed RecordingEnvironment::get_random_seed() {
+  if (!reusable_inputs_.random_seed) reusable_inputs_.random_seed = generate_random_seed();
+  return record_answer(*reusable_inputs_.random_seed);
+}
+
+std::optional<std::string> RecordingEnvironment::read_record(std::string_view key) {
+  read_set_.push_back(make_record_resource(key));
+  if (const std::optional<int64_t> time_ms = sql::parse_request_time_ms(key)) {
+    oldest_request_time_ms_ = std::min(*time_ms, oldest_request_time_ms_.value_or(*time_ms));
+  }
+  return record_answer(records_.read_record(key));
+}
+
+std::vector<storage::Record> RecordingEnvironment::scan_records(std::string_view begin, std::string_view end,
+                                                                size_t max_count) {
+  read_set_.push_back(make_record_kind_resource(begin));
+  return record_answer(records_.scan_records(begin, end, max_count));
+}
+
+int64_t RecordingEnvironment::get_last_drawn_value(std::string_view name, int64_t count) {
+  return record_answer(records_.draw_sequence_values(name, count));
+}
+
+sql::RandomSeed generate_random_seed() {
+  sql::RandomSeed seed;
+  QUORATE_CHECK(RAND_bytes(seed.data(), static_cast<int>(seed.size())) == 1);
+  return seed;
+}
+
+}  // namespace quorate::execution

@@ -1,0 +1,180 @@
+#include "execution/replay/preparer.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "base/metrics.h"
+#include "execution/master/command_queue.h"
+#include "execution/replay/replay_work.h"
+
+namespace quorate::execution {
+namespace {
+
+constexpr Duration kPausePollInterval = std::chrono::milliseconds(1);
+// A report makes the master wait for a round trip more, which shorter work is not worth.
+constexpr Duration kSlowPreparationDuration = std::chrono::milliseconds(50);
+// Each validation of a running attempt visits its whole read set.
+constexpr Duration kValidationInterval = std::chrono::milliseconds(100);
+
+}  // namespace
+
+struct Preparer::Preparation {
+  CommandId id;
+  SharedBytes buffer;  // Backs `work` and `inputs`.
+  std::string_view work;
+  std::string_view inputs;
+  LogPosition position;  // Of the announcement.
+  std::atomic<bool> is_cancelled = false;
+  // While it is set, nothing is installed. Changes under the preparer's mutex.
+  std::atomic<bool> is_awaited = false;
+  TimePoint next_validation_at;  // Owned by the executing thread.
+
+  // Guarded by the preparer's mutex.
+  std::optional<ConflictTable::Watch> watch;
+  std::unique_ptr<Attempt> attempt;
+};
+
+Preparer::Preparer(Replica& replica, const CrashHistory& crashes)
+    : replica_(replica),
+      crashes_(crashes),
+      workers_({.thread_name = "prepare",
+                .max_thread_count = CommandQueue::kMaxRunningCount,
+                .concurrency = get_default_concurrency(),
+                .run_task = [this] { return run_task(); },
+                .get_ready_count = [this] { return queued_count_.load(); }}) {}
+
+std::vector<std::shared_ptr<Preparer::Preparation>> Preparer::match_entries(Term term,
+                                                                            const DecodedPayload& payload) {
+  if (std::exchange(term_, term) != term) cancel_unmatched();  // The new master starts its tasks afresh.
+  std::vector<std::shared_ptr<Preparation>> preparations;
+  for (size_t offset = 0; offset < payload.entries.size(); ++offset) {
+    const Entry& entry = payload.entries[offset];
+    std::shared_ptr<Preparation> preparation;
+    if (entry.id == kAnnouncementId) {
+      const auto announce = std::get<Announce>(decode<Work>(entry.work));
+      preparation = std::make_shared<Preparation>(announce.id, payload.buffer, announce.work, entry.inputs);
+      if (const auto earlier = std::exchange(unmatched_[announce.id], preparation)) {
+        earlier->is_cancelled = true;
+      }
+    } else if (const auto announced = unmatched_.extract(entry.id)) {
+      preparation = announced.mapped();
+      if (preparation->work != entry.work || preparation->inputs != entry.inputs) {
+        std::exchange(preparation, nullptr)->is_cancelled = true;
+      }
+    }
+    if (!preparation) continue;
+    preparations.resize(payload.entries.size());
+    preparations[offset] = std::move(preparation);
+  }
+  return preparations;
+}
+
+void Preparer::start(const std::shared_ptr<Preparation>& preparation, LogPosition position) {
+  if (crashes_.count_crashes(position) > 0) return;
+  preparation->position = position;
+  {
+    const std::lock_guard lock(mutex_);
+    queue_.emplace_back(preparation);
+    ++queued_count_;
+  }
+  workers_.wake_workers();
+}
+
+std::unique_ptr<Attempt> Preparer::take_valid_attempt(Preparation& preparation,
+                                                      const WorkerPool& calling_pool) {
+  static const metrics::Phase wait_phase("wait_for_prepared");
+  static auto& prepared_count = metrics::get_counter(
+      "quorate_replay_prepared_total", "Long commands and jobs that were executed ahead of their entry");
+  const TimePoint started_at = Clock::now();
+  WorkerPool::release_cpu();
+  std::unique_lock lock(mutex_);
+  preparation.is_awaited = true;
+  const absl::Cleanup end_wait = [&] { preparation.is_awaited = false; };
+  while (start_times_.contains(&preparation)) {
+    if (calling_pool.is_paused()) throw AttemptAbandoned();
+    finished_.wait_for(lock, kPausePollInterval);
+  }
+  wait_phase.observe(Clock::now() - started_at);
+  preparation.is_cancelled = true;  // It may still be queued.
+  std::unique_ptr<Attempt> attempt = std::move(preparation.attempt);
+  if (!attempt || !replica_.is_valid(*attempt)) return nullptr;
+  prepared_count.Increment();
+  return attempt;
+}
+
+void Preparer::cancel_all() {
+  workers_.pause();
+  cancel_unmatched();
+  queue_.clear();
+  queued_count_ = 0;
+  workers_.resume();
+}
+
+void Preparer::poll() {
+  static auto& gauge =
+      metrics::get_gauge("quorate_queued_preparations", "Announced commands that wait for a thread");
+  gauge.Set(static_cast<double>(queued_count_));
+  if (queued_count_ > 0) workers_.wake_workers();
+}
+
+std::vector<CommandId> Preparer::list_slow_preparations() const {
+  std::vector<CommandId> ids;
+  const std::lock_guard lock(mutex_);
+  for (const auto& [preparation, started_at] : start_times_) {
+    if (Clock::now() - started_at >= kSlowPreparationDuration) ids.push_back(preparation->id);
+  }
+  return ids;
+}
+
+void Preparer::cancel_unmatched() {
+  for (const auto& [id, preparation] : unmatched_) preparation->is_cancelled = true;
+  unmatched_.clear();
+}
+
+bool Preparer::run_task() {
+  std::unique_lock lock(mutex_);
+  if (queue_.empty()) return false;
+  const std::shared_ptr<Preparation> preparation = queue_.front().lock();
+  queue_.pop_front();
+  --queued_count_;
+  if (!preparation || preparation->is_cancelled) return true;
+  start_times_.emplace(preparation.get(), Clock::now());
+  preparation->watch.emplace(replica_.get_conflicts());
+  lock.unlock();
+  std::unique_ptr<Attempt> attempt = execute_preparation(*preparation);
+  lock.lock();
+  preparation->attempt = std::move(attempt);
+  start_times_.erase(preparation.get());
+  finished_.notify_all();
+  return true;
+}
+
+// No master has finished the work on this snapshot, so the master's memory limits apply.
+std::unique_ptr<Attempt> Preparer::execute_preparation(Preparation& preparation) {
+  std::optional<ReplayingEnvironment> environment;
+  const auto check_interrupt = [&] {
+    // A backlogged replica waits for a checkpoint, and that for this attempt's snapshot.
+    if (preparation.is_cancelled || workers_.is_paused() || replica_.is_backlogged() ||
+        is_awaited_and_stale(preparation, environment->get_transaction())) {
+      throw AttemptAbandoned();
+    }
+  };
+  environment.emplace(preparation.inputs, get_memory_shares().max_working_bytes, check_interrupt);
+  try {
+    return replay_work(replica_, crashes_, preparation.position, preparation.work, *environment,
+                       replica_.get_max_overlay_bytes());
+  } catch (const AttemptAbandoned&) {
+    return nullptr;
+  }
+}
+
+// An attempt whose reads are current at its entry repeats what the master finished. Any other may never end.
+bool Preparer::is_awaited_and_stale(Preparation& preparation, const storage::PageTransaction& transaction) {
+  if (!preparation.is_awaited || Clock::now() < preparation.next_validation_at) return false;
+  preparation.next_validation_at = Clock::now() + kValidationInterval;
+  const ResourceSet read_set(transaction.get_read_set().begin(), transaction.get_read_set().end());
+  const std::lock_guard lock(mutex_);
+  return preparation.is_awaited &&
+         replica_.get_conflicts().has_write_after(read_set, transaction.get_snapshot().get_index());
+}
+
+}  // namespace quorate::execution

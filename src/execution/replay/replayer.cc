@@ -1,0 +1,287 @@
+#include "execution/replay/replayer.h"
+
+#include "base/metrics.h"
+#include "execution/replay/replay_work.h"
+
+namespace quorate::execution {
+namespace {
+
+// The next batch is decoded once fewer entries than this await installation.
+constexpr size_t kLookaheadCount = 256;
+constexpr size_t kMaxFinishedBytes = 16 * kMiB;
+constexpr size_t kMaxDecodedBytes = 4 * kMiB;
+constexpr size_t kMaxThreadCount = 48;
+constexpr size_t kEntriesPerWorker = 64;
+constexpr size_t kStartableEntriesPerWorker = 2;
+// One crash may be an accident, and a refusal can cost a snapshot.
+constexpr int kCrashesBeforeRefusal = 2;
+// Whatever the master finished, followers must finish, so the next entry to install has no memory limit. One
+// that runs ahead gets this fraction of the master's limits. Past that, it runs again when it is the next.
+constexpr size_t kLookaheadLimitDivisor = 16;
+
+}  // namespace
+
+Replayer::Replayer(Replica& replica, const CrashHistory& crashes, OriginId origin, Handlers handlers)
+    : replica_(replica),
+      crashes_(crashes),
+      origin_(origin),
+      handlers_(std::move(handlers)),
+      preparer_(replica, crashes),
+      workers_({.thread_name = "replay",
+                .max_thread_count = kMaxThreadCount,
+                .concurrency = get_default_concurrency(),
+                .tasks_per_worker = kEntriesPerWorker,
+                .run_task = [this] { return run_task(); },
+                .get_ready_count = [this] { return get_ready_count(); }}) {}
+
+void Replayer::push(Batch batch) {
+  {
+    const Lock lock(mutex_);
+    if (is_refusing_) return;  // Only a discard that also drops this batch ends a refusal.
+    queued_bytes_ += batch.payload->size();
+    undecoded_.push_back({.executed = {std::move(batch)}, .pushed_at = Clock::now()});
+    update_ready_count();
+  }
+  workers_.wake_workers();
+}
+
+void Replayer::poll() {
+  workers_.wake_workers();
+  preparer_.poll();
+  static auto& entry_gauge =
+      metrics::get_gauge("quorate_replay_lookahead_entries", "Decoded entries that await installation");
+  static auto& byte_gauge =
+      metrics::get_gauge("quorate_replay_queued_bytes", "Received batches that await installation");
+  const Lock lock(mutex_);
+  byte_gauge.Set(static_cast<double>(queued_bytes_));
+  entry_gauge.Set(static_cast<double>(slots_.size()));
+}
+
+void Replayer::discard_after(Index index) {
+  workers_.pause();
+  preparer_.cancel_all();
+  {
+    const Lock lock(mutex_);
+    for (; !undecoded_.empty() && undecoded_.back().executed.batch.first_index > index;
+         undecoded_.pop_back()) {
+      queued_bytes_ -= undecoded_.back().executed.batch.payload->size();
+    }
+    for (; !slots_.empty() && slots_.back().index > index; slots_.pop_back()) release_slot(slots_.back());
+    if (slots_.empty()) is_refusing_ = false;
+    schedule_ = {};
+    schedule_.set_installed_index(std::min(index, replica_.get_installed_index()));
+    for (const Slot& slot : slots_) {
+      if (!slot.is_finished) schedule_.add_entry(slot.index, slot.dependency);
+    }
+    update_ready_count();
+  }
+  replica_.discard_after(index);
+  workers_.resume();
+}
+
+size_t Replayer::get_queued_bytes() const {
+  const Lock lock(mutex_);
+  return queued_bytes_;
+}
+
+bool Replayer::is_refusing() const {
+  const Lock lock(mutex_);
+  return is_refusing_;
+}
+
+bool Replayer::can_decode() const {
+  return !is_decoding_ && !undecoded_.empty() && slots_.size() < kLookaheadCount &&
+         decoded_bytes_ < kMaxDecodedBytes;
+}
+
+bool Replayer::can_install() const {
+  return !is_installing_ && !slots_.empty() && slots_.front().is_finished;
+}
+
+bool Replayer::can_start() const {
+  if (schedule_.get_startable_count() == 0) return false;
+  const uint64_t offset = schedule_.get_first_startable() - slots_.front().index;
+  return offset == 0 || (offset <= kMaxDependencyDistance && finished_bytes_ < kMaxFinishedBytes);
+}
+
+void Replayer::update_ready_count() {
+  const size_t startable_count = can_start() ? schedule_.get_startable_count() : 0;
+  // Behind each entry that can start, others may wait for it, so a backlog of chains needs workers too.
+  const size_t ready_count =
+      size_t{can_decode()} + size_t{can_install()} +
+      std::min(slots_.size(), startable_count * kEntriesPerWorker / kStartableEntriesPerWorker);
+  ready_count_ = is_refusing_ ? 0 : ready_count;
+}
+
+size_t Replayer::get_ready_count() const {
+  const size_t ready_count = ready_count_;
+  return ready_count == 0 || replica_.is_backlogged() ? 0 : ready_count;
+}
+
+bool Replayer::run_task() {
+  if (replica_.is_backlogged()) return false;
+  Lock lock(mutex_);
+  if (is_refusing_) return false;
+  if (can_decode()) {
+    decode_batch(lock);
+    lock.unlock();
+    workers_.wake_workers();
+    return true;
+  }
+  if (!can_install()) {
+    if (!can_start()) return false;
+    execute_next_slot(lock);
+  }
+  install_finished_slots(lock);
+  update_ready_count();
+  return true;
+}
+
+void Replayer::decode_batch(Lock& lock) {
+  is_decoding_ = true;
+  const auto decoded = std::make_shared<QueuedBatch>(std::move(undecoded_.front()));
+  const Batch& batch = decoded->executed.batch;
+  undecoded_.pop_front();
+  update_ready_count();
+  lock.unlock();
+  const bool has_commands = batch.kind == BatchKind::kCommands;
+  DecodedPayload payload = has_commands ? decode_payload(batch) : DecodedPayload{batch.payload};
+  decoded->buffer = payload.buffer;
+  auto preparations = preparer_.match_entries(batch.term, payload);
+  if (!has_commands) payload.entries.emplace_back();
+  lock.lock();
+  Index index = batch.first_index;
+  if (slots_.empty()) schedule_.set_installed_index(index - 1);
+  for (const Entry& entry : payload.entries) {
+    auto preparation = preparations.empty() ? nullptr : std::move(preparations[index - batch.first_index]);
+    const Slot& slot = slots_.emplace_back(
+        Slot{.is_finished = !has_commands || preparation,
+             .index = index,
+             .dependency = entry.dependency_distance == 0 ? Index{} : index - entry.dependency_distance,
+             .entry = entry,
+             .batch = decoded,
+             .preparation = std::move(preparation)});
+    if (!slot.is_finished) schedule_.add_entry(index, slot.dependency);
+    ++index;
+  }
+  decoded_bytes_ += decoded->buffer->size();
+  is_decoding_ = false;
+  update_ready_count();
+}
+
+void Replayer::execute_next_slot(Lock& lock) {
+  Slot& slot = slots_[schedule_.get_first_startable() - slots_.front().index];
+  const bool is_next = &slot == &slots_.front();
+  schedule_.remove_first_startable();
+  update_ready_count();
+  lock.unlock();
+  try {
+    slot.attempt = execute_entry(slot, is_next);
+  } catch (const AttemptAbandoned&) {
+    lock.lock();
+    return schedule_.add_entry(slot.index, slot.dependency);
+  }
+  if (slot.attempt) slot.attempt_bytes = slot.attempt->pages.written.size() * storage::kPageBytes;
+  lock.lock();
+  slot.is_finished = true;
+  finished_bytes_ += slot.attempt_bytes;
+}
+
+std::unique_ptr<Attempt> Replayer::execute_entry(const Slot& slot, bool is_next) {
+  if (has_crashed_repeatedly(slot)) return nullptr;
+  const auto check_interrupt = [&] {
+    if (workers_.is_paused()) throw AttemptAbandoned();
+  };
+  const auto get_limit = [&](size_t max_bytes) {
+    return is_next ? SIZE_MAX : max_bytes / kLookaheadLimitDivisor;
+  };
+  ReplayingEnvironment environment(slot.entry.inputs, get_limit(get_memory_shares().max_working_bytes),
+                                   check_interrupt);
+  std::unique_ptr<Attempt> attempt = replay_work(replica_, crashes_, slot.get_position(), slot.entry.work,
+                                                 environment, get_limit(replica_.get_max_overlay_bytes()));
+  if (attempt && slot.entry.id.origin != origin_) attempt->result = {};
+  return attempt;
+}
+
+bool Replayer::has_crashed_repeatedly(const Slot& slot) const {
+  return crashes_.count_crashes(slot.get_position()) >= kCrashesBeforeRefusal;
+}
+
+void Replayer::install_finished_slots(Lock& lock) {
+  // An installation may execute its entry again, so a run of them could overfill the page cache.
+  while (can_install() && !is_refusing_ && !workers_.is_paused() && !replica_.is_backlogged()) {
+    is_installing_ = true;
+    Slot& slot = slots_.front();
+    update_ready_count();
+    lock.unlock();
+    const Outcome outcome = install_slot(slot);
+    lock.lock();
+    is_installing_ = false;
+    is_refusing_ = outcome == Outcome::kRefused;
+    if (outcome != Outcome::kInstalled) return;
+    schedule_.set_installed_index(slot.index);
+    release_slot(slot);
+    slots_.pop_front();
+  }
+}
+
+Replayer::Outcome Replayer::install_slot(Slot& slot) {
+  ExecutedBatch& executed = slot.batch->executed;
+  if (executed.batch.kind == BatchKind::kMembership) {
+    replica_.install_membership(executed.batch);
+  } else if (const Outcome outcome = install_entry(slot); outcome != Outcome::kInstalled) {
+    return outcome;
+  }
+  if (slot.index == executed.batch.last_index) {
+    static const metrics::Phase phase("replay");
+    phase.observe(Clock::now() - slot.batch->pushed_at);
+    handlers_.on_executed({executed.batch, std::move(executed.own_results)});
+  }
+  return Outcome::kInstalled;
+}
+
+// Requires that all earlier entries are installed. Throws AttemptAbandoned.
+std::unique_ptr<Attempt> Replayer::take_valid_attempt(Slot& slot) {
+  static auto& conflict_count =
+      metrics::get_counter("quorate_replay_conflicts_total", "Replayed entries that were executed again");
+  if (slot.entry.id == kAnnouncementId) return execute_entry(slot, /*is_next=*/true);
+  std::unique_ptr<Attempt> attempt =
+      slot.preparation ? preparer_.take_valid_attempt(*slot.preparation, workers_) : std::move(slot.attempt);
+  if (attempt && replica_.is_valid(*attempt)) return attempt;
+  conflict_count.Increment();
+  attempt.reset();
+  return execute_entry(slot, /*is_next=*/true);
+}
+
+Replayer::Outcome Replayer::install_entry(Slot& slot) {
+  std::unique_ptr<Attempt> attempt;
+  try {
+    attempt = take_valid_attempt(slot);
+  } catch (const AttemptAbandoned&) {
+    return Outcome::kAbandoned;
+  }
+  if (!attempt || attempt->digest != slot.entry.digest) {
+    handlers_.on_refused(
+        {slot.batch->executed.batch, slot.index, slot.entry.id, has_crashed_repeatedly(slot)});
+    return Outcome::kRefused;
+  }
+  replica_.install(*attempt);
+  if (slot.entry.id == kAnnouncementId) preparer_.start(slot.preparation, slot.get_position());
+  ExecutedBatch& executed = slot.batch->executed;
+  if (slot.entry.id.origin == origin_) {
+    executed.own_results.push_back({slot.entry.id.number, slot.index, std::move(attempt->result)});
+  }
+  if (slot.index == executed.batch.last_index) replica_.end_batch({slot.index, executed.batch.term});
+  return Outcome::kInstalled;
+}
+
+// A batch's bytes are counted until its last slot goes.
+void Replayer::release_slot(const Slot& slot) {
+  finished_bytes_ -= slot.attempt_bytes;
+  const Batch& batch = slot.batch->executed.batch;
+  if (slot.index != batch.last_index) return;
+  queued_bytes_ -= batch.payload->size();
+  decoded_bytes_ -= slot.batch->buffer->size();
+}
+
+}  // namespace quorate::execution

@@ -1,0 +1,107 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+
+#include "execution/replay/preparer.h"
+#include "execution/replay/replay_schedule.h"
+#include "execution/replica.h"
+#include "execution/worker_pool.h"
+
+namespace quorate::execution {
+
+// Re-executes the log. Workers run ahead in parallel, and their attempts are installed in log order,
+// each after it has been validated on this node's pages and has reproduced the master's digest.
+// One thread at a time calls the methods.
+class Replayer {
+ public:
+  // An entry that gave another digest than the master's, or whose execution failed.
+  struct Refusal {
+    Batch batch;
+    Index index;
+    CommandId command;
+    bool has_crashed = false;  // It crashed earlier runs of this node, and was not executed again.
+  };
+
+  // Called on worker threads, in log order.
+  struct Handlers {
+    std::function<void(ExecutedBatch)> on_executed;
+    // Replay stops at the entry until discard_after removes it.
+    std::function<void(Refusal)> on_refused;
+  };
+
+  Replayer(Replica& replica, const CrashHistory& crashes, OriginId origin, Handlers handlers);
+
+  // `batch` follows the last one pushed, or the installed index if all are installed.
+  void push(Batch batch);
+  // Drops all batches after `index`, here and in the replica.
+  void discard_after(Index index);
+  // Call about every millisecond.
+  void poll();
+
+  // Payload bytes pushed and not yet installed.
+  size_t get_queued_bytes() const;
+  bool is_refusing() const;
+  std::vector<CommandId> list_slow_preparations() const { return preparer_.list_slow_preparations(); }
+
+ private:
+  struct QueuedBatch {
+    ExecutedBatch executed;
+    SharedBytes buffer;  // Set once it is decoded.
+    TimePoint pushed_at;
+  };
+  struct Slot {
+    bool is_finished = false;
+    Index index;
+    Index dependency;
+    Entry entry;
+    std::shared_ptr<QueuedBatch> batch;
+    size_t attempt_bytes = 0;
+    std::unique_ptr<Attempt> attempt;  // If null once finished, installation executes the entry.
+    // What the entry announces, or what an earlier entry announced of it.
+    std::shared_ptr<Preparer::Preparation> preparation;
+
+    LogPosition get_position() const { return {index, batch->executed.batch.term}; }
+  };
+  enum class Outcome { kInstalled, kRefused, kAbandoned };
+  using Lock = std::unique_lock<AdaptiveMutex>;
+
+  size_t get_ready_count() const;
+  bool run_task();
+  bool can_decode() const;
+  bool can_install() const;
+  bool can_start() const;
+  void update_ready_count();
+  void decode_batch(Lock& lock);
+  void execute_next_slot(Lock& lock);
+  std::unique_ptr<Attempt> execute_entry(const Slot& slot, bool is_next);
+  bool has_crashed_repeatedly(const Slot& slot) const;
+  void install_finished_slots(Lock& lock);
+  Outcome install_slot(Slot& slot);
+  std::unique_ptr<Attempt> take_valid_attempt(Slot& slot);
+  Outcome install_entry(Slot& slot);
+  void release_slot(const Slot& slot);
+
+  Replica& replica_;
+  const CrashHistory& crashes_;
+  const OriginId origin_;
+  const Handlers handlers_;
+
+  mutable AdaptiveMutex mutex_;
+  std::deque<QueuedBatch> undecoded_;
+  std::deque<Slot> slots_;   // The front one is the next to install.
+  ReplaySchedule schedule_;  // Has the slots that are neither running nor finished.
+  size_t queued_bytes_ = 0;
+  size_t decoded_bytes_ = 0;
+  size_t finished_bytes_ = 0;  // Of the attempts that wait for their turn.
+
+  bool is_decoding_ = false;
+  bool is_installing_ = false;
+  bool is_refusing_ = false;
+  std::atomic<size_t> ready_count_ = 0;  // Derived from the above, and read without the lock.
+
+  Preparer preparer_;
+  WorkerPool workers_;
+};
+
+}  // namespace quorate::execution

@@ -1,0 +1,33 @@
+#include "node/snapshot/lag_detector.h"
+
+namespace quorate::node {
+namespace {
+
+// The counts detect a gap at once. The delay detects a backlog of expensive entries.
+constexpr uint64_t kMaxStartUpLagCount = 2'000;
+constexpr uint64_t kMaxLagCount = 100'000;
+constexpr Duration kMaxLagDelay = std::chrono::seconds(2);
+// A node that is this near is current, even while one long command holds it up.
+constexpr uint64_t kCurrentLagCount = 100;
+constexpr Duration kCurrentLagDelay = std::chrono::milliseconds(100);
+
+}  // namespace
+
+void LagDetector::update(Index commit_index, Index executed_index, TimePoint now) {
+  const Duration delay = now - marker_time_;
+  const bool has_reached_marker = executed_index >= marker_index_;
+  if (commit_index > executed_index + (is_starting_ ? kMaxStartUpLagCount : kMaxLagCount)) {
+    is_lagging_ = true;
+  } else if (commit_index <= executed_index + kCurrentLagCount) {
+    is_lagging_ = false;
+  } else {
+    is_lagging_ =
+        has_reached_marker ? is_lagging_ && delay > kCurrentLagDelay : is_lagging_ || delay > kMaxLagDelay;
+  }
+  if (has_reached_marker) {
+    marker_index_ = commit_index;
+    marker_time_ = now;
+  }
+}
+
+}  // namespace quorate::node

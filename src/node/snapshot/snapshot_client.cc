@@ -1,0 +1,38 @@
+#include "node/snapshot/snapshot_client.h"
+
+#include <thread>
+
+#include "base/compression.h"
+#include "base/limits.h"
+#include "base/metrics.h"
+
+namespace quorate::node {
+
+uint64_t SnapshotClient::open_session(bool discards_session) {
+  rpc_.abandon_calls(source_);
+  copy_id_ = call_source(snapshot_protocol::Open{discards_session});
+  return copy_id_;
+}
+
+void SnapshotClient::close_session() {
+  send_request(snapshot_protocol::Close{}).wait_for(std::chrono::seconds(1));
+}
+
+std::string SnapshotClient::receive_bytes(std::future<std::string> reply) {
+  static auto& received_bytes =
+      metrics::get_counter("quorate_snapshot_received_bytes_total", "Snapshot bytes received");
+  if (reply.wait_for(options_.reply_timeout) != std::future_status::ready) {
+    throw TransferError("the source did not answer");
+  }
+  std::string bytes = decompress(reply.get(), limits::kMaxPeerMessageBytes);
+  received_bytes.Increment(static_cast<double>(bytes.size()));
+  options_.on_progress(received_bytes_ += bytes.size());
+
+  std::this_thread::sleep_until(next_reply_at_);
+  const std::chrono::duration<double> interval(static_cast<double>(bytes.size()) /
+                                               static_cast<double>(options_.max_bytes_per_second));
+  next_reply_at_ = Clock::now() + std::chrono::duration_cast<Duration>(interval);
+  return bytes;
+}
+
+}  // namespace quorate::node

@@ -1,0 +1,65 @@
+#pragma once
+
+#include "base/codec.h"
+#include "node/rpc_endpoint.h"
+#include "node/snapshot/snapshot_protocol.h"
+
+namespace quorate::node {
+
+// The source did not answer, or no longer has what was asked for.
+class TransferError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+// Sends the requests of snapshot_protocol to one source, and limits the rate of its replies. Methods block,
+// and throw TransferError. Not thread-safe.
+class SnapshotClient {
+ public:
+  struct Options {
+    size_t max_bytes_per_second = 200 * kMiB;  // Leaves the source's disk to its log.
+    Duration reply_timeout = std::chrono::seconds(10);
+    // Called after each reply with the bytes received so far, after decompression.
+    std::function<void(uint64_t)> on_progress = [](uint64_t) {};
+  };
+
+  SnapshotClient(RpcEndpoint& rpc, NodeId source, Options options)
+      : rpc_(rpc), source_(source), options_(std::move(options)) {}
+
+  NodeId get_source() const { return source_; }
+  uint64_t get_received_bytes() const { return received_bytes_; }  // After decompression.
+
+  // Returns the copy ID. Abandons the calls of any earlier attempt.
+  uint64_t open_session(bool discards_session);
+  // Never throws: the source also closes a session that stays idle.
+  void close_session();
+
+  template <typename Body>
+  std::future<std::string> send_request(Body body) {
+    return rpc_.call(source_, encode(snapshot_protocol::Request{copy_id_, std::move(body)}));
+  }
+
+  template <typename Body>
+  typename Body::Reply wait_for_reply(std::future<std::string> reply) {
+    auto decoded = decode<std::optional<typename Body::Reply>>(receive_bytes(std::move(reply)));
+    if (!decoded) throw TransferError("the source has closed the session");
+    return std::move(*decoded);
+  }
+
+  template <typename Body>
+  typename Body::Reply call_source(Body body) {
+    return wait_for_reply<Body>(send_request(std::move(body)));
+  }
+
+ private:
+  std::string receive_bytes(std::future<std::string> reply);
+
+  RpcEndpoint& rpc_;
+  const NodeId source_;
+  const Options options_;
+  uint64_t copy_id_ = 0;
+  uint64_t received_bytes_ = 0;
+  TimePoint next_reply_at_;
+};
+
+}  // namespace quorate::node

@@ -1,0 +1,158 @@
+#include "node/snapshot/snapshot_fetcher.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/thread.h"
+
+namespace quorate::node {
+namespace {
+
+namespace fs = std::filesystem;
+using consensus::Core;
+
+constexpr Duration kPollInterval = std::chrono::milliseconds(250);
+// Also precedes the first attempt, so that a node that has just started knows all sources.
+constexpr Duration kRetryDelay = std::chrono::seconds(1);
+constexpr Duration kPreviousSourceTimeout = std::chrono::seconds(10);
+constexpr uint32_t kSourceFileVersion = 1;
+// The replay that goes on during an optional transfer grows the node's own files by up to the same size.
+constexpr uint64_t kMinFreeBytesPerSnapshotByte = 3;
+
+}  // namespace
+
+SnapshotFetcher::SnapshotFetcher(RpcEndpoint& rpc, const DataDirectory& directory, DriverVisitor visit_driver,
+                                 std::function<void()> restart_process)
+    : rpc_(rpc),
+      directory_(directory),
+      visit_driver_(std::move(visit_driver)),
+      restart_process_(std::move(restart_process)),
+      thread_(start_thread("snapshot", [this] {
+        while (wakeup_.wait(kPollInterval)) {
+          if (const auto request = get_requirement()) return fetch_required_snapshot(*request);
+          consider_optional_snapshot();
+        }
+      })) {}
+
+SnapshotFetcher::~SnapshotFetcher() {
+  wakeup_.close();
+}
+
+template <typename Function>
+auto SnapshotFetcher::query_core(Function function) {
+  std::invoke_result_t<Function, const Core&> result{};
+  visit_driver_([&](ConsensusDriver& driver) { result = std::invoke(function, driver.get_core()); });
+  return result;
+}
+
+void SnapshotFetcher::require_snapshot(const consensus::FetchSnapshot& request) {
+  const std::lock_guard lock(mutex_);
+  requirement_ = request;
+  wakeup_.notify();
+}
+
+std::optional<consensus::FetchSnapshot> SnapshotFetcher::get_requirement() {
+  const std::lock_guard lock(mutex_);
+  return requirement_;
+}
+
+void SnapshotFetcher::fetch_required_snapshot(const consensus::FetchSnapshot& request) {
+  spdlog::warn("fetching a snapshot at or above index {}, because {}", request.min_index,
+               request.has_diverged ? "this node's data has diverged" : "no log reaches back to this node's");
+  const TimePoint switch_time = Clock::now() + kPreviousSourceTimeout;
+  while (true) {
+    std::this_thread::sleep_for(kRetryDelay);
+    const std::optional<NodeId> source = choose_source(request.min_index, Clock::now() >= switch_time);
+    if (!source) continue;
+    try {
+      SnapshotClient client(rpc_, *source, {});
+      prepare_receiver(client, request.min_index).receive_snapshot();
+      return install_snapshot(client);
+    } catch (const TransferError& error) {
+      spdlog::warn("snapshot transfer broke off: {}", error.what());
+    }
+  }
+}
+
+// Only the same source can resume a transfer, also one of an earlier run.
+std::optional<NodeId> SnapshotFetcher::choose_source(Index min_index, bool can_switch) {
+  const auto stored = read_checked_file(directory_.get_file_system(), get_source_path(), kSourceFileVersion);
+  const NodeId previous = stored ? decode<NodeId>(*stored) : NodeId();
+  const auto source =
+      query_core([&](const Core& core) { return core.get_snapshot_source(min_index, previous); });
+  return !stored || can_switch || source == previous ? source : std::nullopt;
+}
+
+void SnapshotFetcher::consider_optional_snapshot() {
+  std::optional<consensus::SnapshotProposal> proposal;
+  if (!has_storage_failed_)
+    visit_driver_([&](ConsensusDriver& driver) { proposal = driver.propose_snapshot(); });
+  if (!proposal) {
+    // A transfer that broke off, also in an earlier run, is kept while it may be resumed.
+    if (query_core([](const Core& core) { return core.can_serve_reads() && !core.is_far_behind(); }))
+      discard_transfer();
+    return;
+  }
+  bool is_accepted = false;
+  try {
+    is_accepted = fetch_optional_snapshot(*proposal);
+  } catch (const TransferError& error) {
+    spdlog::info("the snapshot transfer ended, and the replay goes on: {}", error.what());
+  } catch (const StorageError& error) {
+    spdlog::warn("cannot store a snapshot, and the replay goes on: {}", error.what());
+    has_storage_failed_ = true;
+    discard_transfer();
+  }
+  if (is_accepted) install_snapshot(*optional_client_);
+}
+
+// Returns whether a snapshot is complete and the driver has accepted it.
+bool SnapshotFetcher::fetch_optional_snapshot(const consensus::SnapshotProposal& proposal) {
+  const uint64_t size_bytes =
+      SnapshotClient(rpc_, proposal.source, {}).call_source(snapshot_protocol::MeasureState{});
+  if (size_bytes > proposal.max_bytes ||
+      size_bytes > fs::space(directory_.get_state_path()).available / kMinFreeBytesPerSnapshotByte) {
+    return false;
+  }
+  spdlog::info("fetching a snapshot of {} MiB at or above index {}, because that is faster than the replay",
+               size_bytes / kMiB, proposal.min_index);
+  const auto check_need = [this](uint64_t) {
+    if (!query_core(&Core::is_far_behind)) throw TransferError("the snapshot would no longer be faster");
+  };
+  SnapshotClient& client =
+      optional_client_.emplace(rpc_, proposal.source, SnapshotClient::Options{.on_progress = check_need});
+  const Index index =
+      prepare_receiver(client, proposal.min_index).receive_snapshot(/*prefetches_records=*/true);
+  bool is_accepted = false;
+  visit_driver_([&](ConsensusDriver& driver) { is_accepted = driver.accept_snapshot(index); });
+  if (is_accepted) return true;
+  spdlog::info("discarding the snapshot at index {}: a restart would not be faster than the replay", index);
+  discard_transfer();
+  return false;
+}
+
+SnapshotReceiver SnapshotFetcher::prepare_receiver(SnapshotClient& client, Index min_index) const {
+  FileSystem& file_system = directory_.get_file_system();
+  file_system.create_directory(directory_.get_incoming_path());
+  write_checked_file(file_system, get_source_path(), kSourceFileVersion, encode(client.get_source()));
+  return {client, file_system, directory_.get_incoming_path(), min_index};
+}
+
+fs::path SnapshotFetcher::get_source_path() const {
+  return directory_.get_incoming_path() / "source";
+}
+
+void SnapshotFetcher::install_snapshot(SnapshotClient& client) {
+  directory_.get_file_system().remove_file(get_source_path());
+  directory_.complete_incoming_snapshot();
+  client.close_session();
+  spdlog::info("received a snapshot; the last attempt copied {} MiB", client.get_received_bytes() / kMiB);
+  restart_process_();
+}
+
+void SnapshotFetcher::discard_transfer() {
+  if (optional_client_) optional_client_->close_session();
+  optional_client_.reset();
+  fs::remove_all(directory_.get_incoming_path());
+}
+
+}  // namespace quorate::node

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <mutex>
+#include <thread>
+
+#include "base/wakeup.h"
+#include "node/consensus_driver.h"
+#include "node/snapshot/snapshot_receiver.h"
+
+namespace quorate::node {
+
+// Fetches the snapshots that consensus requires, and the optional ones that are faster than a replay, on a
+// thread of its own. It then restarts the process, which installs the snapshot. Thread-safe.
+class SnapshotFetcher {
+ public:
+  // Runs its argument on the thread that owns the driver, and waits for it.
+  using DriverVisitor = std::function<void(const std::function<void(ConsensusDriver&)>&)>;
+
+  SnapshotFetcher(RpcEndpoint& rpc, const DataDirectory& directory, DriverVisitor visit_driver,
+                  std::function<void()> restart_process);
+  ~SnapshotFetcher();
+
+  void require_snapshot(const consensus::FetchSnapshot& request);
+
+ private:
+  template <typename Function>
+  auto query_core(Function function);
+  std::optional<consensus::FetchSnapshot> get_requirement();
+  void fetch_required_snapshot(const consensus::FetchSnapshot& request);
+  std::optional<NodeId> choose_source(Index min_index, bool can_switch);
+  void consider_optional_snapshot();
+  bool fetch_optional_snapshot(const consensus::SnapshotProposal& proposal);
+  SnapshotReceiver prepare_receiver(SnapshotClient& client, Index min_index) const;
+  std::filesystem::path get_source_path() const;
+  void install_snapshot(SnapshotClient& client);
+  void discard_transfer();
+
+  RpcEndpoint& rpc_;
+  const DataDirectory& directory_;
+  const DriverVisitor visit_driver_;
+  const std::function<void()> restart_process_;
+
+  std::mutex mutex_;
+  std::optional<consensus::FetchSnapshot> requirement_;
+
+  std::optional<SnapshotClient> optional_client_;  // Of an optional transfer that has begun.
+  bool has_storage_failed_ = false;                // In such a transfer. No other is tried.
+  Wakeup wakeup_;
+  std::jthread thread_;
+};
+
+}  // namespace quorate::node

@@ -1,0 +1,88 @@
+// Catch-up by snapshot, and backups. The receiver pulls, and the source keeps one session for each receiver.
+// Each request names the type of its reply, which is compressed. nullopt means that the session is gone.
+#pragma once
+
+#include <optional>
+#include <variant>
+
+#include "consensus/membership.h"
+#include "storage/checkpoint/database_copy.h"
+
+namespace quorate::node::snapshot_protocol {
+
+// Opens a session, or finds the one that is open.
+struct Open {
+  using Reply = uint64_t;  // The copy ID.
+  bool discards_session = false;
+};
+
+struct ReadPages {
+  struct Reply {
+    bool is_in_window = true;
+    std::optional<storage::DatabaseChunk> chunk;  // nullopt until a checkpoint has ended.
+  };
+  uint64_t sequence_number = 0;
+  Index min_index;  // The last chunk waits for a checkpoint at or above it.
+};
+
+struct RecordFile {
+  std::string name;
+  uint64_t size_bytes = 0;
+};
+
+// Fixes the present state of the records, which is at or past any checkpoint read so far.
+struct ExportRecords {
+  using Reply = std::vector<RecordFile>;
+};
+
+struct ReadRecordFile {
+  using Reply = std::string;  // Up to kChunkBytes.
+  std::string name;
+  uint64_t offset = 0;
+};
+
+struct Close {
+  using Reply = bool;
+};
+
+struct SourceState {
+  consensus::ClusterId cluster_id;
+  bool is_master = false;
+  bool is_current = false;  // It has caught up, and hears from a master.
+  Index commit_index;
+  Index readable_index;  // Through it, the log on disk holds only committed batches.
+  Index log_start_index;
+  int64_t time_us = 0;  // Read after the indexes.
+  uint64_t database_bytes = 0;
+};
+
+// This request and the following ones need no session.
+struct Describe {
+  using Reply = SourceState;
+};
+
+struct ReadLog {
+  struct Reply {
+    SourceState state;
+    std::vector<Batch> batches;  // About kChunkBytes, and none past state.readable_index.
+  };
+  Index first_index;  // Of a batch.
+};
+
+struct MeasureState {
+  using Reply = uint64_t;  // About the bytes of a snapshot, before compression.
+};
+
+struct Request {
+  uint64_t copy_id = 0;  // Ignored by Open.
+  std::variant<Open, ReadPages, ExportRecords, ReadRecordFile, Close, Describe, ReadLog, MeasureState> body;
+};
+
+constexpr size_t kChunkBytes = kMiB;
+
+// Whether a peer's `name` stays inside the directory that it is appended to.
+inline bool is_plain_file_name(std::string_view name) {
+  return !name.empty() && name[0] != '.' && name.find('/') == std::string_view::npos;
+}
+
+}  // namespace quorate::node::snapshot_protocol

@@ -1,0 +1,102 @@
+#include "node/snapshot/snapshot_receiver.h"
+
+#include <deque>
+#include <thread>
+
+#include "execution/replica.h"
+
+namespace quorate::node {
+namespace {
+
+namespace fs = std::filesystem;
+namespace protocol = snapshot_protocol;
+
+constexpr size_t kRequestsInFlight = 6;  // Enough for 1 Gbit/s at 40 ms.
+constexpr Duration kCheckpointPollInterval = std::chrono::milliseconds(100);
+// If the records took longer, the pages are brought up to date again, so that the log still reaches them.
+constexpr Duration kMaxFinalRoundDuration = std::chrono::seconds(30);
+
+}  // namespace
+
+Index SnapshotReceiver::receive_snapshot(bool prefetches_records) {
+  const uint64_t copy_id = client_.open_session(/*discards_session=*/false);
+  file_system_.create_directory(directory_);
+  storage::DatabaseCopyTarget target(file_system_, directory_ / execution::kPagesDirectoryName, copy_id);
+  // File names identify contents only within one session.
+  if (target.get_next_sequence_number() == 0) fs::remove_all(get_records_path());
+  fs::create_directory(get_records_path());
+  if (prefetches_records) receive_records();
+
+  Index index;
+  while (!target.is_complete()) {
+    const storage::DatabaseChunk last_chunk = receive_pages(target);
+    index = last_chunk.manifest->metadata.position.index;
+    const TimePoint records_started_at = Clock::now();
+    receive_records();
+    if (Clock::now() - records_started_at < kMaxFinalRoundDuration) target.write_chunk(last_chunk);
+  }
+  file_system_.flush_directory(directory_);
+  return index;
+}
+
+// Returns the last chunk, unwritten.
+storage::DatabaseChunk SnapshotReceiver::receive_pages(storage::DatabaseCopyTarget& target) {
+  std::deque<std::future<std::string>> replies;
+  while (true) {
+    while (replies.size() < kRequestsInFlight) {
+      replies.push_back(client_.send_request(
+          protocol::ReadPages{target.get_next_sequence_number() + replies.size(), min_index_}));
+    }
+    auto [is_in_window, chunk] = client_.wait_for_reply<protocol::ReadPages>(std::move(replies.front()));
+    replies.pop_front();
+    if (chunk && chunk->manifest) return std::move(*chunk);
+    if (chunk) {
+      target.write_chunk(*chunk);
+    } else if (is_in_window) {
+      replies.clear();
+      std::this_thread::sleep_for(kCheckpointPollInterval);
+    } else {
+      client_.open_session(/*discards_session=*/true);
+      throw TransferError("the source can no longer resume the transfer");
+    }
+  }
+}
+
+void SnapshotReceiver::receive_records() {
+  const std::vector<protocol::RecordFile> files = client_.call_source(protocol::ExportRecords{});
+  // RocksDB's table files never change. All others are small, and are received again.
+  for (const std::string& name : file_system_.list_directory(get_records_path())) {
+    const bool is_current =
+        name.ends_with(".sst") && std::ranges::count(files, name, &protocol::RecordFile::name) > 0;
+    if (!is_current) fs::remove(get_records_path() / name);
+  }
+  for (const protocol::RecordFile& file : files) {
+    if (!protocol::is_plain_file_name(file.name))
+      throw TransferError("the source named a file outside the snapshot");
+    if (!fs::exists(get_records_path() / file.name)) receive_record_file(file);
+  }
+  file_system_.flush_directory(get_records_path());
+}
+
+void SnapshotReceiver::receive_record_file(const protocol::RecordFile& file) {
+  const fs::path partial_path = get_records_path() / (file.name + ".partial");
+  const std::unique_ptr<File> output = file_system_.open_file(partial_path, Caching::kBuffered);
+  std::deque<std::future<std::string>> replies;
+  uint64_t requested_bytes = 0;
+  for (uint64_t offset = 0; offset < file.size_bytes; offset += protocol::kChunkBytes) {
+    for (; replies.size() < kRequestsInFlight && requested_bytes < file.size_bytes;
+         requested_bytes += protocol::kChunkBytes) {
+      replies.push_back(client_.send_request(protocol::ReadRecordFile{file.name, requested_bytes}));
+    }
+    output->write_at(offset, client_.wait_for_reply<protocol::ReadRecordFile>(std::move(replies.front())));
+    output->flush();
+    replies.pop_front();
+  }
+  file_system_.rename_file(partial_path, get_records_path() / file.name);
+}
+
+fs::path SnapshotReceiver::get_records_path() const {
+  return directory_ / execution::kRecordsDirectoryName;
+}
+
+}  // namespace quorate::node

@@ -1,0 +1,138 @@
+#include "node/snapshot/snapshot_source.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/compression.h"
+
+namespace quorate::node {
+namespace {
+
+namespace fs = std::filesystem;
+namespace protocol = snapshot_protocol;
+
+// Long enough for the receiver to restart and resume.
+constexpr Duration kSessionIdleTimeout = std::chrono::minutes(5);
+
+}  // namespace
+
+SnapshotSource::Session::Session(storage::PageStore& store, fs::path path)
+    : pages(store, protocol::kChunkBytes), export_path(std::move(path)) {}
+
+SnapshotSource::Session::~Session() {
+  std::error_code ignored;  // The next start removes what is left.
+  fs::remove_all(export_path, ignored);
+}
+
+template <typename Body>
+std::optional<typename Body::Reply> SnapshotSource::answer_peer(NodeId peer, uint64_t copy_id,
+                                                                const Body& request) {
+  const auto found = sessions_.find(peer);
+  if (found == sessions_.end() || found->second.pages.get_copy_id() != copy_id) return std::nullopt;
+  found->second.last_used_at = Clock::now();
+  std::optional<typename Body::Reply> reply = handle_operation(found->second, request);
+  if constexpr (std::is_same_v<Body, protocol::Close>) sessions_.erase(found);
+  return reply;
+}
+
+std::string SnapshotSource::answer_request(NodeId peer, std::string_view encoded_request) {
+  const auto request = decode<protocol::Request>(encoded_request);
+  return compress(std::visit(
+      [&](const auto& body) { return encode(answer_peer(peer, request.copy_id, body)); }, request.body));
+}
+
+void SnapshotSource::close_idle_sessions() {
+  std::erase_if(sessions_, [](const auto& element) {
+    return Clock::now() - element.second.last_used_at > kSessionIdleTimeout;
+  });
+}
+
+std::optional<uint64_t> SnapshotSource::answer_peer(NodeId peer, uint64_t, const protocol::Open& request) {
+  if (request.discards_session) sessions_.erase(peer);
+  const fs::path export_path = directory_.get_outgoing_path() / std::to_string(peer.value);
+  Session& session = sessions_.try_emplace(peer, replica_.get_pages(), export_path).first->second;
+  session.last_used_at = Clock::now();
+  return session.pages.get_copy_id();
+}
+
+std::optional<protocol::SourceState> SnapshotSource::answer_peer(NodeId, uint64_t,
+                                                                 const protocol::Describe&) {
+  return describe_state();
+}
+
+std::optional<protocol::ReadLog::Reply> SnapshotSource::answer_peer(NodeId, uint64_t,
+                                                                    const protocol::ReadLog& request) {
+  protocol::ReadLog::Reply reply{describe_state()};
+  try {
+    reply.batches = log_.read_batches(request.first_index, protocol::kChunkBytes);
+  } catch (const CorruptionError& error) {
+    // If this node needs that part itself, its next start finds the damage.
+    spdlog::error("{}; a backup cannot read it", error.what());
+  }
+  std::erase_if(reply.batches,
+                [&](const Batch& batch) { return batch.last_index > reply.state.readable_index; });
+  return reply;
+}
+
+std::optional<uint64_t> SnapshotSource::answer_peer(NodeId, uint64_t, const protocol::MeasureState&) {
+  const storage::PageStore& pages = replica_.get_pages();
+  return pages.get_file_bytes() + pages.get_dirty_bytes() + replica_.get_record_store().get_permanent_bytes();
+}
+
+protocol::SourceState SnapshotSource::describe_state() const {
+  protocol::SourceState state;
+  visit_core_([&](const consensus::Core& core) {
+    state = {.cluster_id = core.get_cluster_id(),
+             .is_master = core.get_role() == consensus::Role::kMaster,
+             .is_current = core.can_serve_reads() && core.get_master(),
+             .commit_index = core.get_commit_index(),
+             // Above the flushed index, the disk may still hold the batches of a deposed master.
+             .readable_index = std::min(core.get_commit_index(), core.get_flushed_index())};
+  });
+  state.log_start_index = log_.get_start().index;
+  state.time_us = get_wall_time_us();
+  state.database_bytes = replica_.get_pages().get_file_bytes();
+  return state;
+}
+
+std::optional<bool> SnapshotSource::handle_operation(Session&, const protocol::Close&) {
+  return true;
+}
+
+std::optional<protocol::ReadPages::Reply> SnapshotSource::handle_operation(
+    Session& session, const protocol::ReadPages& request) {
+  if (!session.pages.can_read_chunk(request.sequence_number)) return {{.is_in_window = false}};
+  std::optional<storage::DatabaseChunk> chunk = session.pages.read_chunk(request.sequence_number);
+  if (chunk && chunk->manifest && chunk->manifest->metadata.position.index < request.min_index) {
+    replica_.get_checkpointer().request_checkpoint();
+    chunk.reset();
+  }
+  return {{.chunk = std::move(chunk)}};
+}
+
+std::optional<std::vector<protocol::RecordFile>> SnapshotSource::handle_operation(
+    Session& session, const protocol::ExportRecords&) {
+  fs::remove_all(session.export_path);
+  fs::create_directories(directory_.get_outgoing_path());
+  replica_.get_record_store().export_to(session.export_path);
+  std::vector<protocol::RecordFile> files;
+  for (const fs::directory_entry& entry : fs::directory_iterator(session.export_path)) {
+    files.push_back({entry.path().filename(), entry.file_size()});
+  }
+  return files;
+}
+
+std::optional<std::string> SnapshotSource::handle_operation(Session& session,
+                                                            const protocol::ReadRecordFile& request) {
+  FileSystem& file_system = directory_.get_file_system();
+  const fs::path path = session.export_path / request.name;
+  if (!protocol::is_plain_file_name(request.name) || !file_system.has_file(path)) return std::nullopt;
+  // RocksDB checks a block only when it reads it, so corruption would spread to the receiver unnoticed.
+  if (request.name.ends_with(".sst") && session.verified_table_names.insert(request.name).second) {
+    storage::verify_record_table(path);
+  }
+  std::string bytes(protocol::kChunkBytes, '\0');
+  bytes.resize(file_system.open_file(path, Caching::kBuffered)->read_at(request.offset, bytes));
+  return bytes;
+}
+
+}  // namespace quorate::node

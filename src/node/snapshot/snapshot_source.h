@@ -1,0 +1,66 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "consensus/core.h"
+#include "execution/replica.h"
+#include "node/data_directory.h"
+#include "node/snapshot/snapshot_protocol.h"
+#include "storage/log/log.h"
+
+namespace quorate::node {
+
+// Serves this node's state to peers that catch up by snapshot, and to backups. Its methods block, and run
+// on one thread.
+class SnapshotSource {
+ public:
+  // Runs its argument on the thread that owns the core, and waits for it.
+  using CoreVisitor = std::function<void(const std::function<void(const consensus::Core&)>&)>;
+
+  SnapshotSource(execution::Replica& replica, const storage::Log& log, const DataDirectory& directory,
+                 CoreVisitor visit_core)
+      : replica_(replica), log_(log), directory_(directory), visit_core_(std::move(visit_core)) {}
+
+  // Throws DecodeError.
+  std::string answer_request(NodeId peer, std::string_view encoded_request);
+  // Frees the files that abandoned sessions hold. Call every few seconds.
+  void close_idle_sessions();
+
+ private:
+  struct Session {
+    Session(storage::PageStore& store, std::filesystem::path path);
+    ~Session();
+
+    storage::DatabaseCopySource pages;
+    const std::filesystem::path export_path;
+    std::set<std::string> verified_table_names;
+    TimePoint last_used_at;
+  };
+
+  template <typename Body>
+  std::optional<typename Body::Reply> answer_peer(NodeId peer, uint64_t copy_id, const Body& request);
+  std::optional<uint64_t> answer_peer(NodeId peer, uint64_t, const snapshot_protocol::Open& request);
+  std::optional<snapshot_protocol::SourceState> answer_peer(NodeId, uint64_t,
+                                                            const snapshot_protocol::Describe&);
+  std::optional<snapshot_protocol::ReadLog::Reply> answer_peer(NodeId, uint64_t,
+                                                               const snapshot_protocol::ReadLog& request);
+  std::optional<uint64_t> answer_peer(NodeId, uint64_t, const snapshot_protocol::MeasureState&);
+  snapshot_protocol::SourceState describe_state() const;
+
+  std::optional<snapshot_protocol::ReadPages::Reply> handle_operation(
+      Session& session, const snapshot_protocol::ReadPages& request);
+  std::optional<std::vector<snapshot_protocol::RecordFile>> handle_operation(
+      Session& session, const snapshot_protocol::ExportRecords&);
+  std::optional<std::string> handle_operation(Session& session,
+                                              const snapshot_protocol::ReadRecordFile& request);
+  static std::optional<bool> handle_operation(Session& session, const snapshot_protocol::Close&);
+
+  execution::Replica& replica_;
+  const storage::Log& log_;
+  const DataDirectory& directory_;
+  const CoreVisitor visit_core_;
+  std::map<NodeId, Session> sessions_;
+};
+
+}  // namespace quorate::node

@@ -1,0 +1,136 @@
+#include "node/status/status_monitor.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/metrics.h"
+
+namespace quorate::node {
+namespace {
+
+// While a voter is unreachable or this far behind, commits may really wait for the farthest one. The latency
+// floor then needs an allowance for the work on the way, or admission would take that for a queue.
+constexpr uint64_t kMaxCurrentVoterLagCount = 20'000;
+constexpr Duration kFarQuorumAllowance = std::chrono::milliseconds(20);
+constexpr Duration kMaxDiskStall = std::chrono::seconds(5);
+// A node that is further behind the commit index reports that it cannot serve.
+constexpr uint64_t kMaxServingLagCount = 100'000;
+
+struct Gauges {
+  prometheus::Gauge& term = metrics::get_gauge("quorate_term", "Current election term");
+  prometheus::Gauge& is_master = metrics::get_gauge("quorate_is_master", "1 on the master");
+  prometheus::Gauge& can_serve = metrics::get_gauge("quorate_can_serve", "1 while /health returns 200");
+  prometheus::Gauge& unreachable_voters =
+      metrics::get_gauge("quorate_unreachable_voters", "Voters that this node does not reach");
+  prometheus::Gauge& commit_index =
+      metrics::get_gauge("quorate_commit_index", "Highest index known to be committed");
+  prometheus::Gauge& applied_index =
+      metrics::get_gauge("quorate_applied_index", "Highest index that reads can see");
+  prometheus::Gauge& checkpoint_index =
+      metrics::get_gauge("quorate_checkpoint_index", "Index of the last checkpoint");
+  prometheus::Gauge& pending_jobs = metrics::get_gauge("quorate_pending_jobs", "Jobs that have not run yet");
+  prometheus::Gauge& dirty_page_bytes =
+      metrics::get_gauge("quorate_dirty_page_bytes", "Page versions that await a commit or a checkpoint");
+};
+
+}  // namespace
+
+StatusMonitor::StatusMonitor(const NodeConfig& self, execution::Replica& replica)
+    : replica_(replica), sample_{.name = self.name, .site = self.site}, status_(sample_) {
+  sample(nullptr, /*has_master=*/false, Clock::now());  // /status can be read before the first poll.
+}
+
+void StatusMonitor::sample(const consensus::Core* core, bool has_master, TimePoint now) {
+  sample_.commit_index = sample_.applied_index = replica_.get_applied_index();
+  sample_.checkpoint_index = replica_.get_checkpointer().get_checkpoint_index();
+  sample_.pending_job_count = replica_.get_records().get_pending_job_count();
+  if (core != nullptr) {
+    sample_consensus(*core);
+    sample_.can_serve = has_master && core->can_serve_reads() &&
+                        sample_.applied_index + kMaxServingLagCount >= sample_.commit_index;
+  }
+  const bool has_unapplied_commits =
+      std::min(sample_.commit_index, replica_.get_installed_index()) > sample_.applied_index;
+  if (sample_.applied_index != status_.applied_index || !has_unapplied_commits) last_progress_at_ = now;
+  set_gauges();
+  publish_sample();
+}
+
+void StatusMonitor::sample_consensus(const consensus::Core& core) {
+  sample_.role = consensus::get_role_name(core.get_role());
+  sample_.wait_reason = core.get_wait_reason();
+  sample_.term = core.get_term();
+  sample_.commit_index = std::max(sample_.commit_index, core.get_commit_index());
+  sample_.master.reset();
+  const std::vector<consensus::Member>& members = core.get_membership().members;
+  sample_.members.resize(members.size());
+  for (auto entry = sample_.members.begin(); const consensus::Member& member : members) {
+    if (core.get_master() == member.id) sample_.master = member.config.name;
+    MemberStatus& status = *entry++;
+    status.name = member.config.name;
+    status.site = member.config.site;
+    status.is_voter = member.is_voter();
+    status.voted_index = core.get_voted_index(member.id);
+    status.peer_address = member.config.peer_address;
+    status.http_address = member.config.http_address;
+    status.round_trip_ms.reset();
+    if (const std::optional<Duration> round_trip = core.get_round_trip(member.id)) {
+      status.round_trip_ms = std::chrono::duration<double, std::milli>(*round_trip).count();
+      Duration& minimum = min_round_trips_.try_emplace(member.id, *round_trip).first->second;
+      minimum = std::min(minimum, *round_trip);
+    }
+  }
+}
+
+void StatusMonitor::set_gauges() const {
+  static const Gauges gauges;
+  const auto set_gauge = [](prometheus::Gauge& gauge, auto value) { gauge.Set(static_cast<double>(value)); };
+  set_gauge(gauges.term, sample_.term.value);
+  set_gauge(gauges.is_master, sample_.role == "master");
+  set_gauge(gauges.can_serve, sample_.can_serve);
+  set_gauge(gauges.unreachable_voters,
+            std::ranges::count_if(sample_.members, [&](const MemberStatus& member) {
+              return member.is_voter && !member.round_trip_ms && member.name != sample_.name;
+            }));
+  set_gauge(gauges.commit_index, sample_.commit_index.value);
+  set_gauge(gauges.applied_index, sample_.applied_index.value);
+  set_gauge(gauges.checkpoint_index, sample_.checkpoint_index.value);
+  set_gauge(gauges.pending_jobs, sample_.pending_job_count);
+  set_gauge(gauges.dirty_page_bytes, replica_.get_pages().get_dirty_bytes());
+}
+
+void StatusMonitor::publish_sample() {
+  if (sample_.role != status_.role || sample_.term != status_.term || sample_.master != status_.master) {
+    spdlog::info("{} in term {} at index {}; master: {}", sample_.role, sample_.term, sample_.commit_index,
+                 sample_.master.value_or("none"));
+  }
+  const std::lock_guard lock(mutex_);
+  status_ = sample_;
+}
+
+Status StatusMonitor::get_status() const {
+  const std::lock_guard lock(mutex_);
+  return status_;
+}
+
+bool StatusMonitor::is_healthy(TimePoint now, Duration disk_wait) const {
+  return std::max(now - last_progress_at_, disk_wait) < kMaxDiskStall;
+}
+
+// To the master, then to the farthest voter, which any commit may have to wait for.
+Duration StatusMonitor::estimate_latency_floor(const consensus::Core& core) const {
+  Duration to_master{};
+  Duration to_farthest_voter{};
+  Duration allowance{};
+  for (const auto& [peer, round_trip] : min_round_trips_) {
+    if (core.get_master() == peer) to_master = round_trip;
+    if (!core.get_membership().has_voter(peer)) continue;
+    to_farthest_voter = std::max(to_farthest_voter, round_trip);
+    const Index voted_index = core.get_voted_index(peer).value_or(Index{});
+    if (!core.get_round_trip(peer) || voted_index + kMaxCurrentVoterLagCount < core.get_commit_index()) {
+      allowance = kFarQuorumAllowance;
+    }
+  }
+  return to_master + to_farthest_voter + allowance;
+}
+
+}  // namespace quorate::node

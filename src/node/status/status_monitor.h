@@ -1,0 +1,42 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <mutex>
+
+#include "consensus/core.h"
+#include "execution/replica.h"
+#include "node/status/status.h"
+
+namespace quorate::node {
+
+// Samples the node's state for /status, the metrics, the log output and the health check. get_status is
+// thread-safe; the rest runs on the network thread.
+class StatusMonitor {
+ public:
+  StatusMonitor(const NodeConfig& self, execution::Replica& replica);
+
+  // `core` is null during the replay at start-up.
+  void sample(const consensus::Core* core, bool has_master, TimePoint now);
+
+  Status get_status() const;
+  // False while the state's disk hangs: `disk_wait` is long, or committed entries are not being applied.
+  bool is_healthy(TimePoint now, Duration disk_wait) const;
+  // See Admission::set_latency_floor.
+  Duration estimate_latency_floor(const consensus::Core& core) const;
+
+ private:
+  void sample_consensus(const consensus::Core& core);
+  void set_gauges() const;
+  void publish_sample();
+
+  execution::Replica& replica_;
+  absl::flat_hash_map<NodeId, Duration> min_round_trips_;
+  TimePoint last_progress_at_ = Clock::now();
+  Status sample_;  // Overwritten in place and copied to `status_`, so that sampling allocates nothing.
+
+  mutable std::mutex mutex_;
+  Status status_;
+};
+
+}  // namespace quorate::node

@@ -1,0 +1,42 @@
+// How writes travel from their origin to the master. No reply travels back: the origin finds each
+// outcome in the log.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+#include <vector>
+
+#include "execution/master/command_queue.h"
+
+namespace quorate::node {
+
+struct EscalatedWrite {
+  uint64_t number = 0;
+  uint64_t connection_id = 0;
+  Priority priority = Priority::kNormal;
+  std::optional<uint64_t> timeout_us;  // Relative, since clocks differ.
+  std::string_view work;
+};
+
+struct Escalation {
+  Term term;
+  execution::OriginId origin;
+  // The number of the write sent before these, or 0 if they start with the oldest one without an entry.
+  uint64_t previous_number = 0;
+  std::vector<EscalatedWrite> writes;
+  std::vector<uint64_t> cancelled_connection_ids;
+  std::vector<execution::CommandId> preparing_command_ids;  // See Engine::list_slow_preparations.
+};
+
+// The master's end, for one term. It passes on each origin's writes once and in order, although a broken
+// link loses some messages and makes the origin repeat others.
+class EscalationFilter {
+ public:
+  std::vector<execution::Task> accept_writes(const Escalation& escalation, TimePoint now);
+
+ private:
+  absl::flat_hash_map<execution::OriginId, uint64_t> last_numbers_;
+};
+
+}  // namespace quorate::node

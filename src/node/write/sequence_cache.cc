@@ -1,0 +1,72 @@
+#include "node/write/sequence_cache.h"
+
+#include <algorithm>
+
+#include "base/sqlstate.h"
+#include "execution/worker_pool.h"
+
+namespace quorate::node {
+namespace {
+
+// A block grows only when it lasts less than kBlockLifetime, so that a restart wastes few values.
+constexpr int64_t kMinBlockSize = 32;
+constexpr int64_t kMaxBlockSize = 65'536;
+constexpr Duration kBlockLifetime = std::chrono::seconds(1);
+
+// A bulk insert uses up each block at once and then waits for a commit, so its blocks grow faster.
+int64_t choose_block_size(int64_t previous_size, Duration previous_lifetime) {
+  const int64_t size = previous_lifetime < kBlockLifetime / 8 ? previous_size * 8
+                       : previous_lifetime < kBlockLifetime   ? previous_size * 2
+                                                              : previous_size / 2;
+  return std::clamp(size, kMinBlockSize, kMaxBlockSize);
+}
+
+}  // namespace
+
+int64_t SequenceCache::draw_value(std::string_view name) {
+  std::unique_lock lock(mutex_);
+  auto found = sequences_.find(name);
+  if (found == sequences_.end()) found = sequences_.emplace(name, Sequence{}).first;
+  Sequence& sequence = found->second;
+
+  if (sequence.available_count <= sequence.block_size / 4) reserve_block(name, sequence, lock);
+  while (sequence.ranges.empty()) {
+    if (!sequence.is_reserving && sequence.error) throw SqlException(*sequence.error);
+    reserve_block(name, sequence, lock);
+    execution::WorkerPool::report_blocking(true);
+    reservation_ended_.wait(lock, [&] { return !sequence.is_reserving || !sequence.ranges.empty(); });
+    execution::WorkerPool::report_blocking(false);
+  }
+  --sequence.available_count;
+  Range& range = sequence.ranges.front();
+  const int64_t value = range.next++;
+  if (value == range.last) sequence.ranges.pop_front();
+  return value;
+}
+
+void SequenceCache::reserve_block(std::string_view name, Sequence& sequence,
+                                  std::unique_lock<std::mutex>& lock) {
+  if (std::exchange(sequence.is_reserving, true)) return;
+  const TimePoint now = Clock::now();
+  const int64_t count = sequence.block_size =
+      choose_block_size(sequence.block_size, now - std::exchange(sequence.reserved_at, now));
+  lock.unlock();
+  submit_reservation_({std::string(name), count}, [this, &sequence, count](WriteOutcome outcome) {
+    const std::lock_guard outcome_lock(mutex_);
+    sequence.is_reserving = false;
+    sequence.error = std::move(outcome.result.error);
+    if (!sequence.error) {
+      const int64_t last = std::get<int64_t>(outcome.result.statements.at(0).values.at(0));
+      sequence.ranges.push_back({last - count + 1, last});
+      sequence.available_count += count;
+    } else if (sequence.error->sqlstate == sqlstate::kStatementCompletionUnknown) {
+      // The statement that needed the value had no effect, whatever became of the reservation.
+      sequence.error = {sqlstate::kCannotConnectNow,
+                        "could not reserve sequence values: no master with a quorum"};
+    }
+    reservation_ended_.notify_all();
+  });
+  lock.lock();
+}
+
+}  // namespace quorate::node

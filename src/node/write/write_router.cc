@@ -1,0 +1,84 @@
+#include "node/write/write_router.h"
+
+#include <boost/asio/post.hpp>
+
+namespace quorate::node {
+namespace {
+
+// Under load, the writes of this long share a message and a worker's wake-up.
+constexpr Duration kMinEscalationInterval = std::chrono::microseconds(500);
+
+}  // namespace
+
+WriteRouter::WriteRouter(boost::asio::io_context& network, transport::Transport& transport, NodeId self,
+                         execution::OriginId origin, std::function<execution::Master*(Term)> find_master)
+    : network_(network),
+      transport_(transport),
+      self_(self),
+      find_master_(std::move(find_master)),
+      pacer_(network, kMinEscalationInterval, [this] { process_requests(); }),
+      tracker_(origin, [this](const Escalation& escalation) { send_escalation(escalation); }, Clock::now()) {}
+
+void WriteRouter::submit(SubmittedWrite write, size_t connection_write_count) {
+  std::optional<Error> error = tracker_.get_admission().admit_write(write.priority, connection_write_count);
+  if (error) return write.on_outcome({.result = {.error = std::move(error)}});
+  push_request(std::move(write));
+}
+
+void WriteRouter::push_request(Request request) {
+  if (requests_.push(std::move(request))) boost::asio::post(network_, [this] { pacer_.request_run(); });
+}
+
+void WriteRouter::process_requests() {
+  const TimePoint now = Clock::now();
+  for (Request& request : requests_.take_all()) {
+    std::visit(Overloaded{[&](SubmittedWrite& write) { tracker_.submit(std::move(write), now); },
+                          [&](ConnectionId connection_id) { tracker_.cancel(connection_id, now); }},
+               request);
+  }
+  tracker_.flush(now);
+}
+
+void WriteRouter::set_target(std::optional<Target> target) {
+  if (std::exchange(target_, target) == target) return;
+  if (target) {
+    tracker_.connect_master(target->term, Clock::now());
+  } else {
+    tracker_.disconnect_master(Clock::now());
+  }
+}
+
+void WriteRouter::report_connected(NodeId peer) {
+  if (target_ && target_->master == peer) tracker_.connect_master(target_->term, Clock::now());
+}
+
+void WriteRouter::report_preparations(std::vector<execution::CommandId> ids) {
+  if (target_ && !ids.empty())
+    send_escalation({.term = target_->term, .preparing_command_ids = std::move(ids)});
+}
+
+void WriteRouter::send_escalation(const Escalation& escalation) {
+  if (target_->master == self_) return accept_escalation(escalation);
+  transport_.send(target_->master, transport::Channel::kEscalation, encode(escalation));
+}
+
+void WriteRouter::receive_escalation(std::string_view message) {
+  accept_escalation(decode<Escalation>(message));
+}
+
+// An escalation for an ended mastership needs no answer: its origin resends in the next term.
+void WriteRouter::accept_escalation(const Escalation& escalation) {
+  execution::Master* master = find_master_(escalation.term);
+  if (master == nullptr) return;
+  if (std::exchange(filter_term_, escalation.term) != escalation.term) filter_ = {};
+  for (const ConnectionId connection_id : escalation.cancelled_connection_ids) {
+    master->cancel(escalation.origin, connection_id);
+  }
+  if (!escalation.preparing_command_ids.empty())
+    master->record_preparations(escalation.preparing_command_ids);
+  for (execution::Task& task : filter_.accept_writes(escalation, Clock::now()))
+    master->submit(std::move(task));
+  master->poll();
+}
+
+}  // namespace quorate::node

@@ -1,0 +1,61 @@
+#pragma once
+
+#include "execution/engine.h"
+#include "node/pacer.h"
+#include "node/write/write_tracker.h"
+#include "transport/transport.h"
+
+namespace quorate::node {
+
+// Carries writes from client threads to the master's queue, over the network if the master is another
+// node. submit and cancel are thread-safe; the rest runs on the network thread.
+class WriteRouter {
+ public:
+  // Where writes go.
+  struct Target {
+    NodeId master;
+    Term term;
+
+    bool operator==(const Target&) const = default;
+  };
+
+  // `find_master` returns this node's Master if it is the master of that term.
+  WriteRouter(boost::asio::io_context& network, transport::Transport& transport, NodeId self,
+              execution::OriginId origin, std::function<execution::Master*(Term)> find_master);
+
+  // `connection_write_count` is the number of writes that the connection has outstanding.
+  void submit(SubmittedWrite write, size_t connection_write_count);
+  void cancel(ConnectionId connection_id) { push_request(connection_id); }
+
+  // See WriteTracker::connect_master for when a target may be set.
+  void set_target(std::optional<Target> target);
+  void report_connected(NodeId peer);
+  // Tells the master that this node is still executing those announced commands.
+  void report_preparations(std::vector<execution::CommandId> ids);
+  void receive_escalation(std::string_view message);
+
+  WriteTracker& get_tracker() { return tracker_; }
+
+ private:
+  using Request = std::variant<SubmittedWrite, ConnectionId>;
+
+  void push_request(Request request);
+  void process_requests();
+  void send_escalation(const Escalation& escalation);
+  void accept_escalation(const Escalation& escalation);
+
+  boost::asio::io_context& network_;
+  transport::Transport& transport_;
+  const NodeId self_;
+  const std::function<execution::Master*(Term)> find_master_;
+
+  Mailbox<Request> requests_;
+  Pacer pacer_;
+  WriteTracker tracker_;
+  std::optional<Target> target_;
+
+  Term filter_term_;
+  EscalationFilter filter_;
+};
+
+}  // namespace quorate::node

@@ -1,0 +1,224 @@
+#include "node/write/write_tracker.h"
+
+#include "base/limits.h"
+#include "base/memory/memory_shares.h"
+#include "base/metrics.h"
+#include "execution/interrupt_errors.h"
+
+namespace quorate::node {
+namespace {
+
+// Past a write's deadline, how long to wait for the master's verdict before the outcome is unknown.
+constexpr Duration kOutcomeTimeout = std::chrono::milliseconds(500);
+// A command that crashes masters must not be offered to every node in turn.
+constexpr int kMaxSentTermCount = 3;
+constexpr size_t kTargetMessageBytes = 256 * kKiB;
+constexpr Duration kRetryDelayWhenFull = std::chrono::milliseconds(200);
+// Retries can join only writes this old, so that writes of normal latency pay nothing for the index.
+constexpr Duration kMinJoinedWriteAge = std::chrono::milliseconds(70);
+constexpr uint64_t kSampledWriteInterval = 16;
+
+Error make_no_master_error() {
+  return {sqlstate::kCannotConnectNow, "this node has no master with a quorum, or is catching up"};
+}
+
+}  // namespace
+
+WriteTracker::WriteTracker(execution::OriginId origin, std::function<void(const Escalation&)> send_to_master,
+                           TimePoint now)
+    : origin_(origin), send_to_master_(std::move(send_to_master)), masterless_since_(now) {}
+
+void WriteTracker::submit(SubmittedWrite write, TimePoint now) {
+  if (masterless_since_ && now - *masterless_since_ > limits::kMaxMasterWait) {
+    return deliver_outcome(write, {.result = {.error = make_no_master_error()}});
+  }
+  if (outstanding_bytes_ >= get_memory_shares().outstanding_write_bytes) {
+    return deliver_outcome(write, {.result = {.error = make_busy_error(kRetryDelayWhenFull)}});
+  }
+  // Only its position in the master's queue makes a retry execute before its connection's next write.
+  if (std::optional<SubmittedWrite> retry = retries_.take_retry(write.connection_id)) {
+    track_write(std::move(*retry));
+  }
+  if (!retries_.try_join(write)) track_write(std::move(write));
+}
+
+void WriteTracker::track_write(SubmittedWrite write) {
+  const uint64_t number = ++last_number_;
+  outstanding_bytes_ += write.work.size();
+  numbers_by_connection_[write.connection_id].insert(number);
+  if (write.deadline != TimePoint::max()) deadlines_.emplace(write.deadline, number);
+  writes_.emplace_hint(writes_.end(), number, std::make_unique<TrackedWrite>(TrackedWrite{std::move(write)}));
+}
+
+void WriteTracker::cancel(ConnectionId connection_id, TimePoint now) {
+  if (std::optional<SubmittedWrite> retry = retries_.take_retry(connection_id)) {
+    deliver_outcome(*retry, {.result = {.error = execution::make_cancellation_error()}});
+  }
+  const auto found = numbers_by_connection_.find(connection_id);
+  if (found == numbers_by_connection_.end()) return;
+  for (const uint64_t number : absl::btree_set<uint64_t>(found->second)) {
+    TrackedWrite& write = *writes_.at(number);
+    if (write.sent_term_count == 0) {
+      fail_write(number, execution::make_cancellation_error());
+    } else if (write.request.deadline > now) {
+      set_deadline(number, write, now);
+    }
+  }
+  if (has_master()) unsent_cancellations_.push_back(connection_id);
+}
+
+void WriteTracker::set_deadline(uint64_t number, TrackedWrite& write, TimePoint deadline) {
+  deadlines_.erase({write.request.deadline, number});
+  write.request.deadline = deadline;
+  deadlines_.emplace(deadline, number);
+}
+
+void WriteTracker::flush(TimePoint now) {
+  admission_.set_busy_connection_count(numbers_by_connection_.size());
+  if (!has_master()) return;
+  // A cancellation covers what the master has when it arrives, so it goes ahead of later writes.
+  if (!unsent_cancellations_.empty()) {
+    send_to_master_({term_, origin_, last_sent_number_, {}, std::exchange(unsent_cancellations_, {})});
+  }
+  for (auto next = writes_.upper_bound(last_sent_number_); next != writes_.end();) {
+    Escalation escalation{term_, origin_, last_sent_number_};
+    for (size_t byte_count = 0; next != writes_.end() && byte_count < kTargetMessageBytes; ++next) {
+      auto& [number, write] = *next;
+      if (write->has_entry) continue;
+      if (std::exchange(write->last_sent_term, term_) != term_) ++write->sent_term_count;
+      const SubmittedWrite& request = write->request;
+      std::optional<uint64_t> timeout_us;
+      if (request.deadline != TimePoint::max()) {
+        timeout_us = std::max(request.deadline - now, Duration{}) / std::chrono::microseconds(1);
+      }
+      escalation.writes.push_back(
+          {number, request.connection_id, request.priority, timeout_us, request.work});
+      byte_count += request.work.size();
+      last_sent_number_ = number;
+    }
+    if (!escalation.writes.empty()) send_to_master_(escalation);
+  }
+}
+
+void WriteTracker::connect_master(Term term, TimePoint now) {
+  if (std::exchange(term_, term) != term) {
+    admission_.restart_measurement(now);
+    std::vector<uint64_t> exhausted_numbers;
+    for (const auto& [number, write] : writes_) {
+      if (!write->has_entry && write->sent_term_count >= kMaxSentTermCount)
+        exhausted_numbers.push_back(number);
+    }
+    for (const uint64_t number : exhausted_numbers) fail_write(number, make_no_master_error());
+  }
+  masterless_since_.reset();
+  last_sent_number_ = 0;
+  flush(now);
+}
+
+void WriteTracker::disconnect_master(TimePoint now) {
+  if (has_master()) masterless_since_ = now;
+}
+
+void WriteTracker::record_results(std::vector<execution::OwnResult> results) {
+  for (execution::OwnResult& result : results) {
+    const auto found = writes_.find(result.command_number);
+    if (found == writes_.end()) continue;
+    found->second->has_entry = true;
+    uncommitted_results_.push_back(std::move(result));
+  }
+}
+
+void WriteTracker::discard_results_after(Index index) {
+  for (; !uncommitted_results_.empty() && uncommitted_results_.back().index > index;
+       uncommitted_results_.pop_back()) {
+    const auto found = writes_.find(uncommitted_results_.back().command_number);
+    if (found != writes_.end()) found->second->has_entry = false;
+  }
+}
+
+void WriteTracker::complete_through(Index commit_index, TimePoint now) {
+  static const metrics::Phase phase("submit_to_commit");
+  for (; !uncommitted_results_.empty() && uncommitted_results_.front().index <= commit_index;
+       uncommitted_results_.pop_front()) {
+    execution::OwnResult& own = uncommitted_results_.front();
+    const auto found = writes_.find(own.command_number);
+    if (found == writes_.end()) continue;
+    const SubmittedWrite& request = found->second->request;
+    if (own.command_number % kSampledWriteInterval == 0) phase.observe(now - request.submitted_at);
+    admission_.record_commit(request.priority, request.submitted_at, own.index, now);
+    finish(found, {std::move(own.result), own.index});
+  }
+}
+
+void WriteTracker::expire_writes(TimePoint now) {
+  if (masterless_since_ && now - *masterless_since_ > limits::kMaxMasterWait) {
+    while (!writes_.empty()) fail_write(writes_.begin()->first, make_no_master_error());
+  }
+  std::vector<uint64_t> expired_numbers;
+  for (const auto& [deadline, number] : deadlines_) {
+    if (deadline > now) break;
+    const bool was_sent = writes_.at(number)->sent_term_count > 0;
+    if (!was_sent || now - deadline > kOutcomeTimeout) expired_numbers.push_back(number);
+  }
+  for (const uint64_t number : expired_numbers) {
+    fail_write(number, execution::make_timeout_error());
+  }
+  index_slow_writes(now);
+  flush(now);  // The retries of attempts that have failed.
+  admission_.update_metrics();
+}
+
+void WriteTracker::index_slow_writes(TimePoint now) {
+  for (auto next = writes_.upper_bound(last_indexed_number_); next != writes_.end(); ++next) {
+    const SubmittedWrite& request = next->second->request;
+    if (now - request.submitted_at < kMinJoinedWriteAge) return;
+    retries_.add_attempt(request);
+    last_indexed_number_ = next->first;
+  }
+}
+
+void WriteTracker::refuse_unsent_writes() {
+  std::vector<uint64_t> numbers;
+  for (const auto& [number, write] : writes_) {
+    if (write->sent_term_count == 0) numbers.push_back(number);
+  }
+  for (const uint64_t number : numbers) fail_write(number, make_no_master_error());
+}
+
+void WriteTracker::fail_write(uint64_t number, const Error& error) {
+  const auto found = writes_.find(number);
+  const bool was_sent = found->second->sent_term_count > 0;
+  const Error unknown_outcome{sqlstate::kStatementCompletionUnknown, "the outcome of the command is unknown",
+                              error.message, "Retry with the same request ID."};
+  finish(found, {.result = {.error = was_sent ? unknown_outcome : error}});
+}
+
+void WriteTracker::finish(WriteMap::iterator position, WriteOutcome outcome) {
+  const uint64_t number = position->first;
+  const std::unique_ptr<TrackedWrite> write = std::move(position->second);
+  SubmittedWrite& request = write->request;
+  writes_.erase(position);
+  outstanding_bytes_ -= request.work.size();
+  deadlines_.erase({request.deadline, number});
+  const auto connection = numbers_by_connection_.find(request.connection_id);
+  connection->second.erase(number);
+  if (connection->second.empty()) numbers_by_connection_.erase(connection);
+  if (number <= last_indexed_number_) {
+    for (SubmittedWrite& retry : retries_.remove_attempt(request)) {
+      // An error may belong to the attempt alone, as its cancellation does.
+      if (outcome.result.error) {
+        track_write(std::move(retry));
+      } else {
+        deliver_outcome(retry, outcome);
+      }
+    }
+  }
+  deliver_outcome(request, std::move(outcome));
+}
+
+void WriteTracker::deliver_outcome(SubmittedWrite& write, WriteOutcome outcome) {
+  admission_.release_write(write.priority);
+  write.on_outcome(std::move(outcome));
+}
+
+}  // namespace quorate::node

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <deque>
+#include <functional>
+
+#include "node/admission/admission.h"
+#include "node/write/escalation.h"
+#include "node/write/retry_table.h"
+
+namespace quorate::node {
+
+// Follows this node's clients' writes from admission to outcome.
+//
+// This node executes every entry, so it computes its writes' results itself, and answers when they
+// commit. Once it has executed the first batch of a term, its log holds every entry of an earlier term
+// that the new master has. A write without an entry can then be sent again, with or without a request
+// ID, and still takes effect at most once. No I/O and no clock; not thread-safe.
+class WriteTracker {
+ public:
+  WriteTracker(execution::OriginId origin, std::function<void(const Escalation&)> send_to_master,
+               TimePoint now);
+
+  Admission& get_admission() { return admission_; }
+
+  // Takes a write that get_admission() has admitted. These take effect on the master at the next flush.
+  void submit(SubmittedWrite write, TimePoint now);
+  void cancel(ConnectionId connection_id, TimePoint now);
+  void flush(TimePoint now);
+
+  // Requires that the term's first batch has gone to record_results. Sends again every write without
+  // an entry, so it also serves after the link to the master was broken.
+  void connect_master(Term term, TimePoint now);
+  void disconnect_master(TimePoint now);
+  bool has_master() const { return !masterless_since_; }
+
+  void record_results(std::vector<execution::OwnResult> results);
+  void discard_results_after(Index index);
+  void complete_through(Index commit_index, TimePoint now);
+
+  // Fails the writes that have waited too long, and lets retries join the slow ones. Call every few
+  // milliseconds.
+  void expire_writes(TimePoint now);
+  // Fails the writes that no master has been sent with 57P03, so that their clients try another node.
+  void refuse_unsent_writes();
+
+  size_t get_outstanding_count() const { return writes_.size(); }
+
+ private:
+  struct TrackedWrite {
+    SubmittedWrite request;
+    Term last_sent_term;
+    int sent_term_count = 0;
+    bool has_entry = false;
+  };
+  using WriteMap = absl::btree_map<uint64_t, std::unique_ptr<TrackedWrite>>;
+
+  void track_write(SubmittedWrite write);
+  void index_slow_writes(TimePoint now);
+  void set_deadline(uint64_t number, TrackedWrite& write, TimePoint deadline);
+  // `error` applies if the write was never sent. Otherwise its outcome is unknown.
+  void fail_write(uint64_t number, const Error& error);
+  void finish(WriteMap::iterator position, WriteOutcome outcome);
+  void deliver_outcome(SubmittedWrite& write, WriteOutcome outcome);
+
+  const execution::OriginId origin_;
+  const std::function<void(const Escalation&)> send_to_master_;
+
+  Term term_;
+  std::optional<TimePoint> masterless_since_;
+  uint64_t last_number_ = 0;
+  uint64_t last_sent_number_ = 0;  // On the present link to the master.
+  std::vector<ConnectionId> unsent_cancellations_;
+
+  WriteMap writes_;
+  absl::flat_hash_map<ConnectionId, absl::btree_set<uint64_t>> numbers_by_connection_;
+  absl::btree_set<std::pair<TimePoint, uint64_t>> deadlines_;
+  std::deque<execution::OwnResult> uncommitted_results_;
+  size_t outstanding_bytes_ = 0;
+
+  Admission admission_;
+  RetryTable retries_;
+  uint64_t last_indexed_number_ = 0;
+};
+
+}  // namespace quorate::node

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "base/cluster_config.h"
+#include "pgwire/auth/scram.h"
+#include "sql/executor.h"
+
+namespace quorate::pgwire {
+
+// Makes and selects the password verifiers of a cluster. Immutable.
+//
+// A salt is a keyed hash of the user name. So a retried CREATE USER is the same command, and the salt
+// does not show whether a user exists.
+class Credentials {
+ public:
+  explicit Credentials(const ClusterConfig& cluster);
+
+  // Returns the text to store for `password`, which may already be a verifier. Takes a few milliseconds.
+  std::string hash_password(const std::string& user_name, const std::string& password) const;
+
+  // `user` is the stored user, if there is one. No password matches the verifier of a user without one.
+  ScramVerifier get_verifier(const std::string& user_name, const std::optional<sql::User>& user) const;
+
+ private:
+  std::string make_salt(const std::string& user_name) const;
+
+  std::string salt_key_;
+  ScramVerifier first_admin_verifier_;
+};
+
+}  // namespace quorate::pgwire

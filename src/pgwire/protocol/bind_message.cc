@@ -1,0 +1,71 @@
+#include "pgwire/protocol/bind_message.h"
+
+#include "dialect/types/wire_format.h"
+
+namespace quorate::pgwire {
+namespace {
+
+Formats read_formats(MessageReader& reader) {
+  Formats formats;
+  formats.binary_flags.resize(reader.read_uint16());
+  for (bool& is_binary : formats.binary_flags) {
+    const uint16_t code = reader.read_uint16();
+    if (code > 1) MessageReader::throw_malformed(fmt::format("unsupported format code {}", code));
+    is_binary = code == 1;
+  }
+  return formats;
+}
+
+void check_format_count(const Formats& formats, size_t value_count, std::string_view value_kind) {
+  if (formats.can_describe(value_count)) return;
+  throw SqlException(sqlstate::kProtocolViolation,
+                     fmt::format("bind message has {} formats for {} {}", formats.binary_flags.size(),
+                                 value_count, value_kind));
+}
+
+sql::Value read_parameter(MessageReader& reader, sql::Type type, bool is_binary) {
+  const int32_t size = reader.read_int32();
+  if (size == -1) return sql::Null{};
+  const std::string_view bytes = reader.read_bytes(static_cast<uint32_t>(size));
+  if (is_binary) return sql::decode_binary_parameter(bytes, type);
+  // The executor converts text, because `type` may come from an outdated schema.
+  sql::check_utf8(bytes);
+  return std::string(bytes);
+}
+
+}  // namespace
+
+std::shared_ptr<Portal> read_portal(MessageReader& reader,
+                                    std::shared_ptr<const PreparedStatement> statement) {
+  const std::vector<sql::Type>& types = statement->description.parameter_types;
+  const Formats parameter_formats = read_formats(reader);
+  const size_t parameter_count = reader.read_uint16();
+  if (parameter_count != types.size()) {
+    throw SqlException(sqlstate::kProtocolViolation,
+                       fmt::format("bind message supplies {} parameters, but the statement requires {}",
+                                   parameter_count, types.size()));
+  }
+  check_format_count(parameter_formats, parameter_count, "parameters");
+
+  auto portal = std::make_shared<Portal>();
+  portal->parameters.reserve(parameter_count);
+  for (size_t index = 0; index < parameter_count; ++index) {
+    try {
+      portal->parameters.push_back(read_parameter(reader, types[index], parameter_formats.is_binary(index)));
+    } catch (const SqlException& exception) {
+      Error error = exception.get_error();
+      error.detail = fmt::format("In parameter ${}.", index + 1);
+      throw SqlException(std::move(error));
+    }
+  }
+  portal->result_formats = read_formats(reader);
+  reader.check_at_end();
+  if (const size_t column_count = statement->description.columns.size(); column_count != 0) {
+    check_format_count(portal->result_formats, column_count, "result columns");
+  }
+  portal->estimated_bytes = estimate_bytes(portal->parameters);
+  portal->statement = std::move(statement);
+  return portal;
+}
+
+}  // namespace quorate::pgwire

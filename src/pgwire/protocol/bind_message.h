@@ -1,0 +1,12 @@
+#pragma once
+
+#include "pgwire/protocol/message_reader.h"
+#include "pgwire/session/portal.h"
+
+namespace quorate::pgwire {
+
+// Reads the rest of a Bind message, after its two names. Throws SqlException.
+std::shared_ptr<Portal> read_portal(MessageReader& reader,
+                                    std::shared_ptr<const PreparedStatement> statement);
+
+}  // namespace quorate::pgwire

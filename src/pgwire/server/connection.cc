@@ -1,0 +1,115 @@
+#include "pgwire/server/connection.h"
+
+#include "pgwire/server/io_thread.h"
+
+namespace quorate::pgwire {
+namespace {
+
+// Closing a socket with unread input resets it, which can destroy replies that are still in transit. So
+// input is discarded until the client closes its side, for at most this long.
+constexpr std::chrono::milliseconds kLingerTimeout{500};
+
+}  // namespace
+
+Connection::Connection(IoThread& thread, AdmittedClient client)
+    : thread_(thread),
+      process_id_(client.identity.cancel_key.process_id),
+      count_reference_(std::move(client.count_reference)),
+      descriptor_(std::move(client.descriptor)),
+      socket_(std::move(client.socket)),
+      session_(thread.get_resources(), std::move(client.identity), [this] { schedule_update(); }) {}
+
+void Connection::schedule_update() {
+  if (!std::exchange(is_update_scheduled_, true)) thread_.schedule_update(process_id_);
+}
+
+void Connection::run_scheduled_update() {
+  is_update_scheduled_ = false;
+  if (socket_.has_buffered_input() && needs_input()) return read_input();
+  update();
+}
+
+void Connection::handle_events(uint32_t events) {
+  if ((events & EPOLLOUT) != 0) is_waiting_for_writability_ = false;
+  if ((events & EPOLLIN) != 0) return read_input();
+  if ((events & (EPOLLHUP | EPOLLERR)) != 0) return close();
+  update();
+}
+
+void Connection::update() {
+  // Sending makes room for more replies, which may let the session read more messages.
+  session_.make_progress();
+  while (!is_waiting_for_writability_ && !session_.get_output().empty()) {
+    if (!send_output()) return close();
+    session_.make_progress();
+  }
+  if (session_.is_finished() && session_.get_output().empty() && !close_deadline_) start_closing();
+  if (socket_.has_buffered_input() && needs_input()) schedule_update();
+  update_events();
+  // A deadline that moves later leaves the timer as it is, which keeps timers off the path of a statement.
+  if (const TimePoint deadline = get_deadline(); deadline < timer_expiry_) set_timer(deadline);
+}
+
+// Returns false if the connection has ended.
+bool Connection::send_output() {
+  const std::optional<size_t> byte_count = socket_.write_some(session_.get_output());
+  if (!byte_count) return false;
+  if (*byte_count == 0) {
+    is_waiting_for_writability_ = true;
+    write_deadline_ = std::min(write_deadline_, Clock::now() + session_.get_unread_reply_timeout());
+  } else {
+    write_deadline_ = TimePoint::max();
+    session_.consume_output(*byte_count);
+  }
+  return true;
+}
+
+// Reads once, so that a deep pipeline does not keep the thread from its other connections.
+void Connection::read_input() {
+  const std::span<char> buffer = thread_.get_read_buffer();
+  const std::optional<size_t> byte_count = socket_.read_some(buffer);
+  if (!byte_count) return close();
+  if (*byte_count != 0 && !close_deadline_) session_.receive_input({buffer.data(), *byte_count});
+  update();
+}
+
+void Connection::start_closing() {
+  socket_.finish_sending();
+  close_deadline_ = Clock::now() + kLingerTimeout;
+}
+
+void Connection::update_events() {
+  uint32_t events = 0;
+  if (needs_input()) events |= EPOLLIN;
+  if (is_waiting_for_writability_) events |= EPOLLOUT;
+  if (std::exchange(watched_events_, events) != events) {
+    thread_.get_poller().set_events(descriptor_.get_number(), process_id_, events);
+  }
+}
+
+TimePoint Connection::get_deadline() const {
+  return close_deadline_.value_or(std::min(write_deadline_, session_.get_idle_deadline()));
+}
+
+void Connection::set_timer(TimePoint expiry) {
+  thread_.move_timer(process_id_, std::exchange(timer_expiry_, expiry), expiry);
+}
+
+void Connection::handle_timer() {
+  timer_expiry_ = TimePoint::max();
+  const TimePoint now = Clock::now();
+  if (now >= close_deadline_.value_or(write_deadline_)) return close();
+  if (now >= session_.get_idle_deadline()) {
+    session_.end_with_error({sqlstate::kIdleInTransactionSessionTimeout,
+                             "terminating connection due to idle-in-transaction timeout"});
+  }
+  update();
+}
+
+void Connection::close() {
+  is_closed_ = true;
+  set_timer(TimePoint::max());
+  session_.handle_disconnection();
+}
+
+}  // namespace quorate::pgwire

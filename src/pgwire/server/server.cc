@@ -1,0 +1,156 @@
+#include "pgwire/server/server.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include <boost/asio/steady_timer.hpp>
+#include <csignal>
+
+#include "base/memory/memory_shares.h"
+#include "pgwire/auth/login.h"
+#include "pgwire/server/io_thread.h"
+
+namespace quorate::pgwire {
+namespace {
+
+namespace asio = boost::asio;
+using asio::ip::tcp;
+
+constexpr std::chrono::milliseconds kAcceptRetryDelay{100};
+// Handshakes have their own threads at a lower priority, so that many logins do not delay commands.
+constexpr int kLoginNiceIncrement = 5;
+
+size_t choose_thread_count() {
+  constexpr size_t kCoresPerThread = 4;
+  constexpr size_t kMaxThreadCount = 2;
+  return std::clamp<size_t>(std::thread::hardware_concurrency() / kCoresPerThread, 1, kMaxThreadCount);
+}
+
+tcp::acceptor open_acceptor(asio::io_context& io_context, const ClusterConfig& cluster,
+                            const Address& address) {
+  try {
+    const tcp::endpoint endpoint =
+        *tcp::resolver(io_context).resolve(address.host, std::to_string(address.port)).begin();
+    if (!endpoint.address().is_loopback() && cluster.tls_certificate_file.empty() &&
+        !cluster.allow_plaintext_clients) {
+      throw ConfigError(
+          fmt::format("sql_address {} is not loopback: set tls_certificate_file and tls_key_file, or "
+                      "allow_plaintext_clients = true",
+                      format_address(address)));
+    }
+    return {io_context, endpoint};
+  } catch (const boost::system::system_error& error) {
+    throw ConfigError(
+        fmt::format("cannot listen on sql_address {}: {}", format_address(address), error.code().message()));
+  }
+}
+
+}  // namespace
+
+class Server::Impl {
+ public:
+  Impl(const ClusterConfig& cluster, const NodeConfig& node, node::Database& database)
+      : memory_budget_(get_memory_shares().client_bytes),
+        login_resources_{.database = database,
+                         .database_name = cluster.name,
+                         .credentials = std::make_shared<const Credentials>(cluster),
+                         .allow_plaintext_clients = cluster.allow_plaintext_clients} {
+    std::signal(SIGPIPE, SIG_IGN);  // OpenSSL writes without MSG_NOSIGNAL.
+    if (!cluster.tls_certificate_file.empty()) login_resources_.tls_context = make_tls_context(cluster);
+    login_resources_.on_login = [this](AdmittedClient client) {
+      IoThread& thread = get_io_thread(client.identity.cancel_key);
+      thread.add_client(std::move(client));
+    };
+    login_resources_.on_cancel_request = [this](CancelKey key) { get_io_thread(key).cancel(key); };
+    start_threads();
+
+    asio::io_context& io_context = get_accept_loop().get_io_context();
+    acceptor_.emplace(open_acceptor(io_context, cluster, node.sql_address));
+    accept_timer_.emplace(io_context);
+    port_ = acceptor_->local_endpoint().port();
+    get_accept_loop().get_mailbox()->post([this] { accept_client(); });
+  }
+
+  ~Impl() {
+    for (const auto& loop : login_loops_) loop->join();
+    accept_timer_.reset();
+    acceptor_.reset();
+    // The accept loop's pending handler owns a socket of another loop, so that loop is destroyed first.
+    for (auto& loop : login_loops_) loop.reset();
+  }
+
+  uint16_t get_port() const { return port_; }
+
+  void stop() {
+    get_accept_loop().get_mailbox()->post([this] { acceptor_->close(); });
+    for (const auto& thread : io_threads_) thread->stop();
+  }
+
+  void wait_until_drained(Duration timeout) { login_resources_.session_count.wait_until_zero(timeout); }
+
+ private:
+  void start_threads() {
+    for (size_t index = 0; index < choose_thread_count(); ++index) {
+      SessionResources resources{login_resources_.database, login_resources_.database_name,
+                                 login_resources_.credentials, memory_budget_};
+      io_threads_.push_back(
+          std::make_unique<IoThread>(fmt::format("pgwire-{}", index), std::move(resources)));
+      login_loops_.push_back(std::make_unique<EventLoop>(fmt::format("login-{}", index)));
+      // On Linux, PRIO_PROCESS with ID 0 is the calling thread.
+      login_loops_.back()->get_mailbox()->post(
+          [] { setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + kLoginNiceIncrement); });
+    }
+  }
+
+  IoThread& get_io_thread(const CancelKey& key) { return *io_threads_[key.process_id % io_threads_.size()]; }
+  EventLoop& get_accept_loop() { return *login_loops_.front(); }
+
+  void accept_client() {
+    if (!acceptor_->is_open()) return;
+    EventLoop& loop = *login_loops_[accept_count_++ % login_loops_.size()];
+    acceptor_->async_accept(loop.get_io_context(),
+                            [this, &loop](const boost::system::error_code& error, TcpSocket socket) {
+                              if (error) return retry_accept(error);
+                              loop.get_mailbox()->post([this, &loop, socket = std::move(socket)]() mutable {
+                                start_login(login_resources_, loop, std::move(socket));
+                              });
+                              accept_client();
+                            });
+  }
+
+  // The usual cause is the limit on open files, which an immediate retry would meet again.
+  void retry_accept(const boost::system::error_code& error) {
+    if (!acceptor_->is_open()) return;
+    spdlog::warn("cannot accept a SQL client: {}", error.message());
+    accept_timer_->expires_after(kAcceptRetryDelay);
+    accept_timer_->async_wait([this](const boost::system::error_code& /*error*/) { accept_client(); });
+  }
+
+  ClientMemoryBudget memory_budget_;
+  LoginResources login_resources_;
+  std::vector<std::unique_ptr<IoThread>> io_threads_;
+  std::vector<std::unique_ptr<EventLoop>> login_loops_;
+  std::optional<tcp::acceptor> acceptor_;
+  std::optional<asio::steady_timer> accept_timer_;
+  size_t accept_count_ = 0;
+  uint16_t port_ = 0;
+};
+
+Server::Server(const ClusterConfig& cluster, const NodeConfig& node, node::Database& database)
+    : impl_(std::make_unique<Impl>(cluster, node, database)) {}
+
+Server::~Server() = default;
+
+uint16_t Server::get_port() const {
+  return impl_->get_port();
+}
+
+void Server::stop() {
+  impl_->stop();
+}
+
+void Server::wait_until_drained(Duration timeout) {
+  impl_->wait_until_drained(timeout);
+}
+
+}  // namespace quorate::pgwire

@@ -1,0 +1,165 @@
+#pragma once
+
+#include <type_traits>
+
+#include "node/database.h"
+#include "pgwire/server/callback_mailbox.h"
+#include "pgwire/task.h"
+
+namespace quorate::pgwire {
+
+using LocalTransactionPointer = std::unique_ptr<node::LocalTransaction>;
+
+// A function's result on a reader thread, or its SqlException.
+template <typename Function>
+using ReaderResult = std::variant<std::invoke_result_t<Function&, node::LocalTransaction&>, Error>;
+
+// One connection's calls to the database. Results come back on the connection's thread, and are dropped
+// if the client has been destroyed by then. Not thread-safe.
+class DatabaseClient {
+ public:
+  // `on_result` is called after each result has been delivered.
+  DatabaseClient(node::Database& database, node::ConnectionId connection_id,
+                 std::shared_ptr<CallbackMailbox> mailbox, Event& event, Callback<> on_result)
+      : database_(database),
+        connection_id_(connection_id),
+        mailbox_(std::move(mailbox)),
+        event_(event),
+        on_result_(std::make_shared<Callback<>>(std::move(on_result))) {}
+  DatabaseClient(const DatabaseClient&) = delete;
+  ~DatabaseClient() { *is_cancelled_ = true; }
+
+  node::Database& get_database() const { return database_; }
+
+  // Stops the reads and writes that have been started, as far as possible.
+  void cancel() {
+    *is_cancelled_ = true;
+    is_cancelled_ = std::make_shared<std::atomic<bool>>(false);
+    if (unfinished_write_count_ != 0) database_.cancel_writes(connection_id_);
+  }
+
+  node::Interrupt make_interrupt(TimePoint deadline) const { return {deadline, is_cancelled_}; }
+
+  // Returns a one-argument callback, for any thread, that runs `handler` on this one.
+  template <typename Handler>
+  auto bind_to_thread(Handler handler) {
+    return [mailbox = mailbox_, on_result = std::weak_ptr(on_result_),
+            handler = std::move(handler)](auto result) mutable {
+      mailbox->post([on_result = std::move(on_result), handler = std::move(handler),
+                     result = std::move(result)]() mutable {
+        const auto notify = on_result.lock();
+        if (!notify) return;
+        handler(std::move(result));
+        (*notify)();
+      });
+    };
+  }
+
+  template <typename Handler>
+  void submit_write(node::WriteRequest request, Handler on_outcome) {
+    request.connection_id = connection_id_;
+    request.connection_write_count = unfinished_write_count_++;
+    database_.submit_write(std::move(request), bind_to_thread([this, on_outcome](node::WriteOutcome outcome) {
+                             --unfinished_write_count_;
+                             on_outcome(std::move(outcome));
+                           }));
+  }
+
+  Task<node::WriteOutcome> execute_write(node::WriteRequest request) {
+    std::optional<node::WriteOutcome> outcome;
+    submit_write(std::move(request), [&outcome](node::WriteOutcome value) { outcome = std::move(value); });
+    while (!outcome) co_await event_.wait();
+    co_return std::move(*outcome);
+  }
+
+  // Returns the name of the node that the change concerns. Throws SqlException.
+  Task<std::string> change_cluster(node::ClusterChange change, node::Interrupt interrupt) {
+    std::optional<node::ClusterChangeOutcome> outcome;
+    database_.change_cluster(
+        std::move(change), std::move(interrupt),
+        bind_to_thread([&outcome](node::ClusterChangeOutcome value) { outcome = std::move(value); }));
+    while (!outcome) co_await event_.wait();
+    if (auto* error = std::get_if<Error>(&*outcome)) throw SqlException(std::move(*error));
+    co_return std::get<std::string>(std::move(*outcome));
+  }
+
+  // Runs `function` on a reader thread with `transaction`, which is first opened by `request` if it is
+  // null. `function` must own its data, because it may outlive the connection. Throws SqlException.
+  template <typename Function>
+  Task<std::invoke_result_t<Function&, node::LocalTransaction&>> run_local(
+      LocalTransactionPointer& transaction, node::SnapshotRequest request, Function function);
+
+  // The same on a snapshot of its own.
+  template <typename Function>
+  Task<std::invoke_result_t<Function&, node::LocalTransaction&>> run_once(node::SnapshotRequest request,
+                                                                          Function function) {
+    LocalTransactionPointer transaction;
+    co_return co_await run_local(transaction, std::move(request), std::move(function));
+  }
+
+  Task<std::optional<sql::User>> find_user(node::SnapshotRequest request, std::string name) {
+    auto find = [name](node::LocalTransaction& transaction) { return transaction.find_user(name); };
+    co_return co_await run_once(std::move(request), std::move(find));
+  }
+
+ private:
+  node::Database& database_;
+  node::ConnectionId connection_id_;
+  std::shared_ptr<CallbackMailbox> mailbox_;
+  Event& event_;
+  std::shared_ptr<Callback<>> on_result_;  // Callbacks hold it weakly, to detect the destruction.
+  std::shared_ptr<std::atomic<bool>> is_cancelled_ = std::make_shared<std::atomic<bool>>(false);
+  size_t unfinished_write_count_ = 0;
+};
+
+// Moves the transaction of `opened` to `transaction`, and calls `function` with it.
+template <typename Function>
+ReaderResult<Function> call_with_transaction(node::LocalTransactionOrError opened,
+                                             LocalTransactionPointer& transaction, Function& function) {
+  if (auto* error = std::get_if<Error>(&opened)) return std::move(*error);
+  transaction = std::get<LocalTransactionPointer>(std::move(opened));
+  try {
+    return function(*transaction);
+  } catch (const SqlException& exception) {
+    return exception.get_error();
+  }
+}
+
+// Runs `function` on a reader thread with a new snapshot, which it then closes. Calls `on_result` with a
+// ReaderResult on any thread.
+template <typename Function, typename OnResult>
+void run_on_snapshot(node::Database& database, node::SnapshotRequest request, Function function,
+                     OnResult on_result) {
+  database.begin_local(std::move(request), [function = std::move(function), on_result = std::move(on_result)](
+                                               node::LocalTransactionOrError opened) mutable {
+    LocalTransactionPointer transaction;
+    on_result(call_with_transaction(std::move(opened), transaction, function));
+  });
+}
+
+template <typename Function>
+Task<std::invoke_result_t<Function&, node::LocalTransaction&>> DatabaseClient::run_local(
+    LocalTransactionPointer& transaction, node::SnapshotRequest request, Function function) {
+  using Response = std::pair<LocalTransactionPointer, ReaderResult<Function>>;
+  std::optional<Response> response;
+  auto run_function = [function = std::move(function), respond = bind_to_thread([&response](Response value) {
+                                                         response = std::move(value);
+                                                       })](node::LocalTransactionOrError opened) mutable {
+    LocalTransactionPointer used_transaction;
+    auto result = call_with_transaction(std::move(opened), used_transaction, function);
+    respond(Response(std::move(used_transaction), std::move(result)));
+  };
+  if (transaction) {
+    transaction->set_interrupt(std::move(request.interrupt));
+    database_.run_on_reader([run_function = std::move(run_function),
+                             opened = std::move(transaction)]() mutable { run_function(std::move(opened)); });
+  } else {
+    database_.begin_local(std::move(request), std::move(run_function));
+  }
+  while (!response) co_await event_.wait();
+  transaction = std::move(response->first);
+  if (auto* error = std::get_if<Error>(&response->second)) throw SqlException(std::move(*error));
+  co_return std::get<0>(std::move(response->second));
+}
+
+}  // namespace quorate::pgwire

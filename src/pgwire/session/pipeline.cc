@@ -1,0 +1,200 @@
+#include "pgwire/session/pipeline.h"
+
+#include "base/check.h"
+#include "base/limits.h"
+#include "base/metrics.h"
+#include "pgwire/session/settings.h"
+
+namespace quorate::pgwire {
+namespace {
+
+// A larger output buffer is freed once it has been sent, so that idle connections stay small.
+constexpr size_t kMaxRetainedOutputBytes = 4 * kKiB;
+constexpr uint32_t kSamplingInterval = 16;
+
+std::optional<TimePoint> sample_start_time() {
+  thread_local uint32_t command_count = 0;
+  if (command_count++ % kSamplingInterval != 0) return std::nullopt;
+  return Clock::now();
+}
+
+void observe_latency(bool is_write, TimePoint start_time) {
+  static auto& write_total =
+      metrics::get_counter("quorate_client_writes_total", "Writes answered, estimated from a sample");
+  if (is_write) write_total.Increment(kSamplingInterval);
+  static const metrics::Phase kWritePhase("client_write");
+  static const metrics::Phase kReadPhase("client_read");
+  (is_write ? kWritePhase : kReadPhase).observe(Clock::now() - start_time);
+}
+
+sql::CommandResult read_statements(node::LocalTransaction& transaction, const std::string& user,
+                                   const std::vector<sql::Statement>& statements) {
+  sql::CommandResult result;
+  size_t total_bytes = 0;
+  try {
+    for (const sql::Statement& statement : statements) {
+      add_statement_result(result, transaction.read(user, statement), total_bytes);
+    }
+  } catch (const SqlException& exception) {
+    result.error = exception.get_error();
+  }
+  return result;
+}
+
+}  // namespace
+
+void Pipeline::submit_write(node::WriteRequest request, size_t command_bytes) {
+  QUORATE_CHECK(!has_reads());
+  Entry& entry = push_open_reply(command_bytes);
+  entry.is_write = entry.is_running = true;
+  entry.start_time = sample_start_time();
+  ++write_count_;
+  client_.submit_write(std::move(request), [this, &entry](node::WriteOutcome outcome) {
+    entry.is_running = false;
+    entry.commit_index = outcome.commit_index;
+    const size_t result_bytes = pgwire::estimate_bytes(outcome.result);
+    entry.bytes += result_bytes;
+    queued_bytes_ += result_bytes;
+    entry.result = std::move(outcome.result);
+  });
+}
+
+void Pipeline::submit_read(std::string user, std::vector<sql::Statement> statements,
+                           node::SnapshotRequest snapshot) {
+  QUORATE_CHECK(!has_writes());
+  size_t command_bytes = 0;
+  for (const sql::Statement& statement : statements) command_bytes += pgwire::estimate_bytes(statement);
+  Entry& entry = push_open_reply(command_bytes);
+  entry.read = std::make_shared<const ReadRequest>(ReadRequest{std::move(user), std::move(statements)});
+  entry.read_interrupt = snapshot.interrupt;
+  entry.start_time = sample_start_time();
+  ++read_count_;
+  start_read(entry, std::move(snapshot));
+}
+
+void Pipeline::start_read(Entry& entry, node::SnapshotRequest snapshot) {
+  entry.is_running = true;
+  const bool is_front = &entry == &queue_.front();
+  auto run_read = [read = entry.read, result_bytes = read_result_bytes_,
+                   is_front](node::LocalTransaction& transaction) {
+    ReadOutcome outcome{transaction.get_commit_index()};
+    if (!is_front && *result_bytes > limits::kMaxUnsentReplyBytes) return outcome;
+    outcome.result = read_statements(transaction, read->user, read->statements);
+    *result_bytes += pgwire::estimate_bytes(*outcome.result);
+    return outcome;
+  };
+  auto store_outcome = [&entry](std::variant<ReadOutcome, Error> response) {
+    entry.is_running = false;
+    if (auto* error = std::get_if<Error>(&response)) {
+      entry.result = {.error = std::move(*error)};
+    } else {
+      entry.commit_index = std::get<ReadOutcome>(response).commit_index;
+      entry.result = std::move(std::get<ReadOutcome>(response).result);
+    }
+  };
+  run_on_snapshot(client_.get_database(), std::move(snapshot), std::move(run_read),
+                  client_.bind_to_thread(store_outcome));
+}
+
+// Overlapping reads may get their snapshots out of order. A read that is older than the one before it runs
+// again, as does a postponed one. Its first snapshot met its consistency level, so a newer one does too.
+bool Pipeline::restart_read_if_needed(Entry& entry) {
+  if (entry.result) {
+    *read_result_bytes_ -= pgwire::estimate_bytes(*entry.result);
+    const bool has_no_snapshot = entry.result->error && entry.commit_index == Index{};
+    if (has_no_snapshot || entry.commit_index >= commit_index_) return false;
+  }
+  const Index min_commit_index = std::max(commit_index_, entry.commit_index);
+  entry.result.reset();
+  entry.commit_index = {};
+  start_read(entry, {false, min_commit_index, entry.read_interrupt});
+  return true;
+}
+
+Pipeline::Entry& Pipeline::push_open_reply(size_t command_bytes) {
+  Entry& entry = queue_.emplace_back();
+  std::swap(entry.reply, open_reply_);
+  entry.bytes = sizeof entry + entry.reply.estimate_bytes() + command_bytes;
+  queued_bytes_ += entry.bytes;
+  return entry;
+}
+
+void Pipeline::flush_open_reply() {
+  if (!open_reply_.is_empty()) push_open_reply(0).result.emplace();
+}
+
+void Pipeline::finish_open_reply(TransactionStatus status) {
+  if (!open_reply_.is_empty() || queue_.empty() || queue_.back().ready_status) {
+    push_open_reply(0).result.emplace();
+  }
+  queue_.back().ready_status = status;
+}
+
+void Pipeline::resolve_open_reply(Outcome outcome, Index commit_index) {
+  QUORATE_CHECK(queue_.empty());
+  commit_index_ = std::max(commit_index_, commit_index);
+  Reply reply = std::exchange(open_reply_, {});
+  if (auto error = reply.render(std::move(outcome), commit_index_, output_, memory_)) {
+    throw SqlException(std::move(*error));
+  }
+}
+
+Task<> Pipeline::wait_for_writes() {
+  while (has_writes()) co_await event_.wait();
+}
+
+Task<> Pipeline::wait_for_reads() {
+  while (has_reads()) co_await event_.wait();
+}
+
+Task<> Pipeline::wait_until_empty() {
+  while (!queue_.empty()) co_await event_.wait();
+}
+
+bool Pipeline::is_full() const {
+  return queue_.size() >= limits::kMaxPipelineDepth || read_count_ >= limits::kMaxPipelinedReadCount ||
+         queued_bytes_ >= limits::kMaxPipelineBytes || get_output().size() >= limits::kMaxUnsentReplyBytes;
+}
+
+size_t Pipeline::estimate_bytes() const {
+  return open_reply_.estimate_bytes() + queued_bytes_ + *read_result_bytes_ + output_.capacity();
+}
+
+bool Pipeline::render_finished_replies() {
+  bool has_rendered = false;
+  while (!queue_.empty() && get_output().size() < limits::kMaxUnsentReplyBytes) {
+    Entry& entry = queue_.front();
+    if (entry.is_running || (entry.read && restart_read_if_needed(entry))) break;
+    render_entry(entry);
+    if (entry.is_write) --write_count_;
+    if (entry.read) --read_count_;
+    queued_bytes_ -= entry.bytes;
+    queue_.pop_front();
+    has_rendered = true;
+  }
+  return has_rendered;
+}
+
+void Pipeline::render_entry(Entry& entry) {
+  commit_index_ = std::max(commit_index_, entry.commit_index);
+  const bool is_committed_write = entry.is_write && !entry.result->error;
+  Outcome outcome{.result = std::move(*entry.result), .is_committed_write = is_committed_write};
+  if (const auto error = entry.reply.render(std::move(outcome), commit_index_, output_, memory_)) {
+    append_error(output_, *error, Severity::kError);
+  }
+  if (entry.start_time) observe_latency(entry.is_write, *entry.start_time);
+  if (!entry.ready_status) return;
+  if (std::exchange(reported_commit_index_, commit_index_) != commit_index_) {
+    append_parameter_status(output_, kCommitIndexSetting, fmt::format_int(commit_index_.value).c_str());
+  }
+  append_ready_for_query(output_, *entry.ready_status);
+}
+
+void Pipeline::consume_output(size_t byte_count) {
+  sent_bytes_ += byte_count;
+  if (sent_bytes_ * 2 < output_.size()) return;  // Moving the rest now would take quadratic time.
+  output_.erase(0, std::exchange(sent_bytes_, 0));
+  if (output_.empty() && output_.capacity() > kMaxRetainedOutputBytes) output_.shrink_to_fit();
+}
+
+}  // namespace quorate::pgwire

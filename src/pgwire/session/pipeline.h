@@ -1,0 +1,99 @@
+#pragma once
+
+#include <list>
+
+#include "pgwire/server/client_memory_budget.h"
+#include "pgwire/session/database_client.h"
+#include "pgwire/session/reply.h"
+
+namespace quorate::pgwire {
+
+// A connection's replies: the open one that the session is adding to, the queue of those that wait for
+// the database, and the rendered bytes. Replies are rendered in order, whatever the order of the results.
+//
+// Writes overlap with writes, and reads with reads. The queue never holds both.
+class Pipeline {
+ public:
+  Pipeline(DatabaseClient& client, Event& event, MemoryAccount& memory)
+      : client_(client), event_(event), memory_(memory) {}
+
+  Reply& get_open_reply() { return open_reply_; }
+
+  // Each queues the open reply, to be rendered with the result. An error is sent to the client and leaves
+  // the session as it is. The caller has awaited wait_for_reads or wait_for_writes.
+  void submit_write(node::WriteRequest request, size_t command_bytes);
+  void submit_read(std::string user, std::vector<sql::Statement> statements, node::SnapshotRequest snapshot);
+
+  // Each queues an open reply that has no deferred statement. The second also queues ReadyForQuery.
+  void flush_open_reply();
+  void finish_open_reply(TransactionStatus status);
+
+  // Renders the open reply now. The queue must be empty. Throws the reply's error as SqlException.
+  void resolve_open_reply(Outcome outcome, Index commit_index);
+
+  Task<> wait_for_writes();
+  Task<> wait_for_reads();
+  Task<> wait_until_empty();
+
+  bool has_writes() const { return write_count_ != 0; }
+  bool has_reads() const { return read_count_ != 0; }
+  bool is_empty() const { return queue_.empty(); }
+  // Whether a limit on depth or bytes is reached, so that the session must not read on.
+  bool is_full() const;
+  size_t estimate_bytes() const;
+
+  // The highest index that a rendered reply has written or read.
+  Index get_commit_index() const { return commit_index_; }
+
+  // Renders the finished replies at the front of the queue. Returns whether there were any.
+  bool render_finished_replies();
+
+  std::string_view get_output() const { return std::string_view(output_).substr(sent_bytes_); }
+  void consume_output(size_t byte_count);
+
+ private:
+  struct ReadRequest {
+    std::string user;
+    std::vector<sql::Statement> statements;
+  };
+
+  struct ReadOutcome {
+    Index commit_index;
+    std::optional<sql::CommandResult> result;  // Absent if the read was postponed to save memory.
+  };
+
+  struct Entry {
+    Reply reply;
+    bool is_write = false;
+    std::shared_ptr<const ReadRequest> read;
+    node::Interrupt read_interrupt;
+    std::optional<sql::CommandResult> result;
+    bool is_running = false;
+    Index commit_index;
+    std::optional<TransactionStatus> ready_status;
+    size_t bytes = 0;
+    std::optional<TimePoint> start_time;  // Of the entries that the metrics sample.
+  };
+
+  Entry& push_open_reply(size_t command_bytes);
+  void start_read(Entry& entry, node::SnapshotRequest snapshot);
+  bool restart_read_if_needed(Entry& entry);
+  void render_entry(Entry& entry);
+
+  DatabaseClient& client_;
+  Event& event_;
+  MemoryAccount& memory_;
+  Reply open_reply_;
+  std::list<Entry> queue_;
+  size_t queued_bytes_ = 0;
+  size_t write_count_ = 0;
+  size_t read_count_ = 0;
+  // Of reads that have run and are not rendered yet. Reader threads add to it.
+  std::shared_ptr<std::atomic<size_t>> read_result_bytes_ = std::make_shared<std::atomic<size_t>>(0);
+  Index commit_index_;
+  std::optional<Index> reported_commit_index_;
+  std::string output_;
+  size_t sent_bytes_ = 0;
+};
+
+}  // namespace quorate::pgwire

@@ -1,0 +1,50 @@
+// Statements and portals, as the extended query protocol defines them.
+#pragma once
+
+#include <memory>
+
+#include "dialect/syntax/statement.h"
+#include "pgwire/protocol/backend_messages.h"
+
+namespace quorate::pgwire {
+
+// Immutable, and shared between the connections of a thread.
+struct PreparedStatement {
+  std::string text;
+  std::vector<sql::Type> declared_types;
+  sql::ParsedStatement parsed;
+  sql::StatementDescription description;   // Empty for a statement of a simple query.
+  std::optional<Error> description_error;  // Why a statement with a request ID has no description.
+
+  size_t estimate_bytes() const;
+};
+
+struct Portal {
+  std::shared_ptr<const PreparedStatement> statement;
+  std::vector<sql::Value> parameters;  // Moved out by the first Execute.
+  Formats result_formats;
+  // Of a statement in a simple query: the number of characters before it.
+  std::optional<uint32_t> query_offset;
+  bool has_started = false;
+
+  // The rest changes as replies are rendered.
+  std::optional<sql::StatementResult> result;
+  bool shows_commit_index = false;        // The one value of `result` is filled in at that time.
+  bool is_described_from_result = false;  // Otherwise the client expects the statement's columns.
+  size_t sent_row_count = 0;
+  size_t estimated_bytes = 0;  // Of `parameters`, and later of `result`.
+};
+
+// Memory estimates, for the limits.
+size_t estimate_bytes(const std::vector<sql::Value>& values);
+size_t estimate_bytes(const sql::Statement& statement);
+size_t estimate_bytes(const sql::CommandResult& result);
+
+// Appends to `result` and adds to `total_bytes`. Throws SqlException past limits::kMaxResultBytes.
+void add_statement_result(sql::CommandResult& result, sql::StatementResult statement, size_t& total_bytes);
+
+// Whether the executor runs statements of this kind. The session runs the others.
+bool is_executor_statement(sql::StatementKind kind);
+bool is_savepoint_statement(sql::StatementKind kind);
+
+}  // namespace quorate::pgwire

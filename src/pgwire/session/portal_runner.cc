@@ -1,0 +1,196 @@
+#include "pgwire/session/portal_runner.h"
+
+#include "pgwire/protocol/message_reader.h"
+#include "pgwire/session/cluster_functions.h"
+#include "pgwire/session/session_statements.h"
+
+namespace quorate::pgwire {
+namespace {
+
+using sql::StatementKind;
+
+sql::Statement take_statement(Portal& portal) {
+  const PreparedStatement& prepared = *portal.statement;
+  const bool is_stored = prepared.parsed.kind == StatementKind::kCreateProcedure;
+  sql::Statement statement{
+      is_stored ? sql::mark_definition(prepared.text) : sql::mark_statement(prepared.text),
+      prepared.declared_types, std::move(portal.parameters)};
+  portal.estimated_bytes = 0;
+  // Drop the parameters that the client declared and the text does not use.
+  const size_t parameter_count = prepared.parsed.parameter_count;
+  statement.parameters.resize(parameter_count);
+  if (statement.parameter_types.size() > parameter_count) statement.parameter_types.resize(parameter_count);
+  return statement;
+}
+
+}  // namespace
+
+Task<> PortalRunner::execute(std::shared_ptr<Portal> portal, size_t max_row_count) {
+  const PreparedStatement& prepared = *portal->statement;
+  const StatementKind kind = prepared.parsed.kind;
+  check_transaction_accepts(transaction_, kind);
+  std::optional<size_t> statement_index;
+  if (std::exchange(portal->has_started, true)) {
+    // The slot continues from the rows that the first execution returns.
+  } else if (is_savepoint_statement(kind)) {
+    co_return co_await transaction_.run_savepoint_statement(portal);
+  } else if (is_executor_statement(kind)) {
+    if (must_confirm_login(kind)) co_await confirm_login();
+    sql::Statement statement = take_statement(*portal);
+    if (kind == StatementKind::kCopyFrom) statement.copy_data = co_await receive_copy_data(prepared);
+    if (const auto* user = std::get_if<sql::UserDetails>(&prepared.parsed.details); user && user->password) {
+      statement.text = co_await hash_password(prepared);
+    }
+    statement_index = transaction_.defer_statement(std::move(statement), prepared.parsed);
+  } else if (is_cluster_function(prepared.parsed)) {
+    if (transaction_.is_open()) {
+      throw SqlException(sqlstate::kActiveSqlTransaction,
+                         "a change of the cluster cannot run in a transaction");
+    }
+    if (must_confirm_login(kind)) co_await confirm_login();
+    co_await run_cluster_function(context_, *portal);
+  } else {
+    if (kind == StatementKind::kRollback && transaction_.has_deferred_work())
+      co_await transaction_.finish_deferred_work();
+    statement_index = run_session_statement(*portal);
+  }
+  context_.pipeline.get_open_reply().add_execution(std::move(portal), max_row_count, statement_index);
+}
+
+bool PortalRunner::must_confirm_login(StatementKind kind) {
+  CheckedAccount& account = context_.account;
+  const node::Database& database = context_.resources.database;
+  const uint64_t schema_version = database.get_schema_version();
+  // Until its password has been checked with a quorum, a client may only read what the node already had.
+  if (!account.is_confirmed) {
+    return (kind != StatementKind::kRead && kind != StatementKind::kCopyTo) ||
+           context_.settings.get_values().is_linearizable || schema_version != account.schema_version;
+  }
+  if (schema_version == account.schema_version) return false;
+  // A connection outlasts a change of its password, but must not act as a later user of the same name.
+  if (database.count_user_creations(context_.user) != account.creation_count) return true;
+  account.schema_version = schema_version;
+  return false;
+}
+
+Task<> PortalRunner::confirm_login() {
+  const uint64_t schema_version = context_.resources.database.get_schema_version();
+  node::SnapshotRequest request = context_.make_snapshot_request();
+  request.is_linearizable = true;
+  const std::optional<sql::User> user = co_await context_.client.find_user(request, context_.user);
+  CheckedAccount& account = context_.account;
+  if (!user || user->scram_verifier != account.scram_verifier) throw make_authentication_error(context_.user);
+  account.schema_version = schema_version;
+  account.is_confirmed = true;
+}
+
+// Returns the text with a verifier for the password, which so stays out of the log.
+Task<std::string> PortalRunner::hash_password(const PreparedStatement& statement) {
+  const auto& user = std::get<sql::UserDetails>(statement.parsed.details);
+  if (user.password->empty()) throw SqlException(sqlstate::kDataException, "a password must not be empty");
+  check_limit(user.password->size(), limits::kMaxLoginMessageBytes, "password size in bytes",
+              "kMaxLoginMessageBytes");
+  // The key derivation would stall this thread's other connections.
+  auto hash = [credentials = context_.resources.credentials, user](node::LocalTransaction& /*transaction*/) {
+    return credentials->hash_password(user.name, *user.password);
+  };
+  const node::SnapshotRequest request = context_.make_local_snapshot_request();
+  const std::string verifier = co_await context_.client.run_once(request, std::move(hash));
+  co_return sql::replace_password(statement.text, verifier);
+}
+
+Task<std::string> PortalRunner::receive_copy_data(const PreparedStatement& statement) {
+  if (transaction_.has_deferred_work()) co_await transaction_.finish_deferred_work();
+  const size_t column_count = co_await statements_.count_copy_columns(statement);
+  append_copy_in_response(context_.get_output(), column_count);
+  std::string data;
+  for (;;) {
+    const Message message = co_await messages_.read_message(data.size());
+    if (message.type == MessageType::kCopyDone) co_return data;
+    if (message.type == MessageType::kCopyData) {
+      check_command_bytes(data.size() + message.size, "COPY data size in bytes");
+      data.append(message.get_body());
+    } else if (message.type == MessageType::kCopyFail) {
+      const std::string_view cause = MessageReader(message.get_body()).read_string();
+      sql::check_utf8(cause);
+      throw SqlException(sqlstate::kQueryCanceled, fmt::format("COPY from stdin failed: {}", cause));
+    } else if (message.type != MessageType::kFlush && message.type != MessageType::kSync) {
+      throw FatalError(sqlstate::kProtocolViolation, fmt::format("unexpected message type '{}' during COPY",
+                                                                 static_cast<char>(message.type)));
+    }
+  }
+}
+
+std::optional<size_t> PortalRunner::run_session_statement(Portal& portal) {
+  const sql::ParsedStatement& parsed = portal.statement->parsed;
+  portal.result = {.tag = parsed.verb};
+  switch (parsed.kind) {
+    case StatementKind::kBegin:
+      if (transaction_.get_status() != TransactionStatus::kIdle) {
+        send_warning(context_, sqlstate::kActiveSqlTransaction, "there is already a transaction in progress");
+      }
+      transaction_.begin_block();
+      [[fallthrough]];
+    case StatementKind::kSetTransaction:
+    case StatementKind::kSetSessionCharacteristics:
+      apply_transaction_modes(context_, std::get<sql::TransactionDetails>(parsed.details),
+                              parsed.kind == StatementKind::kSetSessionCharacteristics);
+      break;
+    case StatementKind::kCommit:
+    case StatementKind::kRollback:
+      return run_transaction_end(portal);
+    case StatementKind::kSet:
+    case StatementKind::kReset:
+      run_set(context_, parsed);
+      break;
+    case StatementKind::kShow:
+      run_show(context_, portal);
+      break;
+    case StatementKind::kSessionFunction:
+      run_session_function(context_, portal);
+      break;
+    case StatementKind::kDeallocate:
+    case StatementKind::kClose:
+    case StatementKind::kDiscard:
+      run_cleanup_statement(parsed);
+      break;
+    default:  // An empty statement, or UNLISTEN.
+      break;
+  }
+  return std::nullopt;
+}
+
+std::optional<size_t> PortalRunner::run_transaction_end(Portal& portal) {
+  const TransactionStatus status = transaction_.get_status();
+  if (status == TransactionStatus::kIdle) {
+    send_warning(context_, sqlstate::kNoActiveSqlTransaction, "there is no transaction in progress");
+  }
+  if (portal.statement->parsed.kind == StatementKind::kCommit && status != TransactionStatus::kFailed) {
+    return transaction_.request_commit();
+  }
+  portal.result->tag = "ROLLBACK";
+  transaction_.roll_back();
+  return std::nullopt;
+}
+
+void PortalRunner::run_cleanup_statement(const sql::ParsedStatement& parsed) {
+  const std::string& name = std::get<sql::NameDetails>(parsed.details).name;
+  if (parsed.kind == StatementKind::kDeallocate) {
+    if (name.empty()) return statements_.remove_named();
+    if (!statements_.remove(name)) StatementTable::throw_missing(name);
+  } else if (parsed.kind == StatementKind::kClose) {
+    if (name.empty()) return context_.portals.clear();
+    context_.portals.get(name);  // Throws if it is missing.
+    context_.portals.remove(name);
+  } else if (name == "all") {
+    if (transaction_.is_open()) {
+      throw SqlException(sqlstate::kActiveSqlTransaction,
+                         "DISCARD ALL cannot run inside a transaction block");
+    }
+    statements_.remove_named();
+    context_.portals.clear();
+    context_.settings.reset_all();
+  }
+}
+
+}  // namespace quorate::pgwire

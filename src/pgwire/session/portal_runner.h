@@ -1,0 +1,34 @@
+#pragma once
+
+#include "pgwire/protocol/message_source.h"
+
+namespace quorate::pgwire {
+
+// Executes portals: it defers the executor's statements to the transaction, and runs the session's own.
+// Errors are SqlException.
+class PortalRunner {
+ public:
+  PortalRunner(SessionContext& context, Transaction& transaction, StatementTable& statements,
+               MessageSource& messages)
+      : context_(context), transaction_(transaction), statements_(statements), messages_(messages) {}
+
+  // Adds up to `max_row_count` rows, or all for 0, to the open reply.
+  Task<> execute(std::shared_ptr<Portal> portal, size_t max_row_count);
+
+ private:
+  bool must_confirm_login(sql::StatementKind kind);
+  Task<> confirm_login();
+  Task<std::string> hash_password(const PreparedStatement& statement);
+  Task<std::string> receive_copy_data(const PreparedStatement& statement);
+  // Returns the statement index for the portal's slot, if the result depends on a commit.
+  std::optional<size_t> run_session_statement(Portal& portal);
+  std::optional<size_t> run_transaction_end(Portal& portal);
+  void run_cleanup_statement(const sql::ParsedStatement& parsed);
+
+  SessionContext& context_;
+  Transaction& transaction_;
+  StatementTable& statements_;
+  MessageSource& messages_;
+};
+
+}  // namespace quorate::pgwire

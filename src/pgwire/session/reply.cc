@@ -1,0 +1,173 @@
+#include "pgwire/session/reply.h"
+
+#include "pgwire/errors.h"
+
+namespace quorate::pgwire {
+namespace {
+
+using sql::StatementKind;
+
+bool is_copy(const Portal& portal) {
+  return std::holds_alternative<sql::CopyDetails>(portal.statement->parsed.details);
+}
+
+void render_description(Portal& portal, std::string& output) {
+  if (is_copy(portal)) return append_empty_message(output, EmptyMessage::kNoData);
+  // The result is the authority: the schema may have changed since the statement was described.
+  portal.is_described_from_result =
+      portal.result && portal.result_formats.can_describe(portal.result->columns.size());
+  const auto& columns =
+      portal.is_described_from_result ? portal.result->columns : portal.statement->description.columns;
+  append_row_description(output, columns, portal.result_formats);
+}
+
+// Close to the size of `values` as text.
+size_t estimate_rendered_bytes(std::span<const sql::Value> values) {
+  constexpr size_t kFixedBytes = 16;
+  size_t bytes = values.size() * kFixedBytes;
+  for (const sql::Value& value : values) {
+    if (const auto* text = std::get_if<std::string>(&value)) bytes += text->size();
+    if (const auto* blob = std::get_if<sql::Blob>(&value)) bytes += 2 * blob->bytes.size();
+  }
+  return bytes;
+}
+
+// Otherwise each connection of a client that reads slowly could hold a reply of the largest size.
+void reserve_output(std::span<const sql::Value> values, std::string& output, MemoryAccount& memory) {
+  const size_t bytes = estimate_rendered_bytes(values);
+  if (bytes <= limits::kMaxUnsentReplyBytes) return;
+  check_limit(bytes, memory.get_limit_bytes(), "reply size in bytes", "memory_limit / 8");
+  if (!memory.try_add_bytes(bytes)) {
+    throw SqlException(
+        Error{sqlstate::kBusy, "clients hold their whole share of memory_limit", "retry_after_ms=1000"});
+  }
+  output.reserve(output.size() + bytes + kKiB);
+}
+
+void render_rows(Portal& portal, size_t max_row_count, std::string& output, MemoryAccount& memory) {
+  const sql::StatementResult& result = *portal.result;
+  const size_t column_count = result.columns.size();
+  if (portal.query_offset) {
+    if (column_count != 0) append_row_description(output, result.columns, portal.result_formats);
+  } else if (!portal.is_described_from_result && result.columns != portal.statement->description.columns) {
+    throw_result_type_changed();
+  }
+
+  const size_t row_count = column_count == 0 ? 0 : result.values.size() / column_count;
+  const size_t first_row = portal.sent_row_count;
+  const size_t end_row = max_row_count == 0 ? row_count : std::min(row_count, first_row + max_row_count);
+  reserve_output(
+      std::span(result.values).subspan(first_row * column_count, (end_row - first_row) * column_count),
+      output, memory);
+  for (size_t row = first_row; row < end_row; ++row) {
+    append_data_row(output, std::span(result.values).subspan(row * column_count, column_count),
+                    result.columns, portal.result_formats);
+  }
+  portal.sent_row_count = end_row;
+
+  if (end_row < row_count) return append_empty_message(output, EmptyMessage::kPortalSuspended);
+  if (first_row == 0) return append_command_complete(output, result.tag);
+  append_command_complete(output,
+                          sql::format_command_tag(portal.statement->parsed.verb, end_row - first_row));
+}
+
+void render_execution(Portal& portal, size_t max_row_count, Index commit_index, std::string& output,
+                      MemoryAccount& memory) {
+  if (!portal.result) {
+    throw SqlException(sqlstate::kObjectNotInPrerequisiteState, "portal cannot be run after its failure");
+  }
+  if (portal.shows_commit_index) portal.result->values = {std::to_string(commit_index.value)};
+  const sql::ParsedStatement& parsed = portal.statement->parsed;
+  if (parsed.kind == StatementKind::kEmpty) {
+    return append_empty_message(output, EmptyMessage::kEmptyQueryResponse);
+  }
+  if (!is_copy(portal)) return render_rows(portal, max_row_count, output, memory);
+  if (parsed.kind == StatementKind::kCopyTo) {
+    reserve_output(portal.result->values, output, memory);
+    append_copy_out(output, *portal.result, std::get<sql::CopyDetails>(parsed.details).options);
+  }
+  append_command_complete(output, portal.result->tag);
+}
+
+// Every other SQLSTATE would tell the client that the command had no effect.
+Error make_unsent_result_error(const Error& cause) {
+  return {.sqlstate = sqlstate::kStatementCompletionUnknown,
+          .message = "the command committed, but its result cannot be sent: " + cause.message};
+}
+
+}  // namespace
+
+void Reply::add_portal_description(std::shared_ptr<Portal> portal) {
+  slot_bytes_ += sizeof(Slot) + portal->statement->description.columns.size() * sizeof(sql::Column);
+  slots_.push_back({SlotKind::kDescription, bytes_.size(), std::move(portal)});
+}
+
+void Reply::add_execution(std::shared_ptr<Portal> portal, size_t max_row_count,
+                          std::optional<size_t> statement_index) {
+  slot_bytes_ += sizeof(Slot) + sizeof(Portal) + portal->estimated_bytes;
+  slots_.push_back({SlotKind::kExecution, bytes_.size(), std::move(portal), max_row_count, statement_index});
+}
+
+void Reply::add_skip_flag(std::shared_ptr<bool> is_skipped) {
+  skip_flags_.push_back({bytes_.size(), std::move(is_skipped)});
+}
+
+std::optional<Error> Reply::render(Outcome outcome, Index commit_index, std::string& output,
+                                   MemoryAccount& memory) {
+  const Slot* failed_slot = find_failed_slot(outcome);
+  distribute_results(outcome, failed_slot);
+  size_t offset = 0;
+  for (const Slot& slot : slots_) {
+    output.append(bytes_, offset, slot.offset - offset);
+    offset = slot.offset;
+    if (&slot == failed_slot) return skip_from(slot, std::move(*outcome.result.error));
+    const size_t size_before_slot = output.size();
+    try {
+      if (slot.kind == SlotKind::kDescription) {
+        render_description(*slot.portal, output);
+      } else {
+        render_execution(*slot.portal, slot.max_row_count, commit_index, output, memory);
+      }
+    } catch (const SqlException& exception) {
+      output.resize(size_before_slot);
+      const Error& error = exception.get_error();
+      return skip_from(slot, outcome.is_committed_write ? make_unsent_result_error(error) : error);
+    }
+  }
+  output.append(bytes_, offset);
+  return std::move(outcome.result.error);
+}
+
+// If every statement has a result then the commit failed, and the last one must not look successful.
+const Reply::Slot* Reply::find_failed_slot(const Outcome& outcome) const {
+  if (!outcome.result.error) return nullptr;
+  const size_t failed_index = outcome.first_statement_index + outcome.result.statements.size();
+  const Slot* failed_slot = nullptr;
+  for (const Slot& slot : slots_) {
+    if (!slot.statement_index) continue;
+    failed_slot = &slot;
+    if (*slot.statement_index >= failed_index) break;
+  }
+  return failed_slot;
+}
+
+void Reply::distribute_results(Outcome& outcome, const Slot* failed_slot) {
+  for (const Slot& slot : slots_) {
+    if (&slot == failed_slot) return;
+    if (!slot.statement_index) continue;
+    const size_t index = *slot.statement_index - outcome.first_statement_index;
+    if (index >= outcome.result.statements.size()) continue;  // The slot of COMMIT.
+    slot.portal->result = std::move(outcome.result.statements[index]);
+    slot.portal->estimated_bytes = pgwire::estimate_bytes(slot.portal->result->values);
+  }
+}
+
+Error Reply::skip_from(const Slot& slot, Error error) {
+  for (const SkipFlag& flag : skip_flags_) {
+    if (flag.offset > slot.offset) *flag.is_skipped = true;
+  }
+  if (error.position != 0) error.position += slot.portal->query_offset.value_or(0);
+  return error;
+}
+
+}  // namespace quorate::pgwire

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "base/types.h"
+#include "pgwire/server/client_memory_budget.h"
+#include "pgwire/session/portal.h"
+
+namespace quorate::pgwire {
+
+// What the deferred statements of a Reply returned.
+struct Outcome {
+  sql::CommandResult result;
+  size_t first_statement_index = 0;  // The index in the transaction of result.statements[0].
+  bool is_committed_write = false;
+};
+
+// The responses to a run of client messages, with slots for results that are not known yet. This lets the
+// session read a whole transaction before it executes any of it.
+//
+// If a deferred statement fails, rendering stops at its slot, as if the later messages had been skipped.
+class Reply {
+ public:
+  // Responses that depend on no result are appended here.
+  std::string& get_bytes() { return bytes_; }
+
+  void add_portal_description(std::shared_ptr<Portal> portal);
+  // Adds up to `max_row_count` rows, or all for 0, and the completion. The portal's result is that of the
+  // transaction's statement `statement_index`; without one, the portal has it by the time of rendering.
+  void add_execution(std::shared_ptr<Portal> portal, size_t max_row_count,
+                     std::optional<size_t> statement_index);
+  // Sets `*is_skipped` if rendering stops before this point.
+  void add_skip_flag(std::shared_ptr<bool> is_skipped);
+
+  bool is_empty() const { return bytes_.empty() && slots_.empty(); }
+  size_t estimate_bytes() const { return bytes_.size() + slot_bytes_; }
+
+  // Appends the responses up to the first error, and returns that error for the caller to send. Rows for
+  // which `memory` has no room are such an error.
+  std::optional<Error> render(Outcome outcome, Index commit_index, std::string& output,
+                              MemoryAccount& memory);
+
+ private:
+  enum class SlotKind : uint8_t { kDescription, kExecution };
+
+  struct Slot {
+    SlotKind kind = SlotKind::kExecution;
+    size_t offset = 0;  // In `bytes_`.
+    std::shared_ptr<Portal> portal;
+    size_t max_row_count = 0;
+    std::optional<size_t> statement_index;
+  };
+
+  struct SkipFlag {
+    size_t offset = 0;
+    std::shared_ptr<bool> is_skipped;
+  };
+
+  const Slot* find_failed_slot(const Outcome& outcome) const;
+  void distribute_results(Outcome& outcome, const Slot* failed_slot);
+  Error skip_from(const Slot& slot, Error error);
+
+  std::string bytes_;
+  absl::InlinedVector<Slot, 2> slots_;
+  size_t slot_bytes_ = 0;
+  std::vector<SkipFlag> skip_flags_;
+};
+
+}  // namespace quorate::pgwire

@@ -1,0 +1,265 @@
+#include "pgwire/session/session.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/memory/memory_shares.h"
+#include "dialect/functions/text.h"
+#include "pgwire/protocol/bind_message.h"
+#include "pgwire/protocol/message_writer.h"
+#include "pgwire/session/session_statements.h"
+
+namespace quorate::pgwire {
+namespace {
+
+constexpr char kStatementTarget = 'S';
+constexpr char kPortalTarget = 'P';
+
+// Reads the body of Describe or Close.
+std::pair<char, std::string_view> read_target(std::string_view body) {
+  MessageReader reader(body);
+  const char target = reader.read_byte();
+  const std::string_view name = reader.read_string();
+  reader.check_at_end();
+  if (target != kStatementTarget && target != kPortalTarget) {
+    MessageReader::throw_malformed("the target is neither a statement nor a portal");
+  }
+  return {target, name};
+}
+
+std::shared_ptr<Portal> make_query_portal(std::string_view text, uint32_t query_offset) {
+  auto statement = std::make_shared<PreparedStatement>();
+  statement->text = text;
+  try {
+    statement->parsed = sql::parse_statement(text, get_memory_shares().max_token_count);
+  } catch (const SqlException& exception) {
+    Error error = exception.get_error();
+    if (error.position != 0) error.position += query_offset;
+    throw SqlException(std::move(error));
+  }
+  if (const uint32_t count = statement->parsed.parameter_count; count != 0) {
+    throw SqlException(sqlstate::kUndefinedParameter, fmt::format("there is no parameter ${}", count));
+  }
+  return std::make_shared<Portal>(Portal{.statement = std::move(statement), .query_offset = query_offset});
+}
+
+}  // namespace
+
+Session::Session(SessionResources& resources, ClientIdentity identity, Callback<> on_result)
+    : context_(resources, std::move(identity), std::move(on_result)), task_(process_messages()) {}
+
+void Session::make_progress() {
+  context_.pipeline.render_finished_replies();
+  do {
+    context_.event.notify();
+  } while (context_.pipeline.render_finished_replies());
+}
+
+void Session::handle_disconnection() {
+  if (!has_received_terminate_) cancel();
+}
+
+Duration Session::get_unread_reply_timeout() const {
+  const Duration timeout = context_.settings.get_values().tcp_user_timeout;
+  return timeout.count() == 0 ? limits::kUnreadReplyTimeout
+                              : std::min<Duration>(timeout, limits::kUnreadReplyTimeout);
+}
+
+TimePoint Session::get_idle_deadline() const {
+  const auto timeout = context_.settings.get_values().idle_in_transaction_timeout;
+  const std::optional<TimePoint> idle_start = messages_.get_idle_start();
+  if (task_.is_done() || !idle_start || timeout.count() == 0 || !transaction_.is_open())
+    return TimePoint::max();
+  return *idle_start + timeout;
+}
+
+Task<> Session::process_messages() {
+  append_authentication(context_.get_output(), AuthenticationCode::kOk, "");
+  context_.settings.append_changes(context_.get_output());
+  if (context_.settings.has_ignored_time_zone()) {
+    send_warning(context_, sqlstate::kWarning,
+                 "TimeZone stays UTC: timestamps are sent in UTC, and one without an offset is read as UTC");
+  }
+  const CancelKey& key = context_.cancel_key;
+  MessageWriter(context_.get_output(), 'K').add_int32(key.process_id).add_int32(key.secret).finish();
+  context_.pipeline.finish_open_reply(TransactionStatus::kIdle);
+
+  std::optional<Error> error;
+  try {
+    while (!has_received_terminate_) co_await process_next_message();
+  } catch (const FatalError& fatal) {
+    error = fatal.error;
+  } catch (const std::exception& exception) {
+    spdlog::error("connection {} failed: {}", context_.connection_id, exception.what());
+    error = {sqlstate::kInternalError, exception.what()};
+  }
+  if (transaction_.has_deferred_work()) context_.pipeline.get_open_reply() = {};
+  transaction_.roll_back();
+  if (error) append_error(context_.get_output(), *error, Severity::kFatal);
+  context_.pipeline.flush_open_reply();
+}
+
+Task<> Session::process_next_message() {
+  bool needs_ready_for_query = false;
+  std::optional<Error> error;
+  try {
+    const Message message = co_await messages_.read_message(0);
+    const MessageType type = message.type;
+    has_received_terminate_ = type == MessageType::kTerminate;
+    if (is_skipping_to_sync_ && type != MessageType::kSync) co_return;
+    needs_ready_for_query =
+        type == MessageType::kSync || type == MessageType::kQuery || type == MessageType::kFunctionCall;
+    // If the commit fails, the messages between it and the Sync must have no effect.
+    if (transaction_.is_commit_requested() && type != MessageType::kSync && type != MessageType::kFlush) {
+      co_await commit_block(/*ends_command=*/false);
+    }
+    if (type != MessageType::kSync) co_await handle_message(message);
+    if (needs_ready_for_query && must_await_block()) co_await commit_block(/*ends_command=*/true);
+    if (needs_ready_for_query) co_await transaction_.handle_sync();
+  } catch (const SqlException& exception) {
+    error = exception.get_error();
+  }
+  if (error) co_await report_error(std::move(*error));
+  if (!needs_ready_for_query) co_return;
+  is_skipping_to_sync_ = false;
+  messages_.cancel_flush();
+  context_.settings.append_changes(context_.get_output());
+  context_.pipeline.finish_open_reply(transaction_.get_status());
+}
+
+Task<> Session::report_error(Error error) {
+  // The client expects the results of the statements before the error, and one of them may fail first.
+  // A transaction that is too large is refused without running them.
+  try {
+    if (transaction_.has_deferred_work() && error.sqlstate == sqlstate::kProgramLimitExceeded) {
+      co_await transaction_.reject_deferred_statements(error);
+    } else if (transaction_.has_deferred_work()) {
+      co_await transaction_.finish_deferred_work();
+    }
+  } catch (const SqlException& exception) {
+    error = exception.get_error();
+  }
+  append_error(context_.get_output(), error, Severity::kError);
+  transaction_.record_error();
+  is_skipping_to_sync_ = true;
+}
+
+Task<> Session::handle_message(const Message& message) {
+  switch (message.type) {
+    case MessageType::kQuery:
+      co_return co_await handle_query(message.get_body());
+    case MessageType::kParse:
+      co_return co_await handle_parse(message.get_body());
+    case MessageType::kBind:
+      co_return co_await handle_bind(message.get_body());
+    case MessageType::kDescribe:
+      co_return co_await handle_describe(message.get_body());
+    case MessageType::kExecute:
+      co_return co_await handle_execute(message.get_body());
+    case MessageType::kClose:
+      co_return handle_close(message.get_body());
+    case MessageType::kFlush:
+      co_return messages_.request_flush();
+    case MessageType::kFunctionCall:
+      throw SqlException(sqlstate::kFeatureNotSupported, "the function call message is not supported");
+    default:  // Terminate, or the rest of a COPY that has failed.
+      co_return;
+  }
+}
+
+Task<> Session::handle_query(std::string_view body) {
+  MessageReader reader(body);
+  const std::string query(reader.read_string());  // A COPY reads further messages, which frees `body`.
+  reader.check_at_end();
+  sql::check_utf8(query);
+  statements_.remove("");
+  context_.portals.remove("");
+  is_pipelining_ |= has_overlapping_command();
+
+  const std::vector<std::string_view> texts = sql::split_statements(query);
+  check_limit(texts.size(), limits::kMaxTransactionStatementCount, "statement count of the query",
+              "kMaxTransactionStatementCount");
+  if (texts.empty()) append_empty_message(context_.get_output(), EmptyMessage::kEmptyQueryResponse);
+  std::string_view uncounted_text = query;
+  uint32_t query_offset = 0;
+  for (const std::string_view text : texts) {
+    if (transaction_.is_commit_requested()) co_await commit_block(/*ends_command=*/true);
+    const size_t preceding_bytes = text.data() - uncounted_text.data();
+    query_offset += sql::count_characters(uncounted_text.substr(0, preceding_bytes));
+    uncounted_text.remove_prefix(preceding_bytes);
+    co_await runner_.execute(make_query_portal(text, query_offset), 0);
+  }
+}
+
+// Whether a block has arrived whole, from a client that waits for its outcome.
+bool Session::must_await_block() {
+  if (!transaction_.is_commit_requested() || !transaction_.has_deferred_statements()) return false;
+  is_pipelining_ |= has_overlapping_command();
+  return !is_pipelining_;
+}
+
+bool Session::has_overlapping_command() const {
+  return messages_.has_unread_input() || context_.pipeline.has_writes() || context_.pipeline.has_reads();
+}
+
+// In PostgreSQL an error before COMMIT skips it, and the block stays aborted until the client ends it. That
+// would fail a pipelining client's later commands, so its block is rolled back instead.
+Task<> Session::commit_block(bool ends_command) {
+  const bool is_block = transaction_.get_status() == TransactionStatus::kInBlock;
+  try {
+    co_await transaction_.finish_deferred_work();
+  } catch (const SqlException&) {
+    if (ends_command) is_pipelining_ |= messages_.has_unread_input();
+    // report_error then marks the block as aborted.
+    if (is_block && !is_pipelining_ && transaction_.has_failed_before_commit()) transaction_.begin_block();
+    throw;
+  }
+}
+
+Task<> Session::handle_parse(std::string_view body) {
+  MessageReader reader(body);
+  const std::string_view name = reader.read_string();
+  const std::string_view text = reader.read_string();
+  std::vector<sql::Type> declared_types(reader.read_uint16());
+  for (sql::Type& type : declared_types) type = sql::get_type_from_oid(reader.read_uint32());
+  reader.check_at_end();
+  return statements_.prepare(name, text, std::move(declared_types));
+}
+
+Task<> Session::handle_bind(std::string_view body) {
+  MessageReader reader(body);
+  const std::string_view portal_name = reader.read_string();
+  auto statement = co_await statements_.get_validated(reader.read_string());
+  context_.portals.add(portal_name, read_portal(reader, std::move(statement)));
+  append_empty_message(context_.get_output(), EmptyMessage::kBindComplete);
+}
+
+Task<> Session::handle_describe(std::string_view body) {
+  const std::pair<char, std::string_view> target = read_target(body);
+  if (target.first == kPortalTarget) {
+    co_return context_.pipeline.get_open_reply().add_portal_description(context_.portals.get(target.second));
+  }
+  const auto statement = co_await statements_.get_validated(target.second);
+  if (statement->description_error) throw SqlException(*statement->description_error);
+  append_parameter_description(context_.get_output(), statement->description.parameter_types);
+  append_row_description(context_.get_output(), statement->description.columns, {});
+}
+
+Task<> Session::handle_execute(std::string_view body) {
+  MessageReader reader(body);
+  const std::string_view name = reader.read_string();
+  const int32_t max_row_count = reader.read_int32();
+  reader.check_at_end();
+  return runner_.execute(context_.portals.get(name), std::max(max_row_count, 0));
+}
+
+void Session::handle_close(std::string_view body) {
+  const auto [target, name] = read_target(body);
+  if (target == kPortalTarget) {
+    context_.portals.remove(name);
+  } else {
+    statements_.remove(name);
+  }
+  append_empty_message(context_.get_output(), EmptyMessage::kCloseComplete);
+}
+
+}  // namespace quorate::pgwire

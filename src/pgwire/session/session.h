@@ -1,0 +1,69 @@
+#pragma once
+
+#include "pgwire/session/portal_runner.h"
+
+namespace quorate::pgwire {
+
+// The protocol of one logged-in client: bytes in, bytes out, and no socket. Not thread-safe.
+//
+// After any other call, and after `on_result`, the owner calls make_progress and sends the output.
+class Session {
+ public:
+  // `on_result` is called from a task of resources.mailbox when the database has answered.
+  Session(SessionResources& resources, ClientIdentity identity, Callback<> on_result);
+
+  void receive_input(std::string_view bytes) { messages_.append(bytes); }
+  // False while the session has as much input as it may buffer.
+  bool can_accept_input() const { return !task_.is_done() && messages_.can_accept_input(); }
+
+  // Processes messages and renders replies as far as possible without waiting.
+  void make_progress();
+
+  std::string_view get_output() const { return context_.pipeline.get_output(); }
+  void consume_output(size_t byte_count) { context_.pipeline.consume_output(byte_count); }
+
+  // Whether the connection should be closed once the output has been sent.
+  bool is_finished() const { return task_.is_done() && context_.pipeline.is_empty(); }
+
+  const CancelKey& get_cancel_key() const { return context_.cancel_key; }
+  void cancel() { context_.client.cancel(); }
+  // Cancels the unfinished commands, unless the client has said Terminate after them.
+  void handle_disconnection();
+  // Reads no more messages, and sends `error` after the replies to the submitted commands.
+  void end_with_error(FatalError error) { messages_.interrupt(std::move(error)); }
+
+  // When idle_in_transaction_session_timeout expires, or TimePoint::max().
+  TimePoint get_idle_deadline() const;
+  // How long the client may read nothing while a reply waits.
+  Duration get_unread_reply_timeout() const;
+
+ private:
+  Task<> process_messages();
+  Task<> process_next_message();
+  Task<> handle_message(const Message& message);
+  Task<> handle_query(std::string_view body);
+  bool must_await_block();
+  bool has_overlapping_command() const;
+  // `ends_command` says that any unread input belongs to a later command.
+  Task<> commit_block(bool ends_command);
+  Task<> handle_parse(std::string_view body);
+  Task<> handle_bind(std::string_view body);
+  Task<> handle_describe(std::string_view body);
+  Task<> handle_execute(std::string_view body);
+  void handle_close(std::string_view body);
+  Task<> report_error(Error error);
+
+  SessionContext context_;
+  Transaction transaction_{context_};
+  StatementTable statements_{context_, transaction_};
+  MessageSource messages_{context_, transaction_, statements_};
+  PortalRunner runner_{context_, transaction_, statements_, messages_};
+  bool is_skipping_to_sync_ = false;
+  // Whether the client has ever overlapped a simple query or a block with another command. Its blocks then
+  // fail alone.
+  bool is_pipelining_ = false;
+  bool has_received_terminate_ = false;
+  Task<> task_;  // Last, because it starts at once and uses the other members.
+};
+
+}  // namespace quorate::pgwire

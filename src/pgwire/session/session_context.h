@@ -1,0 +1,80 @@
+// The state that the parts of a session share.
+#pragma once
+
+#include "pgwire/auth/credentials.h"
+#include "pgwire/protocol/startup_packet.h"
+#include "pgwire/server/client_memory_budget.h"
+#include "pgwire/session/pipeline.h"
+#include "pgwire/session/portal_table.h"
+#include "pgwire/session/statement_cache.h"
+
+namespace quorate::pgwire {
+
+// What the sessions of one thread share.
+struct SessionResources {
+  node::Database& database;
+  std::string database_name;
+  std::shared_ptr<const Credentials> credentials;
+  ClientMemoryBudget& memory_budget;
+  std::shared_ptr<CallbackMailbox> mailbox;
+  StatementCache statement_cache;
+};
+
+// The account that the client's password was checked against.
+struct CheckedAccount {
+  std::string scram_verifier;
+  uint64_t schema_version = 0;  // Until it changes, the check need not be repeated.
+  uint64_t creation_count = 0;  // Database::count_user_creations at the login.
+  bool is_confirmed = true;     // False if the snapshot may have been stale, because the node had no quorum.
+};
+
+// The result of a login.
+struct ClientIdentity {
+  node::ConnectionId connection_id = 0;
+  CancelKey cancel_key;
+  std::string user;
+  Settings settings;
+  CheckedAccount account;
+};
+
+struct SessionContext : ClientIdentity {
+  SessionContext(SessionResources& shared_resources, ClientIdentity identity, Callback<> on_result)
+      : ClientIdentity(std::move(identity)),
+        resources(shared_resources),
+        client(resources.database, connection_id, resources.mailbox, event, std::move(on_result)),
+        memory(resources.memory_budget),
+        pipeline(client, event, memory) {}
+
+  // The bytes of the open reply.
+  std::string& get_output() { return pipeline.get_open_reply().get_bytes(); }
+
+  // From statement_timeout, for work that starts now.
+  TimePoint make_deadline() const {
+    const auto timeout = settings.get_values().statement_timeout;
+    return timeout.count() == 0 ? TimePoint::max() : Clock::now() + timeout;
+  }
+
+  // For a read at the connection's consistency level.
+  node::SnapshotRequest make_snapshot_request() const {
+    const SettingValues& values = settings.get_values();
+    return {values.is_linearizable, std::max(values.min_commit_index, pipeline.get_commit_index()),
+            client.make_interrupt(make_deadline())};
+  }
+
+  // For a snapshot that needs no network wait, and has this connection's schema changes.
+  node::SnapshotRequest make_local_snapshot_request() const {
+    return {false, ddl_commit_index, client.make_interrupt(make_deadline())};
+  }
+
+  SessionResources& resources;
+  Event event;  // Notified whenever anything that the session may wait for has happened.
+  DatabaseClient client;
+  MemoryAccount memory;
+  Pipeline pipeline;
+  PortalTable portals;
+  // Rises whenever this connection's view of the schema changes through its own transactions.
+  uint64_t ddl_count = 0;
+  Index ddl_commit_index;
+};
+
+}  // namespace quorate::pgwire

@@ -1,0 +1,194 @@
+#include "pgwire/session/setting_definitions.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
+
+#include <cmath>
+
+#include "dialect/syntax/ascii.h"
+#include "pgwire/errors.h"
+
+namespace quorate::pgwire {
+namespace {
+
+using sql::to_lower;
+using std::chrono::milliseconds;
+using Text = std::optional<std::string>;
+
+constexpr std::string_view kPriorities = "high, normal or low";
+constexpr std::string_view kBooleans = "on or off";
+constexpr std::string_view kDurations = "a duration of up to 24 days, in ms or with us, ms, s, min, h or d";
+constexpr std::string_view kIsolationLevels =
+    "serializable, repeatable read, read committed or read uncommitted";
+
+bool is_any_of(std::string_view text, std::initializer_list<std::string_view> candidates) {
+  return std::ranges::find(candidates, to_lower(text)) != candidates.end();
+}
+
+std::optional<Priority> find_priority(std::string_view text) {
+  if (is_any_of(text, {"high"})) return Priority::kHigh;
+  if (is_any_of(text, {"normal"})) return Priority::kNormal;
+  if (is_any_of(text, {"low"})) return Priority::kLow;
+  return std::nullopt;
+}
+
+template <typename Flag>
+Text parse_boolean(Flag& flag, std::string_view text) {
+  const bool is_on = is_any_of(text, {"on", "true", "t", "yes", "1"});
+  if (!is_on && !is_any_of(text, {"off", "false", "f", "no", "0"})) return std::nullopt;
+  flag = is_on;
+  return is_on ? "on" : "off";
+}
+
+Text parse_duration(milliseconds& duration, std::string_view text) {
+  constexpr std::array<std::pair<std::string_view, double>, 6> kUnits = {
+      {{"d", 86'400'000}, {"h", 3'600'000}, {"min", 60'000}, {"s", 1000}, {"ms", 1}, {"us", 0.001}}};
+  const size_t unit_offset = std::min(text.find_first_not_of("0123456789. "), text.size());
+  const std::string_view unit_name = unit_offset == text.size() ? "ms" : text.substr(unit_offset);
+  const auto* unit = std::ranges::find(kUnits, unit_name, &std::pair<std::string_view, double>::first);
+  double count = 0;
+  if (unit == kUnits.end() || !absl::SimpleAtod(std::string(text.substr(0, unit_offset)), &count)) {
+    return std::nullopt;
+  }
+  const double total_ms = std::ceil(count * unit->second);
+  if (total_ms > std::numeric_limits<int32_t>::max()) return std::nullopt;
+  duration = milliseconds(static_cast<int64_t>(total_ms));
+  if (total_ms == 0) return "0";
+  unit = std::ranges::find_if(kUnits, [&](auto entry) { return std::fmod(total_ms, entry.second) == 0; });
+  return fmt::format("{}{}", static_cast<int64_t>(total_ms / unit->second), unit->first);
+}
+
+Text apply_priority(SettingValues& values, std::string_view text) {
+  const std::optional<Priority> priority = find_priority(text);
+  if (!priority) return std::nullopt;
+  values.priority = *priority;
+  return to_lower(text);
+}
+
+Text apply_read_consistency(SettingValues& values, std::string_view text) {
+  values.is_linearizable = is_any_of(text, {"linearizable"});
+  return values.is_linearizable || is_any_of(text, {"session"}) ? Text(to_lower(text)) : std::nullopt;
+}
+
+Text apply_min_commit_index(SettingValues& values, std::string_view text) {
+  if (!absl::SimpleAtoi(std::string(text), &values.min_commit_index.value)) return std::nullopt;
+  return std::to_string(values.min_commit_index.value);
+}
+
+Text apply_request_id(SettingValues& values, std::string_view text) {
+  if (text.empty()) return std::nullopt;
+  check_limit(text.size(), limits::kMaxRequestIdBytes, "request ID size in bytes", "kMaxRequestIdBytes");
+  return values.request_id = text;
+}
+
+Text apply_statement_timeout(SettingValues& values, std::string_view text) {
+  return parse_duration(values.statement_timeout, text);
+}
+
+Text apply_idle_timeout(SettingValues& values, std::string_view text) {
+  return parse_duration(values.idle_in_transaction_timeout, text);
+}
+
+Text apply_tcp_user_timeout(SettingValues& values, std::string_view text) {
+  return parse_duration(values.tcp_user_timeout, text);
+}
+
+Text apply_default_read_only(SettingValues& values, std::string_view text) {
+  return parse_boolean(values.is_read_only_by_default, text);
+}
+
+Text apply_read_only(SettingValues& values, std::string_view text) {
+  return parse_boolean(values.is_transaction_read_only, text);
+}
+
+// The standard allows a stronger level than the requested one.
+Text apply_isolation(SettingValues& /*values*/, std::string_view text) {
+  const bool is_valid =
+      is_any_of(text, {"serializable", "repeatable read", "read committed", "read uncommitted"});
+  return is_valid ? Text("serializable") : std::nullopt;
+}
+
+// SQL_ASCII asks for no conversion.
+Text apply_client_encoding(SettingValues& /*values*/, std::string_view text) {
+  std::string name(text);
+  std::erase_if(name, [](char character) { return !absl::ascii_isalnum(character); });
+  return is_any_of(name, {"utf8", "unicode", "sqlascii"}) ? Text("UTF8") : std::nullopt;
+}
+
+Text apply_date_style(SettingValues& /*values*/, std::string_view text) {
+  return absl::StrContains(to_lower(text), "iso") ? Text("ISO, MDY") : std::nullopt;
+}
+
+Text apply_time_zone(SettingValues& /*values*/, std::string_view text) {
+  return is_utc(text) ? Text("UTC") : std::nullopt;
+}
+
+Text apply_standard_strings(SettingValues& /*values*/, std::string_view text) {
+  bool is_on = false;
+  const Text result = parse_boolean(is_on, text);
+  return is_on ? result : std::nullopt;
+}
+
+Text apply_bytea_output(SettingValues& /*values*/, std::string_view text) {
+  return is_any_of(text, {"hex"}) ? Text("hex") : std::nullopt;
+}
+
+// For a setting that drivers send and that has no effect here.
+Text apply_any_text(SettingValues& /*values*/, std::string_view text) {
+  return std::string(text);
+}
+
+}  // namespace
+
+bool is_utc(std::string_view zone) {
+  const std::string_view name = zone.substr(0, zone.find_last_not_of("+-0:") + 1);  // Without a zero offset.
+  return !zone.empty() && is_any_of(name, {"", "utc", "gmt", "uct", "z", "etc/utc", "etc/gmt", "etc/uct"});
+}
+
+Priority parse_priority(std::string_view text) {
+  if (const auto priority = find_priority(text)) return *priority;
+  throw SqlException(sqlstate::kInvalidTextRepresentation, fmt::format("priority must be {}", kPriorities));
+}
+
+std::span<const SettingDefinition> get_setting_definitions() {
+  constexpr bool kReported = true;
+  static const std::vector<SettingDefinition> kDefinitions = {
+      {"application_name", "", apply_any_text, "", kReported},
+      {"bytea_output", "hex", apply_bytea_output, "hex"},
+      {"client_encoding", "UTF8", apply_client_encoding, "UTF8", kReported},
+      {"client_min_messages", "notice", apply_any_text},
+      {"DateStyle", "ISO, MDY", apply_date_style, "ISO", kReported},
+      {"default_transaction_isolation", "serializable", apply_isolation, kIsolationLevels},
+      {"default_transaction_read_only", "off", apply_default_read_only, kBooleans, kReported},
+      {"extra_float_digits", "1", apply_any_text},
+      {"idle_in_transaction_session_timeout",
+       fmt::format("{}s", limits::kDefaultIdleInTransactionTimeout.count()), apply_idle_timeout, kDurations},
+      {"in_hot_standby", "off", nullptr, "", kReported},
+      {"integer_datetimes", "on", nullptr, "", kReported},
+      {"IntervalStyle", "postgres", apply_any_text, "", kReported},
+      {"is_superuser", "off", nullptr, "", kReported},
+      {"jit", "off", apply_any_text},
+      {"lock_timeout", "0", apply_any_text},
+      {"max_identifier_length", "63"},
+      {"password_encryption", "scram-sha-256"},
+      {"quorate.min_commit_index", "0", apply_min_commit_index, "an integer of 0 or more"},
+      {"quorate.priority", "normal", apply_priority, kPriorities},
+      {"quorate.read_consistency", "linearizable", apply_read_consistency, "linearizable or session"},
+      {"quorate.request_id", "", apply_request_id, "text of 1 byte or more"},
+      {"search_path", "public", apply_any_text},
+      {"server_encoding", "UTF8", nullptr, "", kReported},
+      {"server_version", "15.0", nullptr, "", kReported},
+      {"server_version_num", "150000"},
+      {"session_authorization", "", nullptr, "", kReported},
+      {"standard_conforming_strings", "on", apply_standard_strings, "on", kReported},
+      {"statement_timeout", "0", apply_statement_timeout, kDurations},
+      {"tcp_user_timeout", "0", apply_tcp_user_timeout, kDurations},
+      {"TimeZone", "UTC", apply_time_zone, "UTC", kReported},
+      {"transaction_isolation", "serializable", apply_isolation, kIsolationLevels},
+      {"transaction_read_only", "off", apply_read_only, kBooleans},
+  };
+  return kDefinitions;
+}
+
+}  // namespace quorate::pgwire

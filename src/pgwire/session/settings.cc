@@ -1,0 +1,159 @@
+#include "pgwire/session/settings.h"
+
+#include "dialect/syntax/ascii.h"
+#include "dialect/types/types.h"
+#include "pgwire/errors.h"
+#include "pgwire/protocol/backend_messages.h"
+#include "pgwire/session/setting_definitions.h"
+
+namespace quorate::pgwire {
+namespace {
+
+constexpr std::string_view kReadOnlySetting = "transaction_read_only";
+
+const SettingDefinition* find_definition(std::string_view key) {
+  static const auto kDefinitionsByKey = [] {
+    std::map<std::string, const SettingDefinition*, std::less<>> definitions;
+    for (const SettingDefinition& definition : get_setting_definitions()) {
+      definitions[sql::to_lower(definition.name)] = &definition;
+    }
+    return definitions;
+  }();
+  const auto entry = kDefinitionsByKey.find(key);
+  return entry == kDefinitionsByKey.end() ? nullptr : entry->second;
+}
+
+std::optional<std::string> find_text(const SettingValues& values, const std::string& key) {
+  if (key == kReadOnlySetting) return values.is_read_only() ? "on" : "off";
+  if (const auto entry = values.texts.find(key); entry != values.texts.end()) return entry->second;
+  if (const SettingDefinition* definition = find_definition(key)) return definition->default_text;
+  return std::nullopt;
+}
+
+std::string apply_definition(SettingValues& values, const std::string& key, std::string_view text) {
+  const SettingDefinition* definition = find_definition(key);
+  if (key == kCommitIndexSetting || (definition != nullptr && definition->apply == nullptr)) {
+    throw SqlException(sqlstate::kCantChangeRuntimeParam,
+                       fmt::format("parameter \"{}\" cannot be changed", key));
+  }
+  if (definition == nullptr) {
+    // As in PostgreSQL, an application may keep its own values under qualified names.
+    if (key.find('.') == std::string::npos || key.starts_with("quorate.")) throw_unknown_setting(key);
+    return std::string(text);
+  }
+  if (auto canonical_text = definition->apply(values, text)) return std::move(*canonical_text);
+  // PostgreSQL uses 22023, which Quorate reserves for a reused request ID.
+  throw SqlException(Error{.sqlstate = sqlstate::kInvalidTextRepresentation,
+                           .message = fmt::format(R"(invalid value for parameter "{}": "{}")", key, text),
+                           .hint = fmt::format("Valid values: {}.", definition->valid_values)});
+}
+
+void assign_value(SettingValues& values, const std::string& key, std::string_view text) {
+  sql::check_utf8(key);
+  sql::check_utf8(text);
+  size_t total_bytes = key.size() + text.size();
+  for (const auto& [other_key, other_text] : values.texts) {
+    if (other_key != key) total_bytes += other_key.size() + other_text.size();
+  }
+  check_limit(total_bytes, limits::kMaxSettingsBytes, "size of settings in bytes", "kMaxSettingsBytes");
+  values.texts[key] = apply_definition(values, key, text);
+}
+
+[[noreturn]] void throw_session_request_id() {
+  throw SqlException(Error{.sqlstate = sqlstate::kFeatureNotSupported,
+                           .message = "quorate.request_id can be set only for one transaction",
+                           .hint = "Use SET LOCAL in a transaction block, or WITH (request_id = ...)."});
+}
+
+}  // namespace
+
+void throw_unknown_setting(std::string_view name) {
+  throw SqlException(sqlstate::kUndefinedObject,
+                     fmt::format("unrecognized configuration parameter \"{}\"", name));
+}
+
+Settings::Settings(const std::string& user, const NameValuePairs& startup_values) {
+  auto values = std::make_shared<SettingValues>();
+  values->texts["session_authorization"] = user;
+  for (const auto& [name, text] : startup_values) {
+    const std::string key = sql::to_lower(name);
+    if (key == "timezone" && !is_utc(text)) {
+      has_ignored_time_zone_ = true;
+    } else {
+      assign_value(*values, key, text);
+    }
+  }
+  if (!values->request_id.empty()) throw_session_request_id();
+  defaults_ = committed_ = state_.session = state_.current = std::move(values);
+}
+
+std::optional<std::pair<std::string, std::string>> Settings::find(std::string_view name) const {
+  const std::string key = sql::to_lower(name);
+  std::optional<std::string> text = find_text(get_values(), key);
+  if (!text) return std::nullopt;
+  const SettingDefinition* definition = find_definition(key);
+  return std::pair(definition == nullptr ? key : std::string(definition->name), std::move(*text));
+}
+
+NameValuePairs Settings::list_all() const {
+  NameValuePairs settings;
+  for (const SettingDefinition& definition : get_setting_definitions()) {
+    settings.push_back(*find(definition.name));
+  }
+  return settings;
+}
+
+void Settings::set(std::string_view name, std::optional<std::string_view> value, bool is_local) {
+  const std::string key = sql::to_lower(name);
+  if (key == kRequestIdSetting && value && !is_local) throw_session_request_id();
+  const auto copy_with_change = [&](const SettingValues& old_values) {
+    auto values = std::make_shared<SettingValues>(old_values);
+    if (value) {
+      assign_value(*values, key, *value);
+    } else if (key == kRequestIdSetting) {
+      values->request_id.clear();
+      values->texts.erase(key);
+    } else {
+      assign_value(*values, key, find_text(*defaults_, key).value_or(""));
+    }
+    return values;
+  };
+  std::shared_ptr<const SettingValues> current = copy_with_change(*state_.current);
+  if (!is_local && key != kReadOnlySetting) {
+    state_.session = state_.session == state_.current ? current : copy_with_change(*state_.session);
+  }
+  state_.current = std::move(current);
+}
+
+void Settings::reset_all() {
+  // The transaction's own properties stay.
+  const std::shared_ptr<const SettingValues> old_values = state_.current;
+  state_ = {defaults_, defaults_};
+  if (old_values->is_transaction_read_only) {
+    set(kReadOnlySetting, find_text(*old_values, std::string(kReadOnlySetting)), /*is_local=*/true);
+  }
+  if (!old_values->request_id.empty()) set(kRequestIdSetting, old_values->request_id, /*is_local=*/true);
+}
+
+void Settings::commit() {
+  committed_ = state_.current = state_.session;
+}
+
+void Settings::roll_back() {
+  state_.session = state_.current = committed_;
+}
+
+void Settings::append_changes(std::string& output) {
+  if (reported_ == state_.current) return;
+  for (const SettingDefinition& definition : get_setting_definitions()) {
+    if (!definition.is_reported) continue;
+    const std::string key = sql::to_lower(definition.name);
+    const std::optional<std::string> text = find_text(get_values(), key);
+    if (!reported_ || find_text(*reported_, key) != text) {
+      append_parameter_status(output, definition.name, *text);
+    }
+  }
+  reported_ = state_.current;
+}
+
+}  // namespace quorate::pgwire

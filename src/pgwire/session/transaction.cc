@@ -1,0 +1,255 @@
+#include "pgwire/session/transaction.h"
+
+#include "base/memory/memory_pool.h"
+#include "pgwire/session/local_run.h"
+
+namespace quorate::pgwire {
+namespace {
+
+using sql::StatementKind;
+
+bool is_schema_change(StatementKind kind) {
+  return kind == StatementKind::kDdl || kind == StatementKind::kCreateProcedure ||
+         kind == StatementKind::kDropProcedure;
+}
+
+// Whether the error concerns a whole command, and invites the client to send it again.
+bool is_retry_error(const Error& error) {
+  return error.sqlstate.starts_with("40") || error.sqlstate.starts_with("53") ||
+         error.sqlstate.starts_with("57") || error.sqlstate == sqlstate::kRequestIdReused;
+}
+
+}  // namespace
+
+bool Transaction::is_open() const {
+  return state_.status != TransactionStatus::kIdle || state_.local || has_deferred_work();
+}
+
+size_t Transaction::defer_statement(sql::Statement statement, const sql::ParsedStatement& parsed) {
+  const size_t index = state_.executed.size() + state_.deferred.size();
+  const size_t bytes = state_.bytes + pgwire::estimate_bytes(statement);
+  check_limit(index + 1, limits::kMaxTransactionStatementCount, "statement count of the transaction",
+              "kMaxTransactionStatementCount");
+  check_command_bytes(bytes, "command size in bytes");
+  if (parsed.priority) {
+    const auto* text = std::get_if<std::string>(&parsed.priority->get_value(statement.parameters));
+    state_.priority = parse_priority(text == nullptr ? std::string_view() : *text);
+  }
+  record_access(parsed);
+  state_.has_only_request_statements &= parsed.request_id.has_value();
+  state_.bytes = bytes;
+  state_.deferred.push_back(std::move(statement));
+  return index;
+}
+
+void Transaction::record_access(const sql::ParsedStatement& parsed) {
+  if (is_savepoint_statement(parsed.kind)) return;
+  const bool is_read_only = state_.is_read_only || context_.settings.get_values().is_read_only();
+  state_.is_read_only = is_read_only && !state_.has_write;
+  // The executor refuses a procedure that writes when it is called as a read.
+  if (parsed.kind == StatementKind::kRead || parsed.kind == StatementKind::kCopyTo ||
+      (parsed.kind == StatementKind::kCall && state_.is_read_only)) {
+    return;
+  }
+  if (is_read_only) {
+    throw SqlException(sqlstate::kReadOnlySqlTransaction,
+                       fmt::format("cannot execute {} in a read-only transaction", parsed.verb));
+  }
+  state_.has_write = true;
+  if (is_schema_change(parsed.kind)) {
+    state_.has_ddl = true;
+    ++context_.ddl_count;
+  }
+}
+
+size_t Transaction::request_commit() {
+  state_.is_commit_requested = true;
+  return state_.executed.size() + state_.deferred.size();
+}
+
+void Transaction::roll_back() {
+  end_transaction(/*is_committed=*/false);
+}
+
+void Transaction::record_error() {
+  if (state_.status == TransactionStatus::kIdle || state_.is_commit_requested) return roll_back();
+  if (state_.savepoints.empty()) roll_back();  // Nothing can resume it, so its snapshot is released now.
+  state_.status = TransactionStatus::kFailed;
+}
+
+void Transaction::end_transaction(bool is_committed) {
+  if (is_committed) {
+    context_.settings.commit();
+  } else {
+    context_.settings.roll_back();
+  }
+  if (state_.has_ddl) ++context_.ddl_count;
+  context_.portals.clear();
+  state_ = {};
+}
+
+Task<> Transaction::run_savepoint_statement(std::shared_ptr<Portal> portal) {
+  const sql::ParsedStatement& parsed = portal->statement->parsed;
+  const std::string& name = std::get<sql::NameDetails>(parsed.details).name;
+  std::vector<Savepoint>& savepoints = state_.savepoints;
+  if (state_.status == TransactionStatus::kIdle) {
+    throw SqlException(sqlstate::kNoActiveSqlTransaction,
+                       "savepoints can only be used in transaction blocks");
+  }
+  // The depth of the newest savepoint with that name, or 0.
+  const size_t depth =
+      savepoints.rend() - std::ranges::find(savepoints.rbegin(), savepoints.rend(), name, &Savepoint::name);
+  if (parsed.kind == StatementKind::kSavepoint) {
+    check_limit(savepoints.size() + 1, limits::kMaxSavepointDepth, "savepoint depth", "kMaxSavepointDepth");
+  } else if (depth == 0) {
+    throw SqlException(sqlstate::kInvalidSavepointSpecification,
+                       fmt::format("savepoint \"{}\" does not exist", name));
+  }
+
+  const size_t index = defer_statement({.text = portal->statement->text}, parsed);
+  context_.pipeline.get_open_reply().add_execution(portal, 0, index);
+  co_await run_deferred_statements(/*ends_with_savepoint=*/true);
+
+  if (parsed.kind == StatementKind::kSavepoint) {
+    savepoints.push_back({name, context_.settings.get_state()});
+  } else if (parsed.kind == StatementKind::kRelease) {
+    savepoints.resize(depth - 1);
+  } else {
+    savepoints.resize(depth);
+    context_.settings.restore_state(savepoints.back().settings);
+    state_.status = TransactionStatus::kInBlock;
+    if (state_.has_ddl) ++context_.ddl_count;
+  }
+}
+
+Task<> Transaction::finish_deferred_work() {
+  return state_.is_commit_requested ? commit_and_wait() : run_deferred_statements();
+}
+
+Task<> Transaction::reject_deferred_statements(Error error) {
+  co_await context_.pipeline.wait_until_empty();
+  state_.deferred.clear();
+  context_.pipeline.resolve_open_reply({{.error = std::move(error)}, state_.executed.size()}, Index{});
+}
+
+Task<> Transaction::run_deferred_statements(bool ends_with_savepoint) {
+  const std::string& request_id = context_.settings.get_values().request_id;
+  const bool must_check_request_id = !request_id.empty() && request_id != state_.checked_request_id;
+  if (state_.deferred.empty() && !must_check_request_id) co_return;
+
+  LocalRun run{.user = context_.user,
+               .statements = std::exchange(state_.deferred, {}),
+               .request_id = must_check_request_id ? request_id : ""};
+  if (state_.is_read_only) run.read_count = run.statements.size() - (ends_with_savepoint ? 1 : 0);
+  state_.checked_request_id = request_id;
+  co_await context_.pipeline.wait_until_empty();
+
+  auto execute = [run = std::move(run)](node::LocalTransaction& transaction) mutable {
+    return execute_local_run(transaction, std::move(run));
+  };
+  node::SnapshotRequest request = context_.make_snapshot_request();
+  LocalRunResult result;
+  try {
+    // An open block keeps an SQLite connection, whose cache grows with each statement.
+    if (!state_.is_commit_requested && is_memory_exhausted()) throw make_pool_exhausted_error();
+    result = co_await context_.client.run_local(state_.local, std::move(request), std::move(execute));
+  } catch (const SqlException& exception) {
+    result.command.error = exception.get_error();
+  }
+
+  Outcome outcome{std::move(result.command), state_.executed.size()};
+  if (state_.is_read_only) {
+    state_.bytes = 0;
+  } else {
+    std::ranges::move(result.executed_statements, std::back_inserter(state_.executed));
+  }
+  context_.pipeline.resolve_open_reply(std::move(outcome), result.commit_index);
+}
+
+node::WriteRequest Transaction::take_write_request() {
+  const SettingValues& settings = context_.settings.get_values();
+  sql::Command command{.user = context_.user, .block_request_id = settings.request_id};
+  command.is_block =
+      state_.status != TransactionStatus::kIdle || !state_.executed.empty() || !settings.request_id.empty();
+  if (state_.executed.empty()) {
+    command.statements = std::exchange(state_.deferred, {});
+  } else {
+    std::ranges::move(std::exchange(state_.deferred, {}), std::back_inserter(state_.executed));
+    command.statements = std::exchange(state_.executed, {});
+  }
+  state_.local.reset();
+  const bool is_idempotent = state_.has_only_request_statements && !command.is_block;
+  return {.command = std::move(command),
+          .priority = state_.priority.value_or(settings.priority),
+          .deadline = context_.make_deadline(),
+          .is_idempotent = is_idempotent};
+}
+
+Task<> Transaction::commit_and_wait() {
+  state_.is_commit_requested = true;
+  bool has_all_results = false;
+  try {
+    if (state_.has_write) {
+      co_await context_.pipeline.wait_for_reads();
+      node::WriteRequest request = take_write_request();
+      const size_t statement_count = request.command.statements.size();
+      node::WriteOutcome written = co_await context_.client.execute_write(std::move(request));
+      has_all_results = written.result.statements.size() == statement_count;
+      co_await context_.pipeline.wait_until_empty();
+      if (state_.has_ddl)
+        context_.ddl_commit_index = std::max(context_.ddl_commit_index, written.commit_index);
+      const bool is_committed = !written.result.error;
+      context_.pipeline.resolve_open_reply({std::move(written.result), 0, is_committed},
+                                           written.commit_index);
+    } else if (!state_.deferred.empty()) {
+      state_.is_read_only = true;
+      co_await run_deferred_statements();
+    }
+  } catch (const SqlException& exception) {
+    has_failed_before_commit_ = !has_all_results && !is_retry_error(exception.get_error());
+    roll_back();
+    throw;
+  }
+  end_transaction(/*is_committed=*/true);
+}
+
+// With autocommit, the ID would end with its SET LOCAL, and a retry of the next write would be applied twice.
+void Transaction::check_request_id_is_used() const {
+  if (is_open() || context_.settings.get_values().request_id.empty()) return;
+  throw SqlException(Error{.sqlstate = sqlstate::kNoActiveSqlTransaction,
+                           .message = "quorate.request_id was set outside a transaction block",
+                           .hint = "Send BEGIN first, or end the statement in WITH (request_id = ...)."});
+}
+
+Task<> Transaction::handle_sync() {
+  Pipeline& pipeline = context_.pipeline;
+  if (state_.status == TransactionStatus::kFailed) co_return;
+  if (state_.status == TransactionStatus::kInBlock && !state_.is_commit_requested) {
+    co_return co_await run_deferred_statements();
+  }
+  // After a change of settings or schema, the meaning of later messages depends on the outcome.
+  const bool can_pipeline = !state_.has_ddl && !context_.settings.has_session_changes();
+  if (can_pipeline && state_.has_write) {
+    if (pipeline.has_reads()) co_await pipeline.wait_for_reads();
+    pipeline.submit_write(take_write_request(), state_.bytes);
+  } else if (can_pipeline && !state_.deferred.empty() && !state_.local) {
+    if (pipeline.has_writes()) co_await pipeline.wait_for_writes();
+    pipeline.submit_read(context_.user, std::move(state_.deferred), context_.make_snapshot_request());
+  } else {
+    check_request_id_is_used();
+    co_return co_await commit_and_wait();
+  }
+  end_transaction(/*is_committed=*/true);
+}
+
+Task<sql::StatementDescription> Transaction::describe_statement(const PreparedStatement& statement) {
+  co_await run_deferred_statements();
+  auto describe = [user = context_.user, text = statement.text,
+                   types = statement.declared_types](node::LocalTransaction& transaction) {
+    return transaction.describe(user, text, types);
+  };
+  node::SnapshotRequest request = context_.make_snapshot_request();
+  co_return co_await context_.client.run_local(state_.local, std::move(request), std::move(describe));
+}
+
+}  // namespace quorate::pgwire

@@ -1,0 +1,85 @@
+#pragma once
+
+#include "pgwire/session/session_context.h"
+
+namespace quorate::pgwire {
+
+// A session's current transaction, implicit or in a block. Errors are SqlException.
+//
+// Statements are deferred until the client needs their results. If the commit comes first, they go to the
+// database together and the session does not wait. Otherwise they run on a local snapshot, and the commit
+// submits them with their expectations.
+class Transaction {
+ public:
+  explicit Transaction(SessionContext& context) : context_(context) {}
+
+  TransactionStatus get_status() const { return state_.status; }
+  bool is_open() const;
+  bool is_commit_requested() const { return state_.is_commit_requested; }
+  bool has_ddl() const { return state_.has_ddl; }
+  bool has_deferred_statements() const { return !state_.deferred.empty(); }
+  // After finish_deferred_work has failed a commit: whether the error is a statement's, and not the command's
+  // as a whole.
+  bool has_failed_before_commit() const { return has_failed_before_commit_; }
+  // Whether the open reply cannot be rendered before finish_deferred_work or handle_sync.
+  bool has_deferred_work() const { return !state_.deferred.empty() || state_.is_commit_requested; }
+  size_t estimate_bytes() const { return state_.bytes; }
+
+  // Returns the statement's index, for its slot in the open reply.
+  size_t defer_statement(sql::Statement statement, const sql::ParsedStatement& parsed);
+
+  void begin_block() { state_.status = TransactionStatus::kInBlock; }
+  // Defers the commit, and returns the index for the slot of COMMIT.
+  size_t request_commit();
+  void roll_back();
+  // Records an error that the client is told of.
+  void record_error();
+
+  // Runs SAVEPOINT, RELEASE or ROLLBACK TO.
+  Task<> run_savepoint_statement(std::shared_ptr<Portal> portal);
+
+  // Finishes the deferred work and renders the open reply.
+  Task<> finish_deferred_work();
+  // Renders the open reply as if the first deferred statement had failed, and throws `error`.
+  Task<> reject_deferred_statements(Error error);
+  // Handles a Sync. It commits unless a block stays open, and may leave the open reply in the pipeline.
+  Task<> handle_sync();
+
+  // Describes `statement` with the transaction's own schema changes.
+  Task<sql::StatementDescription> describe_statement(const PreparedStatement& statement);
+
+ private:
+  struct Savepoint {
+    std::string name;
+    Settings::State settings;
+  };
+
+  struct State {
+    TransactionStatus status = TransactionStatus::kIdle;
+    bool is_commit_requested = false;
+    bool has_write = false;
+    bool has_ddl = false;
+    bool has_only_request_statements = true;  // Each has a request ID.
+    bool is_read_only = false;                // Its statements have no expectations, so no write may follow.
+    std::optional<Priority> priority;
+    std::string checked_request_id;
+    LocalTransactionPointer local;
+    std::vector<sql::Statement> executed;
+    std::vector<sql::Statement> deferred;
+    std::vector<Savepoint> savepoints;
+    size_t bytes = 0;
+  };
+
+  void record_access(const sql::ParsedStatement& parsed);
+  void check_request_id_is_used() const;
+  Task<> run_deferred_statements(bool ends_with_savepoint = false);
+  Task<> commit_and_wait();
+  node::WriteRequest take_write_request();
+  void end_transaction(bool is_committed);
+
+  SessionContext& context_;
+  State state_;
+  bool has_failed_before_commit_ = false;
+};
+
+}  // namespace quorate::pgwire

@@ -1,0 +1,71 @@
+#include "sql/jobs/job_record.h"
+
+#include <openssl/sha.h>
+
+#include <boost/endian/conversion.hpp>
+
+#include "base/codec.h"
+
+namespace quorate::sql {
+namespace {
+
+constexpr uint8_t kFormatVersion = 1;
+constexpr size_t kJobKeyBytes = 1 + sizeof(int64_t);
+constexpr size_t kMaxUnhashedKeyBytes = 96;
+
+Decoder open_job(std::string_view value) {
+  Decoder decoder(value);
+  if (const auto version = decoder.read<uint8_t>(); version != kFormatVersion) {
+    throw DecodeError(fmt::format("job record has format version {}, expected {}", version, kFormatVersion));
+  }
+  return decoder;
+}
+
+}  // namespace
+
+std::string make_job_key(char kind, int64_t job_id) {
+  std::string key(kJobKeyBytes, kind);
+  boost::endian::store_big_s64(reinterpret_cast<unsigned char*>(&key[1]), job_id);
+  return key;
+}
+
+std::string make_pending_job_key(int64_t job_id) {
+  return make_job_key(kPendingJobKind, job_id);
+}
+
+std::string make_unique_job_key(const JobCall& call) {
+  std::string key(1, kUniqueJobKind);
+  encode_to(key, call);
+  if (key.size() <= kMaxUnhashedKeyBytes) return key;
+
+  // A user name is never empty, so no unhashed key has 0 as its second byte.
+  std::string hashed_key{kUniqueJobKind, '\0'};
+  std::array<uint8_t, SHA256_DIGEST_LENGTH> hash{};
+  SHA256(reinterpret_cast<const unsigned char*>(key.data()), key.size(), hash.data());
+  encode_to(hashed_key, hash);
+  return hashed_key;
+}
+
+std::string encode_job(const Job& job) {
+  std::string value = encode(kFormatVersion);
+  encode_to(value, job);
+  return value;
+}
+
+int64_t decode_job_id(std::string_view key) {
+  if (key.size() != kJobKeyBytes) {
+    throw DecodeError(fmt::format("job key has {} bytes, expected {}", key.size(), kJobKeyBytes));
+  }
+  return boost::endian::load_big_s64(reinterpret_cast<const unsigned char*>(&key[1]));
+}
+
+Job decode_job(std::string_view value) {
+  return open_job(value).read<Job>();
+}
+
+PendingJobHeader decode_pending_job_header(std::string_view key, std::string_view value) {
+  Decoder decoder = open_job(value);
+  return {decode_job_id(key), decoder.read<int64_t>(), decoder.read<bool>()};
+}
+
+}  // namespace quorate::sql

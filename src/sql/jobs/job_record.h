@@ -1,0 +1,53 @@
+// The records that hold jobs. The first byte of a record's key is its kind.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/error.h"
+#include "dialect/types/value.h"
+#include "storage/records/record_store.h"
+
+namespace quorate::sql {
+
+// A job has one record, whose key is one of these bytes and its big-endian ID.
+constexpr char kPendingJobKind = 'p';    // The value is a Job.
+constexpr char kFailedJobKind = 'f';     // The value is a Job with its error.
+constexpr char kCommittedJobKind = 'c';  // The value is empty.
+// A pending job from enqueue_unique also has a record that maps its call to its ID.
+constexpr char kUniqueJobKind = 'u';
+
+// What the job scheduler needs of a pending job.
+struct PendingJobHeader {
+  int64_t id = 0;
+  int64_t enqueued_at_us = 0;
+  bool is_unique = false;
+};
+
+struct JobCall {
+  std::string user;
+  std::string procedure;
+  std::vector<Value> arguments;
+};
+
+struct Job {
+  int64_t enqueued_at_us = 0;
+  bool is_unique = false;
+  JobCall call;
+  std::optional<Error> error;
+};
+
+std::string make_job_key(char kind, int64_t job_id);
+std::string make_pending_job_key(int64_t job_id);
+std::string make_unique_job_key(const JobCall& call);
+std::string encode_job(const Job& job);
+
+// These throw DecodeError.
+int64_t decode_job_id(std::string_view key);
+Job decode_job(std::string_view value);
+PendingJobHeader decode_pending_job_header(std::string_view key, std::string_view value);
+
+}  // namespace quorate::sql

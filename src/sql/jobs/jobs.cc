@@ -1,0 +1,160 @@
+#include "sql/jobs/jobs.h"
+
+#include <fmt/format.h>
+
+#include "base/codec.h"
+#include "base/limits.h"
+#include "base/sqlstate.h"
+#include "sql/procedure.h"
+
+namespace quorate::sql {
+namespace {
+
+constexpr std::string_view kJobSequence = "job";
+
+Error make_job_size_error(std::string_view part) {
+  return {sqlstate::kProgramLimitExceeded,
+          fmt::format("the job's {} exceeds the limit of {} MiB", part, limits::kMaxJobBytes / kMiB)};
+}
+
+void write_pending_job(TransactionContext& context, int64_t job_id, JobCall call, bool is_unique) {
+  const Job job{context.inputs.get_time_us(), is_unique, std::move(call)};
+  std::string record = encode_job(job);
+  if (record.size() > limits::kMaxJobBytes) throw SqlException(make_job_size_error("call"));
+  context.records.write_record(make_pending_job_key(job_id), std::move(record));
+  context.records.add_pending_jobs(1);
+}
+
+int64_t write_unique_job(TransactionContext& context, int64_t job_id, std::string unique_key, JobCall call) {
+  context.records.write_record(std::move(unique_key), encode(job_id));
+  write_pending_job(context, job_id, std::move(call), /*is_unique=*/true);
+  return job_id;
+}
+
+std::optional<Job> find_pending_job(RecordOverlay& records, int64_t job_id) {
+  const std::optional<std::string> record = records.read_record(make_pending_job_key(job_id));
+  return record ? std::optional(decode_job(*record)) : std::nullopt;
+}
+
+// A block's client already has the ID. An equal job that has been queued since is no conflict.
+int64_t keep_returned_job(TransactionContext& context, Inputs::Choice returned, std::string unique_key,
+                          JobCall call) {
+  const std::optional<Job> job = find_pending_job(context.records, returned.value);
+  if (job && make_unique_job_key(job->call) == unique_key) return returned.value;
+  if (!job && returned.is_drawn)
+    return write_unique_job(context, returned.value, std::move(unique_key), std::move(call));
+  // The job has run without the block's writes, or the block has taken another course on the master.
+  throw SqlException(sqlstate::kSerializationFailure, "the ID of the job is no longer available");
+}
+
+// A block conflicts with the start of a job whose ID it has returned, so it joins none that is nearly due.
+bool can_join_job(TransactionContext& context, int64_t job_id) {
+  if (!context.inputs.is_recording()) return true;
+  const std::optional<Job> job = find_pending_job(context.records, job_id);
+  return job && context.inputs.get_time_us() - job->enqueued_at_us < limits::kUniqueJobDelay.count() / 2;
+}
+
+// Without a race it reads only the unique key.
+int64_t enqueue_unique_job(TransactionContext& context, JobCall call) {
+  std::string unique_key = make_unique_job_key(call);
+  const std::optional<Inputs::Choice> returned = context.inputs.take_choice(unique_key);
+  const std::optional<std::string> record = context.records.read_record(unique_key);
+  const std::optional<int64_t> pending_id = record ? std::optional(decode<int64_t>(*record)) : std::nullopt;
+  if (returned && (pending_id ? pending_id != returned->value : !returned->is_drawn))
+    return keep_returned_job(context, *returned, std::move(unique_key), std::move(call));
+  const bool is_joined = pending_id && can_join_job(context, *pending_id);
+  const int64_t job_id = returned    ? returned->value
+                         : is_joined ? *pending_id
+                                     : context.inputs.draw_sequence_value(kJobSequence);
+  context.inputs.record_choice(unique_key, {job_id, /*is_drawn=*/!is_joined});
+  return is_joined ? job_id : write_unique_job(context, job_id, std::move(unique_key), std::move(call));
+}
+
+Value enqueue_job(TransactionContext& context, std::span<Value> arguments, bool is_unique) {
+  context.check_may_write(is_unique ? "enqueue_unique()" : "enqueue()", Role::kReadWrite);
+  if (arguments.empty() || !std::holds_alternative<std::string>(arguments[0])) {
+    throw SqlException(sqlstate::kUndefinedFunction,
+                       "the first argument of enqueue must be a procedure's name");
+  }
+  const ProcedureDetails& procedure = context.schema.get_procedure(std::get<std::string>(arguments[0]));
+  JobCall call{context.user,
+               procedure.name,
+               {std::make_move_iterator(arguments.begin() + 1), std::make_move_iterator(arguments.end())}};
+  convert_call_arguments(procedure, call.arguments);
+
+  if (is_unique) return enqueue_unique_job(context, std::move(call));
+  const int64_t job_id = context.inputs.draw_sequence_value(kJobSequence);
+  write_pending_job(context, job_id, std::move(call), /*is_unique=*/false);
+  return job_id;
+}
+
+std::optional<int64_t> convert_job_id(Value& argument) {
+  convert_value(argument, Type::kInt8);
+  const auto* job_id = std::get_if<int64_t>(&argument);
+  return job_id == nullptr ? std::nullopt : std::optional(*job_id);
+}
+
+Value get_job_state(RecordOverlay& records, std::optional<int64_t> job_id) {
+  constexpr std::pair<char, const char*> kStates[] = {
+      {kCommittedJobKind, "committed"}, {kPendingJobKind, "pending"}, {kFailedJobKind, "failed"}};
+  for (const auto& [kind, state] : kStates) {
+    if (job_id && records.read_record(make_job_key(kind, *job_id))) return state;
+  }
+  return Null();
+}
+
+// Deletes a failed job, and queues it again if `should_retry`. Returns whether there was such a job.
+Value resolve_failed_job(TransactionContext& context, std::optional<int64_t> job_id, bool should_retry) {
+  context.check_may_write(should_retry ? "retry_job()" : "delete_job()", Role::kReadWrite);
+  if (!job_id) return int64_t{0};
+  std::string key = make_job_key(kFailedJobKind, *job_id);
+  const std::optional<std::string> record = context.records.read_record(key);
+  if (!record) return int64_t{0};
+
+  Job job = decode_job(*record);
+  if (job.call.user != context.user) context.check_may_write("a change of another user's job", Role::kAdmin);
+  context.records.write_record(std::move(key), std::nullopt);
+  // Another job may hold the unique key by now.
+  if (should_retry) write_pending_job(context, *job_id, std::move(job.call), /*is_unique=*/false);
+  return int64_t{1};
+}
+
+}  // namespace
+
+void register_job_functions(TransactionContext& context) {
+  Connection& connection = context.connection;
+  connection.register_function(
+      "enqueue", -1, 0, [&](auto arguments) { return enqueue_job(context, arguments, /*is_unique=*/false); });
+  connection.register_function("enqueue_unique", -1, 0, [&](auto arguments) {
+    return enqueue_job(context, arguments, /*is_unique=*/true);
+  });
+  connection.register_function("job_state", 1, 0, [&](auto arguments) {
+    return get_job_state(context.records, convert_job_id(arguments[0]));
+  });
+  connection.register_function("retry_job", 1, 0, [&](auto arguments) {
+    return resolve_failed_job(context, convert_job_id(arguments[0]), /*should_retry=*/true);
+  });
+  connection.register_function("delete_job", 1, 0, [&](auto arguments) {
+    return resolve_failed_job(context, convert_job_id(arguments[0]), /*should_retry=*/false);
+  });
+}
+
+std::optional<Job> start_job(RecordOverlay& records, int64_t job_id) {
+  std::string key = make_pending_job_key(job_id);
+  const std::optional<std::string> record = records.read_record(key);
+  if (!record) return std::nullopt;
+
+  Job job = decode_job(*record);
+  records.write_record(std::move(key), std::nullopt);
+  if (job.is_unique) records.write_record(make_unique_job_key(job.call), std::nullopt);
+  records.add_pending_jobs(-1);
+  return job;
+}
+
+void finish_job(RecordOverlay& records, int64_t job_id, Job& job) {
+  if (job.error && encode(*job.error).size() > limits::kMaxJobBytes) job.error = make_job_size_error("error");
+  records.write_record(make_job_key(job.error ? kFailedJobKind : kCommittedJobKind, job_id),
+                       job.error ? encode_job(job) : std::string());
+}
+
+}  // namespace quorate::sql

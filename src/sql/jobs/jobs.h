@@ -1,0 +1,23 @@
+// The life cycle of a job, as record writes.
+#pragma once
+
+#include "sql/jobs/job_record.h"
+#include "sql/transaction_context.h"
+
+namespace quorate::sql {
+
+// Registers enqueue, enqueue_unique, job_state, retry_job and delete_job.
+void register_job_functions(TransactionContext& context);
+
+// Registers the table-valued view quorate_jobs.
+void register_job_view(TransactionContext& context);
+
+// Takes the job out of the queue, so that no later enqueue_unique joins it. Returns nullopt if the job is
+// not pending.
+std::optional<Job> start_job(RecordOverlay& records, int64_t job_id);
+
+// Records a started job as failed if `job.error` is set, and otherwise as committed.
+// Replaces an error that is too large to store.
+void finish_job(RecordOverlay& records, int64_t job_id, Job& job);
+
+}  // namespace quorate::sql

@@ -1,0 +1,119 @@
+#include "sql/request_ids/request_record.h"
+
+#include <charconv>
+#include <cmath>
+
+#include "base/limits.h"
+#include "base/sqlstate.h"
+
+namespace quorate::sql {
+namespace {
+
+constexpr uint8_t kFormatVersion = 1;
+constexpr size_t kTypicalRecordBytes = 63;
+
+// Encodes a RequestRecord without a copy of its outcome.
+template <typename Outcome>
+std::string encode_fields(const Fingerprint& raw_fingerprint, const Fingerprint& converted_fingerprint,
+                          const Outcome& outcome) {
+  std::string value;
+  value.reserve(kTypicalRecordBytes);
+  encode_to(value, kFormatVersion);
+  encode_to(value, raw_fingerprint);
+  encode_to(value, converted_fingerprint);
+  encode_to(value, size_t{boost::mp11::mp_find<decltype(RequestRecord::outcome), Outcome>::value});
+  encode_to(value, outcome);
+  return value;
+}
+
+template <typename Number>
+void add_number(Hasher& hasher, Number number) {
+  std::array<char, 32> text{};
+  hasher.add_values('t', std::string_view(text.data(), std::to_chars(text.begin(), text.end(), number).ptr));
+}
+
+}  // namespace
+
+std::string make_request_key(std::string_view user, std::string_view request_id) {
+  if (request_id.empty() || request_id.size() > limits::kMaxRequestIdBytes) {
+    throw SqlException(request_id.empty() ? sqlstate::kDataException : sqlstate::kStringDataRightTruncation,
+                       fmt::format("request_id must be text of 1 to {} bytes, but has {}",
+                                   limits::kMaxRequestIdBytes, request_id.size()));
+  }
+  std::string key;
+  key.reserve(2 + user.size() + request_id.size());
+  key += kRequestKind;
+  encode_to(key, user);
+  key += request_id;
+  return key;
+}
+
+std::optional<int64_t> parse_request_time_ms(std::string_view key) {
+  constexpr std::string_view kPattern = "tttttttt-tttt-7xxx-vxxx-xxxxxxxxxxxx";  // RFC 9562.
+  if (!key.starts_with(kRequestKind) || key.size() <= kPattern.size()) return std::nullopt;
+  const std::string_view uuid = key.substr(key.size() - kPattern.size());
+  if (uuid[kPattern.find('7')] != '7') return std::nullopt;
+  const auto user = Decoder(key.substr(1)).read<std::string_view>();
+  if (user.end() != uuid.begin()) return std::nullopt;
+
+  int64_t time_ms = 0;
+  for (size_t index = 0; index < kPattern.size(); ++index) {
+    if (kPattern[index] == '-') {
+      if (uuid[index] != '-') return std::nullopt;
+      continue;
+    }
+    uint8_t digit = 0;
+    const char* character = &uuid[index];
+    if (std::from_chars(character, character + 1, digit, 16).ec != std::errc{}) return std::nullopt;
+    if (kPattern[index] == 'v' && digit >> 2 != 0b10) return std::nullopt;
+    if (kPattern[index] == 't') time_ms = time_ms * 16 + digit;
+  }
+  return time_ms;
+}
+
+std::string encode_request_record(const Fingerprint& raw_fingerprint,
+                                  const Fingerprint& converted_fingerprint, const StatementResult& result) {
+  return encode_fields(raw_fingerprint, converted_fingerprint, result);
+}
+
+std::string encode_request_record(const Fingerprint& raw_fingerprint,
+                                  const Fingerprint& converted_fingerprint, const Error& error) {
+  return encode_fields(raw_fingerprint, converted_fingerprint, error);
+}
+
+RequestRecord decode_request_record(std::string_view value) {
+  Decoder decoder(value);
+  if (const auto version = decoder.read<uint8_t>(); version != kFormatVersion) {
+    throw DecodeError(
+        fmt::format("request record has format version {}, expected {}", version, kFormatVersion));
+  }
+  return decoder.read<RequestRecord>();
+}
+
+void add_argument(Hasher& hasher, const Value& argument) {
+  std::visit(
+      Overloaded{[&](Null) { hasher.add_values('n'); }, [&](int64_t integer) { add_number(hasher, integer); },
+                 [&](double real) {
+                   // The shortest form of 1000000.0 is 1e+06.
+                   const bool is_integral = std::abs(real) < 0x1p63 && real == std::trunc(real);
+                   is_integral ? add_number(hasher, static_cast<int64_t>(real)) : add_number(hasher, real);
+                 },
+                 [&](const std::string& text) { hasher.add_values('t', text); },
+                 [&](const Blob& blob) { hasher.add_values('b', blob); }},
+      argument);
+}
+
+Fingerprint take_fingerprint(Hasher& hasher) {
+  const Digest digest = hasher.take_digest();
+  Fingerprint fingerprint{};
+  std::copy_n(digest.begin(), fingerprint.size(), fingerprint.begin());
+  return fingerprint;
+}
+
+SqlException make_request_reused_error() {
+  return SqlException(Error{.sqlstate = sqlstate::kRequestIdReused,
+                            .message = "request ID has already been used",
+                            .detail = "An earlier command with this request ID has finished."});
+}
+
+}  // namespace quorate::sql

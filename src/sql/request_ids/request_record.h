@@ -1,0 +1,46 @@
+// The record of a request ID, which holds the request's first result.
+#pragma once
+
+#include <array>
+#include <span>
+#include <variant>
+
+#include "dialect/command.h"
+#include "sql/hasher.h"
+
+namespace quorate::sql {
+
+constexpr char kRequestKind = 'r';
+
+// 48 bits: it only has to expose a client that reuses an ID, and billions are stored.
+using Fingerprint = std::array<uint8_t, 6>;
+
+// The record of a block's ID has zero fingerprints, which match no statement.
+struct RequestRecord {
+  // Of the statement as sent. It identifies an exact retry even after the statement has stopped compiling.
+  Fingerprint raw_fingerprint{};
+  // Of the statement with its arguments converted. It identifies a retry in another wire format.
+  Fingerprint converted_fingerprint{};
+  std::variant<StatementResult, Error> outcome;
+};
+
+// Throws SqlException unless `request_id` has a valid size.
+std::string make_request_key(std::string_view user, std::string_view request_id);
+
+// If `key` is that of a request ID in the form of a version 7 UUID, returns its milliseconds since the epoch.
+std::optional<int64_t> parse_request_time_ms(std::string_view key);
+
+std::string encode_request_record(const Fingerprint& raw_fingerprint,
+                                  const Fingerprint& converted_fingerprint, const StatementResult& result);
+std::string encode_request_record(const Fingerprint& raw_fingerprint,
+                                  const Fingerprint& converted_fingerprint, const Error& error);
+// Throws DecodeError.
+RequestRecord decode_request_record(std::string_view value);
+
+// Adds `argument` by value: 5, 5.0 and '5' are the same.
+void add_argument(Hasher& hasher, const Value& argument);
+Fingerprint take_fingerprint(Hasher& hasher);
+
+SqlException make_request_reused_error();
+
+}  // namespace quorate::sql

@@ -1,0 +1,149 @@
+#include "sql/schema/schema_cache.h"
+
+#include <absl/strings/ascii.h>
+
+#include "base/sqlstate.h"
+#include "sqlite/authorizer.h"
+
+namespace quorate::sql {
+namespace {
+
+constexpr std::string_view kSequenceNamePrefix = "serial_";
+
+std::string to_lower_case(std::string_view name) {
+  return absl::AsciiStrToLower({name.data(), name.size()});
+}
+
+}  // namespace
+
+const Table* SchemaCache::find_table(std::string_view name) {
+  std::string key = to_lower_case(name);
+  if (const auto found = tables_.find(key); found != tables_.end()) return &found->second;
+
+  const std::vector<Row> columns = run_pragma(connection_, "table_xinfo", key);
+  if (columns.empty()) return nullptr;
+  Table table{.name = key};
+  for (const Row& row : connection_.run_query("SELECT name, iif(type = 'view', sql, '') FROM sqlite_schema "
+                                              "WHERE type IN ('table', 'view') AND name = ?1 COLLATE NOCASE",
+                                              {key})) {
+    table.name = get_text(row[0]);
+    table.view_sql = get_text(row[1]);
+  }
+  for (const Row& row : columns) {
+    const int64_t hidden = std::get<int64_t>(row[kColumnHidden]);
+    const std::string column_name = get_text(row[kColumnName]);
+    table.columns.push_back(
+        {.name = table.view_sql.empty() ? column_name : std::string(strip_duplicate_suffix(column_name)),
+         .type = parse_declared_type(get_text(row[kColumnType])),
+         .default_expression = get_text(row[kColumnDefault]),
+         .is_hidden = hidden == kHiddenColumn,
+         .is_generated = hidden >= kVirtualColumn,
+         .is_key = std::get<int64_t>(row[kColumnKeyRank]) != 0});
+  }
+  return &tables_.emplace(std::move(key), std::move(table)).first->second;
+}
+
+const ProcedureDetails* SchemaCache::find_procedure(std::string_view name) {
+  std::string key = to_lower_case(name);
+  if (const auto found = procedures_.find(key); found != procedures_.end()) return &found->second;
+
+  const std::optional<Row> row = find_internal_row(kProcedureTable, "definition", key);
+  if (!row) return nullptr;
+  ParsedStatement parsed = parse_statement(get_text(row->front()));
+  return &procedures_.emplace(std::move(key), std::get<ProcedureDetails>(std::move(parsed.details)))
+              .first->second;
+}
+
+std::vector<SchemaObject> SchemaCache::list_objects() {
+  std::vector<SchemaObject> objects;
+  for (const Row& row : connection_.run_query("SELECT type, name, tbl_name, sql FROM sqlite_schema")) {
+    SchemaObject object{get_text(row[0]), get_text(row[1]), get_text(row[2]), get_text(row[3])};
+    if (!object.name.starts_with(kInternalPrefix) && !object.table_name.starts_with("sqlite_")) {
+      objects.push_back(std::move(object));
+    }
+  }
+  return objects;
+}
+
+std::string SchemaCache::make_sequence_name() {
+  return fmt::format("{}{}", kSequenceNamePrefix, inputs_.draw_sequence_value("sequence"));
+}
+
+const ProcedureDetails& SchemaCache::get_procedure(std::string_view name) {
+  const ProcedureDetails* procedure = find_procedure(name);
+  if (procedure == nullptr) {
+    throw SqlException(sqlstate::kUndefinedFunction, fmt::format("procedure \"{}\" does not exist", name));
+  }
+  return *procedure;
+}
+
+const UserAccount* SchemaCache::find_user(const std::string& name) {
+  if (const auto found = users_.find(name); found != users_.end()) return &found->second;
+
+  const std::optional<Row> row = find_internal_row(kUserTable, "role, scram_verifier", name);
+  if (!row && name != kAdminUser) return nullptr;
+  UserAccount account =
+      row ? UserAccount{static_cast<Role>(std::get<int64_t>((*row)[0])), get_text((*row)[1])}
+          : UserAccount{Role::kAdmin};
+  return &users_.emplace(name, std::move(account)).first->second;
+}
+
+const std::vector<CatalogClass>& SchemaCache::get_catalog_classes() {
+  try {
+    if (!catalog_classes_) catalog_classes_ = load_catalog_classes(*this);
+  } catch (const SqlException&) {
+    catalog_classes_.emplace();
+  }
+  return *catalog_classes_;
+}
+
+bool SchemaCache::may_objects_name_schema_table() {
+  if (!may_objects_name_schema_table_) {
+    may_objects_name_schema_table_ =
+        std::ranges::any_of(list_objects(), may_name_schema_table, &SchemaObject::sql);
+  }
+  return *may_objects_name_schema_table_;
+}
+
+void SchemaCache::clear() {
+  may_objects_name_schema_table_.reset();
+  catalog_classes_.reset();
+  tables_.clear();
+  procedures_.clear();
+  users_.clear();
+}
+
+std::optional<Row> SchemaCache::find_internal_row(std::string_view table, std::string_view columns,
+                                                  const std::string& name) {
+  if (find_table(table) == nullptr) return std::nullopt;
+  std::vector<Row> rows =
+      connection_.run_query(fmt::format("SELECT {} FROM {} WHERE name = ?1", columns, table), {name});
+  if (rows.empty()) return std::nullopt;
+  return std::move(rows.front());
+}
+
+std::vector<Row> run_pragma(Connection& connection, std::string_view pragma, std::string_view argument) {
+  return connection.run_query(fmt::format("PRAGMA {}({})", pragma, quote_literal(argument)));
+}
+
+bool may_name_schema_table(std::string_view text) {
+  return to_lower_case(text).find("sqlite_") != std::string::npos;
+}
+
+bool is_sequence_name(std::string_view name) {
+  return name.starts_with(kSequenceNamePrefix);
+}
+
+std::string get_text(const Value& value) {
+  const auto* text = std::get_if<std::string>(&value);
+  return text == nullptr ? std::string() : *text;
+}
+
+std::string_view strip_duplicate_suffix(std::string_view column_name) {
+  const size_t offset = column_name.find_last_not_of("0123456789");
+  const bool has_suffix =
+      offset != std::string_view::npos && offset + 1 < column_name.size() && column_name[offset] == ':';
+  return has_suffix ? column_name.substr(0, offset) : column_name;
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include "dialect/catalog/catalog_model.h"
+#include "dialect/schema.h"
+#include "sqlite/connection.h"
+
+namespace quorate::sql {
+
+inline constexpr std::string_view kAdminUser = "admin";
+
+struct UserAccount {
+  Role role = Role::kReadWrite;
+  std::string scram_verifier;
+};
+
+// Reads tables, procedures and users through a connection, and keeps those that exist. Returned pointers
+// stay valid until clear.
+class SchemaCache final : public Schema {
+ public:
+  SchemaCache(Connection& connection, Inputs& inputs) : connection_(connection), inputs_(inputs) {}
+
+  const Table* find_table(std::string_view name) override;
+  const ProcedureDetails* find_procedure(std::string_view name) override;
+  std::vector<SchemaObject> list_objects() override;
+  std::string make_sequence_name() override;
+
+  // Throws 42883 unless the procedure exists.
+  const ProcedureDetails& get_procedure(std::string_view name);
+  // Unlike the other names, a user's is case-sensitive.
+  const UserAccount* find_user(const std::string& name);
+
+  // Empty if the catalog cannot describe the schema.
+  const std::vector<CatalogClass>& get_catalog_classes();
+
+  // Whether may_name_schema_table holds for the definition of any object, such as a view.
+  bool may_objects_name_schema_table();
+
+  // Required after every schema change, and after its rollback.
+  void clear();
+
+ private:
+  // Returns the row of `name`, without the name, from an internal table that may not exist yet.
+  std::optional<Row> find_internal_row(std::string_view table, std::string_view columns,
+                                       const std::string& name);
+
+  Connection& connection_;
+  Inputs& inputs_;
+  absl::node_hash_map<std::string, Table> tables_;
+  absl::node_hash_map<std::string, ProcedureDetails> procedures_;
+  absl::node_hash_map<std::string, UserAccount> users_;
+  std::optional<std::vector<CatalogClass>> catalog_classes_;
+  std::optional<bool> may_objects_name_schema_table_;
+};
+
+// The names of the columns in the result of PRAGMA table_xinfo.
+enum TableInfoField {
+  kColumnName = 1,
+  kColumnType = 2,
+  kColumnDefault = 4,
+  kColumnKeyRank = 5,
+  kColumnHidden = 6
+};
+// Values of kColumnHidden.
+constexpr int64_t kHiddenColumn = 1;
+constexpr int64_t kVirtualColumn = 2;
+
+std::vector<Row> run_pragma(Connection& connection, std::string_view pragma, std::string_view argument);
+
+// False if `text` certainly does not name sqlite_schema or its alias.
+bool may_name_schema_table(std::string_view text);
+
+// Whether make_sequence_name could have returned `name`.
+bool is_sequence_name(std::string_view name);
+
+// Returns the empty string for NULL.
+std::string get_text(const Value& value);
+
+// SQLite makes a repeated column name unique with ":" and a number, which from the fifth on is random.
+std::string_view strip_duplicate_suffix(std::string_view column_name);
+
+}  // namespace quorate::sql

@@ -1,0 +1,2 @@
+add_module(sqlite DEPENDS quorate_dialect quorate_storage libsqlite3.a)
+target_compile_definitions(quorate_sqlite PUBLIC SQLITE_ENABLE_PREUPDATE_HOOK)

@@ -1,0 +1,245 @@
+#include "sqlite/connection.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/container/inlined_vector.h>
+
+#include "base/check.h"
+#include "base/limits.h"
+#include "base/sqlstate.h"
+#include "sqlite/authorizer.h"
+#include "sqlite/memory_budget.h"
+#include "sqlite/nondeterministic_error.h"
+#include "sqlite/sqlite_error.h"
+#include "sqlite/sqlite_page_cache.h"
+#include "sqlite/sqlite_value.h"
+
+namespace quorate::sql {
+namespace {
+
+constexpr int kStepsBetweenInterruptChecks = 4096;
+
+// Runs before main, because sqlite3_config fails once any code has used the library.
+[[gnu::constructor]] void configure_library() {
+  // The statistics serialize every allocation of every thread on one mutex.
+  QUORATE_CHECK(sqlite3_config(SQLITE_CONFIG_MEMSTATUS, 0) == SQLITE_OK);
+  QUORATE_CHECK(sqlite3_config(SQLITE_CONFIG_MULTITHREAD) == SQLITE_OK);
+  QUORATE_CHECK(sqlite3_config(SQLITE_CONFIG_PCACHE2, &get_page_cache_methods()) == SQLITE_OK);
+  sqlite3_mem_methods allocator{};
+  QUORATE_CHECK(sqlite3_config(SQLITE_CONFIG_GETMALLOC, &allocator) == SQLITE_OK);
+  allocator = MemoryBudget::wrap_allocator(allocator);
+  QUORATE_CHECK(sqlite3_config(SQLITE_CONFIG_MALLOC, &allocator) == SQLITE_OK);
+  // The only switch for the 'localtime' and 'utc' modifiers, which read the node's time zone.
+  sqlite3_test_control(SQLITE_TESTCTRL_LOCALTIME_FAULT, 1);
+}
+
+std::string_view to_string_view(const char* text) {
+  return text == nullptr ? "" : text;
+}
+
+}  // namespace
+
+Connection::Connection(storage::PageTransaction& pages, JournalMode journal_mode, Inputs& inputs)
+    : inputs_(inputs), vfs_(pages, [&inputs] { return inputs.get_time_us(); }) {
+  configure(journal_mode);
+  replace_disallowed_functions();
+  sqlite3_set_authorizer(get_handle(), authorize, this);
+  sqlite3_progress_handler(get_handle(), kStepsBetweenInterruptChecks, report_progress, this);
+  begin_ = prepare_statement("BEGIN").handle;
+  commit_ = prepare_statement("COMMIT").handle;
+  rollback_ = prepare_statement("ROLLBACK").handle;
+}
+
+void Connection::configure(JournalMode journal_mode) {
+  // Defensive mode forbids this pragma, so it comes first.
+  if (journal_mode == JournalMode::kOff) run_query("PRAGMA journal_mode = OFF");
+
+  constexpr std::pair<int, int> kSettings[] = {
+      {SQLITE_DBCONFIG_DEFENSIVE, 1},
+      {SQLITE_DBCONFIG_ENABLE_FKEY, 1},
+      {SQLITE_DBCONFIG_DQS_DML, 0},
+      {SQLITE_DBCONFIG_DQS_DDL, 0},
+      {SQLITE_DBCONFIG_ENABLE_LOAD_EXTENSION, 0},
+      // A plan, and so a row order, must not depend on the values that a cached statement last had.
+      {SQLITE_DBCONFIG_ENABLE_QPSG, 1}};
+  for (const auto& [option, value] : kSettings) {
+    check_result(sqlite3_db_config(get_handle(), option, value, nullptr));
+  }
+  // SQLite 3.40's Bloom filters hash a text by its length, so a join under COLLATE RTRIM would lose rows.
+  constexpr unsigned kBloomFilterOptimization = 0x80000;  // SQLITE_BloomFilter in sqliteInt.h.
+  sqlite3_test_control(SQLITE_TESTCTRL_OPTIMIZATIONS, get_handle(), kBloomFilterOptimization);
+  sqlite3_limit(get_handle(), SQLITE_LIMIT_ATTACHED, 0);
+  sqlite3_limit(get_handle(), SQLITE_LIMIT_LENGTH, limits::kMaxValueBytes);
+
+  const char* allowed_modules[] = {"json_each", "json_tree", nullptr};
+  check_result(sqlite3_drop_modules(get_handle(), allowed_modules));
+}
+
+// The authorizer would miss a function in a column's DEFAULT.
+void Connection::replace_disallowed_functions() {
+  static const std::vector<Row> kFunctions = run_query("PRAGMA function_list");
+  for (const Row& row : kFunctions) {
+    const auto& name = std::get<std::string>(row[0]);
+    if (is_builtin_function_allowed(name)) continue;
+    register_function(name.c_str(), static_cast<int>(std::get<int64_t>(row[4])), 0, [&name](auto) -> Value {
+      throw SqlException(sqlstate::kFeatureNotSupported, fmt::format("function {}() is not supported", name));
+    });
+  }
+}
+
+void Connection::attach(storage::PageTransaction& pages) {
+  callback_exception_ = nullptr;
+  vfs_.attach(pages);
+}
+
+PreparedStatement Connection::prepare_statement(std::string_view text) {
+  written_tables_.clear();
+  sqlite3_stmt* statement = nullptr;
+  const char* tail = nullptr;
+  const int code =
+      sqlite3_prepare_v2(get_handle(), text.data(), static_cast<int>(text.size()), &statement, &tail);
+  PreparedStatement prepared{StatementHandle(statement), std::move(written_tables_)};
+  try {
+    check_result(code);
+  } catch (const SqlException& exception) {
+    Error error = exception.get_error();
+    error.position = sqlite3_error_offset(get_handle()) + 1;
+    throw SqlException(std::move(error));
+  }
+  if (statement == nullptr ||
+      text.find_first_not_of(" \t\r\n;", tail - text.data()) != std::string_view::npos) {
+    throw SqlException(sqlstate::kSyntaxError, "expected exactly one statement");
+  }
+  return prepared;
+}
+
+bool Connection::step_statement(sqlite3_stmt* statement) {
+  const int code = sqlite3_step(statement);
+  check_result(code);
+  return code == SQLITE_ROW;
+}
+
+void Connection::reset_statement(sqlite3_stmt* statement) noexcept {
+  sqlite3_reset(statement);
+  // It finalizes the aggregates of an unfinished statement, whose results nobody needs.
+  callback_exception_ = nullptr;
+}
+
+std::vector<Row> Connection::run_query(std::string_view text, const Row& parameters) {
+  const StatementHandle statement = prepare_statement(text).handle;
+  if (!parameters.empty()) bind_values(statement.get(), parameters);
+  std::vector<Row> rows;
+  while (step_statement(statement.get())) {
+    Row& row = rows.emplace_back();
+    for (int index = 0; index < sqlite3_column_count(statement.get()); ++index) {
+      row.push_back(copy_value(sqlite3_column_value(statement.get(), index)));
+    }
+  }
+  return rows;
+}
+
+void Connection::begin_transaction() {
+  // A statement left open would keep SQLite's page cache, and so hide reads from the read set.
+  QUORATE_CHECK(sqlite3_txn_state(get_handle(), nullptr) == SQLITE_TXN_NONE);
+  run_to_completion(begin_.get());
+}
+
+void Connection::commit_transaction() {
+  run_to_completion(commit_.get());
+}
+
+void Connection::roll_back_transaction() {
+  if (is_in_transaction()) run_to_completion(rollback_.get());
+}
+
+void Connection::run_as_ddl(const std::function<void()>& action) {
+  has_run_ddl_ = true;
+  is_running_ddl_ = true;
+  const absl::Cleanup end_ddl = [&] { is_running_ddl_ = false; };
+  action();
+}
+
+void Connection::register_function(const char* name, int argument_count, int flags, Function function) {
+  functions_.push_back({this, std::move(function)});
+  check_result(sqlite3_create_function(get_handle(), name, argument_count, SQLITE_UTF8 | flags,
+                                       &functions_.back(), call_function, nullptr, nullptr));
+}
+
+template <typename Body>
+void Connection::call_aggregate(sqlite3_context* context, Body body) {
+  const auto& registered = *static_cast<RegisteredAggregate*>(sqlite3_user_data(context));
+  auto* state = static_cast<AggregateState*>(sqlite3_aggregate_context(context, sizeof(AggregateState)));
+  if (state == nullptr) return sqlite3_result_error_nomem(context);
+  if (!registered.connection->guard_callback([&] { body(registered.function, *state); })) {
+    sqlite3_result_error_code(context, SQLITE_ERROR);
+  }
+}
+
+void Connection::register_aggregate(const AggregateFunction& function) {
+  const auto add_row = [](sqlite3_context* context, int, sqlite3_value** arguments) {
+    call_aggregate(context,
+                   [&](auto& callbacks, auto& state) { callbacks.add_row(state, copy_value(*arguments)); });
+  };
+  const auto remove_row = [](sqlite3_context* context, int, sqlite3_value** arguments) {
+    call_aggregate(
+        context, [&](auto& callbacks, auto& state) { callbacks.remove_row(state, copy_value(*arguments)); });
+  };
+  const auto get_result = [](sqlite3_context* context) {
+    call_aggregate(context, [&](auto& callbacks, auto& state) {
+      set_function_result(context, callbacks.get_result(state));
+    });
+  };
+  aggregates_.push_back({this, function});
+  check_result(sqlite3_create_window_function(get_handle(), function.name, 1,
+                                              SQLITE_UTF8 | SQLITE_DETERMINISTIC, &aggregates_.back(),
+                                              add_row, get_result, get_result, remove_row, nullptr));
+}
+
+void Connection::call_function(sqlite3_context* context, int argument_count, sqlite3_value** arguments) {
+  const auto& registered = *static_cast<RegisteredFunction*>(sqlite3_user_data(context));
+  const bool has_succeeded = registered.connection->guard_callback([&] {
+    absl::InlinedVector<Value, 4> values;
+    for (sqlite3_value* argument : std::span(arguments, argument_count))
+      values.push_back(copy_value(argument));
+    set_function_result(context, registered.function({values.data(), values.size()}));
+  });
+  if (!has_succeeded) sqlite3_result_error_code(context, SQLITE_ERROR);
+}
+
+int Connection::authorize(void* connection, int code, const char* first_argument, const char* second_argument,
+                          const char* database, const char* /*trigger*/) {
+  auto& self = *static_cast<Connection*>(connection);
+  const Action action{code, to_string_view(first_argument), to_string_view(second_argument),
+                      to_string_view(database)};
+  int verdict = SQLITE_DENY;
+  self.guard_callback([&] {
+    const bool is_write = code == SQLITE_INSERT || code == SQLITE_UPDATE || code == SQLITE_DELETE;
+    // The first use of a table-valued function reports an update of sqlite_master.
+    if (is_write && !action.first_argument.starts_with("sqlite_") &&
+        std::ranges::count(self.written_tables_, action.first_argument) == 0) {
+      self.written_tables_.emplace_back(action.first_argument);
+    }
+    verdict = authorize_action(action, self.is_running_ddl_);
+  });
+  return verdict;
+}
+
+int Connection::report_progress(void* connection) {
+  auto& self = *static_cast<Connection*>(connection);
+  return self.guard_callback([&] { self.inputs_.check_interrupt(); }) ? 0 : 1;
+}
+
+void Connection::run_to_completion(sqlite3_stmt* statement) {
+  const absl::Cleanup reset = [&] { sqlite3_reset(statement); };
+  step_statement(statement);
+}
+
+void Connection::check_result(int code) {
+  const std::exception_ptr callback_exception = std::exchange(callback_exception_, nullptr);
+  call_external([&] { vfs_.rethrow_exception(); });
+  if (callback_exception) std::rethrow_exception(callback_exception);
+  if (code != SQLITE_OK && code != SQLITE_ROW && code != SQLITE_DONE) {
+    throw_sqlite_error(code, sqlite3_errmsg(get_handle()));
+  }
+}
+
+}  // namespace quorate::sql

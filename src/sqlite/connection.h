@@ -1,0 +1,124 @@
+#pragma once
+
+#include <exception>
+#include <functional>
+#include <list>
+#include <span>
+
+#include "dialect/functions/functions.h"
+#include "sqlite/inputs.h"
+#include "sqlite/vfs.h"
+
+namespace quorate::sql {
+
+struct StatementFinalizer {
+  void operator()(sqlite3_stmt* statement) const { sqlite3_finalize(statement); }
+};
+using StatementHandle = std::unique_ptr<sqlite3_stmt, StatementFinalizer>;
+
+struct PreparedStatement {
+  StatementHandle handle;
+  std::vector<std::string> written_tables;  // By triggers and foreign key actions too; the target is first.
+};
+
+using Row = std::vector<Value>;
+
+enum class JournalMode {
+  kOff,  // A rollback leaves garbage in the overlay, and savepoints do not work.
+  kMemory,
+};
+
+// A SQLite connection that is restricted to deterministic, harmless SQL, and reports failures as the
+// exceptions of throw_sqlite_error. Not thread-safe.
+class Connection {
+ public:
+  using Function = std::function<Value(std::span<Value> arguments)>;
+
+  // Opens the connection with `pages` attached. `inputs` must outlive it.
+  Connection(storage::PageTransaction& pages, JournalMode journal_mode, Inputs& inputs);
+  Connection(const Connection&) = delete;
+  Connection& operator=(const Connection&) = delete;
+
+  sqlite3* get_handle() const { return vfs_.get_handle(); }
+
+  void attach(storage::PageTransaction& pages);
+  void detach() { vfs_.detach(); }
+
+  // `text` is one statement. In an error, Error::position is a 1-based byte offset in `text`.
+  PreparedStatement prepare_statement(std::string_view text);
+  // Returns whether a row is available. The caller resets the statement.
+  bool step_statement(sqlite3_stmt* statement);
+  void reset_statement(sqlite3_stmt* statement) noexcept;
+  // Prepares and runs one of the executor's own statements. May be called inside a callback.
+  std::vector<Row> run_query(std::string_view text, const Row& parameters = {});
+
+  bool is_in_transaction() const { return sqlite3_get_autocommit(get_handle()) == 0; }
+  void begin_transaction();
+  void commit_transaction();
+  // Does nothing outside a transaction.
+  void roll_back_transaction();
+
+  // Lets statements change the schema for as long as `action` runs.
+  void run_as_ddl(const std::function<void()>& action);
+  bool is_running_ddl() const { return is_running_ddl_; }
+  // If so, SQLite's cached schema may match no snapshot, and the connection must not be reused.
+  bool has_run_ddl() const { return has_run_ddl_; }
+
+  // `flags` is 0 or SQLITE_DETERMINISTIC. An exception from `function` is rethrown by step_statement.
+  void register_function(const char* name, int argument_count, int flags, Function function);
+  void register_aggregate(const AggregateFunction& function);
+
+  // Runs the body of a callback from SQLite, whose frames no exception may cross. Keeps an exception for
+  // prepare_statement or step_statement to rethrow, and then returns false.
+  template <typename Body>
+  bool guard_callback(Body&& body) noexcept {
+    try {
+      std::forward<Body>(body)();
+      return true;
+    } catch (const SqlException&) {
+      if (!callback_exception_) callback_exception_ = std::current_exception();
+    } catch (...) {
+      // This node's failure outranks a deterministic error.
+      callback_exception_ = std::current_exception();
+    }
+    return false;
+  }
+
+ private:
+  struct RegisteredFunction {
+    Connection* connection;
+    Function function;
+  };
+
+  struct RegisteredAggregate {
+    Connection* connection;
+    AggregateFunction function;
+  };
+
+  template <typename Body>
+  static void call_aggregate(sqlite3_context* context, Body body);
+  static void call_function(sqlite3_context* context, int argument_count, sqlite3_value** arguments);
+  static int authorize(void* connection, int code, const char* first_argument, const char* second_argument,
+                       const char* database, const char* trigger);
+  static int report_progress(void* connection);
+
+  void configure(JournalMode journal_mode);
+  void replace_disallowed_functions();
+  void run_to_completion(sqlite3_stmt* statement);
+  void check_result(int code);
+
+  Inputs& inputs_;
+  std::exception_ptr callback_exception_;
+  std::list<RegisteredFunction> functions_;
+  std::list<RegisteredAggregate> aggregates_;
+  std::vector<std::string> written_tables_;
+  bool is_running_ddl_ = false;
+  bool has_run_ddl_ = false;
+
+  VfsConnection vfs_;
+  StatementHandle begin_;
+  StatementHandle commit_;
+  StatementHandle rollback_;
+};
+
+}  // namespace quorate::sql

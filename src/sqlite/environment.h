@@ -1,0 +1,37 @@
+#pragma once
+
+#include "base/memory/memory_shares.h"
+#include "dialect/command.h"
+#include "storage/records/record_store.h"
+
+namespace quorate::sql {
+
+// Everything that an execution takes from outside the pages. The master logs the answers in call
+// order and followers replay them, so the sequence of calls must be deterministic, except for
+// check_interrupt. An exception from any method ends the execution, and the executor rethrows it.
+class Environment {
+ public:
+  virtual ~Environment() = default;
+
+  // Each is called at most once a command, and only if the command needs it.
+  virtual int64_t get_time_us() = 0;
+  virtual RandomSeed get_random_seed() = 0;
+
+  // Returns a positive value that the sequence `name` has not returned before. A new one starts at 1.
+  virtual int64_t draw_sequence_value(std::string_view name) = 0;
+
+  // These do not see the execution's own record writes.
+  virtual std::optional<std::string> read_record(std::string_view key) = 0;
+  // `begin` and `end` share their first byte.
+  virtual std::vector<storage::Record> scan_records(std::string_view begin, std::string_view end,
+                                                    size_t max_count) = 0;
+
+  // Called every few thousand virtual machine steps. Throws SqlException to stop the execution.
+  virtual void check_interrupt() = 0;
+
+  // Past it the execution is stopped with 54000. A follower must finish what the master finished, so it
+  // returns SIZE_MAX, which also lifts the limit on temporary files.
+  virtual size_t get_max_working_memory_bytes() const { return get_memory_shares().max_working_bytes; }
+};
+
+}  // namespace quorate::sql

@@ -1,0 +1,114 @@
+#include "sqlite/inputs.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <ranges>
+
+#include "sqlite/nondeterministic_error.h"
+
+namespace quorate::sql {
+namespace {
+
+// A choice is stored as a value of a sequence whose name has this prefix, and negated if it claims the
+// preceding draw.
+constexpr char kChoicePrefix = '=';
+
+std::string make_choice_name(std::string_view key) {
+  return std::string(1, kChoicePrefix).append(key);
+}
+
+}  // namespace
+
+void Inputs::reset(Environment* environment) {
+  environment_ = environment;
+  time_us_.reset();
+  transaction_generator_.reset();
+  end_statement();
+}
+
+void Inputs::record_statement(Expectation& expectation) {
+  recording_ = &expectation;
+}
+
+void Inputs::replay_statement(const Expectation& expectation) {
+  if (expectation.time_us) time_us_ = expectation.time_us;
+  if (expectation.random_seed) statement_generator_.emplace(*expectation.random_seed);
+  bool is_claimed = false;
+  for (const SequenceValue& drawn : std::views::reverse(expectation.sequence_values)) {
+    if (!is_claimed) replayed_sequence_values_[drawn.sequence_name].push_back(drawn.value);
+    is_claimed = drawn.value < 0;
+  }
+}
+
+void Inputs::end_statement() {
+  recording_ = nullptr;
+  statement_generator_.reset();
+  replayed_sequence_values_.clear();
+}
+
+int64_t Inputs::get_time_us() {
+  if (!time_us_) time_us_ = call_external([&] { return environment_->get_time_us(); });
+  if (recording_) recording_->time_us = time_us_;
+  return *time_us_;
+}
+
+void Inputs::fill_random_bytes(std::span<uint8_t> output) {
+  if (recording_ && !statement_generator_) {
+    RandomSeed& seed = recording_->random_seed.emplace();
+    get_transaction_generator().fill_bytes(seed);
+    statement_generator_.emplace(seed);
+  }
+  (statement_generator_ ? *statement_generator_ : get_transaction_generator()).fill_bytes(output);
+}
+
+int64_t Inputs::draw_sequence_value(std::string_view name) {
+  if (const std::optional<int64_t> replayed = take_replayed_value(name)) return *replayed;
+  const int64_t value = call_external([&] { return environment_->draw_sequence_value(name); });
+  if (recording_) recording_->sequence_values.push_back({std::string(name), value});
+  return value;
+}
+
+void Inputs::record_choice(std::string_view key, Choice choice) {
+  if (recording_)
+    recording_->sequence_values.push_back(
+        {make_choice_name(key), choice.is_drawn ? -choice.value : choice.value});
+}
+
+std::optional<Inputs::Choice> Inputs::take_choice(std::string_view key) {
+  if (replayed_sequence_values_.empty()) return std::nullopt;
+  const std::optional<int64_t> value = take_replayed_value(make_choice_name(key));
+  return value ? std::optional(Choice{std::abs(*value), *value < 0}) : std::nullopt;
+}
+
+void Inputs::release_unseen_choices(std::span<const Value> returned_values) {
+  if (recording_->sequence_values.empty()) return;
+  absl::flat_hash_set<int64_t> returned_integers;
+  for (const Value& value : returned_values) {
+    if (const auto* integer = std::get_if<int64_t>(&value)) returned_integers.insert(*integer);
+  }
+  std::erase_if(recording_->sequence_values, [&](const SequenceValue& entry) {
+    return entry.sequence_name.starts_with(kChoicePrefix) &&
+           !returned_integers.contains(std::abs(entry.value));
+  });
+}
+
+std::optional<int64_t> Inputs::take_replayed_value(std::string_view name) {
+  const auto found = replayed_sequence_values_.find(name);
+  if (found == replayed_sequence_values_.end() || found->second.empty()) return std::nullopt;
+  const int64_t value = found->second.back();
+  found->second.pop_back();
+  return value;
+}
+
+void Inputs::check_interrupt() {
+  if (environment_) call_external([&] { environment_->check_interrupt(); });
+}
+
+RandomGenerator& Inputs::get_transaction_generator() {
+  if (!transaction_generator_) {
+    transaction_generator_.emplace(call_external([&] { return environment_->get_random_seed(); }));
+  }
+  return *transaction_generator_;
+}
+
+}  // namespace quorate::sql

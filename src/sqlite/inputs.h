@@ -1,0 +1,60 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+#include <span>
+
+#include "sqlite/environment.h"
+#include "sqlite/random_generator.h"
+
+namespace quorate::sql {
+
+// The time, random bytes and sequence values of one transaction. They come from the Environment on first
+// use, or from the Expectation of the running statement. Methods throw NondeterministicError.
+class Inputs {
+ public:
+  // Starts a transaction, or ends it if `environment` is null.
+  void reset(Environment* environment);
+
+  // Each lasts until end_statement. The first stores what the statement consumes in `expectation`, and
+  // the second serves it from there.
+  void record_statement(Expectation& expectation);
+  void replay_statement(const Expectation& expectation);
+  void end_statement();
+  bool is_recording() const { return recording_ != nullptr; }
+
+  // Constant within a transaction.
+  int64_t get_time_us();
+  void fill_random_bytes(std::span<uint8_t> output);
+  int64_t draw_sequence_value(std::string_view name);
+
+  // A value that a recorded statement chose for a key, and that its replay must choose too.
+  struct Choice {
+    int64_t value = 0;
+    bool is_drawn = false;  // It is the value of the last draw, which the replay gets only from take_choice.
+  };
+  void record_choice(std::string_view key, Choice choice);
+  std::optional<Choice> take_choice(std::string_view key);
+  // Forgets the recorded choices that are not among `returned_values`, which the client gets.
+  void release_unseen_choices(std::span<const Value> returned_values);
+
+  // Does nothing outside a transaction.
+  void check_interrupt();
+
+ private:
+  RandomGenerator& get_transaction_generator();
+  std::optional<int64_t> take_replayed_value(std::string_view name);
+
+  Environment* environment_ = nullptr;
+  std::optional<int64_t> time_us_;
+  std::optional<RandomGenerator> transaction_generator_;
+
+  Expectation* recording_ = nullptr;
+  std::optional<RandomGenerator> statement_generator_;
+  // By sequence, last value first. A replay may draw from a sequence more or less often than the
+  // recording did, and must never get another sequence's value.
+  absl::flat_hash_map<std::string_view, std::vector<int64_t>> replayed_sequence_values_;
+};
+
+}  // namespace quorate::sql

@@ -1,0 +1,87 @@
+#include "sqlite/memory_budget.h"
+
+#include <fmt/format.h>
+
+#include "base/limits.h"
+
+namespace quorate::sql {
+namespace {
+
+constinit thread_local MemoryBudget* thread_budget = nullptr;
+sqlite3_mem_methods base_allocator;
+
+}  // namespace
+
+MemoryPool& get_working_memory_pool() {
+  static MemoryPool pool("working");
+  return pool;
+}
+
+MemoryBudget::MemoryBudget(size_t max_bytes)
+    : max_bytes_(max_bytes), lease_(get_working_memory_pool(), max_bytes) {
+  thread_budget = this;
+}
+
+MemoryBudget::~MemoryBudget() {
+  thread_budget = nullptr;
+}
+
+void MemoryBudget::throw_if_exceeded() const {
+  if (failure_ == Failure::kNone) return;
+  if (failure_ == Failure::kPoolLimit) throw make_pool_exhausted_error();
+  Error error{
+      sqlstate::kProgramLimitExceeded,
+      fmt::format("the statement exceeds the limit of {} MiB of working memory, which includes its result",
+                  max_bytes_ / kMiB)};
+  if (max_bytes_ < limits::kMaxWorkingMemoryBytes) error.hint = "A larger memory_limit raises the limit.";
+  throw SqlException(std::move(error));
+}
+
+void MemoryBudget::transfer_lease(StatementResult& result) {
+  if (static_cast<size_t>(result_bytes_) <= MemoryLease::kFreeBytes) return;
+  lease_.shrink(result_bytes_);
+  result.lease.value = std::make_shared<MemoryLease>(std::move(lease_));
+}
+
+bool MemoryBudget::add_bytes(int64_t byte_count) {
+  MemoryBudget* budget = thread_budget;
+  if (budget == nullptr) return true;
+  const int64_t used_bytes = budget->used_bytes_ + byte_count;
+  if (byte_count > 0 && used_bytes > 0) {
+    const bool is_past_own_limit = static_cast<size_t>(used_bytes) > budget->max_bytes_;
+    if (is_past_own_limit || !budget->lease_.try_grow(used_bytes)) {
+      budget->failure_ = is_past_own_limit ? Failure::kOwnLimit : Failure::kPoolLimit;
+      return false;
+    }
+  }
+  budget->used_bytes_ = used_bytes;
+  return true;
+}
+
+void MemoryBudget::set_result_bytes(size_t byte_count) {
+  if (thread_budget == nullptr) return;
+  const auto result_bytes = static_cast<int64_t>(byte_count);
+  if (!add_bytes(result_bytes - thread_budget->result_bytes_)) throw std::bad_alloc();
+  thread_budget->result_bytes_ = result_bytes;
+}
+
+void MemoryBudget::reserve_bytes(size_t byte_count) {
+  if (!add_bytes(static_cast<int64_t>(byte_count))) throw std::bad_alloc();
+  add_bytes(-static_cast<int64_t>(byte_count));
+}
+
+sqlite3_mem_methods MemoryBudget::wrap_allocator(const sqlite3_mem_methods& allocator) {
+  base_allocator = allocator;
+  sqlite3_mem_methods wrapped = allocator;
+  wrapped.xMalloc = [](int size) { return add_bytes(size) ? base_allocator.xMalloc(size) : nullptr; };
+  wrapped.xRealloc = [](void* memory, int size) {
+    return add_bytes(size - base_allocator.xSize(memory)) ? base_allocator.xRealloc(memory, size) : nullptr;
+  };
+  wrapped.xFree = [](void* memory) {
+    add_bytes(-base_allocator.xSize(memory));
+    base_allocator.xFree(memory);
+  };
+  return wrapped;
+}
+
+}  // namespace quorate::sql

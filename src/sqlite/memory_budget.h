@@ -1,0 +1,47 @@
+#pragma once
+
+#include <sqlite3.h>
+
+#include "base/memory/memory_pool.h"
+#include "dialect/command.h"
+
+namespace quorate::sql {
+
+// While it exists, an allocation by SQLite on this thread fails if it would take the net allocations
+// since construction past `max_bytes`, or the working memory pool past its limit. Budgets do not nest.
+class MemoryBudget {
+ public:
+  explicit MemoryBudget(size_t max_bytes);
+  MemoryBudget(const MemoryBudget&) = delete;
+  ~MemoryBudget();
+
+  // Throws 54000 or 53000 if it has made an allocation fail.
+  void throw_if_exceeded() const;
+  // Leaves the result's part of the pool, if it has one, with `result`. Ends the budget's use.
+  void transfer_lease(StatementResult& result);
+
+  // Counts the result so far in this thread's budget. Throws bad_alloc past it.
+  static void set_result_bytes(size_t byte_count);
+  // Leases room for `byte_count` of short-lived memory that is not SQLite's. Throws bad_alloc past the
+  // budget.
+  static void reserve_bytes(size_t byte_count);
+  // Returns `allocator` with the enforcement of budgets added, for SQLITE_CONFIG_MALLOC. Called once.
+  static sqlite3_mem_methods wrap_allocator(const sqlite3_mem_methods& allocator);
+
+ private:
+  enum class Failure { kNone, kOwnLimit, kPoolLimit };
+
+  // Returns whether this thread's budget, if it has one, allows the change.
+  static bool add_bytes(int64_t byte_count);
+
+  const size_t max_bytes_;
+  MemoryLease lease_;
+  int64_t used_bytes_ = 0;  // Negative after SQLite has freed older memory.
+  int64_t result_bytes_ = 0;
+  Failure failure_ = Failure::kNone;
+};
+
+// The pool that all budgets of the process share.
+MemoryPool& get_working_memory_pool();
+
+}  // namespace quorate::sql

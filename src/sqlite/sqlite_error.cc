@@ -1,0 +1,172 @@
+#include "sqlite/sqlite_error.h"
+
+#include <absl/strings/match.h>
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+#include <sqlite3.h>
+
+#include "base/limits.h"
+#include "base/sqlstate.h"
+#include "sqlite/nondeterministic_error.h"
+
+namespace quorate::sql {
+namespace {
+
+constexpr const char* kInvalidColumnReference = "42P10";
+constexpr const char* kWindowingError = "42P20";
+
+// SQLITE_ERROR has no extended codes, so its message selects the SQLSTATE. The first match wins.
+struct MessagePattern {
+  std::string_view prefix;
+  std::string_view infix;
+  const char* sqlstate;
+};
+
+constexpr MessagePattern kMessagePatterns[] = {
+    {"near \"", "", sqlstate::kSyntaxError},
+    {"unrecognized token", "", sqlstate::kSyntaxError},
+    {"incomplete input", "", sqlstate::kSyntaxError},
+    {"no such table", "", sqlstate::kUndefinedTable},
+    {"no such view", "", sqlstate::kUndefinedTable},
+    {"no such column", "", sqlstate::kUndefinedColumn},
+    {"no such function", "", sqlstate::kUndefinedFunction},
+    {"no such module", "", sqlstate::kFeatureNotSupported},
+    {"no such ", "", sqlstate::kUndefinedObject},
+    {"wrong number of arguments", "", sqlstate::kUndefinedFunction},
+    {"ambiguous column name", "", sqlstate::kAmbiguousColumn},
+    {"duplicate column name", "", sqlstate::kDuplicateColumn},
+    {"table ", " has no column named ", sqlstate::kUndefinedColumn},
+    {"table ", " may not be ", sqlstate::kInsufficientPrivilege},
+    {"table ", " values were supplied", sqlstate::kSyntaxError},
+    {"trigger ", " already exists", sqlstate::kDuplicateObject},
+    {"there is already ", "", sqlstate::kDuplicateTable},
+    {"", " already exists", sqlstate::kDuplicateTable},
+    {"", " values for ", sqlstate::kSyntaxError},
+    {"all VALUES must have", "", sqlstate::kSyntaxError},
+    {"SELECTs to the left and right", "", sqlstate::kSyntaxError},
+    {"sub-select returns", "", sqlstate::kSyntaxError},
+    {"misuse of aggregate", "", sqlstate::kGroupingError},
+    {"aggregate functions are not allowed", "", sqlstate::kGroupingError},
+    {"misuse of window function", "", kWindowingError},
+    {"ON CONFLICT clause does not match", "", kInvalidColumnReference},
+    {"", " BY term out of range", kInvalidColumnReference},
+    {"", " BY term does not match", kInvalidColumnReference},
+    {"use DROP ", "", sqlstate::kWrongObjectType},
+    {"cannot modify ", " because it is a view", sqlstate::kWrongObjectType},
+    {"foreign key mismatch", "", sqlstate::kInvalidForeignKey},
+    {"integer overflow", "", sqlstate::kNumericValueOutOfRange},
+    {"malformed JSON", "", sqlstate::kInvalidTextRepresentation},
+    {"JSON ", "", sqlstate::kDataException},
+    {"too many ", "", sqlstate::kProgramLimitExceeded},
+    {"at most ", "", sqlstate::kProgramLimitExceeded},
+    {"Expression tree is too large", "", sqlstate::kProgramLimitExceeded},
+    {"parser stack overflow", "", sqlstate::kProgramLimitExceeded},
+    {"LIKE or GLOB pattern too complex", "", sqlstate::kProgramLimitExceeded},
+    {"Cannot add a ", "", sqlstate::kFeatureNotSupported},
+};
+
+Error classify_message(std::string_view message) {
+  if (message == "local time unavailable") {
+    return {
+        .sqlstate = sqlstate::kFeatureNotSupported,
+        .message = "the modifiers 'localtime' and 'utc' are not supported: they depend on a node's time zone",
+        .hint = "Use an explicit offset, such as '-05:00'."};
+  }
+  for (const MessagePattern& pattern : kMessagePatterns) {
+    if (message.starts_with(pattern.prefix) && message.find(pattern.infix) != std::string_view::npos) {
+      return {pattern.sqlstate, std::string(message)};
+    }
+  }
+  return {sqlstate::kSyntaxErrorOrAccessRuleViolation, std::string(message)};
+}
+
+// `subject` is "table.column, table.column".
+void set_table_and_columns(Error& error, std::string_view subject) {
+  error.table = subject.substr(0, subject.find('.'));
+  if (error.table.size() == subject.size()) return;
+  const std::string columns(subject.substr(error.table.size() + 1));
+  error.column = absl::StrJoin(absl::StrSplit(columns, ", " + error.table + "."), ", ");
+}
+
+Error classify_constraint_violation(int code, std::string_view message) {
+  constexpr std::string_view kSeparator = "failed: ";
+  constexpr std::string_view kIndexPrefix = "index '";
+  const size_t separator_offset = message.find(kSeparator);
+  const std::string_view subject =
+      separator_offset == std::string_view::npos ? "" : message.substr(separator_offset + kSeparator.size());
+
+  Error error{sqlstate::kIntegrityConstraintViolation, std::string(message)};
+  switch (code) {
+    case SQLITE_CONSTRAINT_NOTNULL:
+      error.sqlstate = sqlstate::kNotNullViolation;
+      set_table_and_columns(error, subject);
+      break;
+    case SQLITE_CONSTRAINT_PRIMARYKEY:
+    case SQLITE_CONSTRAINT_ROWID:
+    case SQLITE_CONSTRAINT_UNIQUE:
+      error.sqlstate = sqlstate::kUniqueViolation;
+      if (subject.starts_with(kIndexPrefix)) {
+        error.constraint = subject.substr(kIndexPrefix.size(), subject.size() - kIndexPrefix.size() - 1);
+      } else {
+        set_table_and_columns(error, subject);
+        if (code != SQLITE_CONSTRAINT_UNIQUE) error.constraint = error.table + "_pkey";
+      }
+      break;
+    case SQLITE_CONSTRAINT_CHECK:
+      error.sqlstate = sqlstate::kCheckViolation;
+      error.constraint = subject;
+      break;
+    case SQLITE_CONSTRAINT_FOREIGNKEY:
+      error.sqlstate = sqlstate::kForeignKeyViolation;
+      break;
+    case SQLITE_CONSTRAINT_TRIGGER:
+      // SQLite implements ON DELETE RESTRICT as a trigger.
+      error.sqlstate = message == "FOREIGN KEY constraint failed" ? sqlstate::kForeignKeyViolation
+                                                                  : sqlstate::kRaiseException;
+      break;
+    case SQLITE_CONSTRAINT_DATATYPE:
+      error.sqlstate = sqlstate::kDatatypeMismatch;
+      break;
+    default:
+      break;
+  }
+  return error;
+}
+
+}  // namespace
+
+SqlException make_value_size_error() {
+  return {sqlstate::kProgramLimitExceeded,
+          fmt::format("a value or row exceeds the limit of {} MiB", limits::kMaxValueBytes / kMiB)};
+}
+
+void throw_sqlite_error(int code, std::string_view message) {
+  switch (code & 0xff) {
+    case SQLITE_ERROR:
+      throw SqlException(classify_message(message));
+    case SQLITE_CONSTRAINT:
+      throw SqlException(classify_constraint_violation(code, message));
+    case SQLITE_MISMATCH:
+      throw SqlException(sqlstate::kDatatypeMismatch,
+                         "an INTEGER PRIMARY KEY, LIMIT or OFFSET must be an integer");
+    case SQLITE_TOOBIG:
+      throw make_value_size_error();
+    case SQLITE_NOMEM:
+      throw std::bad_alloc();
+    case SQLITE_FULL:
+      throw NondeterministicError{
+          {sqlstate::kDiskFull,
+           "the disk for temporary files is full, or an AUTOINCREMENT key is exhausted"}};
+    case SQLITE_CORRUPT:
+    case SQLITE_NOTADB:
+      throw CorruptionError(fmt::format("SQLite error {}: {}", code, message));
+    case SQLITE_IOERR:
+    case SQLITE_CANTOPEN:
+      throw StorageError(fmt::format("SQLite error {}: {}", code, message));
+    default:
+      throw NondeterministicError{
+          {sqlstate::kInternalError, fmt::format("SQLite error {}: {}", code, message)}};
+  }
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,71 @@
+#include "sqlite/sqlite_value.h"
+
+#include "base/sqlstate.h"
+#include "base/types.h"
+#include "sqlite/sqlite_error.h"
+
+namespace quorate::sql {
+
+std::string_view get_value_bytes(sqlite3_value* value) {
+  // Unlike sqlite3_value_text, this does not copy the bytes to append a terminator.
+  const auto* bytes = static_cast<const char*>(sqlite3_value_blob(value));
+  const auto size = static_cast<size_t>(sqlite3_value_bytes(value));
+  if (size == 0) return "";
+  if (bytes == nullptr) throw std::bad_alloc();
+  return {bytes, size};
+}
+
+Value copy_value(sqlite3_value* value) {
+  switch (sqlite3_value_type(value)) {
+    case SQLITE_INTEGER:
+      return int64_t{sqlite3_value_int64(value)};
+    case SQLITE_FLOAT:
+      return sqlite3_value_double(value);
+    case SQLITE_TEXT:
+      return std::string(get_value_bytes(value));
+    case SQLITE_BLOB:
+      return Blob{std::string(get_value_bytes(value))};
+    default:
+      return Null();
+  }
+}
+
+void bind_values(sqlite3_stmt* statement, std::span<const Value> values) {
+  const int parameter_count = sqlite3_bind_parameter_count(statement);
+  if (static_cast<size_t>(parameter_count) > values.size()) {
+    throw SqlException(sqlstate::kUndefinedParameter,
+                       fmt::format("there is no parameter ${}", parameter_count));
+  }
+  for (int number = 1; number <= parameter_count; ++number) {
+    const int code =
+        std::visit(Overloaded{[&](Null) { return sqlite3_bind_null(statement, number); },
+                              [&](int64_t integer) { return sqlite3_bind_int64(statement, number, integer); },
+                              [&](double real) { return sqlite3_bind_double(statement, number, real); },
+                              [&](const std::string& text) {
+                                return sqlite3_bind_text64(statement, number, text.data(), text.size(),
+                                                           SQLITE_STATIC, SQLITE_UTF8);
+                              },
+                              [&](const Blob& blob) {
+                                return sqlite3_bind_blob64(statement, number, blob.bytes.data(),
+                                                           blob.bytes.size(), SQLITE_STATIC);
+                              }},
+                   values[number - 1]);
+    if (code != SQLITE_OK) throw_sqlite_error(code, sqlite3_errstr(code));
+  }
+}
+
+void set_function_result(sqlite3_context* context, const Value& value) {
+  std::visit(
+      Overloaded{[&](Null) { sqlite3_result_null(context); },
+                 [&](int64_t integer) { sqlite3_result_int64(context, integer); },
+                 [&](double real) { sqlite3_result_double(context, real); },
+                 [&](const std::string& text) {
+                   sqlite3_result_text64(context, text.data(), text.size(), SQLITE_TRANSIENT, SQLITE_UTF8);
+                 },
+                 [&](const Blob& blob) {
+                   sqlite3_result_blob64(context, blob.bytes.data(), blob.bytes.size(), SQLITE_TRANSIENT);
+                 }},
+      value);
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,113 @@
+#include "storage/checkpoint/checkpoint_plan.h"
+
+#include <algorithm>
+#include <set>
+
+namespace quorate::storage {
+namespace {
+
+constexpr PageNumber kRegionPageCount = FileLayout::kRegionPageCount;
+// A filler page is transferred three times, and one random write costs as much as 15 transfers.
+constexpr PageNumber kMaxFilledGapPageCount = 4;
+
+PageNumber get_region_begin(PageNumber number) {
+  return number - number % kRegionPageCount;
+}
+
+// Returns the first page of each region whose free pages may have changed.
+std::set<PageNumber> update_layout(FileLayout& layout, std::span<const PageNumber> written,
+                                   const PageSet& freed) {
+  std::set<PageNumber> changed_regions;
+  const auto add_free_range = [&](PageRange range) {
+    if (range.begin >= range.end) return;
+    layout.free_pages.insert(range);
+    for (PageNumber begin = get_region_begin(range.begin); begin < range.end; begin += kRegionPageCount) {
+      changed_regions.insert(begin);
+    }
+  };
+  const PageNumber previous_page_count = layout.page_count;
+  for (const PageNumber number : written) layout.page_count = std::max(layout.page_count, number);
+  add_free_range({previous_page_count + 1, layout.page_count + 1});
+  layout.free_pages.erase(kLockBytePage);
+  for (const PageNumber number : written) {
+    if (!layout.free_pages.contains(number)) continue;
+    layout.free_pages.erase(number);
+    changed_regions.insert(get_region_begin(number));
+  }
+  for (const PageRange& range : freed.get_ranges()) add_free_range(range);
+  return changed_regions;
+}
+
+PageSet select_pages(const FileLayout& previous, const FileLayout& layout,
+                     std::span<const PageNumber> written, const std::set<PageNumber>& changed_regions) {
+  PageSet pages;
+  pages.insert(kHeaderPage);
+  for (const PageNumber number : written) {
+    if (!layout.free_pages.contains(number)) pages.insert(number);
+  }
+  for (const PageNumber region_begin : changed_regions) {
+    const PageNumber trunk = layout.find_trunk(region_begin);
+    if (trunk != 0 && get_region_begin(trunk) == region_begin) pages.insert(trunk);
+    if (trunk == previous.find_trunk(region_begin)) continue;
+    // The preceding trunk page links to this one.
+    if (const auto preceding = layout.free_pages.find_before(region_begin)) pages.insert(*preceding);
+  }
+  return pages;
+}
+
+void fill_gaps(PageSet& pages, absl::FunctionRef<bool(PageNumber)> can_fill) {
+  const std::vector<PageRange> runs = pages.get_ranges();
+  for (size_t index = 1; index < runs.size(); ++index) {
+    const PageRange gap = {runs[index - 1].end, runs[index].begin};
+    if (gap.end - gap.begin > kMaxFilledGapPageCount) continue;
+    PageNumber number = gap.begin;
+    while (number < gap.end && can_fill(number)) ++number;
+    if (number == gap.end) pages.insert(gap);
+  }
+}
+
+// Journaling a whole run, where part of it needs that, keeps it a single write.
+void assign_run(CheckpointPlan& plan, const FileLayout& previous, PageRange run) {
+  bool needs_journal = false;
+  for (PageNumber number = run.begin; number < run.end && !needs_journal; ++number) {
+    needs_journal = previous.has_contents(number);
+  }
+  for (PageNumber number = run.begin; number < run.end; ++number) {
+    const bool is_journaled = needs_journal && number <= previous.page_count;
+    (is_journaled ? plan.journaled_pages : plan.direct_pages).push_back(number);
+  }
+}
+
+}  // namespace
+
+PageNumber FileLayout::find_trunk(PageNumber number) const {
+  const std::optional<PageNumber> free_page = free_pages.find_at_or_after(get_region_begin(number));
+  return free_page ? *free_pages.find_before(get_region_begin(*free_page) + kRegionPageCount) : 0;
+}
+
+void FileLayout::format_trunk(PageNumber trunk, PageSpan output) const {
+  std::vector<PageNumber> leaves;
+  for (PageNumber leaf = *free_pages.find_at_or_after(get_region_begin(trunk)); leaf != trunk;
+       leaf = *free_pages.find_at_or_after(leaf + 1)) {
+    leaves.push_back(leaf);
+  }
+  format_trunk_page(output, find_trunk(trunk + kRegionPageCount), leaves);
+}
+
+bool FileLayout::has_contents(PageNumber number) const {
+  if (number > page_count || number == kLockBytePage) return false;
+  return !free_pages.contains(number) || find_trunk(number) == number;
+}
+
+CheckpointPlan plan_checkpoint(const FileLayout& previous, std::span<const PageNumber> written,
+                               const PageSet& freed, absl::FunctionRef<bool(PageNumber)> is_cached) {
+  CheckpointPlan plan{.layout = previous};
+  const std::set<PageNumber> changed_regions = update_layout(plan.layout, written, freed);
+  PageSet pages = select_pages(previous, plan.layout, written, changed_regions);
+  fill_gaps(pages,
+            [&](PageNumber number) { return !plan.layout.free_pages.contains(number) && is_cached(number); });
+  for (const PageRange& run : pages.get_ranges()) assign_run(plan, previous, run);
+  return plan;
+}
+
+}  // namespace quorate::storage

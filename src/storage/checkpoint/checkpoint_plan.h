@@ -1,0 +1,40 @@
+// Decides which pages a checkpoint writes, and how. Does no I/O.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "storage/pages/page_format.h"
+#include "storage/pages/page_set.h"
+
+namespace quorate::storage {
+
+// Which pages of the database file are in use, and the SQLite freelist that says so. Each region of
+// kRegionPageCount pages that has free pages lists them in its highest one, so a checkpoint rewrites
+// only the trunk pages of the regions that changed.
+struct FileLayout {
+  static constexpr PageNumber kRegionPageCount = 1000;
+  static_assert(kRegionPageCount <= kMaxTrunkLeafCount);
+
+  // Returns the trunk page of the first region at or after that of `number` that has one, or 0.
+  PageNumber find_trunk(PageNumber number) const;
+  void format_trunk(PageNumber trunk, PageSpan output) const;
+  // False if nothing reads the page's contents.
+  bool has_contents(PageNumber number) const;
+
+  PageNumber page_count = 0;
+  PageSet free_pages;
+};
+
+struct CheckpointPlan {
+  FileLayout layout;
+  // Both ascending. The previous checkpoint has no contents in the direct pages, so they are written once.
+  std::vector<PageNumber> direct_pages;
+  std::vector<PageNumber> journaled_pages;
+};
+
+// `written` and `freed` are the changes since `previous`. Short gaps between written pages are filled
+// with unchanged pages for which `is_cached` holds, because one long write costs less than two short ones.
+CheckpointPlan plan_checkpoint(const FileLayout& previous, std::span<const PageNumber> written,
+                               const PageSet& freed, absl::FunctionRef<bool(PageNumber)> is_cached);
+
+}  // namespace quorate::storage

@@ -1,0 +1,102 @@
+#include "storage/checkpoint/copy_tracker.h"
+
+#include <algorithm>
+
+namespace quorate::storage {
+namespace {
+
+constexpr auto kCopyIdleTimeout = std::chrono::seconds(1);
+constexpr int kStarvingRoundCount = 2;
+
+}  // namespace
+
+bool CopyTracker::Copy::is_finishing() const {
+  return has_passed_end && Clock::now() < last_progress_time + kCopyIdleTimeout;
+}
+
+void CopyTracker::add_copy(uint64_t copy_id) {
+  const std::scoped_lock lock(mutex_);
+  const FileLayout& layout = checkpoint_->layout;
+  boost::dynamic_bitset<>& pages = copies_[copy_id].remaining_pages;
+  pages.resize(layout.page_count + 1, true);
+  pages.reset(0);
+  if (kLockBytePage <= layout.page_count) pages.reset(kLockBytePage);
+  for (const PageRange& range : layout.free_pages.get_ranges())
+    pages.reset(range.begin, range.end - range.begin);
+  for (PageNumber trunk = layout.find_trunk(0); trunk != 0;
+       trunk = layout.find_trunk(trunk + FileLayout::kRegionPageCount)) {
+    pages.set(trunk);
+  }
+}
+
+void CopyTracker::remove_copy(uint64_t copy_id) {
+  const std::scoped_lock lock(mutex_);
+  copies_.erase(copy_id);
+}
+
+CopyTracker::Work CopyTracker::take_pages(uint64_t copy_id, size_t max_page_count) {
+  const std::scoped_lock lock(mutex_);
+  Copy& copy = copies_.at(copy_id);
+  PageSet taken;
+  while (taken.get_page_count() < max_page_count) {
+    size_t number = copy.remaining_pages.find_next(copy.last_taken_page);
+    if (number == boost::dynamic_bitset<>::npos) {
+      copy.has_passed_end = true;
+      number = copy.remaining_pages.find_first();
+      if (number == boost::dynamic_bitset<>::npos) break;
+    }
+    copy.remaining_pages.reset(number);
+    copy.last_taken_page = static_cast<PageNumber>(number);
+    taken.insert(copy.last_taken_page);
+  }
+  copy.round_page_count += taken.get_page_count();
+  const bool is_complete = taken.get_page_count() == 0 && !is_file_changing_;
+  copy.last_progress_time = is_complete ? TimePoint() : Clock::now();
+  return {taken.get_ranges(), is_complete ? checkpoint_ : nullptr};
+}
+
+size_t CopyTracker::get_remaining_page_count(uint64_t copy_id) const {
+  const std::scoped_lock lock(mutex_);
+  return copies_.at(copy_id).remaining_pages.count();
+}
+
+bool CopyTracker::has_finishing_copy() const {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::any_of(copies_, [](const auto& entry) { return entry.second.is_finishing(); });
+}
+
+bool CopyTracker::has_starving_copy(Duration duration) const {
+  const std::scoped_lock lock(mutex_);
+  const std::chrono::duration<double> elapsed = Clock::now() - checkpoint_time_;
+  return std::ranges::any_of(copies_, [&](const auto& entry) {
+    const Copy& copy = entry.second;
+    return duration > Duration() && copy.round_count >= kStarvingRoundCount && copy.is_finishing() &&
+           elapsed * copy.remaining_pages.count() <= duration * copy.round_page_count;
+  });
+}
+
+void CopyTracker::begin_checkpoint() {
+  const std::scoped_lock lock(mutex_);
+  is_file_changing_ = true;
+}
+
+void CopyTracker::end_checkpoint(CheckpointPointer checkpoint, const CheckpointPlan& plan) {
+  const std::scoped_lock lock(mutex_);
+  checkpoint_ = std::move(checkpoint);
+  is_file_changing_ = false;
+  checkpoint_time_ = Clock::now();
+  for (auto& [copy_id, copy] : copies_) {
+    copy.round_count += copy.has_passed_end ? 1 : 0;
+    copy.round_page_count = 0;
+    copy.remaining_pages.resize(plan.layout.page_count + 1);
+    for (const PageNumber number : plan.direct_pages) copy.remaining_pages.set(number);
+    for (const PageNumber number : plan.journaled_pages) copy.remaining_pages.set(number);
+  }
+}
+
+size_t CopyTracker::get_used_bytes() const {
+  const std::scoped_lock lock(mutex_);
+  return copies_.size() * (checkpoint_->layout.page_count / 8);
+}
+
+}  // namespace quorate::storage

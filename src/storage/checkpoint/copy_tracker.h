@@ -1,0 +1,60 @@
+#pragma once
+
+#include <boost/dynamic_bitset.hpp>
+#include <map>
+#include <mutex>
+
+#include "storage/checkpoint/database_file.h"
+
+namespace quorate::storage {
+
+// Knows, for each copy of the database file in progress, which pages it has yet to read. Thread-safe.
+class CopyTracker {
+ public:
+  using CheckpointPointer = std::shared_ptr<const DatabaseFile::Checkpoint>;
+
+  struct Work {
+    std::vector<PageRange> ranges;
+    // Set if no page remains and the file is not changing: the pages read so far are this checkpoint.
+    CheckpointPointer completed_checkpoint;
+  };
+
+  explicit CopyTracker(CheckpointPointer checkpoint) : checkpoint_(std::move(checkpoint)) {}
+
+  void add_copy(uint64_t copy_id);
+  void remove_copy(uint64_t copy_id);
+  // The caller reads the pages after this call. A checkpoint that writes one makes it remain again.
+  Work take_pages(uint64_t copy_id, size_t max_page_count);
+  size_t get_remaining_page_count(uint64_t copy_id) const;
+
+  // True if a copy that is making progress has read the whole file once, and so gains from a delay of
+  // the next checkpoint.
+  bool has_finishing_copy() const;
+  // True if such a copy has been overtaken by two checkpoints, and would finish within `duration` at its
+  // rate since the last one. It may never finish unless the next one waits even when memory is short.
+  bool has_starving_copy(Duration duration) const;
+  void begin_checkpoint();
+  void end_checkpoint(CheckpointPointer checkpoint, const CheckpointPlan& plan);
+
+  size_t get_used_bytes() const;
+
+ private:
+  struct Copy {
+    boost::dynamic_bitset<> remaining_pages;  // By page number.
+    PageNumber last_taken_page = 0;
+    bool has_passed_end = false;
+    TimePoint last_progress_time;
+    int round_count = 0;          // Checkpoints that have ended since it passed the end.
+    size_t round_page_count = 0;  // Taken since the last checkpoint.
+
+    bool is_finishing() const;
+  };
+
+  mutable std::mutex mutex_;
+  CheckpointPointer checkpoint_;
+  TimePoint checkpoint_time_;  // When the last one ended.
+  bool is_file_changing_ = false;
+  std::map<uint64_t, Copy> copies_;
+};
+
+}  // namespace quorate::storage

@@ -1,0 +1,175 @@
+#include "storage/checkpoint/database_copy.h"
+
+#include <algorithm>
+#include <future>
+#include <random>
+
+#include "base/check.h"
+#include "base/codec.h"
+
+namespace quorate::storage {
+namespace {
+
+constexpr const char* kProgressFileName = "copy_progress";
+// Saving the progress costs two flushes. A resumed copy repeats up to this many chunks.
+constexpr uint64_t kChunksPerProgressWrite = 16;
+static_assert(kChunksPerProgressWrite < DatabaseCopySource::kWindowChunkCount / 2);
+// Changed pages are scattered. Read one at a time, they would fall behind the checkpoints of a burst.
+constexpr size_t kRangesPerThread = 16;
+
+uint64_t make_copy_id() {
+  std::random_device device;
+  return std::uniform_int_distribution<uint64_t>(1)(device);
+}
+
+ConstPageSpan get_page(std::string_view pages, size_t index) {
+  return ConstPageSpan(&pages[index * kPageBytes], kPageBytes);
+}
+
+std::vector<PageTrailer> verify_pages(std::string_view pages) {
+  if (pages.size() % kPageBytes != 0) {
+    throw DecodeError(fmt::format("database chunk of {} bytes is not a whole number of pages", pages.size()));
+  }
+  std::vector<PageTrailer> trailers;
+  for (size_t index = 0; index < pages.size() / kPageBytes; ++index) {
+    const std::optional<PageTrailer> trailer = verify_page(get_page(pages, index));
+    if (!trailer || trailer->number == 0 || trailer->number > kMaxPageCount) {
+      throw DecodeError(fmt::format("page at index {} of a database chunk is damaged", index));
+    }
+    trailers.push_back(*trailer);
+  }
+  return trailers;
+}
+
+}  // namespace
+
+DatabaseCopySource::DatabaseCopySource(PageStore& store, size_t max_chunk_bytes)
+    : store_(store), copy_id_(make_copy_id()), max_chunk_page_count_(max_chunk_bytes / kPageBytes) {
+  QUORATE_CHECK(max_chunk_page_count_ > 0);
+  store_.copies_.add_copy(copy_id_);
+  store_.update_external_bytes();
+}
+
+DatabaseCopySource::~DatabaseCopySource() {
+  store_.copies_.remove_copy(copy_id_);
+  store_.update_external_bytes();
+}
+
+uint64_t DatabaseCopySource::get_remaining_bytes() const {
+  return uint64_t{store_.copies_.get_remaining_page_count(copy_id_)} * kPageBytes;
+}
+
+bool DatabaseCopySource::can_read_chunk(uint64_t sequence_number) const {
+  return sequence_number <= next_sequence_number_ &&
+         next_sequence_number_ - sequence_number <= window_.size();
+}
+
+// A chunk that is read again has the same page numbers, with contents at least as new. Any reading of it
+// will do, because a page that changes after the first is also in a later chunk.
+std::optional<DatabaseChunk> DatabaseCopySource::read_chunk(uint64_t sequence_number) {
+  QUORATE_CHECK(can_read_chunk(sequence_number));
+  DatabaseChunk chunk{copy_id_, sequence_number};
+  if (sequence_number == next_sequence_number_) {
+    CopyTracker::Work work = store_.copies_.take_pages(copy_id_, max_chunk_page_count_);
+    if (work.completed_checkpoint) {
+      chunk.manifest = work.completed_checkpoint->make_manifest();
+      return chunk;
+    }
+    if (work.ranges.empty()) return std::nullopt;
+    if (window_.size() == kWindowChunkCount) window_.pop_front();
+    window_.push_back(std::move(work.ranges));
+    ++next_sequence_number_;
+  }
+  chunk.pages = read_pages(window_[window_.size() - (next_sequence_number_ - sequence_number)]);
+  return chunk;
+}
+
+std::string DatabaseCopySource::read_pages(const std::vector<PageRange>& ranges) {
+  std::vector<size_t> offsets{0};
+  for (const PageRange& range : ranges)
+    offsets.push_back(offsets.back() + (range.end - range.begin) * kPageBytes);
+  std::vector<AlignedPage> buffer(offsets.back() / kPageBytes);
+  const std::span<char> bytes = get_bytes(buffer);
+  const auto read_ranges = [&](size_t first) {
+    for (size_t index = first; index < std::min(first + kRangesPerThread, ranges.size()); ++index) {
+      store_.file_.read_pages(ranges[index].begin,
+                              bytes.subspan(offsets[index], offsets[index + 1] - offsets[index]));
+    }
+  };
+  std::vector<std::future<void>> reads;
+  for (size_t first = kRangesPerThread; first < ranges.size(); first += kRangesPerThread)
+    reads.push_back(std::async(std::launch::async, read_ranges, first));
+  read_ranges(0);
+  for (std::future<void>& read : reads) read.get();
+  return {bytes.data(), bytes.size()};
+}
+
+DatabaseCopyTarget::DatabaseCopyTarget(FileSystem& file_system, std::filesystem::path directory,
+                                       uint64_t copy_id)
+    : file_system_(file_system), directory_(std::move(directory)) {
+  file_system_.create_directory(directory_);
+  if (const auto saved =
+          read_checked_file(file_system_, directory_ / kProgressFileName, kPageStoreFormatVersion)) {
+    progress_ = decode<Progress>(*saved);
+  }
+  if (file_system_.has_file(directory_ / kManifestFileName)) {
+    file_system_.remove_file(directory_ / kManifestFileName);
+  }
+  database_ = file_system_.open_file(directory_ / kDatabaseFileName, Caching::kDirect);
+  file_system_.flush_directory(directory_);
+  writer_ = std::make_unique<PageWriter>(*database_, skip_pacing);
+  if (progress_.copy_id == copy_id) return;
+  progress_ = {copy_id};
+  write_progress();
+  database_->resize(0);
+  database_->flush();
+}
+
+bool DatabaseCopyTarget::write_chunk(const DatabaseChunk& chunk) {
+  if (is_complete_ || chunk.copy_id != progress_.copy_id ||
+      chunk.sequence_number != progress_.next_sequence_number) {
+    return false;
+  }
+  if (chunk.manifest) {
+    // An earlier chunk may have been read again after this one, from a later checkpoint.
+    if (chunk.manifest->checkpoint_number < progress_.max_checkpoint_number) return false;
+    complete_copy(*chunk.manifest);
+  } else {
+    write_pages(chunk.pages);
+    ++progress_.next_sequence_number;
+  }
+  return true;
+}
+
+void DatabaseCopyTarget::write_pages(std::string_view pages) {
+  const std::vector<PageTrailer> trailers = verify_pages(pages);
+  const uint32_t saved_checkpoint_number = progress_.max_checkpoint_number;
+  for (const PageTrailer& trailer : trailers) {
+    progress_.max_checkpoint_number = std::max(progress_.max_checkpoint_number, trailer.checkpoint_number);
+  }
+  // Saved first, so that it covers pages that are partly written. A resumed copy repeats this chunk.
+  if (progress_.max_checkpoint_number > saved_checkpoint_number ||
+      progress_.next_sequence_number % kChunksPerProgressWrite == 0) {
+    write_progress();
+  }
+  for (size_t index = 0; index < trailers.size(); ++index) {
+    std::ranges::copy(get_page(pages, index), writer_->add_page(trailers[index].number).begin());
+  }
+  writer_->finish();
+}
+
+void DatabaseCopyTarget::write_progress() {
+  write_checked_file(file_system_, directory_ / kProgressFileName, kPageStoreFormatVersion,
+                     encode(progress_));
+}
+
+void DatabaseCopyTarget::complete_copy(const CheckpointManifest& manifest) {
+  database_->resize(get_page_offset(manifest.page_count + 1));
+  database_->flush();
+  write_manifest(file_system_, directory_, manifest);
+  file_system_.remove_file(directory_ / kProgressFileName);
+  file_system_.flush_directory(directory_);
+  is_complete_ = true;
+}
+
+}  // namespace quorate::storage

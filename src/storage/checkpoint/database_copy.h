@@ -1,0 +1,92 @@
+// Copies a live database to another directory, for catch-up by snapshot and for backups.
+//
+// The source reads the whole file, then the pages that checkpoints have written meanwhile, until none
+// remains. The result is the source's last checkpoint at that moment. The copy pins no page version and
+// no log, and takes one bit of memory a page. Once it has read the file, it delays each checkpoint for
+// up to max_checkpoint_wait. When memory is short, only a copy that checkpoints keep overtaking, and that
+// can finish in half of that time, delays them. It finishes if it can do that or outpace them.
+//
+// Chunks may be lost, repeated or reordered: the target accepts only the next one, and the source can
+// read any recent one again. A target resumes after its own crash, as long as the source object exists.
+#pragma once
+
+#include <deque>
+
+#include "storage/pages/page_store.h"
+
+namespace quorate::storage {
+
+// Can be encoded with base/codec.h.
+struct DatabaseChunk {
+  uint64_t copy_id = 0;
+  uint64_t sequence_number = 0;  // The first is 0.
+  std::string pages;             // Each carries its page number and checksum.
+  // Set in the last chunk, which has no pages.
+  std::optional<CheckpointManifest> manifest;
+};
+
+// Not thread-safe. `store` must outlive it.
+class DatabaseCopySource {
+ public:
+  // How many of the latest chunks can be read again.
+  static constexpr size_t kWindowChunkCount = 1024;
+
+  explicit DatabaseCopySource(PageStore& store, size_t max_chunk_bytes = kMiB);
+  DatabaseCopySource(const DatabaseCopySource&) = delete;
+  ~DatabaseCopySource();
+
+  uint64_t get_copy_id() const { return copy_id_; }
+  uint64_t get_remaining_bytes() const;
+
+  // True for the chunks in the window, and for the one after the highest chunk of pages read so far.
+  bool can_read_chunk(uint64_t sequence_number) const;
+  // Requires can_read_chunk. Returns nullopt while the next chunk waits for a running checkpoint; ask
+  // again later. A last chunk does not use up its number: if the target rejects it or never gets it,
+  // ask for that number again. Throws StorageError.
+  std::optional<DatabaseChunk> read_chunk(uint64_t sequence_number);
+
+ private:
+  std::string read_pages(const std::vector<PageRange>& ranges);
+
+  PageStore& store_;
+  const uint64_t copy_id_;
+  const size_t max_chunk_page_count_;
+  uint64_t next_sequence_number_ = 0;
+  std::deque<std::vector<PageRange>> window_;  // The pages of the chunks before the next.
+};
+
+// Writes a copy into a directory that no PageStore has open. Not thread-safe.
+class DatabaseCopyTarget {
+ public:
+  // Resumes if `directory` holds an unfinished copy with `copy_id`. Otherwise deletes its database.
+  DatabaseCopyTarget(FileSystem& file_system, std::filesystem::path directory, uint64_t copy_id);
+
+  uint64_t get_next_sequence_number() const { return progress_.next_sequence_number; }
+  // Once true, a PageStore can open the directory, or its kDatabaseFileName and kManifestFileName moved
+  // elsewhere. Plain SQLite can open the former.
+  bool is_complete() const { return is_complete_; }
+
+  // Writes `chunk` durably. Returns false, with no effect, if it is not the next one. Throws DecodeError
+  // if it is damaged, and StorageError.
+  bool write_chunk(const DatabaseChunk& chunk);
+
+ private:
+  struct Progress {
+    uint64_t copy_id = 0;
+    uint64_t next_sequence_number = 0;
+    uint32_t max_checkpoint_number = 0;  // Of the pages written.
+  };
+
+  void write_pages(std::string_view pages);
+  void write_progress();
+  void complete_copy(const CheckpointManifest& manifest);
+
+  FileSystem& file_system_;
+  const std::filesystem::path directory_;
+  std::unique_ptr<File> database_;
+  std::unique_ptr<PageWriter> writer_;
+  Progress progress_;
+  bool is_complete_ = false;
+};
+
+}  // namespace quorate::storage

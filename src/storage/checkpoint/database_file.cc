@@ -1,0 +1,179 @@
+#include "storage/checkpoint/database_file.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "base/check.h"
+#include "base/error.h"
+
+namespace quorate::storage {
+namespace {
+
+constexpr auto kTornReadRetryDelay = std::chrono::milliseconds(1);
+
+// Returns the first page of `bytes` that is damaged or is not the page that belongs there.
+std::optional<PageNumber> find_invalid_page(PageNumber number, std::span<const char> bytes) {
+  for (; !bytes.empty(); bytes = bytes.subspan(kPageBytes), ++number) {
+    const std::optional<PageTrailer> trailer = verify_page(bytes.first<kPageBytes>());
+    if (!trailer || trailer->number != number) return number;
+  }
+  return std::nullopt;
+}
+
+void read_exactly(File& file, const std::filesystem::path& directory, const char* file_name,
+                  PageNumber first_number, std::span<char> output) {
+  const uint64_t offset = get_page_offset(first_number);
+  if (file.read_at(offset, output) == output.size()) return;
+  throw CorruptionError(
+      fmt::format("{} ends before offset {}", (directory / file_name).string(), offset + output.size()));
+}
+
+}  // namespace
+
+CheckpointManifest DatabaseFile::Checkpoint::make_manifest() const {
+  return {number, metadata, layout.page_count, layout.free_pages.get_ranges()};
+}
+
+DatabaseFile::DatabaseFile(FileSystem& file_system, std::filesystem::path directory)
+    : file_system_(file_system), directory_(std::move(directory)) {
+  file_system_.create_directory(directory_);
+  database_ = file_system_.open_file(directory_ / kDatabaseFileName, Caching::kDirect);
+  journal_ = file_system_.open_file(directory_ / kJournalFileName, Caching::kDirect);
+  // Also makes a manifest durable that a killed process renamed but did not flush.
+  file_system_.flush_directory(directory_);
+
+  if (std::optional<CheckpointManifest> manifest = read_manifest(file_system_, directory_)) {
+    checkpoint_ = std::make_shared<const Checkpoint>(
+        Checkpoint{manifest->checkpoint_number, std::move(manifest->metadata),
+                   FileLayout{manifest->page_count, PageSet(manifest->free_ranges)}});
+    journal_page_count_ = manifest->journal_page_count;
+    if (journal_page_count_ > 0) pending_ = checkpoint_;
+  } else {
+    create_database();
+  }
+  if (pending_) apply_journal(skip_pacing);
+  check_database();
+}
+
+std::shared_ptr<const DatabaseFile::Checkpoint> DatabaseFile::get_checkpoint() const {
+  const std::scoped_lock lock(mutex_);
+  return checkpoint_;
+}
+
+void DatabaseFile::read_pages(PageNumber first_number, std::span<char> output) {
+  while (true) {
+    const uint64_t sequence = overwrite_sequence_;
+    read_exactly(*database_, directory_, kDatabaseFileName, first_number, output);
+    const std::optional<PageNumber> invalid_page = find_invalid_page(first_number, output);
+    if (!invalid_page) return;
+    if (sequence % 2 == 0 && sequence == overwrite_sequence_) {
+      throw CorruptionError(fmt::format("page {} of {} fails its checksum", *invalid_page,
+                                        (directory_ / kDatabaseFileName).string()));
+    }
+    std::this_thread::sleep_for(kTornReadRetryDelay);
+  }
+}
+
+void DatabaseFile::commit_checkpoint(CheckpointMetadata metadata, const CheckpointPlan& plan,
+                                     PageSource read_source_page, const PaceFunction& pace) {
+  QUORATE_CHECK(pending_ == nullptr);
+  pending_ = std::make_shared<const Checkpoint>(
+      Checkpoint{get_checkpoint()->number + 1, std::move(metadata), plan.layout});
+
+  if (const uint64_t size = get_page_offset(plan.layout.page_count + 1); database_->get_size() < size) {
+    database_->resize(size);
+    database_->flush();
+  }
+  write_database_pages(pace, [&](PageWriter& writer) {
+    for (const PageNumber number : plan.direct_pages) {
+      format_page(number, read_source_page, writer.add_page(number));
+    }
+  });
+
+  PageWriter journal_writer(*journal_, pace);
+  for (const PageNumber number : plan.journaled_pages) {
+    format_page(number, read_source_page, journal_writer.add_page(++journal_page_count_));
+  }
+  journal_writer.finish();
+
+  CheckpointManifest manifest = pending_->make_manifest();
+  manifest.journal_page_count = journal_page_count_;
+  write_manifest(file_system_, directory_, manifest);
+}
+
+void DatabaseFile::apply_journal(const PaceFunction& pace) {
+  write_database_pages(pace, [this](PageWriter& writer) { copy_journal(writer); });
+  // Only now may the next checkpoint overwrite the journal.
+  write_manifest(file_system_, directory_, pending_->make_manifest());
+  journal_page_count_ = 0;
+  const std::scoped_lock lock(mutex_);
+  checkpoint_ = std::exchange(pending_, nullptr);
+}
+
+void DatabaseFile::write_database_pages(const PaceFunction& pace,
+                                        absl::FunctionRef<void(PageWriter&)> add_pages) {
+  ++overwrite_sequence_;
+  const absl::Cleanup end_overwrite = [this] { ++overwrite_sequence_; };
+  PageWriter writer(*database_, pace);
+  add_pages(writer);
+  writer.finish();
+}
+
+void DatabaseFile::copy_journal(PageWriter& writer) {
+  std::vector<AlignedPage> pages;
+  for (PageNumber position = 1; position <= journal_page_count_;) {
+    pages.resize(std::min<size_t>(PageWriter::kMaxBatchPageCount, journal_page_count_ + 1 - position));
+    read_exactly(*journal_, directory_, kJournalFileName, position, get_bytes(pages));
+    for (const AlignedPage& page : pages) {
+      const std::optional<PageTrailer> trailer = verify_page(page.bytes);
+      if (!trailer || trailer->checkpoint_number != pending_->number) {
+        throw CorruptionError(fmt::format("page {} of {} is damaged or is not from checkpoint {}", position,
+                                          (directory_ / kJournalFileName).string(), pending_->number));
+      }
+      std::ranges::copy(page.bytes, writer.add_page(trailer->number).begin());
+      ++position;
+    }
+  }
+}
+
+// The first checkpoint journals its only page, so a database file with contents implies a manifest.
+void DatabaseFile::create_database() {
+  AlignedPage page{};
+  database_->read_at(0, page.bytes);
+  if (database_->get_size() > kPageBytes || verify_page(page.bytes)) {
+    throw CorruptionError(fmt::format("{} is missing", (directory_ / kManifestFileName).string()));
+  }
+  checkpoint_ = std::make_shared<const Checkpoint>();
+  commit_checkpoint(
+      {}, {.layout = {.page_count = 1}, .journaled_pages = {kHeaderPage}},
+      [](PageNumber /*number*/, PageSpan output) { format_header_page(output); }, skip_pacing);
+}
+
+void DatabaseFile::check_database() {
+  AlignedPage page{};
+  read_pages(kHeaderPage, page.bytes);
+  const uint32_t checkpoint_number = verify_page(page.bytes)->checkpoint_number;
+  const uint64_t page_count = database_->get_size() / kPageBytes;
+  if (checkpoint_number == checkpoint_->number && page_count >= checkpoint_->layout.page_count) return;
+  throw CorruptionError(fmt::format("{} has checkpoint {} and {} pages; expected checkpoint {} and {} pages",
+                                    (directory_ / kDatabaseFileName).string(), checkpoint_number, page_count,
+                                    checkpoint_->number, checkpoint_->layout.page_count));
+}
+
+void DatabaseFile::format_page(PageNumber number, PageSource read_source_page, PageSpan output) const {
+  const FileLayout& layout = pending_->layout;
+  if (layout.free_pages.contains(number)) {
+    layout.format_trunk(number, output);
+  } else {
+    read_source_page(number, output);
+  }
+  if (number == kHeaderPage) {
+    set_header_fields(output, {pending_->number, layout.page_count, layout.find_trunk(0),
+                               static_cast<uint32_t>(layout.free_pages.get_page_count())});
+  }
+  seal_page(output, {number, pending_->number});
+}
+
+}  // namespace quorate::storage

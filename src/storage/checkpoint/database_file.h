@@ -1,0 +1,63 @@
+// The durable state of the page store: an ordinary SQLite file that holds the last checkpoint.
+#pragma once
+
+#include <atomic>
+#include <mutex>
+
+#include "storage/checkpoint/checkpoint_manifest.h"
+#include "storage/checkpoint/checkpoint_plan.h"
+#include "storage/checkpoint/page_writer.h"
+
+namespace quorate::storage {
+
+// Thread-safe, except that one thread at a time writes a checkpoint, by calling commit_checkpoint and
+// then apply_journal. After either has thrown, only a new DatabaseFile can write another.
+class DatabaseFile {
+ public:
+  struct Checkpoint {
+    uint32_t number = 0;
+    CheckpointMetadata metadata;
+    FileLayout layout;
+
+    CheckpointManifest make_manifest() const;
+  };
+  using PageSource = absl::FunctionRef<void(PageNumber, PageSpan)>;
+
+  // Completes an interrupted checkpoint, or creates an empty database. Reads one page and the journal.
+  DatabaseFile(FileSystem& file_system, std::filesystem::path directory);
+
+  // The last checkpoint that the file holds in full.
+  std::shared_ptr<const Checkpoint> get_checkpoint() const;
+
+  // Reads consecutive pages that have had contents, into memory aligned for direct I/O. A page that a
+  // checkpoint is overwriting comes back whole, in either version. Throws CorruptionError.
+  void read_pages(PageNumber first_number, std::span<char> output);
+
+  // Makes the checkpoint durable, without changing any page that the previous one uses.
+  void commit_checkpoint(CheckpointMetadata metadata, const CheckpointPlan& plan, PageSource read_source_page,
+                         const PaceFunction& pace);
+  // Copies the journaled pages into the database file.
+  void apply_journal(const PaceFunction& pace);
+
+ private:
+  void write_database_pages(const PaceFunction& pace, absl::FunctionRef<void(PageWriter&)> add_pages);
+  void copy_journal(PageWriter& writer);
+  void create_database();
+  void check_database();
+  void format_page(PageNumber number, PageSource read_source_page, PageSpan output) const;
+
+  FileSystem& file_system_;
+  const std::filesystem::path directory_;
+  std::unique_ptr<File> database_;
+  std::unique_ptr<File> journal_;
+
+  // The committed checkpoint whose journal has not been applied.
+  std::shared_ptr<const Checkpoint> pending_;
+  uint32_t journal_page_count_ = 0;
+  std::atomic<uint64_t> overwrite_sequence_ = 0;  // Odd while the database file is being written.
+
+  mutable std::mutex mutex_;
+  std::shared_ptr<const Checkpoint> checkpoint_;
+};
+
+}  // namespace quorate::storage

@@ -1,0 +1,120 @@
+#include "storage/pages/page.h"
+
+#include <sys/mman.h>
+
+#include <cstring>
+#include <deque>
+#include <mutex>
+#include <new>
+
+#include "base/adaptive_mutex.h"
+#include "base/types.h"
+
+namespace quorate::storage {
+namespace {
+
+constexpr size_t kSlabAlignment = 2 * kMiB;  // One huge page.
+// jemalloc pads a large allocation by a page, so slabs as large as their alignment would lie 4 MiB apart.
+constexpr size_t kSlabBytes = kSlabAlignment / 8 * 7;
+constexpr size_t kSlabPageCount = kSlabBytes / kPageBytes;
+// A slab starts with the annotations of all its pages, in place of the first few.
+constexpr size_t kFirstBufferIndex = (kSlabPageCount * kPageAnnotationBytes - 1) / kPageBytes + 1;
+constexpr size_t kTransferCount = 32;  // Buffers moved between a thread and the pool at a time.
+constexpr size_t kMinSpareCount = 2 * kSlabPageCount;
+
+// Buffers move between threads all the time: workers allocate them, and the collector or another worker
+// frees them. A general allocator would keep the freed ones in the allocating thread's heap.
+class BufferPool {
+ public:
+  void take_buffers(std::vector<PageBytes*>& output) {
+    const std::scoped_lock lock(mutex_);
+    if (spare_.empty() && nonresident_.empty()) add_slab();
+    move_buffers(spare_.empty() ? nonresident_ : spare_, output, kTransferCount);
+  }
+
+  void return_buffers(std::vector<PageBytes*>& input, size_t count) {
+    const std::scoped_lock lock(mutex_);
+    move_buffers(input, spare_, count);
+  }
+
+  bool trim_buffers(size_t max_spare_count) {
+    std::vector<PageBytes*> buffers;
+    std::unique_lock lock(mutex_);
+    if (spare_.size() <= max_spare_count + kMinSpareCount) return false;
+    move_buffers(spare_, buffers, kTransferCount);
+    lock.unlock();
+    for (PageBytes* buffer : buffers) madvise(buffer, kPageBytes, MADV_DONTNEED);
+    lock.lock();
+    move_buffers(buffers, nonresident_, kTransferCount);
+    return true;
+  }
+
+ private:
+  static void move_buffers(auto& source, auto& destination, size_t max_count) {
+    for (size_t count = 0; count < max_count && !source.empty(); ++count) {
+      destination.push_back(source.back());
+      source.pop_back();
+    }
+  }
+
+  void add_slab() {
+    auto* slab = static_cast<PageBytes*>(::operator new(kSlabBytes, std::align_val_t{kSlabAlignment}));
+    for (size_t index = kFirstBufferIndex; index < kSlabPageCount; ++index) spare_.push_back(slab + index);
+  }
+
+  AdaptiveMutex mutex_;
+  std::deque<PageBytes*> spare_;
+  std::deque<PageBytes*> nonresident_;  // Given back to the kernel.
+};
+
+// Never destroyed, because threads may outlive static objects.
+BufferPool& get_pool() {
+  static auto* const pool = new BufferPool;
+  return *pool;
+}
+
+struct ThreadBuffers {
+  ~ThreadBuffers() { get_pool().return_buffers(buffers, buffers.size()); }
+
+  std::vector<PageBytes*> buffers;
+};
+
+thread_local ThreadBuffers thread_buffers;
+
+}  // namespace
+
+PageBuffer allocate_page_buffer() {
+  std::vector<PageBytes*>& buffers = thread_buffers.buffers;
+  if (buffers.empty()) get_pool().take_buffers(buffers);
+  PageBuffer buffer(buffers.back());
+  buffers.pop_back();
+  return buffer;
+}
+
+void PageBufferDeleter::operator()(PageBytes* page) const {
+  std::vector<PageBytes*>& buffers = thread_buffers.buffers;
+  buffers.push_back(page);
+  if (buffers.size() >= 2 * kTransferCount) get_pool().return_buffers(buffers, kTransferCount);
+}
+
+void* get_page_annotation(PageBytes* buffer) {
+  const size_t offset = reinterpret_cast<uintptr_t>(buffer) % kSlabAlignment;
+  return reinterpret_cast<char*>(buffer) - offset + offset / kPageBytes * kPageAnnotationBytes;
+}
+
+PageBytes* get_annotated_page(const void* annotation) {
+  const size_t offset = reinterpret_cast<uintptr_t>(annotation) % kSlabAlignment;
+  char* const slab = static_cast<char*>(const_cast<void*>(annotation)) - offset;
+  return reinterpret_cast<PageBytes*>(slab) + offset / kPageAnnotationBytes;
+}
+
+// With a constant size, GCC would inline a copy that is slower than the C library's on uncached memory.
+void copy_page(std::span<const char> source, PageSpan destination) {
+  std::memcpy(destination.data(), source.data(), source.size());
+}
+
+bool trim_spare_page_buffers(size_t max_spare_count) {
+  return get_pool().trim_buffers(max_spare_count);
+}
+
+}  // namespace quorate::storage

@@ -1,0 +1,217 @@
+#include "storage/pages/page_cache.h"
+
+#include <bit>
+
+namespace quorate::storage {
+namespace {
+
+constexpr uint8_t kClockCountAfterHit = 2;
+constexpr size_t kSweepBucketCount = 32;
+// Evicting several pages at a time amortizes retiring them.
+constexpr size_t kMaxExtraEvictionCount = 16;
+// Below this fraction of the table, finding an evictable page takes too long.
+constexpr size_t kMaxBucketsPerEvictablePage = 512;
+// This fraction of the capacity is left for retired versions and spare buffers.
+constexpr size_t kSlackDivisor = 32;
+
+// Links are published with release stores, which cost no more than plain ones on x86.
+template <typename T>
+void publish(std::atomic<T*>& link, std::type_identity_t<T*> target) {
+  link.store(target, std::memory_order_release);
+}
+
+const PageVersion* find_version(const CachedPage& page, Index index, PageCache::SearchFrom start) {
+  const PageVersion* version = page.newest;
+  if (version == nullptr) return nullptr;
+  __builtin_prefetch(get_annotated_page(version));
+  if (version->index <= index) return version;
+  const PageVersion* committed = page.committed;
+  if (committed != nullptr && committed->index > index) {
+    version = committed;
+  } else if (committed != nullptr && start == PageCache::SearchFrom::kCommitted) {
+    version = committed;
+    for (const PageVersion* next = version->newer; next != nullptr && next->index <= index;
+         next = next->newer) {
+      version = next;
+    }
+  }
+  while (version != nullptr && version->index > index) version = version->older;
+  return version;
+}
+
+}  // namespace
+
+PageCache::PageCache(size_t capacity_bytes, Index checkpoint_index)
+    : max_version_count_((capacity_bytes - capacity_bytes / kSlackDivisor) / kBytesPerVersion),
+      buckets_(std::bit_ceil(std::max(max_version_count_, kStripeCount))),
+      checkpoint_index_(checkpoint_index) {}
+
+PageCache::~PageCache() {
+  for (std::atomic<CachedPage*>& bucket : buckets_) {
+    for (CachedPage* next_page = bucket; next_page != nullptr;) {
+      const std::unique_ptr<CachedPage> page(next_page);
+      next_page = page->next_in_bucket;
+      for (PageVersion* version = page->newest; version != nullptr;) {
+        const PageBuffer buffer(get_annotated_page(version));
+        version = version->older;
+      }
+    }
+  }
+}
+
+bool PageCache::visit_page(PageNumber number, Index index, SearchFrom start,
+                           absl::FunctionRef<void(ConstPageSpan)> visitor) {
+  const Reclaimer::ReadGuard guard(reclaimer_);
+  CachedPage* page = find_page(number);
+  const PageVersion* version = page != nullptr ? find_version(*page, index, start) : nullptr;
+  if (version == nullptr) return false;
+  // An unconditional store would bounce a hot page's cache line between the readers.
+  if (page->clock_count != kClockCountAfterHit) {
+    page->clock_count.store(kClockCountAfterHit, std::memory_order_relaxed);
+  }
+  visitor(*get_annotated_page(version));
+  return true;
+}
+
+void PageCache::prefetch_pages(std::span<const PageNumber> numbers) {
+  const Reclaimer::ReadGuard guard(reclaimer_);
+  for (const PageNumber number : numbers) __builtin_prefetch(&get_bucket(number));
+  for (const PageNumber number : numbers) __builtin_prefetch(get_bucket(number).load());
+  for (const PageNumber number : numbers) {
+    const CachedPage* page = find_page(number);
+    const PageVersion* version = page != nullptr ? page->newest.load() : nullptr;
+    if (version == nullptr) continue;
+    __builtin_prefetch(version);
+    __builtin_prefetch(get_annotated_page(version));
+  }
+}
+
+void PageCache::add_loaded_page(PageWrite page, absl::FunctionRef<bool()> is_current) {
+  if (!make_room(1)) return;
+  const std::scoped_lock lock(get_mutex(page.number));
+  if (find_page(page.number) != nullptr || !is_current()) return;
+  PageVersion* version = link_version(std::move(page), Index{0});
+  publish(version->page->committed, version);
+}
+
+PageVersion* PageCache::add_version(PageWrite page, Index index) {
+  const std::scoped_lock lock(get_mutex(page.number));
+  return link_version(std::move(page), index);
+}
+
+void PageCache::prefetch_neighbors(const PageVersion& version) {
+  __builtin_prefetch(version.page);
+  __builtin_prefetch(version.older);
+  __builtin_prefetch(&get_mutex(version.number));
+}
+
+PageVersion* PageCache::mark_committed(PageVersion& version) {
+  // Needs no lock: a page with an uncommitted version is not evictable, and is not loaded again.
+  publish(version.page->committed, &version);
+  return version.older;
+}
+
+void PageCache::remove_version(PageVersion& version, Garbage& garbage) {
+  const std::scoped_lock lock(get_mutex(version.number));
+  unlink_version(version, garbage);
+}
+
+void PageCache::mark_checkpointed(Index index, std::span<const PageNumber> numbers) {
+  checkpoint_index_ = index;
+  for (const PageNumber number : numbers) {
+    const std::scoped_lock lock(get_mutex(number));
+    if (CachedPage* page = find_page(number)) update_evictability(*page);
+  }
+}
+
+bool PageCache::make_room(size_t version_count) {
+  if (has_room(version_count)) return true;
+  const size_t target_count = version_count + std::min(kMaxExtraEvictionCount, max_version_count_ / 16);
+  const size_t max_swept_count = (kClockCountAfterHit + 1) * buckets_.size();
+  Garbage garbage;
+  for (size_t swept_count = 0; swept_count < max_swept_count; swept_count += kSweepBucketCount) {
+    if (has_room(target_count) || evictable_count_ * kMaxBucketsPerEvictablePage < buckets_.size()) break;
+    const size_t first_bucket = clock_hand_.fetch_add(kSweepBucketCount);
+    const Reclaimer::ReadGuard guard(reclaimer_);
+    for (size_t offset = 0; offset < kSweepBucketCount; ++offset)
+      sweep_bucket(first_bucket + offset, garbage);
+  }
+  if (!garbage.versions.empty()) retire(std::move(garbage));
+  return has_room(version_count);
+}
+
+size_t PageCache::get_unevictable_bytes() const {
+  const size_t evictable_bytes = evictable_count_ * kBytesPerVersion;
+  return std::max(get_used_bytes(), evictable_bytes) - evictable_bytes;
+}
+
+CachedPage* PageCache::find_page(PageNumber number) {
+  CachedPage* page = get_bucket(number);
+  while (page != nullptr && page->number != number) page = page->next_in_bucket;
+  return page;
+}
+
+bool PageCache::has_room(size_t version_count) const {
+  return get_used_count() + version_count <= max_version_count_;
+}
+
+void PageCache::sweep_bucket(size_t bucket_index, Garbage& garbage) {
+  for (CachedPage* page = get_bucket(bucket_index); page != nullptr; page = page->next_in_bucket) {
+    if (!page->is_evictable) continue;
+    if (const uint8_t clock_count = page->clock_count; clock_count > 0) {
+      page->clock_count.store(clock_count - 1, std::memory_order_relaxed);
+      continue;
+    }
+    const std::scoped_lock lock(get_mutex(page->number));
+    if (page->is_evictable) unlink_version(*page->newest, garbage);
+  }
+}
+
+PageVersion* PageCache::link_version(PageWrite write, Index index) {
+  CachedPage* page = find_page(write.number);
+  if (page == nullptr) {
+    std::atomic<CachedPage*>& bucket = get_bucket(write.number);
+    page = new CachedPage{.number = write.number, .next_in_bucket = bucket.load()};
+    publish(bucket, page);
+  }
+  PageVersion* older = page->newest;
+  auto* version =
+      new (get_page_annotation(write.contents.release())) PageVersion{index, write.number, page, older};
+  if (older != nullptr) publish(older->newer, version);
+  publish(page->newest, version);
+  ++version_count_;
+  update_evictability(*page);
+  return version;
+}
+
+void PageCache::unlink_version(PageVersion& version, Garbage& garbage) {
+  CachedPage& page = *version.page;
+  PageVersion* older = version.older;
+  PageVersion* newer = version.newer;
+  if (older != nullptr) publish(older->newer, newer);
+  publish(newer != nullptr ? newer->older : page.newest, older);
+  garbage.versions.emplace_back(get_annotated_page(&version));
+  update_evictability(page);
+  --version_count_;
+  if (page.newest != nullptr) return;
+
+  std::atomic<CachedPage*>* link = &get_bucket(page.number);
+  while (*link != &page) link = &link->load()->next_in_bucket;
+  publish(*link, page.next_in_bucket);
+  garbage.pages.emplace_back(&page);
+}
+
+void PageCache::update_evictability(CachedPage& page) {
+  const PageVersion* newest = page.newest;
+  const bool is_evictable =
+      newest != nullptr && newest->older == nullptr && newest->index <= checkpoint_index_.load();
+  if (is_evictable == page.is_evictable) return;
+  page.is_evictable.store(is_evictable, std::memory_order_relaxed);
+  if (is_evictable) {
+    ++evictable_count_;
+  } else {
+    --evictable_count_;
+  }
+}
+
+}  // namespace quorate::storage

@@ -1,0 +1,121 @@
+// The page versions in memory: a fixed-size hash table from page number to a list of versions.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <optional>
+
+#include "base/adaptive_mutex.h"
+#include "base/types.h"
+#include "storage/pages/epoch_reclaimer.h"
+#include "storage/pages/page.h"
+
+namespace quorate::storage {
+
+struct CachedPage;
+
+// Lives in the annotation of the buffer that holds its contents. Only the cache changes the links. An
+// unlinked version keeps them, so that a reader that is at it still reaches every version that remains.
+struct PageVersion {
+  Index index;  // 0 for contents loaded from the database file.
+  PageNumber number = 0;
+  CachedPage* page = nullptr;
+  std::atomic<PageVersion*> older = nullptr;
+  std::atomic<PageVersion*> newer = nullptr;
+};
+
+static_assert(sizeof(PageVersion) <= kPageAnnotationBytes && std::is_trivially_destructible_v<PageVersion>);
+
+// A cache line of its own, so that writes to other pages do not slow the readers of a hot one.
+struct alignas(kCacheLineBytes) CachedPage {
+  PageNumber number = 0;
+  std::atomic<uint8_t> clock_count = 1;  // Passes of the eviction clock that the page will survive.
+  // Set while the page has one version and the database file holds the same contents.
+  std::atomic<bool> is_evictable = false;
+  std::atomic<PageVersion*> newest = nullptr;
+  // The newest version known to be committed. A hot page has thousands of versions above it.
+  std::atomic<PageVersion*> committed = nullptr;
+  std::atomic<CachedPage*> next_in_bucket = nullptr;
+};
+
+// Thread-safe. Reads take no lock; changes lock one stripe of the table. If the cache has no version of
+// a page at or below a snapshot's index, the database file has that snapshot's contents.
+class PageCache {
+ public:
+  // A buffer, its version and page records, and its share of the table and of the collector's lists.
+  static constexpr size_t kBytesPerVersion = kPageBytes + 176;
+
+  enum class SearchFrom { kNewest, kCommitted };
+
+  struct Garbage {
+    std::vector<PageBuffer> versions;
+    std::vector<std::unique_ptr<CachedPage>> pages;
+  };
+
+  PageCache(size_t capacity_bytes, Index checkpoint_index);
+  ~PageCache();
+
+  // Calls `visitor` with the newest version at or below `index`. Returns false if there is none.
+  bool visit_page(PageNumber number, Index index, SearchFrom start,
+                  absl::FunctionRef<void(ConstPageSpan)> visitor);
+
+  // Overlaps the CPU cache misses that visiting these pages one by one would take in turn.
+  void prefetch_pages(std::span<const PageNumber> numbers);
+
+  // Keeps contents read from the database file, if the cache has room and no version of the page, and
+  // `is_current` confirms, under the page's lock, that no checkpoint has replaced them.
+  void add_loaded_page(PageWrite page, absl::FunctionRef<bool()> is_current);
+  // `index` is above that of every version of the page.
+  PageVersion* add_version(PageWrite page, Index index);
+  // Starts loading the memory that committing `version` will touch.
+  void prefetch_neighbors(const PageVersion& version);
+  // Called for each added version in index order. Returns the version that it supersedes, or null.
+  static PageVersion* mark_committed(PageVersion& version);
+  // Unlinks an uncommitted or superseded version. The caller passes `garbage` to retire.
+  void remove_version(PageVersion& version, Garbage& garbage);
+  void retire(Garbage garbage) { reclaimer_.retire(std::move(garbage)); }
+  // Records that the database file holds the state of `index`, in which `numbers` changed.
+  void mark_checkpointed(Index index, std::span<const PageNumber> numbers);
+
+  // Evicts clean pages to fit `version_count` more versions. Returns false if too few are clean.
+  bool make_room(size_t version_count);
+  // Memory held elsewhere that counts against the capacity.
+  void set_external_bytes(size_t bytes) { external_count_ = bytes / kBytesPerVersion; }
+  // The same, for a second owner.
+  void set_withheld_bytes(size_t bytes) { withheld_count_ = bytes / kBytesPerVersion; }
+
+  size_t get_used_bytes() const { return get_used_count() * kBytesPerVersion; }
+  size_t get_unevictable_bytes() const;
+
+ private:
+  using Reclaimer = EpochReclaimer<Garbage>;
+  struct alignas(kCacheLineBytes) Stripe {
+    AdaptiveMutex mutex;
+  };
+  static constexpr size_t kStripeCount = 256;
+
+  std::atomic<CachedPage*>& get_bucket(size_t number) { return buckets_[number & (buckets_.size() - 1)]; }
+  AdaptiveMutex& get_mutex(PageNumber number) { return stripes_[number % kStripeCount].mutex; }
+  CachedPage* find_page(PageNumber number);
+  size_t get_used_count() const { return version_count_ + external_count_ + withheld_count_; }
+  bool has_room(size_t version_count) const;
+  void sweep_bucket(size_t bucket_index, Garbage& garbage);
+
+  // These require the page's lock.
+  PageVersion* link_version(PageWrite write, Index index);
+  void unlink_version(PageVersion& version, Garbage& garbage);
+  void update_evictability(CachedPage& page);
+
+  const size_t max_version_count_;
+  std::vector<std::atomic<CachedPage*>> buckets_;  // A power of two, and a multiple of kStripeCount.
+  std::atomic<Index> checkpoint_index_;
+  std::atomic<size_t> external_count_ = 0;
+  std::atomic<size_t> withheld_count_ = 0;
+  std::array<Stripe, kStripeCount> stripes_;
+  Reclaimer reclaimer_;
+  alignas(kCacheLineBytes) std::atomic<size_t> version_count_ = 0;
+  std::atomic<size_t> evictable_count_ = 0;
+  alignas(kCacheLineBytes) std::atomic<size_t> clock_hand_ = 0;
+};
+
+}  // namespace quorate::storage

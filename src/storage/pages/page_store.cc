@@ -1,0 +1,183 @@
+#include "storage/pages/page_store.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "base/check.h"
+#include "base/error.h"
+#include "base/sqlstate.h"
+
+namespace quorate::storage {
+namespace {
+
+constexpr auto kSnapshotPollInterval = std::chrono::milliseconds(2);
+// Lets short reads finish even when memory is short.
+constexpr auto kMinCheckpointWait = std::chrono::milliseconds(200);
+// Lets the committing thread take the collector's lock.
+constexpr auto kCollectionPause = std::chrono::microseconds(50);
+// A free range is in the allocator and, during a checkpoint, in three layouts and a manifest.
+constexpr size_t kBytesPerFreeRange = 64;
+// Each page that goes back to the kernel costs a system call, and the caller must not be held for long.
+constexpr int kMaxTrimRoundCount = 16;
+
+void check_not_cancelled(const Snapshot& snapshot) {
+  if (!snapshot.is_cancelled()) return;
+  // As on a PostgreSQL standby, so that clients' retry loops handle it.
+  throw SqlException(
+      Error{.sqlstate = sqlstate::kSerializationFailure,
+            .message = "snapshot too old",
+            .detail = "The snapshot blocked a checkpoint or kept too many old pages in memory.",
+            .hint = "Retry with a shorter transaction."});
+}
+
+}  // namespace
+
+PageStore::PageStore(FileSystem& file_system, PageStoreOptions options)
+    : options_(std::move(options)),
+      file_(file_system, options_.directory),
+      cache_(options_.cache_bytes, get_checkpoint_metadata().position.index),
+      snapshots_(get_checkpoint_metadata().position.index),
+      allocator_(file_.get_checkpoint()->layout.free_pages, file_.get_checkpoint()->layout.page_count),
+      collector_(cache_, snapshots_, allocator_, options_.cache_bytes / 4),
+      copies_(file_.get_checkpoint()) {
+  update_external_bytes();
+}
+
+void PageStore::install(Index index, PageChanges changes) {
+  QUORATE_CHECK(index == snapshots_.get_installed_index() + 1);
+  const bool changes_schema = changes.changes_schema;
+  collector_.add_changes(index, std::move(changes));
+  snapshots_.advance_installed_index(index, changes_schema);
+}
+
+// NOLINTNEXTLINE(performance-unnecessary-value-param): takes ownership of the allocated pages.
+void PageStore::abandon(PageChanges changes) {
+  allocator_.release_pages(changes.allocated);
+}
+
+void PageStore::discard_after(Index index) {
+  QUORATE_CHECK(snapshots_.get_commit_index() <= index && index <= snapshots_.get_installed_index());
+  snapshots_.rewind_installed_index(index);
+  collector_.discard_after(index);
+}
+
+void PageStore::commit(Index index) {
+  QUORATE_CHECK(snapshots_.get_commit_index() <= index && index <= snapshots_.get_installed_index());
+  snapshots_.set_commit_index(index);
+}
+
+void PageStore::collect_garbage() {
+  collector_.collect_garbage();
+  cache_.make_room(0);
+  trim_spare_page_buffers(get_unused_page_count());
+}
+
+void PageStore::withhold_memory(size_t byte_count) {
+  cache_.set_withheld_bytes(byte_count);
+  cache_.make_room(0);
+  cache_.retire({});  // Each retirement frees the one before.
+  for (int round = 0; round < kMaxTrimRoundCount; ++round) {
+    if (!trim_spare_page_buffers(get_unused_page_count())) return;
+  }
+}
+
+size_t PageStore::get_unused_page_count() const {
+  return (options_.cache_bytes - std::min(options_.cache_bytes, get_used_bytes())) / kPageBytes;
+}
+
+void PageStore::begin_checkpoint(CheckpointMetadata metadata) {
+  QUORATE_CHECK(!begun_checkpoint_ && metadata.position.index == snapshots_.get_commit_index());
+  begun_checkpoint_ = {std::move(metadata), collector_.take_checkpoint_delta(),
+                       snapshots_.open_snapshot(SnapshotKind::kCheckpoint)};
+}
+
+void PageStore::write_checkpoint(const PaceFunction& pace) {
+  QUORATE_CHECK(begun_checkpoint_.has_value());
+  auto& [metadata, delta, snapshot] = *begun_checkpoint_;
+  const Index index = metadata.position.index;
+  std::vector<PageNumber> written(delta.written.begin(), delta.written.end());
+  std::ranges::sort(written);
+  const CheckpointPlan plan =
+      plan_checkpoint(file_.get_checkpoint()->layout, written, delta.freed, [&](PageNumber number) {
+        return cache_.visit_page(number, index, PageCache::SearchFrom::kCommitted, [](ConstPageSpan) {});
+      });
+
+  wait_for_readers(index, pace);
+  copies_.begin_checkpoint();
+  file_.commit_checkpoint(
+      metadata, plan,
+      [&](PageNumber number, PageSpan output) { read_page(*begun_checkpoint_->snapshot, number, output); },
+      pace);
+  snapshot.reset();
+  file_.apply_journal(pace);
+  copies_.end_checkpoint(file_.get_checkpoint(), plan);
+
+  cache_.mark_checkpointed(index, written);
+  update_external_bytes();
+  collect_all_garbage();
+  begun_checkpoint_.reset();
+}
+
+void PageStore::visit_page(const Snapshot& snapshot, PageNumber number,
+                           absl::FunctionRef<void(ConstPageSpan)> visitor) {
+  const auto start = snapshot.get_kind() == SnapshotKind::kWriter ? PageCache::SearchFrom::kNewest
+                                                                  : PageCache::SearchFrom::kCommitted;
+  if (!cache_.visit_page(number, snapshot.get_index(), start, visitor)) load_page(snapshot, number, visitor);
+  check_not_cancelled(snapshot);
+}
+
+void PageStore::read_page(const Snapshot& snapshot, PageNumber number, PageSpan output) {
+  visit_page(snapshot, number, [&](ConstPageSpan page) { copy_page(page, output); });
+}
+
+void PageStore::load_page(const Snapshot& snapshot, PageNumber number,
+                          absl::FunctionRef<void(ConstPageSpan)> visitor) {
+  check_not_cancelled(snapshot);
+  PageBuffer contents = allocate_page_buffer();
+  try {
+    if (options_.on_disk_read) options_.on_disk_read(true);
+    const absl::Cleanup end_read = [this] {
+      if (options_.on_disk_read) options_.on_disk_read(false);
+    };
+    file_.read_pages(number, *contents);
+  } catch (const CorruptionError&) {
+    // A cancelled snapshot may ask for a page that the file no longer has.
+    check_not_cancelled(snapshot);
+    throw;
+  }
+  visitor(*contents);
+  cache_.add_loaded_page({number, std::move(contents)}, [&] { return !snapshot.is_cancelled(); });
+}
+
+// An older snapshot reads the file for every page that it does not find in the cache.
+void PageStore::wait_for_readers(Index index, const PaceFunction& pace) {
+  const TimePoint start_time = Clock::now();
+  while (true) {
+    const Duration wait = Clock::now() - start_time;
+    const bool is_memory_short = get_dirty_bytes() > options_.cache_bytes / 2;
+    const bool is_overdue =
+        wait >= options_.max_checkpoint_wait || (is_memory_short && wait >= kMinCheckpointWait);
+    if (is_overdue) snapshots_.cancel_readers([&](Index snapshot_index) { return snapshot_index < index; });
+    const bool waits_for_copy = is_overdue
+                                    ? copies_.has_starving_copy(options_.max_checkpoint_wait / 2 - wait)
+                                    : copies_.has_finishing_copy();
+    if (!snapshots_.has_snapshot_before(index) && !waits_for_copy) return;
+    pace(0);
+    std::this_thread::sleep_for(kSnapshotPollInterval);
+  }
+}
+
+// Without commits, nothing else would free what the checkpoint pinned.
+void PageStore::collect_all_garbage() {
+  while (collector_.collect_garbage()) std::this_thread::sleep_for(kCollectionPause);
+  cache_.make_room(0);
+}
+
+void PageStore::update_external_bytes() {
+  const size_t free_range_count = file_.get_checkpoint()->layout.free_pages.get_range_count();
+  cache_.set_external_bytes(free_range_count * kBytesPerFreeRange + copies_.get_used_bytes());
+}
+
+}  // namespace quorate::storage

@@ -1,0 +1,122 @@
+// Multi-version pages: a bounded cache over the database file, in which each version carries the log
+// index that wrote it. Invariant: checkpoint index <= commit index <= installed index.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "base/batch.h"
+#include "base/file.h"
+#include "base/limits.h"
+#include "storage/checkpoint/checkpoint_manifest.h"
+#include "storage/checkpoint/copy_tracker.h"
+#include "storage/checkpoint/database_file.h"
+#include "storage/pages/page.h"
+#include "storage/pages/read_set_predictor.h"
+#include "storage/pages/snapshot.h"
+#include "storage/pages/version_collector.h"
+
+namespace quorate::storage {
+
+struct PageStoreOptions {
+  std::filesystem::path directory;
+  size_t cache_bytes = 0;  // Bounds clean pages, dirty pages, old versions and their bookkeeping.
+  // Called on the reading thread with true before a read from disk, and with false after it.
+  std::function<void(bool)> on_disk_read;
+  // How long a committed snapshot or the last pass of a copy may delay a checkpoint, while dirty pages
+  // fill less than half of the cache. Committed snapshots are also cancelled if they pin a quarter of it.
+  Duration max_checkpoint_wait = limits::kMaxCheckpointWait;
+};
+
+// Thread-safe, except that calls to install and discard_after must not overlap each other.
+class PageStore {
+ public:
+  // Recovers the last checkpoint, or creates an empty database at index 0.
+  PageStore(FileSystem& file_system, PageStoreOptions options);
+
+  CheckpointMetadata get_checkpoint_metadata() const { return file_.get_checkpoint()->metadata; }
+
+  Snapshot open_committed_snapshot() { return snapshots_.open_snapshot(SnapshotKind::kReader); }
+  // Is never cancelled. While it is open, later frees are not reused and later checkpoints wait.
+  Snapshot open_installed_snapshot() { return snapshots_.open_snapshot(SnapshotKind::kWriter); }
+
+  // Makes `changes` the versions of `index`, which is the installed index plus one. Runs in the
+  // sequencer's critical section.
+  void install(Index index, PageChanges changes);
+  // Returns the allocated pages of changes that will not be installed.
+  void abandon(PageChanges changes);
+  // Drops the versions above `index`. No snapshot above it may be open, and none of the changes
+  // computed from those versions may still be held.
+  void discard_after(Index index);
+
+  // Moves the commit index. Cheap, so that it can run under a lock shared with readers.
+  void commit(Index index);
+  // Frees the versions that no snapshot can see, and evicts clean pages. Called after commit.
+  void collect_garbage();
+  // Leaves `byte_count` of `cache_bytes` unused from now on, and evicts the clean pages that no longer
+  // fit. Each call returns 2 MiB of them to the kernel. The withheld bytes count as dirty. Any thread may
+  // call it.
+  void withhold_memory(size_t byte_count);
+
+  // Memory that only a commit or a checkpoint can free. The caller checkpoints as it grows, and stops
+  // installing when it nears `cache_bytes`.
+  size_t get_dirty_bytes() const { return cache_.get_unevictable_bytes(); }
+  // All memory that counts against `cache_bytes`.
+  size_t get_used_bytes() const { return cache_.get_used_bytes(); }
+  uint64_t get_file_bytes() const { return uint64_t{file_.get_checkpoint()->layout.page_count} * kPageBytes; }
+
+  // A checkpoint has two steps. begin_checkpoint runs on the thread that calls commit, and fixes the
+  // state of the commit index. write_checkpoint blocks on another thread until that state is durable.
+  // It first waits for older snapshots, cancelling those that stay open, and calls `pace` with the byte
+  // count of each write, so that the caller can slow it down, and with 0 while it waits. `pace` may
+  // throw. After any exception the store serves reads, but cannot write another checkpoint.
+  void begin_checkpoint(CheckpointMetadata metadata);
+  void write_checkpoint(const PaceFunction& pace);
+
+  // The rest serves PageTransaction.
+
+  // Calls `visitor` with the page, which must be in use at the snapshot. Throws StorageError, or
+  // SqlException 40001 if the snapshot was cancelled, and then what `visitor` saw is not valid.
+  void visit_page(const Snapshot& snapshot, PageNumber number,
+                  absl::FunctionRef<void(ConstPageSpan)> visitor);
+  void read_page(const Snapshot& snapshot, PageNumber number, PageSpan output);
+  PageAllocator& get_allocator() { return allocator_; }
+  // Starts loading into the CPU's caches the pages that were last recorded for `locality_key`.
+  void prefetch_pages(uint64_t locality_key) {
+    cache_.prefetch_pages(predictor_.predict_read_set(locality_key));
+  }
+  void record_read_set(uint64_t locality_key, std::span<const PageNumber> read_set) {
+    predictor_.record_read_set(locality_key, read_set);
+  }
+  // Evicts ahead of an install, which keeps that work out of the sequencer.
+  void make_room(size_t page_count) { cache_.make_room(page_count); }
+
+ private:
+  friend class DatabaseCopySource;
+
+  struct BegunCheckpoint {
+    CheckpointMetadata metadata;
+    CheckpointDelta delta;
+    std::optional<Snapshot> snapshot;
+  };
+
+  void load_page(const Snapshot& snapshot, PageNumber number, absl::FunctionRef<void(ConstPageSpan)> visitor);
+  void wait_for_readers(Index index, const PaceFunction& pace);
+  void collect_all_garbage();
+  size_t get_unused_page_count() const;
+  void update_external_bytes();
+
+  const PageStoreOptions options_;
+  DatabaseFile file_;
+  PageCache cache_;
+  SnapshotRegistry snapshots_;
+  PageAllocator allocator_;
+  VersionCollector collector_;
+  CopyTracker copies_;
+  ReadSetPredictor predictor_;
+  std::optional<BegunCheckpoint> begun_checkpoint_;
+};
+
+}  // namespace quorate::storage

@@ -1,0 +1,303 @@
+#include "storage/records/record_store.h"
+
+#include <rocksdb/db.h>
+#include <rocksdb/snapshot.h>
+#include <rocksdb/sst_file_reader.h>
+#include <rocksdb/utilities/checkpoint.h>
+
+#include <algorithm>
+#include <atomic>
+#include <limits>
+
+#include "base/codec.h"
+#include "base/error.h"
+#include "base/file.h"
+#include "storage/records/key_filter.h"
+#include "storage/records/record_store_filter.h"
+#include "storage/records/record_store_options.h"
+
+namespace quorate::storage {
+namespace {
+
+std::string describe_store_failure(const std::filesystem::path& path, std::string_view reason) {
+  return fmt::format("record store {}: {}", path.string(), reason);
+}
+
+void check_store_status(const rocksdb::Status& status, const std::filesystem::path& path) {
+  if (status.ok()) [[likely]]
+    return;
+  const std::string message = describe_store_failure(path, status.ToString());
+  if (status.IsCorruption() || status.IsPathNotFound()) throw CorruptionError(message);
+  throw StorageError(message);
+}
+
+// Sorts before every record. Each column family has its own copy.
+constexpr std::string_view kStateKey = "\x01";
+constexpr std::string_view kMinRecordKey = "\x02";
+
+constexpr size_t kMemoryBytesPerKeyFilterByte = 8;
+
+struct StoreState {
+  uint32_t version;
+  Index applied_index;
+};
+
+}  // namespace
+
+class RecordStore::Database {
+ public:
+  Database(const std::filesystem::path& directory, size_t memory_bytes)
+      : directory_(directory), permanent_keys_(memory_bytes / kMemoryBytesPerKeyFilterByte) {
+    get_posix_file_system().create_directory(directory);
+    RecordStoreOptions options =
+        make_record_store_options(memory_bytes - memory_bytes / kMemoryBytesPerKeyFilterByte);
+    options.permanent.compaction_filter_factory = filter_factory_;
+    std::vector<rocksdb::ColumnFamilyHandle*> families;
+    rocksdb::DB* database = nullptr;
+    check_status(rocksdb::DB::Open(
+        options.database, directory,
+        {{rocksdb::kDefaultColumnFamilyName, options.transient}, {"permanent", options.permanent}}, &families,
+        &database));
+    rocksdb_.reset(database);
+    transient_.reset(families[0]);
+    permanent_.reset(families[1]);
+
+    applied_index_ = read_applied_index(*transient_);
+    if (get_applied_index() != read_applied_index(*permanent_)) {
+      throw CorruptionError(describe_failure("its column families have different applied indexes"));
+    }
+  }
+
+  rocksdb::DB* get_rocksdb() const { return rocksdb_.get(); }
+  Index get_applied_index() const { return applied_index_; }
+
+  std::optional<std::string> read_record(const rocksdb::Snapshot* snapshot, std::string_view key) const {
+    if (key.starts_with(kPermanentRecordKind) && !permanent_keys_.may_contain_key(key)) return std::nullopt;
+    return read_value(snapshot, get_family(key), key);
+  }
+
+  void start_key_filter() {
+    uint64_t key_count = 0;
+    rocksdb_->GetIntProperty(permanent_.get(), rocksdb::DB::Properties::kEstimateNumKeys, &key_count);
+    permanent_keys_.start_build(key_count, [this](absl::FunctionRef<bool(std::string_view)> visit_key) {
+      rocksdb::ReadOptions options;
+      options.fill_cache = false;
+      const std::unique_ptr<rocksdb::Iterator> iterator = open_iterator(options, *permanent_);
+      for (iterator->SeekToFirst(); iterator->Valid() && visit_key(iterator->key().ToStringView());)
+        iterator->Next();
+      check_status(iterator->status());
+    });
+  }
+
+  std::vector<Record> scan_records(const rocksdb::Snapshot* snapshot, std::string_view begin,
+                                   std::string_view end, size_t max_count) const {
+    static constexpr char kKindBounds[] = {kPermanentRecordKind, kPermanentRecordKind + 1};
+    const std::string_view permanent_begin(&kKindBounds[0], 1);
+    const std::string_view permanent_end(&kKindBounds[1], 1);
+
+    // One iterator has an implicit snapshot; several need a common one.
+    std::optional<rocksdb::ManagedSnapshot> common_snapshot;
+    if (snapshot == nullptr && begin < permanent_end && end > permanent_begin) {
+      snapshot = common_snapshot.emplace(rocksdb_.get()).snapshot();
+    }
+    std::vector<Record> records;
+    scan_family(snapshot, std::max(begin, kMinRecordKey), std::min(end, permanent_begin), max_count, records);
+    scan_family(snapshot, std::max(begin, permanent_begin), std::min(end, permanent_end), max_count, records);
+    scan_family(snapshot, std::max(begin, permanent_end), end, max_count, records);
+    return records;
+  }
+
+  void apply(Index index, std::span<const RecordWrite> writes) {
+    size_t reserved_bytes = kKiB;
+    for (const RecordWrite& write : writes) {
+      reserved_bytes += 8 + write.key.size() + (write.value ? write.value->size() : 0);
+    }
+    rocksdb::WriteBatch batch(reserved_bytes);
+    std::vector<std::string_view> permanent_keys;
+    for (const RecordWrite& write : writes) {
+      rocksdb::ColumnFamilyHandle* const family = &get_family(write.key);
+      if (family == permanent_.get()) permanent_keys.push_back(write.key);
+      check_status(write.value ? batch.Put(family, write.key, *write.value)
+                               : batch.Delete(family, write.key));
+    }
+    const std::string state = encode(StoreState{kRecordStoreFormatVersion, index});
+    check_status(batch.Put(transient_.get(), kStateKey, state));
+    check_status(batch.Put(permanent_.get(), kStateKey, state));
+
+    rocksdb::WriteOptions options;
+    options.disableWAL = true;
+    const std::unique_lock lock = permanent_keys_.add_keys(permanent_keys);
+    check_status(rocksdb_->Write(options, &batch));
+    applied_index_ = index;
+  }
+
+  void flush() {
+    rocksdb::FlushOptions options;
+    options.allow_write_stall = true;  // Otherwise it waits for compactions.
+    check_status(rocksdb_->Flush(options, {transient_.get(), permanent_.get()}));
+  }
+
+  void remove_permanent_records(RecordFilterFactory::Predicate should_remove) {
+    flush();
+    filter_factory_->set_predicate(std::move(should_remove));
+    rocksdb::CompactRangeOptions options;
+    options.exclusive_manual_compaction = false;
+    options.allow_write_stall = true;
+    check_status(rocksdb_->CompactRange(options, permanent_.get(), nullptr, nullptr));
+  }
+
+  uint64_t get_permanent_bytes() const {
+    uint64_t byte_count = 0;
+    rocksdb_->GetIntProperty(permanent_.get(), rocksdb::DB::Properties::kTotalSstFilesSize, &byte_count);
+    return byte_count;
+  }
+
+  void export_to(const std::filesystem::path& directory) {
+    // The checkpoint's own flush chooses column families while writes go on, so it is not relied on.
+    constexpr uint64_t kNeverFlush = std::numeric_limits<uint64_t>::max();
+    flush();
+    rocksdb::Checkpoint* checkpoint = nullptr;
+    check_status(rocksdb::Checkpoint::Create(rocksdb_.get(), &checkpoint));
+    check_status(std::unique_ptr<rocksdb::Checkpoint>(checkpoint)->CreateCheckpoint(directory, kNeverFlush));
+  }
+
+ private:
+  rocksdb::ColumnFamilyHandle& get_family(std::string_view key) const {
+    return key.starts_with(kPermanentRecordKind) ? *permanent_ : *transient_;
+  }
+
+  std::optional<std::string> read_value(const rocksdb::Snapshot* snapshot,
+                                        rocksdb::ColumnFamilyHandle& family, std::string_view key) const {
+    rocksdb::ReadOptions options;
+    options.snapshot = snapshot;
+    std::string value;
+    const rocksdb::Status status = rocksdb_->Get(options, &family, key, &value);
+    if (status.IsNotFound()) return std::nullopt;
+    check_status(status);
+    return value;
+  }
+
+  std::unique_ptr<rocksdb::Iterator> open_iterator(rocksdb::ReadOptions options,
+                                                   rocksdb::ColumnFamilyHandle& family) const {
+    // There are none. While it looks for them, RocksDB 7.8 skips a table whose first block it cannot read,
+    // and reports no error (RocksDB pull request 11782).
+    options.ignore_range_deletions = true;
+    return std::unique_ptr<rocksdb::Iterator>(rocksdb_->NewIterator(options, &family));
+  }
+
+  // Appends from a range within one column family, until `records` has `max_count`.
+  void scan_family(const rocksdb::Snapshot* snapshot, std::string_view begin, std::string_view end,
+                   size_t max_count, std::vector<Record>& records) const {
+    if (begin >= end || records.size() >= max_count) return;
+    const rocksdb::Slice upper_bound(end);
+    rocksdb::ReadOptions options;
+    options.snapshot = snapshot;
+    options.iterate_upper_bound = &upper_bound;
+    const std::unique_ptr<rocksdb::Iterator> iterator = open_iterator(options, get_family(begin));
+    for (iterator->Seek(begin); iterator->Valid(); iterator->Next()) {
+      records.push_back({iterator->key().ToString(), iterator->value().ToString()});
+      if (records.size() == max_count) break;  // Next could step over many tombstones.
+    }
+    check_status(iterator->status());
+  }
+
+  Index read_applied_index(rocksdb::ColumnFamilyHandle& family) const {
+    const std::optional<std::string> state = read_value(nullptr, family, kStateKey);
+    if (!state) return {};
+    if (const auto version = Decoder(*state).read<uint32_t>(); version != kRecordStoreFormatVersion) {
+      throw StorageError(
+          describe_failure(fmt::format("it has format version {}, but this release reads version {}", version,
+                                       kRecordStoreFormatVersion)));
+    }
+    return decode<StoreState>(*state).applied_index;
+  }
+
+  void check_status(const rocksdb::Status& status) const { check_store_status(status, directory_); }
+
+  std::string describe_failure(std::string_view reason) const {
+    return describe_store_failure(directory_, reason);
+  }
+
+  const std::filesystem::path directory_;
+  const std::shared_ptr<RecordFilterFactory> filter_factory_ = std::make_shared<RecordFilterFactory>();
+  std::unique_ptr<rocksdb::DB> rocksdb_;
+  std::unique_ptr<rocksdb::ColumnFamilyHandle> transient_;
+  std::unique_ptr<rocksdb::ColumnFamilyHandle> permanent_;
+  std::atomic<Index> applied_index_;
+  KeyFilter permanent_keys_;  // Its thread reads the members above.
+};
+
+class RecordStore::Snapshot final : public RecordReader {
+ public:
+  explicit Snapshot(const Database& database)
+      : database_(database), owner_(database.get_rocksdb()), snapshot_(owner_.snapshot()) {}
+
+  std::optional<std::string> read_record(std::string_view key) const override {
+    return database_.read_record(snapshot_, key);
+  }
+
+  std::vector<Record> scan_records(std::string_view begin, std::string_view end,
+                                   size_t max_count) const override {
+    return database_.scan_records(snapshot_, begin, end, max_count);
+  }
+
+ private:
+  const Database& database_;
+  rocksdb::ManagedSnapshot owner_;
+  const rocksdb::Snapshot* snapshot_;
+};
+
+RecordStore::RecordStore(const std::filesystem::path& directory, size_t memory_bytes)
+    : database_(std::make_unique<Database>(directory, memory_bytes)) {}
+
+RecordStore::~RecordStore() = default;
+
+std::optional<std::string> RecordStore::read_record(std::string_view key) const {
+  return database_->read_record(nullptr, key);
+}
+
+std::vector<Record> RecordStore::scan_records(std::string_view begin, std::string_view end,
+                                              size_t max_count) const {
+  return database_->scan_records(nullptr, begin, end, max_count);
+}
+
+void RecordStore::start_key_filter() {
+  database_->start_key_filter();
+}
+
+Index RecordStore::get_applied_index() const {
+  return database_->get_applied_index();
+}
+
+void RecordStore::apply(Index index, std::span<const RecordWrite> writes) {
+  database_->apply(index, writes);
+}
+
+std::shared_ptr<const RecordReader> RecordStore::open_snapshot() const {
+  return std::make_shared<Snapshot>(*database_);
+}
+
+void RecordStore::flush() {
+  database_->flush();
+}
+
+void RecordStore::remove_permanent_records(std::function<bool(std::string_view key)> should_remove) {
+  database_->remove_permanent_records(std::move(should_remove));
+}
+
+uint64_t RecordStore::get_permanent_bytes() const {
+  return database_->get_permanent_bytes();
+}
+
+void RecordStore::export_to(const std::filesystem::path& directory) {
+  database_->export_to(directory);
+}
+
+void verify_record_table(const std::filesystem::path& path) {
+  rocksdb::SstFileReader reader{rocksdb::Options()};
+  rocksdb::Status status = reader.Open(path);
+  if (status.ok()) status = reader.VerifyChecksum();
+  check_store_status(status, path);
+}
+
+}  // namespace quorate::storage

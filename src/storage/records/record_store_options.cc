@@ -1,0 +1,127 @@
+#include "storage/records/record_store_options.h"
+
+#include <rocksdb/cache.h>
+#include <rocksdb/filter_policy.h>
+#include <rocksdb/rate_limiter.h>
+#include <rocksdb/table.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <array>
+#include <cstdio>
+#include <random>
+
+#include "base/types.h"
+#include "storage/records/record_store_memtable.h"
+#include "storage/records/record_store_numbered_keys.h"
+
+namespace quorate::storage {
+namespace {
+
+constexpr int kMemtableCount = 3;  // For each of the two column families.
+constexpr int kCompactionThreadCount = 3;
+constexpr int64_t kMaxWriteBytesPerSecond = 256 * kMiB;
+constexpr int64_t kRateLimiterPeriodUs = 2000;
+
+// Replaces RocksDB's own LOG file, whose writer fails an assertion when the disk is full.
+class ForwardingLogger final : public rocksdb::Logger {
+ public:
+  ForwardingLogger() : rocksdb::Logger(rocksdb::WARN_LEVEL) {}
+
+  using rocksdb::Logger::Logv;
+  void Logv(const char* format, va_list arguments) override {
+    std::array<char, kKiB> message{};
+    std::vsnprintf(message.data(), message.size(), format, arguments);
+    spdlog::warn("record store: {}", message.data());
+  }
+  void LogHeader(const char* /*format*/, va_list /*arguments*/) override {}
+};
+
+rocksdb::DBOptions make_database_options() {
+  rocksdb::DBOptions options;
+  options.create_if_missing = true;
+  options.create_missing_column_families = true;
+  // Without a write-ahead log, only this keeps the column families at the same apply after a crash.
+  options.atomic_flush = true;
+  options.avoid_flush_during_shutdown = true;
+  options.avoid_unnecessary_blocking_io = true;
+  options.allow_concurrent_memtable_write = false;
+  options.max_open_files = 4096;
+  options.max_manifest_file_size = 16 * kMiB;
+
+  // Background writes are small, paced and uncached, so that the log's flushes do not queue behind them.
+  options.use_direct_io_for_flush_and_compaction = true;
+  options.writable_file_max_buffer_size = 256 * kKiB;
+  options.compaction_readahead_size = 256 * kKiB;
+  options.rate_limiter.reset(rocksdb::NewGenericRateLimiter(kMaxWriteBytesPerSecond, kRateLimiterPeriodUs));
+  options.max_background_jobs = kCompactionThreadCount + 1;
+  // Only compactions yield the CPU. Checkpoints and, once the memtables are full, all writes wait for
+  // flushes.
+  options.env->LowerThreadPoolCPUPriority(rocksdb::Env::LOW, rocksdb::CpuPriority::kLow);
+
+  options.info_log = std::make_shared<ForwardingLogger>();
+  options.stats_dump_period_sec = 0;
+  options.stats_persist_period_sec = 0;
+  return options;
+}
+
+rocksdb::BlockBasedTableOptions make_table_options(size_t cache_bytes) {
+  rocksdb::LRUCacheOptions cache_options;
+  cache_options.capacity = cache_bytes;
+  cache_options.high_pri_pool_ratio = 0.9;  // Filters and indexes.
+
+  rocksdb::BlockBasedTableOptions options;
+  options.block_cache = rocksdb::NewLRUCache(cache_options);
+  // A false positive is a disk read in a command, and a lookup probes every sorted run.
+  options.filter_policy.reset(rocksdb::NewBloomFilterPolicy(16));
+  options.optimize_filters_for_memory = true;
+  options.partition_filters = true;
+  options.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
+  options.cache_index_and_filter_blocks = true;
+  options.block_size = 16 * kKiB;
+  options.checksum = rocksdb::kXXH3;
+  return options;
+}
+
+}  // namespace
+
+RecordStoreOptions make_record_store_options(size_t memory_bytes) {
+  rocksdb::ColumnFamilyOptions common;
+  common.table_factory.reset(rocksdb::NewBlockBasedTableFactory(make_table_options(memory_bytes / 2)));
+  // All nodes get the same writes, so with equal sizes a whole quorum would flush at once.
+  std::random_device random;
+  common.write_buffer_size = std::min(memory_bytes / 2 / (2 * kMemtableCount), 64 * kMiB) / 100 *
+                             std::uniform_int_distribution<size_t>(60, 100)(random);
+  common.max_write_buffer_number = kMemtableCount;
+  common.memtable_whole_key_filtering = true;
+  common.memtable_prefix_bloom_size_ratio = 0.02;
+  common.compression = rocksdb::kLZ4Compression;
+  // Delaying apply would delay every command; more sorted runs only slow lookups a little.
+  common.level0_slowdown_writes_trigger = 64;
+  common.level0_stop_writes_trigger = 96;
+
+  RecordStoreOptions options{make_database_options(), common, common};
+  options.transient.level0_file_num_compaction_trigger = 2;  // Scans step over every tombstone.
+  options.transient.level_compaction_dynamic_level_bytes = true;
+  // Each flush spans the whole queue of jobs, and so rewrites the base level.
+  options.transient.max_bytes_for_level_base = 8 * kMiB;
+  options.transient.target_file_size_base = 8 * kMiB;
+  options.transient.sst_partitioner_factory = std::make_shared<NumberedKeyPartitionerFactory>();
+  options.transient.memtable_insert_with_hint_prefix_extractor = std::make_shared<NumberedKeyPrefix>();
+  options.permanent.memtable_factory = make_hashed_memtable_factory(common.write_buffer_size);
+  options.permanent.memtable_prefix_bloom_size_ratio = 0;  // The hash table is as fast.
+  options.permanent.compaction_style = rocksdb::kCompactionStyleUniversal;
+  options.permanent.level0_file_num_compaction_trigger = 8;
+  options.permanent.compaction_options_universal.min_merge_width = 4;
+  options.permanent.compaction_options_universal.size_ratio = 20;
+  options.permanent.num_levels = 20;
+  // A compaction holds its output file's filter and index outside the block cache, 2 bytes for each key.
+  options.permanent.target_file_size_base = 256 * kMiB;
+  options.permanent.ttl = 0;  // Only remove_permanent_records needs to rewrite old files.
+  options.permanent.periodic_compaction_seconds = 0;
+  options.permanent.soft_pending_compaction_bytes_limit = 0;
+  options.permanent.hard_pending_compaction_bytes_limit = 0;
+  return options;
+}
+
+}  // namespace quorate::storage

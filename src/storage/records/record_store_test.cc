@@ -1,0 +1,263 @@
+#include "storage/records/record_store.h"
+
+#include <gmock/gmock.h>
+#include <rocksdb/db.h>
+
+#include <boost/endian/conversion.hpp>
+#include <map>
+#include <random>
+
+#include "base/codec.h"
+#include "base/error.h"
+#include "base/file.h"
+#include "base/temporary_directory.h"
+#include "base/thread.h"
+#include "storage/records/record_store_options.h"
+
+namespace quorate::storage {
+namespace {
+
+constexpr size_t kMemoryBytes = 4 * kMiB;
+
+class RecordStoreTest : public testing::Test {
+ protected:
+  std::filesystem::path get_path(const std::string& name = "records") const {
+    return directory_.get_path() / name;
+  }
+
+  // Writes `index` to one transient key and to one new permanent key.
+  static void apply_counter(RecordStore& store, uint64_t index) {
+    const std::string value = std::to_string(index);
+    store.apply({index}, std::vector<RecordWrite>{{"counter", value}, {"r" + value, std::string(500, 'x')}});
+  }
+
+  static void expect_consistent_counter(const RecordStore& store) {
+    const uint64_t index = store.get_applied_index().value;
+    EXPECT_EQ(store.read_record("counter"), std::to_string(index));
+    EXPECT_EQ(store.scan_records("r", "s", index + 1).size(), index);
+  }
+
+  TemporaryDirectory directory_;
+};
+
+TEST_F(RecordStoreTest, RemovalIsDurableTogetherWithEarlierApplies) {
+  {
+    RecordStore store(get_path(), kMemoryBytes);
+    for (uint64_t index = 1; index <= 100; ++index) apply_counter(store, index);
+    store.remove_permanent_records([](std::string_view key) { return key.size() == 3; });
+  }
+  const RecordStore store(get_path(), kMemoryBytes);
+  EXPECT_EQ(store.read_record("counter"), "100");
+  EXPECT_EQ(store.scan_records("r", "s", 100).size(), 10);
+}
+
+TEST_F(RecordStoreTest, KeyFilterHidesNoRecordWhileItIsBuilt) {
+  constexpr uint64_t kLastIndex = 20'000;
+  RecordStore store(get_path(), kMemoryBytes);
+  for (uint64_t index = 1; index <= kLastIndex; ++index) {
+    if (index == kLastIndex / 4) store.start_key_filter();
+    apply_counter(store, index);
+    ASSERT_TRUE(store.read_record("r" + std::to_string(index)));
+  }
+  for (uint64_t index = 1; index <= kLastIndex; ++index)
+    ASSERT_TRUE(store.read_record("r" + std::to_string(index)));
+}
+
+TEST_F(RecordStoreTest, MatchesAnOrderedMap) {
+  RecordStore store(get_path(), kMemoryBytes);
+  std::map<std::string, std::string> model;
+  std::mt19937_64 random(1);
+  const auto make_key = [&] {
+    return "mqrs"[random() % 4] + std::string(random() % 3, "ab\xff"[random() % 3]);
+  };
+  for (uint64_t index = 1; index <= 2000; ++index) {
+    std::vector<RecordWrite> writes(random() % 8);
+    for (RecordWrite& write : writes) {
+      write.key = make_key();
+      if (random() % 3 == 0) {
+        model.erase(write.key);
+      } else {
+        write.value = model[write.key] = std::to_string(random());
+      }
+    }
+    store.apply({index}, writes);
+    if (index % 500 == 0) store.flush();
+
+    const std::string begin = random() % 10 == 0 ? "" : make_key();
+    const std::string end = make_key();
+    const size_t max_count = random() % 20;
+    std::vector<Record> expected;
+    for (const auto& [key, value] : model) {
+      if (begin <= key && key < end && expected.size() < max_count) expected.push_back({key, value});
+    }
+    ASSERT_EQ(encode(store.scan_records(begin, end, max_count)), encode(expected));
+    ASSERT_EQ(store.read_record(end), model.contains(end) ? std::optional(model[end]) : std::nullopt);
+  }
+}
+
+TEST_F(RecordStoreTest, KeepsAQueueOfNumberedKeysThroughCompactions) {
+  constexpr uint64_t kLength = 20'000;
+  constexpr uint64_t kBatchSize = 1000;
+  constexpr uint64_t kEndNumber = 10 * kLength;
+  const auto make_key = [](char kind, uint64_t number) {
+    std::string key(1 + sizeof number, kind);
+    boost::endian::store_big_u64(reinterpret_cast<uint8_t*>(&key[1]), 100 * number);
+    return key;
+  };
+  RecordStore store(get_path(), kMemoryBytes);
+  for (uint64_t number = 0; number < kEndNumber;) {
+    std::vector<RecordWrite> writes;
+    for (const uint64_t end = number + kBatchSize; number < end; ++number) {
+      writes.push_back({make_key('p', number), std::to_string(number)});
+      if (number < kLength) continue;
+      writes.push_back({make_key('p', number - kLength), std::nullopt});
+      writes.push_back({make_key('c', number - kLength), ""});
+    }
+    store.apply({number}, writes);
+  }
+  const std::vector<Record> pending = store.scan_records("p", "q", kEndNumber);
+  ASSERT_EQ(pending.size(), kLength);
+  EXPECT_EQ(pending.front().value, std::to_string(kEndNumber - kLength));
+  EXPECT_EQ(store.scan_records("c", "d", kEndNumber).size(), kEndNumber - kLength);
+}
+
+TEST_F(RecordStoreTest, SnapshotIgnoresLaterApplies) {
+  RecordStore store(get_path(), kMemoryBytes);
+  apply_counter(store, 1);
+  const auto snapshot = store.open_snapshot();
+  apply_counter(store, 2);
+  store.flush();
+  EXPECT_EQ(snapshot->read_record("counter"), "1");
+  EXPECT_EQ(snapshot->read_record("r2"), std::nullopt);
+  EXPECT_EQ(snapshot->scan_records("a", "z", 10).size(), 2);
+}
+
+TEST_F(RecordStoreTest, ReopensAtOneApplyAtOrAfterTheLastFlush) {
+  for (uint64_t round = 0; round < 4; ++round) {
+    uint64_t flushed_index = 0;
+    {
+      RecordStore store(get_path(), kMemoryBytes);
+      uint64_t index = store.get_applied_index().value;
+      apply_counter(store, flushed_index = ++index);
+      store.flush();
+      for (uint64_t count = 0; count < round * 1000; ++count) apply_counter(store, ++index);
+    }
+    const RecordStore store(get_path(), kMemoryBytes);
+    EXPECT_GE(store.get_applied_index().value, flushed_index);
+    expect_consistent_counter(store);
+  }
+}
+
+TEST_F(RecordStoreTest, ExportsAConsistentCopyDuringApplies) {
+  RecordStore store(get_path(), kMemoryBytes);
+  apply_counter(store, 1);
+  std::atomic<bool> is_finished = false;
+  const std::jthread writer = start_thread("writer", [&] {
+    for (uint64_t index = 2; !is_finished && index < 50'000; ++index) apply_counter(store, index);
+  });
+  for (const char* name : {"first", "second", "third"}) {
+    const Index applied_index = store.get_applied_index();
+    store.export_to(get_path(name));
+    const RecordStore copy(get_path(name), kMemoryBytes);
+    EXPECT_GE(copy.get_applied_index(), applied_index);
+    expect_consistent_counter(copy);
+  }
+  is_finished = true;
+}
+
+TEST_F(RecordStoreTest, VerifiesTheTablesOfAnExport) {
+  RecordStore store(get_path(), kMemoryBytes);
+  for (uint64_t index = 1; index <= 100; ++index) apply_counter(store, index);
+  store.export_to(get_path("export"));
+  size_t table_count = 0;
+  for (const auto& entry : std::filesystem::directory_iterator(get_path("export"))) {
+    if (entry.path().extension() != ".sst") continue;
+    ++table_count;
+    verify_record_table(entry);
+    get_posix_file_system().open_file(entry, Caching::kBuffered)->write_at(10, std::string("damage"));
+    EXPECT_THROW(verify_record_table(entry), CorruptionError);
+  }
+  EXPECT_EQ(table_count, 2);
+}
+
+TEST_F(RecordStoreTest, ReportsDamagedAndMissingTablesAsCorruption) {
+  for (const bool should_remove : {false, true}) {
+    const std::filesystem::path path = get_path(should_remove ? "missing" : "damaged");
+    {
+      RecordStore store(path, kMemoryBytes);
+      apply_counter(store, 1);
+      store.flush();
+    }
+    for (const auto& entry : std::filesystem::directory_iterator(path)) {
+      if (entry.path().extension() != ".sst") continue;
+      get_posix_file_system().open_file(entry, Caching::kBuffered)->write_at(10, std::string("damage"));
+      if (should_remove) std::filesystem::remove(entry);
+    }
+    EXPECT_THROW(RecordStore(path, kMemoryBytes).read_record("r1"), CorruptionError);
+  }
+}
+
+// Compacts 100 records of `kind` into one level of small tables, and damages the first block of the second.
+void write_damaged_tables(const std::filesystem::path& path, char kind) {
+  RecordStoreOptions options = make_record_store_options(kMemoryBytes);
+  options.transient.target_file_size_base = options.permanent.target_file_size_base = 1;
+  std::vector<rocksdb::ColumnFamilyHandle*> families;
+  rocksdb::DB* handle = nullptr;
+  ASSERT_TRUE(rocksdb::DB::Open(
+                  options.database, path,
+                  {{rocksdb::kDefaultColumnFamilyName, options.transient}, {"permanent", options.permanent}},
+                  &families, &handle)
+                  .ok());
+  const std::unique_ptr<rocksdb::DB> database(handle);
+  const std::unique_ptr<rocksdb::ColumnFamilyHandle> transient(families[0]);
+  const std::unique_ptr<rocksdb::ColumnFamilyHandle> permanent(families[1]);
+  rocksdb::ColumnFamilyHandle* const family = families[kind == kPermanentRecordKind ? 1 : 0];
+  // Two overlapping runs, so that the compaction cannot just move one table.
+  for (int run = 0; run < 2; ++run) {
+    for (int number = 100; number < 200; ++number) {
+      ASSERT_TRUE(database->Put({}, family, fmt::format("{}{}", kind, number), std::string(kKiB, 'x')).ok());
+    }
+    ASSERT_TRUE(database->Flush({}, family).ok());
+  }
+  rocksdb::CompactRangeOptions compaction;
+  compaction.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForce;
+  ASSERT_TRUE(database->CompactRange(compaction, family, nullptr, nullptr).ok());
+  rocksdb::ColumnFamilyMetaData metadata;
+  database->GetColumnFamilyMetaData(family, &metadata);
+  const std::vector<rocksdb::SstFileMetaData>& tables = metadata.levels.back().files;
+  ASSERT_GE(tables.size(), 3);
+  get_posix_file_system()
+      .open_file(path / tables[1].relative_filename, Caching::kBuffered)
+      ->write_at(10, std::string("damage"));
+}
+
+TEST_F(RecordStoreTest, ScanReportsADamagedFirstBlockOfALaterTable) {
+  ASSERT_NO_FATAL_FAILURE(write_damaged_tables(get_path(), 'j'));
+  RecordStore store(get_path(), kMemoryBytes);
+  apply_counter(store, 1);
+  EXPECT_THROW(store.scan_records("j", "k", 100), CorruptionError);
+}
+
+TEST_F(RecordStoreTest, KeyFilterReportsADamagedFirstBlockOfALaterTable) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");  // RocksDB's threads do not survive a fork.
+  // An incomplete filter would hide the last record, whose table is intact.
+  const auto read_until_hidden = [&] {
+    write_damaged_tables(get_path(), kPermanentRecordKind);
+    RecordStore store(get_path(), kMemoryBytes);
+    // The process aborts, so no destructor removes its directory.
+    set_fatal_error_handler(
+        [&](const std::exception&) { std::filesystem::remove_all(directory_.get_path()); });
+    ASSERT_TRUE(store.read_record("r199"));  // Opens its table before the handler can remove it.
+    store.start_key_filter();
+    while (store.read_record("r199")) std::this_thread::yield();
+  };
+  EXPECT_DEATH(read_until_hidden(), "checksum mismatch");
+}
+
+TEST_F(RecordStoreTest, RefusesADirectoryThatIsInUse) {
+  const RecordStore store(get_path(), kMemoryBytes);
+  EXPECT_THROW(RecordStore(get_path(), kMemoryBytes), StorageError);
+}
+
+}  // namespace
+}  // namespace quorate::storage

@@ -1,0 +1,1 @@
+add_module(testing DEPENDS quorate_base)
