@@ -24,6 +24,7 @@ all: configure
 
 configure:
 	@scripts/install_packages.sh Tests
+	@test -f build/sqlite/sqlite3.c || scripts/fetch_sqlite.sh build/sqlite
 	@test -f $(BUILD_DIRECTORY)/build.ninja || $(CMAKE) -B $(BUILD_DIRECTORY) -DQUORATE_SANITIZERS=$(SANITIZERS)
 
 install: all
@@ -73,7 +74,7 @@ lint: configure
 format:
 	@clang-format-19 -i $(CXX_FILES)
 
-fuzz:
+fuzz: configure
 	@scripts/install_packages.sh CI
 	$(CMAKE) -B build/fuzz -DCMAKE_C_COMPILER=clang-19 -DCMAKE_CXX_COMPILER=clang++-19 \
 	  -DQUORATE_SANITIZERS=address,undefined,fuzzer-no-link

@@ -97,7 +97,7 @@ TEST_F(AccessTest, RefusesWhatDiffersBetweenNodes) {
                            "CREATE VIRTUAL TABLE f USING fts5(a)",
                            "EXPLAIN SELECT * FROM t",
                            "SELECT datetime('now', 'localtime')",
-                           "SELECT datetime('now', 'utc')",
+                           "SELECT datetime('2026-01-01', 'utc')",
                            "CREATE TABLE u AS SELECT a, a, a, a, a, a, a FROM t"}) {
     EXPECT_NE(run_for_error(text).sqlstate, "") << text;
   }

@@ -108,7 +108,7 @@ void RowObserver::on_change(void* observer, sqlite3* /*handle*/, int operation, 
     } else if (operation != SQLITE_INSERT) {
       self.observe_old_key(layout);
     }
-    if (operation != SQLITE_DELETE) self.observe_new_values(layout, operation);
+    if (operation != SQLITE_DELETE) self.observe_new_values(layout);
   });
 }
 
@@ -137,13 +137,10 @@ void RowObserver::observe_old_key(const TableLayout& layout) {
   }
 }
 
-void RowObserver::observe_new_values(const TableLayout& layout, int operation) {
-  // sqlite3_preupdate_new skips virtual columns in its numbering, except in this one case.
-  const bool uses_table_index = !layout.has_rowid && operation == SQLITE_INSERT;
-  int storage_index = 0;
+void RowObserver::observe_new_values(const TableLayout& layout) {
   for (const StoredColumn& column : layout.columns) {
-    const int index = uses_table_index ? column.table_index : storage_index++;
-    observe_value(layout, column, get_changed_value(connection_.get_handle(), sqlite3_preupdate_new, index));
+    observe_value(layout, column,
+                  get_changed_value(connection_.get_handle(), sqlite3_preupdate_new, column.table_index));
   }
 }
 

@@ -48,7 +48,7 @@ class RowObserver {
 
   const TableLayout& get_layout(const char* table);
   void observe_old_key(const TableLayout& layout);
-  void observe_new_values(const TableLayout& layout, int operation);
+  void observe_new_values(const TableLayout& layout);
   void observe_new_rowid(const TableLayout& layout, int64_t rowid);
   void observe_value(const TableLayout& layout, const StoredColumn& column, sqlite3_value* value);
   void hash_value(sqlite3_value* value);

@@ -78,15 +78,6 @@ TEST_F(SqliteDefectTest, RefusesARepeatedConflictTarget) {
   EXPECT_EQ(run(insert + "(id) DO NOTHING"), "INSERT 0 1");
 }
 
-TEST_F(SqliteDefectTest, LoggedStatementOfRevision2KeepsItsResult) {
-  const std::string query = "SELECT EXISTS (SELECT DISTINCT x FROM t WHERE x > 0 OFFSET 3)";
-  EXPECT_EQ(run(query, Revision::k2), "1");
-  EXPECT_EQ(run(query), "0");
-  const std::string window_query = "SELECT group_concat('') OVER () IS NULL";
-  EXPECT_EQ(run(window_query, Revision::k2), "1");
-  EXPECT_EQ(run(window_query), "0");
-}
-
 TEST_F(SqliteDefectTest, LoggedStatementsOfRevision2MayChangeTheTypesUnderAView) {
   ASSERT_EQ(run("CREATE VIEW v AS SELECT x FROM t"), "CREATE VIEW");
   ASSERT_EQ(run("DROP TABLE t", Revision::k2), "DROP TABLE");

@@ -1,2 +1,1 @@
-add_module(sqlite DEPENDS quorate_dialect quorate_storage libsqlite3.a)
-target_compile_definitions(quorate_sqlite PUBLIC SQLITE_ENABLE_PREUPDATE_HOOK)
+add_module(sqlite DEPENDS quorate_dialect quorate_storage sqlite3)

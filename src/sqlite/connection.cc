@@ -20,9 +20,6 @@ constexpr int kStepsBetweenInterruptChecks = 4096;
 
 // Runs before main, because sqlite3_config fails once any code has used the library.
 [[gnu::constructor]] void configure_library() {
-  // The statistics serialize every allocation of every thread on one mutex.
-  QUORATE_CHECK(sqlite3_config(SQLITE_CONFIG_MEMSTATUS, 0) == SQLITE_OK);
-  QUORATE_CHECK(sqlite3_config(SQLITE_CONFIG_MULTITHREAD) == SQLITE_OK);
   QUORATE_CHECK(sqlite3_config(SQLITE_CONFIG_PCACHE2, &get_page_cache_methods()) == SQLITE_OK);
   sqlite3_mem_methods allocator{};
   QUORATE_CHECK(sqlite3_config(SQLITE_CONFIG_GETMALLOC, &allocator) == SQLITE_OK);
@@ -64,9 +61,6 @@ void Connection::configure(JournalMode journal_mode) {
   for (const auto& [option, value] : kSettings) {
     check_result(sqlite3_db_config(get_handle(), option, value, nullptr));
   }
-  // SQLite 3.40's Bloom filters hash a text by its length, so a join under COLLATE RTRIM would lose rows.
-  constexpr unsigned kBloomFilterOptimization = 0x80000;  // SQLITE_BloomFilter in sqliteInt.h.
-  sqlite3_test_control(SQLITE_TESTCTRL_OPTIMIZATIONS, get_handle(), kBloomFilterOptimization);
   sqlite3_limit(get_handle(), SQLITE_LIMIT_ATTACHED, 0);
   sqlite3_limit(get_handle(), SQLITE_LIMIT_LENGTH, limits::kMaxValueBytes);
 
@@ -80,7 +74,9 @@ void Connection::replace_disallowed_functions() {
   for (const Row& row : kFunctions) {
     const auto& name = std::get<std::string>(row[0]);
     if (is_builtin_function_allowed(name)) continue;
-    register_function(name.c_str(), static_cast<int>(std::get<int64_t>(row[4])), 0, [&name](auto) -> Value {
+    // A count below -1 encodes a minimum number of arguments.
+    const int argument_count = std::max(static_cast<int>(std::get<int64_t>(row[4])), -1);
+    register_function(name.c_str(), argument_count, 0, [&name](auto) -> Value {
       throw SqlException(sqlstate::kFeatureNotSupported, fmt::format("function {}() is not supported", name));
     });
   }

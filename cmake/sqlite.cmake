@@ -1,0 +1,18 @@
+# Builds SQLite from the amalgamation that scripts/fetch_sqlite.sh wrote.
+set(QUORATE_SQLITE_DIRECTORY ${CMAKE_SOURCE_DIR}/build/sqlite CACHE PATH "Holds sqlite3.c and sqlite3.h")
+
+add_library(sqlite3 STATIC ${QUORATE_SQLITE_DIRECTORY}/sqlite3.c)
+set_target_properties(sqlite3 PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
+target_include_directories(sqlite3 SYSTEM PUBLIC ${QUORATE_SQLITE_DIRECTORY})
+target_compile_options(sqlite3 PRIVATE -w)
+target_link_libraries(sqlite3 PRIVATE m Threads::Threads)
+target_compile_definitions(sqlite3
+  PUBLIC SQLITE_ENABLE_PREUPDATE_HOOK
+  PRIVATE
+    # Results depend on these, so they do not follow SQLite's changing defaults.
+    SQLITE_ENABLE_MATH_FUNCTIONS SQLITE_ENABLE_UPDATE_DELETE_LIMIT SQLITE_LIKE_DOESNT_MATCH_BLOBS SQLITE_SOUNDEX
+    SQLITE_MAX_FUNCTION_ARG=1000 SQLITE_MAX_PAGE_COUNT=1073741823 SQLITE_MAX_VARIABLE_NUMBER=250000
+    # A connection has one thread at a time. Memory statistics would serialize all allocations on one mutex.
+    SQLITE_THREADSAFE=2 SQLITE_DEFAULT_MEMSTATUS=0
+    SQLITE_OMIT_DEPRECATED SQLITE_OMIT_LOAD_EXTENSION SQLITE_OMIT_SHARED_CACHE SQLITE_USE_URI
+    HAVE_FDATASYNC HAVE_ISNAN HAVE_MALLOC_H HAVE_MALLOC_USABLE_SIZE HAVE_USLEEP)
