@@ -3,6 +3,7 @@
 #include "backup/imported_value.h"
 #include "backup/progress.h"
 #include "backup/sqlite_database.h"
+#include "backup/sqlite_type_names.h"
 #include "base/cluster_config.h"
 #include "base/sqlstate.h"
 #include "dialect/syntax/statement.h"
@@ -153,9 +154,8 @@ void check_foreign_keys(const SqliteDatabase& target) {
                                 quote_identifier(sql::get_text(rows[0][2]))));
 }
 
-// Definitions go through the executor, which translates them. They carry no revision mark, so that any type
-// name is accepted, as in SQLite. Rows go straight to SQLite, with triggers and foreign keys off, so that any
-// order of rows works.
+// Definitions go through the executor, which translates them. Rows go straight to SQLite, with triggers and
+// foreign keys off, so that any order of rows works.
 class Importer {
  public:
   Importer(const SqliteDatabase& source, const fs::path& directory)
@@ -219,7 +219,8 @@ class Importer {
       run_transaction([&](PageTransaction& transaction) {
         DefinitionEnvironment environment;
         sql::Execution execution = sql::Executor().execute_command(
-            transaction, environment, {std::string(sql::kAdminUser), {{entry.sql}}});
+            transaction, environment,
+            {std::string(sql::kAdminUser), {{replace_unsupported_types(entry.sql)}}});
         if (execution.result.error) throw SqlException(*execution.result.error);
         return std::move(execution.pages);
       });

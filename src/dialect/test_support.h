@@ -37,8 +37,7 @@ class TestSchema final : public Schema {
   std::string make_sequence_name() override { return "sequence"; }
 
   Translation translate_text(std::string_view text) {
-    const std::string marked_text = mark_statement(text);
-    return translate_statement(marked_text, parse_statement(marked_text), *this, {});
+    return translate_statement(text, parse_statement(text), *this, {});
   }
 
  private:

@@ -55,11 +55,11 @@ std::vector<std::string> get_copy_columns(const CopyDetails& copy, Schema& schem
   return names;
 }
 
-Translation translate_copy_from(const CopyDetails& copy, Schema& schema, Revision revision) {
+Translation translate_copy_from(const CopyDetails& copy, Schema& schema) {
   const std::vector<std::string> names = get_copy_columns(copy, schema);
   std::vector<std::string> parameters;
   for (size_t number = 1; number <= names.size(); ++number) parameters.push_back(fmt::format("${}", number));
-  ResolverContext context{.schema = schema, .revision = revision, .parameters = ParameterTypes(names.size())};
+  ResolverContext context{.schema = schema, .parameters = ParameterTypes(names.size())};
   Translation translation = translate_generated_statement(
       fmt::format("INSERT INTO {} ({}) VALUES ({})", quote_identifier(copy.table), quote_identifiers(names),
                   fmt::join(parameters, ", ")),
@@ -69,7 +69,7 @@ Translation translate_copy_from(const CopyDetails& copy, Schema& schema, Revisio
     const Type type = translation.parameter_types[index];
     translation.columns.push_back({names[index], type == Type::kUnknown ? Type::kText : type});
     const TableColumn* column = find_by_name(schema.find_table(copy.table)->columns, names[index]);
-    translation.refuses_empty_rows |= revision >= Revision::k2 && column != nullptr && column->is_key;
+    translation.refuses_empty_rows |= column != nullptr && column->is_key;
   }
   return translation;
 }
@@ -107,8 +107,8 @@ Translation translate_body(std::string_view text, const ParsedStatement& parsed,
 Translation translate_statement(std::string_view text, const ParsedStatement& parsed, Schema& schema,
                                 std::span<const Type> declared_types) {
   if (parsed.kind == StatementKind::kCopyFrom)
-    return translate_copy_from(std::get<CopyDetails>(parsed.details), schema, get_revision(text));
-  ResolverContext context{.schema = schema, .revision = get_revision(text)};
+    return translate_copy_from(std::get<CopyDetails>(parsed.details), schema);
+  ResolverContext context{.schema = schema};
   for (const Type type : declared_types) context.parameters.push_back({type});
   context.parameters.resize(std::max<size_t>(parsed.parameter_count, declared_types.size()));
   Translation translation = translate_body(text.substr(0, parsed.body_size), parsed, context);
@@ -130,7 +130,7 @@ Translation translate_statement(std::string_view text, const ParsedStatement& pa
 
 Translation translate_procedure_statement(std::string_view text, const ProcedureDetails& procedure,
                                           Schema& schema) {
-  ResolverContext context{.schema = schema, .revision = procedure.revision, .procedure = &procedure};
+  ResolverContext context{.schema = schema, .procedure = &procedure};
   for (const ProcedureParameter& parameter : procedure.parameters)
     context.parameters.push_back(parameter.type);
   Translation translation = translate_generated_statement(text, context);

@@ -7,7 +7,6 @@
 #include <random>
 
 #include "base/check.h"
-#include "dialect/revision.h"
 #include "testing/test_database.h"
 
 namespace quorate::sql {
@@ -136,7 +135,7 @@ void run_benchmark(std::string_view selected_case) {
                      .parameters = {get_user_id(iteration)}};
   });
   benchmark.time_reads("read_literal", [&](int64_t iteration) {
-    return Statement{mark_statement(fmt::format("SELECT * FROM accounts WHERE user_id = {}", iteration))};
+    return Statement{fmt::format("SELECT * FROM accounts WHERE user_id = {}", iteration)};
   });
   benchmark.time_reads("read_20_rows", [&](int64_t iteration) {
     return Statement{.text = "SELECT * FROM receipts WHERE user_id = $1 ORDER BY receipt_id DESC LIMIT 20",
@@ -155,8 +154,7 @@ void run_benchmark(std::string_view selected_case) {
   benchmark.time_writes("update", make_update);
   benchmark.time_writes("update_in_block", make_update, /*is_block=*/true);
   benchmark.time_writes("insert_literal", [&](int64_t iteration) {
-    return Statement{
-        mark_statement(fmt::format("INSERT INTO accounts VALUES ({}, 1, 1250)", 12'000'000 + iteration))};
+    return Statement{fmt::format("INSERT INTO accounts VALUES ({}, 1, 1250)", 12'000'000 + iteration)};
   });
 }
 

@@ -1,5 +1,4 @@
-// Says which parameter a conversion error is about. An error is part of a command's digest, so statements of
-// revision 1 must not get these additions.
+// Says which parameter a conversion error is about.
 #pragma once
 
 #include <span>

@@ -15,8 +15,7 @@ bool may_use_template(const StatementPlan& plan) {
   const ParsedStatement& parsed = plan.get_parsed();
   return (parsed.kind == StatementKind::kWrite ||
           (parsed.kind == StatementKind::kRead && parsed.verb != "EXPLAIN")) &&
-         parsed.parameter_count == 0 && plan.get_key().second.empty() &&
-         get_revision(plan.get_text()) >= Revision::k2;
+         parsed.parameter_count == 0 && plan.get_key().second.empty();
 }
 
 }  // namespace
@@ -51,10 +50,10 @@ TemplateCache::Match TemplateCache::match_statement(TransactionContext& context,
         extract_literals(std::string_view(statement.get_text()).substr(0, statement.get_parsed().body_size),
                          *partial_index_names_, kMaxCachedTextBytes);
     if (!extracted) return {};
-    std::string text = mark_statement(extracted->text, get_revision(statement.get_text()));
-    std::shared_ptr<StatementPlan> plan = plans_.find_entry({text, extracted->declared_types});
+    std::shared_ptr<StatementPlan> plan = plans_.find_entry({extracted->text, extracted->declared_types});
     if (plan == nullptr) {
-      plan = std::make_shared<StatementPlan>(std::move(text), std::move(extracted->declared_types));
+      plan =
+          std::make_shared<StatementPlan>(std::move(extracted->text), std::move(extracted->declared_types));
       plans_.insert_entry(plan);
     }
     auto parameters =

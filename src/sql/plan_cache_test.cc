@@ -1,6 +1,5 @@
 // Statements that share a template must behave as if each were compiled with its literals.
 #include <gtest/gtest.h>
-#include <re2/re2.h>
 
 #include <random>
 
@@ -60,7 +59,7 @@ TEST(LiteralTemplateTest, ExtractsOnlyWholeValues) {
   EXPECT_EQ(extract_template("SELECT " + std::string(100, 'a') + " = 1"), "");
 }
 
-// A statement without the revision's mark never uses a template.
+// A statement with a declared parameter type never uses a template.
 TEST(TemplateCacheTest, RandomStatementsHaveTheEffectsOfTheirLiteralForms) {
   std::array<TestDatabase, 2> databases;
   for (TestDatabase& database : databases) {
@@ -74,12 +73,8 @@ TEST(TemplateCacheTest, RandomStatementsHaveTheEffectsOfTheirLiteralForms) {
   for (int round = 0; round < 6000; ++round) {
     const std::string text = fmt::format(fmt::runtime(choose_element(kStatements)), choose_element(kColumns),
                                          choose_element(kLiterals), choose_element(kLiterals));
-    // Revision 2 writes a decimal as text with all of its digits.
-    if (text.find("789012345678") != std::string::npos || text.find("775808") != std::string::npos) {
-      if (RE2::PartialMatch(text, R"(\b[sv]\b)")) continue;
-    }
-    const Execution expected = databases[0].execute({"admin", {{text}}});
-    const Execution actual = databases[1].execute({"admin", {{mark_statement(text)}}});
+    const Execution expected = databases[0].execute({"admin", {{text, {Type::kText}}}});
+    const Execution actual = databases[1].execute({"admin", {{text}}});
     ASSERT_EQ(summarize_result(actual.result), summarize_result(expected.result)) << text;
     ASSERT_TRUE(expected.result.error || actual.digest == expected.digest) << text;
     success_count += expected.result.error ? 0 : 1;
@@ -92,13 +87,13 @@ TEST(TemplateCacheTest, PartialIndexSeesItsLiteral) {
   database.run_all({"CREATE TABLE t (id INTEGER, state TEXT)",
                     "INSERT INTO t VALUES (2, 'open'), (1, 'open')",
                     "CREATE INDEX open_ids ON t (id) WHERE state = 'open'"});
-  EXPECT_EQ(database.run(mark_statement("SELECT id FROM t WHERE state = 'open' AND id > 0")), "1;2");
+  EXPECT_EQ(database.run("SELECT id FROM t WHERE state = 'open' AND id > 0"), "1;2");
 }
 
 TEST(TemplateCacheTest, ErrorKeepsItsPositionAndColumn) {
   TestDatabase database;
   database.run_all({"CREATE TABLE t (id INTEGER, code VARCHAR(2))"});
-  const Error error = database.run_for_error(mark_statement("INSERT INTO t VALUES (100000, 'abc')"));
+  const Error error = database.run_for_error("INSERT INTO t VALUES (100000, 'abc')");
   EXPECT_EQ(error.position, 31);
   EXPECT_EQ(error.column, "code");
 }

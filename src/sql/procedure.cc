@@ -32,9 +32,8 @@ void convert_call_arguments(const ProcedureDetails& procedure, std::span<Value> 
       convert_value(arguments[index], procedure.parameters[index].type);
     } catch (const SqlException& exception) {
       Error error = exception.get_error();
-      if (procedure.revision >= Revision::k2)
-        error.detail =
-            fmt::format("In parameter {} of procedure {}.", procedure.parameters[index].name, procedure.name);
+      error.detail =
+          fmt::format("In parameter {} of procedure {}.", procedure.parameters[index].name, procedure.name);
       throw SqlException(std::move(error));
     }
   }

@@ -1,7 +1,6 @@
-// Statements that SQLite 3.40 gets wrong by itself. The expected results are those of later releases.
+// Statements that SQLite 3.40 got wrong. They guard against a regression in the linked release.
 #include <gmock/gmock.h>
 
-#include "dialect/revision.h"
 #include "testing/test_database.h"
 
 namespace quorate::sql {
@@ -15,9 +14,7 @@ class SqliteDefectTest : public testing::Test {
                        "CREATE INDEX t_by_x ON t (x)"});
   }
 
-  std::string run(const std::string& text, Revision revision = Revision::kCurrent) {
-    return database_.run(mark_statement(text, revision));
-  }
+  std::string run(const std::string& text) { return database_.run(text); }
 
   TestDatabase database_;
 };
@@ -71,17 +68,12 @@ TEST_F(SqliteDefectTest, JoinHonorsTheRtrimCollation) {
   EXPECT_EQ(run("SELECT x FROM t CROSS JOIN padded WHERE padded.name = t.name ORDER BY x"), "1;3");
 }
 
-TEST_F(SqliteDefectTest, RefusesARepeatedConflictTarget) {
+TEST_F(SqliteDefectTest, RepeatedConflictTargetKeepsTheIndexIntact) {
   database_.run_all({"CREATE TABLE u (id INTEGER PRIMARY KEY, a INTEGER, b INTEGER, UNIQUE (a, b))"});
   const std::string insert = "REPLACE INTO u VALUES (1, 1, 1) ON CONFLICT (a, b) DO NOTHING ON CONFLICT ";
-  EXPECT_EQ(run(insert + "((B), \"a\") DO NOTHING"), "0A000");
   EXPECT_EQ(run(insert + "(id) DO NOTHING"), "INSERT 0 1");
-}
-
-TEST_F(SqliteDefectTest, LoggedStatementsOfRevision2MayChangeTheTypesUnderAView) {
-  ASSERT_EQ(run("CREATE VIEW v AS SELECT x FROM t"), "CREATE VIEW");
-  ASSERT_EQ(run("DROP TABLE t", Revision::k2), "DROP TABLE");
-  EXPECT_EQ(run("CREATE TABLE t (x REAL)", Revision::k2), "CREATE TABLE");
+  EXPECT_EQ(run(insert + "(b, a) DO NOTHING"), "INSERT 0 0");
+  EXPECT_EQ(run("SELECT count(*) FROM u WHERE a = 1"), "1");
 }
 
 }  // namespace

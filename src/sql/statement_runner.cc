@@ -62,7 +62,7 @@ void convert_parameter(const StatementPlan& plan, const Translation& translation
     }
   } catch (const SqlException& exception) {
     Error error = exception.get_error();
-    if (get_revision(plan.get_text()) >= Revision::k2) name_parameter(translation, number, error);
+    name_parameter(translation, number, error);
     throw SqlException(std::move(error));
   }
 }
@@ -74,8 +74,7 @@ uint64_t run_compiled(const StatementPlan& plan, CompiledStatement& compiled,
     return compiled.run(arguments, &result);
   } catch (const SqlException& exception) {
     Error error = exception.get_error();
-    if (get_revision(plan.get_text()) >= Revision::k2)
-      name_unassignable_parameter(compiled.get_translation(), arguments, error);
+    name_unassignable_parameter(compiled.get_translation(), arguments, error);
     throw SqlException(std::move(error));
   }
 }

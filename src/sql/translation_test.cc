@@ -1,7 +1,6 @@
 // Runs translated statements on the executor, and checks the values and types that a client gets.
 #include <gmock/gmock.h>
 
-#include "dialect/revision.h"
 #include "dialect/types/wire_format.h"
 #include "testing/test_database.h"
 
@@ -16,8 +15,7 @@ class TranslationTest : public testing::Test {
   // Returns the SQLSTATE, the tag, or the rows in the wire's text format, as "1|a;2|b".
   std::string run(const std::string& text, std::vector<Value> parameters = {}, std::vector<Type> types = {}) {
     const CommandResult result =
-        database_.execute({"admin", {{mark_statement(text), std::move(types), std::move(parameters)}}})
-            .result;
+        database_.execute({"admin", {{text, std::move(types), std::move(parameters)}}}).result;
     if (result.error || result.statements.back().columns.empty()) return summarize_result(result);
     StatementResult rows = result.statements.back();
     for (size_t index = 0; index < rows.values.size(); ++index) {
@@ -34,7 +32,7 @@ class TranslationTest : public testing::Test {
   }
 
   StatementDescription describe_statement(const std::string& text) {
-    return TestDatabase::Block(database_).get_executor().describe_local("admin", mark_statement(text), {});
+    return TestDatabase::Block(database_).get_executor().describe_local("admin", text, {});
   }
 
   std::vector<Type> get_column_types(const std::string& text) {
@@ -73,13 +71,9 @@ TEST_F(TranslationTest, UntypedParameterFollowsTheValueOfAnUntypedColumn) {
   EXPECT_EQ(run("SELECT $1 = '[5]' ->> 0", {"5"}), "42P18");
 }
 
-TEST_F(TranslationTest, StatementAndProcedureKeepTheirRevision) {
-  const std::string body = " AS $$ SELECT mod(9007199254740993, 10)::int $$";
-  database_.run_all({"CREATE TABLE t (a TIME, b INET)", "CREATE PROCEDURE first()" + body,
-                     mark_definition("CREATE PROCEDURE second()" + body)});
-  expect_results({{"INSERT INTO t (a) VALUES ('noon') RETURNING a", "noon"},
-                  {"CALL first()", "2"},
-                  {"CALL second()", "3"}});
+TEST_F(TranslationTest, ProcedureDefinitionMayBeginWithComments) {
+  database_.run_all({"\n/*r2*/\n/*r3*/CREATE PROCEDURE p() AS $$ SELECT mod(9007199254740993, 10)::int $$"});
+  EXPECT_EQ(run("CALL p()"), "3");
 }
 
 TEST_F(TranslationTest, RefusesWhatWouldGiveAWrongValue) {

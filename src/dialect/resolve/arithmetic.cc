@@ -127,7 +127,7 @@ void Coercer::rewrite_as_call(Expression& expression, std::string_view function,
 void Coercer::refuse_jsonb_operand(const Expression& expression) const {
   const Expression& left = expression.operands[0];
   const Expression& right = expression.operands[1];
-  if (!cursor_.has_revision(Revision::k2) || left.get_type() != Type::kJsonb) return;
+  if (left.get_type() != Type::kJsonb) return;
   if (expression.kind == ExpressionKind::kConcatenation && !right.is_flexible &&
       !is_json_type(right.get_type()))
     return;

@@ -211,7 +211,7 @@ void Coercer::suggest_type(Expression& expression, Type type) {
     const bool computes_on_decimals =
         expression.get_type() == Type::kFloat8 &&
         (expression.kind == ExpressionKind::kFunction || expression.kind == ExpressionKind::kNegation);
-    if (computes_on_decimals && is_text_type(type) && cursor_.has_revision(Revision::k2)) return;
+    if (computes_on_decimals && is_text_type(type)) return;
     for (Expression& operand : expression.operands) suggest_type(operand, type);
     derive_from_operands(expression);
   } else if (is_number_type(type)) {
@@ -221,7 +221,7 @@ void Coercer::suggest_type(Expression& expression, Type type) {
 }
 
 void Coercer::suggest_to_literal(Expression& expression, Type type) {
-  if (is_decimal_literal(expression) && is_text_type(type) && cursor_.has_revision(Revision::k2))
+  if (is_decimal_literal(expression) && is_text_type(type))
     return fold_constant(expression, {Type::kText}, false);
   const auto* text = std::get_if<std::string>(&*expression.constant);
   if (text == nullptr || (is_decimal_literal(expression) && type != Type::kNumeric)) return;
@@ -281,8 +281,7 @@ void Coercer::cast_to(Expression& expression, const DeclaredType& target, bool m
   if (expression.constant && may_fold) return fold_constant(expression, target, may_round);
   const bool was_flexible = expression.is_flexible;
   // A decimal rounds half away from zero, and a double half to even.
-  const bool rounds_decimal = expression.get_type() == Type::kFloat8 && is_integer_type(target.type) &&
-                              cursor_.has_revision(Revision::k2);
+  const bool rounds_decimal = expression.get_type() == Type::kFloat8 && is_integer_type(target.type);
   if (!expression.constant) suggest_type(expression, rounds_decimal ? Type::kNumeric : target.type);
   if (needs_conversion(expression.type, target) || (was_flexible && !may_fold)) {
     wrap_conversion(expression, target, may_round);
@@ -299,8 +298,7 @@ void Coercer::fold_constant(Expression& expression, const DeclaredType& target, 
   if (source == Type::kNumeric && is_textual(target.type))
     effective_target.scale = expression.type.declared.scale;
   try {
-    if (is_decimal && is_text_type(target.type) && cursor_.has_revision(Revision::k2))
-      value = format_written_decimal(std::get<std::string>(value));
+    if (is_decimal && is_text_type(target.type)) value = format_written_decimal(std::get<std::string>(value));
     (is_cast ? cast_value : assign_value)(value, source, effective_target);
   } catch (const SqlException& exception) {
     cursor_.throw_error(expression.range.begin, exception.get_error());

@@ -152,8 +152,8 @@ void Resolver::translate_alter_table() {
 // `source` holds the columns that the table already has.
 void Resolver::translate_columns(TableDefinition& table, Source source) {
   for (ColumnDefinition& column : table.columns) {
-    if (cursor_.has_revision(Revision::k2)) avoid_numeric_affinity(column);
-    if (cursor_.has_revision(Revision::k3)) check_type_words(cursor_, column.type_range);
+    avoid_numeric_affinity(column);
+    check_type_words(cursor_, column.type_range);
     source.columns.push_back({column.name, {column.type, true}});
   }
   const Scope scope{.sources = {std::move(source)}};
@@ -166,7 +166,7 @@ void Resolver::translate_columns(TableDefinition& table, Source source) {
     }
   }
   for (Constraint& constraint : table.constraints) {
-    if (cursor_.has_revision(Revision::k3)) check_match_type(cursor_, constraint);
+    check_match_type(cursor_, constraint);
     if (constraint.condition) resolve_expression(*constraint.condition, scope);
   }
 }
@@ -259,7 +259,6 @@ void Resolver::translate_create_index() {
   parser_.parse_ordering_terms(expressions);
   cursor_.expect_token(")");
   if (cursor_.accept_token("WHERE")) {
-    if (cursor_.has_revision(Revision::k3)) check_stored_right_joins(table);
     expressions.push_back(parser_.parse_expression());
   }
   cursor_.expect_end();

@@ -19,9 +19,9 @@ std::span<Expression> get_row_fields(Expression& expression) {
 
 }  // namespace
 
-Resolver::Resolver(std::string_view text, ResolverContext& context, Revision revision)
+Resolver::Resolver(std::string_view text, ResolverContext& context)
     : context_(context),
-      cursor_(text, revision),
+      cursor_(text),
       rewriter_(cursor_),
       parser_(cursor_, rewriter_),
       coercer_(cursor_, rewriter_, context.parameters) {}
@@ -82,7 +82,6 @@ void Resolver::resolve_expression(Expression& expression, const Scope& scope) {
     default:
       resolve_children(expression, scope);
       type_operator(expression);
-      if (expression.kind == ExpressionKind::kComparison) hide_not_null_constraint(expression, scope);
   }
 }
 
@@ -283,7 +282,7 @@ void Resolver::type_comparison(Expression& expression) {
       fields.push_back(&get_row_fields(operand)[index]);
     }
     coercer_.unify_operands(fields);
-    if (cursor_.has_revision(Revision::k2)) order_untyped_parameters(expression, fields);
+    order_untyped_parameters(expression, fields);
   }
   if (field_count == 1) compare_untyped_parameters(expression);
 }
@@ -309,7 +308,7 @@ void Resolver::type_pattern(Expression& expression) {
     for (const Expression& operand : expression.operands)
       rewriter_.wrap_range(operand.range, "quorate_fold_case(", ")");
     // ILIKE is PostgreSQL's operator, so it has PostgreSQL's default escape character.
-    if (expression.operands.size() == 2 && cursor_.has_revision(Revision::k3))
+    if (expression.operands.size() == 2)
       rewriter_.wrap_range(expression.operands.back().range, "", R"( ESCAPE '\')");
   } else if (symbol.kind == TokenKind::kOperator) {
     const TokenRange between{expression.operands[0].range.end, expression.operands[1].range.begin};

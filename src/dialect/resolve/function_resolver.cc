@@ -126,9 +126,6 @@ void Resolver::type_function(Expression& call) {
     return;
   }
   apply_signature(call, name);
-  if (name == "group_concat" && call.has_window && !call.operands.empty() &&
-      cursor_.has_revision(Revision::k3))
-    mark_concatenated_values(call);
 }
 
 void Resolver::apply_signature(Expression& call, const std::string& name) {
@@ -143,8 +140,7 @@ void Resolver::apply_signature(Expression& call, const std::string& name) {
 
 bool Resolver::type_numeric_function(Expression& call, const std::string& name) {
   Expression& argument = call.operands.front();
-  if (cursor_.has_revision(Revision::k2) && needs_exact_function(call, name))
-    coercer_.cast_to(argument, {kNumeric}, false);
+  if (needs_exact_function(call, name)) coercer_.cast_to(argument, {kNumeric}, false);
   if (argument.get_type() != kNumeric) return false;
   int32_t scale = argument.type.declared.scale;
   if (name == "group_concat") coercer_.assign_to(argument, {kText});
@@ -205,8 +201,7 @@ bool Resolver::type_generic_function(Expression& call, const std::string& name) 
 
 bool Resolver::type_text_function(Expression& call, const std::string& name) {
   const bool is_slice = name == "left" || name == "right";
-  if (!cursor_.has_revision(Revision::k2) || !(is_slice || name == "concat" || name == "concat_ws"))
-    return false;
+  if (!is_slice && name != "concat" && name != "concat_ws") return false;
   rewriter_.replace_token(call.token_index, "quorate_" + name);
   for (Expression& argument : call.operands) {
     if (is_slice && &argument != &call.operands.front()) {
@@ -235,7 +230,7 @@ bool Resolver::type_special_function(Expression& call, const std::string& name) 
     const bool has_zone = source == kTimestampTz || (name == "date_trunc" && source != kTimestamp);
     call.type = {{has_zone ? kTimestampTz : kTimestamp}, true};
   } else if (name == "substring" && arguments.size() == 2 && arguments[1].kind == ExpressionKind::kLiteral &&
-             arguments[1].get_type() == kText && cursor_.has_revision(Revision::k2)) {
+             arguments[1].get_type() == kText) {
     cursor_.throw_unsupported(call.token_index, "substring with a regular expression");
   } else if (is_any_of(name, {"substr", "substring"}) && arguments.front().get_type() == kBytea) {
     apply_signature(call, name);

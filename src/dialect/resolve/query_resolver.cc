@@ -70,7 +70,6 @@ ResolvedColumns Resolver::resolve_query(Query& query, const Scope& outer, const 
   for (QueryBlock& block : query.blocks) {
     Scope scope{.parent = &query_scope};
     resolve_tables(block, scope);
-    scope.may_have_no_row = block.may_aggregate_no_rows;
     for (size_t index = 0; OutputColumn & output : resolve_items(block.items, scope)) {
       add_value(index++, std::move(output.name), *output.expression);
     }
@@ -80,17 +79,12 @@ ResolvedColumns Resolver::resolve_query(Query& query, const Scope& outer, const 
         add_value(index, fmt::format("column{}", index + 1), row[index]);
       }
     }
-    if (use.is_table && query.blocks.size() == 1 && cursor_.has_revision(Revision::k3))
-      hide_outer_columns(block, scope);
     resolve_clauses(block, scope);
     if (use.publish_columns && &block == &query.blocks.front()) use.publish_columns(columns);
   }
   for (size_t index = 0; index < columns.size(); ++index)
     columns[index].type = coercer_.unify_values(values[index]);
-  if (use.is_table) {
-    if (cursor_.has_revision(Revision::k3)) copy_subquery_values(query.blocks.front());
-    add_column_aliases(query.blocks.front());
-  }
+  if (use.is_table) add_column_aliases(query.blocks.front());
   return columns;
 }
 
@@ -139,7 +133,6 @@ ResolvedColumns Resolver::resolve_table(TableReference& table, const Scope& scop
     rewriter_.replace_range(table.name_range, fmt::format("({}){}", relation->query, alias));
     return get_columns(relation->table);
   }
-  if (table.is_right_joined && cursor_.has_revision(Revision::k3)) avoid_partial_indexes(table);
   const Table* definition = find_table(table);
   return definition != nullptr ? get_columns(*definition) : ResolvedColumns();
 }
@@ -169,8 +162,7 @@ ResolvedColumns Resolver::get_columns(const Table& table) {
   // The empty entry ends the recursion of a circular view, which SQLite reports.
   if (const auto [entry, is_new] = context_.view_columns.try_emplace(table.name); !is_new)
     return entry->second;
-  // The stored text has had the changes of its own revision, and must get no later ones.
-  const auto view_resolver = std::make_unique<Resolver>(table.view_sql, context_, Revision::k1);
+  const auto view_resolver = std::make_unique<Resolver>(table.view_sql, context_);
   view_resolver->cursor_.accept_sequence({"CREATE", "VIEW"});
   columns = view_resolver->translate_create_view();
   columns.resize(table.columns.size());
@@ -207,16 +199,7 @@ void Resolver::resolve_clauses(QueryBlock& block, Scope& scope) {
     if (item.expression && item.name) aliases.columns.push_back({*item.name, item.expression->type});
   }
   scope.sources.push_back(std::move(aliases));
-  for (Expression& condition : block.conditions) {
-    scope.may_have_no_row =
-        block.may_aggregate_no_rows && block.has_having && &condition == &block.conditions.back();
-    resolve_as(condition, scope, Type::kBoolean);
-  }
-  scope.may_have_no_row = block.may_aggregate_no_rows;
-  if (cursor_.has_revision(Revision::k3)) {
-    for (const Expression& condition : std::span(block.conditions).first(block.right_joined_condition_count))
-      wrap_constant_conditions(condition, std::span(scope.sources).first(scope.sources.size() - 1));
-  }
+  for (Expression& condition : block.conditions) resolve_as(condition, scope, Type::kBoolean);
   for (Expression& term : block.terms) resolve_expression(term, scope);
   for (Expression& limit : block.limits) resolve_as(limit, scope, Type::kInt8);
 }

@@ -12,7 +12,6 @@ namespace quorate::sql {
 // What the resolver of a statement shares with those of the views that it reads.
 struct ResolverContext {
   Schema& schema;
-  Revision revision;
   const ProcedureDetails* procedure = nullptr;  // Whose body holds the statement.
   ParameterTypes parameters;
   absl::flat_hash_map<std::string, ResolvedColumns> view_columns;
@@ -29,8 +28,7 @@ struct ResolverContext {
 class Resolver {
  public:
   // `text` and `context` must outlive the resolver.
-  Resolver(std::string_view text, ResolverContext& context) : Resolver(text, context, context.revision) {}
-  Resolver(std::string_view text, ResolverContext& context, Revision revision);
+  Resolver(std::string_view text, ResolverContext& context);
 
   // Each translates the whole statement. The first returns the result columns.
   ResolvedColumns translate_data_statement();
@@ -109,16 +107,6 @@ class Resolver {
   void resolve_clauses(QueryBlock& block, Scope& scope);
   void add_column_aliases(QueryBlock& block);
   std::string get_column_name(const Expression& expression, const Scope& scope) const;
-
-  // defect_resolver.cc
-  void avoid_partial_indexes(const TableReference& table);
-  void check_stored_right_joins(const TableReference& table);
-  void wrap_constant_conditions(const Expression& condition, std::span<const Source> tables);
-  bool has_column_of(const Expression& expression, std::span<const Source> tables) const;
-  void hide_not_null_constraint(const Expression& comparison, const Scope& scope);
-  void hide_outer_columns(QueryBlock& block, const Scope& scope);
-  void copy_subquery_values(const QueryBlock& block);
-  void mark_concatenated_values(const Expression& call);
 
   // write_resolver.cc
   ResolvedColumns resolve_data_statement(const Scope& outer);

@@ -28,8 +28,6 @@ struct Scope {
   std::vector<Source> sources;
   absl::flat_hash_map<std::string, ResolvedColumns> common_tables;  // By lower-case name.
   std::string returning_alias;  // In a RETURNING clause, the written table's alias.
-  // Set while the items or HAVING of an aggregate are resolved. Without rows, even NOT NULL columns are NULL.
-  bool may_have_no_row = false;
 
   // `table` may be empty. Each returns null if no enclosing scope has the name.
   const ResolvedColumn* find_column(std::string_view table, std::string_view name) const;

@@ -93,8 +93,8 @@ std::vector<TableColumn> Resolver::get_target_columns(const Table& table,
 
 // A NUMERIC parameter is written to text as 1.50, and not as its stored form, 1.5.
 void Resolver::keep_parameter_text(Expression& value, Type target) {
-  if (!cursor_.has_revision(Revision::k2) || value.parameter_number == 0 || context_.procedure != nullptr ||
-      value.get_type() != Type::kNumeric || !(is_text_type(target) || is_json_type(target))) {
+  if (value.parameter_number == 0 || context_.procedure != nullptr || value.get_type() != Type::kNumeric ||
+      !(is_text_type(target) || is_json_type(target))) {
     return;
   }
   context_.text_parameter_numbers.push_back(value.parameter_number);

@@ -28,13 +28,6 @@ bool is_pattern_operator(const Token& token) {
   return token.is_any({"LIKE", "ILIKE", "GLOB", "REGEXP", "MATCH", "~", "!~", "~*", "!~*"});
 }
 
-bool is_aggregate_name(const Token& token) {
-  constexpr auto kNames = std::to_array<std::string_view>(
-      {"count", "sum", "total", "avg", "min", "max", "bool_and", "bool_or", "group_concat", "string_agg",
-       "json_group_array", "json_group_object"});
-  return std::ranges::find(kNames, to_lower(unquote_token(token))) != kNames.end();
-}
-
 bool is_literal(const Token& token) {
   return token.kind == TokenKind::kNumber || token.kind == TokenKind::kString ||
          token.kind == TokenKind::kBlob || token.is_any({"NULL", "TRUE", "FALSE"});
@@ -62,9 +55,8 @@ bool Parser::is_at_name() const {
 }
 
 bool Parser::is_at_literal_type() const {
-  const Token& token = cursor_.peek_token();
-  return token.is_any({"DATE", "TIMESTAMP", "TIMESTAMPTZ", "INTERVAL", "UUID", "JSON", "JSONB"}) ||
-         (token.is("TIME") && cursor_.has_revision(Revision::k2));
+  return cursor_.peek_token().is_any(
+      {"DATE", "TIME", "TIMESTAMP", "TIMESTAMPTZ", "INTERVAL", "UUID", "JSON", "JSONB"});
 }
 
 void Parser::finish_expression(Expression& expression) const {
@@ -258,7 +250,7 @@ bool Parser::parse_keyword_expression(Expression& expression) {
     expression.kind = ExpressionKind::kDefault;
   } else if (cursor_.accept_token("EXISTS")) {
     expression.kind = ExpressionKind::kExists;
-    expression.query = parse_single_row_subquery();
+    expression.query = parse_subquery();
   } else if (cursor_.accept_sequence({"CAST", "("})) {
     expression.operands.push_back(parse_expression());
     cursor_.expect_token("AS");
@@ -287,7 +279,7 @@ bool Parser::parse_keyword_expression(Expression& expression) {
 void Parser::parse_parenthesized(Expression& expression) {
   if (is_at_query(1)) {
     expression.kind = ExpressionKind::kSubquery;
-    expression.query = parse_single_row_subquery();
+    expression.query = parse_subquery();
     return;
   }
   cursor_.expect_token("(");
@@ -350,8 +342,6 @@ void Parser::parse_call(Expression& expression) {
              cursor_.accept_token("OVER")) {
     cursor_.read_name();
     expression.has_window = true;
-  } else if (is_aggregate_name(cursor_.get_token(expression.token_index))) {
-    ++aggregate_call_count_;
   }
 }
 
@@ -361,34 +351,12 @@ void Parser::parse_window(std::vector<Expression>& terms) {
     cursor_.read_token();
   if (cursor_.accept_sequence({"PARTITION", "BY"})) parse_expressions(terms);
   if (cursor_.accept_sequence({"ORDER", "BY"})) parse_ordering_terms(terms);
-  // A frame is "ROWS [BETWEEN] start ...", or the same with RANGE or GROUPS.
-  bool removes_rows = !cursor_.peek_token().is(")") &&
-                      !cursor_.peek_token(cursor_.peek_token(1).is("BETWEEN") ? 2 : 1).is("UNBOUNDED");
   while (!cursor_.accept_token(")")) {
-    if (cursor_.peek_token().is("EXCLUDE")) removes_rows = false;
     if (!cursor_.accept_any({"ROWS", "RANGE", "GROUPS", "BETWEEN", "AND", "UNBOUNDED", "PRECEDING",
                              "FOLLOWING", "CURRENT", "ROW", "EXCLUDE", "NO", "OTHERS", "GROUP", "TIES"})) {
       terms.push_back(parse_binary(kNot));
     }
   }
-  // SQLite 3.40 ignores the FILTER of min and max where it removes rows from a sliding frame. With any
-  // EXCLUDE clause it computes each frame anew instead.
-  if (removes_rows && cursor_.has_revision(Revision::k3) && may_have_filtered_extremum()) {
-    rewriter_.replace_token(cursor_.get_index() - 1, "EXCLUDE NO OTHERS)");
-  }
-}
-
-// Searches the whole statement, because a named window may be used before or after its definition.
-bool Parser::may_have_filtered_extremum() {
-  if (may_have_filtered_extremum_) return *may_have_filtered_extremum_;
-  bool has_filter = false;
-  bool has_extremum = false;
-  for (uint32_t index = 0; index < cursor_.get_token_count(); ++index) {
-    const Token& token = cursor_.get_token(index);
-    has_filter |= token.is("FILTER");
-    has_extremum |= token.is_any({"MIN", "MAX", "BOOL_AND", "BOOL_OR"});
-  }
-  return may_have_filtered_extremum_.emplace(has_filter && has_extremum);
 }
 
 }  // namespace quorate::sql

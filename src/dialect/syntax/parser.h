@@ -1,6 +1,4 @@
 #pragma once
-
-#include <set>
 #include <variant>
 
 #include "dialect/syntax/syntax.h"
@@ -45,9 +43,6 @@ class Parser {
     kCast,
   };
 
-  // The lower-case column names of ON CONFLICT (...). Any other expression is an empty name.
-  using ConflictTarget = std::multiset<std::string>;
-
   // Counts one level of recursion while it exists.
   class NestingGuard {
    public:
@@ -75,7 +70,6 @@ class Parser {
   void parse_name(Expression& expression);
   void parse_call(Expression& expression);
   void parse_window(std::vector<Expression>& terms);
-  bool may_have_filtered_extremum();
   void parse_expressions(std::vector<Expression>& expressions);
   void finish_expression(Expression& expression) const;
   bool is_at_name() const;
@@ -84,7 +78,6 @@ class Parser {
   // query_parser.cc
   bool is_at_query(uint32_t distance = 0) const;
   std::unique_ptr<Query> parse_subquery();
-  std::unique_ptr<Query> parse_single_row_subquery();
   std::vector<CommonTable> parse_common_tables();
   void parse_query_blocks(Query& query);
   QueryBlock parse_query_block();
@@ -102,7 +95,7 @@ class Parser {
   Write parse_write();
   void parse_target(Write& write);
   void parse_insert(Write& write);
-  void parse_upsert(Write& write, std::set<ConflictTarget>& earlier_targets);
+  void parse_upsert(Write& write);
   void parse_assignments(Write& write);
 
   // table_parser.cc
@@ -116,8 +109,6 @@ class Parser {
   TokenCursor& cursor_;
   Rewriter& rewriter_;
   size_t nesting_ = 0;
-  size_t aggregate_call_count_ = 0;
-  std::optional<bool> may_have_filtered_extremum_;
 };
 
 // Each throws 54000 past its limit.

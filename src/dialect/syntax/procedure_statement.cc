@@ -92,7 +92,6 @@ bool parse_procedure_statement(TokenCursor& cursor, ParsedStatement& statement) 
   }
   procedure.name = to_lower(read_object_name(cursor));
   if (statement.kind == StatementKind::kCreateProcedure) {
-    procedure.revision = get_revision(cursor.get_text());
     read_parameters(cursor, procedure);
     read_body(cursor, procedure);
   } else if (statement.kind == StatementKind::kCall || !cursor.is_at_end()) {

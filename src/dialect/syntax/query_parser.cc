@@ -38,18 +38,6 @@ std::unique_ptr<Query> Parser::parse_subquery() {
   return query;
 }
 
-// SQLite 3.40 ignores DISTINCT in EXISTS, and a scalar SELECT DISTINCT returns a row that its OFFSET skips.
-// Both are right for a query in FROM.
-std::unique_ptr<Query> Parser::parse_single_row_subquery() {
-  std::unique_ptr<Query> query = parse_subquery();
-  if (cursor_.has_revision(Revision::k3) && !query->blocks.back().limits.empty() &&
-      std::ranges::any_of(query->blocks, &QueryBlock::is_distinct)) {
-    rewriter_.replace_token(query->range.begin - 1, "(SELECT * FROM (");
-    rewriter_.replace_token(query->range.end, "))");
-  }
-  return query;
-}
-
 std::vector<CommonTable> Parser::parse_common_tables() {
   std::vector<CommonTable> tables;
   if (!cursor_.accept_token("WITH")) return tables;
@@ -89,15 +77,11 @@ QueryBlock Parser::parse_query_block() {
   }
   block.is_distinct = cursor_.peek_token().is("DISTINCT");
   cursor_.accept_any({"DISTINCT", "ALL"});
-  const size_t previous_call_count = aggregate_call_count_;
   parse_result_items(block);
-  const bool has_aggregate = aggregate_call_count_ != previous_call_count;
   if (cursor_.accept_token("FROM")) parse_joins(block);
   parse_where(block);
   if (cursor_.accept_sequence({"GROUP", "BY"})) parse_expressions(block.terms);
-  block.may_aggregate_no_rows = has_aggregate && block.terms.empty();
-  block.has_having = cursor_.accept_token("HAVING");
-  if (block.has_having) block.conditions.push_back(parse_expression());
+  if (cursor_.accept_token("HAVING")) block.conditions.push_back(parse_expression());
   if (cursor_.accept_token("WINDOW")) {
     do {
       cursor_.read_name();
@@ -132,7 +116,7 @@ std::optional<std::string> Parser::parse_alias() {
 }
 
 void Parser::parse_joins(QueryBlock& block) {
-  for (bool is_natural = false, is_right = false;;) {
+  for (bool is_natural = false;;) {
     const size_t first_index = block.tables.size();
     parse_table_reference(block);
     std::vector<std::string> using_columns;
@@ -143,16 +127,10 @@ void Parser::parse_joins(QueryBlock& block) {
     }
     block.tables[first_index].is_natural_join = is_natural;
     block.tables[first_index].using_columns = std::move(using_columns);
-    block.tables[first_index].is_right_joined = is_right && block.tables.size() == first_index + 1;
-    is_natural = is_right = false;
+    is_natural = false;
     if (cursor_.accept_token(",")) continue;
     if (!is_join_keyword(cursor_.peek_token()) && !cursor_.peek_token().is("JOIN")) return;
-    while (is_join_keyword(cursor_.peek_token())) {
-      const Token& keyword = cursor_.read_token();
-      is_natural |= keyword.is("NATURAL");
-      is_right |= keyword.is_any({"RIGHT", "FULL"});
-    }
-    if (is_right) block.right_joined_condition_count = block.conditions.size();
+    while (is_join_keyword(cursor_.peek_token())) is_natural |= cursor_.read_token().is("NATURAL");
     cursor_.expect_token("JOIN");
   }
 }
@@ -164,7 +142,6 @@ void Parser::parse_table_reference(QueryBlock& block) {
     cursor_.read_token();
     parse_joins(block);
     cursor_.expect_token(")");
-    block.tables[first_index].is_parenthesized = true;
     if (const std::optional<std::string> alias = parse_alias()) {
       for (TableReference& table : std::span(block.tables).subspan(first_index)) table.alias = *alias;
     }
@@ -183,9 +160,7 @@ void Parser::parse_table_reference(QueryBlock& block) {
     table.column_names = cursor_.read_name_list();
     rewriter_.erase_range(cursor_.get_range_from(begin));
   }
-  const uint32_t hint_index = cursor_.get_index();
   parse_index_hint();
-  table.index_hint_range = cursor_.get_range_from(hint_index);
   block.tables.push_back(std::move(table));
 }
 

@@ -223,7 +223,7 @@ std::vector<std::string_view> split_statements(std::string_view text) {
 
 ParsedStatement parse_statement(std::string_view text, size_t max_token_count) {
   check_utf8(text);
-  TokenCursor cursor(text, Revision::kCurrent, max_token_count);
+  TokenCursor cursor(text, max_token_count);
   remove_terminator(cursor);
   ParsedStatement statement;
   if (cursor.is_at_end()) return statement;

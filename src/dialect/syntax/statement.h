@@ -8,7 +8,6 @@
 #include <vector>
 
 #include "base/limits.h"
-#include "dialect/revision.h"
 #include "dialect/types/copy_format.h"
 #include "dialect/types/types.h"
 
@@ -68,7 +67,6 @@ struct ProcedureDetails {
   bool or_replace = false;
   bool if_exists = false;
   std::vector<ProcedureParameter> parameters;
-  Revision revision = Revision::k1;
   std::vector<std::string> statements;  // Each is a kRead or a kWrite, with :name parameters.
 };
 

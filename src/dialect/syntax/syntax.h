@@ -92,9 +92,6 @@ struct TableReference {
   std::unique_ptr<Query> query;
   std::vector<std::string> column_names;
   std::vector<Expression> arguments;
-  TokenRange index_hint_range;  // Follows the alias, even if it is empty.
-  bool is_parenthesized = false;
-  bool is_right_joined = false;  // It alone is the right operand of a RIGHT or FULL JOIN.
   bool is_natural_join = false;
   std::vector<std::string> using_columns;
 };
@@ -102,15 +99,12 @@ struct TableReference {
 // One SELECT or VALUES of a compound query, or the like clauses of a write.
 struct QueryBlock {
   bool is_distinct = false;
-  bool may_aggregate_no_rows = false;  // It has no GROUP BY, and an aggregate call among its items.
-  bool has_having = false;
   std::vector<ResultItem> items;
   std::vector<std::vector<Expression>> rows;
   std::vector<TableReference> tables;
   std::vector<Expression> conditions;  // ON, WHERE and HAVING.
   std::vector<Expression> terms;       // GROUP BY, WINDOW and ORDER BY.
   std::vector<Expression> limits;
-  size_t right_joined_condition_count = 0;  // Of the conditions before the last RIGHT or FULL JOIN.
 };
 
 struct CommonTable {

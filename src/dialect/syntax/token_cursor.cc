@@ -9,8 +9,7 @@
 
 namespace quorate::sql {
 
-TokenCursor::TokenCursor(std::string_view text, Revision revision, size_t max_token_count)
-    : text_(text), revision_(revision) {
+TokenCursor::TokenCursor(std::string_view text, size_t max_token_count) : text_(text) {
   tokens_.reserve(48);
   Tokenizer tokenizer(text);
   do {
@@ -122,7 +121,7 @@ DeclaredType TokenCursor::read_type() {
   accept_any({"PRECISION", "VARYING"});
   skip_type_suffixes();
   const std::string_view name = get_text(get_range_from(begin));
-  const DeclaredType type = has_revision(Revision::k2) ? parse_written_type(name) : parse_declared_type(name);
+  const DeclaredType type = parse_written_type(name);
   if (type.type == Type::kUnknown && !equals_ignoring_case(name, "ANY")) {
     throw_error(begin, sqlstate::kUndefinedObject,
                 fmt::format("type {} is not supported", quote_for_message(name)));

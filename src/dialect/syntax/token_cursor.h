@@ -3,7 +3,6 @@
 #include <vector>
 
 #include "base/limits.h"
-#include "dialect/revision.h"
 #include "dialect/syntax/tokenizer.h"
 #include "dialect/types/types.h"
 
@@ -21,11 +20,7 @@ struct TokenRange {
 class TokenCursor {
  public:
   // `text` must outlive the cursor.
-  explicit TokenCursor(std::string_view text, Revision revision = Revision::kCurrent,
-                       size_t max_token_count = limits::kMaxStatementTokens);
-
-  // Whether the changes of `revision` apply to the statement.
-  bool has_revision(Revision revision) const { return revision_ >= revision; }
+  explicit TokenCursor(std::string_view text, size_t max_token_count = limits::kMaxStatementTokens);
 
   std::string_view get_text() const { return text_; }
   std::string_view get_text(TokenRange range) const;
@@ -77,7 +72,6 @@ class TokenCursor {
   void check_identifier_size(uint32_t token_index) const;
 
   std::string_view text_;
-  Revision revision_;
   std::vector<Token> tokens_;  // Ends in kEnd.
   uint32_t index_ = 0;
 };

@@ -52,31 +52,17 @@ void Parser::parse_insert(Write& write) {
   } else if (!cursor_.accept_sequence({"DEFAULT", "VALUES"})) {
     write.source = std::make_unique<Query>(parse_query());
   }
-  std::set<ConflictTarget> targets;
-  while (cursor_.accept_sequence({"ON", "CONFLICT"})) parse_upsert(write, targets);
+  while (cursor_.accept_sequence({"ON", "CONFLICT"})) parse_upsert(write);
 }
 
-void Parser::parse_upsert(Write& write, std::set<ConflictTarget>& earlier_targets) {
+void Parser::parse_upsert(Write& write) {
   write.has_upsert = true;
   if (cursor_.accept_sequence({"ON", "CONSTRAINT"})) {
     cursor_.throw_unsupported(cursor_.get_index() - 2, "ON CONFLICT ON CONSTRAINT",
                               "List the key's columns.");
   }
   if (cursor_.accept_token("(")) {
-    const uint32_t begin = cursor_.get_index();
-    const size_t first_term_index = write.block.terms.size();
     parse_ordering_terms(write.block.terms);
-    ConflictTarget target;
-    for (const Expression& term : std::span(write.block.terms).subspan(first_term_index)) {
-      const Expression& operand = skip_parentheses(term);
-      const bool is_name =
-          operand.kind == ExpressionKind::kColumn || operand.kind == ExpressionKind::kLiteral;
-      target.insert(is_name ? to_lower(unquote_token(cursor_.get_token(operand.token_index))) : "");
-    }
-    // The later clause could never apply. With REPLACE, it makes SQLite 3.40 corrupt the index.
-    if (!earlier_targets.insert(std::move(target)).second && cursor_.has_revision(Revision::k3)) {
-      cursor_.throw_unsupported(begin, "a second ON CONFLICT clause for the same columns");
-    }
     cursor_.expect_token(")");
     parse_where(write.block);
   }

@@ -46,7 +46,7 @@ std::span<const TypeProperties> get_type_properties();
 // kUnknown, which accepts any value.
 DeclaredType parse_declared_type(std::string_view name);
 // Likewise for a name in a client's statement. It differs for TIME, which the schema stores as TIME TEXT: a
-// column that is stored as TIME dates from Revision::k1, and holds any value.
+// column that is stored as TIME was created by an early release, and holds any value.
 DeclaredType parse_written_type(std::string_view name);
 
 // PostgreSQL's name for the type, such as "character varying(80)".

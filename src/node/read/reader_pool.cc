@@ -1,7 +1,6 @@
 #include "node/read/reader_pool.h"
 
 #include "base/metrics.h"
-#include "dialect/revision.h"
 #include "node/interrupt.h"
 
 namespace quorate::node {
@@ -39,7 +38,7 @@ class ReaderPool::Transaction final : public LocalTransaction, private sql::Envi
 
   sql::StatementDescription describe(const std::string& user, const std::string& text,
                                      const std::vector<sql::Type>& parameter_types) override {
-    return start_statement().describe_local(user, sql::mark_statement(text), parameter_types);
+    return start_statement().describe_local(user, text, parameter_types);
   }
   sql::StatementResult read(const std::string& user, const sql::Statement& statement) override {
     return start_statement().read_local(user, statement);

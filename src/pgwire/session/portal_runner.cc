@@ -11,10 +11,7 @@ using sql::StatementKind;
 
 sql::Statement take_statement(Portal& portal) {
   const PreparedStatement& prepared = *portal.statement;
-  const bool is_stored = prepared.parsed.kind == StatementKind::kCreateProcedure;
-  sql::Statement statement{
-      is_stored ? sql::mark_definition(prepared.text) : sql::mark_statement(prepared.text),
-      prepared.declared_types, std::move(portal.parameters)};
+  sql::Statement statement{prepared.text, prepared.declared_types, std::move(portal.parameters)};
   portal.estimated_bytes = 0;
   // Drop the parameters that the client declared and the text does not use.
   const size_t parameter_count = prepared.parsed.parameter_count;

@@ -53,15 +53,14 @@ void run_ddl(TransactionContext& context, StatementPlan& plan, std::span<const V
   }
   CompiledStatement& statement = plan.compile(context);
   const std::string& verb = plan.get_parsed().verb;
-  const bool checks_dependents = get_revision(plan.get_text()) >= Revision::k3;
   if (verb == "DROP TABLE") check_drop_changes_no_other_table(context, parse_dropped_name(plan.get_text()));
-  if (checks_dependents && (verb == "DROP TABLE" || verb == "DROP VIEW"))
+  if (verb == "DROP TABLE" || verb == "DROP VIEW")
     record_dropped_columns(context, parse_dropped_name(plan.get_text()));
   statement.run(parameters, nullptr);
 
   const bool creates_table = verb.starts_with("CREATE");
   context.rows.clear_layouts();
-  if (checks_dependents) check_dropped_columns(context);
+  check_dropped_columns(context);
   context.rows.begin_statement();
   for (const SchemaObject& object : context.schema.list_objects()) {
     context.effects.add_values(object);
