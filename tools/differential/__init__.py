@@ -1,0 +1,1 @@
+"""Sends generated statements to Quorate and to PostgreSQL, and compares the answers."""

@@ -1,0 +1,135 @@
+"""Runs a case on both servers and classifies the outcome."""
+
+import enum
+import re
+from dataclasses import dataclass, replace
+
+from differential.comparison import compare_answers, compare_rows
+from differential.session import Answer, Refusal, Reply, Session
+from differential.syntax import Case, Node, Statement, concatenate
+from differential.values import TYPES, quote_text
+
+
+class Outcome(enum.Enum):
+    AGREE = "agree"
+    BOTH_REFUSE = "both refuse"
+    OTHER_SQLSTATE = "both refuse, with different SQLSTATEs"
+    WIDE_INTEGER = "INTEGER holds 64 bits"
+    EVALUATION_ORDER = "PostgreSQL fails in an operand that the answer does not need"
+    QUORATE_REFUSES = "only Quorate refuses"
+    REGRESSION = "only Quorate refuses, and the baseline agrees"
+    SILENT_DIFFERENCE = "silent difference"
+    INTERNAL_ERROR = "internal error"
+
+
+@dataclass(frozen=True)
+class Verdict:
+    outcome: Outcome
+    cause: str = ""  # Equal for cases that probably show the same fault.
+    detail: str = ""
+
+    def can_explain(self, other: "Verdict") -> bool:
+        """Whether this verdict on a part of a case may be the reason for other, the verdict on the whole."""
+        return self.outcome == other.outcome and (self.cause != "column name" or other.cause == self.cause)
+
+
+_INT4_OVERFLOW = re.compile(r"^integer out of range|out of range for type integer")
+
+
+def _summarize_refusal(refusal: Refusal) -> str:
+    return f"{refusal.sqlstate} " + re.sub(r"""(?s)".*"|'.*'|-?\b\d[\d.e+]*""", "_", refusal.message)[:110]
+
+
+def judge_replies(expected: Reply, actual: Reply, statement: Statement) -> Verdict:
+    """Classifies PostgreSQL's reply (expected) and Quorate's (actual)."""
+    if isinstance(actual, Refusal):
+        if actual.sqlstate.startswith("XX") and not isinstance(expected, Refusal):
+            return Verdict(Outcome.INTERNAL_ERROR, _summarize_refusal(actual), actual.message)
+        if isinstance(expected, Answer):
+            return Verdict(Outcome.QUORATE_REFUSES, _summarize_refusal(actual))
+        if expected.sqlstate == actual.sqlstate:
+            return Verdict(Outcome.BOTH_REFUSE, expected.sqlstate, expected.message)
+        return Verdict(Outcome.OTHER_SQLSTATE, f"{actual.sqlstate} for {expected.sqlstate}",
+                       f"PostgreSQL: {expected.message}; Quorate: {actual.message}")
+    if isinstance(expected, Refusal):
+        return Verdict(Outcome.SILENT_DIFFERENCE, f"only PostgreSQL refuses, {expected.sqlstate}",
+                       f"PostgreSQL: {expected.message}; Quorate: {actual.rows[:1] or actual.command_tag}")
+    if difference := compare_answers(expected, actual, statement.tree.render([]), statement.is_ordered):
+        return Verdict(Outcome.SILENT_DIFFERENCE, difference.kind,
+                       f"PostgreSQL: {difference.expected!s:.200}; Quorate: {difference.actual!s:.200}")
+    return Verdict(Outcome.AGREE)
+
+
+def _widen_integers(node: Node) -> Node:
+    """Casts every integer expression to BIGINT."""
+    parts = tuple(_widen_integers(part) if isinstance(part, Node) else
+                  re.sub(r"(?i)\b(integer|int)\b", "bigint", part) if isinstance(part, str) else part
+                  for part in node.parts)
+    node = replace(node, parts=parts)
+    return concatenate("CAST(", node, " AS bigint)") if node.type_name == "int" else node
+
+
+def _have_equal_rows(case: Case, expected: list[Reply], actual: list[Reply]) -> bool:
+    return all(isinstance(left, Answer) and isinstance(right, Answer)
+               and not compare_rows(left, right, statement.tree.render([]), statement.is_ordered)
+               for left, right, statement in zip(expected, actual, case.statements))
+
+
+@dataclass(frozen=True)
+class Oracle:
+    postgres: Session
+    quorate: Session
+
+    def judge_case(self, case: Case) -> Verdict:
+        expected, actual = self.postgres.run_case(case), self.quorate.run_case(case)
+        verdict = next((verdict for verdict in map(judge_replies, expected, actual, case.statements)
+                        if verdict.outcome != Outcome.AGREE), Verdict(Outcome.AGREE))
+        if verdict.outcome == Outcome.SILENT_DIFFERENCE:
+            if self._is_due_to_integer_width(case, expected[-1], actual):
+                return Verdict(Outcome.WIDE_INTEGER)
+            if self._is_due_to_evaluation_order(case, expected[-1], actual):
+                return Verdict(Outcome.EVALUATION_ORDER)
+        return verdict
+
+    def _is_due_to_integer_width(self, case: Case, expected: Reply, actual: list[Reply]) -> bool:
+        """Whether 32 bits overflow or are shifted, and PostgreSQL gives Quorate's rows with 64 bits.
+
+        Where PostgreSQL lacks the function or cast for BIGINT, the overflow alone decides.
+        """
+        has_overflow = isinstance(expected, Refusal) and bool(_INT4_OVERFLOW.search(expected.message))
+        has_shift = isinstance(expected, Answer) and bool(re.search(" << | >> ", str(case)))
+        if not has_overflow and not has_shift:
+            return False
+        replies = self.postgres.run_case(case.substitute(
+            {statement.tree: _widen_integers(statement.tree) for statement in case.statements}))
+        if isinstance(reply := replies[-1], Refusal):
+            return has_overflow and (reply.sqlstate in ("42883", "42846")
+                                     or bool(_INT4_OVERFLOW.search(reply.message)))
+        return _have_equal_rows(case, replies, actual)
+
+    def _is_due_to_evaluation_order(self, case: Case, expected: Reply, actual: list[Reply]) -> bool:
+        """Whether Quorate skipped failing operands, as SQL allows in `false AND 1 / 0 = 1`.
+
+        Both servers must refuse each such operand alone, and PostgreSQL must give Quorate's rows whichever
+        values replace the operands.
+        """
+        if not isinstance(expected, Refusal) or not expected.sqlstate.startswith("22"):
+            return False
+        operands: list[Node] = []
+        for node in reversed(list(case.walk())):
+            if node.type_name in TYPES and not any(child in operands for child in node.walk()):
+                probe = Case((Statement(concatenate("SELECT ", node, case.row_source)),),
+                             time_zone=case.time_zone)
+                replies = [session.run_case(probe)[0] for session in (self.postgres, self.quorate)]
+                if all(isinstance(reply, Refusal) and reply.sqlstate[:2] in ("22", "0A") for reply in replies):
+                    operands.append(node)
+
+        def make_constant(type_name: str, index: int | None) -> Node:
+            sql_type = TYPES[type_name]
+            text = None if index is None else sql_type.common_values[index]
+            return concatenate(f"CAST({quote_text(text)} AS {sql_type.sql_name})")
+
+        variants = (case.substitute({node: make_constant(node.type_name, index) for node in operands})
+                    for index in (None, 0, 1, -1))
+        return bool(operands) and all(_have_equal_rows(case, self.postgres.run_case(variant), actual)
+                                      for variant in variants)

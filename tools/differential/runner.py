@@ -1,0 +1,68 @@
+"""Starts the servers, and runs a range of cases on them."""
+
+import contextlib
+import tempfile
+from pathlib import Path
+from typing import Iterable, Iterator
+
+from differential.oracle import Oracle, Outcome, Verdict
+from differential.report import FAILURES, Group, Report
+from differential.session import Codec, Session
+from differential.shrinker import get_shape, shrink_case
+from differential.syntax import Case
+from support.deployment import Deployment
+from support.postgres import create_database
+
+_MAX_SHRUNK_CASE_COUNT = 150  # Later silent differences are only counted.
+
+
+@contextlib.contextmanager
+def start_oracle(postgres_connection_string: str, binary: Path, schema: Iterable[str]) -> Iterator[Oracle]:
+    """Runs the schema's statements in a new PostgreSQL database and in a new cluster of one node."""
+    with contextlib.ExitStack() as stack:
+        deployment = stack.enter_context(Deployment(Path(stack.enter_context(tempfile.TemporaryDirectory()))))
+        deployment.start_nodes(binary)
+        codec = stack.enter_context(contextlib.closing(Codec(postgres_connection_string)))
+        sessions = [stack.enter_context(contextlib.closing(Session(connection_string, codec)))
+                    for connection_string in (create_database(postgres_connection_string),
+                                              deployment.nodes[0].connection_string)]
+        for statement in schema:
+            for session in sessions:
+                session.run_script(statement)
+        try:
+            yield Oracle(*sessions)
+        except ConnectionError as error:
+            error.add_note(deployment.nodes[0].read_log()[-2000:])
+            raise
+
+
+def run_cases(cases: Iterable[Case], oracle: Oracle, baseline: Oracle | None = None) -> Report:
+    """A case that only Quorate refuses is a regression if baseline gives PostgreSQL's answer."""
+    def judge_case(case: Case) -> Verdict:
+        try:
+            verdict = oracle.judge_case(case)
+        except (ConnectionError, RuntimeError) as error:
+            error.add_note(f"while running: {case}")
+            raise
+        if (baseline and verdict.outcome == Outcome.QUORATE_REFUSES
+                and baseline.judge_case(case).outcome == Outcome.AGREE):
+            return Verdict(Outcome.REGRESSION, verdict.cause)
+        return verdict
+
+    report = Report()
+    for case in cases:
+        verdict, shape = judge_case(case), ""
+        outcome = verdict.outcome
+        report.outcome_counts[outcome] += 1
+        if outcome in FAILURES and report.outcome_counts[outcome] <= _MAX_SHRUNK_CASE_COUNT:
+            shrunk_case = shrink_case(case, lambda candidate: judge_case(candidate).can_explain(verdict))
+            # A failure that depends on earlier statements, as through a cached plan, may not repeat.
+            if (shrunk_verdict := judge_case(shrunk_case)).outcome == outcome:
+                case, verdict = shrunk_case, shrunk_verdict
+            if outcome == Outcome.SILENT_DIFFERENCE:
+                shape = get_shape(case.statements[0].tree).removesuffix(case.row_source)
+        elif outcome in (Outcome.AGREE, Outcome.SILENT_DIFFERENCE):
+            continue
+        report.add_example(Group(outcome, verdict.cause, shape),
+                           f"{case}  -- {verdict.detail}" if verdict.detail else str(case))
+    return report

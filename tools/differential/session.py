@@ -1,0 +1,134 @@
+"""Runs cases on one server through libpq, which leaves values and types as the server sent them."""
+
+import functools
+from dataclasses import dataclass
+
+from psycopg import pq
+from psycopg.pq.abc import PGresult
+
+from differential.syntax import Case, Parameter
+
+Row = tuple[str | None, ...]
+
+
+@dataclass(frozen=True)
+class Refusal:
+    sqlstate: str
+    message: str
+
+
+@dataclass(frozen=True)
+class Answer:
+    command_tag: str
+    parameter_types: tuple[int, ...]
+    column_names: tuple[str, ...]
+    column_types: tuple[int, ...]
+    rows: tuple[Row, ...]
+
+
+Reply = Answer | Refusal
+
+
+def _decode_text(data: bytes | None) -> str:
+    return (data or b"").decode(errors="backslashreplace")
+
+
+class Connection:
+    def __init__(self, connection_string: str) -> None:
+        self._libpq = pq.PGconn.connect(connection_string.encode())
+        self._check_connection()
+
+    def close(self) -> None:
+        self._libpq.finish()
+
+    def run_script(self, script: str) -> None:
+        """Runs statements that must succeed."""
+        if refusal := self._get_refusal(self._libpq.exec_(script.encode())):
+            raise RuntimeError(f"{script[:200]} failed with {refusal}")
+
+    def _check_connection(self) -> None:
+        if self._libpq.status != pq.ConnStatus.OK:
+            raise ConnectionError(_decode_text(self._libpq.error_message))
+
+    def _get_refusal(self, result: PGresult) -> Refusal | None:
+        if result.status != pq.ExecStatus.FATAL_ERROR:
+            return None
+        self._check_connection()
+        return Refusal(_decode_text(result.error_field(pq.DiagnosticField.SQLSTATE)),
+                       _decode_text(result.error_field(pq.DiagnosticField.MESSAGE_PRIMARY)))
+
+
+class Codec(Connection):
+    """Has PostgreSQL convert values between the text and binary formats."""
+
+    @functools.lru_cache(maxsize=100_000)
+    def convert_value(self, value: bytes, type_oid: int, target_format: pq.Format) -> bytes | None:
+        """Returns None if value, which is in the other format, is invalid for the type."""
+        result = self._libpq.exec_params(b"SELECT $1", [value], [type_oid], [1 - target_format], target_format)
+        return None if self._get_refusal(result) else result.get_value(0, 0)
+
+
+class Session(Connection):
+    def __init__(self, connection_string: str, codec: Codec) -> None:
+        super().__init__(connection_string)
+        self._codec = codec
+        self._time_zone = "UTC"
+
+    def run_case(self, case: Case) -> list[Reply]:
+        """Returns the replies up to and including the first refusal."""
+        if case.time_zone != self._time_zone:
+            if isinstance(reply := self.run_statement(f"SET TIME ZONE '{case.time_zone}'", []), Refusal):
+                return [reply]
+            self._time_zone = case.time_zone
+        if case.is_write and not case.undo_script:
+            self.run_script("BEGIN")
+        replies = []
+        for statement in case.statements:
+            parameters: list[Parameter] = []
+            text = statement.tree.render(parameters)
+            replies.append(self.run_statement(text, parameters, case.has_binary_results))
+            if isinstance(replies[-1], Refusal):
+                break
+        if case.is_write:
+            self.run_script(case.undo_script or "ROLLBACK")
+        return replies
+
+    def run_statement(self, text: str, parameters: list[Parameter], has_binary_results: bool = False) -> Reply:
+        if not parameters and not has_binary_results:
+            return self._read_reply(self._libpq.exec_(text.encode()), ())
+        declared_types = [parameter.type_oid for parameter in parameters]
+        if refusal := self._get_refusal(self._libpq.prepare(b"", text.encode(), declared_types)):
+            return refusal
+        description = self._libpq.describe_prepared(b"")
+        if refusal := self._get_refusal(description):
+            return refusal
+        types = tuple(map(description.param_type, range(description.nparams)))
+        arguments = list(map(self._encode_parameter, parameters, types))
+        return self._read_reply(self._libpq.exec_prepared(
+            b"", [value for value, _ in arguments], [code for _, code in arguments], has_binary_results), types)
+
+    def _encode_parameter(self, parameter: Parameter, type_oid: int) -> tuple[bytes | None, pq.Format]:
+        if parameter.text is None:
+            return None, pq.Format.TEXT
+        text = parameter.text.encode()
+        binary = self._codec.convert_value(text, type_oid, pq.Format.BINARY) if parameter.is_binary else None
+        return (text, pq.Format.TEXT) if binary is None else (binary, pq.Format.BINARY)
+
+    def _read_reply(self, result: PGresult, parameter_types: tuple[int, ...]) -> Reply:
+        if refusal := self._get_refusal(result):
+            return refusal
+        indexes = range(result.nfields)
+        return Answer(_decode_text(result.command_status), parameter_types,
+                      tuple(_decode_text(result.fname(index)) for index in indexes),
+                      tuple(map(result.ftype, indexes)),
+                      tuple(zip(*(self._read_column(result, index) for index in indexes))))
+
+    def _read_column(self, result: PGresult, column_index: int) -> list[str | None]:
+        is_binary, type_oid = result.fformat(column_index), result.ftype(column_index)
+
+        def decode_value(value: bytes) -> str:
+            text = self._codec.convert_value(value, type_oid, pq.Format.TEXT) if is_binary else value
+            return f"invalid binary value {value!r}" if text is None else _decode_text(text)
+
+        values = (result.get_value(row_index, column_index) for row_index in range(result.ntuples))
+        return [None if value is None else decode_value(value) for value in values]
