@@ -9,6 +9,7 @@ import pytest
 
 from support.cluster import Cluster, ClusterError, Connection
 from support.deployment import Deployment
+from support.postgres import run_postgres
 
 _running_clusters: list[Cluster] = []
 
@@ -50,6 +51,13 @@ def cluster() -> Iterator[Cluster]:
                      "--preferred-master-site", "a") as shared_cluster:
         shared_cluster.wait_for_master_in("a")
         yield shared_cluster
+
+
+@pytest.fixture(scope="module")
+def postgres_database() -> Iterator[str]:
+    """The connection string of an empty PostgreSQL database, shared by a module's tests."""
+    with run_postgres() as connection_string:
+        yield connection_string
 
 
 @pytest.fixture
