@@ -5,21 +5,18 @@
 #include "base/limits.h"
 
 namespace quorate::execution {
-namespace {
-
-constexpr char kOldestPayloadVersion = 1;
-
-}  // namespace
 
 SharedBytes make_payload(std::string_view encoded_entries) {
   return std::make_shared<const std::string>(kPayloadVersion + compress(encoded_entries));
 }
 
+bool has_other_payload_version(const Batch& batch) {
+  return batch.kind == BatchKind::kCommands && !batch.payload->starts_with(kPayloadVersion);
+}
+
 DecodedPayload decode_payload(const Batch& batch) {
   const std::string_view payload = *batch.payload;
-  if (payload.empty() || payload[0] < kOldestPayloadVersion || payload[0] > kPayloadVersion) {
-    throw DecodeError("batch has an unknown payload version");
-  }
+  if (!payload.starts_with(kPayloadVersion)) throw DecodeError("batch has another payload version");
   DecodedPayload decoded;
   decoded.buffer =
       std::make_shared<const std::string>(decompress(payload.substr(1), limits::kMaxPeerMessageBytes));

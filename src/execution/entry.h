@@ -11,8 +11,8 @@
 
 namespace quorate::execution {
 
-// Covers Entry, Work, the input tape and the digest's definition. Version 2 only adds to version 1.
-constexpr char kPayloadVersion = 2;
+// Covers Entry, Work, the recorded inputs, the digest and the meaning of SQL. No other version is executed.
+constexpr char kPayloadVersion = 3;
 
 // Names one run of the process that took a command from its client. Jobs have origin 0.
 using OriginId = StrongInteger<struct OriginTag>;
@@ -80,6 +80,8 @@ struct DecodedPayload {
   std::vector<Entry> entries;
 };
 
+// Whether `batch` holds commands that only another release can execute.
+bool has_other_payload_version(const Batch& batch);
 // Throws DecodeError.
 DecodedPayload decode_payload(const Batch& batch);
 
