@@ -21,13 +21,13 @@ std::vector<fs::path> list_contents(const fs::path& directory, std::error_code& 
 
 }  // namespace
 
-std::string read_checked_input(const fs::path& path, uint32_t version) {
+VersionedContents read_checked_input(const fs::path& path, uint32_t max_version) {
   std::string bytes(fs::file_size(path), '\0');
   if (!std::ifstream(path, std::ios::binary).read(bytes.data(), std::ssize(bytes))) {
     throw StorageError(
         fmt::format("cannot read {}: {}", path.string(), std::generic_category().message(errno)));
   }
-  return decode_checked_file(bytes, path, version);
+  return decode_checked_file(bytes, path, /*min_version=*/1, max_version);
 }
 
 OutputDirectory::OutputDirectory(const fs::path& path)

@@ -10,7 +10,7 @@
 namespace quorate::backup {
 
 // Returns the contents of a file from write_checked_file. Throws StorageError.
-std::string read_checked_input(const std::filesystem::path& path, uint32_t version);
+VersionedContents read_checked_input(const std::filesystem::path& path, uint32_t max_version);
 
 // A directory that held nothing, so that writing to it destroys nothing.
 class OutputDirectory {

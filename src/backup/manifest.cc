@@ -120,7 +120,8 @@ Manifest read_manifest(const fs::path& directory) {
   if (!fs::exists(directory / kManifestName)) {
     throw StorageError(fmt::format("{} is not a complete backup: it has no manifest", directory.string()));
   }
-  auto manifest = decode<Manifest>(read_checked_input(directory / kManifestName, kBackupFormatVersion));
+  auto manifest =
+      decode<Manifest>(read_checked_input(directory / kManifestName, kBackupFormatVersion).contents);
   for (const BackupFile& file : manifest.files) {
     if (!is_valid_file_path(file.path)) {
       throw CorruptionError(

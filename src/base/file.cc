@@ -43,21 +43,28 @@ void write_checked_file(FileSystem& file_system, const std::filesystem::path& pa
 
 std::optional<std::string> read_checked_file(FileSystem& file_system, const std::filesystem::path& path,
                                              uint32_t version) {
+  auto file = read_checked_file(file_system, path, version, version);
+  return file ? std::optional(std::move(file->contents)) : std::nullopt;
+}
+
+std::optional<VersionedContents> read_checked_file(FileSystem& file_system, const std::filesystem::path& path,
+                                                   uint32_t min_version, uint32_t max_version) {
   if (!file_system.has_file(path)) return std::nullopt;
   const auto file = file_system.open_file(path, Caching::kBuffered);
   std::string bytes(file->get_size(), '\0');
   bytes.resize(file->read_at(0, bytes));
-  return decode_checked_file(bytes, path, version);
+  return decode_checked_file(bytes, path, min_version, max_version);
 }
 
-std::string decode_checked_file(std::string_view bytes, const std::filesystem::path& path, uint32_t version) {
+VersionedContents decode_checked_file(std::string_view bytes, const std::filesystem::path& path,
+                                      uint32_t min_version, uint32_t max_version) {
   const auto parsed = parse_checked_file(bytes);
   if (!parsed) throw CorruptionError(fmt::format("{} fails its checksum", path.string()));
-  if (parsed->version != version) {
+  if (parsed->version < min_version || parsed->version > max_version) {
     throw StorageError(fmt::format("{} has format version {}, but this release reads version {}",
-                                   path.string(), parsed->version, version));
+                                   path.string(), parsed->version, max_version));
   }
-  return std::string(parsed->contents);
+  return {parsed->version, std::string(parsed->contents)};
 }
 
 }  // namespace quorate

@@ -68,7 +68,17 @@ void write_checked_file(FileSystem& file_system, const std::filesystem::path& pa
 // StorageError on another version.
 std::optional<std::string> read_checked_file(FileSystem& file_system, const std::filesystem::path& path,
                                              uint32_t version);
+
+struct VersionedContents {
+  uint32_t version = 0;
+  std::string contents;
+};
+
+// The same, for a format of which several versions are read.
+std::optional<VersionedContents> read_checked_file(FileSystem& file_system, const std::filesystem::path& path,
+                                                   uint32_t min_version, uint32_t max_version);
 // The same, for the `bytes` of a file that the caller has read from `path`.
-std::string decode_checked_file(std::string_view bytes, const std::filesystem::path& path, uint32_t version);
+VersionedContents decode_checked_file(std::string_view bytes, const std::filesystem::path& path,
+                                      uint32_t min_version, uint32_t max_version);
 
 }  // namespace quorate

@@ -144,11 +144,11 @@ void Replayer::decode_batch(Lock& lock) {
   undecoded_.pop_front();
   update_ready_count();
   lock.unlock();
-  const bool has_commands = batch.kind == BatchKind::kCommands;
+  const bool has_commands = batch.kind == BatchKind::kCommands && !has_other_payload_version(batch);
   DecodedPayload payload = has_commands ? decode_payload(batch) : DecodedPayload{batch.payload};
   decoded->buffer = payload.buffer;
   auto preparations = preparer_.match_entries(batch.term, payload);
-  if (!has_commands) payload.entries.emplace_back();
+  if (!has_commands) payload.entries.resize(batch.last_index - batch.first_index + 1);
   lock.lock();
   Index index = batch.first_index;
   if (slots_.empty()) schedule_.set_installed_index(index - 1);
@@ -244,6 +244,7 @@ Replayer::Outcome Replayer::install_slot(Slot& slot) {
 std::unique_ptr<Attempt> Replayer::take_valid_attempt(Slot& slot) {
   static auto& conflict_count =
       metrics::get_counter("quorate_replay_conflicts_total", "Replayed entries that were executed again");
+  if (has_other_payload_version(slot.batch->executed.batch)) return nullptr;
   if (slot.entry.id == kAnnouncementId) return execute_entry(slot, /*is_next=*/true);
   std::unique_ptr<Attempt> attempt =
       slot.preparation ? preparer_.take_valid_attempt(*slot.preparation, workers_) : std::move(slot.attempt);

@@ -3,6 +3,27 @@
 #include "base/codec.h"
 
 namespace quorate::storage {
+namespace {
+
+// Version 1 has no semantics.
+CheckpointManifest decode_version_1(std::string_view contents) {
+  struct Fields {
+    uint32_t checkpoint_number;
+    LogPosition position;
+    std::string membership;
+    PageNumber page_count;
+    std::vector<PageRange> free_ranges;
+    uint32_t journal_page_count;
+  };
+  auto fields = decode<Fields>(contents);
+  return {fields.checkpoint_number,
+          {fields.position, std::move(fields.membership)},
+          fields.page_count,
+          std::move(fields.free_ranges),
+          fields.journal_page_count};
+}
+
+}  // namespace
 
 void write_manifest(FileSystem& file_system, const std::filesystem::path& directory,
                     const CheckpointManifest& manifest) {
@@ -11,10 +32,9 @@ void write_manifest(FileSystem& file_system, const std::filesystem::path& direct
 
 std::optional<CheckpointManifest> read_manifest(FileSystem& file_system,
                                                 const std::filesystem::path& directory) {
-  const std::optional<std::string> contents =
-      read_checked_file(file_system, directory / kManifestFileName, kPageStoreFormatVersion);
-  if (!contents) return std::nullopt;
-  return decode<CheckpointManifest>(*contents);
+  const auto file = read_checked_file(file_system, directory / kManifestFileName, 1, kPageStoreFormatVersion);
+  if (!file) return std::nullopt;
+  return file->version == 1 ? decode_version_1(file->contents) : decode<CheckpointManifest>(file->contents);
 }
 
 }  // namespace quorate::storage

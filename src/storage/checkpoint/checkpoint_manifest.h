@@ -5,6 +5,7 @@
 
 #include "base/batch.h"
 #include "base/file.h"
+#include "base/semantics.h"
 #include "storage/pages/page_set.h"
 
 namespace quorate::storage {
@@ -14,11 +15,12 @@ constexpr const char* kDatabaseFileName = "database.sqlite";
 constexpr const char* kJournalFileName = "double_write";
 constexpr const char* kManifestFileName = "checkpoint";
 
-constexpr uint32_t kPageStoreFormatVersion = 1;
+constexpr uint32_t kPageStoreFormatVersion = 2;
 
 struct CheckpointMetadata {
   LogPosition position;
   std::string membership;  // Payload of the last membership batch at or before `position`.
+  Semantics semantics;     // Under which the definitions and indexes are valid.
 };
 
 // Describes the database file. Replacing it is the commit point of a checkpoint.
