@@ -37,10 +37,12 @@ def parse_arguments() -> argparse.Namespace:
 
 def run_partition(arguments: argparse.Namespace, connection_string: str, process_index: int) -> Report:
     with contextlib.ExitStack() as stack:
-        oracles = [stack.enter_context(start_oracle(connection_string, binary, list_schema_statements()))
+        oracles = [stack.enter_context(start_oracle(connection_string, binary))
                    for binary in (arguments.binary, arguments.baseline) if binary]
         indexes = range(process_index, arguments.statements, arguments.processes)
-        return run_cases((make_case(arguments.seed, index, arguments.subjects) for index in indexes), *oracles)
+        cases = (make_case(arguments.seed, index, arguments.subjects) for index in indexes)
+        report = run_cases(cases, *oracles)
+    return report
 
 
 def main() -> int:
@@ -49,7 +51,8 @@ def main() -> int:
         print(*list_schema_statements(), "", sep=";\n")
         return 0
     report = Report()
-    with run_postgres(arguments.postgres) as connection_string, ProcessPoolExecutor(arguments.processes) as pool:
+    with (run_postgres(arguments.postgres) as connection_string,
+          ProcessPoolExecutor(arguments.processes) as pool):
         for partition_report in pool.map(functools.partial(run_partition, arguments, connection_string),
                                          range(arguments.processes)):
             report.merge(partition_report)

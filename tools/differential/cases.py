@@ -8,7 +8,7 @@ from differential.expressions import ExpressionGenerator
 from differential.operations import EXPRESSION_SUBJECTS
 from differential.queries import QueryGenerator
 from differential.schema import EDGE_ROW_COUNT, TABLES
-from differential.syntax import Case, Statement, concatenate
+from differential.syntax import Case, Part, Statement, concatenate
 from differential.values import TIME_ZONES
 from differential.writes import WriteGenerator
 
@@ -27,6 +27,7 @@ def _make_expression_case(generator: ExpressionGenerator, subject: str) -> Case:
 def _make_query_case(generator: QueryGenerator, subject: str) -> Case:
     types = generator.choose_types()
     generator.subquery_budget = 2 if subject == "subqueries" else generator.draw(0.1)
+    is_ordered = generator.draw(0.5)
     prefix = concatenate()
     if subject != "windows" and generator.draw(0.1):
         definition, columns = generator.make_table_query()
@@ -40,9 +41,8 @@ def _make_query_case(generator: QueryGenerator, subject: str) -> Case:
         query = generator.make_set_operation(types)
     else:
         join_count = generator.random.randint(1, 2) if subject == "joins" else 0
-        query = generator.make_select(types, join_count=join_count, has_keys=True)
-    is_ordered = generator.draw(0.5)
-    order = generator.make_order(2 if subject == "windows" else len(types)) if is_ordered else ""
+        query = generator.make_select(types, join_count=join_count, has_keys=is_ordered)
+    order: Part = generator.make_order(2 if subject == "windows" else len(types)) if is_ordered else ""
     return Case((Statement(concatenate(prefix, query, order), is_ordered),))
 
 

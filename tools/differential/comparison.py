@@ -42,6 +42,15 @@ def _differs_past_exact_digits(expected_text: str | None, actual_text: str | Non
     return digit_count > _EXACT_DIGIT_COUNT and abs(expected - actual) < last_digit_unit
 
 
+def _get_value_sort_key(value: str | None, type_oid: int) -> tuple[int, Decimal | str]:
+    """Numbers that differ only in their text, as 1.0 and 1.00 do, are ties for ORDER BY."""
+    if value is None:
+        return 0, ""
+    if type_oid in (_FLOAT8.oid, _NUMERIC.oid) and _is_number(value):
+        return 1, Decimal(value)
+    return 2, value
+
+
 def compare_rows(expected: Answer, actual: Answer, sql: str, is_ordered: bool) -> Difference | None:
     if expected.rows == actual.rows:
         return None
@@ -49,10 +58,7 @@ def compare_rows(expected: Answer, actual: Answer, sql: str, is_ordered: bool) -
     inexact_types = [_FLOAT8.oid] + [_NUMERIC.oid] * bool(_INEXACT_OPERATION.search(sql))
 
     def get_sort_key(row: Row) -> list[tuple[int, Decimal | str]]:
-        """Numbers that differ only in their text, as 1.0 and 1.00 do, are ties for ORDER BY."""
-        return [(0, "") if value is None else
-                (1, Decimal(value)) if oid in (_FLOAT8.oid, _NUMERIC.oid) and _is_number(value) else (2, value)
-                for value, oid in zip(row, types)]
+        return list(map(_get_value_sort_key, row, types))
 
     def rank_rows(rows: Sequence[Row]) -> list[int]:
         return sorted(range(len(rows)), key=lambda index: get_sort_key(rows[index]))

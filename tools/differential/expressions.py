@@ -35,7 +35,7 @@ def make_literal(type_name: str, text: str | None) -> Node:
 
 
 class ExpressionGenerator:
-    """Unless can_fail is set, expressions do not fail at run time, so the query plan cannot affect a reply."""
+    """Unless can_fail is set, expressions do not fail at run time, so the plan cannot affect a reply."""
 
     def __init__(self, generator: random.Random) -> None:
         self.random = generator
@@ -52,7 +52,8 @@ class ExpressionGenerator:
             type_name = self._perturb_type(type_name)
         operations, weights = _list_operations(type_name, "", self.can_fail)
         if depth > 0 and operations and self.draw(0.1 if type_name == "interval" else 0.8):
-            return self._apply_operation(self.random.choices(operations, cum_weights=weights)[0], scope, depth)
+            operation, = self.random.choices(operations, cum_weights=weights)
+            return self._apply_operation(operation, scope, depth)
         columns = [column for column in scope if column.type_name == type_name]
         if columns and self.draw(0.65):
             return Node((self.random.choice(columns).name,), type_name)

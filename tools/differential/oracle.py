@@ -1,11 +1,13 @@
 """Runs a case on both servers and classifies the outcome."""
 
+import contextlib
 import enum
 import re
 from dataclasses import dataclass, replace
+from typing import Iterator
 
 from differential.comparison import compare_answers, compare_rows
-from differential.session import Answer, Refusal, Reply, Session
+from differential.session import Answer, Codec, Refusal, Reply, Session
 from differential.syntax import Case, Node, Statement, concatenate
 from differential.values import TYPES, quote_text
 
@@ -15,6 +17,7 @@ class Outcome(enum.Enum):
     BOTH_REFUSE = "both refuse"
     OTHER_SQLSTATE = "both refuse, with different SQLSTATEs"
     WIDE_INTEGER = "INTEGER holds 64 bits"
+    SQLITE_FUNCTION = "a function that only SQLite has"
     EVALUATION_ORDER = "PostgreSQL fails in an operand that the answer does not need"
     QUORATE_REFUSES = "only Quorate refuses"
     REGRESSION = "only Quorate refuses, and the baseline agrees"
@@ -28,12 +31,16 @@ class Verdict:
     cause: str = ""  # Equal for cases that probably show the same fault.
     detail: str = ""
 
+    def __str__(self) -> str:
+        return f"{self.outcome.value}: {self.cause} {self.detail}"
+
     def can_explain(self, other: "Verdict") -> bool:
         """Whether this verdict on a part of a case may be the reason for other, the verdict on the whole."""
         return self.outcome == other.outcome and (self.cause != "column name" or other.cause == self.cause)
 
 
 _INT4_OVERFLOW = re.compile(r"^integer out of range|out of range for type integer")
+_SQLITE_FUNCTION = re.compile(r"function round\(double precision, \w+\) does not exist")
 
 
 def _summarize_refusal(refusal: Refusal) -> str:
@@ -52,6 +59,8 @@ def judge_replies(expected: Reply, actual: Reply, statement: Statement) -> Verdi
         return Verdict(Outcome.OTHER_SQLSTATE, f"{actual.sqlstate} for {expected.sqlstate}",
                        f"PostgreSQL: {expected.message}; Quorate: {actual.message}")
     if isinstance(expected, Refusal):
+        if _SQLITE_FUNCTION.match(expected.message):
+            return Verdict(Outcome.SQLITE_FUNCTION)
         return Verdict(Outcome.SILENT_DIFFERENCE, f"only PostgreSQL refuses, {expected.sqlstate}",
                        f"PostgreSQL: {expected.message}; Quorate: {actual.rows[:1] or actual.command_tag}")
     if difference := compare_answers(expected, actual, statement.tree.render([]), statement.is_ordered):
@@ -121,7 +130,8 @@ class Oracle:
                 probe = Case((Statement(concatenate("SELECT ", node, case.row_source)),),
                              time_zone=case.time_zone)
                 replies = [session.run_case(probe)[0] for session in (self.postgres, self.quorate)]
-                if all(isinstance(reply, Refusal) and reply.sqlstate[:2] in ("22", "0A") for reply in replies):
+                if all(isinstance(reply, Refusal) and reply.sqlstate[:2] in ("22", "0A")
+                       for reply in replies):
                     operands.append(node)
 
         def make_constant(type_name: str, index: int | None) -> Node:
@@ -133,3 +143,11 @@ class Oracle:
                     for index in (None, 0, 1, -1))
         return bool(operands) and all(_have_equal_rows(case, self.postgres.run_case(variant), actual)
                                       for variant in variants)
+
+
+@contextlib.contextmanager
+def connect_oracle(postgres_connection_string: str, quorate_connection_string: str) -> Iterator[Oracle]:
+    with (contextlib.closing(Codec(postgres_connection_string)) as codec,
+          contextlib.closing(Session(postgres_connection_string, codec)) as postgres,
+          contextlib.closing(Session(quorate_connection_string, codec)) as quorate):
+        yield Oracle(postgres, quorate)

@@ -24,6 +24,7 @@ _TYPES_WITH_MIN = ("int", "numeric", "float", "text", "date", "time", "timestamp
 _DIRECTIONS = ("", "", " ASC", " DESC", " DESC", " NULLS FIRST", " DESC NULLS LAST")
 _JOINS = ("JOIN", "JOIN", "LEFT JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN")
 _SET_OPERATORS = (" UNION ", " UNION ALL ", " INTERSECT ", " EXCEPT ")
+_IMPLICITLY_CAST_TYPES = {"float": "int", "timestamp": "date", "timestamptz": "timestamp"}
 _FRAME_BOUNDS = ("UNBOUNDED PRECEDING", "2 PRECEDING", "1 PRECEDING", "CURRENT ROW", "1 FOLLOWING",
                  "UNBOUNDED FOLLOWING")
 _FRAME_EXCLUSIONS = ("", "", "", " EXCLUDE CURRENT ROW", " EXCLUDE GROUP", " EXCLUDE TIES")
@@ -73,7 +74,8 @@ class QueryGenerator(ExpressionGenerator):
     def make_order(self, column_count: int) -> Node:
         """Returns ORDER BY over all result columns, and perhaps LIMIT."""
         numbers = self.random.sample(range(1, column_count + 1), column_count)
-        keys = ", ".join(f"{number}{self.random.choice(_DIRECTIONS)}" for number in numbers)
+        keys = ", ".join(self.random.choice((str(number), f"c{number - 1}")) + self.random.choice(_DIRECTIONS)
+                         for number in numbers)
         limit = self.random.choice(("", "", " LIMIT {positive}", " LIMIT {positive} OFFSET {positive}",
                                     " OFFSET {positive}", " FETCH FIRST {positive} ROWS ONLY"))
         return concatenate(f" ORDER BY {keys}", make_optional(*self.fill_template(limit, [], 0)))
@@ -110,15 +112,17 @@ class QueryGenerator(ExpressionGenerator):
         key_count = self.random.randrange(len(types))
         items = [self.make_key(name, scope) for name in types[:key_count]]
         items += [self._make_aggregate(name, scope) for name in types[key_count:]]
-        keys = [self.random.choice((str(index + 1), f"c{index}")) for index in range(key_count)]
+        keys = [self.random.choice((concatenate(str(index + 1)), concatenate(f"c{index}"), items[index]))
+                for index in range(key_count)]
         type_name = self.random.choice(_TYPES_WITH_MIN)
         # An ungrouped column is a mistake, unless the primary key is grouped.
-        operand = self.make_key(type_name, scope) if self.draw(0.1) else self._make_aggregate(type_name, scope)
+        operand = (self.make_key(type_name, scope) if self.draw(0.1)
+                   else self._make_aggregate(type_name, scope))
         having = make_optional(" HAVING ", operand, f" {self.random.choice(FRAGMENTS['comparator'])} ",
                                self.make_comparand(type_name))
         return concatenate("SELECT ", self._name_items(items), " FROM ", source,
-                           self.make_clause(0.4, " WHERE ", scope), " GROUP BY " * bool(keys), ", ".join(keys),
-                           having if self.draw(0.3) else "")
+                           self.make_clause(0.4, " WHERE ", scope), " GROUP BY " * bool(keys),
+                           join_parts(keys), having if self.draw(0.3) else "")
 
     def make_window_select(self) -> Node:
         """Returns a query of two columns."""
@@ -144,10 +148,12 @@ class QueryGenerator(ExpressionGenerator):
         else:
             template = self.random.choice(templates).replace("T", type_name)
             call = concatenate(*self.fill_template(template, scope, 1), window)
-        return concatenate("SELECT id, ", call, f" FROM {table}", self.make_clause(0.3, " WHERE ", scope))
+        return concatenate("SELECT id AS c0, ", call, f" AS c1 FROM {table}",
+                           self.make_clause(0.3, " WHERE ", scope))
 
     def make_set_operation(self, types: Sequence[str]) -> Node:
-        operands = [make_optional(self.random.choice(_SET_OPERATORS), self.make_select(types))
+        other_types = [_IMPLICITLY_CAST_TYPES.get(name, name) if self.draw(0.5) else name for name in types]
+        operands = [make_optional(self.random.choice(_SET_OPERATORS), self.make_select(other_types))
                     for _ in range(self.random.randint(1, 2))]
         return concatenate(self.make_select(types), *operands)
 
@@ -157,7 +163,7 @@ class QueryGenerator(ExpressionGenerator):
         form = self.random.randrange(3)
         query = (self.make_grouped_select(types) if form == 0 else
                  self.make_set_operation(types) if form == 1 else self.make_select(types))
-        order = make_optional(self.make_order(len(types))) if form and self.draw(0.3) else ""
+        order: Part = make_optional(self.make_order(len(types))) if form and self.draw(0.3) else ""
         return concatenate(query, order), [Column(f"c{index}", name) for index, name in enumerate(types)]
 
     def _name_items(self, items: Sequence[Node]) -> Node:
@@ -171,6 +177,12 @@ class QueryGenerator(ExpressionGenerator):
             self.subquery_budget -= 1
             query, columns = self.make_table_query()
             return concatenate("(", query, f") {alias}"), qualify_columns(alias, columns)
+        if self.draw(0.05):
+            columns = [Column(f"x{index}", name) for index, name in enumerate(self.choose_types())]
+            rows = join_parts((join_parts(self.make_key(column.type_name, []) for column in columns)
+                               for _ in range(3)), "), (")
+            names = ", ".join(column.name for column in columns)
+            return concatenate("(VALUES (", rows, f")) {alias} ({names})"), qualify_columns(alias, columns)
         name, = self.random.choices(list(self.relations), list(map(len, self.relations.values())))
         return concatenate(f"{name} {alias}"), qualify_columns(alias, self.relations[name])
 

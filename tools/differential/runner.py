@@ -5,9 +5,9 @@ import tempfile
 from pathlib import Path
 from typing import Iterable, Iterator
 
-from differential.oracle import Oracle, Outcome, Verdict
+from differential.oracle import Oracle, Outcome, Verdict, connect_oracle
 from differential.report import FAILURES, Group, Report
-from differential.session import Codec, Session
+from differential.schema import list_schema_statements
 from differential.shrinker import get_shape, shrink_case
 from differential.syntax import Case
 from support.deployment import Deployment
@@ -16,21 +16,23 @@ from support.postgres import create_database
 _MAX_SHRUNK_CASE_COUNT = 150  # Later silent differences are only counted.
 
 
+def load_schema(oracle: Oracle) -> None:
+    for statement in list_schema_statements():
+        oracle.postgres.run_script(statement)
+        oracle.quorate.run_script(statement)
+
+
 @contextlib.contextmanager
-def start_oracle(postgres_connection_string: str, binary: Path, schema: Iterable[str]) -> Iterator[Oracle]:
-    """Runs the schema's statements in a new PostgreSQL database and in a new cluster of one node."""
+def start_oracle(postgres_connection_string: str, binary: Path) -> Iterator[Oracle]:
+    """Loads the schema into a new PostgreSQL database and into a new cluster of one node."""
     with contextlib.ExitStack() as stack:
         deployment = stack.enter_context(Deployment(Path(stack.enter_context(tempfile.TemporaryDirectory()))))
         deployment.start_nodes(binary)
-        codec = stack.enter_context(contextlib.closing(Codec(postgres_connection_string)))
-        sessions = [stack.enter_context(contextlib.closing(Session(connection_string, codec)))
-                    for connection_string in (create_database(postgres_connection_string),
-                                              deployment.nodes[0].connection_string)]
-        for statement in schema:
-            for session in sessions:
-                session.run_script(statement)
+        oracle = stack.enter_context(connect_oracle(create_database(postgres_connection_string),
+                                                    deployment.nodes[0].connection_string))
+        load_schema(oracle)
         try:
-            yield Oracle(*sessions)
+            yield oracle
         except ConnectionError as error:
             error.add_note(deployment.nodes[0].read_log()[-2000:])
             raise

@@ -35,12 +35,13 @@ _VIEW = "CREATE VIEW totals AS SELECT i AS id, sum(n) AS n, count(*) AS k, max(d
 # The relations that hold only common values.
 RELATIONS = {name: columns for name, columns in TABLES.items() if name != "edges"} | {
     "totals": [Column("id", "int"), Column("n", "numeric"), Column("k", "int"), Column("d", "date")]}
-_INDEXES = ("(i, n)", "(k DESC)", "(n)", "(m)", "(r)", "(s)", "(lower(v))", "(d, s DESC)", "(ts)", "(tz)", "(u)",
-            "(h) WHERE b", "(v) WHERE i > 1")
+_INDEXES = ("(i, n)", "(k DESC)", "(n)", "(m)", "(r)", "(s)", "(lower(v))", "(d, s DESC)", "(ts)", "(tz)",
+            "(u)", "(h) WHERE b", "(v) WHERE i > 1")
 _CONSTRAINED_ROWS = {
     "parent": "(1, 'a', '2024-01-31', 0.10), (2, 'B', NULL, 19.99), (3, NULL, '2025-01-01', -2.50), "
               "(7, 'abc', '2025-01-01', 0.10)",
-    "child": "(1, 1, NULL, true), (2, 1, 1, false), (3, 2, 2, true), (9, NULL, 2, false), (10, 7, NULL, true)",
+    "child": "(1, 1, NULL, true), (2, 1, 1, false), (3, 2, 2, true), "
+             "(9, NULL, 2, false), (10, 7, NULL, true)",
 }
 
 
@@ -61,7 +62,8 @@ def make_insert(table: str) -> str:
 
 
 def list_schema_statements() -> list[str]:
-    tables = [f"CREATE TABLE {table} ({', '.join(f'{column.name} {column.declaration}' for column in columns)})"
+    tables = [f"CREATE TABLE {table} "
+              f"({', '.join(f'{column.name} {column.declaration}' for column in columns)})"
               for table, columns in TABLES.items()]
     indexes = [f"CREATE INDEX keyed_{number} ON keyed {index}" for number, index in enumerate(_INDEXES)]
     return [*tables, *indexes, _VIEW, *map(make_insert, TABLES)]

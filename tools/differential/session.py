@@ -64,7 +64,8 @@ class Codec(Connection):
     @functools.lru_cache(maxsize=100_000)
     def convert_value(self, value: bytes, type_oid: int, target_format: pq.Format) -> bytes | None:
         """Returns None if value, which is in the other format, is invalid for the type."""
-        result = self._libpq.exec_params(b"SELECT $1", [value], [type_oid], [1 - target_format], target_format)
+        source_format = 1 - target_format
+        result = self._libpq.exec_params(b"SELECT $1", [value], [type_oid], [source_format], target_format)
         return None if self._get_refusal(result) else result.get_value(0, 0)
 
 
@@ -93,7 +94,8 @@ class Session(Connection):
             self.run_script(case.undo_script or "ROLLBACK")
         return replies
 
-    def run_statement(self, text: str, parameters: list[Parameter], has_binary_results: bool = False) -> Reply:
+    def run_statement(self, text: str, parameters: list[Parameter],
+                      has_binary_results: bool = False) -> Reply:
         if not parameters and not has_binary_results:
             return self._read_reply(self._libpq.exec_(text.encode()), ())
         declared_types = [parameter.type_oid for parameter in parameters]
@@ -103,9 +105,8 @@ class Session(Connection):
         if refusal := self._get_refusal(description):
             return refusal
         types = tuple(map(description.param_type, range(description.nparams)))
-        arguments = list(map(self._encode_parameter, parameters, types))
-        return self._read_reply(self._libpq.exec_prepared(
-            b"", [value for value, _ in arguments], [code for _, code in arguments], has_binary_results), types)
+        values, formats = list(zip(*map(self._encode_parameter, parameters, types))) or ((), ())
+        return self._read_reply(self._libpq.exec_prepared(b"", values, formats, has_binary_results), types)
 
     def _encode_parameter(self, parameter: Parameter, type_oid: int) -> tuple[bytes | None, pq.Format]:
         if parameter.text is None:

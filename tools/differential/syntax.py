@@ -2,6 +2,7 @@
 
 import enum
 import re
+import shlex
 from dataclasses import dataclass, replace
 from typing import Iterable, Iterator, Mapping, Union
 
@@ -22,11 +23,16 @@ _OPERATOR_PATTERNS = {
 }
 
 
-def find_precedence(template: str) -> Precedence:
-    """Returns the precedence of the outermost operator of a template such as `{int} + abs({int})`."""
-    text, count = re.sub(r"'[^']*'|\{\w+\}|CASE .* END", "x", template), 1
+def _remove_parenthesized_text(text: str) -> str:
+    count = 1
     while count:
         text, count = re.subn(r"\([^()]*\)", "", text)
+    return text
+
+
+def find_precedence(template: str) -> Precedence:
+    """Returns the precedence of the outermost operator of a template such as `{int} + abs({int})`."""
+    text = _remove_parenthesized_text(re.sub(r"'[^']*'|\{\w+\}|CASE .* END", "x", template))
     if "BETWEEN" in text or "ESCAPE" in text:
         return Precedence.LIKE
     return next((precedence for precedence, pattern in _OPERATOR_PATTERNS.items()
@@ -106,6 +112,15 @@ class Statement:
     is_ordered: bool = False  # Whether ORDER BY determines the order of all rows with different values.
 
 
+def parse_statement(text: str) -> Statement:
+    r"""Takes SQL whose ORDER BY leaves no ties, and optionally `\bind` and parameter values, as psql does."""
+    sql, _, arguments = text.partition(r" \bind ")
+    parameters = list(map(Parameter, shlex.split(arguments)))
+    parts = tuple(parameters[int(piece) - 1] if index % 2 else piece
+                  for index, piece in enumerate(re.split(r"\$(\d+)", sql)))
+    return Statement(Node(parts), is_ordered="ORDER BY" in _remove_parenthesized_text(sql))
+
+
 @dataclass(frozen=True)
 class Case:
     """Statements that run in order, up to the first error, and whose effects are then undone."""
@@ -123,13 +138,15 @@ class Case:
 
     def substitute(self, replacements: Mapping[Node, Node]) -> "Case":
         return replace(self, statements=tuple(
-            replace(statement, tree=statement.tree.substitute(replacements)) for statement in self.statements))
+            replace(statement, tree=statement.tree.substitute(replacements))
+            for statement in self.statements))
 
     def __str__(self) -> str:
         texts = [] if self.time_zone == "UTC" else [f"SET TIME ZONE '{self.time_zone}'"]
         for statement in self.statements:
             parameters: list[Parameter] = []
             texts.append(statement.tree.render(parameters) + "".join(
-                f" /* ${number}={parameter.text!r} oid {parameter.type_oid}{' binary' * parameter.is_binary} */"
+                f" /* ${number}={parameter.text!r} "
+                f"oid {parameter.type_oid}{' binary' * parameter.is_binary} */"
                 for number, parameter in enumerate(parameters, 1)))
         return "; ".join(texts) + " /* binary results */" * self.has_binary_results

@@ -21,8 +21,9 @@ def quote_text(text: str | None) -> str:
 
 _JSON_VALUES = (
     '{"a": 1, "b": "x"}|{"a": 10, "b": true, "c": [1, 2]}|{"a": 9, "c": {"a": null}}|[1, "a", null]|{}',
-    r'{"b":2,"a":1.50,"a":3}|{"caf\u00e9": 1, "a.b": 2, "": 3}|[]|null|true|"a"|"1"|1|1.0|1e2|-0.10| [ [1] , {"a":[]} ]'
-    r'|{"aa":1,"b":{"z":1,"y":2}}|"a\"\n\\\/"|{"a":"\ud83d\ude00","0":false}|12345678901234567890.5|{"a":"12"}',
+    r'{"b":2,"a":1.50,"a":3}|{"caf\u00e9": 1, "a.b": 2, "": 3}|[]|null|true|"a"|"1"|1|1.0|1e2|-0.10'
+    r'| [ [1] , {"a":[]} ]|{"aa":1,"b":{"z":1,"y":2}}|"a\"\n\\\/"|{"a":"\ud83d\ude00","0":false}'
+    r'|12345678901234567890.5|{"a":"12"}',
     r'|{a:1}|[1,]|{"a":1}x|01|"\u0000"|"\ud83d"|NaN|+1|.5|TRUE|1E400|/**/1|0x10')
 _TIMESTAMPS = ("2024-01-31 00:00:00|2024-02-29 12:30:00|2025-01-01 03:00:00|2025-03-09 06:59:59.5|"
                "2025-11-02 05:30:00|2024-12-30 23:59:59")
@@ -46,8 +47,10 @@ TYPES = {
         "1e3|1.5e-3|.5|5.|-0.0|0.1234567890123456789|12345678901234567890.12|999999999999999.9|1e-20|1e30|"
         "NaN|Infinity|0,10| 1.5 |$1|1e|"),
     "float": _define_type(
-        "float8", "0|1|0.5|-2.5|1.5|100|0.25|3", "0.1|0.30000000000000004|1e15|1e-5|123456789.125|3.5|1e100|-1e-7",
-        "1e308|5e-324|-0|Infinity|-Infinity|NaN|inf|1e400|1e-400|9007199254740993|9.223372036854775807e18| 1 |1x|"),
+        "float8", "0|1|0.5|-2.5|1.5|100|0.25|3",
+        "0.1|0.30000000000000004|1e15|1e-5|123456789.125|3.5|1e100|-1e-7",
+        "1e308|5e-324|-0|Infinity|-Infinity|NaN|inf|1e400|1e-400|9007199254740993|"
+        "9.223372036854775807e18| 1 |1x|"),
     "text": _define_type(
         "text", "a|B|abc|Abc|ab|é|10|9|a b|",
         r"É| a |a%|a_c|a\b|it's|😀x|ß|İ|ǆ|ΟΔΟΣ|a,b,,c|true|1.50|-7|null|aaa|" + 'a"b|a\nb|\ta',
@@ -59,7 +62,8 @@ TYPES = {
         "2025-1-2|20250102|2025-02-29|2025-01-01 23:30|2025-01-01T23:30-08|0001-01-01|9999-12-31|0000-01-01|"
         "01/02/2025|Jan 2, 2025|infinity|10000-01-01|25-01-02|2025-01|"),
     "time": _define_type(
-        "time", "00:00:00|09:30:00|12:00:00.5|23:59:59", "24:00:00|23:59:59.999999|00:00:00.000001|01:02:03.45",
+        "time", "00:00:00|09:30:00|12:00:00.5|23:59:59",
+        "24:00:00|23:59:59.999999|00:00:00.000001|01:02:03.45",
         "9:30|0930|093015.5|09:30-04|25:00|12:60|1:00 PM|23:59:60|10:00:00.9999995|2025-01-01 10:30|10|"),
     "timestamp": _define_type("timestamp", _TIMESTAMPS, _EDGE_TIMESTAMPS, _UNUSUAL_TIMESTAMPS),
     "timestamptz": _define_type("timestamptz", _TIMESTAMPS, _EDGE_TIMESTAMPS, _UNUSUAL_TIMESTAMPS),
@@ -81,8 +85,9 @@ TYPES = {
 NUMBER_TYPES = ("int", "numeric", "float")
 DATE_TYPES = ("date", "timestamp", "timestamptz")
 # Repetitions are weights.
-SORTABLE_TYPES = ("int", "numeric", "text") * 3 + DATE_TYPES + ("float", "bool", "time", "uuid", "bytea", "jsonb")
-TIME_ZONES = ("America/New_York", "Europe/Berlin", "Asia/Kathmandu", "Australia/Lord_Howe", "America/Sao_Paulo")
+SORTABLE_TYPES = ("int", "numeric", "text") * 3 + DATE_TYPES + (
+    "float", "bool", "time", "uuid", "bytea", "jsonb")
+TIME_ZONES = ("America/New_York", "Europe/Berlin", "Asia/Kathmandu", "Australia/Lord_Howe", "America/Havana")
 
 
 def _quote_all(values: str) -> list[str]:
@@ -98,13 +103,15 @@ FRAGMENTS = {
     "small": "0 1 2 3 5 (-1) (-2) 20 NULL".split(),
     "positive": "1 2 3 7".split(),
     "pattern": _quote_all(r"a%;A%;%b%;_;%;;a_c;a\_c;%\%;é;É%;_b_;%c;a\\b;[a]%;a*;?;1%;%_%_;\a%;ß;i"),
-    "regex": _quote_all(r"^a;c$;a|b;[A-Z];\d+;^.$;(a)(b);a*;;\s;\w+;é;[[:alpha:]];a.b;\bx;\ya;(;a{2};^b;(a)\1;a|ab"),
+    "regex": _quote_all(r"^a;c$;a|b;[A-Z];\d+;^.$;(a)(b);a*;;\s;\w+;é;[[:alpha:]];a.b;"
+                        r"\bx;\ya;(;a{2};^b;(a)\1;a|ab"),
     "field": _DATE_FIELDS.split(";"),
     "quoted_field": _quote_all(_DATE_FIELDS + ";YEAR;days;x"),
     "unit": _quote_all("year;quarter;month;week;day;hour;minute;second"),
     "zone": _quote_all(";".join(TIME_ZONES) + ";UTC;utc;EST;CET;+02;UTC+3;-03:30;Etc/GMT-2;Nowhere"),
     "key": _quote_all("a;a;b;c;café;a.b;;0;$.a;$;A") + ["0", "1", "-1", "5"],
     "path": _quote_all("{a};{c,0};{c,a};{};{1};{c,-1};{b,z};{1,a}"),
-    "date_format": _quote_all("YYYY-MM-DD;YYYY-MM;HH24:MI:SS;Mon DD, YYYY;IYYY-IW;FMMonth;Day;Q;HH12 AM;MS US"),
+    "date_format": _quote_all(
+        "YYYY-MM-DD;YYYY-MM;HH24:MI:SS;Mon DD, YYYY;IYYY-IW;FMMonth;Day;Q;HH12 AM;MS US"),
     "text_format": _quote_all("%s;%s-%s;%I;%L;%%%s;%2$s;%5s|;%-5s|;%s%s%s"),
 }

@@ -11,6 +11,10 @@ _DECLARATIONS = {"int": ["INT4", "INT8", "INT2"], "numeric": ["NUMERIC(5)", "DEC
                  "timestamp": ["TIMESTAMP(0)"], "timestamptz": ["TIMESTAMP(2) WITH TIME ZONE"]}
 
 
+def _join_names(columns: Scope) -> str:
+    return ", ".join(column.name for column in columns)
+
+
 class WriteGenerator(QueryGenerator):
     def make_write_case(self) -> Case:
         table = self.random.choice(("plain", "keyed", "keyed", "parent", "child"))
@@ -27,7 +31,7 @@ class WriteGenerator(QueryGenerator):
         tables = ["parent", "child"] if table in ("parent", "child") else [table]
         undo_script = "; ".join([f"DELETE FROM {name}" for name in reversed(tables)]
                                 + list(map(make_insert, tables))) if self.draw(0.15) else ""
-        queries = [f"SELECT id, {', '.join(column.name for column in columns)} FROM {table}",
+        queries = [f"SELECT id, {_join_names(columns)} FROM {table}",
                    *(f"SELECT * FROM {name}" for name in tables)]
         return Case(tuple(map(Statement, (write, *map(concatenate, queries)))), True, undo_script,
                     row_source=f" FROM {table} WHERE id = 2")
@@ -38,11 +42,12 @@ class WriteGenerator(QueryGenerator):
         columns = self.random.sample(VALUE_COLUMNS[:-1], 3)
         first, second, third = columns
         definitions = [self._define_column(column) for column in columns]
-        generated = make_optional(" GENERATED ALWAYS AS (",
+        has_generated_column = self.draw(0.3)
+        generated = make_optional(f", {third.name} {third.declaration} GENERATED ALWAYS AS (",
                                   self.make_expression(third.type_name, columns[:2], 1), ") STORED")
         trees = [concatenate(
             "CREATE TABLE created (id BIGINT PRIMARY KEY, ", definitions[0], ", ", definitions[1],
-            *((f", {third.name} {third.declaration}", generated) if (has_third := self.draw(0.3)) else ()),
+            generated if has_generated_column else "",
             self.make_clause(0.3, ", CHECK (", columns[:2], ")"), ")")]
         for key, column in enumerate((first, second, first)):
             trees.append(concatenate(f"INSERT INTO created (id, {column.name}) VALUES ({key}, ",
@@ -51,7 +56,7 @@ class WriteGenerator(QueryGenerator):
                             self.make_expression(first.type_name, columns[:2], 1), "))",
                             self.make_clause(0.3, " WHERE ", columns[:2]))
         trees.insert(self.random.randint(1, len(trees)), index)
-        if not has_third:
+        if not has_generated_column:
             trees.append(concatenate("ALTER TABLE created ADD COLUMN ", definitions[2]))
         trees.append(concatenate("SELECT * FROM created", self.make_clause(0.5, " WHERE ", columns)))
         return Case(tuple(map(Statement, trees)), is_write=True)
@@ -98,7 +103,7 @@ class WriteGenerator(QueryGenerator):
         first, *others = (
             concatenate(f"({key}, ", join_parts(self._make_value(column, []) for column in columns), ")")
             for key in (keys if has_conflicts else [20]))
-        return concatenate(f"INSERT INTO {table} (id, {', '.join(column.name for column in columns)}) VALUES ",
+        return concatenate(f"INSERT INTO {table} (id, {_join_names(columns)}) VALUES ",
                            first, *(make_optional(", ", row) for row in others),
                            self._make_conflict_clause(table, columns) if has_conflicts else "")
 
@@ -108,14 +113,14 @@ class WriteGenerator(QueryGenerator):
         self._allow_subqueries(table)
         offset = self.random.choice((5, 100))
         return concatenate(
-            f"INSERT INTO {table} (id, {', '.join(column.name for column in columns)}) SELECT id + {offset}, ",
+            f"INSERT INTO {table} (id, {_join_names(columns)}) SELECT id + {offset}, ",
             join_parts(self.make_expression(column.type_name, scope, 1) for column in columns),
             f" FROM {source} source", self.make_clause(0.6, " WHERE ", scope), " ORDER BY 1",
             self._make_conflict_clause(table, columns) if offset == 5 else "")
 
     def _make_row_update(self, table: str, columns: Scope) -> Node:
         self.can_fail = True
-        key_assignment = make_optional(f", id = {self.random.choice((1, 50))}") if self.draw(0.2) else ""
+        key_assignment = make_optional(f", id = {self.random.choice((1, 50))}" * self.draw(0.2))
         return concatenate(f"UPDATE {table}", self._make_assignments(columns, TABLES[table]), key_assignment,
                            " WHERE id = 2")
 
