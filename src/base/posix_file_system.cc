@@ -10,8 +10,10 @@
 #include <system_error>
 
 #include "base/check.h"
+#include "base/crash_state.h"
 #include "base/error.h"
 #include "base/file.h"
+#include "base/file_system_features.h"
 
 namespace quorate {
 namespace {
@@ -25,18 +27,18 @@ using std::filesystem::path;
 
 class AioContext {
  public:
-  explicit AioContext(const path& target) {
-    if (const int result = io_setup(File::kMaxBatchWriteCount, &context_); result < 0) {
-      throw_storage_error("set up asynchronous I/O (see fs.aio-max-nr) for", target,
-                          {-result, std::generic_category()});
-    }
-  }
+  AioContext() : setup_error_(-io_setup(File::kMaxBatchWriteCount, &context_), std::generic_category()) {}
   AioContext(const AioContext&) = delete;
-  ~AioContext() { io_destroy(context_); }
+  ~AioContext() {
+    if (!setup_error_) io_destroy(context_);
+  }
+
+  std::error_code get_setup_error() const { return setup_error_; }
 
   // Submits `writes` with one system call, and waits for them. Returns how many bytes of each were written.
   std::array<size_t, File::kMaxBatchWriteCount> try_writes(int descriptor,
                                                            std::span<const FileWrite> writes) {
+    if (setup_error_) return {};
     std::array<iocb, File::kMaxBatchWriteCount> requests{};
     std::array<iocb*, File::kMaxBatchWriteCount> pointers{};
     for (size_t index = 0; index < writes.size(); ++index) {
@@ -61,6 +63,7 @@ class AioContext {
 
  private:
   io_context_t context_ = nullptr;
+  const std::error_code setup_error_;
 };
 
 class PosixFile final : public File {
@@ -91,6 +94,7 @@ class PosixFile final : public File {
   }
 
   void write_at(uint64_t offset, std::span<const char> data) override {
+    halt_if_crashed();
     while (!data.empty()) {
       const ssize_t byte_count =
           TEMP_FAILURE_RETRY(::pwrite(descriptor_, data.data(), data.size(), static_cast<off_t>(offset)));
@@ -102,7 +106,8 @@ class PosixFile final : public File {
 
   // write_at completes a short write, and reports the cause of a failed one.
   void write_batch(std::span<const FileWrite> writes) override {
-    thread_local AioContext context(path_);
+    halt_if_crashed();
+    thread_local AioContext context;
     const auto byte_counts = context.try_writes(descriptor_, writes);
     for (size_t index = 0; index < writes.size(); ++index) {
       write_at(writes[index].offset + byte_counts[index], writes[index].data.subspan(byte_counts[index]));
@@ -111,6 +116,7 @@ class PosixFile final : public File {
 
   // Linux reports a writeback error once and then treats the lost pages as clean, so the error is kept.
   void flush() override {
+    halt_if_crashed();
     const std::lock_guard lock(flush_mutex_);
     if (!flush_error_ && ::fdatasync(descriptor_) != 0) flush_error_.assign(errno, std::generic_category());
     if (flush_error_) throw_storage_error("flush", path_, flush_error_);
@@ -121,6 +127,7 @@ class PosixFile final : public File {
   }
 
   void resize(uint64_t size) override {
+    halt_if_crashed();
     // A direct write into a hole locks out all reads of the file. If reserving blocks fails, as on a full
     // disk, the write reports it. See journal/cold-pages.md.
     constexpr uint64_t kMaxReservedBytes = uint64_t{1} << 30;
@@ -163,10 +170,12 @@ class PosixFileSystem final : public FileSystem {
   }
 
   void rename_file(const path& from, const path& to) override {
+    halt_if_crashed();
     if (::rename(from.c_str(), to.c_str()) != 0) throw_storage_error("rename", from);
   }
 
   void remove_file(const path& file_path) override {
+    halt_if_crashed();
     if (::unlink(file_path.c_str()) != 0 && errno != ENOENT) throw_storage_error("remove", file_path);
   }
 
@@ -197,6 +206,19 @@ class PosixFileSystem final : public FileSystem {
 };
 
 }  // namespace
+
+std::error_code probe_asynchronous_io() {
+  return AioContext().get_setup_error();
+}
+
+bool supports_direct_io(const path& directory) {
+  const path probe_path = directory / "direct_io_probe";
+  const int descriptor = ::open(probe_path.c_str(), O_RDWR | O_CREAT | O_DIRECT | O_CLOEXEC, 0600);
+  const bool is_supported = descriptor >= 0 || errno != EINVAL;
+  if (descriptor >= 0) ::close(descriptor);
+  ::unlink(probe_path.c_str());
+  return is_supported;
+}
 
 FileSystem& get_posix_file_system() {
   static auto* const file_system = new PosixFileSystem();  // Outlives threads that run at exit.

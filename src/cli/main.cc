@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <pthread.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 
@@ -16,7 +17,19 @@ const char* malloc_conf =
 
 namespace {
 
+// SQLite recurses through nested triggers, cascades and expressions. The default follows `ulimit -s`, with
+// which a statement could overflow the stack on some nodes only. Untouched pages take no memory.
+void set_thread_stack_size() {
+  constexpr size_t kStackBytes = size_t{32} << 20;
+  pthread_attr_t attributes;
+  pthread_attr_init(&attributes);
+  pthread_attr_setstacksize(&attributes, kStackBytes);
+  pthread_setattr_default_np(&attributes);
+  pthread_attr_destroy(&attributes);
+}
+
 void configure_process() {
+  set_thread_stack_size();
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);  // A file size limit then fails the write, like a full disk.
   prctl(PR_SET_NAME, "quorate");  // A process started through /proc/self/exe would be named "exe".

@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include <atomic>
+#include <mutex>
 
 #include "base/memory/memory_shares.h"
 #include "base/thread.h"
@@ -36,14 +37,20 @@ struct ServeOptions {
   std::_Exit(exit_code);
 }
 
+[[noreturn]] void exit_on_signal() {
+  exit_process(node::has_node_failed() ? EXIT_FAILURE : EXIT_SUCCESS);
+}
+
 // Replaces the process with a new run of itself. The new run inherits the network namespace of the thread
 // that calls execv, so that thread is started before any has left the original namespace.
 class Restarter {
  public:
-  explicit Restarter(char** arguments) {
-    start_thread("restarter", [this, arguments] {
+  Restarter(char** arguments, const TerminationSignals& signals) {
+    start_thread("restarter", [this, arguments, &signals] {
       is_requested_.wait(false);
-      if (is_stopping_) exit_process(node::has_node_failed() ? EXIT_FAILURE : EXIT_SUCCESS);
+      const std::lock_guard lock(
+          mutex_);  // Until execv, so that a later signal stays pending for the new run.
+      if (is_stopping_ || signals.is_pending()) exit_on_signal();
       spdlog::warn("restarting the process");
       flush_log();
       close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
@@ -59,16 +66,26 @@ class Restarter {
     while (true) pause();
   }
 
-  // Makes a later restart exit instead.
-  void mark_stopping() { is_stopping_ = true; }
+  // Makes a later restart exit instead. Call it before taking the pending signal.
+  void mark_stopping() {
+    const std::lock_guard lock(mutex_);
+    is_stopping_ = true;
+  }
 
  private:
   std::atomic<bool> is_requested_ = false;
-  std::atomic<bool> is_stopping_ = false;
+  std::mutex mutex_;
+  bool is_stopping_ = false;
 };
 
 std::unique_ptr<node::Node> start_node(const ClusterConfig& config, const ServeOptions& options,
-                                       Restarter& restarter) {
+                                       const TerminationSignals& signals, Restarter& restarter) {
+  // The construction may wait for long, and there is nothing to hand over before it ends.
+  static std::atomic<bool> has_started = false;
+  start_thread("start_signals", [&signals] {
+    signals.wait_until_pending();
+    if (!has_started) exit_on_signal();
+  }).detach();
   std::unique_ptr<node::Node> node;
   const auto construct_node = [&] {
     node = std::make_unique<node::Node>(config, options.node_name, options.data_directory,
@@ -81,6 +98,7 @@ std::unique_ptr<node::Node> start_node(const ClusterConfig& config, const ServeO
                                        "open " + options.peer_network_namespace.string());
     emulator::run_in_network_namespace(network_namespace, construct_node);
   }
+  has_started = true;
   return node;
 }
 
@@ -97,11 +115,11 @@ std::unique_ptr<node::Node> start_node(const ClusterConfig& config, const ServeO
     spdlog::warn("secret files are readable by all users; run chmod o-rwx on {}",
                  fmt::join(config.world_readable_files, ", "));
   }
-  Restarter restarter(arguments);
+  Restarter restarter(arguments, signals);
 
   std::unique_ptr<node::Node> node;
   try {
-    node = start_node(config, options, restarter);
+    node = start_node(config, options, signals, restarter);
     pgwire::Server sql_server(config, node_config, node->get_database());
     // Second, so that /health never succeeds before the SQL port listens.
     const http::Server http_server(node_config, make_node_endpoints(config, *node, options.data_directory));
@@ -109,9 +127,10 @@ std::unique_ptr<node::Node> start_node(const ClusterConfig& config, const ServeO
     spdlog::info("node {} of cluster {} serves SQL on {} and HTTP on {}", node_config.name, config.name,
                  format_address(node_config.sql_address), format_address(node_config.http_address));
 
+    signals.wait_until_pending();
+    restarter.mark_stopping();
     signals.wait_for_signal();
     spdlog::info("stopping");
-    restarter.mark_stopping();
     sql_server.stop();
     node->hand_over();
     sql_server.wait_until_drained(kClientDrainTimeout);

@@ -8,7 +8,7 @@
 
 namespace quorate::execution {
 
-// Thrown from an interrupt check to give up an attempt, because its worker pool is pausing.
+// Ends an attempt whose work must run again, as when its worker pool is pausing.
 struct AttemptAbandoned : std::exception {};
 
 // One execution of some work on the newest installed snapshot. It may be installed only if nothing in

@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "base/check.h"
+#include "base/crash_state.h"
 #include "base/sqlstate.h"
 #include "base/thread.h"
 #include "execution/attempt.h"
@@ -42,6 +43,7 @@ sem_t crash_semaphore;
 // Calls only async-signal-safe functions.
 void handle_fatal_signal(int signal_number) {
   if (current_guard != nullptr) {
+    mark_process_crashed();
     if (const CrashGuard* expected = nullptr;
         crashed_guard.compare_exchange_strong(expected, current_guard)) {
       crash_signal = signal_number;
@@ -54,6 +56,7 @@ void handle_fatal_signal(int signal_number) {
 }
 
 void report_first_crash() {
+  exempt_thread_from_crash_halt();
   while (sem_wait(&crash_semaphore) != 0) continue;
   const Error error = make_crash_error(sigdescr_np(crash_signal));
   crashed_guard.load()->report_crash(error);

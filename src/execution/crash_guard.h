@@ -11,8 +11,9 @@ namespace quorate::execution {
 // Call once, after set_fatal_error_handler. Without it, a CrashGuard has no effect.
 void install_crash_handler();
 
-// If its thread gets a fatal signal, that thread stops for good. Another one calls `on_crash` with the
-// work's error, and then the fatal error handler. The process ends if they do not finish in time.
+// If its thread gets a fatal signal, that thread stops for good, as do all that reach halt_if_crashed.
+// Another one calls `on_crash` with the work's error, and then the fatal error handler. The process ends if
+// they do not finish in time.
 class CrashGuard {
  public:
   // `on_crash` must outlive the guard.

@@ -1,6 +1,9 @@
 #include "execution/crash_history.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/codec.h"
+#include "base/error.h"
 
 namespace quorate::execution {
 namespace {
@@ -12,8 +15,12 @@ constexpr size_t kMaxPositionCount = 16;
 
 CrashHistory::CrashHistory(FileSystem& file_system, const std::filesystem::path& directory)
     : file_system_(file_system), path_(directory / "crashes") {
-  if (const auto stored = read_checked_file(file_system_, path_, kFormatVersion)) {
-    positions_ = decode<std::vector<LogPosition>>(*stored);
+  try {
+    if (const auto stored = read_checked_file(file_system_, path_, kFormatVersion)) {
+      positions_ = decode<std::vector<LogPosition>>(*stored);
+    }
+  } catch (const CorruptionError& error) {
+    spdlog::warn("{}; earlier crashes are forgotten", error.what());
   }
 }
 

@@ -54,8 +54,9 @@ Master& Engine::open_master(Term term) {
   if (master_) return *master_;
   const std::lock_guard lock(master_mutex_);
   master_ = std::make_unique<Master>(
-      replica_, Master::Options{term, origin_, irreproducible_commands_, options_.request_id_retention,
-                                [this](ExecutedBatch sealed) { push_event(Sealed{std::move(sealed)}); }});
+      replica_, crashes_,
+      Master::Options{term, origin_, irreproducible_commands_, options_.request_id_retention,
+                      [this](ExecutedBatch sealed) { push_event(Sealed{std::move(sealed)}); }});
   return *master_;
 }
 

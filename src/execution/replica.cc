@@ -1,6 +1,7 @@
 #include "execution/replica.h"
 
 #include "base/check.h"
+#include "base/crash_state.h"
 #include "base/metrics.h"
 #include "base/thread.h"
 #include "execution/worker_pool.h"
@@ -36,6 +37,7 @@ Replica::Replica(FileSystem& file_system, Options options)
   }
   apply_thread_ = start_thread("apply", [this] {
     while (apply_wakeup_.wait(kCheckpointPollInterval)) {
+      halt_if_crashed();
       apply_committed_batches();
       pages_.collect_garbage();
       checkpointer_.start_if_due(applied_);

@@ -58,6 +58,7 @@ class Replica {
   void end_batch(LogPosition position);
   // `index` may be above the installed index.
   void set_commit_index(Index index);
+  Index get_commit_index() const { return commit_index_; }
   Index get_applied_index() const { return applied_index_; }
   // True while installing must wait for an apply or a checkpoint to free memory.
   bool is_backlogged() const;

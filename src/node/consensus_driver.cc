@@ -6,6 +6,7 @@
 #include <random>
 
 #include "base/memory/memory_shares.h"
+#include "storage/damage_state.h"
 
 namespace quorate::node {
 namespace {
@@ -53,7 +54,8 @@ void ConsensusDriver::poll() {
   if (core_.get_wake_time() <= Clock::now() + kPollInterval) use_core();
   const Index checkpoint_index = parts_.engine.get_replica().get_checkpointer().get_checkpoint_index();
   // The log must still reach back to a snapshot that is about to be installed.
-  if (!needs_snapshot_ && std::exchange(trimmed_index_, checkpoint_index) != checkpoint_index) {
+  if (!needs_snapshot_ && !storage::is_awaiting_repair() &&
+      std::exchange(trimmed_index_, checkpoint_index) != checkpoint_index) {
     log_writer_.trim_prefix(checkpoint_index, parts_.config.log_retention_bytes);
   }
 }
@@ -138,8 +140,9 @@ void ConsensusDriver::handle_event(execution::Engine::Replayed& replayed) {
 }
 
 void ConsensusDriver::handle_event(const execution::Replayer::Refusal& refusal) {
-  spdlog::error("the command at index {} of term {} has other effects here than on its master", refusal.index,
-                refusal.batch.term);
+  spdlog::error("the command at index {} of term {} {}", refusal.index, refusal.batch.term,
+                storage::has_damage() ? "cannot run on this node's damaged data"
+                                      : "has other effects here than on its master");
   // After a first refusal the next master executes the command again. If the earlier master's data is at
   // fault, that succeeds and makes it resynchronise.
   if (refusal.batch.term == term_after_drop_) parts_.engine.mark_irreproducible(refusal.command);

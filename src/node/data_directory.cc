@@ -5,6 +5,7 @@
 
 #include "base/codec.h"
 #include "base/error.h"
+#include "execution/replica.h"
 
 namespace quorate::node {
 namespace {
@@ -14,6 +15,8 @@ namespace fs = std::filesystem;
 constexpr uint32_t kIdentityVersion = 1;
 constexpr const char* kDamageMarker = "is_damaged";
 constexpr const char* kDataLossMarker = "has_lost_data";
+constexpr const char* kCommitLossMarker = "has_lost_commits";
+constexpr const char* kPartialSnapshotMarker = "may_lack_pages";
 
 struct Identity {
   std::string cluster_name;
@@ -65,7 +68,7 @@ DataDirectory::DataDirectory(FileSystem& file_system, fs::path path, const std::
         "data directory {} holds an interrupted restore; empty it and restore again", path_.string()));
   }
   check_identity(cluster_name, node_name);
-  if (file_system_.has_file(path_ / kDamageMarker)) set_damaged_files_aside();
+  if (file_system_.has_file(path_ / kDamageMarker)) quarantine_damaged_files();
   has_installed_snapshot_ = fs::exists(path_ / "complete");
   if (has_installed_snapshot_) install_complete_snapshot();
   fs::remove_all(get_outgoing_path());
@@ -133,25 +136,66 @@ void DataDirectory::stage_state(const fs::path& source) const {
   file_system_.flush_directory(path_);
 }
 
-void DataDirectory::remove_damaged_files() const {
-  fs::remove_all(path_ / "damaged");
+bool DataDirectory::has_lost_commits() const {
+  return file_system_.has_file(path_ / kCommitLossMarker);
 }
 
-// Never deletes the first damaged copy: if a fault strikes all nodes, it is all that is left.
-void DataDirectory::set_damaged_files_aside() const {
+void DataDirectory::mark_commit_loss() const {
   mark_data_loss();
-  fs::create_directory(path_ / "damaged");
-  for (const fs::path& directory : {get_log_path(), get_state_path()}) {
-    const fs::path target = path_ / "damaged" / directory.filename();
-    if (fs::exists(directory) && !fs::exists(target)) file_system_.rename_file(directory, target);
-    fs::remove_all(directory);
+  create_marker(kCommitLossMarker);
+}
+
+void DataDirectory::clear_commit_loss() const {
+  if (has_lost_commits()) remove_marker(kCommitLossMarker);
+}
+
+void DataDirectory::record_log_damage(const storage::Log& log) const {
+  const std::vector<fs::path> paths = log.list_damaged_files();
+  // Segment names and indexes repeat, but a later damage finds another first file, or one written since.
+  const auto write_time = std::chrono::file_clock::to_sys(fs::last_write_time(paths.front()));
+  const std::string name =
+      fmt::format("log-{}-{}", log.get_end().index, write_time.time_since_epoch().count());
+  mark_data_loss();
+  if (quarantine_.has_incident(name)) return;
+  mark_commit_loss();
+  quarantine_.copy_files(paths, name);
+}
+
+// Returns nullopt if the damage hides it.
+std::optional<Quarantine::HistoryEnd> DataDirectory::find_history_end() const {
+  const std::optional<consensus::DurableState> state = read_consensus_state();
+  if (!state || !fs::exists(get_log_path())) return std::nullopt;
+  try {
+    const storage::Log log(file_system_, get_log_path());
+    const auto manifest =
+        storage::read_manifest(file_system_, get_state_path() / execution::kPagesDirectoryName);
+    if (log.has_lost_batches() || !manifest) return std::nullopt;
+    return {{state->cluster_id,
+             std::ranges::max(manifest->metadata.position, log.get_end(), {}, &LogPosition::index)}};
+  } catch (const CorruptionError&) {
+    return std::nullopt;
   }
-  file_system_.flush_directory(path_ / "damaged");
-  fs::remove_all(get_incoming_path());  // The damage may be there.
+}
+
+void DataDirectory::quarantine_damaged_files() const {
+  mark_commit_loss();
+  quarantine_.move_files(std::array{get_log_path(), get_state_path()}, find_history_end());
   remove_marker(kDamageMarker);
 }
 
+void DataDirectory::mark_incoming_snapshot_partial() const {
+  file_system_.open_file(get_incoming_path() / kPartialSnapshotMarker, Caching::kBuffered);
+  file_system_.flush_directory(get_incoming_path());
+}
+
+bool DataDirectory::may_lack_pages() const {
+  return file_system_.has_file(get_state_path() / kPartialSnapshotMarker);
+}
+
 void DataDirectory::install_complete_snapshot() const {
+  if (file_system_.has_file(path_ / "complete" / kPartialSnapshotMarker)) {
+    quarantine_.move_files(std::array{get_state_path()}, std::nullopt);
+  }
   fs::remove_all(get_state_path());
   file_system_.rename_file(path_ / "complete", get_state_path());
 }

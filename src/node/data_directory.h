@@ -5,6 +5,7 @@
 
 #include "base/file.h"
 #include "consensus/durable_state.h"
+#include "node/quarantine.h"
 
 namespace quorate::node {
 
@@ -18,7 +19,7 @@ namespace quorate::node {
 //   restoring/  a backup that is being restored
 //   complete/   a received snapshot or a restored backup, which the next start moves to state/
 //   outgoing/   records that are being sent as part of a snapshot
-//   damaged/    the log and state that were found damaged, until the node has caught up
+//   damaged/    see Quarantine
 //
 // Thread-safe.
 class DataDirectory {
@@ -44,19 +45,34 @@ class DataDirectory {
   void mark_data_loss() const;
   void clear_data_loss() const;
 
+  // Whether this node has lost entries that it had flushed, and has not served since. An operator can accept
+  // the loss by deleting the marker file.
+  bool has_lost_commits() const;
+  void clear_commit_loss() const;
+  // Marks both kinds of loss and keeps the damaged segments, once for each damage. Call it before `log`
+  // changes.
+  void record_log_damage(const storage::Log& log) const;
+
   // These take effect at the next start.
   void mark_damaged() const;
   void complete_incoming_snapshot() const { stage_state(get_incoming_path()); }
   void complete_restore() const { stage_state(get_restoring_path()); }
 
   bool has_installed_snapshot() const { return has_installed_snapshot_; }  // At this start.
+  // Notes that the snapshot's source has damaged pages, so that the state which it replaces goes into
+  // quarantine.
+  void mark_incoming_snapshot_partial() const;
+  // Whether the state came from such a snapshot.
+  bool may_lack_pages() const;
 
-  void remove_damaged_files() const;
+  const Quarantine& get_quarantine() const { return quarantine_; }
 
  private:
   std::optional<std::string> read_state_file(const std::filesystem::path& name, uint32_t version) const;
   void check_identity(const std::string& cluster_name, const std::string& node_name) const;
-  void set_damaged_files_aside() const;
+  void mark_commit_loss() const;
+  std::optional<Quarantine::HistoryEnd> find_history_end() const;
+  void quarantine_damaged_files() const;
   void stage_state(const std::filesystem::path& source) const;
   void install_complete_snapshot() const;
   void create_marker(const std::filesystem::path& name) const;
@@ -64,6 +80,7 @@ class DataDirectory {
 
   FileSystem& file_system_;
   const std::filesystem::path path_;
+  const Quarantine quarantine_{file_system_, path_ / "damaged"};
   boost::interprocess::file_lock lock_;
   bool has_installed_snapshot_ = false;
 };

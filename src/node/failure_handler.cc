@@ -20,18 +20,21 @@ std::atomic<bool> has_failed = false;
 
 }  // namespace
 
-void handle_node_failure(const std::exception& error, const DataDirectory& directory,
+void handle_node_failure(const std::exception& error, const DataDirectory& directory, bool has_peers,
                          const std::function<void()>& restart_process) {
   static std::mutex mutex;
   mutex.lock();  // For good: only the first failure is handled.
-  if (dynamic_cast<const ConfigError*>(&error) != nullptr) {
-    fmt::print(stderr, "error: {}\n", error.what());
+  const bool is_corrupt = dynamic_cast<const CorruptionError*>(&error) != nullptr;
+  if (dynamic_cast<const ConfigError*>(&error) != nullptr || (is_corrupt && !has_peers)) {
+    fmt::print(
+        stderr, "error: {}{}\n", error.what(),
+        is_corrupt ? "; no other node has a copy, so the files stay as they are; restore a backup" : "");
     std::_Exit(EXIT_FAILURE);
   }
   has_failed = true;
   spdlog::critical("restarting after a failure: {}", error.what());
   try {
-    if (dynamic_cast<const CorruptionError*>(&error) != nullptr) directory.mark_damaged();
+    if (is_corrupt) directory.mark_damaged();
   } catch (const StorageError& marking_error) {
     spdlog::critical("cannot mark the data as damaged: {}", marking_error.what());
   }

@@ -7,10 +7,11 @@
 
 namespace quorate::node {
 
-// The node has one answer to a failure of its own: it restarts, and recovers as after a crash. If its
-// data is corrupt, it recovers as if its disk were empty. A ConfigError ends the process instead.
+// Answers a failure that the node cannot run on with: it restarts, and recovers as after a crash. Corrupt
+// files go into quarantine first, so that it recovers from its peers. Without peers the files stay, and the
+// process ends, as it does for a ConfigError.
 [[noreturn]] void handle_node_failure(const std::exception& error, const DataDirectory& directory,
-                                      const std::function<void()>& restart_process);
+                                      bool has_peers, const std::function<void()>& restart_process);
 
 // Tells a restart after a failure from one that installs a snapshot.
 bool has_node_failed();

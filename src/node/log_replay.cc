@@ -21,7 +21,7 @@ bool has_position(const storage::Log& log, LogPosition position) {
 
 LogReplay::LogReplay(storage::Log& log, execution::Engine& engine, const DataDirectory& directory)
     : log_(log), engine_(engine) {
-  if (log.has_lost_batches()) directory.mark_data_loss();  // The log forgets it at its next change.
+  if (log.has_lost_batches()) directory.record_log_damage(log);
   const storage::CheckpointMetadata checkpoint = engine.get_replica().get_pages().get_checkpoint_metadata();
   if (log.get_start().index > checkpoint.position.index) {
     throw CorruptionError(fmt::format("log starts at index {}, after the checkpoint at index {}",

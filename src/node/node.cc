@@ -2,8 +2,10 @@
 
 #include "base/thread.h"
 #include "execution/crash_guard.h"
+#include "node/environment_check.h"
 #include "node/failure_handler.h"
 #include "node/runtime.h"
+#include "storage/damage_state.h"
 
 namespace quorate::node {
 
@@ -11,8 +13,11 @@ Node::Node(const ClusterConfig& config, const std::string& node_name,
            const std::filesystem::path& data_directory, std::function<void()> on_restart_required)
     : directory_(std::make_unique<DataDirectory>(get_posix_file_system(), data_directory, config.name,
                                                  config.get_node(node_name).name)) {
-  const auto handle_failure = [this, on_restart_required](const std::exception& error) {
-    handle_node_failure(error, *directory_, on_restart_required);
+  check_environment(data_directory);
+  const bool has_peers = config.nodes.size() > 1;
+  storage::set_is_repair_possible(has_peers);
+  const auto handle_failure = [this, has_peers, on_restart_required](const std::exception& error) {
+    handle_node_failure(error, *directory_, has_peers, on_restart_required);
   };
   set_fatal_error_handler(handle_failure);
   execution::install_crash_handler();

@@ -11,6 +11,7 @@
 #include "node/format_versions.h"
 #include "sqlite/memory_budget.h"
 #include "sqlite/temporary_file.h"
+#include "storage/damage_state.h"
 
 namespace quorate::node {
 namespace {
@@ -22,6 +23,7 @@ constexpr Duration kPollInterval = milliseconds(1);
 constexpr Duration kSampleInterval = milliseconds(10);
 constexpr Duration kMinReadIndexInterval = milliseconds(2);
 constexpr Duration kSnapshotSessionPollInterval = std::chrono::seconds(10);
+constexpr Duration kQuarantinePollInterval = std::chrono::seconds(1);
 constexpr Duration kHandOverStepTimeout = milliseconds(1000);
 constexpr Duration kFinalCheckpointTimeout = std::chrono::seconds(7);
 constexpr int kMaxFinalCheckpointCount = 3;
@@ -146,7 +148,8 @@ void Runtime::sample_status(TimePoint now) {
   admission.set_latency_floor(monitor_.estimate_latency_floor(consensus_->get_core()));
   admission.set_origin_count(
       std::ranges::count_if(consensus_->get_core().get_membership().members, &consensus::Member::is_voter));
-  consensus_->use_core().set_healthy(monitor_.is_healthy(now, engine_.get_longest_disk_wait()));
+  consensus_->use_core().set_healthy(!storage::is_awaiting_repair() &&
+                                     monitor_.is_healthy(now, engine_.get_longest_disk_wait()));
 }
 
 void Runtime::set_can_serve_reads(bool can_serve) {
@@ -155,7 +158,21 @@ void Runtime::set_can_serve_reads(bool can_serve) {
   lag_.end_start_up();
   reads_.set_first_readable_index(std::max(consensus_->get_core().get_commit_index(),
                                            engine_.get_replica().get_first_consistent_index()));
-  boost::asio::post(disk_, [this] { directory_.remove_damaged_files(); });
+  directory_.clear_commit_loss();
+  remove_recovered_files();
+}
+
+void Runtime::remove_recovered_files() {
+  const consensus::Core& core = consensus_->get_core();
+  boost::asio::post(
+      disk_, [this, cluster_id = core.get_cluster_id(), commit_index = core.get_commit_index()] {
+        if (directory_.may_lack_pages() || storage::has_damage()) return;
+        if (!directory_.get_quarantine().remove_recovered_incidents(cluster_id, log_, commit_index)) return;
+        quarantine_timer_.expires_after(kQuarantinePollInterval);
+        quarantine_timer_.async_wait([this](const boost::system::error_code& error) {
+          if (!error) boost::asio::post(network_, [this] { remove_recovered_files(); });
+        });
+      });
 }
 
 void Runtime::request_read_index() {

@@ -32,6 +32,7 @@ class Runtime {
   void expire_requests(TimePoint now);
   void sample_status(TimePoint now);
   void set_can_serve_reads(bool can_serve);
+  void remove_recovered_files();
   void request_read_index();
   void receive_message(NodeId peer, transport::Channel channel, std::string_view message);
   void report_connected(NodeId peer, transport::Channel channel);
@@ -52,6 +53,7 @@ class Runtime {
   boost::asio::io_context snapshots_{1};
   boost::asio::steady_timer poll_timer_{network_};
   boost::asio::steady_timer snapshot_session_timer_{snapshots_};
+  boost::asio::steady_timer quarantine_timer_{disk_};
   Pacer read_index_pacer_;
   ReadBarrier reads_;
   LagDetector lag_;

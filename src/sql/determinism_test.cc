@@ -242,6 +242,22 @@ TEST(DeterminismTest, NoKeyIsAssignedAfterLargestRowid) {
   EXPECT_EQ(database.run("INSERT INTO t (a) VALUES (6) RETURNING id"), "5000000001");
 }
 
+TEST(DeterminismTest, DigestCoversAnErrorsCodeButNotItsWording) {
+  const auto compute_digest = [](const std::string& text) {
+    return TestDatabase().execute({"admin", {{text}}}).digest;
+  };
+  EXPECT_EQ(compute_digest("DELETE FROM first_missing"), compute_digest("DELETE FROM second_missing"));
+  EXPECT_NE(compute_digest("DELETE FROM first_missing"), compute_digest("SELECT missing_column"));
+}
+
+TEST(DeterminismTest, LackOfMemoryIsNeverResult) {
+  TestDatabase database;
+  database.environment.on_interrupt_check = [] { throw std::bad_alloc(); };
+  const std::string text =
+      "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n) SELECT max(i) FROM n";
+  EXPECT_THROW(database.execute({"admin", {{text}}}), SqlException);
+}
+
 TEST(DeterminismTest, StorageErrorIsNeverResult) {
   TestDatabase database;
   database.environment.on_interrupt_check = [] { throw StorageError("injected"); };

@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "base/crash_state.h"
+#include "sql/local_failure.h"
 #include "sql/session.h"
 #include "sqlite/memory_budget.h"
 #include "sqlite/nondeterministic_error.h"
@@ -17,6 +19,7 @@ auto call_session(Session& session, Method method, Arguments&... arguments) {
   TemporaryFileBudget file_budget(/*is_limited=*/session.get_max_working_memory_bytes() != SIZE_MAX);
   try {
     auto outcome = (session.*method)(arguments...);
+    halt_if_crashed();
     // SQLite ignores some failed allocations, and json_valid then returns 0.
     budget.throw_if_exceeded();
     if constexpr (std::is_same_v<decltype(outcome), StatementResult>) {
@@ -25,12 +28,12 @@ auto call_session(Session& session, Method method, Arguments&... arguments) {
       if (!outcome.result.statements.empty()) budget.transfer_lease(outcome.result.statements.back());
     }
     return outcome;
-  } catch (NondeterministicError& failure) {
+  } catch (const NondeterministicError&) {
     file_budget.throw_if_exceeded();
-    throw SqlException(std::move(failure.error));
+    rethrow_local_failure();
   } catch (const std::exception&) {
     budget.throw_if_exceeded();
-    throw;
+    rethrow_local_failure();
   }
 }
 
@@ -40,8 +43,8 @@ Session& begin_transaction(std::unique_ptr<Session>& session, JournalMode journa
     session.reset();
     try {
       session = std::make_unique<Session>(pages, journal_mode);
-    } catch (NondeterministicError& failure) {
-      throw SqlException(std::move(failure.error));
+    } catch (...) {
+      rethrow_local_failure();
     }
   }
   session->begin_transaction(pages, environment);

@@ -30,7 +30,8 @@ struct User {
 // Not thread-safe, but may move between threads.
 //
 // A deterministic SQL error is part of the Execution. Whatever may differ between nodes is thrown and
-// leaves no effect: SqlException from the Environment or the PageTransaction, StorageError, bad_alloc.
+// leaves no effect: SqlException from the Environment, the PageTransaction or rethrow_local_failure, and
+// StorageError.
 class Executor {
  public:
   Executor();

@@ -25,7 +25,7 @@ Digest hash_result(const StatementResult& result) {
 
 Digest hash_error(const Error& error) {
   Hasher hasher;
-  hasher.add_values(error);
+  hasher.add_values(error.sqlstate);
   return hasher.take_digest();
 }
 
@@ -263,9 +263,14 @@ Execution Session::finish_execution(CommandResult result) {
   execution.pages = call_external([&] { return pages_->take_changes(); });
   execution.pages.changes_schema |= context_.connection.has_run_ddl() && !execution.pages.written.empty();
 
-  for (const storage::RecordWrite& record : execution.records) context_.effects.add_values(record);
+  // The digest covers an error's code but not its wording, which the records of a failure also hold.
+  const std::optional<Error>& error = execution.result.error;
+  for (const storage::RecordWrite& record : execution.records) {
+    context_.effects.add_values(record.key);
+    if (!error) context_.effects.add_values(record.value);
+  }
   for (const StatementResult& statement : execution.result.statements) context_.effects.add_result(statement);
-  context_.effects.add_values(execution.result.error);
+  context_.effects.add_values(error ? std::optional(error->sqlstate) : std::nullopt);
   execution.digest = context_.effects.take_digest();
   return execution;
 }

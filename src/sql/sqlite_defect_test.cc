@@ -28,6 +28,13 @@ TEST_F(SqliteDefectTest, DistinctSubqueryHonorsItsOffset) {
             "3");
 }
 
+TEST_F(SqliteDefectTest, WindowInASubqueryMayReadAGroupedColumnOfAnOuterJoin) {
+  database_.run_all({"CREATE TABLE u (y INTEGER)", "INSERT INTO u VALUES (1)"});
+  EXPECT_EQ(run("SELECT n, (SELECT n + count(*) OVER ()) FROM u LEFT JOIN (SELECT x + 0 AS n FROM t) s ON "
+                "true GROUP BY n"),
+            "1|2;2|3;3|4");
+}
+
 TEST_F(SqliteDefectTest, SlidingExtremumHonorsItsFilter) {
   EXPECT_EQ(run("SELECT ifnull(min(x) FILTER (WHERE x > 1) OVER (ORDER BY x ROWS 1 PRECEDING), 0) FROM t"),
             "0;2;2;2");

@@ -37,6 +37,7 @@ std::string_view to_string_view(const char* text) {
 
 Connection::Connection(storage::PageTransaction& pages, JournalMode journal_mode, Inputs& inputs)
     : inputs_(inputs), vfs_(pages, [&inputs] { return inputs.get_time_us(); }) {
+  vfs_.drop_overlay_on_rollback();
   configure(journal_mode);
   replace_disallowed_functions();
   sqlite3_set_authorizer(get_handle(), authorize, this);

@@ -17,6 +17,10 @@ MemoryPool& get_working_memory_pool() {
   return pool;
 }
 
+SqlException make_out_of_memory_error() {
+  return {"53200", "this node is out of memory"};
+}
+
 MemoryBudget::MemoryBudget(size_t max_bytes)
     : max_bytes_(max_bytes), lease_(get_working_memory_pool(), max_bytes) {
   thread_budget = this;
@@ -29,6 +33,7 @@ MemoryBudget::~MemoryBudget() {
 void MemoryBudget::throw_if_exceeded() const {
   if (failure_ == Failure::kNone) return;
   if (failure_ == Failure::kPoolLimit) throw make_pool_exhausted_error();
+  if (failure_ == Failure::kOutOfMemory) throw make_out_of_memory_error();
   Error error{
       sqlstate::kProgramLimitExceeded,
       fmt::format("the statement exceeds the limit of {} MiB of working memory, which includes its result",
@@ -58,6 +63,11 @@ bool MemoryBudget::add_bytes(int64_t byte_count) {
   return true;
 }
 
+void* MemoryBudget::check_allocation(void* memory) {
+  if (memory == nullptr && thread_budget != nullptr) thread_budget->failure_ = Failure::kOutOfMemory;
+  return memory;
+}
+
 void MemoryBudget::set_result_bytes(size_t byte_count) {
   if (thread_budget == nullptr) return;
   const auto result_bytes = static_cast<int64_t>(byte_count);
@@ -73,9 +83,13 @@ void MemoryBudget::reserve_bytes(size_t byte_count) {
 sqlite3_mem_methods MemoryBudget::wrap_allocator(const sqlite3_mem_methods& allocator) {
   base_allocator = allocator;
   sqlite3_mem_methods wrapped = allocator;
-  wrapped.xMalloc = [](int size) { return add_bytes(size) ? base_allocator.xMalloc(size) : nullptr; };
+  wrapped.xMalloc = [](int size) {
+    return add_bytes(size) ? check_allocation(base_allocator.xMalloc(size)) : nullptr;
+  };
   wrapped.xRealloc = [](void* memory, int size) {
-    return add_bytes(size - base_allocator.xSize(memory)) ? base_allocator.xRealloc(memory, size) : nullptr;
+    return add_bytes(size - base_allocator.xSize(memory))
+               ? check_allocation(base_allocator.xRealloc(memory, size))
+               : nullptr;
   };
   wrapped.xFree = [](void* memory) {
     add_bytes(-base_allocator.xSize(memory));

@@ -29,10 +29,12 @@ class MemoryBudget {
   static sqlite3_mem_methods wrap_allocator(const sqlite3_mem_methods& allocator);
 
  private:
-  enum class Failure { kNone, kOwnLimit, kPoolLimit };
+  enum class Failure { kNone, kOwnLimit, kPoolLimit, kOutOfMemory };
 
   // Returns whether this thread's budget, if it has one, allows the change.
   static bool add_bytes(int64_t byte_count);
+  // Returns `memory`. If that is null, throw_if_exceeded will throw 53200.
+  static void* check_allocation(void* memory);
 
   const size_t max_bytes_;
   MemoryLease lease_;
@@ -40,6 +42,9 @@ class MemoryBudget {
   int64_t result_bytes_ = 0;
   Failure failure_ = Failure::kNone;
 };
+
+// The error for an allocation that the system refused.
+SqlException make_out_of_memory_error();
 
 // The pool that all budgets of the process share.
 MemoryPool& get_working_memory_pool();

@@ -8,11 +8,13 @@
 #include "base/limits.h"
 #include "base/sqlstate.h"
 #include "sqlite/nondeterministic_error.h"
+#include "sqlite/temporary_file.h"
 
 namespace quorate::sql {
 namespace {
 
 constexpr const char* kInvalidColumnReference = "42P10";
+constexpr const char* kSequenceLimitExceeded = "2200H";
 constexpr const char* kWindowingError = "42P20";
 
 // SQLITE_ERROR has no extended codes, so its message selects the SQLSTATE. The first match wins.
@@ -58,6 +60,7 @@ constexpr MessagePattern kMessagePatterns[] = {
     {"malformed JSON", "", sqlstate::kInvalidTextRepresentation},
     {"JSON ", "", sqlstate::kDataException},
     {"too many ", "", sqlstate::kProgramLimitExceeded},
+    {"triggers nested too deep", "", sqlstate::kProgramLimitExceeded},
     {"at most ", "", sqlstate::kProgramLimitExceeded},
     {"Expression tree is too large", "", sqlstate::kProgramLimitExceeded},
     {"parser stack overflow", "", sqlstate::kProgramLimitExceeded},
@@ -133,6 +136,33 @@ Error classify_constraint_violation(int code, std::string_view message) {
   return error;
 }
 
+// SQLite sees only pages with valid checksums, so SQL made them inconsistent, and did so on every node.
+Error classify_inconsistency(int code, std::string_view message) {
+  if (code == SQLITE_CORRUPT_INDEX) {
+    return {.sqlstate = sqlstate::kIndexCorrupted,
+            .message = "an index is inconsistent with its table",
+            .hint = "Run REINDEX on the table."};
+  }
+  return {
+      .sqlstate = sqlstate::kDataCorrupted,
+      .message = "a table or index is inconsistent",
+      .detail = std::string(message),
+      .hint =
+          "Run REINDEX. If the error remains, copy the readable rows to a new table, or restore a backup."};
+}
+
+// The VFS throws the I/O errors of the database itself, so only temporary files are left.
+Error classify_temporary_file_error(int code, std::string_view message) {
+  if (code == kTemporaryDiskFullCode) {
+    return {.sqlstate = sqlstate::kDiskFull,
+            .message = "the disk for temporary files is full",
+            .hint = "Free space in the node's TMPDIR."};
+  }
+  return {.sqlstate = sqlstate::kIoError,
+          .message = fmt::format("cannot use a temporary file: {}", message),
+          .hint = "Check the node's TMPDIR and its limit on open files."};
+}
+
 }  // namespace
 
 SqlException make_value_size_error() {
@@ -153,16 +183,15 @@ void throw_sqlite_error(int code, std::string_view message) {
       throw make_value_size_error();
     case SQLITE_NOMEM:
       throw std::bad_alloc();
-    case SQLITE_FULL:
-      throw NondeterministicError{
-          {sqlstate::kDiskFull,
-           "the disk for temporary files is full, or an AUTOINCREMENT key is exhausted"}};
+    case SQLITE_FULL:  // A TemporaryFileBudget that caused it replaces this error with its own.
+      throw NondeterministicError{{kSequenceLimitExceeded, "an AUTOINCREMENT key is exhausted"}};
     case SQLITE_CORRUPT:
     case SQLITE_NOTADB:
-      throw CorruptionError(fmt::format("SQLite error {}: {}", code, message));
+      throw SqlException(classify_inconsistency(code, message));
     case SQLITE_IOERR:
     case SQLITE_CANTOPEN:
-      throw StorageError(fmt::format("SQLite error {}: {}", code, message));
+      if (code == SQLITE_IOERR_NOMEM) throw std::bad_alloc();
+      throw NondeterministicError{classify_temporary_file_error(code, message)};
     default:
       throw NondeterministicError{
           {sqlstate::kInternalError, fmt::format("SQLite error {}: {}", code, message)}};

@@ -7,7 +7,7 @@
 namespace quorate::sql {
 
 // Throws what SQLite's extended result `code` and `message` stand for: SqlException if every node would
-// meet the error, and otherwise NondeterministicError, StorageError or bad_alloc.
+// meet the error, and otherwise NondeterministicError or bad_alloc.
 //
 // The Error holds only what the message tells; see add_constraint_names for the rest.
 [[noreturn]] void throw_sqlite_error(int code, std::string_view message);

@@ -37,7 +37,8 @@ int write_file(sqlite3_file* file, const void* buffer, int size, sqlite3_int64 o
     if (!TemporaryFileBudget::add_bytes(offset + size - size_bytes)) return SQLITE_FULL;
     size_bytes = offset + size;
   }
-  return forward_call<&sqlite3_io_methods::xWrite>(file, buffer, size, offset);
+  const int result = forward_call<&sqlite3_io_methods::xWrite>(file, buffer, size, offset);
+  return result == SQLITE_FULL ? kTemporaryDiskFullCode : result;
 }
 
 int close_file(sqlite3_file* file) {

@@ -9,6 +9,9 @@
 
 namespace quorate::sql {
 
+// The extended result code of a write to a full disk. SQLITE_FULL also has causes that every node meets.
+constexpr int kTemporaryDiskFullCode = SQLITE_IOERR | (255 << 8);
+
 // While it exists, a write to a temporary file on this thread fails with SQLITE_FULL if it would take the
 // thread's open files, or those of all budgets together, past the limit. Budgets do not nest.
 class TemporaryFileBudget {

@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "base/error.h"
+#include "sqlite/sqlite_error.h"
 #include "sqlite/temporary_file.h"
 
 namespace quorate::sql {
@@ -25,6 +26,8 @@ struct PageVfs : sqlite3_vfs {
     try {
       function();
       return SQLITE_OK;
+    } catch (const storage::InvalidPageReference&) {
+      return SQLITE_CORRUPT;
     } catch (...) {
       if (!exception) exception = std::current_exception();
       return error_code;
@@ -163,10 +166,7 @@ VfsConnection::VfsConnection(storage::PageTransaction& pages, std::function<int6
   handle_.reset(handle);
   if (result == SQLITE_OK) result = sqlite3_exec(handle, kSettings, nullptr, nullptr, nullptr);
   rethrow_exception();
-  if (result == SQLITE_NOMEM) throw std::bad_alloc();
-  if (result != SQLITE_OK) {
-    throw StorageError(fmt::format("cannot open a SQLite connection: {}", sqlite3_errmsg(handle)));
-  }
+  if (result != SQLITE_OK) throw_sqlite_error(result, sqlite3_errmsg(handle));
 }
 
 VfsConnection::~VfsConnection() = default;
@@ -181,6 +181,15 @@ void VfsConnection::detach() {
   // An open transaction would keep SQLite's cache, whose pages would then be missing from the read set.
   QUORATE_CHECK(sqlite3_txn_state(get_handle(), nullptr) == SQLITE_TXN_NONE);
   state_->pages = nullptr;
+}
+
+void VfsConnection::drop_overlay_on_rollback() {
+  sqlite3_rollback_hook(
+      get_handle(),
+      [](void* state) {
+        if (storage::PageTransaction* pages = static_cast<State*>(state)->pages) pages->drop_overlay();
+      },
+      state_.get());
 }
 
 void VfsConnection::rethrow_exception() {

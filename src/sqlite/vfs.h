@@ -36,6 +36,10 @@ class VfsConnection {
   void attach(storage::PageTransaction& pages);
   void detach();
 
+  // Makes each rollback of a whole SQLite transaction drop the attached overlay, including one that a failed
+  // statement causes. Without a journal, SQLite cannot undo the pages that it has spilled there.
+  void drop_overlay_on_rollback();
+
   // An exception inside a VFS call makes that call fail, and is kept. Rethrows the first one and clears
   // it, or returns if there is none. Call it after every SQLite error, and also before trusting a
   // success: SQLite turns a failure of `get_time_us` into NULL. attach clears the exception too.

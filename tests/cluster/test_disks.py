@@ -60,9 +60,9 @@ def test_follower_that_cannot_read_a_page_while_executing_never_skips_the_entry(
     path.write_bytes(path.read_bytes().replace(b"original-value", b"corrupt!-value"))
     cluster.control("start c1")
     cluster.wait_for_master()
-    assert "after a failure" not in node.read_log()
+    assert "fails its checksum" not in node.read_log()
     master.query("UPDATE items SET value = value || '!'")
-    wait_until(lambda: "after a failure" in node.read_log(), "c1 stops")
+    wait_until(lambda: "fails its checksum" in node.read_log(), "c1 finds the damage")
     wait_until(lambda: node.read_log().count("serves SQL") > 2, "c1 restarts")
     cluster.wait_for_master()
     assert cluster.query_replicas("SELECT * FROM items") == [("original-value!",)]

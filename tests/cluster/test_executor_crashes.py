@@ -97,6 +97,17 @@ def test_command_crashes_only_one_master(cluster, origin_name):
     assert count_crashes(*cluster.nodes) == 1
 
 
+def test_crashed_single_node_logs_nothing_more_and_fails_the_job_after_its_restart(start_cluster):
+    cluster = start_cluster("--layout", "1", "--no-emulation")
+    (node,) = cluster.nodes
+    node.query(SCHEMA)
+    with crash_long_executions(cluster, [node], "execute"):
+        ((job_id,),) = node.query("SELECT enqueue('run_endless')")
+        assert wait_for_job(cluster, job_id) == "failed"
+    assert "a fatal signal in an earlier run" in node.query("SELECT error FROM quorate_jobs")[0][0]
+    assert count_crashes(node) == 1
+
+
 def test_follower_that_keeps_crashing_on_an_entry_takes_a_snapshot(cluster):
     cluster.allows_divergence = True
     follower = cluster.get_node("c1")

@@ -1,6 +1,7 @@
 """Changes a stopped node's database file, as docs/formats.md describes it."""
 
 import ctypes
+from pathlib import Path
 
 from support.cluster import Node
 
@@ -15,9 +16,20 @@ def compute_checksum(data: bytes) -> bytes:
     return int(hash_bytes(data, len(data))).to_bytes(8, "big")
 
 
+def find_database_file(node: Node) -> Path:
+    return node.data_directory / "state/pages/database.sqlite"
+
+
+def flip_stored_bit(path: Path, text: str) -> None:
+    """Damages the first occurrence of text, so that its checksum fails."""
+    contents = bytearray(path.read_bytes())
+    contents[contents.index(text.encode())] ^= 1
+    path.write_bytes(contents)
+
+
 def replace_stored_text(node: Node, original: str, replacement: str) -> None:
     """original must occur once, and be as long as replacement. The page keeps a valid checksum."""
-    (path,) = node.data_directory.rglob("database.sqlite")
+    path = find_database_file(node)
     contents = bytearray(path.read_bytes())
     assert contents.count(original.encode()) == 1
     offset = contents.index(original.encode())

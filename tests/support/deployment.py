@@ -6,7 +6,7 @@ import os
 import re
 import subprocess
 from pathlib import Path
-from typing import Callable, Iterator, Optional, Sequence
+from typing import Any, Callable, Iterator, Optional, Sequence
 
 from support.administration import reserve_port
 from support.cluster import BINARY, Node
@@ -69,11 +69,12 @@ class Deployment(contextlib.ExitStack):
         self.start_nodes()
         return self.nodes[0]
 
-    def start_node(self, node: Node, binary: Path = BINARY) -> "subprocess.Popen[bytes]":
+    def start_node(self, node: Node, binary: Path = BINARY, **options: Any) -> "subprocess.Popen[bytes]":
+        """The options go to subprocess.Popen."""
         command = [str(binary), "serve", "--config", str(self.config_file), "--node", node.name,
                    "--data-dir", str(node.data_directory)]
         with node.log_file.open("a") as log_file:
-            process = self.enter_context(subprocess.Popen(command, stderr=log_file))
+            process = self.enter_context(subprocess.Popen(command, stderr=log_file, **options))
         self._processes[node.name] = process
         self.callback(process.kill)
         return process

@@ -5,6 +5,7 @@
 #include "base/limits.h"
 #include "base/metrics.h"
 #include "base/thread.h"
+#include "storage/damage_state.h"
 
 namespace quorate::execution {
 namespace {
@@ -27,7 +28,7 @@ JobScheduler::JobScheduler(RecordState& records, std::function<void(std::span<co
     : records_(records), start_jobs_(std::move(start_jobs)), thread_(start_thread("jobs", [this] {
         do {
           process_events();
-          scan_store();
+          storage::run_tolerating_damage([this] { scan_store(); });
           start_due_jobs();
           publish_oldest_job_age();
         } while (wakeup_.wait(kPollInterval));

@@ -8,6 +8,7 @@
 #include "execution/interrupt_errors.h"
 #include "execution/long_task.h"
 #include "execution/master/request_retention.h"
+#include "sql/local_failure.h"
 #include "sql/statement_statistics.h"
 
 namespace quorate::execution {
@@ -43,10 +44,18 @@ bool is_failure(const Work& work) {
   return std::holds_alternative<Reject>(work) || (job != nullptr && job->failure);
 }
 
+// No client retries a job, so it outlasts this node's own trouble. It also waits if even its failure cannot
+// be recorded.
+bool must_defer_job(const Task& task, const Error& error) {
+  return error.sqlstate == sqlstate::kBusy || error.sqlstate == sqlstate::kCannotConnectNow ||
+         sql::is_resource_failure(error) || is_failure(decode<Work>(task.work));
+}
+
 }  // namespace
 
-Master::Master(Replica& replica, Options options)
+Master::Master(Replica& replica, const CrashHistory& crashes, Options options)
     : replica_(replica),
+      crashes_(crashes),
       irreproducible_commands_(std::move(options.irreproducible_commands)),
       request_id_retention_(options.request_id_retention),
       sequencer_(replica, options.term, options.origin, std::move(options.on_sealed)),
@@ -71,6 +80,8 @@ Master::~Master() {
 void Master::submit(Task task) {
   if (irreproducible_commands_.contains(task.id)) {
     replace_with_failure(task, {sqlstate::kInternalError, "the other nodes could not reproduce the command"});
+  } else if (task.is_job() && crashes_.has_job_crashed(task.id.number)) {
+    replace_with_failure(task, make_crash_error("a fatal signal in an earlier run"));
   } else if (!task.is_job() && queue_.get_queued_bytes() > get_memory_shares().master_queue_bytes) {
     replace_with_failure(task, {sqlstate::kBusy, "the master's queue is full", "retry_after_ms=500"});
   }
@@ -159,8 +170,7 @@ Master::Progress Master::execute_until_sequenced(Run& run) {
     try {
       if (const Progress progress = run_attempt(run); progress != Progress::kConflict) return progress;
     } catch (const SqlException& exception) {
-      // No client retries a job for which the node had no memory.
-      if (task.is_job() && exception.get_error().sqlstate == sqlstate::kBusy) {
+      if (task.is_job() && must_defer_job(task, exception.get_error())) {
         run.deferral = kBusyJobDeferral;
         return Progress::kDeferred;
       }
@@ -219,9 +229,11 @@ Attempt Master::execute_work(const Task& task, const Work& work, RecordingEnviro
   }
 }
 
-// With the failure in the log, no later master executes the task.
+// With the failure in the followers' logs, no later master executes the task. This node no longer flushes its
+// own log, so without followers only the crash history keeps a job from running again.
 void Master::fail_crashed_task(const Task& task, const Error& error) {
   spdlog::critical("{} {} fails: {}", task.is_job() ? "job" : "command", task.id.number, error.message);
+  if (task.is_job()) crashes_.record_job_crash(task.id.number);
   Task failure{.id = task.id, .reservation_ticket = 1};  // No reservation is older.
   replace_with_failure(failure, error);
   const auto ignore_interrupts = [] {};
@@ -236,8 +248,8 @@ void Master::fail_crashed_task(const Task& task, const Error& error) {
   }
   const Index index = replica_.get_installed_index();
   const TimePoint deadline = Clock::now() + kCrashCommitTimeout;
-  for (bool is_applied = false; !is_applied && Clock::now() < deadline;) {
-    is_applied = replica_.get_applied_index() >= index;
+  for (bool is_committed = false; !is_committed && Clock::now() < deadline;) {
+    is_committed = replica_.get_commit_index() >= index;
     std::this_thread::sleep_for(kCrashPollInterval);
   }
 }

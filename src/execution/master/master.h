@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "execution/crash_history.h"
 #include "execution/master/follower_reports.h"
 #include "execution/master/job_scheduler.h"
 #include "execution/master/parked_tasks.h"
@@ -24,7 +25,7 @@ class Master {
     std::function<void(ExecutedBatch)> on_sealed;
   };
 
-  Master(Replica& replica, Options options);
+  Master(Replica& replica, const CrashHistory& crashes, Options options);
   ~Master();
 
   // Call poll after a group of submissions, and about every millisecond.
@@ -81,6 +82,7 @@ class Master {
   void start_jobs(std::span<const int64_t> job_ids);
 
   Replica& replica_;
+  const CrashHistory& crashes_;
   const std::set<CommandId> irreproducible_commands_;
   const std::optional<std::chrono::seconds> request_id_retention_;
   const size_t max_concurrency_ = get_default_concurrency();

@@ -4,6 +4,7 @@
 #include "base/sqlstate.h"
 #include "base/thread.h"
 #include "sql/request_ids/request_record.h"
+#include "storage/damage_state.h"
 
 namespace quorate::execution {
 namespace {
@@ -40,7 +41,8 @@ void check_request_time(Replica& replica, Sequencer& sequencer, std::optional<st
 
 RequestReclaimer::RequestReclaimer(Replica& replica)
     : replica_(replica), thread_(start_thread("reclaim", [this] {
-        while (wakeup_.wait(kReclaimPollInterval)) reclaim_if_due();
+        while (wakeup_.wait(kReclaimPollInterval))
+          storage::run_tolerating_damage([this] { reclaim_if_due(); });
       })) {}
 
 RequestReclaimer::~RequestReclaimer() {

@@ -2,9 +2,25 @@
 
 #include <spdlog/spdlog.h>
 
+#include <thread>
+
 #include "execution/crash_guard.h"
+#include "sql/local_failure.h"
 
 namespace quorate::execution {
+namespace {
+
+constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
+
+void wait_before_retry(LogPosition position, const Error& error) {
+  static std::atomic<Index> logged_index;
+  if (logged_index.exchange(position.index) != position.index) {
+    spdlog::error("cannot execute the command at index {}: {}; retrying", position.index, error.message);
+  }
+  std::this_thread::sleep_for(kRetryDelay);
+}
+
+}  // namespace
 
 std::unique_ptr<Attempt> replay_work(Replica& replica, const CrashHistory& crashes, LogPosition position,
                                      std::string_view work, ReplayingEnvironment& environment,
@@ -16,6 +32,10 @@ std::unique_ptr<Attempt> replay_work(Replica& replica, const CrashHistory& crash
   const CrashGuard guard(on_crash);
   try {
     return std::make_unique<Attempt>(replica.get_pages(), decode<Work>(work), environment, max_overlay_bytes);
+  } catch (const SqlException& exception) {
+    if (!sql::is_resource_failure(exception.get_error())) return nullptr;
+    wait_before_retry(position, exception.get_error());
+    throw AttemptAbandoned();
   } catch (const std::exception& exception) {
     if (!is_failure_of_work(exception)) throw;
     return nullptr;

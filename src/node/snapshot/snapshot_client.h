@@ -12,6 +12,12 @@ class TransferError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// The source has pages that fail their checksums.
+class DamagedSourceError : public TransferError {
+ public:
+  using TransferError::TransferError;
+};
+
 // Sends the requests of snapshot_protocol to one source, and limits the rate of its replies. Methods block,
 // and throw TransferError. Not thread-safe.
 class SnapshotClient {
@@ -21,12 +27,15 @@ class SnapshotClient {
     Duration reply_timeout = std::chrono::seconds(10);
     // Called after each reply with the bytes received so far, after decompression.
     std::function<void(uint64_t)> on_progress = [](uint64_t) {};
+    // Whether a copy takes the source's damaged pages as damaged, instead of throwing DamagedSourceError.
+    bool accepts_damaged_pages = false;
   };
 
   SnapshotClient(RpcEndpoint& rpc, NodeId source, Options options)
       : rpc_(rpc), source_(source), options_(std::move(options)) {}
 
   NodeId get_source() const { return source_; }
+  bool accepts_damaged_pages() const { return options_.accepts_damaged_pages; }
   uint64_t get_received_bytes() const { return received_bytes_; }  // After decompression.
 
   // Returns the copy ID. Abandons the calls of any earlier attempt.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/thread.h"
+#include "storage/damage_state.h"
 
 namespace quorate::node {
 namespace {
@@ -17,6 +18,13 @@ constexpr Duration kPreviousSourceTimeout = std::chrono::seconds(10);
 constexpr uint32_t kSourceFileVersion = 1;
 // The replay that goes on during an optional transfer grows the node's own files by up to the same size.
 constexpr uint64_t kMinFreeBytesPerSnapshotByte = 3;
+// A node that has just started may not know its peers at the first search.
+constexpr int kMaxFailedSearchCount = 2;
+
+std::string_view get_fetch_reason(const consensus::FetchSnapshot& request) {
+  if (!request.has_diverged) return "no log reaches back to this node's";
+  return storage::has_damage() ? "this node's data is damaged" : "this node's data has diverged";
+}
 
 }  // namespace
 
@@ -29,7 +37,11 @@ SnapshotFetcher::SnapshotFetcher(RpcEndpoint& rpc, const DataDirectory& director
       thread_(start_thread("snapshot", [this] {
         while (wakeup_.wait(kPollInterval)) {
           if (const auto request = get_requirement()) return fetch_required_snapshot(*request);
-          consider_optional_snapshot();
+          if (storage::has_damage()) {
+            repair_damage();
+          } else {
+            consider_optional_snapshot();
+          }
         }
       })) {}
 
@@ -57,29 +69,94 @@ std::optional<consensus::FetchSnapshot> SnapshotFetcher::get_requirement() {
 
 void SnapshotFetcher::fetch_required_snapshot(const consensus::FetchSnapshot& request) {
   spdlog::warn("fetching a snapshot at or above index {}, because {}", request.min_index,
-               request.has_diverged ? "this node's data has diverged" : "no log reaches back to this node's");
+               get_fetch_reason(request));
   const TimePoint switch_time = Clock::now() + kPreviousSourceTimeout;
   while (true) {
     std::this_thread::sleep_for(kRetryDelay);
     const std::optional<NodeId> source = choose_source(request.min_index, Clock::now() >= switch_time);
     if (!source) continue;
-    try {
-      SnapshotClient client(rpc_, *source, {});
-      prepare_receiver(client, request.min_index).receive_snapshot();
-      return install_snapshot(client);
-    } catch (const TransferError& error) {
-      spdlog::warn("snapshot transfer broke off: {}", error.what());
+    if (const std::optional<NodeId> intact_source = find_intact_source(request.min_index)) {
+      try_transfer(*intact_source, request.min_index, /*accepts_damaged_pages=*/false);
+    } else if (Clock::now() >= switch_time) {
+      // This node cannot go on without a snapshot, and a damaged page should cost only its own rows.
+      try_transfer(*source, request.min_index, /*accepts_damaged_pages=*/true);
     }
+  }
+}
+
+// The node keeps its damaged state, and serves from it, until a whole intact one has arrived.
+void SnapshotFetcher::repair_damage() {
+  // The log is not trimmed while a repair is awaited, so it then reaches back to any snapshot above this
+  // index.
+  const bool is_log_kept = storage::is_awaiting_repair();
+  const Index min_index = query_core(&Core::get_commit_index);
+  std::this_thread::sleep_for(kRetryDelay);
+  if (const std::optional<NodeId> source = find_intact_source(min_index)) {
+    failed_search_count_ = 0;
+    storage::set_is_repair_possible(true);
+    if (!is_log_kept) return;
+    spdlog::warn("fetching a snapshot at or above index {}, because this node's data is damaged", min_index);
+    try_transfer(*source, min_index, /*accepts_damaged_pages=*/false);
+  } else if (++failed_search_count_ == kMaxFailedSearchCount) {
+    storage::set_is_repair_possible(false);
+    spdlog::error("no reachable node has an intact copy; statements that need the damaged data fail");
+  }
+}
+
+// Does not return if the transfer succeeds.
+void SnapshotFetcher::try_transfer(NodeId source, Index min_index, bool accepts_damaged_pages) {
+  try {
+    SnapshotClient client(rpc_, source, {.accepts_damaged_pages = accepts_damaged_pages});
+    SnapshotReceiver receiver = prepare_receiver(client, min_index);
+    if (accepts_damaged_pages) directory_.mark_incoming_snapshot_partial();
+    receiver.receive_snapshot();
+    install_snapshot(client);
+  } catch (const TransferError& error) {
+    spdlog::warn("snapshot transfer broke off: {}", error.what());
+  } catch (const CorruptionError& error) {
+    spdlog::warn("restarting the snapshot transfer: {}", error.what());
+    discard_transfer();
   }
 }
 
 // Only the same source can resume a transfer, also one of an earlier run.
 std::optional<NodeId> SnapshotFetcher::choose_source(Index min_index, bool can_switch) {
-  const auto stored = read_checked_file(directory_.get_file_system(), get_source_path(), kSourceFileVersion);
-  const NodeId previous = stored ? decode<NodeId>(*stored) : NodeId();
-  const auto source =
-      query_core([&](const Core& core) { return core.get_snapshot_source(min_index, previous); });
-  return !stored || can_switch || source == previous ? source : std::nullopt;
+  const std::optional<NodeId> previous = read_previous_source();
+  const auto source = query_core(
+      [&](const Core& core) { return core.get_snapshot_source(min_index, previous.value_or(NodeId())); });
+  return !previous || can_switch || source == previous ? source : std::nullopt;
+}
+
+// Returns a source that knows of no damage in its own state, and the best one if that is such a source.
+std::optional<NodeId> SnapshotFetcher::find_intact_source(Index min_index) {
+  const std::optional<NodeId> best_source = choose_source(min_index, /*can_switch=*/true);
+  if (!best_source) return std::nullopt;
+  const std::vector<NodeId> sources = query_core([&](const Core& core) {
+    std::vector<NodeId> ids{*best_source};
+    for (const consensus::Member& member : core.get_membership().members) {
+      if (member.id != best_source && core.get_snapshot_source(min_index, member.id) == member.id)
+        ids.push_back(member.id);
+    }
+    return ids;
+  });
+  for (const NodeId source : sources) {
+    try {
+      if (!SnapshotClient(rpc_, source, {}).call_source(snapshot_protocol::QueryDamage{})) return source;
+    } catch (const TransferError& error) {
+      spdlog::warn("skipping a snapshot source: {}", error.what());
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<NodeId> SnapshotFetcher::read_previous_source() {
+  try {
+    const auto stored =
+        read_checked_file(directory_.get_file_system(), get_source_path(), kSourceFileVersion);
+    return stored ? std::optional(decode<NodeId>(*stored)) : std::nullopt;
+  } catch (const CorruptionError&) {
+    return std::nullopt;  // The next transfer replaces the file.
+  }
 }
 
 void SnapshotFetcher::consider_optional_snapshot() {

@@ -9,8 +9,9 @@
 
 namespace quorate::node {
 
-// Fetches the snapshots that consensus requires, and the optional ones that are faster than a replay, on a
-// thread of its own. It then restarts the process, which installs the snapshot. Thread-safe.
+// Fetches the snapshots that consensus requires, those that replace damaged data, and the optional ones that
+// are faster than a replay, on a thread of its own. It then restarts the process, which installs the
+// snapshot. Thread-safe.
 class SnapshotFetcher {
  public:
   // Runs its argument on the thread that owns the driver, and waits for it.
@@ -27,7 +28,11 @@ class SnapshotFetcher {
   auto query_core(Function function);
   std::optional<consensus::FetchSnapshot> get_requirement();
   void fetch_required_snapshot(const consensus::FetchSnapshot& request);
+  void repair_damage();
+  void try_transfer(NodeId source, Index min_index, bool accepts_damaged_pages);
   std::optional<NodeId> choose_source(Index min_index, bool can_switch);
+  std::optional<NodeId> find_intact_source(Index min_index);
+  std::optional<NodeId> read_previous_source();
   void consider_optional_snapshot();
   bool fetch_optional_snapshot(const consensus::SnapshotProposal& proposal);
   SnapshotReceiver prepare_receiver(SnapshotClient& client, Index min_index) const;
@@ -45,6 +50,7 @@ class SnapshotFetcher {
 
   std::optional<SnapshotClient> optional_client_;  // Of an optional transfer that has begun.
   bool has_storage_failed_ = false;                // In such a transfer. No other is tried.
+  int failed_search_count_ = 0;  // Consecutive searches that found no intact source for a repair.
   Wakeup wakeup_;
   std::jthread thread_;
 };

@@ -73,9 +73,15 @@ struct MeasureState {
   using Reply = uint64_t;  // About the bytes of a snapshot, before compression.
 };
 
+struct QueryDamage {
+  using Reply = bool;  // Whether the source has found damage in its state.
+};
+
 struct Request {
   uint64_t copy_id = 0;  // Ignored by Open.
-  std::variant<Open, ReadPages, ExportRecords, ReadRecordFile, Close, Describe, ReadLog, MeasureState> body;
+  std::variant<Open, ReadPages, ExportRecords, ReadRecordFile, Close, Describe, ReadLog, MeasureState,
+               QueryDamage>
+      body;
 };
 
 constexpr size_t kChunkBytes = kMiB;

@@ -51,6 +51,10 @@ storage::DatabaseChunk SnapshotReceiver::receive_pages(storage::DatabaseCopyTarg
     replies.pop_front();
     if (chunk && chunk->manifest) return std::move(*chunk);
     if (chunk) {
+      if (!chunk->damaged_pages.empty() && !client_.accepts_damaged_pages()) {
+        throw DamagedSourceError(
+            fmt::format("page {} of the source is damaged", chunk->damaged_pages.front()));
+      }
       target.write_chunk(*chunk);
     } else if (is_in_window) {
       replies.clear();

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/compression.h"
+#include "storage/damage_state.h"
 
 namespace quorate::node {
 namespace {
@@ -78,6 +79,10 @@ std::optional<uint64_t> SnapshotSource::answer_peer(NodeId, uint64_t, const prot
   return pages.get_file_bytes() + pages.get_dirty_bytes() + replica_.get_record_store().get_permanent_bytes();
 }
 
+std::optional<bool> SnapshotSource::answer_peer(NodeId, uint64_t, const protocol::QueryDamage&) {
+  return storage::has_damage();
+}
+
 protocol::SourceState SnapshotSource::describe_state() const {
   protocol::SourceState state;
   visit_core_([&](const consensus::Core& core) {
@@ -127,8 +132,14 @@ std::optional<std::string> SnapshotSource::handle_operation(Session& session,
   const fs::path path = session.export_path / request.name;
   if (!protocol::is_plain_file_name(request.name) || !file_system.has_file(path)) return std::nullopt;
   // RocksDB checks a block only when it reads it, so corruption would spread to the receiver unnoticed.
-  if (request.name.ends_with(".sst") && session.verified_table_names.insert(request.name).second) {
-    storage::verify_record_table(path);
+  if (request.name.ends_with(".sst") && !session.verified_table_names.contains(request.name)) {
+    try {
+      storage::verify_record_table(path);
+    } catch (const CorruptionError& error) {
+      storage::report_damage(error);
+      return std::nullopt;
+    }
+    session.verified_table_names.insert(request.name);
   }
   std::string bytes(protocol::kChunkBytes, '\0');
   bytes.resize(file_system.open_file(path, Caching::kBuffered)->read_at(request.offset, bytes));

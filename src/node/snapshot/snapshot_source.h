@@ -46,6 +46,7 @@ class SnapshotSource {
   std::optional<snapshot_protocol::ReadLog::Reply> answer_peer(NodeId, uint64_t,
                                                                const snapshot_protocol::ReadLog& request);
   std::optional<uint64_t> answer_peer(NodeId, uint64_t, const snapshot_protocol::MeasureState&);
+  static std::optional<bool> answer_peer(NodeId, uint64_t, const snapshot_protocol::QueryDamage&);
   snapshot_protocol::SourceState describe_state() const;
 
   std::optional<snapshot_protocol::ReadPages::Reply> handle_operation(

@@ -5,6 +5,7 @@
 
 #include <boost/asio/steady_timer.hpp>
 
+#include "base/descriptor_shares.h"
 #include "base/memory/memory_shares.h"
 #include "pgwire/protocol/message_reader.h"
 #include "pgwire/protocol/message_writer.h"
@@ -101,11 +102,13 @@ class Login : public std::enable_shared_from_this<Login> {
                 .hint = fmt::format("This cluster's database is \"{}\".", resources_.database_name)});
     }
     ConnectionCount::Reference count_reference = resources_.session_count.acquire();
-    if (resources_.session_count.get_value() > get_memory_shares().max_connection_count) {
+    const size_t max_session_count =
+        std::min(get_memory_shares().max_connection_count, get_descriptor_shares().session_count);
+    if (resources_.session_count.get_value() > max_session_count) {
       throw FatalError(
           sqlstate::kTooManyConnections,
-          fmt::format("too many clients: the limit is {} (kMaxConnectionCount, or memory_limit / 96 KiB)",
-                      get_memory_shares().max_connection_count));
+          fmt::format("too many clients: the limit is {} (set by memory_limit and the limit on open files)",
+                      max_session_count));
     }
     const node::ConnectionId connection_id = ++resources_.last_connection_id;
     ClientIdentity identity{connection_id, make_cancel_key(connection_id), startup.user,

@@ -6,6 +6,7 @@
 #include <boost/asio/steady_timer.hpp>
 #include <csignal>
 
+#include "base/descriptor_shares.h"
 #include "base/memory/memory_shares.h"
 #include "pgwire/auth/login.h"
 #include "pgwire/server/io_thread.h"
@@ -17,6 +18,7 @@ namespace asio = boost::asio;
 using asio::ip::tcp;
 
 constexpr std::chrono::milliseconds kAcceptRetryDelay{100};
+constexpr std::chrono::milliseconds kFullPollInterval{5};
 // Handshakes have their own threads at a lower priority, so that many logins do not delay commands.
 constexpr int kLoginNiceIncrement = 5;
 
@@ -107,12 +109,20 @@ class Server::Impl {
 
   void accept_client() {
     if (!acceptor_->is_open()) return;
+    // Further clients wait in the listen queue. The counts are read in the order in which a client passes
+    // them.
+    size_t client_count = queued_socket_count_;
+    client_count += login_resources_.login_count.get_value();
+    client_count += login_resources_.session_count.get_value();
+    if (client_count >= get_descriptor_shares().client_count) return accept_after(kFullPollInterval);
     EventLoop& loop = *login_loops_[accept_count_++ % login_loops_.size()];
     acceptor_->async_accept(loop.get_io_context(),
                             [this, &loop](const boost::system::error_code& error, TcpSocket socket) {
                               if (error) return retry_accept(error);
+                              ++queued_socket_count_;
                               loop.get_mailbox()->post([this, &loop, socket = std::move(socket)]() mutable {
                                 start_login(login_resources_, loop, std::move(socket));
+                                --queued_socket_count_;
                               });
                               accept_client();
                             });
@@ -122,7 +132,11 @@ class Server::Impl {
   void retry_accept(const boost::system::error_code& error) {
     if (!acceptor_->is_open()) return;
     spdlog::warn("cannot accept a SQL client: {}", error.message());
-    accept_timer_->expires_after(kAcceptRetryDelay);
+    accept_after(kAcceptRetryDelay);
+  }
+
+  void accept_after(Duration delay) {
+    accept_timer_->expires_after(delay);
     accept_timer_->async_wait([this](const boost::system::error_code& /*error*/) { accept_client(); });
   }
 
@@ -133,6 +147,7 @@ class Server::Impl {
   std::optional<tcp::acceptor> acceptor_;
   std::optional<asio::steady_timer> accept_timer_;
   size_t accept_count_ = 0;
+  std::atomic<size_t> queued_socket_count_ = 0;  // Sockets whose login has not started.
   uint16_t port_ = 0;
 };
 

@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "storage/damage_state.h"
 
 namespace quorate::storage {
 namespace {
@@ -80,8 +81,26 @@ std::optional<DatabaseChunk> DatabaseCopySource::read_chunk(uint64_t sequence_nu
     window_.push_back(std::move(work.ranges));
     ++next_sequence_number_;
   }
-  chunk.pages = read_pages(window_[window_.size() - (next_sequence_number_ - sequence_number)]);
+  const std::vector<PageRange>& ranges = window_[window_.size() - (next_sequence_number_ - sequence_number)];
+  try {
+    chunk.pages = read_pages(ranges);
+  } catch (const CorruptionError& error) {
+    report_damage(error);
+    read_intact_pages(ranges, chunk);
+  }
   return chunk;
+}
+
+void DatabaseCopySource::read_intact_pages(const std::vector<PageRange>& ranges, DatabaseChunk& chunk) {
+  for (const PageRange& range : ranges) {
+    for (PageNumber number = range.begin; number < range.end; ++number) {
+      try {
+        chunk.pages += read_pages({{number, number + 1}});
+      } catch (const CorruptionError&) {
+        chunk.damaged_pages.push_back(number);
+      }
+    }
+  }
 }
 
 std::string DatabaseCopySource::read_pages(const std::vector<PageRange>& ranges) {
@@ -136,6 +155,7 @@ bool DatabaseCopyTarget::write_chunk(const DatabaseChunk& chunk) {
     complete_copy(*chunk.manifest);
   } else {
     write_pages(chunk.pages);
+    erase_pages(chunk.damaged_pages);
     ++progress_.next_sequence_number;
   }
   return true;
@@ -154,6 +174,16 @@ void DatabaseCopyTarget::write_pages(std::string_view pages) {
   }
   for (size_t index = 0; index < trailers.size(); ++index) {
     std::ranges::copy(get_page(pages, index), writer_->add_page(trailers[index].number).begin());
+  }
+  writer_->finish();
+}
+
+void DatabaseCopyTarget::erase_pages(std::span<const PageNumber> numbers) {
+  for (const PageNumber number : numbers) {
+    if (number == 0 || number > kMaxPageCount) {
+      throw DecodeError(fmt::format("a database chunk names the invalid page {}", number));
+    }
+    std::ranges::fill(writer_->add_page(number), 0);
   }
   writer_->finish();
 }

@@ -23,6 +23,8 @@ struct DatabaseChunk {
   std::string pages;             // Each carries its page number and checksum.
   // Set in the last chunk, which has no pages.
   std::optional<CheckpointManifest> manifest;
+  // Left out of `pages`, because they fail their checksums. The target writes zeros, which fail theirs too.
+  std::vector<PageNumber> damaged_pages;
 };
 
 // Not thread-safe. `store` must outlive it.
@@ -47,6 +49,7 @@ class DatabaseCopySource {
 
  private:
   std::string read_pages(const std::vector<PageRange>& ranges);
+  void read_intact_pages(const std::vector<PageRange>& ranges, DatabaseChunk& chunk);
 
   PageStore& store_;
   const uint64_t copy_id_;
@@ -78,6 +81,7 @@ class DatabaseCopyTarget {
   };
 
   void write_pages(std::string_view pages);
+  void erase_pages(std::span<const PageNumber> numbers);
   void write_progress();
   void complete_copy(const CheckpointManifest& manifest);
 

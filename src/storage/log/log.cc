@@ -96,6 +96,13 @@ std::vector<LogPosition> Log::get_term_starts() const {
   return layout_.get_term_starts();
 }
 
+std::vector<std::filesystem::path> Log::list_damaged_files() const {
+  std::vector<std::filesystem::path> paths;
+  if (!layout_.segments.empty()) paths.push_back(pool_.get_path(layout_.segments.back().id));
+  for (const SegmentId id : damage_evidence_ids_) paths.push_back(pool_.get_path(id));
+  return paths;
+}
+
 void Log::append(std::span<const Batch> batches) {
   run_modification([&] {
     while (!batches.empty()) {

@@ -31,6 +31,8 @@ class Log {
   // Whether recovery found damage other than a torn tail, and so may have lost flushed batches. The
   // evidence stays on disk until the next append, truncation or reset.
   bool has_lost_batches() const { return has_lost_batches_; }
+  // The files that may hold those batches. Requires that the log has not been modified.
+  std::vector<std::filesystem::path> list_damaged_files() const;
 
   // Writes and flushes `batches`, which continue the log. A crash may leave a prefix of them.
   void append(std::span<const Batch> batches);

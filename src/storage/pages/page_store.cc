@@ -88,7 +88,7 @@ size_t PageStore::get_unused_page_count() const {
 }
 
 void PageStore::begin_checkpoint(CheckpointMetadata metadata) {
-  QUORATE_CHECK(!begun_checkpoint_ && metadata.position.index == snapshots_.get_commit_index());
+  QUORATE_CHECK(!begun_checkpoint_ && metadata.position.index <= snapshots_.get_commit_index());
   begun_checkpoint_ = {std::move(metadata), collector_.take_checkpoint_delta(),
                        snapshots_.open_snapshot(SnapshotKind::kCheckpoint)};
 }
@@ -96,7 +96,7 @@ void PageStore::begin_checkpoint(CheckpointMetadata metadata) {
 void PageStore::write_checkpoint(const PaceFunction& pace) {
   QUORATE_CHECK(begun_checkpoint_.has_value());
   auto& [metadata, delta, snapshot] = *begun_checkpoint_;
-  const Index index = metadata.position.index;
+  const Index index = snapshot->get_index();  // An upgrade commits changes that have no log position.
   std::vector<PageNumber> written(delta.written.begin(), delta.written.end());
   std::ranges::sort(written);
   const CheckpointPlan plan =
@@ -145,7 +145,8 @@ void PageStore::load_page(const Snapshot& snapshot, PageNumber number,
   } catch (const CorruptionError&) {
     // A cancelled snapshot may ask for a page that the file no longer has.
     check_not_cancelled(snapshot);
-    throw;
+    if (file_.get_checkpoint()->layout.has_contents(number)) throw;
+    throw InvalidPageReference(fmt::format("page {} is not in use", number));
   }
   visitor(*contents);
   cache_.add_loaded_page({number, std::move(contents)}, [&] { return !snapshot.is_cancelled(); });

@@ -20,6 +20,12 @@
 
 namespace quorate::storage {
 
+// A page with a valid checksum refers to one that is free or past the end. The disk is not at fault.
+class InvalidPageReference : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
 struct PageStoreOptions {
   std::filesystem::path directory;
   size_t cache_bytes = 0;  // Bounds clean pages, dirty pages, old versions and their bookkeeping.
@@ -77,8 +83,8 @@ class PageStore {
 
   // The rest serves PageTransaction.
 
-  // Calls `visitor` with the page, which must be in use at the snapshot. Throws StorageError, or
-  // SqlException 40001 if the snapshot was cancelled, and then what `visitor` saw is not valid.
+  // Calls `visitor` with the page. Throws StorageError, InvalidPageReference, or SqlException 40001 if the
+  // snapshot was cancelled, and then what `visitor` saw is not valid.
   void visit_page(const Snapshot& snapshot, PageNumber number,
                   absl::FunctionRef<void(ConstPageSpan)> visitor);
   void read_page(const Snapshot& snapshot, PageNumber number, PageSpan output);

@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include "base/thread.h"
+#include "storage/damage_state.h"
 
 namespace quorate::storage {
 namespace {
@@ -22,11 +23,14 @@ void KeyFilter::start_build(uint64_t key_count, KeyScan scan_keys) {
       const std::lock_guard words_lock(mutex_);
       words_.swap(words);
     }
-    scan_keys([this](std::string_view key) {
-      add_key(key);
-      return !is_stopping_;
+    // An incomplete filter passes every key.
+    run_tolerating_damage([&] {
+      scan_keys([this](std::string_view key) {
+        add_key(key);
+        return !is_stopping_;
+      });
+      is_complete_ = !is_stopping_;
     });
-    is_complete_ = !is_stopping_;
   });
 }
 

@@ -12,6 +12,7 @@
 #include "base/codec.h"
 #include "base/error.h"
 #include "base/file.h"
+#include "base/file_system_features.h"
 #include "storage/records/key_filter.h"
 #include "storage/records/record_store_filter.h"
 #include "storage/records/record_store_options.h"
@@ -51,6 +52,7 @@ class RecordStore::Database {
     get_posix_file_system().create_directory(directory);
     RecordStoreOptions options =
         make_record_store_options(memory_bytes - memory_bytes / kMemoryBytesPerKeyFilterByte);
+    options.database.use_direct_io_for_flush_and_compaction &= supports_direct_io(directory);
     options.permanent.compaction_filter_factory = filter_factory_;
     std::vector<rocksdb::ColumnFamilyHandle*> families;
     rocksdb::DB* database = nullptr;

@@ -11,6 +11,7 @@
 #include <cstdio>
 #include <random>
 
+#include "base/descriptor_shares.h"
 #include "base/types.h"
 #include "storage/records/record_store_memtable.h"
 #include "storage/records/record_store_numbered_keys.h"
@@ -46,7 +47,7 @@ rocksdb::DBOptions make_database_options() {
   options.avoid_flush_during_shutdown = true;
   options.avoid_unnecessary_blocking_io = true;
   options.allow_concurrent_memtable_write = false;
-  options.max_open_files = 4096;
+  options.max_open_files = static_cast<int>(get_descriptor_shares().record_store_count);
   options.max_manifest_file_size = 16 * kMiB;
 
   // Background writes are small, paced and uncached, so that the log's flushes do not queue behind them.

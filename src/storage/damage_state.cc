@@ -1,0 +1,49 @@
+#include "storage/damage_state.h"
+
+#include <spdlog/spdlog.h>
+
+#include <atomic>
+
+#include "base/metrics.h"
+
+namespace quorate::storage {
+namespace {
+
+std::atomic<bool> is_damaged = false;
+std::atomic<bool> is_repair_possible = false;
+std::atomic<size_t> last_message_hash = 0;
+
+}  // namespace
+
+void report_damage(const CorruptionError& error) {
+  static auto& read_total =
+      metrics::get_counter("quorate_damaged_reads_total", "Reads that failed a checksum");
+  read_total.Increment();
+  is_damaged = true;
+  const size_t message_hash = std::hash<std::string_view>()(error.what());
+  if (last_message_hash.exchange(message_hash) != message_hash) {
+    spdlog::error("this node's data is damaged: {}", error.what());
+  }
+}
+
+bool has_damage() {
+  return is_damaged;
+}
+
+void run_tolerating_damage(absl::FunctionRef<void()> work) {
+  try {
+    work();
+  } catch (const CorruptionError& error) {
+    report_damage(error);
+  }
+}
+
+void set_is_repair_possible(bool is_possible) {
+  is_repair_possible = is_possible;
+}
+
+bool is_awaiting_repair() {
+  return is_damaged && is_repair_possible;
+}
+
+}  // namespace quorate::storage

@@ -1,0 +1,22 @@
+// Whether this process has read stored data that fails its checksum. The node keeps running, and replaces
+// its state only once it has received a peer's. Thread-safe.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "base/error.h"
+
+namespace quorate::storage {
+
+// Logs `error`, unless the previous report was the same.
+void report_damage(const CorruptionError& error);
+bool has_damage();
+// Runs background work that the node can do without, and reports any damage that ends it.
+void run_tolerating_damage(absl::FunctionRef<void()> work);
+
+// Whether a peer may have an intact copy. False at first.
+void set_is_repair_possible(bool is_possible);
+// Whether there is damage, and a repair is possible.
+bool is_awaiting_repair();
+
+}  // namespace quorate::storage

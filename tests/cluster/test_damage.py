@@ -1,0 +1,209 @@
+"""Damaged and inconsistent data fails only what needs it, and no node destroys the last copy."""
+
+import contextlib
+import re
+
+import psycopg
+import pytest
+
+from support.cluster import Cluster
+from support.database_file import find_database_file, flip_stored_bit, replace_stored_text
+from support.sql import expect_sqlstate, make_series
+from support.waiting import wait_until
+
+SINGLE_NODE = ("a1",)
+THREE_NODES = ("a1", "b1", "c1")
+SCHEMA = """
+CREATE TABLE items (id INTEGER PRIMARY KEY, name TEXT, note TEXT);
+CREATE TABLE others (value TEXT);
+INSERT INTO items VALUES (1, 'item-name', 'item-note');
+INSERT INTO others VALUES ('other-value');
+CREATE PROCEDURE delete_item() AS $$ DELETE FROM items WHERE id = 1; $$;
+"""
+HEADER_PAGE_TEXT = "SQLite format 3"
+
+
+def create_stopped_deployment(deploy, node_names, *statements):
+    """Every node's checkpoint holds SCHEMA and the effects of the statements."""
+    deployment = deploy(*node_names)
+    deployment.start_nodes()
+    for statement in (SCHEMA, *statements):
+        deployment.nodes[0].query(statement)
+    stop_nodes(deployment)
+    return deployment
+
+
+def stop_nodes(deployment):
+    master = wait_until(lambda: Cluster.find_master(deployment.nodes), "there is a master")
+    for node in deployment.nodes:
+        node.query("SELECT count(*) FROM others")
+    for node in sorted(deployment.nodes, key=lambda node: node == master):
+        deployment.stop_node(node)
+
+
+def query_until_available(node, statement):
+    """Repeats statement while the node restarts or answers 57P03."""
+    def try_query():
+        with contextlib.suppress(psycopg.OperationalError):
+            return [node.query(statement)]
+
+    return wait_until(try_query, f"{node.name} answers")[0]
+
+
+def run_delete_job(node):
+    ((job_id,),) = node.query("SELECT enqueue('delete_item')")
+    return wait_until(lambda: node.query("SELECT nullif(job_state(%s), 'pending')", job_id)[0][0],
+                      "the job has ended")
+
+
+def check_no_restart(deployment):
+    for node in deployment.nodes:
+        assert "restarting" not in node.read_log()
+        assert "has other effects" not in node.read_log()
+
+
+def list_quarantined_files(node, pattern="database.sqlite"):
+    return list((node.data_directory / "damaged").rglob(pattern))
+
+
+@pytest.mark.parametrize("node_names", [SINGLE_NODE, THREE_NODES])
+def test_inconsistent_index_fails_only_its_commands_until_reindex(deploy, node_names):
+    deployment = create_stopped_deployment(deploy, node_names, "CREATE INDEX by_name ON items (name)")
+    for node in deployment.nodes:
+        replace_stored_text(node, "item-nameitem-note", "item-nam3item-note")
+    deployment.start_nodes()
+    for node in deployment.nodes:
+        for autocommit in (True, False):
+            with node.connect(autocommit) as client:
+                with pytest.raises(psycopg.errors.IndexCorrupted, match="REINDEX"):
+                    client.execute("DELETE FROM items WHERE id = 1")
+    assert run_delete_job(node) == "failed"
+    node.query("REINDEX items")
+    assert node.query("SELECT id FROM items WHERE name = 'item-nam3'") == [(1,)]
+    assert run_delete_job(node) == "committed"
+    assert [other.query("SELECT * FROM items") for other in deployment.nodes] == [[]] * len(node_names)
+    check_no_restart(deployment)
+
+
+def test_reference_past_the_end_of_the_file_fails_only_its_statements(deploy):
+    deployment = create_stopped_deployment(deploy, THREE_NODES, f"UPDATE items SET note = '{'x' * 6000}'")
+    for node in deployment.nodes:
+        contents = find_database_file(node).read_bytes()
+        # The part of the row that is in its leaf ends with the number of its overflow page.
+        cell = re.search(rb"item-namex+....", contents)[0].decode()
+        replace_stored_text(node, cell, cell[:-4] + "\0\1\0\0")
+    deployment.start_nodes()
+    for node in deployment.nodes:
+        for statement in ("SELECT note FROM items", "UPDATE items SET note = note || '!'"):
+            with expect_sqlstate("XX001"):
+                node.query(statement)
+        assert node.query("SELECT * FROM others") == [("other-value",)]
+    check_no_restart(deployment)
+
+
+def test_rollback_after_a_dropped_view_and_a_cache_spill_leaves_the_schema_intact(deploy):
+    deployment = deploy()
+    deployment.start_nodes()
+    (node,) = deployment.nodes
+    node.query("CREATE TABLE items (id INTEGER PRIMARY KEY, code INTEGER UNIQUE, bytes BLOB)")
+    node.query(f"CREATE VIEW wide AS SELECT '{'x' * 9000}' AS value")
+    with expect_sqlstate("23505"):
+        node.query("DROP VIEW wide; INSERT OR ROLLBACK INTO items "
+                   f"SELECT i, i % 2999, zeroblob(3000) FROM ({make_series(3000)}) AS numbers")
+    assert node.query("SELECT length(value) FROM wide") == [(9000,)]
+    check_no_restart(deployment)
+
+
+@pytest.mark.parametrize("node_names", [SINGLE_NODE, THREE_NODES])
+def test_page_without_an_intact_copy_fails_only_the_statements_that_need_it(deploy, node_names):
+    deployment = create_stopped_deployment(deploy, node_names)
+    for node in deployment.nodes:
+        flip_stored_bit(find_database_file(node), "item-note")
+    deployment.start_nodes()
+    for statement in ("SELECT * FROM items", "DELETE FROM items WHERE id = 1"):
+        for node in deployment.nodes:
+            with expect_sqlstate("XX001"):
+                query_until_available(node, statement)
+    assert run_delete_job(node) == "failed"
+    node.query("INSERT INTO others VALUES ('later')")
+    for node in deployment.nodes:
+        assert node.query("SELECT count(*) FROM others") == [(2,)]
+    check_no_restart(deployment)
+
+
+@pytest.mark.parametrize("damaged_count", [1, 2])
+def test_damaged_nodes_take_the_intact_copy_of_a_peer(deploy, damaged_count):
+    deployment = create_stopped_deployment(deploy, THREE_NODES)
+    deployment.set_keys(preferred_master_site="a")
+    for node in deployment.nodes[:damaged_count]:
+        flip_stored_bit(find_database_file(node), "item-note")
+    deployment.start_nodes()
+    for node in deployment.nodes:
+        assert query_until_available(node, "SELECT note FROM items") == [("item-note",)]
+    assert sum("received a snapshot" in node.read_log() for node in deployment.nodes) == damaged_count
+
+
+def test_single_node_that_cannot_open_its_database_exits_and_keeps_it(deploy):
+    deployment = create_stopped_deployment(deploy, SINGLE_NODE)
+    (node,) = deployment.nodes
+    path = find_database_file(node)
+    original = path.read_bytes()
+    flip_stored_bit(path, HEADER_PAGE_TEXT)
+    assert deployment.start_node(node).wait(timeout=20) == 1
+    assert "page 1 of" in node.read_log()
+    path.write_bytes(original)
+    deployment.start_nodes()
+    assert node.query("SELECT note FROM items") == [("item-note",)]
+
+
+def test_damaged_crash_history_costs_no_data(deploy):
+    deployment = create_stopped_deployment(deploy, SINGLE_NODE)
+    (node,) = deployment.nodes
+    (node.data_directory / "state/crashes").write_text("damaged")
+    deployment.start_nodes()
+    assert node.query("SELECT note FROM items") == [("item-note",)]
+
+
+def test_nodes_that_all_cannot_open_their_databases_keep_them_and_form_no_new_cluster(deploy):
+    deployment = create_stopped_deployment(deploy, THREE_NODES)
+    for node in deployment.nodes:
+        flip_stored_bit(find_database_file(node), HEADER_PAGE_TEXT)
+        deployment.start_node(node)
+    for node in deployment.nodes:
+        wait_until(lambda: node.is_healthy() or "cannot recover yet" in node.read_log(), "recovery has begun")
+        assert not node.is_healthy()
+        (path,) = list_quarantined_files(node)
+        assert b"item-note" in path.read_bytes()
+
+
+def test_repeated_damage_keeps_every_copy_until_the_node_holds_its_history_again(deploy):
+    deployment = create_stopped_deployment(deploy, THREE_NODES)
+    node = deployment.nodes[0]
+    for copy_count in (1, 2):
+        flip_stored_bit(find_database_file(node), HEADER_PAGE_TEXT)
+        deployment.start_node(node)
+        wait_until(node.get_status, "the node runs without its data")
+        deployment.kill_node(node)
+        assert len(list_quarantined_files(node)) == copy_count
+    deployment.start_nodes()
+    assert node.query("SELECT note FROM items") == [("item-note",)]
+    wait_until(lambda: not (node.data_directory / "damaged").exists(), "the damaged files are deleted")
+
+
+def test_single_node_with_a_damaged_log_keeps_it_and_waits_for_the_operator(deploy):
+    deployment = create_stopped_deployment(deploy, SINGLE_NODE)
+    (node,) = deployment.nodes
+    deployment.start_nodes()
+    for value in ("first", "second-row", "third"):
+        node.query("INSERT INTO others VALUES (%s)", value)
+    deployment.kill_node(node)
+    (segment,) = (path for path in node.data_directory.glob("log/*.log") if b"second-row" in path.read_bytes())
+    flip_stored_bit(segment, "second-row")
+    deployment.start_node(node)
+    wait_until(lambda: node.is_healthy() or "has_lost_commits" in str(node.get_status()), "recovery has begun")
+    assert not node.is_healthy()
+    deployment.stop_node(node)
+    (node.data_directory / "has_lost_commits").unlink()
+    deployment.start_nodes()
+    assert node.query("SELECT * FROM others ORDER BY value") == [("first",), ("other-value",)]
+    assert b"third" in list_quarantined_files(node, segment.name)[0].read_bytes()
