@@ -38,6 +38,7 @@ class DefinitionEnvironment final : public sql::Environment {
     return {};
   }
   void check_interrupt() override {}
+  bool allows_forward_references() const override { return true; }
 };
 
 size_t count_bytes(const sql::Value& value) {
@@ -146,6 +147,15 @@ class TableCopier {
 };
 
 void check_foreign_keys(const SqliteDatabase& target) {
+  const std::vector<sql::Row> dangling_keys = target.run_query(
+      R"(SELECT name, key."table" FROM sqlite_schema, pragma_foreign_key_list(name) key WHERE type = 'table' AND
+         key."table" COLLATE NOCASE NOT IN (SELECT name FROM sqlite_schema WHERE type = 'table') LIMIT 1)");
+  if (!dangling_keys.empty()) {
+    throw ConfigError(
+        fmt::format("cannot import table {}: its foreign key refers to table {}, which does not exist",
+                    quote_identifier(sql::get_text(dangling_keys[0][0])),
+                    quote_identifier(sql::get_text(dangling_keys[0][1]))));
+  }
   const std::vector<sql::Row> rows = target.run_query(
       R"(SELECT ifnull('rowid ' || rowid, 'a row'), "table", parent FROM pragma_foreign_key_check LIMIT 1)");
   if (rows.empty()) return;

@@ -17,6 +17,8 @@ struct TableColumn {
   bool is_hidden = false;          // hidden = 1: a virtual table's hidden column.
   bool is_generated = false;       // hidden = 2 or 3.
   bool is_key = false;             // Part of the primary key.
+  bool is_not_null = false;
+  std::string rowid_table;  // The table's name, if the column is its INTEGER PRIMARY KEY.
 };
 
 // A table, a virtual table (eponymous ones such as json_each too) or a view.

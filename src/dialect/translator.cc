@@ -61,15 +61,13 @@ Translation translate_copy_from(const CopyDetails& copy, Schema& schema) {
   for (size_t number = 1; number <= names.size(); ++number) parameters.push_back(fmt::format("${}", number));
   ResolverContext context{.schema = schema, .parameters = ParameterTypes(names.size())};
   Translation translation = translate_generated_statement(
-      fmt::format("INSERT INTO {} ({}) VALUES ({})", quote_identifier(copy.table), quote_identifiers(names),
-                  fmt::join(parameters, ", ")),
+      fmt::format("INSERT INTO {} ({}) OVERRIDING SYSTEM VALUE VALUES ({})", quote_identifier(copy.table),
+                  quote_identifiers(names), fmt::join(parameters, ", ")),
       context);
   set_parameter_types(translation, context);
   for (size_t index = 0; index < names.size(); ++index) {
     const Type type = translation.parameter_types[index];
     translation.columns.push_back({names[index], type == Type::kUnknown ? Type::kText : type});
-    const TableColumn* column = find_by_name(schema.find_table(copy.table)->columns, names[index]);
-    translation.refuses_empty_rows |= column != nullptr && column->is_key;
   }
   return translation;
 }

@@ -44,8 +44,6 @@ struct Translation {
   // Of a CALL whose arguments are all parameters or literals; `text` is then empty. Otherwise `text` is a
   // SELECT of the arguments. Either way, convert each argument to the procedure's parameter type.
   std::vector<Operand> call_arguments;
-  // Of a COPY FROM that loads a key. An INTEGER PRIMARY KEY would make a new row of a line of delimiters.
-  bool refuses_empty_rows = false;
   std::vector<SourceMapping> source_map;
   // Error::position of the first table that does not exist, or 0. SQLite reports that error without one.
   uint32_t missing_table_position = 0;

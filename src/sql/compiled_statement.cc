@@ -4,10 +4,14 @@
 
 #include "base/limits.h"
 #include "base/sqlstate.h"
+#include "dialect/syntax/table_names.h"
 #include "sql/schema/constraint_names.h"
 #include "sql/schema/page_number_check.h"
+#include "sql/sequence_functions.h"
+#include "sql/writes/write_plan.h"
 #include "sqlite/authorizer.h"
 #include "sqlite/memory_budget.h"
+#include "sqlite/nondeterministic_error.h"
 #include "sqlite/sqlite_value.h"
 
 namespace quorate::sql {
@@ -20,6 +24,22 @@ size_t get_result_bytes(const Value& value) {
   return kFixedBytes;
 }
 
+bool has_skip_locked(std::string_view text) {
+  return to_lower(text).find("locked") != std::string::npos &&
+         has_token(text, [](const Token& token, const Token& next) {
+           return token.is("SKIP") && next.is("LOCKED");
+         });
+}
+
+// Concurrent blocks would all get the same row. A command that arrives whole overlaps with no other.
+Error make_skip_locked_error() {
+  return {
+      .sqlstate = sqlstate::kFeatureNotSupported,
+      .message =
+          "SKIP LOCKED is not supported in a transaction block or a definition: transactions take no locks",
+      .hint = "Claim a row outside a block, with UPDATE ... WHERE id = (SELECT ... LIMIT 1) RETURNING."};
+}
+
 }  // namespace
 
 CompiledStatement::CompiledStatement(TransactionContext& context, std::string_view source_text,
@@ -27,6 +47,8 @@ CompiledStatement::CompiledStatement(TransactionContext& context, std::string_vi
     : context_(context), verb_(std::move(verb)), translation_(std::move(translation)) {
   if (translation_.text.empty()) return;
   check_internal_names_absent(translation_.text);
+  skips_locked_rows_ = has_skip_locked(source_text);
+  if (skips_locked_rows_ && verb_.starts_with("CREATE")) throw SqlException(make_skip_locked_error());
   try {
     prepared_ = context_.connection.prepare_statement(translation_.text);
   } catch (const SqlException& exception) {
@@ -43,6 +65,23 @@ CompiledStatement::CompiledStatement(TransactionContext& context, std::string_vi
   if (verb_.starts_with("ALTER") || verb_.starts_with("DROP")) return;
   exposes_page_numbers_ =
       exposes_page_numbers(context_.connection, context_.schema, prepared_.handle.get(), translation_.text);
+  if (!prepared_.written_tables.empty() && !context_.connection.is_running_ddl() && verb_ != "EXPLAIN")
+    apply_write_plan();
+}
+
+void CompiledStatement::apply_write_plan() {
+  if (verb_ == "TRUNCATE TABLE") check_truncate(context_.schema, prepared_.written_tables.front());
+  const WritePlan plan = plan_write(context_.schema, translation_.text, prepared_.written_tables);
+  tracking_ = plan.tracking;
+  try {
+    if (!plan.text.empty()) prepared_.handle = context_.connection.prepare_statement(plan.text).handle;
+    if (!plan.result_query.empty())
+      result_query_ = context_.connection.prepare_statement(plan.result_query).handle;
+  } catch (const SqlException& exception) {
+    Error error = exception.get_error();
+    error.position = 0;
+    throw SqlException(std::move(error));
+  }
 }
 
 void CompiledStatement::adopt_sqlite_columns() {
@@ -73,26 +112,37 @@ uint64_t CompiledStatement::run(std::span<const Value> parameters, StatementResu
   }
   if (result != nullptr && !translation_.result_types.empty()) result->columns = translation_.columns;
 
-  bind_values(statement, parameters);
-  context_.rows.begin_statement();
-  uint64_t row_count = 0;
-  {
-    const absl::Cleanup reset = [&] { context_.connection.reset_statement(statement); };
-    for (; step(); ++row_count) {
-      if (result != nullptr) append_row(result->values);
-    }
-  }
+  // The master must not run the statement at COMMIT, where it would succeed.
+  if (skips_locked_rows_ && context_.inputs.is_recording())
+    throw NondeterministicError{make_skip_locked_error()};
+
+  context_.changed_sequences.clear();
+  context_.rows.begin_statement(tracking_);
+  uint64_t row_count = run_to_end(result_query_ ? result_query_.get() : statement, parameters, result);
+  if (result_query_) run_to_end(statement, parameters, nullptr);
   if (is_write && !prepared_.written_tables.empty()) {
     context_.has_change_count = true;
-    row_count = sqlite3_changes64(context_.connection.get_handle());
+    if (!result_query_) row_count = sqlite3_changes64(context_.connection.get_handle());
   }
   context_.rows.end_statement();
+  if (!context_.changed_sequences.empty()) store_changed_sequences(context_);
   return row_count;
 }
 
-bool CompiledStatement::step() {
+uint64_t CompiledStatement::run_to_end(sqlite3_stmt* statement, std::span<const Value> parameters,
+                                       StatementResult* result) {
+  bind_values(statement, parameters);
+  const absl::Cleanup reset = [&] { context_.connection.reset_statement(statement); };
+  uint64_t row_count = 0;
+  for (; step(statement); ++row_count) {
+    if (result != nullptr) append_row(statement, result->values);
+  }
+  return row_count;
+}
+
+bool CompiledStatement::step(sqlite3_stmt* statement) {
   try {
-    return context_.connection.step_statement(prepared_.handle.get());
+    return context_.connection.step_statement(statement);
   } catch (const SqlException& exception) {
     // Failed DDL may have left the schema half changed.
     if (context_.connection.is_running_ddl()) throw;
@@ -102,10 +152,10 @@ bool CompiledStatement::step() {
   }
 }
 
-void CompiledStatement::append_row(std::vector<Value>& values) {
+void CompiledStatement::append_row(sqlite3_stmt* statement, std::vector<Value>& values) {
   int index = 0;
   for (const DeclaredType& type : translation_.result_types) {
-    Value& value = values.emplace_back(copy_value(sqlite3_column_value(prepared_.handle.get(), index++)));
+    Value& value = values.emplace_back(copy_value(sqlite3_column_value(statement, index++)));
     convert_result_value(value, type);
     context_.result_bytes += get_result_bytes(value);
     if (context_.result_bytes > limits::kMaxResultBytes) {

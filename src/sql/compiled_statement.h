@@ -22,13 +22,18 @@ class CompiledStatement {
 
  private:
   void adopt_sqlite_columns();
-  bool step();
-  void append_row(std::vector<Value>& values);
+  void apply_write_plan();
+  uint64_t run_to_end(sqlite3_stmt* statement, std::span<const Value> parameters, StatementResult* result);
+  bool step(sqlite3_stmt* statement);
+  void append_row(sqlite3_stmt* statement, std::vector<Value>& values);
 
   TransactionContext& context_;
   std::string verb_;
   Translation translation_;
   PreparedStatement prepared_;
+  StatementHandle result_query_;  // See WritePlan.
+  TrackingOptions tracking_;
+  bool skips_locked_rows_ = false;
   bool exposes_page_numbers_ = false;
 };
 

@@ -56,13 +56,14 @@ sqlite3_value* get_changed_value(sqlite3* handle, decltype(sqlite3_preupdate_new
 }  // namespace
 
 RowObserver::RowObserver(Connection& connection, Hasher& effects)
-    : connection_(connection), effects_(effects) {
+    : connection_(connection), effects_(effects), tracker_(connection) {
   sqlite3_preupdate_hook(connection.get_handle(), on_change, this);
   connection.register_function(kRowidExhaustedFunction, 0, 0,
                                [](auto) -> Value { throw make_rowid_exhausted_error(); });
 }
 
-void RowObserver::begin_statement() {
+void RowObserver::begin_statement(TrackingOptions tracking) {
+  tracker_.begin_statement(tracking);
   violation_.reset();
   tables_at_max_rowid_.clear();
 }
@@ -96,7 +97,7 @@ void RowObserver::observe_new_table(const std::string& name) {
   }
 }
 
-void RowObserver::on_change(void* observer, sqlite3* /*handle*/, int operation, const char* /*database*/,
+void RowObserver::on_change(void* observer, sqlite3* handle, int operation, const char* /*database*/,
                             const char* table, sqlite3_int64 old_rowid, sqlite3_int64 new_rowid) {
   auto& self = *static_cast<RowObserver*>(observer);
   self.connection_.guard_callback([&] {
@@ -109,6 +110,11 @@ void RowObserver::on_change(void* observer, sqlite3* /*handle*/, int operation, 
       self.observe_old_key(layout);
     }
     if (operation != SQLITE_DELETE) self.observe_new_values(layout);
+    if (!self.tracker_.is_tracking()) return;
+    self.tracker_.track_change(
+        {operation, sqlite3_preupdate_depth(handle), layout.name,
+         operation == SQLITE_UPDATE ? self.read_key(layout, sqlite3_preupdate_old, old_rowid) : Row(),
+         operation != SQLITE_DELETE ? self.read_key(layout, sqlite3_preupdate_new, new_rowid) : Row()});
   });
 }
 
@@ -127,6 +133,16 @@ const RowObserver::TableLayout& RowObserver::get_layout(const char* table) {
     layout.columns.push_back(std::move(column));
   }
   return layouts_.emplace(table, std::move(layout)).first->second;
+}
+
+Row RowObserver::read_key(const TableLayout& layout, decltype(sqlite3_preupdate_new) getter, int64_t rowid) {
+  if (layout.has_rowid) return {rowid};
+  Row key;
+  for (const StoredColumn& column : layout.columns) {
+    if (column.is_key)
+      key.push_back(copy_value(get_changed_value(connection_.get_handle(), getter, column.table_index)));
+  }
+  return key;
 }
 
 void RowObserver::observe_old_key(const TableLayout& layout) {

@@ -4,6 +4,7 @@
 
 #include "dialect/types/types.h"
 #include "sql/hasher.h"
+#include "sql/writes/change_tracker.h"
 #include "sqlite/connection.h"
 
 namespace quorate::sql {
@@ -19,7 +20,7 @@ class RowObserver {
 
   // These enclose each statement. The hook cannot stop a statement, so end_statement throws the first
   // violation, and the caller must roll the statement back.
-  void begin_statement();
+  void begin_statement(TrackingOptions tracking = {});
   void end_statement();
 
   // Checks a table's definition and adds its rows, which CREATE TABLE AS hides from the hook.
@@ -47,6 +48,7 @@ class RowObserver {
                         const char* table, sqlite3_int64 old_rowid, sqlite3_int64 new_rowid);
 
   const TableLayout& get_layout(const char* table);
+  Row read_key(const TableLayout& layout, decltype(sqlite3_preupdate_new) getter, int64_t rowid);
   void observe_old_key(const TableLayout& layout);
   void observe_new_values(const TableLayout& layout);
   void observe_new_rowid(const TableLayout& layout, int64_t rowid);
@@ -56,6 +58,7 @@ class RowObserver {
 
   Connection& connection_;
   Hasher& effects_;
+  ChangeTracker tracker_;
   absl::node_hash_map<std::string, TableLayout> layouts_;
   std::optional<Error> violation_;
   std::vector<const TableLayout*> tables_at_max_rowid_;  // Those that this statement took there.

@@ -6,6 +6,8 @@
 
 #include "base/limits.h"
 #include "base/sqlstate.h"
+#include "sql/sequence_functions.h"
+#include "sql/writes/copy_loader.h"
 #include "sqlite/sqlite_error.h"
 
 namespace quorate::sql {
@@ -41,15 +43,9 @@ Value make_random_uuid(Inputs& inputs) {
   return uuid;
 }
 
-Value draw_next_value(TransactionContext& context, const Value& name) {
-  context.check_may_write("nextval()", Role::kReadWrite);
-  const std::string sequence_name = get_text(name);
-  if (!is_sequence_name(sequence_name)) {
-    throw SqlException(sqlstate::kUndefinedTable,
-                       fmt::format("sequence \"{}\" does not exist", sequence_name));
-  }
-  context.has_drawn_serial_key = true;
-  return context.inputs.draw_sequence_value(sequence_name);
+Value raise_null_violation(std::span<Value> arguments) {
+  throw_sqlite_error(SQLITE_CONSTRAINT_NOTNULL, fmt::format("NOT NULL constraint failed: {}.{}",
+                                                            get_text(arguments[0]), get_text(arguments[1])));
 }
 
 Value raise_exception(std::span<Value> arguments) {
@@ -99,7 +95,9 @@ void register_sql_functions(TransactionContext& context) {
                [&](auto arguments) { return make_random_blob(context.inputs, arguments[0]); });
   add_function("gen_random_uuid", 0, [&](auto) { return make_random_uuid(context.inputs); });
   add_function("current_user", 0, [&](auto) { return context.user; });
-  add_function("quorate_nextval", 1, [&](auto arguments) { return draw_next_value(context, arguments[0]); });
+  register_sequence_functions(context);
+  register_copy_function(context);
+  add_function("quorate_fail_null", 2, raise_null_violation);
   add_function("fail", 1, raise_exception);
   add_function("last_insert_rowid", 0, [&](auto) { return get_last_insert_rowid(context); });
   add_function("changes", 0, [&](auto) { return get_change_count(context); });

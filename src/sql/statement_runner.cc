@@ -7,6 +7,7 @@
 #include "sql/parameter_error.h"
 #include "sql/procedure.h"
 #include "sql/schema/schema_change.h"
+#include "sql/writes/copy_loader.h"
 
 namespace quorate::sql {
 namespace {
@@ -262,23 +263,7 @@ void StatementRunner::run_call(StatementPlan& plan, StatementResult& result) {
 uint64_t StatementRunner::run_copy_from(StatementPlan& plan, const Statement& statement) {
   const auto& copy = std::get<CopyDetails>(plan.get_parsed().details);
   context_.check_may_write("COPY FROM", Role::kReadWrite);
-  CompiledStatement& insert = plan.compile(context_);
-  CopyReader reader(statement.copy_data, copy.options, insert.get_translation().columns);
-  uint64_t row_count = 0;
-  while (reader.read_row(arguments_)) {
-    try {
-      if (insert.get_translation().refuses_empty_rows &&
-          std::ranges::count(arguments_, Value()) == std::ssize(arguments_))
-        throw SqlException(sqlstate::kNotNullViolation, "every field is empty, including the primary key");
-      row_count += insert.run(arguments_, nullptr);
-    } catch (const SqlException& exception) {
-      Error error = exception.get_error();
-      error.message =
-          fmt::format("COPY {}, line {}: {}", copy.table, reader.get_line_number(), error.message);
-      throw SqlException(std::move(error));
-    }
-  }
-  return row_count;
+  return load_copy_rows(context_, plan.compile(context_), copy, statement.copy_data);
 }
 
 void StatementRunner::run_job_call(const std::string& procedure_name, std::vector<Value> arguments) {

@@ -31,6 +31,10 @@ struct TransactionContext {
   bool has_change_count = false;
   // A SERIAL key is not the rowid, so last_insert_rowid() would then mislead.
   bool has_drawn_serial_key = false;
+  // What the running statement has passed to setval, by the counter in the column's default.
+  std::map<std::string, SequenceState> changed_sequences;
+  // Set while one statement loads all rows of a COPY. Both numbers start at 1.
+  std::function<Value(int64_t row_number, int64_t column_number)> read_copy_field;
 };
 
 }  // namespace quorate::sql

@@ -8,6 +8,7 @@ namespace quorate::sql {
 // Starts the name of each table and trigger that the executor creates for itself.
 inline constexpr std::string_view kInternalPrefix = "quorate_internal_";
 inline constexpr std::string_view kProcedureTable = "quorate_internal_procedures";
+inline constexpr std::string_view kSequenceTable = "quorate_internal_sequences";
 inline constexpr std::string_view kUserTable = "quorate_internal_users";
 
 inline constexpr const char* kJobView = "quorate_jobs";

@@ -155,6 +155,12 @@ void Connection::run_as_ddl(const std::function<void()>& action) {
   action();
 }
 
+void Connection::run_as_alter_table(const std::function<void()>& action) {
+  is_altering_table_ = true;
+  const absl::Cleanup end_alter_table = [&] { is_altering_table_ = false; };
+  action();
+}
+
 void Connection::register_function(const char* name, int argument_count, int flags, Function function) {
   functions_.push_back({this, std::move(function)});
   check_result(sqlite3_create_function(get_handle(), name, argument_count, SQLITE_UTF8 | flags,
@@ -207,6 +213,8 @@ int Connection::authorize(void* connection, int code, const char* first_argument
   auto& self = *static_cast<Connection*>(connection);
   const Action action{code, to_string_view(first_argument), to_string_view(second_argument),
                       to_string_view(database)};
+  if (self.is_altering_table_ && code == SQLITE_PRAGMA && action.first_argument == "quick_check")
+    return SQLITE_OK;
   int verdict = SQLITE_DENY;
   self.guard_callback([&] {
     const bool is_write = code == SQLITE_INSERT || code == SQLITE_UPDATE || code == SQLITE_DELETE;

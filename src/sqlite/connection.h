@@ -60,6 +60,8 @@ class Connection {
 
   // Lets statements change the schema for as long as `action` runs.
   void run_as_ddl(const std::function<void()>& action);
+  // Inside run_as_ddl, also allows the pragma with which SQLite checks the rows against a new column.
+  void run_as_alter_table(const std::function<void()>& action);
   bool is_running_ddl() const { return is_running_ddl_; }
   // If so, SQLite's cached schema may match no snapshot, and the connection must not be reused.
   bool has_run_ddl() const { return has_run_ddl_; }
@@ -113,6 +115,7 @@ class Connection {
   std::list<RegisteredAggregate> aggregates_;
   std::vector<std::string> written_tables_;
   bool is_running_ddl_ = false;
+  bool is_altering_table_ = false;
   bool has_run_ddl_ = false;
 
   VfsConnection vfs_;

@@ -3,8 +3,10 @@
 
 #include "base/limits.h"
 #include "base/sqlstate.h"
+#include "dialect/catalog/sequences.h"
 #include "dialect/functions/text.h"
 #include "dialect/resolve/resolver.h"
+#include "dialect/resolve/stored_expression.h"
 #include "dialect/types/conversion.h"
 
 namespace quorate::sql {
@@ -56,6 +58,7 @@ void check_match_type(const TokenCursor& cursor, const Constraint& constraint) {
 }  // namespace
 
 void Resolver::translate_definition() {
+  check_time_modifiers(cursor_);
   if (cursor_.accept_sequence({"CREATE", "TABLE"})) {
     translate_create_table();
   } else if (cursor_.accept_sequence({"ALTER", "TABLE"})) {
@@ -158,15 +161,17 @@ void Resolver::translate_columns(TableDefinition& table, Source source) {
   }
   const Scope scope{.sources = {std::move(source)}};
   for (ColumnDefinition& column : table.columns) {
-    translate_column_type(column, is_in_primary_key(table, column));
+    translate_column_type(scope.sources.front().name, column, is_in_primary_key(table, column));
     if (column.default_value) translate_default(column);
     if (column.generated_value) {
+      make_repeatable(*column.generated_value, cursor_, rewriter_);
       resolve_expression(*column.generated_value, scope);
       coercer_.assign_to(*column.generated_value, column.type);
     }
   }
   for (Constraint& constraint : table.constraints) {
     check_match_type(cursor_, constraint);
+    if (constraint.condition) make_repeatable(*constraint.condition, cursor_, rewriter_);
     if (constraint.condition) resolve_expression(*constraint.condition, scope);
   }
 }
@@ -192,7 +197,8 @@ void Resolver::avoid_numeric_affinity(ColumnDefinition& column) {
   }
 }
 
-void Resolver::translate_column_type(const ColumnDefinition& column, bool is_in_primary_key) {
+void Resolver::translate_column_type(std::string_view table, const ColumnDefinition& column,
+                                     bool is_in_primary_key) {
   const TokenRange range = column.type_range;
   const Token first_word = range.is_empty() ? Token() : cursor_.get_token(range.begin);
   const DeclaredType& type = column.type;
@@ -222,12 +228,16 @@ void Resolver::translate_column_type(const ColumnDefinition& column, bool is_in_
                           "a serial or identity column must have an integer type and no DEFAULT");
     }
     // An INTEGER PRIMARY KEY is the rowid, which ignores its DEFAULT.
-    if (type.type == Type::kInt8) rewriter_.replace_range(range, "INT");
+    if (type.type == Type::kInt8)
+      rewriter_.replace_range(
+          range, first_word.is_any({"BIGSERIAL", "SERIAL8", "BIGINT", "INT8"}) ? "BIGINT" : "INT");
     rewriter_.erase_range(column.identity_range);
     const auto [prefix, suffix] = type.type == Type::kInt8 ? std::pair<std::string, std::string>()
                                                            : format_conversion({Type::kInt8}, type, false);
-    constraints += fmt::format(" DEFAULT ({}quorate_nextval({}){})", prefix,
-                               quote_literal(context_.schema.make_sequence_name()), suffix);
+    const bool is_always =
+        !column.identity_range.is_empty() && cursor_.get_token(column.identity_range.begin + 1).is("ALWAYS");
+    constraints += fmt::format(" DEFAULT ({}{}{})", prefix,
+                               make_sequence_call(context_.schema, table, column.name, is_always), suffix);
   }
   rewriter_.wrap_range({range.begin - 1, range.end}, "", std::move(constraints));
 }
@@ -262,6 +272,7 @@ void Resolver::translate_create_index() {
     expressions.push_back(parser_.parse_expression());
   }
   cursor_.expect_end();
+  for (const Expression& expression : expressions) make_repeatable(expression, cursor_, rewriter_);
   for (Expression& expression : expressions) resolve_expression(expression, scope);
 }
 

@@ -126,7 +126,7 @@ class Resolver {
   void translate_create_trigger();
   void translate_columns(TableDefinition& table, Source source);
   void avoid_numeric_affinity(ColumnDefinition& column);
-  void translate_column_type(const ColumnDefinition& column, bool is_in_primary_key);
+  void translate_column_type(std::string_view table, const ColumnDefinition& column, bool is_in_primary_key);
   void translate_default(ColumnDefinition& column);
   TableReference parse_new_name();
   Source get_source(const TableReference& table);

@@ -2,12 +2,39 @@
 #include <fmt/format.h>
 
 #include "base/sqlstate.h"
+#include "dialect/catalog/sequences.h"
 #include "dialect/functions/text.h"
 #include "dialect/resolve/resolver.h"
 #include "dialect/syntax/statement_parsers.h"
 #include "dialect/types/conversion.h"
 
 namespace quorate::sql {
+namespace {
+
+// `values` are those of one row, or empty if a query supplies them.
+void check_identity_values(std::span<const TableColumn> targets, std::span<const Expression> values) {
+  for (size_t index = 0; index < targets.size(); ++index) {
+    if (targets[index].default_expression.empty() ||
+        (index < values.size() && values[index].kind == ExpressionKind::kDefault))
+      continue;
+    if (const auto sequence = find_column_sequence("", targets[index]); sequence && sequence->is_always) {
+      throw SqlException(Error{.sqlstate = sqlstate::kGeneratedAlways,
+                               .message = fmt::format("column {} is GENERATED ALWAYS, and takes only DEFAULT",
+                                                      quote_for_message(targets[index].name)),
+                               .hint = "In an INSERT, use OVERRIDING SYSTEM VALUE to override."});
+    }
+  }
+}
+
+// The text before and after a value of `target`. SQLite would take a NULL in an INTEGER PRIMARY KEY for an
+// omitted key.
+std::pair<std::string, std::string> format_null_key_check(const TableColumn& target) {
+  if (target.rowid_table.empty()) return {};
+  return {"ifnull(", fmt::format(", quorate_fail_null({}, {}))", quote_literal(target.rowid_table),
+                                 quote_literal(target.name))};
+}
+
+}  // namespace
 
 ResolvedColumns Resolver::translate_data_statement() {
   const bool is_explain = cursor_.accept_token("EXPLAIN");
@@ -37,8 +64,12 @@ ResolvedColumns Resolver::resolve_write(Write& write, const Scope& outer) {
     QueryBlock& first_block = write.source->blocks.front();
     if (write.source->blocks.size() == 1 && write.source->common_tables.empty() &&
         !first_block.rows.empty()) {
-      for (std::vector<Expression>& row : first_block.rows) assign_row(row, targets, statement_scope);
+      for (std::vector<Expression>& row : first_block.rows) {
+        if (!write.overrides_identity) check_identity_values(targets, row);
+        assign_row(row, targets, statement_scope);
+      }
     } else {
+      if (!write.overrides_identity) check_identity_values(targets, {});
       assign_query(*write.source, targets, statement_scope, write.has_upsert);
     }
   }
@@ -58,11 +89,13 @@ ResolvedColumns Resolver::resolve_write(Write& write, const Scope& outer) {
   for (Assignment& assignment : write.assignments) {
     const std::vector<TableColumn> targets = get_target_columns(table, assignment.columns);
     Expression& value = assignment.value;
+    const std::span<Expression> row =
+        value.kind == ExpressionKind::kRow ? std::span(value.operands) : std::span(&value, 1);
+    check_identity_values(targets, row);
     if (targets.size() > 1 && value.kind == ExpressionKind::kSubquery) {
       assign_query(*value.query, targets, scope, false);
     } else {
-      assign_row(value.kind == ExpressionKind::kRow ? std::span(value.operands) : std::span(&value, 1),
-                 targets, scope);
+      assign_row(row, targets, scope);
     }
   }
   resolve_clauses(write.block, scope);
@@ -128,6 +161,10 @@ void Resolver::assign_row(std::span<Expression> row, std::span<const TableColumn
       context_.parameter_columns.push_back({value.parameter_number, target->name});
     try {
       assign_column(value, target->type);
+      const bool may_be_null = !value.constant || *value.constant == Value();
+      if (auto [prefix, suffix] = format_null_key_check(*target);
+          may_be_null && !is_stored_ && !prefix.empty())
+        rewriter_.wrap_range(value.range, std::move(prefix), std::move(suffix));
     } catch (const SqlException& exception) {
       Error error = exception.get_error();
       error.column = target->name;
@@ -148,7 +185,8 @@ void Resolver::assign_query(Query& query, std::span<const TableColumn> targets, 
   std::vector<std::string> values;
   for (size_t index = 0; index < columns.size(); ++index) {
     names.push_back(fmt::format("c{}", index + 1));
-    values.push_back(names.back());
+    const auto [key_prefix, key_suffix] = format_null_key_check(targets[index]);
+    values.push_back(is_stored_ ? names.back() : fmt::format("{}{}{}", key_prefix, names.back(), key_suffix));
     if (!needs_conversion(columns[index].type, targets[index].type)) continue;
     const auto [prefix, suffix] = format_conversion(columns[index].type.declared, targets[index].type, false);
     values.back() = fmt::format("{}{}{}", prefix, names.back(), suffix);

@@ -76,12 +76,13 @@ void remove_options_clause(TokenCursor& cursor, ParsedStatement& statement) {
   cursor.set_index(0);
 }
 
-bool calls_job_function(const TokenCursor& cursor) {
+bool calls_writing_function(const TokenCursor& cursor) {
   for (uint32_t index = 1; index < cursor.get_token_count(); ++index) {
     if (!cursor.get_token(index).is("(")) continue;
     Token name = cursor.get_token(index - 1);
     if (name.kind == TokenKind::kQuotedIdentifier) name.text = name.text.substr(1, name.text.size() - 2);
-    if (name.is_any({"enqueue", "enqueue_unique", "retry_job", "delete_job"})) return true;
+    if (name.is_any({"enqueue", "enqueue_unique", "retry_job", "delete_job", "nextval", "setval"}))
+      return true;
   }
   return false;
 }
@@ -150,7 +151,7 @@ bool classify_data_statement(TokenCursor& cursor, ParsedStatement& statement) {
   skip_with_clause(cursor);
   const Token& first = cursor.peek_token();
   if (first.is_any({"SELECT", "VALUES"})) {
-    statement.kind = calls_job_function(cursor) ? StatementKind::kWrite : StatementKind::kRead;
+    statement.kind = calls_writing_function(cursor) ? StatementKind::kWrite : StatementKind::kRead;
     statement.verb = "SELECT";
   } else if (first.is_any({"INSERT", "REPLACE", "UPDATE", "DELETE", "TRUNCATE"})) {
     statement.kind = StatementKind::kWrite;

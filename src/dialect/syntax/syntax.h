@@ -130,6 +130,7 @@ struct Write {
   TableReference target;
   std::vector<std::string> columns;
   std::unique_ptr<Query> source;
+  bool overrides_identity = false;  // OVERRIDING SYSTEM VALUE.
   bool has_upsert = false;
   std::vector<Assignment> assignments;  // Of UPDATE and of ON CONFLICT DO UPDATE.
   QueryBlock block;                     // Its items are those of RETURNING.

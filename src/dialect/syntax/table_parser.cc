@@ -6,6 +6,28 @@
 #include "dialect/syntax/parser.h"
 
 namespace quorate::sql {
+namespace {
+
+// SQLite lets the last of two contradictory options win. `range` holds a column's options and constraints.
+void check_column_options(const TokenCursor& cursor, TokenRange range) {
+  std::optional<bool> is_not_null;
+  bool has_default = false;
+  size_t depth = 0;
+  for (uint32_t index = range.begin; index < range.end; ++index) {
+    const Token& token = cursor.get_token(index);
+    const Token& previous = cursor.get_token(index - 1);
+    if (token.is_any({"(", "CASE"})) ++depth;
+    if (depth > 0 && token.is_any({")", "END"})) --depth;
+    if (depth > 0 || previous.is_any({"SET", "BY", "DEFAULT"})) continue;
+    if ((token.is("DEFAULT") && std::exchange(has_default, true)) ||
+        (token.is("NULL") && std::exchange(is_not_null, previous.is("NOT")) == !previous.is("NOT"))) {
+      cursor.throw_error(index, sqlstate::kSyntaxError,
+                         fmt::format("conflicting {} declarations for a column", to_upper(token.text)));
+    }
+  }
+}
+
+}  // namespace
 
 TableDefinition Parser::parse_table_definition() {
   TableDefinition table;
@@ -36,6 +58,7 @@ void Parser::parse_column_definition(TableDefinition& table) {
   column.type = parse_declared_type(type_name);
   while (parse_column_option(column) || parse_constraint(table, &column)) {
   }
+  check_column_options(cursor_, cursor_.get_range_from(column.type_range.end));
   table.columns.push_back(std::move(column));
 }
 
@@ -76,6 +99,14 @@ void Parser::parse_generated_clause(ColumnDefinition& column) {
 
 // Parses a constraint of `column`, or of the table if it is null, or a clause that modifies the last one.
 bool Parser::parse_constraint(TableDefinition& table, const ColumnDefinition* column) {
+  if (cursor_.peek_token().is("DEFERRABLE") &&
+      (table.constraints.empty() || table.constraints.back().kind != ConstraintKind::kForeignKey)) {
+    cursor_.throw_unsupported(cursor_.get_index(), "DEFERRABLE on a constraint other than a foreign key");
+  }
+  if (cursor_.accept_sequence({"NOT", "DEFERRABLE", "INITIALLY", "DEFERRED"})) {
+    cursor_.throw_error(cursor_.get_index() - 1, sqlstate::kSyntaxError,
+                        "constraint declared INITIALLY DEFERRED must be DEFERRABLE");
+  }
   if (cursor_.accept_sequence({"ON", "CONFLICT"}) || cursor_.accept_token("INITIALLY")) {
     cursor_.read_token();
     return true;

@@ -102,6 +102,11 @@ TokenKind Tokenizer::scan_token() {
     skip_word();
     return TokenKind::kNamedParameter;
   }
+  if (first == '?' && parameter_syntax_ == ParameterSyntax::kSqlite) {
+    ++offset_;
+    skip_digits();
+    return TokenKind::kParameter;
+  }
   return first == '$' ? scan_dollar_token() : scan_operator();
 }
 

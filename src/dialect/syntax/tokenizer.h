@@ -38,10 +38,14 @@ struct Token {
   bool is_identifier() const { return kind == TokenKind::kWord || kind == TokenKind::kQuotedIdentifier; }
 };
 
+// Only translated text has SQLite's parameters, ? and ?1.
+enum class ParameterSyntax { kPostgres, kSqlite };
+
 // Yields tokens that point into `text`, and skips white space and comments.
 class Tokenizer {
  public:
-  explicit Tokenizer(std::string_view text) : text_(text) {}
+  explicit Tokenizer(std::string_view text, ParameterSyntax parameter_syntax = ParameterSyntax::kPostgres)
+      : text_(text), parameter_syntax_(parameter_syntax) {}
 
   // Returns kEnd at the end of the text. Throws SqlException for a malformed token.
   Token read_token();
@@ -63,6 +67,7 @@ class Tokenizer {
   [[noreturn]] void throw_syntax_error(std::string message) const;
 
   std::string_view text_;
+  ParameterSyntax parameter_syntax_;
   size_t offset_ = 0;
   size_t token_offset_ = 0;
   Token previous_;

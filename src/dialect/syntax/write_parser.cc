@@ -1,6 +1,22 @@
+#include <fmt/format.h>
+
+#include <set>
+
+#include "base/sqlstate.h"
 #include "dialect/syntax/parser.h"
 
 namespace quorate::sql {
+namespace {
+
+// Returns a name that `names` has twice, or null.
+const std::string* find_repeated_name(const std::vector<std::string>& names) {
+  std::set<std::string> earlier_names;
+  const auto found = std::ranges::find_if(
+      names, [&](const std::string& name) { return !earlier_names.insert(to_lower(name)).second; });
+  return found == names.end() ? nullptr : &*found;
+}
+
+}  // namespace
 
 Write Parser::parse_write() {
   Write write;
@@ -25,6 +41,9 @@ Write Parser::parse_write() {
   }
   parse_where(write.block);
   if (cursor_.accept_token("RETURNING")) parse_result_items(write.block);
+  const auto is_star = [](const ResultItem& item) { return !item.expression && !item.name; };
+  if (!write.block.tables.empty() && std::ranges::any_of(write.block.items, is_star))
+    cursor_.throw_unsupported(begin, "RETURNING * in UPDATE ... FROM", "List the updated table's columns.");
   parse_order_and_limit(write.block);
   return write;
 }
@@ -32,7 +51,8 @@ Write Parser::parse_write() {
 void Parser::parse_target(Write& write) {
   write.target = parse_table_name();
   const uint32_t alias_index = cursor_.get_index();
-  if (cursor_.accept_token("AS") || (is_at_name() && !cursor_.peek_token().is_any({"INDEXED", "WITH"}))) {
+  if (cursor_.accept_token("AS") ||
+      (is_at_name() && !cursor_.peek_token().is_any({"INDEXED", "WITH", "OVERRIDING"}))) {
     write.target.alias = cursor_.read_name();
     rewriter_.replace_range(cursor_.get_range_from(alias_index),
                             "AS " + quote_identifier(write.target.alias));
@@ -45,6 +65,13 @@ void Parser::parse_insert(Write& write) {
   cursor_.expect_token("INTO");
   parse_target(write);
   if (cursor_.peek_token().is("(") && !is_at_query(1)) write.columns = cursor_.read_name_list();
+  if (const std::string* name = find_repeated_name(write.columns)) {
+    cursor_.throw_error(write.target.name_range.end, sqlstate::kDuplicateColumn,
+                        fmt::format("column \"{}\" specified more than once", *name));
+  }
+  const uint32_t overriding_index = cursor_.get_index();
+  write.overrides_identity = cursor_.accept_sequence({"OVERRIDING", "SYSTEM", "VALUE"});
+  rewriter_.erase_range(cursor_.get_range_from(overriding_index));
   if (cursor_.peek_token().is("(")) {
     write.source = parse_subquery();
     rewriter_.replace_token(write.source->range.begin - 1, "");
@@ -74,15 +101,22 @@ void Parser::parse_upsert(Write& write) {
 }
 
 void Parser::parse_assignments(Write& write) {
+  const uint32_t begin = cursor_.get_index();
   cursor_.expect_token("SET");
+  std::vector<std::string> names;
   do {
     Assignment assignment;
     assignment.columns =
         cursor_.peek_token().is("(") ? cursor_.read_name_list() : std::vector{cursor_.read_name()};
     cursor_.expect_token("=");
     assignment.value = parse_expression();
+    std::ranges::copy(assignment.columns, std::back_inserter(names));
     write.assignments.push_back(std::move(assignment));
   } while (cursor_.accept_token(","));
+  if (const std::string* name = find_repeated_name(names)) {
+    cursor_.throw_error(begin, sqlstate::kSyntaxError,
+                        fmt::format("multiple assignments to same column \"{}\"", *name));
+  }
 }
 
 }  // namespace quorate::sql

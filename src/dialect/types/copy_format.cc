@@ -73,6 +73,8 @@ bool CopyReader::read_row(std::vector<Value>& row) {
     throw_format_error(1, "the data is UTF-16", "Save the file as UTF-8.");
   }
   if (offset_ == 0 && options_.header != CopyHeader::kAbsent && read_fields(row)) check_header(row);
+  if (columns_.size() > 1 && offset_ < data_.size() && is_line_break(data_[offset_]))
+    throw_format_error(line_number_, "the line is empty", "Remove it: every line is a row.");
   if (!read_fields(row)) return false;
   check_field_count(row);
   for (size_t index = 0; index < row.size(); ++index) {
@@ -90,9 +92,6 @@ bool CopyReader::read_row(std::vector<Value>& row) {
 }
 
 bool CopyReader::read_fields(std::vector<Value>& fields) {
-  // An empty line is a row only if there is one column.
-  while (columns_.size() > 1 && skip_line_break()) {
-  }
   if (offset_ == data_.size()) return false;
   row_line_number_ = line_number_;
   const std::string_view rest = data_.substr(offset_);
@@ -117,9 +116,13 @@ Value CopyReader::read_csv_field() {
   if (offset_ == data_.size() || data_[offset_] != options_.quote) {
     while (!is_at_field_end()) ++offset_;
     const std::string_view field = data_.substr(begin, offset_ - begin);
-    const size_t first_visible = field.find_first_not_of(' ');
-    if (first_visible != std::string_view::npos && field[first_visible] == options_.quote) {
-      throw_format_error(line_number_, "a space precedes the opening quote of a CSV field");
+    // PostgreSQL would drop the quote, and read on to the next one.
+    if (contains_character(field, options_.quote)) {
+      throw_format_error(line_number_,
+                         strip_leading_whitespace(field).starts_with(options_.quote)
+                             ? "a space precedes the opening quote of a CSV field"
+                             : "a quote is inside an unquoted CSV field",
+                         "Quote the whole field, and double each quote inside it.");
     }
     return field == options_.null_text ? Value() : Value(std::string(field));
   }

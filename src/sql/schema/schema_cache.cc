@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include "base/sqlstate.h"
+#include "dialect/syntax/statement_parsers.h"
 #include "sqlite/authorizer.h"
 
 namespace quorate::sql {
@@ -29,7 +30,11 @@ const Table* SchemaCache::find_table(std::string_view name) {
     table.name = get_text(row[0]);
     table.view_sql = get_text(row[1]);
   }
+  const auto is_key = [](const Row& row) { return std::get<int64_t>(row[kColumnKeyRank]) != 0; };
+  const bool has_one_key_column = std::ranges::count_if(columns, is_key) == 1;
   for (const Row& row : columns) {
+    const bool is_rowid =
+        has_one_key_column && is_key(row) && equals_ignoring_case(get_text(row[kColumnType]), "INTEGER");
     const int64_t hidden = std::get<int64_t>(row[kColumnHidden]);
     const std::string column_name = get_text(row[kColumnName]);
     table.columns.push_back(
@@ -38,7 +43,9 @@ const Table* SchemaCache::find_table(std::string_view name) {
          .default_expression = get_text(row[kColumnDefault]),
          .is_hidden = hidden == kHiddenColumn,
          .is_generated = hidden >= kVirtualColumn,
-         .is_key = std::get<int64_t>(row[kColumnKeyRank]) != 0});
+         .is_key = is_key(row),
+         .is_not_null = is_rowid || std::get<int64_t>(row[kColumnNotNull]) != 0,
+         .rowid_table = is_rowid ? table.name : ""});
   }
   return &tables_.emplace(std::move(key), std::move(table)).first->second;
 }
@@ -67,6 +74,41 @@ std::vector<SchemaObject> SchemaCache::list_objects() {
 
 std::string SchemaCache::make_sequence_name() {
   return fmt::format("{}{}", kSequenceNamePrefix, inputs_.draw_sequence_value("sequence"));
+}
+
+const TableTraits& SchemaCache::get_traits(const std::string& table) {
+  std::string key = to_lower_case(table);
+  if (const auto found = traits_.find(key); found != traits_.end()) return found->second;
+  return traits_.emplace(std::move(key), load_table_traits(connection_, table)).first->second;
+}
+
+std::vector<std::string> SchemaCache::list_referring_tables(const std::string& table) {
+  std::vector<std::string> names;
+  for (const Row& row : connection_.run_query(
+           R"(SELECT DISTINCT child.name FROM sqlite_schema child, pragma_foreign_key_list(child.name) key
+              WHERE child.type = 'table' AND child.name <> ?1 COLLATE NOCASE
+                AND key."table" = ?1 COLLATE NOCASE)",
+           {table})) {
+    names.push_back(get_text(row[0]));
+  }
+  return names;
+}
+
+const ColumnSequence& SchemaCache::get_sequence(const std::string& name) {
+  const std::string key = parse_relation_name(name);
+  if (const auto found = sequences_.find(key); found != sequences_.end()) return found->second;
+  std::optional<ColumnSequence> sequence = find_sequence(*this, key);
+  if (!sequence)
+    throw SqlException(sqlstate::kUndefinedTable, fmt::format("relation \"{}\" does not exist", key));
+  return sequences_.emplace(key, std::move(*sequence)).first->second;
+}
+
+const SequenceState& SchemaCache::get_sequence_state(const std::string& first_counter) {
+  if (const auto found = sequence_states_.find(first_counter); found != sequence_states_.end())
+    return found->second;
+  const Row row = find_internal_row(kSequenceTable, "counter, value_offset", first_counter)
+                      .value_or(Row{first_counter, int64_t{0}});
+  return sequence_states_[first_counter] = {get_text(row[0]), std::get<int64_t>(row[1])};
 }
 
 const ProcedureDetails& SchemaCache::get_procedure(std::string_view name) {
@@ -109,6 +151,9 @@ void SchemaCache::clear() {
   may_objects_name_schema_table_.reset();
   catalog_classes_.reset();
   tables_.clear();
+  traits_.clear();
+  sequences_.clear();
+  sequence_states_.clear();
   procedures_.clear();
   users_.clear();
 }
@@ -128,6 +173,17 @@ std::vector<Row> run_pragma(Connection& connection, std::string_view pragma, std
 
 bool may_name_schema_table(std::string_view text) {
   return to_lower_case(text).find("sqlite_") != std::string::npos;
+}
+
+std::string parse_relation_name(std::string_view text) {
+  try {
+    TokenCursor cursor(text);
+    const std::string name = read_object_name(cursor);
+    cursor.expect_end();
+    return to_lower_case(name);
+  } catch (const SqlException&) {
+    throw SqlException(sqlstate::kUndefinedTable, fmt::format("relation \"{:.200}\" does not exist", text));
+  }
 }
 
 bool is_sequence_name(std::string_view name) {

@@ -3,7 +3,9 @@
 #include <absl/container/node_hash_map.h>
 
 #include "dialect/catalog/catalog_model.h"
+#include "dialect/catalog/sequences.h"
 #include "dialect/schema.h"
+#include "sql/schema/table_traits.h"
 #include "sqlite/connection.h"
 
 namespace quorate::sql {
@@ -13,6 +15,12 @@ inline constexpr std::string_view kAdminUser = "admin";
 struct UserAccount {
   Role role = Role::kReadWrite;
   std::string scram_verifier;
+};
+
+// A sequence's value is `offset` plus the value of `counter`. See sequence_functions.h.
+struct SequenceState {
+  std::string counter;
+  int64_t offset = 0;
 };
 
 // Reads tables, procedures and users through a connection, and keeps those that exist. Returned pointers
@@ -25,6 +33,14 @@ class SchemaCache final : public Schema {
   const ProcedureDetails* find_procedure(std::string_view name) override;
   std::vector<SchemaObject> list_objects() override;
   std::string make_sequence_name() override;
+
+  const TableTraits& get_traits(const std::string& table);
+  // The other tables that have a foreign key to `table`.
+  std::vector<std::string> list_referring_tables(const std::string& table);
+
+  // `name` is as in parse_relation_name. Throws 42P01 unless the sequence exists.
+  const ColumnSequence& get_sequence(const std::string& name);
+  const SequenceState& get_sequence_state(const std::string& first_counter);
 
   // Throws 42883 unless the procedure exists.
   const ProcedureDetails& get_procedure(std::string_view name);
@@ -48,6 +64,9 @@ class SchemaCache final : public Schema {
   Connection& connection_;
   Inputs& inputs_;
   absl::node_hash_map<std::string, Table> tables_;
+  absl::node_hash_map<std::string, TableTraits> traits_;
+  absl::node_hash_map<std::string, ColumnSequence> sequences_;
+  absl::node_hash_map<std::string, SequenceState> sequence_states_;
   absl::node_hash_map<std::string, ProcedureDetails> procedures_;
   absl::node_hash_map<std::string, UserAccount> users_;
   std::optional<std::vector<CatalogClass>> catalog_classes_;
@@ -58,6 +77,7 @@ class SchemaCache final : public Schema {
 enum TableInfoField {
   kColumnName = 1,
   kColumnType = 2,
+  kColumnNotNull = 3,
   kColumnDefault = 4,
   kColumnKeyRank = 5,
   kColumnHidden = 6
@@ -70,6 +90,9 @@ std::vector<Row> run_pragma(Connection& connection, std::string_view pragma, std
 
 // False if `text` certainly does not name sqlite_schema or its alias.
 bool may_name_schema_table(std::string_view text);
+
+// Returns the lower-case name in a text such as 'public."T"'.
+std::string parse_relation_name(std::string_view text);
 
 // Whether make_sequence_name could have returned `name`.
 bool is_sequence_name(std::string_view name);

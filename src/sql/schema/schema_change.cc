@@ -1,10 +1,9 @@
 #include "sql/schema/schema_change.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include "base/sqlstate.h"
 #include "dialect/syntax/token_cursor.h"
 #include "sql/procedure.h"
+#include "sql/schema/definition_checks.h"
 #include "sql/schema/dropped_columns.h"
 #include "sql/schema/user_creations.h"
 #include "sqlite/authorizer.h"
@@ -14,58 +13,68 @@ namespace {
 
 constexpr std::string_view kVerifierPrefix = "SCRAM-SHA-256$";
 
-// Returns the name in a DROP statement.
-std::string parse_dropped_name(std::string_view statement_text) {
+// Returns the name in a DROP or ALTER statement.
+std::string parse_subject_name(std::string_view statement_text) {
   TokenCursor cursor(statement_text);
-  cursor.accept_token("DROP");
+  cursor.read_token();
   cursor.read_token();
   cursor.accept_sequence({"IF", "EXISTS"});
   std::string name = unquote_token(cursor.read_token());
   return cursor.accept_token(".") ? unquote_token(cursor.read_token()) : name;
 }
 
-// SQLite deletes a table's rows before it drops the table, and runs the ON DELETE actions of other tables.
-void check_drop_changes_no_other_table(TransactionContext& context, const std::string& table) {
-  if (context.schema.find_table(table) == nullptr) return;
-
-  for (const Row& key : context.connection.run_query(
-           R"(SELECT child.name, key."from" FROM sqlite_schema child, pragma_foreign_key_list(child.name) key
-              WHERE child.type = 'table' AND child.name <> ?1 COLLATE NOCASE
-                AND key."table" = ?1 COLLATE NOCASE AND key.on_delete NOT IN ('NO ACTION', 'RESTRICT')
-              ORDER BY 1, 2)",
-           {table})) {
-    const std::string child = quote_identifier(get_text(key[0]));
-    const std::string query =
-        fmt::format("SELECT 1 FROM {} WHERE {} NOT NULL LIMIT 1", child, quote_identifier(get_text(key[1])));
-    if (context.connection.run_query(query).empty()) continue;
-    throw SqlException(
-        Error{.sqlstate = kDependentObjectsStillExist,
-              .message = fmt::format("cannot drop table {} because rows of table {} refer to it",
-                                     quote_identifier(table), child),
-              .hint = "Drop the referring table, or delete the rows, first."});
+// Returns the object that a DROP or ALTER statement names, if it exists.
+std::optional<SchemaObject> find_subject(const StatementPlan& plan, std::span<const SchemaObject> objects) {
+  const auto [action, type] = split_once(plan.get_parsed().verb, ' ');
+  if (action != "DROP" && action != "ALTER") return std::nullopt;
+  const std::string name = parse_subject_name(plan.get_text());
+  for (const SchemaObject& object : objects) {
+    if (equals_ignoring_case(object.type, type) && equals_ignoring_case(object.name, name)) return object;
   }
+  return std::nullopt;
+}
+
+void drop_object(TransactionContext& context, CompiledStatement& statement, const SchemaObject& object) {
+  if (object.type == "table" || object.type == "view") {
+    check_no_dependents(context, object);
+    record_dropped_columns(context, object.name);
+  }
+  statement.run({}, nullptr);
+  if (object.type == "index") check_index_unreferenced(context, object);
+}
+
+void alter_table(TransactionContext& context, CompiledStatement& statement, const SchemaObject& table) {
+  const size_t column_count = context.schema.find_table(table.name)->columns.size();
+  const std::vector<ForeignKey> earlier_keys = context.schema.get_traits(table.name).foreign_keys;
+  context.connection.run_as_alter_table([&] { statement.run({}, nullptr); });
+  context.schema.clear();
+  const Table* altered = context.schema.find_table(table.name);
+  if (altered == nullptr || altered->columns.size() <= column_count) return;
+  check_new_object(context, table);
+  check_foreign_keys(context, table.name, earlier_keys);
 }
 
 void run_ddl(TransactionContext& context, StatementPlan& plan, std::span<const Value> parameters) {
-  absl::flat_hash_set<std::string> old_tables;
-  for (SchemaObject& object : context.schema.list_objects()) {
-    if (object.type == "table") old_tables.insert(std::move(object.name));
-  }
+  const std::vector<SchemaObject> old_objects = context.schema.list_objects();
   CompiledStatement& statement = plan.compile(context);
   const std::string& verb = plan.get_parsed().verb;
-  if (verb == "DROP TABLE") check_drop_changes_no_other_table(context, parse_dropped_name(plan.get_text()));
-  if (verb == "DROP TABLE" || verb == "DROP VIEW")
-    record_dropped_columns(context, parse_dropped_name(plan.get_text()));
-  statement.run(parameters, nullptr);
+  if (const std::optional<SchemaObject> subject = find_subject(plan, old_objects)) {
+    (verb == "ALTER TABLE" ? alter_table : drop_object)(context, statement, *subject);
+  } else {
+    statement.run(parameters, nullptr);
+  }
 
-  const bool creates_table = verb.starts_with("CREATE");
   context.rows.clear_layouts();
   check_dropped_columns(context);
   context.rows.begin_statement();
-  for (const SchemaObject& object : context.schema.list_objects()) {
-    context.effects.add_values(object);
-    if (creates_table && object.type == "table" && !old_tables.contains(object.name)) {
-      context.rows.observe_new_table(object.name);
+  const std::vector<SchemaObject> objects = context.schema.list_objects();
+  for (const SchemaObject& object : objects) context.effects.add_values(object);
+  if (verb.starts_with("CREATE") && objects.size() > old_objects.size()) {
+    const SchemaObject& created = objects[old_objects.size()];
+    check_new_object(context, created);
+    if (created.type == "table") {
+      if (!context.inputs.allows_forward_references()) check_foreign_keys(context, created.name);
+      context.rows.observe_new_table(created.name);
     }
   }
   context.rows.end_statement();

@@ -1,0 +1,53 @@
+#include "dialect/syntax/table_names.h"
+
+namespace quorate::sql {
+namespace {
+
+enum class Clause { kOther, kFrom, kWith };
+
+// Returns the names that start an item of a `listed` clause.
+std::set<std::string> list_item_names(std::string_view text, Clause listed) {
+  std::set<std::string> names;
+  std::vector<Clause> clauses = {Clause::kOther};  // One for each open parenthesis.
+  Clause starting_item = Clause::kOther;           // The clause of which the next token starts an item.
+  Tokenizer tokenizer(text, ParameterSyntax::kSqlite);
+  Token previous;
+  for (Token token = tokenizer.read_token(); token.kind != TokenKind::kEnd;) {
+    const Token next = tokenizer.read_token();
+    const Clause item = std::exchange(starting_item, Clause::kOther);
+    if (token.is("(")) {
+      starting_item = clauses.emplace_back(previous.is("IN") ? Clause::kOther : item);
+    } else if (token.is(")")) {
+      if (clauses.size() > 1) clauses.pop_back();
+    } else if (token.is(",")) {
+      starting_item = clauses.back();
+    } else if (token.is("JOIN") || (token.is("FROM") && !previous.is("DISTINCT"))) {
+      starting_item = clauses.back() = Clause::kFrom;
+    } else if (token.is("WITH") || (token.is("RECURSIVE") && previous.is("WITH"))) {
+      starting_item = clauses.back() = Clause::kWith;
+    } else if (token.is("IN")) {
+      starting_item = Clause::kFrom;
+    } else if (token.is_any({"SELECT", "VALUES", "WHERE", "GROUP", "ORDER", "LIMIT", "RETURNING"}) ||
+               (token.is("WINDOW") && item == Clause::kOther)) {
+      clauses.back() = Clause::kOther;
+    } else if (token.is(".") || next.is(".")) {
+      starting_item = item;
+    } else if (item == listed) {
+      names.insert(to_lower(unquote_token(token)));
+    }
+    previous = std::exchange(token, next);
+  }
+  return names;
+}
+
+}  // namespace
+
+std::set<std::string> list_source_names(std::string_view text) {
+  return list_item_names(text, Clause::kFrom);
+}
+
+std::set<std::string> list_common_table_names(std::string_view text) {
+  return list_item_names(text, Clause::kWith);
+}
+
+}  // namespace quorate::sql

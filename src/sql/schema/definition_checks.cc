@@ -1,0 +1,159 @@
+#include "sql/schema/definition_checks.h"
+
+#include <fmt/format.h>
+
+#include "base/sqlstate.h"
+#include "dialect/resolve/scope.h"
+#include "dialect/syntax/table_names.h"
+#include "dialect/types/conversion.h"
+#include "sql/schema/dropped_columns.h"
+
+namespace quorate::sql {
+namespace {
+
+[[noreturn]] void throw_dependent_error(const SchemaObject& object, std::string_view dependent_type,
+                                        const std::string& dependent) {
+  throw SqlException(Error{.sqlstate = kDependentObjectsStillExist,
+                           .message = fmt::format(R"(cannot drop {} "{}" because {} "{}" depends on it)",
+                                                  object.type, object.name, dependent_type, dependent),
+                           .hint = fmt::format("Drop {} \"{}\" first.", dependent_type, dependent)});
+}
+
+// The stored forms must compare as the values do, which a date and a timestamp do not.
+bool may_refer_to(Type child, Type parent) {
+  if (child == parent || child == Type::kUnknown || parent == Type::kUnknown) return true;
+  if (is_integer_type(child)) return is_number_type(parent);
+  if (is_number_type(child)) return is_float_type(parent);
+  if (is_datetime_type(child) && is_datetime_type(parent))
+    return child != Type::kDate && parent != Type::kDate;
+  return is_text_type(child) && is_text_type(parent);
+}
+
+void check_key_types(TransactionContext& context, const Table& child, const Table& parent,
+                     const ForeignKey& key) {
+  std::vector<std::string> parent_columns = key.parent_columns;
+  if (parent_columns.empty()) {
+    for (const Row& row : context.connection.run_query(
+             "SELECT name FROM pragma_table_info(?1) WHERE pk > 0 ORDER BY pk", {parent.name})) {
+      parent_columns.push_back(get_text(row[0]));
+    }
+  }
+  for (size_t index = 0; index < std::min(key.columns.size(), parent_columns.size()); ++index) {
+    const TableColumn& column = *find_by_name(child.columns, key.columns[index]);
+    const TableColumn* parent_column = find_by_name(parent.columns, parent_columns[index]);
+    if (parent_column == nullptr) {
+      throw SqlException(sqlstate::kUndefinedColumn,
+                         fmt::format("column \"{}\" referenced in foreign key constraint does not exist",
+                                     parent_columns[index]));
+    }
+    if (may_refer_to(column.type.type, parent_column->type.type)) continue;
+    throw SqlException(
+        sqlstate::kDatatypeMismatch,
+        fmt::format(R"(foreign key columns "{}" and "{}" are of incompatible types: {} and {})", column.name,
+                    parent_column->name, format_type_name(column.type),
+                    format_type_name(parent_column->type)));
+  }
+}
+
+// SQLite looks for the parent's unique index when it compiles a write of the key.
+bool has_parent_index(TransactionContext& context, const std::string& child, const ForeignKey& key) {
+  const bool is_generated =
+      find_by_name(context.schema.find_table(child)->columns, key.columns[0])->is_generated;
+  try {
+    context.connection.prepare_statement(
+        is_generated ? fmt::format("INSERT INTO {} DEFAULT VALUES", quote_identifier(child))
+                     : fmt::format("UPDATE {} SET {} = NULL", quote_identifier(child),
+                                   quote_identifier(key.columns[0])));
+  } catch (const SqlException& exception) {
+    return exception.get_error().sqlstate != sqlstate::kInvalidForeignKey;
+  }
+  return true;
+}
+
+void check_defaults(TransactionContext& context, const Table& table) {
+  for (const TableColumn& column : table.columns) {
+    if (!contains_character(column.default_expression, '(')) continue;
+    context.connection.prepare_statement("SELECT " + column.default_expression);
+    for (TokenCursor cursor(column.default_expression); !cursor.is_at_end(); cursor.read_token()) {
+      if (cursor.accept_sequence({"nextval", "("}) && cursor.peek_token().kind == TokenKind::kString)
+        context.schema.get_sequence(unquote_token(cursor.peek_token()));
+    }
+  }
+}
+
+// A statement whose compilation includes the trigger's body.
+std::string format_firing_statement(const SchemaObject& trigger, const Table& table) {
+  TokenCursor cursor(trigger.sql);
+  while (!cursor.peek_token().is_any({"INSERT", "UPDATE", "DELETE"})) cursor.read_token();
+  const std::string name = quote_identifier(table.name);
+  if (cursor.peek_token().is("INSERT")) return fmt::format("INSERT INTO {} DEFAULT VALUES", name);
+  if (cursor.peek_token().is("DELETE")) return "DELETE FROM " + name;
+  std::vector<std::string> assignments;
+  for (const TableColumn& column : table.columns) {
+    if (!column.is_generated) assignments.push_back(quote_identifier(column.name) + " = NULL");
+  }
+  return fmt::format("UPDATE {} SET {}", name, fmt::join(assignments, ", "));
+}
+
+}  // namespace
+
+void check_new_object(TransactionContext& context, const SchemaObject& object) {
+  try {
+    // SQLite resolves a view's query when it lists the columns.
+    const Table& table = *context.schema.find_table(object.table_name);
+    if (object.type == "table") check_defaults(context, table);
+    if (object.type == "trigger")
+      context.connection.prepare_statement(format_firing_statement(object, table));
+  } catch (const SqlException& exception) {
+    Error error = exception.get_error();
+    error.position = 0;
+    throw SqlException(std::move(error));
+  }
+}
+
+void check_foreign_keys(TransactionContext& context, const std::string& table,
+                        std::span<const ForeignKey> earlier_keys) {
+  for (const ForeignKey& key : context.schema.get_traits(table).foreign_keys) {
+    if (std::ranges::count(earlier_keys, key.columns, &ForeignKey::columns) != 0) continue;
+    const Table* parent = context.schema.find_table(key.parent);
+    if (parent == nullptr)
+      throw SqlException(sqlstate::kUndefinedTable,
+                         fmt::format("relation \"{}\" does not exist", key.parent));
+    if (!parent->view_sql.empty()) {
+      throw SqlException(sqlstate::kWrongObjectType,
+                         fmt::format("referenced relation \"{}\" is not a table", key.parent));
+    }
+    check_key_types(context, *context.schema.find_table(table), *parent, key);
+    if (has_parent_index(context, table, key)) continue;
+    throw SqlException(
+        sqlstate::kInvalidForeignKey,
+        fmt::format("there is no unique constraint matching given keys for referenced table \"{}\"",
+                    key.parent));
+  }
+}
+
+void check_no_dependents(TransactionContext& context, const SchemaObject& relation) {
+  const std::string name = to_lower(relation.name);
+  for (const SchemaObject& object : context.schema.list_objects()) {
+    if (object.type == "view" && object.name != relation.name &&
+        list_source_names(object.sql).contains(name) && !list_common_table_names(object.sql).contains(name)) {
+      throw_dependent_error(relation, "view", object.name);
+    }
+  }
+  if (const std::vector<std::string> children = context.schema.list_referring_tables(name); !children.empty())
+    throw_dependent_error(relation, "table", children.front());
+}
+
+void check_index_unreferenced(TransactionContext& context, const SchemaObject& index) {
+  if (!index.sql.starts_with("CREATE UNIQUE")) return;
+  std::vector<std::string> children = context.schema.list_referring_tables(index.table_name);
+  children.push_back(index.table_name);
+  for (const std::string& child : children) {
+    for (const ForeignKey& key : context.schema.get_traits(child).foreign_keys) {
+      if (equals_ignoring_case(key.parent, index.table_name) && !has_parent_index(context, child, key))
+        throw_dependent_error(index, "table", child);
+    }
+  }
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,260 @@
+#include "sql/schema/schema_migration.h"
+
+#include <fmt/format.h>
+
+#include "base/sqlstate.h"
+#include "dialect/resolve/scope.h"
+#include "dialect/translator.h"
+#include "sql/jobs/jobs.h"
+#include "sql/schema/legacy_source.h"
+#include "sql/sql_functions.h"
+
+namespace quorate::sql {
+namespace {
+
+// Each node migrates its own copy, so no result may depend on an input.
+class EmptyEnvironment final : public Environment {
+ public:
+  int64_t get_time_us() override { return 0; }
+  RandomSeed get_random_seed() override { return {}; }
+  int64_t draw_sequence_value(std::string_view /*name*/) override { return 1; }
+  std::optional<std::string> read_record(std::string_view /*key*/) override { return std::nullopt; }
+  std::vector<storage::Record> scan_records(std::string_view, std::string_view, size_t) override {
+    return {};
+  }
+  void check_interrupt() override {}
+};
+
+// The parenthesized expression of a CHECK, DEFAULT or AS clause in the text of a table.
+struct TableExpression {
+  std::string keyword;
+  std::string column;  // Meaningless for a CHECK.
+  size_t offset = 0;
+  size_t size = 0;
+};
+
+// Leaves out constant defaults: rows that are older than their column read its value from that text.
+std::vector<TableExpression> list_table_expressions(std::string_view sql) {
+  std::vector<TableExpression> expressions;
+  TokenCursor cursor(sql);
+  while (!cursor.accept_token("(")) cursor.read_token();
+  for (std::string column = unquote_token(cursor.peek_token()); !cursor.is_at_end();) {
+    const Token& token = cursor.read_token();
+    if (token.is(",")) column = unquote_token(cursor.peek_token());
+    if (!cursor.peek_token().is("(")) continue;
+    const uint32_t begin = cursor.get_index();
+    cursor.skip_parentheses();
+    const TokenRange range = cursor.get_range_from(begin);
+    constexpr uint32_t kMaxConstantTokenCount = 4;  // As in (-1).
+    const bool is_constant = range.end - begin <= kMaxConstantTokenCount ||
+                             cursor.get_token(begin + 1).is_any({"CAST", "(", "-", "+"});
+    if (token.is_any({"CHECK", "AS"}) || (token.is("DEFAULT") && !is_constant)) {
+      expressions.push_back({to_upper(token.text), column, cursor.get_offset(cursor.get_token(begin)),
+                             cursor.get_text(range).size()});
+    }
+  }
+  return expressions;
+}
+
+std::string translate_definition(TransactionContext& context, const std::string& source) {
+  return translate_statement(source, parse_statement(source), context.schema, {}).text;
+}
+
+// Returns the parenthesized translation of `stored_text`.
+std::string translate_table_expression(TransactionContext& context, const Table& table,
+                                       const TableExpression& expression, std::string_view stored_text) {
+  const TableColumn* column =
+      expression.keyword == "CHECK" ? nullptr : find_by_name(table.columns, expression.column);
+  const bool has_type = column != nullptr && column->type.type != Type::kUnknown;
+  const std::string text = translate_definition(
+      context, fmt::format("ALTER TABLE {} ADD quorate_column {} {} {}", quote_identifier(table.name),
+                           has_type ? format_type_name(column->type) : "", expression.keyword,
+                           restore_legacy_source(stored_text)));
+  TokenCursor cursor(text);
+  while (!cursor.accept_token(expression.keyword)) cursor.read_token();
+  return std::string(cursor.get_text({cursor.get_index(), cursor.get_token_count()}));
+}
+
+// Keeps the object's row, whose position orders triggers. Throws if SQLite refuses `sql`.
+void store_definition(TransactionContext& context, const SchemaObject& object, const std::string& sql) {
+  Connection& connection = context.connection;
+  const int64_t version = std::get<int64_t>(connection.run_query("PRAGMA schema_version")[0][0]);
+  connection.run_query("PRAGMA writable_schema = ON");
+  connection.run_query("UPDATE sqlite_schema SET sql = ?1 WHERE type = ?2 AND name = ?3",
+                       {sql, object.type, object.name});
+  connection.run_query(fmt::format("PRAGMA schema_version = {}", version + 1));
+  connection.run_query("PRAGMA writable_schema = RESET");
+  context.schema.clear();
+  context.schema.find_table(object.table_name);
+}
+
+void recompute_generated_columns(TransactionContext& context, const std::string& table) {
+  std::vector<std::string> assignments;
+  for (const TableColumn& column : context.schema.find_table(table)->columns) {
+    if (!column.is_generated) assignments.push_back(fmt::format("{0} = {0}", quote_identifier(column.name)));
+  }
+  context.connection.run_query("REINDEX main." + quote_identifier(table));
+  context.connection.run_query(
+      fmt::format("UPDATE OR ABORT {} SET {}", quote_identifier(table), fmt::join(assignments, ", ")));
+}
+
+void check_rows(TransactionContext& context, const std::string& table, std::string_view condition) {
+  const std::string query =
+      fmt::format("SELECT 1 FROM {} WHERE NOT {} LIMIT 1", quote_identifier(table), condition);
+  if (!context.connection.run_query(query).empty())
+    throw SqlException(sqlstate::kCheckViolation, "some row would violate it");
+}
+
+std::string remove_uniqueness(std::string_view index_sql) {
+  return consume_prefix(index_sql, "CREATE UNIQUE") ? fmt::format("CREATE{}", index_sql)
+                                                    : std::string(index_sql);
+}
+
+class SchemaMigration {
+ public:
+  explicit SchemaMigration(TransactionRunner run_transaction) : run_transaction_(run_transaction) {}
+
+  std::vector<std::string> migrate_objects() {
+    std::vector<SchemaObject> objects;
+    run_step([&](TransactionContext& context) {
+      objects = context.schema.list_objects();
+      std::erase_if(objects, [&](const SchemaObject& object) {
+        return object.type == "index" && !has_computed_values(context, object);
+      });
+    });
+    // An object is younger than those that it reads.
+    for (const SchemaObject& object : objects) {
+      if (object.type == "table") {
+        migrate_table(object);
+      } else if (object.type == "index") {
+        migrate_index(object);
+      } else {
+        try_migration(object, "its definition", [&](TransactionContext& context) {
+          store_definition(context, object, translate_definition(context, restore_legacy_source(object.sql)));
+        });
+      }
+    }
+    return std::move(warnings_);
+  }
+
+ private:
+  using Step = absl::FunctionRef<void(TransactionContext&)>;
+
+  static bool has_computed_values(TransactionContext& context, const SchemaObject& index) {
+    constexpr std::string_view kQuery = R"(
+        SELECT 1 FROM pragma_index_list(?2) WHERE name = ?1 AND partial
+        UNION ALL SELECT 1 FROM pragma_index_info(?1)
+        WHERE name IS NULL OR name IN (SELECT name FROM pragma_table_xinfo(?2) WHERE hidden = ?3))";
+    return !context.connection.run_query(kQuery, {index.name, index.table_name, kVirtualColumn}).empty();
+  }
+
+  void migrate_table(const SchemaObject& table) {
+    std::string sql = table.sql;
+    for (const TableExpression& expression : list_table_expressions(table.sql)) {
+      const std::string stored_text = table.sql.substr(expression.offset, expression.size);
+      std::string new_sql = sql;
+      const auto migrate_expression = [&](TransactionContext& context) {
+        const std::string text = translate_table_expression(context, *context.schema.find_table(table.name),
+                                                            expression, stored_text);
+        if (text == stored_text) return;
+        if (expression.keyword == "CHECK") check_rows(context, table.name, text);
+        new_sql.replace(expression.offset + sql.size() - table.sql.size(), expression.size, text);
+        store_definition(context, table, new_sql);
+        if (expression.keyword == "AS") recompute_generated_columns(context, table.name);
+      };
+      if (try_migration(table, expression.keyword + " " + stored_text, migrate_expression))
+        sql = std::move(new_sql);
+    }
+  }
+
+  void migrate_index(const SchemaObject& index) {
+    const std::string name = quote_identifier(index.name);
+    std::string sql;  // Stays empty for the index of a constraint, and if translation fails.
+    const auto rebuild_index = [&](TransactionContext& context, const std::string& text) {
+      if (!text.empty()) store_definition(context, index, text);
+      context.connection.run_query("REINDEX main." + name);
+    };
+    if (try_migration(index, "its definition", [&](TransactionContext& context) {
+          if (!index.sql.empty()) sql = translate_definition(context, restore_legacy_source(index.sql));
+          rebuild_index(context, sql);
+        })) {
+      return;
+    }
+    if (!try_step([&](TransactionContext& context) { rebuild_index(context, ""); })) {
+      // Queries now have the new expression, which needs an index of its own.
+      if (!sql.empty()) try_step([&](TransactionContext& context) { add_lookup_index(context, index, sql); });
+    } else if (!try_step([&](TransactionContext& context) {
+                 rebuild_index(context, remove_uniqueness(sql.empty() ? index.sql : sql));
+               })) {
+      warnings_.back() =
+          fmt::format("index {} is no longer unique, because some rows now have equal keys", name);
+    } else if (!try_step([&](TransactionContext& context) {
+                 context.connection.run_query("DROP INDEX " + name);
+               })) {
+      warnings_.back() =
+          fmt::format("index {} was dropped, because it fails for some row: {}", name, index.sql);
+    }
+  }
+
+  static void add_lookup_index(TransactionContext& context, const SchemaObject& index, std::string_view sql) {
+    TokenCursor cursor(sql);
+    while (!cursor.accept_token("ON")) cursor.read_token();
+    context.connection.run_query(
+        fmt::format("CREATE INDEX {} ON {}", quote_identifier(index.name + "_lookup"),
+                    cursor.get_text({cursor.get_index(), cursor.get_token_count()})));
+  }
+
+  // Returns false, and adds a warning that `object` keeps `part`, if `step` fails.
+  bool try_migration(const SchemaObject& object, std::string_view part, Step step) {
+    const std::optional<std::string> error = try_step(step);
+    if (error) {
+      warnings_.push_back(fmt::format("{} {} keeps {} as the earlier release translated it: {}", object.type,
+                                      quote_identifier(object.name), part, *error));
+    }
+    return !error;
+  }
+
+  // Returns the error, if any.
+  std::optional<std::string> try_step(Step step) {
+    try {
+      run_step(step);
+      return std::nullopt;
+    } catch (const SqlException& exception) {
+      return exception.get_error().message;
+    }
+  }
+
+  void run_step(Step step) {
+    run_transaction_([&](storage::PageTransaction& pages) {
+      EmptyEnvironment environment;
+      TransactionContext context(pages, JournalMode::kOff);
+      context.inputs.reset(&environment);
+      context.records.reset(&environment);
+      register_sql_functions(context);
+      register_job_functions(context);
+      register_job_view(context);
+      sqlite3* handle = context.connection.get_handle();
+      sqlite3_set_authorizer(handle, nullptr, nullptr);
+      sqlite3_preupdate_hook(handle, nullptr, nullptr);
+      sqlite3_db_config(handle, SQLITE_DBCONFIG_DEFENSIVE, 0, nullptr);
+      sqlite3_db_config(handle, SQLITE_DBCONFIG_ENABLE_TRIGGER, 0, nullptr);
+      context.connection.begin_transaction();
+      step(context);
+      context.connection.commit_transaction();
+      storage::PageChanges changes = pages.take_changes();
+      changes.changes_schema = true;
+      return changes;
+    });
+  }
+
+  TransactionRunner run_transaction_;
+  std::vector<std::string> warnings_;
+};
+
+}  // namespace
+
+std::vector<std::string> migrate_schema(TransactionRunner run_transaction) {
+  return SchemaMigration(run_transaction).migrate_objects();
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "sqlite/connection.h"
+
+namespace quorate::sql {
+
+struct ForeignKey {
+  std::vector<std::string> columns;
+  std::string parent;
+  std::vector<std::string> parent_columns;  // Empty for the primary key.
+  // An action is CASCADE, SET NULL or SET DEFAULT.
+  bool has_update_action = false;
+  bool has_delete_action = false;
+  bool cascades_delete = false;
+};
+
+// What can happen when a table or view is written.
+struct TableTraits {
+  bool is_view = false;
+  std::vector<std::string> key_columns;  // A name of the rowid, or else the primary key in table order.
+  std::vector<ForeignKey> foreign_keys;
+  bool has_self_reference = false;
+  bool has_trigger = false;
+  bool has_delete_trigger = false;
+  bool may_replace_rows = false;  // A constraint or a trigger has the conflict clause REPLACE.
+  bool may_skip_rows = false;     // A trigger has RAISE(IGNORE).
+};
+
+TableTraits load_table_traits(Connection& connection, const std::string& table);
+
+// Whether `text` has the keyword REPLACE, rather than the function.
+bool has_replace_clause(std::string_view text);
+
+}  // namespace quorate::sql

@@ -1,0 +1,17 @@
+// nextval, setval and pg_get_serial_sequence.
+//
+// A sequence's values come from a counter of the Environment, which never decreases and of which nodes cache
+// blocks. So setval leaves that counter alone: it points the sequence at a new one, with an offset. The
+// pointer is stored as a schema change, which makes every node drop what it has cached about the sequence.
+#pragma once
+
+#include "sql/transaction_context.h"
+
+namespace quorate::sql {
+
+void register_sequence_functions(TransactionContext& context);
+
+// Stores `context.changed_sequences`. Call it when the statement that called setval has ended.
+void store_changed_sequences(TransactionContext& context);
+
+}  // namespace quorate::sql
