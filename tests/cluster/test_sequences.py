@@ -1,0 +1,39 @@
+"""setval and nextval, although each node caches blocks of values."""
+
+from support.sql import expect_sqlstate
+
+
+def insert_in_block(node):
+    """A block draws from its node's cache."""
+    with node.connect(autocommit=False) as connection:
+        return connection.execute("INSERT INTO t DEFAULT VALUES RETURNING id").fetchone()[0]
+
+
+def test_setval_invalidates_cached_blocks_and_survives_failover(start_cluster):
+    cluster = start_cluster("--layout", "1,1,1")
+    master = cluster.wait_for_master()
+    survivors = [node for node in cluster.nodes if node != master]
+    master.query("CREATE TABLE t (id SERIAL PRIMARY KEY)")
+    assert max(insert_in_block(node) for node in cluster.nodes) < 5000
+
+    assert survivors[0].query("SELECT setval('t_id_seq', 5000)") == [(5000,)]
+    assert survivors[1].query("SELECT nextval('public.t_id_seq')") == [(5001,)]
+    assert min(insert_in_block(node) for node in cluster.nodes) > 5001
+
+    master.query("SELECT setval(pg_get_serial_sequence('t', 'id'), 90000, false)")
+    cluster.control(f"kill {master.name}")
+    cluster.wait_for_master(survivors)
+    assert survivors[0].query("INSERT INTO t DEFAULT VALUES RETURNING id") == [(90000,)]
+    cluster.control(f"start {master.name}")
+    cluster.wait_for_master()
+    assert min(insert_in_block(node) for node in cluster.nodes) > 90000
+
+    with survivors[0].connect(autocommit=False) as connection:
+        connection.execute("DELETE FROM t")
+        connection.execute("SELECT setval('t_id_seq', 1, false)")
+        assert connection.execute("INSERT INTO t DEFAULT VALUES RETURNING id").fetchall() == [(1,)]
+    assert cluster.query_replicas("SELECT id FROM t") == [(1,)]
+
+    master.query("CREATE USER reader PASSWORD 'secret' ROLE read_only")
+    with master.connect(user="reader", password="secret") as connection, expect_sqlstate("42501"):
+        connection.execute("SELECT setval('t_id_seq', 7)")

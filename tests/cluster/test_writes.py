@@ -1,0 +1,90 @@
+"""Writes and definitions that PostgreSQL cannot judge: they use SQLite's syntax, or Quorate refuses them."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from support.sql import expect_sqlstate, make_series
+
+CATEGORY = "CREATE TABLE c (id INTEGER PRIMARY KEY, name TEXT UNIQUE {}, parent INT {}) {};" \
+           "CREATE INDEX by_parent ON c (parent); INSERT INTO c VALUES (1, 'a', NULL), (2, 'b', 1);"
+SET_NULL = "REFERENCES c ON DELETE SET NULL"
+RENAME = "c SET name = 'a' WHERE id = 2"
+
+
+@pytest.fixture
+def block(connection):
+    """The connection, in a block that is rolled back."""
+    with connection.transaction(force_rollback=True):
+        yield connection
+
+
+@pytest.mark.parametrize("setup, statement", [
+    (CATEGORY.format("", SET_NULL, ""), f"UPDATE OR REPLACE {RENAME}"),
+    (CATEGORY.format("", SET_NULL, "WITHOUT ROWID"), f"UPDATE OR REPLACE {RENAME}"),
+    (CATEGORY.format("ON CONFLICT REPLACE", SET_NULL, ""), f"UPDATE {RENAME}"),
+    (CATEGORY.format("", SET_NULL, "") + "CREATE TABLE other (i INT);"
+     f"CREATE TRIGGER inherits AFTER INSERT ON other BEGIN UPDATE {RENAME}; END",
+     "INSERT OR REPLACE INTO other VALUES (1)"),
+    (CATEGORY.format("", "REFERENCES c ON UPDATE CASCADE", ""), "UPDATE c SET id = id + 10 RETURNING parent"),
+])
+def test_update_of_a_row_that_its_own_action_changed_is_refused(block, setup, statement):
+    block.execute(setup)
+    with expect_sqlstate("0A000"):
+        block.execute(statement)
+
+
+def test_replace_that_changes_only_other_rows_works(block):
+    block.execute(CATEGORY.format("", SET_NULL, "") + "INSERT INTO c VALUES (3, 'c', NULL)")
+    block.execute("UPDATE OR REPLACE c SET name = 'a' WHERE id = 3")
+    assert block.execute("SELECT * FROM c ORDER BY id").fetchall() == [(2, "b", None), (3, "a", None)]
+
+
+@pytest.mark.parametrize("key", ["json_array(x)", "json_quote(coalesce(x, 1))", "json_set('{}', '$.a', x)", "g"])
+def test_index_does_not_depend_on_how_json_was_written(block, key):
+    block.execute(f"CREATE TABLE j (x, g AS (json_object('k', x))); CREATE INDEX by_json ON j ({key})")
+    block.execute("INSERT INTO j VALUES (json_object('a', 1))")
+    assert block.execute("DELETE FROM j WHERE x IS NOT NULL").rowcount == 1
+    assert block.execute("SELECT count(*) FROM j INDEXED BY by_json").fetchall() == [(0,)]
+
+
+@pytest.mark.parametrize("statement, sqlstate", [
+    ("CREATE TABLE d (s TEXT DEFAULT (datetime('now', 'localtime')))", "0A000"),
+    ("CREATE VIEW v AS SELECT date(s, 'UTC') FROM t", "0A000"),
+    ("CREATE TABLE d (s TEXT CHECK (s < datetime('now')))", "42P17"),
+    ("CREATE INDEX i ON t (s) WHERE s < strftime('%Y')", "42P17"),
+    ("CREATE TRIGGER g AFTER INSERT ON t BEGIN UPDATE t SET s = new.missing; END", "42703"),
+    ("CREATE TRIGGER g AFTER DELETE ON t BEGIN SELECT new.s; END", "42703"),
+    ("CREATE TRIGGER g AFTER DELETE ON t BEGIN SELECT 1; END; TRUNCATE t", "0A000"),
+    ("CREATE TABLE d (i INT UNIQUE DEFERRABLE INITIALLY DEFERRED)", "0A000"),
+    ("CREATE VIEW v AS SELECT s FROM t FOR UPDATE SKIP LOCKED", "0A000"),
+    ("CREATE TABLE d AS SELECT * FROM pragma_quick_check", "0A000"),
+])
+def test_definition_that_would_fail_later_or_be_ignored_is_refused(block, statement, sqlstate):
+    block.execute("CREATE TABLE t (s TEXT)")
+    with expect_sqlstate(sqlstate):
+        block.execute(statement)
+
+
+def test_skip_locked_gives_each_row_once_or_an_error(cluster, connection, table):
+    connection.execute(f"INSERT INTO {table} (id) {make_series(40)}")
+    next_row = f"SELECT id FROM {table} WHERE value IS NULL ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED"
+    with connection.transaction():
+        connection.execute(f"INSERT INTO {table} VALUES (0, 'kept')")
+        with expect_sqlstate("0A000"), connection.transaction():
+            connection.execute(next_row)
+    with expect_sqlstate("0A000"), connection.transaction():
+        connection.execute(next_row)
+
+    def claim_row(worker_index):
+        node = cluster.nodes[worker_index % len(cluster.nodes)]
+        return node.query(f"UPDATE {table} SET value = 'claimed' WHERE id = ({next_row}) RETURNING id")[0][0]
+
+    with ThreadPoolExecutor(8) as workers:
+        assert sorted(workers.map(claim_row, range(40))) == list(range(1, 41))
+
+
+def test_delete_with_many_parameters_returns_the_last(block):
+    block.execute(CATEGORY.format("", "REFERENCES c ON DELETE CASCADE", ""))
+    statement = f"DELETE FROM c WHERE id IN ({', '.join(['%s'] * 150)}) RETURNING id + %s"
+    assert block.execute(statement, [*range(150, 0, -1), 1000]).fetchall() == [(1001,), (1002,)]
