@@ -233,7 +233,11 @@ TEST(DeterminismTest, CountersDoNotOutliveCommand) {
 TEST(DeterminismTest, NoKeyIsAssignedAfterLargestRowid) {
   TestDatabase database;
   database.run_all({"CREATE TABLE t (id INTEGER PRIMARY KEY, a INTEGER)"});
-  EXPECT_EQ(database.run("INSERT INTO t VALUES (9223372036854775807, 1), (NULL, 2)"),
+  // Only a trigger can give some keys of one INSERT and omit others.
+  database.run_all(
+      {"CREATE TABLE source (i INTEGER)",
+       "CREATE TRIGGER fill AFTER INSERT ON source BEGIN INSERT INTO t VALUES (new.i, 1), (NULL, 2); END"});
+  EXPECT_EQ(database.run("INSERT INTO source VALUES (9223372036854775807)"),
             sqlstate::kNumericValueOutOfRange);
   EXPECT_EQ(database.run("INSERT INTO t VALUES (9223372036854775807, 1), (0, 2)"), "INSERT 0 2");
   EXPECT_EQ(database.run("INSERT INTO t (a) VALUES (3)"), sqlstate::kNumericValueOutOfRange);

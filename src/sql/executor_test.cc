@@ -142,6 +142,7 @@ TEST_F(ExecutorTest, AltersTableWithAutoincrementAndStatistics) {
            "REINDEX", "DELETE FROM t WHERE id = 2", "ALTER TABLE t RENAME COLUMN a TO c",
            "ALTER TABLE t DROP COLUMN b", "ALTER TABLE t RENAME TO u", "INSERT INTO u (c) VALUES ('z')"});
   EXPECT_EQ(read("SELECT * FROM v ORDER BY id"), "1|x;3|z");
+  EXPECT_EQ(run("DROP VIEW v"), "DROP VIEW");
   EXPECT_EQ(run("DROP TABLE u"), "DROP TABLE");
   EXPECT_EQ(run_for_error("INSERT INTO items VALUES (2, 'one', 1)").sqlstate, sqlstate::kUniqueViolation);
 }

@@ -21,8 +21,12 @@ Rows read_rows(std::string_view data, const CopyOptions& options,
 }
 
 TEST(CopyFormatTest, ReadsCsvAsSpreadsheetsSaveIt) {
-  EXPECT_EQ(read_rows("\xEF\xBB\xBFID,Note\r\n1,\"a,\"\"b\"\"\r\nc\"\r\n\r\n2,\r3,\"\"\n4,5\" disk", kCsv),
+  EXPECT_EQ(read_rows("\xEF\xBB\xBFID,Note\r\n1,\"a,\"\"b\"\"\r\nc\"\r\n2,\r3,\"\"\n4,\"5\"\" disk\"", kCsv),
             (Rows{{1, "a,\"b\"\r\nc"}, {2, Null()}, {3, ""}, {4, "5\" disk"}}));
+}
+
+TEST(CopyFormatTest, EmptyFirstLineIsTheHeader) {
+  EXPECT_EQ(read_rows("\n1,a\n2,b\n", kCsv), (Rows{{1, "a"}, {2, "b"}}));
 }
 
 TEST(CopyFormatTest, ReadsTextFormat) {
@@ -37,6 +41,8 @@ TEST(CopyFormatTest, ErrorsNameTheLineAndTheCause) {
       {"id,note\n1,\"a\n2,b\n", "COPY line 2: unterminated CSV quoted field"},
       {"id,note\n1,\"a\"b\n", "COPY line 2: text follows the closing quote of a CSV field"},
       {"id,note\n1,\xE9\n", "COPY line 2, column note: invalid byte sequence for encoding \"UTF8\": 0xe9"},
+      {"id,note\n1,a\n\n2,b\n", "COPY line 3: the line is empty"},
+      {"id,note\n1,a\"b\"\n", "COPY line 2: a quote is inside an unquoted CSV field"},
       {"note,id\n1,2\n", "COPY line 1: header field 1 is \"note\", expected \"id\""},
       {"id,note\n\\.\n1,a\n", "COPY line 2: data follows the end-of-data marker \\."},
   };

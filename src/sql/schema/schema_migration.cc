@@ -220,6 +220,9 @@ class SchemaMigration {
       run_step(step);
       return std::nullopt;
     } catch (const SqlException& exception) {
+      // Classes 53 and 58 are this node's own trouble, which other nodes may not have.
+      const std::string& code = exception.get_error().sqlstate;
+      if (code.starts_with("53") || code.starts_with("58")) throw;
       return exception.get_error().message;
     }
   }
