@@ -14,23 +14,24 @@ template <typename... Arguments>
   throw PromiseViolation(node.get_name() + ": " + fmt::format(format, std::forward<Arguments>(arguments)...));
 }
 
-// States the quorum rule again, so that a bug in the core's own is caught.
-template <typename Predicate>
-bool is_quorum(const std::vector<const Node*>& nodes, const consensus::Membership& membership,
-               Predicate predicate) {
+}  // namespace
+
+bool is_quorum(const consensus::Membership& membership, absl::FunctionRef<bool(NodeId)> predicate) {
   std::multiset<std::string> voter_sites;
   std::multiset<std::string> matching_sites;
-  for (const Node* node : nodes) {
-    if (!membership.has_voter(node->get_id())) continue;
-    voter_sites.insert(node->get_config().site);
-    if (predicate(*node)) matching_sites.insert(node->get_config().site);
+  for (const consensus::Member& member : membership.members) {
+    if (!member.is_voter()) continue;
+    voter_sites.insert(member.config.site);
+    if (predicate(member.id)) matching_sites.insert(member.config.site);
   }
   const auto spans_two_sites = [](const auto& sites) { return *sites.begin() != *sites.rbegin(); };
   return 2 * matching_sites.size() > voter_sites.size() &&
          (spans_two_sites(matching_sites) || !spans_two_sites(voter_sites));
 }
 
-}  // namespace
+void Checker::add_node(const Node& node) {
+  nodes_[node.get_id()] = &node;
+}
 
 void Checker::on_commit(const Node& node, const Batch& batch) {
   if (batch.first_index <= get_commit_index()) {
@@ -55,12 +56,13 @@ void Checker::check_quorum(const Node& node, const Batch& batch) const {
   const LogPosition end = consensus::get_end(batch);
   const consensus::Membership& membership = node.get_core().get_membership();
   // A disk may be lost just after its vote, but then its node must not have recovered without the batch.
-  if (!is_quorum(nodes_, membership,
-                 [&](const Node& voter) { return voter.has_bad_disk() || voter.has_flushed(end); })) {
+  if (!is_quorum(membership, [&](NodeId id) {
+        return nodes_.at(id)->has_bad_disk() || nodes_.at(id)->has_flushed(end);
+      })) {
     report_violation(node, "committed index {} before a quorum had it on disk", end.index);
   }
   if (!has_forced_votes_ &&
-      !is_quorum(nodes_, membership, [&](const Node& voter) { return voter.has_executed(end); })) {
+      !is_quorum(membership, [&](NodeId id) { return nodes_.at(id)->has_executed(end); })) {
     report_violation(node, "committed index {} before a quorum had executed it", end.index);
   }
 }
@@ -75,6 +77,7 @@ void Checker::on_mastership(const Node& node, Term term) {
 }
 
 void Checker::on_recovered(const Node& node, Index commit_index_at_start) {
+  outage_nodes_.erase(node.get_id());
   if (commit_index_at_start != Index()) check_holds_through(node, commit_index_at_start, "recovered");
 }
 
@@ -105,11 +108,19 @@ void Checker::on_alarm(const Node& node, const consensus::Alarm& alarm) {
   alarms_.push_back(alarm);
   has_forced_votes_ |= alarm.text.find("cannot be dropped") != std::string::npos;
   if (alarm.text.find("can confirm this node's disk") == std::string::npos) return;
-  // A quorum has restarted while the other voters are unreachable, and includes an undetectable rollback.
-  const auto has_restarted = [](const Node& voter) { return !voter.has_followed_master(); };
-  if (std::ranges::any_of(nodes_, &Node::has_undetectable_rollback) &&
-      is_quorum(nodes_, node.get_core().get_membership(), has_restarted)) {
-    throw FaultModelExceeded();
+  has_exceeded_fault_model_ |=
+      outage_nodes_.contains(node.get_id()) && std::ranges::any_of(nodes_, [](const auto& entry) {
+        return entry.second->has_undetectable_rollback();
+      });
+}
+
+void Checker::on_started(const Node& node) {
+  const auto has_restarted = [&](NodeId id) {
+    return nodes_.at(id)->is_running() && !nodes_.at(id)->has_recovered();
+  };
+  if (!is_quorum(node.get_core().get_membership(), has_restarted)) return;
+  for (const auto& [id, other] : nodes_) {
+    if (has_restarted(id)) outage_nodes_.insert(id);
   }
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <map>
 #include <set>
 #include <stdexcept>
@@ -16,13 +18,13 @@ class PromiseViolation : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-// Ends a run whose faults amount to the loss of two sites, about which nothing is promised.
-class FaultModelExceeded : public std::exception {};
+// States the quorum rule again, so that a bug in the core's own is caught.
+bool is_quorum(const consensus::Membership& membership, absl::FunctionRef<bool(NodeId)> predicate);
 
 // Sees every node's disk and output, and throws PromiseViolation at the first step that breaks a promise.
 class Checker {
  public:
-  void add_node(const Node& node) { nodes_.push_back(&node); }
+  void add_node(const Node& node);
 
   // A batch commits in one place in one order, and only once a quorum has flushed and executed it.
   void on_commit(const Node& node, const Batch& batch);
@@ -35,6 +37,7 @@ class Checker {
   // A command that is reported failed has not committed, and never does.
   void on_command_dropped(const Node& node, LogPosition command);
   void on_alarm(const Node& node, const consensus::Alarm& alarm);
+  void on_started(const Node& node);
 
   // The end of what any node has committed.
   Index get_commit_index() const { return commits_.empty() ? Index() : commits_.rbegin()->first; }
@@ -42,6 +45,9 @@ class Checker {
   const std::vector<LogPosition>& get_dropped_commands() const { return dropped_commands_; }
   const std::vector<consensus::Alarm>& get_alarms() const { return alarms_; }
   bool has_forced_votes() const { return has_forced_votes_; }
+  // Whether nodes have rightly trusted their disks while one was an undetectable copy. That amounts to two
+  // lost sites, about which nothing is promised.
+  bool has_exceeded_fault_model() const { return has_exceeded_fault_model_; }
 
  private:
   struct CommitRecord {
@@ -53,12 +59,15 @@ class Checker {
   void check_holds_through(const Node& node, Index index, const char* event) const;
   bool has_committed(LogPosition command) const;
 
-  std::vector<const Node*> nodes_;
+  std::map<NodeId, const Node*> nodes_;
   std::map<Index, CommitRecord> commits_;  // By last index.
   std::map<Term, NodeId> masters_;
   std::vector<LogPosition> dropped_commands_;
   std::vector<consensus::Alarm> alarms_;
+  // The nodes that were part of a quorum in which none had recovered, and have not recovered since.
+  std::set<NodeId> outage_nodes_;
   bool has_forced_votes_ = false;
+  bool has_exceeded_fault_model_ = false;
 };
 
 }  // namespace quorate::simulation

@@ -27,6 +27,49 @@ void FaultInjector::inject_fault() {
   (this->*faults_[scheduler_.draw_index(faults_.size())])();
 }
 
+void FaultInjector::start_phase() {
+  repair_all();
+  const bool copies_disks = scheduler_.draw_chance(0.5);
+  for (Node* node : cluster_.get_all_nodes()) {
+    node->write_checkpoint();
+    if (copies_disks) disk_copies_[node->get_id()] = node->copy_disk();
+  }
+  if (scheduler_.draw_chance(0.8)) cut_site_links();
+  if (scheduler_.draw_chance(0.6)) restart_nodes();
+  if (scheduler_.draw_chance(0.2)) {
+    Node& node = draw_node();
+    const bool is_disk_hung = scheduler_.draw_chance(0.5);
+    trace_fault(is_disk_hung ? "hung disk" : "hung executor", {&node});
+    node.conditions.is_disk_hung = node.conditions.is_healthy = is_disk_hung;
+    node.conditions.is_executor_stopped = !is_disk_hung;
+  }
+}
+
+// Cuts a site from all other nodes, from another site, or from one node.
+void FaultInjector::cut_site_links() {
+  const std::vector<Node*> site = draw_site();
+  std::vector<Node*> others = cluster_.get_all_nodes();
+  if (scheduler_.draw_chance(0.4))
+    others = scheduler_.draw_chance(0.5) ? draw_site() : std::vector{&draw_node()};
+  std::erase_if(others, [&](const Node* node) { return std::ranges::count(site, node) > 0; });
+  trace_fault("cut", site);
+  trace_fault("from", others);
+  for (const Node* node : site) {
+    for (const Node* other : others) cluster_.cut_links(node->get_name(), other->get_name());
+  }
+}
+
+void FaultInjector::restart_nodes() {
+  const bool damages_disks = scheduler_.draw_chance(0.5);
+  const std::vector<Node*> nodes = damages_disks ? draw_site() : draw_nodes();
+  trace_fault("restart", nodes);
+  for (Node* node : nodes) {
+    node->lose_power();
+    if (damages_disks && can_damage_disk(*node)) damage_disk(*node);
+  }
+  for (Node* node : nodes) node->start_process();
+}
+
 void FaultInjector::repair_all() {
   trace_fault("repair all");
   network_.options = {};
@@ -124,17 +167,21 @@ void FaultInjector::copy_disks() {
 void FaultInjector::damage_disks() {
   for (Node* node : draw_nodes()) {
     if (!can_damage_disk(*node)) continue;
-    node->kill_process();
-    const auto& copy = disk_copies_[node->get_id()];
-    if (copy != nullptr && scheduler_.draw_chance(0.7)) {
-      const bool is_detectable = scheduler_.draw_chance(0.2);
-      trace_fault(is_detectable ? "detectable rollback" : "rollback", {node});
-      node->restore_disk(*copy, is_detectable);
-    } else {
-      trace_fault("wipe", {node});
-      node->wipe_disk();
-    }
+    damage_disk(*node);
     schedule_repair([node] { node->start_process(); });
+  }
+}
+
+void FaultInjector::damage_disk(Node& node) {
+  node.kill_process();
+  const auto& copy = disk_copies_[node.get_id()];
+  if (copy != nullptr && scheduler_.draw_chance(0.7)) {
+    const bool is_detectable = scheduler_.draw_chance(0.2);
+    trace_fault(is_detectable ? "detectable rollback" : "rollback", {&node});
+    node.restore_disk(*copy, is_detectable);
+  } else {
+    trace_fault("wipe", {&node});
+    node.wipe_disk();
   }
 }
 
@@ -228,6 +275,13 @@ Node& FaultInjector::draw_node() {
   if (master != nullptr && scheduler_.draw_chance(0.3)) return *master;
   const std::vector<Node*> nodes = cluster_.get_all_nodes();
   return *nodes[scheduler_.draw_index(nodes.size())];
+}
+
+std::vector<Node*> FaultInjector::draw_site() {
+  std::vector<Node*> nodes = cluster_.get_all_nodes();
+  const std::string& site = nodes[scheduler_.draw_index(nodes.size())]->get_config().site;
+  std::erase_if(nodes, [&](const Node* node) { return node->get_config().site != site; });
+  return nodes;
 }
 
 std::vector<Node*> FaultInjector::draw_nodes() {

@@ -17,6 +17,9 @@ class FaultInjector {
   FaultInjector(Cluster& cluster, bool is_tracing);
 
   void inject_fault();
+  // Replaces all faults by one of the links, one of the processes and one of a node's health, each optional.
+  // They last until the next call, and most strike whole sites.
+  void start_phase();
   // Ends all faults, and starts every node.
   void repair_all();
   // Restarts the nodes that refuse a batch which no running member has executed. Nothing else helps.
@@ -40,10 +43,14 @@ class FaultInjector {
   void shut_down_master();
   void change_membership();
   void inject_divergence();
+  void cut_site_links();
+  void restart_nodes();
 
   // Returns one node (often the master), a site, a random subset or all nodes.
   std::vector<Node*> draw_nodes();
+  std::vector<Node*> draw_site();
   Node& draw_node();
+  void damage_disk(Node& node);
   bool can_damage_disk(const Node& node);
   // Runs `repair` after a short or a long while.
   void schedule_repair(Callback<> repair);

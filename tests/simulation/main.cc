@@ -23,6 +23,9 @@ struct Totals {
   void add_result(uint64_t seed, const RunResult& result) {
     const std::lock_guard lock(mutex);
     if (result.violation) fmt::print("seed {}: {}", seed, *result.violation);
+    if (result.has_exceeded_fault_model) fmt::print("seed {}: left the fault model\n", seed);
+    std::fflush(stdout);
+    sum.longest_resume_time = std::max(sum.longest_resume_time, result.longest_resume_time);
     failure_count += result.violation ? 1 : 0;
     exceeded_count += result.has_exceeded_fault_model ? 1 : 0;
     forced_count += result.has_forced_votes ? 1 : 0;
@@ -47,12 +50,13 @@ int main(int argc, char** argv) {
   uint64_t first_seed = 0;
   uint64_t seed_count = 1;
   size_t thread_count = 1;
-  bool is_tracing = false;
+  quorate::simulation::RunOptions options;
   CLI::App app("Deterministic simulator of Quorate's consensus core and log");
   app.add_option("--seed", first_seed, "First seed");
   app.add_option("--count", seed_count, "Number of seeds");
   app.add_option("--threads", thread_count, "Number of threads")->check(CLI::PositiveNumber);
-  app.add_flag("--trace", is_tracing, "Print each fault and the nodes' state before it");
+  app.add_option("--phases", options.phase_count, "Number of phases of lasting faults in each run");
+  app.add_flag("--trace", options.is_tracing, "Print each fault and the nodes' state before it");
   CLI11_PARSE(app, argc, argv);
   std::signal(SIGABRT, report_abort);
 
@@ -63,8 +67,7 @@ int main(int argc, char** argv) {
     for (std::jthread& thread : threads) {
       thread = std::jthread([&] {
         while ((current_seed = next_seed++) < first_seed + seed_count) {
-          totals.add_result(current_seed,
-                            quorate::simulation::run_random_simulation(current_seed, is_tracing));
+          totals.add_result(current_seed, quorate::simulation::run_random_simulation(current_seed, options));
         }
       });
     }
@@ -74,5 +77,7 @@ int main(int argc, char** argv) {
   fmt::print("{} events, {} commits, {} masterships, {} snapshots ({} optional), {} dropped commands\n",
              totals.sum.event_count, totals.sum.commit_count, totals.sum.mastership_count,
              totals.sum.snapshot_count, totals.sum.optional_snapshot_count, totals.sum.dropped_command_count);
+  fmt::print("a healthy, current quorum committed within {} ms of each lasting fault\n",
+             totals.sum.longest_resume_time / std::chrono::milliseconds(1));
   return totals.failure_count == 0 ? 0 : 1;
 }

@@ -45,10 +45,6 @@ struct Node::Process {
   std::optional<consensus::StartSequencer> sequencer;  // Its last_index follows the submitted batches.
   Index sequencer_start_index;
   std::deque<std::pair<consensus::ReadId, Index>> reads;  // With the cluster's commit index at their start.
-
-  Index commit_index_at_start;  // The cluster's.
-  bool has_recovered = false;
-  bool has_followed_master = false;
 };
 
 Node::Node(Environment& environment, NodeConfig config)
@@ -83,12 +79,13 @@ void Node::start_process() {
 
   process_ = std::move(process);
   process_->executed_index = process_->commit_index = process_->storage.get_checkpoint().position.index;
-  process_->commit_index_at_start = environment_.checker.get_commit_index();
+  if (!state.has_installed_snapshot) commit_index_at_start_ = environment_.checker.get_commit_index();
   record_disk_contents();
   for (const Batch& batch : process_->batches) {
     if (!process_->refusal) execute_batch(batch);
   }
   run_action(consensus::Commit{state.commit_index});
+  environment_.checker.on_started(*this);
   process_output();
   for (const auto& [id, peer] : environment_.nodes) {
     if (peer != this) peer->schedule_input(1ms, [this](Core& core) { core.on_peer_connected(id_); });
@@ -98,7 +95,7 @@ void Node::start_process() {
 void Node::kill_process() {
   process_.reset();
   ++process_count_;
-  is_paused_ = false;
+  is_paused_ = has_recovered_ = false;
 }
 
 void Node::lose_power() {
@@ -166,12 +163,11 @@ void Node::process_output() {
     if (environment_.nodes.contains(to)) environment_.network.send_message(id_, to, message);
   }
 
-  if (!process_->has_recovered && core.get_role() != consensus::Role::kRecovering) {
-    process_->has_recovered = has_ever_recovered_ = true;
+  if (!has_recovered_ && core.get_role() != consensus::Role::kRecovering) {
+    has_recovered_ = has_ever_recovered_ = true;
     has_bad_disk_ = has_undetectable_rollback_ = false;
-    environment_.checker.on_recovered(*this, process_->commit_index_at_start);
+    environment_.checker.on_recovered(*this, commit_index_at_start_);
   }
-  process_->has_followed_master |= process_->has_recovered && core.get_master();
   consider_optional_snapshot();
   schedule_flush();
   schedule_execution();
@@ -375,7 +371,9 @@ void Node::install_snapshot(Checkpoint checkpoint) {
     process_->storage.store_checkpoint(std::move(checkpoint));
   ++snapshot_count_;
   has_installed_snapshot_ = true;
+  const bool has_recovered = has_recovered_;
   kill_process();
+  has_recovered_ = has_recovered;
   start_process();
 }
 
@@ -407,10 +405,6 @@ size_t Node::get_pending_read_count() const {
 
 std::optional<LogPosition> Node::get_refused_command() const {
   return is_running() && process_->refusal ? std::optional(process_->refusal->command) : std::nullopt;
-}
-
-bool Node::has_followed_master() const {
-  return is_running() && process_->has_followed_master;
 }
 
 bool Node::has_received(LogPosition end) const {

@@ -80,7 +80,8 @@ class Node {
   size_t get_pending_read_count() const;
   size_t get_snapshot_count() const { return snapshot_count_; }
   std::optional<LogPosition> get_refused_command() const;
-  bool has_followed_master() const;
+  // Since the last fault that ended its process. The restart that installs a snapshot is no fault.
+  bool has_recovered() const { return has_recovered_; }
   bool has_ever_recovered() const { return has_ever_recovered_; }
   bool has_bad_disk() const { return has_bad_disk_; }
   bool has_undetectable_rollback() const { return has_undetectable_rollback_; }
@@ -137,6 +138,8 @@ class Node {
   size_t snapshot_count_ = 0;
 
   // For the checker.
+  Index commit_index_at_start_;  // The cluster's.
+  bool has_recovered_ = false;
   bool has_ever_recovered_ = false;
   bool has_bad_disk_ = true;
   bool has_undetectable_rollback_ = false;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "consensus/timing.h"
 #include "tests/simulation/fault_injector.h"
 
 namespace quorate::simulation {
@@ -13,6 +14,10 @@ constexpr std::array<std::string_view, 16> kLayouts{
     "a1 a2 a3 a4 a5",    "a1 a2 a3",       "a1 b1",       "a1 an1"};
 constexpr Duration kFaultPeriod = 8s;
 constexpr Duration kLivenessTimeout = 10s;
+constexpr Duration kResumeTimeout = 2s;
+// Without a healthy quorum, a phase still outlasts every timer of the core.
+constexpr Duration kStalledPhaseDuration = consensus::kDiskTrustDelay + 1s;
+constexpr uint64_t kMaxCurrentLagCount = 10;
 
 template <typename T>
 T draw_one(Scheduler& scheduler, std::initializer_list<T> values) {
@@ -79,28 +84,86 @@ void check_liveness(Cluster& cluster, FaultInjector& injector) {
   }
 }
 
+// Whether some quorum's voters all reach each other, are healthy and have recovered. With `must_be_current`,
+// they must also have no backlog to replay.
+bool has_healthy_quorum(Cluster& cluster, const consensus::Membership& membership, bool must_be_current) {
+  std::vector<NodeId> candidates;
+  for (const consensus::Member& member : membership.members) {
+    const Node& node = *cluster.environment.nodes.at(member.id);
+    const bool is_current = !node.has_role(consensus::Role::kRecovering) &&
+                            node.get_applied_index() + kMaxCurrentLagCount >= cluster.get_commit_index();
+    if (member.is_voter() && node.has_recovered() && node.conditions.is_healthy &&
+        !node.conditions.is_disk_hung && (is_current || !must_be_current)) {
+      candidates.push_back(member.id);
+    }
+  }
+  for (uint32_t mask = (1U << candidates.size()) - 1; mask > 0; --mask) {
+    std::set<NodeId> subset;
+    for (size_t index = 0; index < candidates.size(); ++index) {
+      if ((mask >> index & 1) != 0) subset.insert(candidates[index]);
+    }
+    const auto reaches_subset = [&](NodeId id) {
+      return subset.contains(id) && std::ranges::none_of(subset, [&](NodeId other) {
+               return cluster.environment.network.is_cut(id, other);
+             });
+    };
+    if (is_quorum(membership, reaches_subset)) return true;
+  }
+  return false;
+}
+
+// Requires progress while faults last. Returns the longest wait for a commit that kResumeTimeout applied to.
+Duration run_phases(Cluster& cluster, FaultInjector& injector, size_t phase_count) {
+  Scheduler& scheduler = cluster.environment.scheduler;
+  if (!cluster.commit_write(kLivenessTimeout)) throw PromiseViolation("no commit without any fault");
+  const consensus::Membership membership = cluster.find_master()->get_core().get_membership();
+  Duration longest_wait{};
+  cluster.set_write_load(30ms);
+  for (size_t phase = 0; phase < phase_count; ++phase) {
+    injector.start_phase();
+    if (scheduler.draw_chance(0.7)) {
+      const TimePoint start = cluster.get_time();
+      if (has_healthy_quorum(cluster, membership, /*must_be_current=*/true)) {
+        if (!cluster.commit_write(kResumeTimeout))
+          throw PromiseViolation("no commit although a connected, healthy quorum is current");
+        longest_wait = std::max(longest_wait, cluster.get_time() - start);
+      } else if (has_healthy_quorum(cluster, membership, /*must_be_current=*/false)) {
+        if (!cluster.commit_write(kLivenessTimeout))
+          throw PromiseViolation("no commit although a connected, healthy quorum could catch up");
+      } else {
+        cluster.commit_write(kStalledPhaseDuration);
+      }
+    }
+    cluster.run_for(scheduler.draw_duration(0ms, 400ms));
+  }
+  cluster.set_write_load(0ms);
+  return longest_wait;
+}
+
 }  // namespace
 
-RunResult run_random_simulation(uint64_t seed, bool is_tracing) {
+RunResult run_random_simulation(uint64_t seed, const RunOptions& options) {
   const std::string_view layout = kLayouts.at(seed % kLayouts.size());
   Cluster cluster(seed, layout);
   draw_options(cluster);
   if (!cluster.environment.options.allow_single_site && cluster.environment.scheduler.draw_chance(0.3)) {
     for (const char* name : {"b9", "d1", "bn9"}) cluster.add_machine(name);
   }
-  FaultInjector injector(cluster, is_tracing);
+  FaultInjector injector(cluster, options.is_tracing);
 
+  const Checker& checker = cluster.environment.checker;
   RunResult result;
   try {
     cluster.start_processes(layout);
     run_with_faults(cluster, injector);
     check_liveness(cluster, injector);
+    result.longest_resume_time = run_phases(cluster, injector, options.phase_count);
+    check_liveness(cluster, injector);
   } catch (const PromiseViolation& violation) {
-    result.violation = fmt::format("{}\n{}", violation.what(), cluster.describe_nodes());
-  } catch (const FaultModelExceeded&) {
-    result.has_exceeded_fault_model = true;
+    result.has_exceeded_fault_model = checker.has_exceeded_fault_model();
+    if (!result.has_exceeded_fault_model)
+      result.violation = fmt::format("{}\n{}", violation.what(), cluster.describe_nodes());
   }
-  const Checker& checker = cluster.environment.checker;
   result.event_count = cluster.environment.scheduler.get_event_count();
   result.commit_count = checker.get_commit_index().value;
   result.mastership_count = checker.get_mastership_count();

@@ -4,7 +4,14 @@
 #include <optional>
 #include <string>
 
+#include "base/types.h"
+
 namespace quorate::simulation {
+
+struct RunOptions {
+  size_t phase_count = 12;
+  bool is_tracing = false;
+};
 
 struct RunResult {
   std::optional<std::string> violation;
@@ -16,12 +23,14 @@ struct RunResult {
   uint64_t optional_snapshot_count = 0;
   uint64_t dropped_command_count = 0;
   bool has_forced_votes = false;
+  Duration longest_resume_time{};  // From a fault that left a healthy, current quorum to the next commit.
 
   bool operator==(const RunResult&) const = default;
 };
 
 // Runs a random layout under load and random faults, then ends the faults and requires that every member
-// applies a new write and answers a read. `seed` determines the run.
-RunResult run_random_simulation(uint64_t seed, bool is_tracing = false);
+// applies a new write and answers a read. Phases of lasting faults follow, in which any connected, healthy
+// quorum must commit. `seed` determines the run.
+RunResult run_random_simulation(uint64_t seed, const RunOptions& options = {});
 
 }  // namespace quorate::simulation
