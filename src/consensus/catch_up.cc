@@ -64,7 +64,7 @@ Index CatchUp::get_min_current_index() const {
   return commit_index - (commit_index - std::min(commit_index, executed_index_)) / kCurrentLagDivisor;
 }
 
-// Installing a snapshot restarts the node, which must then recover from its peers. That cannot stall the
+// Installing a snapshot restarts the node. That cannot stall the
 // cluster if they commit without it, and without any other node that may restart for the same reason.
 bool CatchUp::has_quorum_of_current_peers() const {
   return Quorum(recovery_.get_memberships()).is_reached([&](NodeId id) {
@@ -74,6 +74,7 @@ bool CatchUp::has_quorum_of_current_peers() const {
 }
 
 std::optional<NodeId> CatchUp::find_snapshot_source(Index min_index, NodeId preferred) const {
+  if (context_.conflicting_commit) return std::nullopt;
   std::optional<std::pair<Duration, NodeId>> best;
   for (const NodeId id : peers_.get_peers_by_distance()) {
     const PeerStatus& status = *peers_.find_status(id);
@@ -100,8 +101,8 @@ std::optional<SnapshotProposal> CatchUp::propose_snapshot() const {
 }
 
 bool CatchUp::is_far_behind() const {
-  return !snapshot_time_ && context_.master != context_.self && !context_.missing_index &&
-         !context_.log.get_refusal() &&
+  return !snapshot_time_ && !context_.conflicting_commit && context_.master != context_.self &&
+         !context_.missing_index && !context_.log.get_refusal() &&
          estimate_replay_time(context_.log.get_cluster_commit_index()) >
              context_.options.snapshot_overhead / 2;
 }

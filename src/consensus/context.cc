@@ -8,6 +8,12 @@ namespace {
 // An incarnation is a start count, then random bits that tell apart the starts of two copies of a disk.
 constexpr int kIncarnationRandomBitCount = 32;
 
+// A node learns a cluster ID from a commit or a restore, so an empty log does not mean that it is new.
+bool detect_lost_commits(const InitialState& state) {
+  return state.has_lost_commits || (state.durable_state && state.durable_state->cluster_id != ClusterId() &&
+                                    state.log.end == LogPosition());
+}
+
 DurableState restore_durable_state(const Options& options, const InitialState& state) {
   DurableState durable = state.durable_state.value_or(DurableState{.node_name = options.node_name});
   if (durable.node_name != options.node_name) {
@@ -15,7 +21,7 @@ DurableState restore_durable_state(const Options& options, const InitialState& s
                                   durable.node_name, options.node_name));
   }
   durable.term = std::max(durable.term, state.log.end.term);
-  durable.is_disk_suspect |= state.has_lost_data;
+  durable.is_disk_suspect |= state.has_lost_data || detect_lost_commits(state);
   return durable;
 }
 
@@ -25,19 +31,22 @@ Context::Context(Options core_options, const InitialState& state)
     : options(std::move(core_options)),
       self(make_node_id(options.node_name)),
       random(options.random_seed),
+      had_lost_commits(detect_lost_commits(state)),
       durable(restore_durable_state(options, state)),
-      log(options, state, output.actions) {
-  start_incarnation();
-}
+      log(options, state, output.actions) {}
 
 bool Context::is_fed_by_master() const {
   const Member* member = get_quorum().find_member(self);
   return member != nullptr && member->config.is_voter;
 }
 
+bool Context::can_vote() const {
+  return is_recovered && is_healthy && !log_health.is_hung() && !is_fetching_snapshot;
+}
+
 bool Context::can_be_master() const {
-  return is_recovered && is_healthy && !log_health.is_hung() && !is_shutting_down && !missing_index &&
-         !log.has_diverged() && get_quorum().has_voter(self);
+  return can_vote() && !is_shutting_down && !missing_index && !log.has_diverged() &&
+         get_quorum().has_voter(self);
 }
 
 void Context::send_message(NodeId to, MessageBody body) {

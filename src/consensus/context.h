@@ -18,6 +18,10 @@ struct Context {
   const Quorum& get_quorum() const { return log.get_memberships().get_quorum(); }
   // Whether this node is a member that the master sends batches to: a voter or a learner.
   bool is_fed_by_master() const;
+  // Whether this node's vote for a new batch would count, and would not wait for a hang or a snapshot.
+  bool can_vote() const;
+  // Whether this node has belonged to a cluster, has lost data of it, and has not recovered since.
+  bool has_lost_commits() const { return had_lost_commits && durable.is_disk_suspect; }
   // Whether this node may seek or keep the mastership.
   bool can_be_master() const;
 
@@ -46,6 +50,7 @@ struct Context {
 
   Output output;
   std::vector<Message> messages_to_self;
+  const bool had_lost_commits;  // At the start.
   DurableState durable;
   LocalLog log;
   LogHealth log_health;
@@ -55,7 +60,11 @@ struct Context {
   bool is_healthy = true;
   bool is_shutting_down = false;
   std::optional<Index> missing_index;             // An index that no peer's log could supply.
+  bool is_fetching_snapshot = false;              // It needs one, and a peer can supply it.
   std::map<NodeId, ClusterId> other_cluster_ids;  // Of the peers whose last message had another ID.
+
+  // A commit of this node that the cluster lacks. The node then only answers pings, and changes no data.
+  std::optional<LogPosition> conflicting_commit;
 
   std::optional<NodeId> master;
   bool has_master_resigned = false;  // In the current term.

@@ -28,12 +28,20 @@ Options validate_options(Options options) {
   return options;
 }
 
+std::string describe_conflict(LogPosition committed) {
+  return fmt::format(
+      "this node holds commits that the cluster lacks, up to index {} of term {}; it keeps them, and neither "
+      "votes nor serves until an operator replaces its data directory",
+      committed.index, committed.term);
+}
+
 }  // namespace
 
 // Routes inputs to the parts of the core, and switches between the roles.
 struct Core::Components {
   Components(Options options, const InitialState& state, TimePoint now)
       : context(validate_options(std::move(options)), state),
+        recovery(context, peers, state),
         catch_up(context, peers, recovery, state.has_installed_snapshot),
         driver_time(now) {
     peers.set_peers({make_membership(context.options.nodes)});
@@ -45,6 +53,7 @@ struct Core::Components {
   void dispatch_current_term(NodeId from, Message& message);
   Follower& get_follower();
   void end_mastership();
+  void on_commit_conflict(const CommitConflict& conflict);
   void run_timers();
   void check_incarnation();
   void update_membership();
@@ -53,7 +62,7 @@ struct Core::Components {
   Context context;
   ClusterIdentity identity{context};
   PeerMonitor peers{context};
-  Recovery recovery{context, peers};
+  Recovery recovery;
   CatchUp catch_up;
   Election election{context, peers};
   FetchClient fetch_client{context, peers, recovery};
@@ -70,6 +79,7 @@ struct Core::Components {
 
 void Core::Components::receive_message(NodeId from, Message message) {
   if (!identity.admit_message(from, message)) return;
+  if (context.conflicting_commit && !std::holds_alternative<Ping>(message.body)) return;
   if (const Incarnation latest = context.get_incarnation(from); message.incarnation < latest) {
     // Two nodes may each know a later incarnation of the other.
     if (const auto* notice = std::get_if<StaleIncarnation>(&message.body)) {
@@ -95,6 +105,7 @@ void Core::Components::dispatch_any_term(NodeId from, Message& message) {
       Overloaded{
           [&](Ping& ping) { peers.on_ping(from, ping); },
           [&](StaleIncarnation& notice) { context.merge_incarnation({context.self, notice.latest}); },
+          [&](CommitConflict& conflict) { on_commit_conflict(conflict); },
           [&](RecoveryRequest&) { recovery.on_request(from, message.incarnation); },
           [&](RecoveryReply& reply) { recovery.on_reply(from, message.incarnation, std::move(reply)); },
           [&](FetchRequest& request) { fetch_server.on_request(from, std::move(request)); },
@@ -152,7 +163,22 @@ void Core::Components::end_mastership() {
   election.reset();
 }
 
+void Core::Components::on_commit_conflict(const CommitConflict& conflict) {
+  // The notice may concern data that an operator has since replaced.
+  if (conflict.committed.index > context.log.get_commit_index() ||
+      !contains_position(context.log.get_shape(), conflict.committed)) {
+    return;
+  }
+  end_mastership();
+  election.reset();
+  context.master.reset();
+  context.is_recovered = false;
+  context.conflicting_commit = context.log.get_committed();
+  context.output.actions.emplace_back(Alarm{describe_conflict(*context.conflicting_commit)});
+}
+
 void Core::Components::run_timers() {
+  if (context.conflicting_commit) return peers.run_timers();
   check_incarnation();
   context.log_health.update(context.log, context.now);
   if (context.master && !context.has_heard_master_within(kMasterSilenceTimeout)) context.master.reset();
@@ -212,13 +238,15 @@ void Core::Components::update_membership() {
 
 void Core::Components::request_snapshot() {
   const bool has_diverged = context.log.has_diverged();
-  if (has_requested_snapshot || master) return;
-  if (context.missing_index && *context.missing_index <= context.log.get_commit_index())
+  context.is_fetching_snapshot = false;
+  if (master) return;
+  if (!has_requested_snapshot && context.missing_index &&
+      *context.missing_index <= context.log.get_commit_index())
     context.missing_index.reset();
   if (!has_diverged && !context.missing_index) return;
   const Index min_index = has_diverged ? context.log.get_refusal()->command.index : *context.missing_index;
-  if (!catch_up.find_snapshot_source(min_index)) return;
-  has_requested_snapshot = true;
+  context.is_fetching_snapshot = catch_up.find_snapshot_source(min_index).has_value();
+  if (!context.is_fetching_snapshot || std::exchange(has_requested_snapshot, true)) return;
   context.output.actions.emplace_back(FetchSnapshot{min_index, has_diverged});
 }
 
@@ -313,6 +341,10 @@ void Core::prepare_shutdown() {
   components_->context.is_shutting_down = true;
 }
 
+RestartState Core::get_restart_state() const {
+  return components_->recovery.get_restart_state();
+}
+
 Role Core::get_role() const {
   const Context& context = components_->context;
   if (components_->master) return Role::kMaster;
@@ -354,6 +386,12 @@ bool Core::can_serve_reads() const {
              components_->recovery.get_peer_commit_index();
 }
 
+bool Core::is_excluded() const {
+  const Context& context = components_->context;
+  return context.conflicting_commit ||
+         (context.is_recovered && context.get_quorum().find_member(context.self) == nullptr);
+}
+
 const Membership& Core::get_membership() const {
   return components_->context.log.get_memberships().get_latest().membership;
 }
@@ -363,7 +401,12 @@ const Membership& Core::get_committed_membership() const {
 }
 
 std::optional<std::string> Core::get_wait_reason() const {
-  return components_->recovery.get_wait_reason();
+  return components_->context.conflicting_commit ? std::nullopt : components_->recovery.get_wait_reason();
+}
+
+std::optional<std::string> Core::get_alarm() const {
+  const std::optional<LogPosition>& committed = components_->context.conflicting_commit;
+  return committed ? std::optional(describe_conflict(*committed)) : std::nullopt;
 }
 
 std::optional<Duration> Core::get_round_trip(NodeId peer) const {

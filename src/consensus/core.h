@@ -68,6 +68,9 @@ class Core {
   // or for a second at most: the successor may need this node's vote.
   void prepare_shutdown();
 
+  // For the InitialState of the restart that installs a snapshot. The core may run on in between.
+  RestartState get_restart_state() const;
+
   Role get_role() const;
   Term get_term() const;
   std::optional<NodeId> get_master() const;  // Of get_term, while it is heard from.
@@ -77,8 +80,12 @@ class Core {
   ClusterId get_cluster_id() const;
   // Whether this node is a member that has caught up since its start, and needs no snapshot.
   bool can_serve_reads() const;
+  // Whether this node was removed or has an alarm, so that its clients have nothing to wait for.
+  bool is_excluded() const;
   // Why recovery cannot proceed, if that depends on other nodes.
   std::optional<std::string> get_wait_reason() const;
+  // Set while this node holds commits that the cluster lacks. Only an operator can end that.
+  std::optional<std::string> get_alarm() const;
   const Membership& get_membership() const;  // The latest, committed or not.
   const Membership& get_committed_membership() const;
   std::optional<Duration> get_round_trip(NodeId peer) const;  // nullopt while unreachable.

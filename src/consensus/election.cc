@@ -20,7 +20,8 @@ void Election::on_vote_request(NodeId from, Incarnation incarnation, const VoteR
 }
 
 bool Election::decide_pre_vote(NodeId from, const VoteRequest& request) {
-  if (has_live_master()) return false;
+  // A candidate that needs the grant of a node which cannot vote for batches could not commit.
+  if (has_live_master() || !context_.can_vote()) return false;
   const LogPosition log_end = context_.log.get_end();
   if (is_more_recent(log_end, request.log_end)) {
     // The candidate may be unable to win without this vote, so waiting for the timer only costs time.

@@ -90,7 +90,8 @@ Acknowledgement Follower::make_acknowledgement() {
                          .received_index = matched_index,
                          .flushed_index = std::min(matched_index, log.get_flushed_index()),
                          .voted_index = std::min(matched_index, log.get_voted_index()),
-                         .is_recovered = context_.is_recovered};
+                         .is_recovered = context_.is_recovered,
+                         .can_vote = context_.can_vote()};
   const std::optional<Refusal>& refusal = log.get_refusal();
   if (!refusal || refusal->command.index > matched_index) return result;
 

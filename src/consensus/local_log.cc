@@ -54,6 +54,7 @@ bool LocalLog::merge_batches(Term previous_term, const std::vector<Batch>& batch
   for (const Batch& batch : batches) {
     if (batch.last_index <= shape_.start.index || contains_position(shape_, consensus::get_end(batch)))
       continue;
+    if (batch.first_index <= commit_index_) return false;
     if (batch.first_index <= shape_.end.index) truncate_after(batch.first_index - 1);
     append_batch(batch, /*needs_execution=*/true);
   }
@@ -72,6 +73,12 @@ void LocalLog::learn_commit(LogPosition position) {
   if (position.index <= commit_index_) return;
   reported_commit_index_ = std::max(reported_commit_index_, position.index);
   if (const auto index = find_shared_index(shape_, position)) commit_through(*index);
+}
+
+bool LocalLog::contradicts_commit(LogPosition position) const {
+  if (position.index < shape_.start.index) return position.term > shape_.start.term;
+  if (position.index > commit_index_) return position.term < get_committed().term;
+  return position.term != get_term_at(position.index);
 }
 
 void LocalLog::on_flushed(LogEpoch epoch, LogPosition position) {

@@ -19,13 +19,15 @@ class LocalLog {
   void append_batch(const Batch& batch, bool needs_execution);
   void truncate_after(Index index);
   // Writes those of `batches` that the log lacks, replacing any that conflict. Returns false, and does
-  // nothing, if the log lacks the position before them.
+  // nothing, if the log lacks the position before them, or they conflict with committed ones.
   bool merge_batches(Term previous_term, const std::vector<Batch>& batches);
 
   // Does nothing unless `index` is above the commit index.
   void commit_through(Index index);
   // Commits as much as the log provably shares with a log that is committed up to `position`.
   void learn_commit(LogPosition position);
+  // Whether a log that is committed up to `position` provably has another history than this one.
+  bool contradicts_commit(LogPosition position) const;
 
   void on_flushed(LogEpoch epoch, LogPosition position);
   void on_executed(LogPosition position);

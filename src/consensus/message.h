@@ -30,6 +30,9 @@ struct PeerStatus {
   Index voted_index;
   bool is_state_intact = false;  // It can be the source of a snapshot.
   bool is_following = false;     // It has recovered, and has heard from a master within a second.
+  bool is_recovered = false;
+  bool can_vote = false;               // See Context::can_vote.
+  uint32_t reachable_voter_count = 0;  // Of those that can vote, itself included.
   // Lower is a better master; nullopt if it cannot be master now.
   std::optional<uint64_t> placement_cost_us;
 };
@@ -45,6 +48,11 @@ struct StaleIncarnation {
   Incarnation latest;
 };
 
+// Answers a ping: the sender has committed a later term, and its history lacks `committed`.
+struct CommitConflict {
+  LogPosition committed;
+};
+
 // ---- Recovery at start.
 
 struct RecoveryRequest {};
@@ -53,7 +61,9 @@ struct RecoveryReply {
   Incarnation requester;
   bool is_recovered = false;
   bool is_disk_suspect = false;
-  bool has_followed_master = false;  // Since its recovery. If so, not every node has lost power.
+  bool has_lost_commits = false;  // See Context::has_lost_commits.
+  // If it recovered by trusting its disk: the requester's incarnation in that outage. Otherwise 0.
+  Incarnation trusted_requester;
   LogPosition log_end;
   Index commit_index;
   std::vector<Membership> memberships;  // Those in effect: the committed one, then any pending one.
@@ -121,6 +131,7 @@ struct Acknowledgement {
   std::optional<Refusal> refusal;
   bool has_never_voted_for_refused = false;
   std::vector<NodeIncarnation> incarnations;  // Those that the master's heartbeats have not listed.
+  bool can_vote = true;                       // See Context::can_vote.
 };
 
 // The sender's log no longer holds `first_index`.
@@ -160,7 +171,7 @@ struct ReadIndexReply {
 using MessageBody =
     std::variant<Ping, StaleIncarnation, RecoveryRequest, RecoveryReply, VoteRequest, VoteGrant, Resignation,
                  Heartbeat, Probe, ProbeReply, Append, Acknowledgement, LogUnavailable, FetchRequest,
-                 FetchReply, ReadIndexRequest, ReadIndexReply>;
+                 FetchReply, ReadIndexRequest, ReadIndexReply, CommitConflict>;
 
 struct Message {
   ClusterId cluster_id;

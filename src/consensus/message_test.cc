@@ -42,7 +42,7 @@ TEST(MessageTest, RefusesInconsistentShapesAndRefusals) {
 }
 
 TEST(MessageTest, RefusesAnotherVersion) {
-  expect_refusal("\x02" + encode_body(Probe{}).substr(1), "version 2");
+  expect_refusal("\x01" + encode_body(Probe{}).substr(1), "version 1");
 }
 
 TEST(MessageTest, MutatedBytesDecodeOrThrowDecodeError) {

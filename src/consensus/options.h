@@ -31,6 +31,16 @@ struct Options {
   uint64_t min_replay_sample_count = 32;  // Entries to replay before extrapolating their cost.
 };
 
+// What a process passes to its successor when it restarts itself. It must pass in memory, never on disk: only
+// that proves that no old copy replaced the disk in between, so that the recovery so far still holds.
+struct RestartState {
+  Incarnation first_incarnation;  // That of the last start without a RestartState.
+  Incarnation incarnation;
+  bool is_recovered = false;
+  std::optional<LogPosition> recovery_target;  // Set if the peers' replies had sufficed.
+  Index commit_index;                          // The node serves no state older than this.
+};
+
 // What the driver found on disk. It has flushed and executed the whole log, or else calls
 // on_execution_refused before anything else.
 struct InitialState {
@@ -38,7 +48,11 @@ struct InitialState {
   // The log has lost flushed batches, or the directory is detectably a copy. The driver must keep
   // reporting that until it has stored the first Output's durable_state.
   bool has_lost_data = false;
+  // Data that may have committed is known to be missing, which is not so for a mere copy. The driver reports
+  // that at every start, until the node has recovered or an operator has accepted the loss.
+  bool has_lost_commits = false;
   bool has_installed_snapshot = false;  // At this start.
+  std::optional<RestartState> restart_state;
   // As storage::Log reports it. An empty log starts and ends at the checkpoint.
   LogShape log;
   // The last kMembership batch that the checkpoint covers, if any, then all later ones of the log.

@@ -44,7 +44,12 @@ void PeerMonitor::set_peers(const std::vector<Membership>& memberships) {
 
 void PeerMonitor::on_ping(NodeId from, const Ping& ping) {
   const TimePoint now = context_.now;
-  context_.log.learn_commit(ping.status.committed);
+  const LogPosition committed = ping.status.committed;
+  if (!context_.log.contradicts_commit(committed)) {
+    if (!context_.conflicting_commit) context_.log.learn_commit(committed);
+  } else if (context_.log.get_committed().term > committed.term) {
+    context_.send_message(from, CommitConflict{committed});
+  }
   if (!ping.is_reply) {
     pinged_time_ = now;
     context_.send_message(from, Ping{true, ping.send_time_us, make_status()});
@@ -53,6 +58,8 @@ void PeerMonitor::on_ping(NodeId from, const Ping& ping) {
   if (entry == peers_.end()) return;
   Peer& peer = entry->second;
   peer.status = ping.status;
+  peer.status_time = now;
+  peer.status.is_state_intact &= !context_.log.contradicts_commit(committed);
 
   const uint64_t now_us = to_microseconds(now.time_since_epoch());
   if (!ping.is_reply || ping.send_time_us > now_us) return;
@@ -81,19 +88,22 @@ PeerStatus PeerMonitor::make_status() const {
   const LocalLog& log = context_.log;
   return {.committed = log.get_committed(),
           .voted_index = log.get_voted_index(),
-          .is_state_intact = !log.get_refusal() && !context_.missing_index,
+          .is_state_intact = !log.get_refusal() && !context_.missing_index && !context_.conflicting_commit,
           .is_following = context_.is_recovered && context_.has_heard_master_within(kMasterSilenceTimeout),
+          .is_recovered = context_.is_recovered,
+          .can_vote = context_.can_vote(),
+          .reachable_voter_count = count_reachable_voters(),
           .placement_cost_us = get_placement_cost_us(context_.self)};
 }
 
-// Returns the round trip to the nearest quorum. An unreachable peer counts with its last round trip, or not.
+// Returns the round trip to the nearest quorum. A peer that is unreachable or cannot vote counts with its
+// last round trip, or not.
 std::optional<Duration> PeerMonitor::find_quorum_round_trip(bool includes_unreachable) const {
   const auto is_reached_within = [&](Duration limit) {
     return context_.get_quorum().is_reached([&](NodeId id) {
       const auto entry = peers_.find(id);
       if (entry == peers_.end()) return id == context_.self;
-      return entry->second.get_least_round_trip() <= limit &&
-             (includes_unreachable || find_reachable_peer(id));
+      return entry->second.get_least_round_trip() <= limit && (includes_unreachable || can_get_vote(id));
     });
   };
   if (is_reached_within(Duration::min())) return Duration();
@@ -135,6 +145,23 @@ const PeerMonitor::Peer* PeerMonitor::find_reachable_peer(NodeId id) const {
   if (entry == peers_.end()) return nullptr;
   const Peer& peer = entry->second;
   return context_.now - peer.reply_time < kMissedPingLimit * peer.ping_interval ? &peer : nullptr;
+}
+
+bool PeerMonitor::can_get_vote(NodeId id) const {
+  if (id == context_.self) return context_.can_vote();
+  const PeerStatus* status = find_status(id);
+  return status != nullptr && status->can_vote;
+}
+
+uint32_t PeerMonitor::count_reachable_voters() const {
+  return std::ranges::count_if(context_.get_quorum().get_voters(),
+                               [&](NodeId id) { return can_get_vote(id); });
+}
+
+bool PeerMonitor::has_reported_recovery(NodeId id) const {
+  const auto entry = peers_.find(id);
+  return entry != peers_.end() && entry->second.status.is_recovered &&
+         context_.now - entry->second.status_time < kMissedPingLimit * kPingInterval;
 }
 
 std::vector<NodeId> PeerMonitor::get_peer_ids() const {

@@ -29,6 +29,10 @@ class PeerMonitor {
   const PeerStatus* find_status(NodeId id) const;
   // Returns the reachable peers, nearest first.
   std::vector<NodeId> get_peers_by_distance() const;
+  // Whether a recent ping, even over a link that works one way only, said that `id` has recovered.
+  bool has_reported_recovery(NodeId id) const;
+  // The voters that this node reaches and that can vote, itself included.
+  uint32_t count_reachable_voters() const;
   // Nodes ping only members, so this shows that some peer takes this node for one.
   bool was_pinged_recently() const;
 
@@ -47,6 +51,7 @@ class PeerMonitor {
     PeerStatus status;
     Duration ping_interval{};
     TimePoint ping_time;
+    TimePoint status_time;
     TimePoint reply_time;
     Duration round_trip = Duration::max();           // The least in the current period.
     Duration previous_round_trip = Duration::max();  // The least in the period before.
@@ -58,6 +63,7 @@ class PeerMonitor {
   PeerStatus make_status() const;
   std::optional<Duration> find_quorum_round_trip(bool includes_unreachable) const;
   std::optional<uint64_t> compute_placement_cost_us() const;
+  bool can_get_vote(NodeId id) const;
   const Peer* find_reachable_peer(NodeId id) const;
 
   Context& context_;

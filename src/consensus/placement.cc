@@ -1,6 +1,7 @@
 #include "consensus/placement.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace quorate::consensus {
 namespace {
@@ -30,7 +31,23 @@ std::optional<NodeId> Placement::choose_successor(NodePredicate candidates) cons
   return best;
 }
 
+// A follower's hang looks like a long command until the follower detects it. There is no need to wait for
+// that if a voter that reaches more voters has already executed what this master cannot commit.
+std::optional<NodeId> Placement::find_better_connected_voter() {
+  const Index commit_index = context_.log.get_commit_index();
+  const auto successor = choose_successor([&](NodeId id) {
+    const PeerStatus* status = peers_.find_status(id);
+    return status != nullptr && replicator_.find_follower(id)->get_vote() > commit_index &&
+           status->reachable_voter_count > peers_.count_reachable_voters();
+  });
+  if (std::exchange(commit_index_, commit_index) != commit_index || !successor) progress_time_ = context_.now;
+  if (context_.now - progress_time_ < kQuorumTimeout) return std::nullopt;
+  progress_time_ = context_.now;
+  return successor;
+}
+
 std::optional<NodeId> Placement::propose_move() {
+  if (const auto successor = find_better_connected_voter()) return successor;
   const TimePoint now = context_.now;
   const auto own_cost_us = peers_.get_placement_cost_us(context_.self);
   const auto successor = choose_successor([&](NodeId id) {

@@ -23,11 +23,15 @@ class Placement {
   std::optional<NodeId> propose_move();
 
  private:
+  std::optional<NodeId> find_better_connected_voter();
+
   const Context& context_;
   const PeerMonitor& peers_;
   const Replicator& replicator_;
   TimePoint quiet_end_;
   std::optional<TimePoint> misplaced_since_;
+  Index commit_index_;
+  TimePoint progress_time_ = context_.now;  // When commits last advanced, or had no better connected voter.
 };
 
 }  // namespace quorate::consensus

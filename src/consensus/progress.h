@@ -45,7 +45,10 @@ struct Progress {
   TimePoint marker_time;
 
   Index get_vote() const { return acknowledgement.is_recovered ? acknowledgement.voted_index : Index(); }
-  bool is_active(TimePoint now) const { return now - acknowledgement_time < kQuorumTimeout; }
+  // Whether it answers, and commits can count on it. One that reports a hang counts while it keeps up.
+  bool is_active(TimePoint now) const {
+    return now - acknowledgement_time < kQuorumTimeout && (acknowledgement.can_vote || is_caught_up(now));
+  }
   bool is_caught_up(TimePoint now) const {
     return acknowledgement.is_recovered && now - caught_up_time < kMaxCaughtUpLag;
   }

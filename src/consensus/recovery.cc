@@ -8,6 +8,9 @@ namespace {
 // A peer that stops replying cannot supply its log, so its reply expires.
 constexpr Duration kReplyLifetime = 1s;
 constexpr Duration kWaitReportInterval = 60s;
+// If a trusted disk was an old copy after all, the absent voters hold commits of terms that nobody here
+// knows. Skipping those terms keeps positions unique, so that the absent voters can detect the conflict.
+constexpr uint64_t kTrustTermGap = 1000;
 
 size_t count_voters(const Membership& membership, absl::FunctionRef<bool(const Member&)> predicate) {
   return std::ranges::count_if(membership.members,
@@ -26,34 +29,71 @@ size_t get_max_bad_disk_count(const Membership& membership) {
 
 }  // namespace
 
+Recovery::Recovery(Context& context, const PeerMonitor& peers, const InitialState& state)
+    : context_(context), peers_(peers) {
+  const std::optional<RestartState>& previous = state.restart_state;
+  if (!previous || state.has_lost_data || previous->incarnation != context.get_incarnation(context.self)) {
+    restart();
+    return;
+  }
+  // No quorum learns of this incarnation. It keeps the start count, so that the next start exceeds it anyway.
+  context.incarnation = previous->incarnation + 1;
+  context.merge_incarnation({context.self, context.incarnation});
+  context.is_recovered = previous->is_recovered;
+  if (context.is_recovered) context.durable.is_disk_suspect = false;
+  first_incarnation_ = previous->first_incarnation;
+  target_ = previous->recovery_target;
+  peer_commit_index_ = previous->commit_index;
+}
+
+RestartState Recovery::get_restart_state() const {
+  return {.first_incarnation = first_incarnation_,
+          .incarnation = context_.incarnation,
+          .is_recovered = context_.is_recovered,
+          .recovery_target = is_target_trusted_ ? std::nullopt : target_,
+          .commit_index = std::max(peer_commit_index_, context_.log.get_commit_index())};
+}
+
 void Recovery::on_request(NodeId from, Incarnation incarnation) {
-  context_.send_message(from, RecoveryReply{.requester = incarnation,
-                                            .is_recovered = context_.is_recovered,
-                                            .is_disk_suspect = context_.durable.is_disk_suspect,
-                                            .has_followed_master = has_followed_master_,
-                                            .log_end = context_.log.get_end(),
-                                            .commit_index = context_.log.get_commit_index(),
-                                            .memberships = context_.get_quorum().get_memberships(),
-                                            .incarnations = context_.durable.incarnations});
+  const auto trusted = trusted_peers_.find(from);
+  context_.send_message(
+      from,
+      RecoveryReply{.requester = incarnation,
+                    .is_recovered = context_.is_recovered,
+                    .is_disk_suspect = context_.durable.is_disk_suspect,
+                    .has_lost_commits = context_.has_lost_commits(),
+                    .trusted_requester = trusted == trusted_peers_.end() ? Incarnation() : trusted->second,
+                    .log_end = context_.log.get_end(),
+                    .commit_index = context_.log.get_commit_index(),
+                    .memberships = context_.get_quorum().get_memberships(),
+                    .incarnations = context_.durable.incarnations});
 }
 
 void Recovery::on_reply(NodeId from, Incarnation incarnation, RecoveryReply reply) {
   if (context_.is_recovered || reply.requester != context_.incarnation) return;
   context_.merge_incarnations(reply.incarnations);
+  if (is_in_same_outage(reply)) {
+    recovered_peers_.erase(from);
+  } else {
+    recovered_peers_.insert(from);
+  }
   responses_[from] = {incarnation, context_.now, std::move(reply)};
 }
 
 void Recovery::restart() {
   context_.is_recovered = false;
   context_.start_incarnation();
+  first_incarnation_ = context_.incarnation;
+  recovered_peers_.clear();
+  trusted_peers_.clear();
   responses_.clear();
   request_time_ = {};
   trust_start_time_.reset();
   target_.reset();
+  is_target_trusted_ = false;
 }
 
 void Recovery::run_timers() {
-  has_followed_master_ |= context_.is_recovered && context_.master;
   if (context_.is_recovered) return;
   const TimePoint now = context_.now;
   if (now - request_time_ >= kRequestInterval) {
@@ -65,30 +105,49 @@ void Recovery::run_timers() {
     return now - response.time > kReplyLifetime || response.incarnation != context_.get_incarnation(id);
   });
 
-  const LocalLog& log = context_.log;
-  if (has_enough_replies()) {
-    // Any sufficient set of replies gives a valid target. The least one is reachable under load.
-    const auto peer = find_most_recent_peer();
-    const LogPosition end = peer ? find_reply(*peer)->log_end : log.get_end();
-    if (!target_ || is_more_recent(*target_, end)) target_ = end;
-  } else if (const auto reason = now >= report_time_ ? get_wait_reason() : std::nullopt) {
+  update_target();
+  if (const auto reason = now >= report_time_ ? get_wait_reason() : std::nullopt) {
     report_time_ = now + kWaitReportInterval;
     context_.output.actions.emplace_back(Alarm{"this node cannot recover yet: " + *reason});
   }
+  const LocalLog& log = context_.log;
   if (target_ && !is_more_recent(*target_, get_position(log.get_shape(), log.get_flushed_index())))
     complete();
 }
 
+void Recovery::update_target() {
+  const bool is_sufficient = has_enough_replies();
+  const bool is_trusted = !is_sufficient && (!target_ || is_target_trusted_) && may_trust_disks();
+  // A target that rests on trust lasts only as long as the reason for the trust.
+  if (std::exchange(is_target_trusted_, is_trusted) && !is_trusted) target_.reset();
+  if (!is_sufficient && !is_trusted) return;
+
+  if (!target_ && is_trusted) {
+    context_.output.actions.emplace_back(
+        Alarm{"too few running voters can confirm this node's disk; resuming from the most recent log"});
+  } else if (!target_ && context_.durable.is_disk_suspect && !responses_.empty() && !is_cluster_new() &&
+             !is_confirmed_by_peers()) {
+    context_.output.actions.emplace_back(
+        Alarm{"many voters have empty, damaged or copied disks; resuming from the most recent log of all"});
+  }
+  // Any sufficient set of replies gives a valid target. The least one is reachable under load.
+  const LogPosition end = get_most_recent_end();
+  if (!target_ || is_more_recent(*target_, end)) target_ = end;
+}
+
 std::optional<std::string> Recovery::get_wait_reason() const {
-  if (context_.is_recovered || target_) return std::nullopt;
+  const bool is_target_reachable = target_ && !is_more_recent(*target_, get_most_recent_end());
+  if (context_.is_recovered || is_target_reachable) return std::nullopt;
   const Membership& membership = get_memberships().back();
   if (membership.find_member(context_.self) == nullptr) return "it has not been added to the cluster";
   std::vector<std::string> silent_names;
   std::vector<std::string> restored_names;
   std::vector<std::string> empty_names;
+  std::vector<std::string> damaged_names;
   for (const Member& member : membership.members) {
     const bool is_self = member.id == context_.self;
     if (!is_self && find_reply(member.id) == nullptr) silent_names.push_back(member.config.name);
+    if (has_lost_commits(member.id)) damaged_names.push_back(member.config.name);
     const auto other_id = context_.other_cluster_ids.find(member.id);
     if (!is_self && other_id == context_.other_cluster_ids.end()) continue;
     const ClusterId id = is_self ? context_.durable.cluster_id : other_id->second;
@@ -97,6 +156,12 @@ std::optional<std::string> Recovery::get_wait_reason() const {
   if (!restored_names.empty() && !empty_names.empty()) {
     return fmt::format("a backup was restored on {}, but not on {}; run `quorate restore` for every node",
                        fmt::join(restored_names, ", "), fmt::join(empty_names, ", "));
+  }
+  if (silent_names.empty() && !damaged_names.empty()) {
+    return fmt::format(
+        "{} lost data, and too few voters have an intact copy; restore a backup, or accept the loss as "
+        "docs/operations.md describes",
+        fmt::join(damaged_names, ", "));
   }
   if (silent_names.empty()) return "too many voters have empty disks, or the cluster files differ";
   return fmt::format("it waits for {}{}", fmt::join(silent_names, ", "),
@@ -108,63 +173,65 @@ std::optional<std::string> Recovery::get_wait_reason() const {
 void Recovery::complete() {
   for (const auto& [id, response] : responses_) {
     peer_commit_index_ = std::max(peer_commit_index_, response.reply.commit_index);
+    if (is_target_trusted_) trusted_peers_[id] = response.incarnation;
   }
+  if (const Term term = target_->term + kTrustTermGap; is_target_trusted_ && term > context_.durable.term)
+    context_.enter_term(term);
   responses_.clear();
+  target_.reset();
   context_.is_recovered = true;
   context_.durable.is_disk_suspect = false;
   context_.durable.voted_for = context_.self;  // An earlier incarnation may have voted in this term.
   context_.log.assume_voted_through_end();
 }
 
-bool Recovery::has_enough_replies() {
-  if (is_cluster_new()) return true;
-  if (is_membership_disputed()) return false;
-  const Quorum quorum(get_memberships());
-  if (quorum.find_member(context_.self) == nullptr) return false;
-  if (quorum.is_reached([&](NodeId id) { return id == context_.self; })) return true;
-  const auto is_reliable = [&](const Membership& membership) {
-    return can_restore_own_state(membership) && covers_any_bad_site(membership);
-  };
-  if (std::ranges::all_of(quorum.get_memberships(), is_reliable)) return true;
+bool Recovery::has_enough_replies() const {
+  return is_cluster_new() || (is_undisputed_member() && (is_confirmed_by_peers() || has_all_replies()));
+}
 
-  if (has_all_replies(quorum)) {
-    if (!target_ && context_.durable.is_disk_suspect) {
-      context_.output.actions.emplace_back(
-          Alarm{"many voters have empty, damaged or copied disks; resuming from the most recent log of all"});
-    }
-    return true;
-  }
-  if (!has_all_lost_power(quorum)) {
+bool Recovery::may_trust_disks() {
+  if (!is_undisputed_member() || !has_all_lost_power()) {
     trust_start_time_.reset();
     return false;
   }
   if (!trust_start_time_) trust_start_time_ = context_.now;
-  if (context_.now - *trust_start_time_ < kDiskTrustDelay) return false;
-  if (!target_) {
-    context_.output.actions.emplace_back(
-        Alarm{"too few running voters can confirm this node's disk; resuming from the most recent log"});
-  }
-  return true;
+  return context_.now - *trust_start_time_ >= kDiskTrustDelay;
 }
 
-// Whether every node of the cluster file has an empty log, so that nothing has ever committed.
+bool Recovery::has_lost_commits(NodeId id) const {
+  if (id == context_.self) return context_.has_lost_commits();
+  const RecoveryReply* reply = find_reply(id);
+  return reply != nullptr && reply->has_lost_commits;
+}
+
+// Whether every node of the cluster file has an empty log, and none has lost an earlier one.
 bool Recovery::is_cluster_new() const {
   const std::vector<Membership>& memberships = context_.get_quorum().get_memberships();
   return context_.log.get_end() == LogPosition() &&
          std::ranges::all_of(memberships.front().members, [&](const Member& member) {
+           if (has_lost_commits(member.id)) return false;
            const RecoveryReply* reply = find_reply(member.id);
            return member.id == context_.self ||
                   (reply != nullptr && reply->log_end == LogPosition() && reply->memberships == memberships);
          });
 }
 
-// Whether no known log has a membership, and a peer's cluster file differs from this node's. This node's may
-// then list voters that were never added, and its quorums prove nothing.
-bool Recovery::is_membership_disputed() const {
-  return context_.log.get_end() == LogPosition() && !find_most_recent_peer() &&
-         std::ranges::any_of(responses_, [&](const auto& entry) {
-           return entry.second.reply.memberships != context_.get_quorum().get_memberships();
-         });
+// If no known log has a membership and a peer's cluster file differs from this node's, this node's may list
+// voters that were never added, and its quorums prove nothing.
+bool Recovery::is_undisputed_member() const {
+  const bool is_disputed = context_.log.get_end() == LogPosition() && !find_most_recent_peer() &&
+                           std::ranges::any_of(responses_, [&](const auto& entry) {
+                             return entry.second.reply.memberships != context_.get_quorum().get_memberships();
+                           });
+  return !is_disputed && std::ranges::any_of(get_memberships(), [&](const Membership& membership) {
+    return membership.find_member(context_.self) != nullptr;
+  });
+}
+
+bool Recovery::is_confirmed_by_peers() const {
+  return std::ranges::all_of(get_memberships(), [&](const Membership& membership) {
+    return can_restore_own_state(membership) && covers_any_bad_site(membership);
+  });
 }
 
 Recovery::DiskState Recovery::get_disk_state(NodeId id) const {
@@ -217,24 +284,33 @@ bool Recovery::covers_any_bad_site(const Membership& membership) const {
   });
 }
 
-// Whether every replying voter has restarted too, and those with plausible disks form a quorum.
-bool Recovery::has_all_lost_power(const Quorum& quorum) const {
-  const auto has_followed_master = [&](NodeId id) {
-    const RecoveryReply* reply = find_reply(id);
-    return reply != nullptr && reply->has_followed_master;
+// Whether the peer has not recovered since its own restart, except by the trust that this node waits for too.
+bool Recovery::is_in_same_outage(const RecoveryReply& reply) const {
+  return !reply.is_recovered ||
+         (first_incarnation_ <= reply.trusted_requester && reply.trusted_requester <= context_.incarnation);
+}
+
+// Whether every voter heard from has restarted too, and those with plausible disks form a quorum. A voter
+// that has recovered shows that the cluster ran, and may have committed, before this node's restart.
+bool Recovery::has_all_lost_power() const {
+  const Quorum quorum(get_memberships());
+  const auto has_recovered = [&](NodeId id) {
+    // Across a one-way cut, a peer's pings arrive although it gets no request.
+    return recovered_peers_.contains(id) || (find_reply(id) == nullptr && peers_.has_reported_recovery(id));
   };
   const auto is_plausible = [&](NodeId id) { return get_disk_state(id) >= DiskState::kUnconfirmed; };
   return is_plausible(context_.self) && quorum.is_reached(is_plausible) &&
-         std::ranges::none_of(quorum.get_voters(), has_followed_master);
+         std::ranges::none_of(quorum.get_voters(), has_recovered);
 }
 
-// Whether no voter is left to wait for, and every quorum has a disk that is not blank. Copies count, so that
-// a cluster resumes after all its directories were copied.
-bool Recovery::has_all_replies(const Quorum& quorum) const {
+// Whether no voter is left to wait for, and every quorum has a disk that is neither blank nor damaged. Copies
+// count, so that a cluster resumes after all its directories were copied. A sole voter recovers this way.
+bool Recovery::has_all_replies() const {
+  const Quorum quorum(get_memberships());
   const auto has_replied = [&](NodeId id) { return get_disk_state(id) != DiskState::kUnknown; };
   const auto has_data = [&](NodeId id) {
     const LogPosition log_end = id == context_.self ? context_.log.get_end() : find_reply(id)->log_end;
-    return get_disk_state(id) != DiskState::kSuspect || log_end != LogPosition();
+    return get_disk_state(id) != DiskState::kSuspect || (log_end != LogPosition() && !has_lost_commits(id));
   };
   return std::ranges::all_of(quorum.get_voters(), has_replied) && quorum.is_blocked(has_data);
 }
@@ -254,6 +330,11 @@ std::optional<NodeId> Recovery::find_most_recent_peer() const {
     best_end = response.reply.log_end;
   }
   return best;
+}
+
+LogPosition Recovery::get_most_recent_end() const {
+  const auto peer = find_most_recent_peer();
+  return peer ? find_reply(*peer)->log_end : context_.log.get_end();
 }
 
 const std::vector<Membership>& Recovery::get_memberships() const {

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "consensus/context.h"
@@ -14,7 +15,8 @@ namespace quorate::consensus {
 // catches up with the most recent log in that set. The same exchange forms a new cluster.
 class Recovery {
  public:
-  Recovery(Context& context, const PeerMonitor& peers) : context_(context), peers_(peers) {}
+  // Sets the context's incarnation, and continues from `state.restart_state` if that is valid.
+  Recovery(Context& context, const PeerMonitor& peers, const InitialState& state);
 
   void on_request(NodeId from, Incarnation incarnation);
   void on_reply(NodeId from, Incarnation incarnation, RecoveryReply reply);
@@ -31,6 +33,7 @@ class Recovery {
   std::optional<std::string> get_wait_reason() const;
   // The greatest commit index that the peers reported.
   Index get_peer_commit_index() const { return peer_commit_index_; }
+  RestartState get_restart_state() const;
 
  private:
   // In order of trust. kUnconfirmed has restarted, so its disk may be an undetectable old copy.
@@ -44,14 +47,20 @@ class Recovery {
 
   const RecoveryReply* find_reply(NodeId id) const;
   std::optional<NodeId> find_most_recent_peer() const;
+  LogPosition get_most_recent_end() const;
+  bool has_lost_commits(NodeId id) const;
   bool is_cluster_new() const;
-  bool is_membership_disputed() const;
+  bool is_undisputed_member() const;
   DiskState get_disk_state(NodeId id) const;
   bool can_restore_own_state(const Membership& membership) const;
   bool covers_any_bad_site(const Membership& membership) const;
-  bool has_all_lost_power(const Quorum& quorum) const;
-  bool has_all_replies(const Quorum& quorum) const;
-  bool has_enough_replies();
+  bool is_confirmed_by_peers() const;
+  bool is_in_same_outage(const RecoveryReply& reply) const;
+  bool has_all_lost_power() const;
+  bool has_all_replies() const;
+  bool has_enough_replies() const;
+  bool may_trust_disks();
+  void update_target();
   void complete();
 
   Context& context_;
@@ -61,8 +70,12 @@ class Recovery {
   TimePoint report_time_ = context_.now + 2 * kDiskTrustDelay;
   std::optional<TimePoint> trust_start_time_;
   std::optional<LogPosition> target_;  // Set once the replies suffice.
+  bool is_target_trusted_ = false;     // They suffice only if the disks are trusted.
   Index peer_commit_index_;
-  bool has_followed_master_ = false;
+  Incarnation first_incarnation_;  // See RestartState.
+  // The peers whose last reply, however old, showed that they ran on or recovered since this node's start.
+  std::set<NodeId> recovered_peers_;
+  std::map<NodeId, Incarnation> trusted_peers_;  // Those that replied, if recovery has trusted the disks.
 };
 
 }  // namespace quorate::consensus

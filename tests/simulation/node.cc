@@ -69,7 +69,8 @@ void Node::start_process() {
   consensus::InitialState state = process->storage.recover_state(process->batches);
 
   state.has_lost_data |= std::exchange(is_copy_detected_, false);
-  state.has_installed_snapshot = std::exchange(has_installed_snapshot_, false);
+  state.has_installed_snapshot = restart_state_.has_value();
+  state.restart_state = std::exchange(restart_state_, std::nullopt);
   consensus::Options options = environment_.options;
   if (std::ranges::count(options.nodes, config_.name, &NodeConfig::name) == 0)
     options.nodes.push_back(config_);
@@ -370,7 +371,7 @@ void Node::install_snapshot(Checkpoint checkpoint) {
   if (checkpoint.position.index > checkpoint_index_)
     process_->storage.store_checkpoint(std::move(checkpoint));
   ++snapshot_count_;
-  has_installed_snapshot_ = true;
+  restart_state_ = get_core().get_restart_state();
   const bool has_recovered = has_recovered_;
   kill_process();
   has_recovered_ = has_recovered;

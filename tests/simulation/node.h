@@ -134,7 +134,7 @@ class Node {
   uint64_t process_count_ = 0;
   bool is_paused_ = false;
   bool is_copy_detected_ = false;
-  bool has_installed_snapshot_ = false;  // Until the next start.
+  std::optional<consensus::RestartState> restart_state_;  // From a snapshot's installation to the start.
   size_t snapshot_count_ = 0;
 
   // For the checker.

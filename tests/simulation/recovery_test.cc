@@ -30,6 +30,18 @@ class RecoveryTest : public ClusterTest {
   void lose_all_power() {
     for (Node* node : cluster_->get_all_nodes()) node->lose_power();
   }
+
+  void copy_site_b() {
+    for (Node* node : cluster_->get_nodes("b1 b2")) copies_.emplace_back(node, node->copy_disk());
+  }
+
+  void roll_back_site_b() {
+    cluster_->kill_processes("b1 b2");
+    for (const auto& [node, copy] : copies_) node->restore_disk(*copy, /*is_detectable=*/false);
+    cluster_->start_processes("b1 b2");
+  }
+
+  std::vector<std::pair<Node*, std::unique_ptr<SimulatedFileSystem>>> copies_;
 };
 
 TEST_F(RecoveryTest, ClusterFormsOnlyWithAllListedNodes) {
@@ -70,14 +82,10 @@ TEST_F(RecoveryTest, WipedSiteWaitsForTheSiteThatHoldsTheWrites) {
 
 TEST_F(RecoveryTest, RolledBackSiteWaitsForTheSiteThatHoldsTheWrites) {
   form_cluster();
-  const auto b1_copy = get_node("b1").copy_disk();
-  const auto b2_copy = get_node("b2").copy_disk();
+  copy_site_b();
   commit_without_site_c();
-  cluster_->kill_processes("b1 b2");
-  get_node("b1").restore_disk(*b1_copy, /*is_detectable=*/false);
-  get_node("b2").restore_disk(*b2_copy, /*is_detectable=*/false);
   cluster_->isolate_nodes("b1 b2");
-  cluster_->start_processes("b1 b2");
+  roll_back_site_b();
   expect_wait_for_site_a();
   EXPECT_THAT(get_checker().get_alarms(),
               Contains(Field(&consensus::Alarm::text, HasSubstr("waits for a1, a2"))));
@@ -130,6 +138,66 @@ TEST_F(RecoveryTest, SiteThatRestartsWhileAnotherIsDownDoesNotCount) {
   EXPECT_FALSE(cluster_->commit_write(10s));
   restart_processes("a1 a2");  // The operator's way to accept that risk.
   EXPECT_TRUE(cluster_->commit_write(5s));
+}
+
+TEST_F(RecoveryTest, VoterThatRecoveredWithoutAMasterPreventsTrust) {
+  form_cluster();
+  move_mastership("a1");
+  copy_site_b();
+  cluster_->cut_links("a1", "c1 c2");
+  for (const char* name : {"c1", "c2"}) {
+    restart_processes(name);
+    ASSERT_TRUE(cluster_->run_until([&] { return get_node(name).has_recovered(); }, 1s));
+  }
+  commit_without_site_c();
+  cluster_->isolate_nodes("b1 b2");
+  roll_back_site_b();
+  expect_wait_for_site_a();
+}
+
+TEST_F(RecoveryTest, VoterThatIsHeardOverAOneWayLinkPreventsTrust) {
+  form_cluster();
+  copy_site_b();
+  commit_without_site_c();
+  get_network().heal_all_links();
+  for (const Node* sender : cluster_->get_nodes("b1 b2 c1 c2")) {
+    for (const Node* receiver : cluster_->get_nodes("a1 a2"))
+      get_network().cut_link(sender->get_id(), receiver->get_id());
+  }
+  restart_processes("c1 c2");
+  roll_back_site_b();
+  EXPECT_FALSE(cluster_->commit_write(10s));
+  get_network().heal_all_links();
+  expect_convergence();
+}
+
+TEST_F(RecoveryTest, TrustAfterOneOutageDoesNotCoverALaterRestart) {
+  form_cluster();
+  lose_all_power();
+  get_network().should_drop = [](NodeId, NodeId, const Message& message) {
+    return has_body<consensus::VoteRequest>(message);
+  };
+  cluster_->start_processes("b1 b2 c1 c2");
+  cluster_->run_for(4s);
+  ASSERT_TRUE(get_node("b1").has_recovered());
+  restart_processes("b1 b2");
+  cluster_->run_for(10s);
+  EXPECT_FALSE(get_node("b1").has_recovered());
+}
+
+TEST_F(RecoveryTest, SiteInstallsSnapshotsWhileTheMastersSiteIsLost) {
+  cluster_.emplace(1, kSixVoters);
+  cluster_->environment.options.log_tail_bytes = 0;
+  start_and_settle(kSixVoters);
+  cluster_->kill_processes("c1 c2");
+  cluster_->set_write_load(10ms, 4 * kKiB);
+  cluster_->run_for(1s);
+  for (Node* node : cluster_->get_all_nodes()) node->write_checkpoint();
+  cluster_->start_processes("c1 c2");
+  cluster_->run_for(60ms);
+  cluster_->kill_processes("a1 a2");
+  EXPECT_TRUE(cluster_->commit_write(5s)) << cluster_->describe_nodes();
+  for (const Node* node : cluster_->get_nodes("c1 c2")) EXPECT_EQ(node->get_snapshot_count(), 1);
 }
 
 TEST_F(RecoveryTest, ClusterResumesAfterAllDirectoriesAreCopied) {
