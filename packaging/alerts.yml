@@ -11,6 +11,12 @@ groups:
         annotations:
           summary: Cluster {{ $labels.cluster }} has no master, so it commits no write.
 
+      - alert: QuorateConflictingCommits
+        expr: quorate_has_conflicting_commits == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} holds commits that the cluster lacks. Keep its data directory."
+
       - alert: QuorateNodeDown
         expr: up{job="quorate"} == 0
         for: 1m

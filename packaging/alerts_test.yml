@@ -5,6 +5,7 @@ tests:
     input_series:
       - {series: 'up{job="quorate", cluster="good", instance="a1"}', values: 1x20}
       - {series: 'quorate_is_master{cluster="good", instance="a1"}', values: 1x20}
+      - {series: 'quorate_has_conflicting_commits{cluster="good", instance="a1"}', values: 0x20}
       - {series: 'quorate_can_serve{cluster="good", instance="a1"}', values: 1x20}
       - {series: 'quorate_unreachable_voters{cluster="good", instance="a1"}', values: 0x20}
       - {series: 'quorate_term{cluster="good", instance="a1"}', values: 1x10 2x10}
@@ -17,6 +18,7 @@ tests:
       - {series: 'up{job="quorate", cluster="down", instance="a1"}', values: 0x20}
 
       - {series: 'quorate_is_master{cluster="bad", instance="a1"}', values: 1x20}
+      - {series: 'quorate_has_conflicting_commits{cluster="bad", instance="a1"}', values: 1x20}
       - {series: 'quorate_can_serve{cluster="bad", instance="a1"}', values: 0x20}
       - {series: 'quorate_unreachable_voters{cluster="bad", instance="a1"}', values: 2x20}
       - {series: 'quorate_term{cluster="bad", instance="a1"}', values: 1+1x20}
@@ -36,6 +38,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="QuorateNoMaster", cluster="down"}', value: 1}
           - {labels: '{alertname="QuorateNodeDown", cluster="down"}', value: 1}
+          - {labels: '{alertname="QuorateConflictingCommits", cluster="bad"}', value: 1}
           - {labels: '{alertname="QuorateNodeNotServing", cluster="bad"}', value: 1}
           - {labels: '{alertname="QuorateVoterUnreachable", cluster="bad"}', value: 1}
           - {labels: '{alertname="QuorateFrequentElections", cluster="bad"}', value: 1}

@@ -38,6 +38,7 @@ ClusterReport make_report(const ClusterConfig& config, const ClusterView& view) 
                        .nodes = list_nodes(config, view)};
   if (const node::Status* master = view.find_master()) report.master = master->name;
   for (const auto& [name, status] : view.statuses) {
+    if (status.alarm) continue;  // Its indexes are those of another history.
     report.term = std::max(report.term, status.term);
     report.commit_index = std::max(report.commit_index, status.commit_index);
   }
@@ -47,8 +48,9 @@ ClusterReport make_report(const ClusterConfig& config, const ClusterView& view) 
     node.role = status->role;
     node.can_serve = view.can_serve(node.name);
     node.wait_reason = status->wait_reason;
+    node.alarm = status->alarm;
     node.version = status->version;
-    node.lag_count = report.commit_index - status->applied_index;
+    if (!status->alarm) node.lag_count = report.commit_index - status->applied_index;
     node.pending_job_count = status->pending_job_count;
     for (const node::MemberStatus& peer : status->members) {
       if (peer.round_trip_ms) node.peer_round_trips_ms[peer.name] = *peer.round_trip_ms;
@@ -67,6 +69,7 @@ json::object convert_to_json(const ClusterReport& report) {
                      {"role", node.role},
                      {"can_serve", node.can_serve},
                      {"wait_reason", convert_optional(node.wait_reason)},
+                     {"alarm", convert_optional(node.alarm)},
                      {"version", convert_optional(node.version)},
                      {"lag_count", convert_optional(node.lag_count)},
                      {"round_trip_ms", convert_optional(node.round_trip_ms)},

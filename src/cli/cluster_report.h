@@ -15,6 +15,7 @@ struct NodeReport {
   std::string role;
   bool can_serve = false;
   std::optional<std::string> wait_reason;
+  std::optional<std::string> alarm;
   std::optional<std::string> version;
   std::optional<uint64_t> lag_count;    // Committed log entries that the node has not applied.
   std::optional<double> round_trip_ms;  // From the master.

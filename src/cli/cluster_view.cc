@@ -39,6 +39,14 @@ bool ClusterView::can_serve(const std::string& name) const {
   return status != nullptr && status->can_serve && (master == nullptr || status->master == master->name);
 }
 
+bool ClusterView::can_reach(const std::string& name, const std::string& peer_name) const {
+  const node::Status* status = find_status(name);
+  return name == peer_name ||
+         (status != nullptr && std::ranges::any_of(status->members, [&](const node::MemberStatus& member) {
+            return member.name == peer_name && member.round_trip_ms;
+          }));
+}
+
 std::vector<node::MemberStatus> ClusterView::get_members() const {
   if (const node::Status* master = find_master()) return master->members;
   const auto latest =
@@ -53,9 +61,14 @@ std::vector<std::string> ClusterView::find_critical_sites() const {
   for (const NodeConfig& voter : voters) sites.insert(voter.site);
   const consensus::Quorum quorum({consensus::make_membership(voters)});
   std::erase_if(sites, [&](const std::string& lost_site) {
-    return quorum.is_reached([&](NodeId id) {
-      const NodeConfig& voter = quorum.find_member(id)->config;
+    const auto survives = [&](const NodeConfig& voter) {
       return voter.site != lost_site && can_serve(voter.name);
+    };
+    return std::ranges::any_of(voters, [&](const NodeConfig& candidate) {
+      return survives(candidate) && quorum.is_reached([&](NodeId id) {
+        const NodeConfig& voter = quorum.find_member(id)->config;
+        return survives(voter) && can_reach(candidate.name, voter.name);
+      });
     });
   });
   return {sites.begin(), sites.end()};

@@ -14,11 +14,12 @@ ClusterView make_view(const std::vector<std::string>& voter_names) {
   node::Status& master = view.statuses[voter_names.front()];
   master.role = "master";
   for (const std::string& name : voter_names) {
-    master.members.push_back({name, name.substr(0, 1)});
+    master.members.push_back({name, name.substr(0, 1), /*is_voter=*/true, /*round_trip_ms=*/1.0});
     view.statuses[name].name = name;
     view.statuses[name].can_serve = true;
     view.statuses[name].master = voter_names.front();
   }
+  for (auto& [name, status] : view.statuses) status.members = master.members;
   return view;
 }
 
@@ -29,6 +30,13 @@ TEST(ClusterViewTest, CriticalSitesCountOnlyVotersThatServe) {
   EXPECT_THAT(view.find_critical_sites(), ElementsAre("a", "c"));
   view.statuses["c1"].master = "d1";
   EXPECT_THAT(view.find_critical_sites(), ElementsAre("a", "b", "c"));
+}
+
+TEST(ClusterViewTest, CriticalSitesAccountForCutLinks) {
+  ClusterView view = make_view({"a1", "b1", "c1"});
+  view.statuses["b1"].members[2].round_trip_ms.reset();
+  view.statuses["c1"].members[1].round_trip_ms.reset();
+  EXPECT_THAT(view.find_critical_sites(), ElementsAre("a"));
 }
 
 TEST(ClusterViewTest, MajorityInOneSiteIsNoQuorum) {

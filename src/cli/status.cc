@@ -57,6 +57,7 @@ std::string format_table(const ClusterReport& report) {
   table += "\n" + format_summary(report);
   for (const NodeReport& node : report.nodes) {
     if (node.wait_reason) table += fmt::format("\n{} cannot recover yet: {}", node.name, *node.wait_reason);
+    if (node.alarm) table += fmt::format("\nALARM on {}: {}", node.name, *node.alarm);
   }
   return table;
 }

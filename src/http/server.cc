@@ -149,9 +149,10 @@ class Server::Listener {
     if (path == "/status")
       return make_reply(status::ok, format_status(endpoints_.get_status()), "application/json");
     if (path == "/health") {
-      return endpoints_.get_status().can_serve
-                 ? make_reply(status::ok, "ok\n")
-                 : make_reply(status::service_unavailable, "this node cannot serve\n");
+      const node::Status node_status = endpoints_.get_status();
+      if (node_status.can_serve) return make_reply(status::ok, "ok\n");
+      return make_reply(status::service_unavailable,
+                        node_status.alarm.value_or("this node cannot serve") + "\n");
     }
     if (path == "/metrics") {
       return make_reply(status::ok, endpoints_.serialize_metrics(),

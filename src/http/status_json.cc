@@ -31,6 +31,7 @@ void visit_fields(node::Status& status, Visit visit) {
   visit("pending_job_count", status.pending_job_count);
   visit("can_serve", status.can_serve);
   visit("wait_reason", status.wait_reason);
+  visit("alarm", status.alarm);
   visit("members", status.members);
 }
 

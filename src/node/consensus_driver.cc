@@ -6,6 +6,7 @@
 #include <random>
 
 #include "base/memory/memory_shares.h"
+#include "node/restart_state.h"
 #include "storage/damage_state.h"
 
 namespace quorate::node {
@@ -29,11 +30,17 @@ consensus::Options make_core_options(const ClusterConfig& config, const NodeConf
           .log_tail_bytes = get_memory_shares().log_tail_bytes};
 }
 
+consensus::InitialState add_restart_state(consensus::InitialState state) {
+  state.restart_state = take_restart_state();
+  return state;
+}
+
 }  // namespace
 
 ConsensusDriver::ConsensusDriver(Parts parts, const consensus::InitialState& state)
     : parts_(std::move(parts)),
-      core_(make_core_options(parts_.config, parts_.self), state, Clock::now()),
+      self_id_(make_node_id(parts_.self.name)),
+      core_(make_core_options(parts_.config, parts_.self), add_restart_state(state), Clock::now()),
       log_writer_(parts_.log,
                   [this](consensus::LogEpoch epoch, LogPosition position) {
                     boost::asio::post(parts_.network, [=, this] { use_core().on_flushed(epoch, position); });
@@ -70,6 +77,10 @@ bool ConsensusDriver::accept_snapshot(Index index) {
   return is_accepted;
 }
 
+void ConsensusDriver::prepare_restart() const {
+  export_restart_state(core_.get_restart_state());
+}
+
 void ConsensusDriver::process_output() {
   is_output_scheduled_ = false;
   const consensus::Output output = core_.take_output();
@@ -104,8 +115,8 @@ void ConsensusDriver::schedule_wake() {
 void ConsensusDriver::update_clients() {
   parts_.writes.get_tracker().complete_through(core_.get_commit_index(), Clock::now());
   const std::optional<NodeId> master = core_.get_master();
-  const bool has_target =
-      master && executed_.term == core_.get_term() && !needs_snapshot_ && !parts_.lag.is_lagging();
+  const bool has_target = master && is_member(self_id_) && executed_.term == core_.get_term() &&
+                          !needs_snapshot_ && !parts_.lag.is_lagging();
   parts_.writes.set_target(has_target ? std::optional(WriteRouter::Target{*master, executed_.term})
                                       : std::nullopt);
   parts_.set_can_serve_reads(core_.can_serve_reads());

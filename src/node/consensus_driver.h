@@ -36,6 +36,8 @@ class ConsensusDriver {
   // Returns the core for inputs, and schedules the processing of its output.
   consensus::Core& use_core();
   const consensus::Core& get_core() const { return core_; }
+  // False as soon as the log holds the removal of `id`, committed or not.
+  bool is_member(NodeId id) const { return core_.get_membership().find_member(id) != nullptr; }
 
   void process_engine_events(std::vector<execution::Engine::Event> events);
   execution::Master* find_master(Term term);
@@ -43,6 +45,8 @@ class ConsensusDriver {
   std::optional<consensus::SnapshotProposal> propose_snapshot() const;
   // See Core::accept_snapshot.
   bool accept_snapshot(Index index);
+  // Lets the run that installs a snapshot continue this run's recovery.
+  void prepare_restart() const;
   // Call about every millisecond.
   void poll();
 
@@ -71,6 +75,7 @@ class ConsensusDriver {
   void discard_executed_after(Index index);
 
   const Parts parts_;
+  const NodeId self_id_;
   consensus::Core core_;
   LogWriter log_writer_;
   boost::asio::steady_timer wake_timer_;

@@ -132,11 +132,15 @@ void Runtime::process_engine_events() {
 }
 
 void Runtime::expire_requests(TimePoint now) {
-  lag_.update(consensus_ ? consensus_->get_core().get_cluster_commit_index() : log_.get_end().index,
-              engine_.get_replica().get_installed_index(), now);
-  if (lag_.is_lagging()) writes_.get_tracker().refuse_unsent_writes();
+  const consensus::Core* core = consensus_ ? &consensus_->get_core() : nullptr;
+  const bool is_executing =
+      engine_.get_queued_bytes() > 0 && monitor_.is_healthy(now, engine_.get_longest_disk_wait());
+  lag_.update(core != nullptr ? core->get_cluster_commit_index() : log_.get_end().index,
+              engine_.get_replica().get_installed_index(), is_executing, now);
+  const bool refuses_clients = lag_.is_lagging() || (core != nullptr && core->is_excluded());
+  if (refuses_clients) writes_.get_tracker().refuse_unsent_writes();
   writes_.get_tracker().expire_writes(now);
-  reads_.expire_reads(now, lag_.is_lagging());
+  reads_.expire_reads(now, refuses_clients);
 }
 
 void Runtime::sample_status(TimePoint now) {
@@ -186,7 +190,8 @@ void Runtime::receive_message(NodeId peer, Channel channel, std::string_view mes
     case Channel::kReplication:
       return consensus_->use_core().step(peer, consensus::decode_message(message));
     case Channel::kEscalation:
-      return writes_.receive_escalation(message);
+      if (consensus_->is_member(peer)) writes_.receive_escalation(message);
+      return;
     case Channel::kSnapshot:
       return rpc_.receive_message(peer, message);
   }

@@ -214,3 +214,24 @@ def test_node_that_is_added_again_empty_starts_over(administer_cluster):
         cluster.control("kill b1")
         load.wait_for_progress()  # Needs the vote of c1.
         cluster.control("start b1")
+
+
+def test_status_accounts_for_cut_links(administer_cluster):
+    cluster, administrator = administer_cluster("--preferred-master-site", "a", needs_emulation=True)
+    master = cluster.wait_for_master_in("a")
+    cluster.control("cut b c")
+    wait_until(lambda: "no, writes would stop without site a\n" in administrator.run_command("status"),
+               "status names site a", timeout_s=20)
+    wait_until(lambda: '"critical_sites":["a"]' in master.fetch("/cluster")[1], "the page names site a")
+    cluster.control("heal")
+    wait_until(lambda: administrator.get_status()["can_lose_any_site"], "no site is critical")
+
+
+def test_write_through_a_removed_node_is_refused(administer_cluster):
+    cluster, administrator = administer_cluster("--no-emulation")
+    cluster.nodes[0].query("CREATE TABLE items (id INTEGER)")
+    with cluster.get_node("c2").connect() as connection:
+        administrator.remove_node("c2")
+        with expect_sqlstate("57P03"):
+            connection.execute("INSERT INTO items VALUES (1)")
+    assert cluster.query_replicas("SELECT * FROM items") == []

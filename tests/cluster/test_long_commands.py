@@ -74,10 +74,22 @@ def test_master_fails_between_announcement_and_entry(cluster):
         cluster.control("kill a1")
         assert report.result() == 0
         cluster.control("start a1")
-        # a1 refuses clients if executing the two reports puts it 2 s behind, even after it has served.
-        wait_until(lambda: client.fetch_value("SELECT count(*) FROM reports") == 2, "the job commits")
-        commit_index = max(node.get_status()["commit_index"] for node in cluster.nodes[1:])
-        wait_until(lambda: master.get_status().get("applied_index", 0) >= commit_index, "a1 applies both")
         cluster.wait_for_master()
         wait_for_jobs(master)
     assert len(cluster.query_replicas("SELECT * FROM reports")) == 2
+
+
+def test_node_that_missed_the_announcement_serves_on_while_it_executes_the_command(cluster):
+    """c1 is paused while the others execute the command, so they commit on while it does."""
+    master, node = cluster.get_node("a1"), cluster.get_node("c1")
+    master.query("CREATE TABLE items (id INTEGER)")
+    with master.connect() as connection:
+        cluster.control("pause c1")
+        connection.execute("SET statement_timeout = '1h'")
+        connection.execute(f"INSERT INTO reports SELECT 0, max(i) FROM ({make_series(20_000_000)})")
+        report_index = int(connection.execute("SHOW quorate.commit_index").fetchone()[0])
+        cluster.control("resume c1")
+        cluster.wait_for_master()
+        while (status := node.get_status())["applied_index"] < report_index:
+            assert status["can_serve"]
+            connection.execute("INSERT INTO items VALUES (1)")

@@ -22,6 +22,8 @@ let samples = [];
 
 // Returns the badge's text, its class and an explanation.
 function describeState(cluster) {
+  const alarmedNode = cluster.nodes.find(node => node.alarm !== null);
+  if (alarmedNode) return ["Alarm", "bad", `${alarmedNode.name}: ${alarmedNode.alarm}.`];
   const waitingNode = cluster.nodes.find(node => node.wait_reason !== null);
   const waitSentence = waitingNode && `${waitingNode.name} cannot recover yet: ${waitingNode.wait_reason}.`;
   if (cluster.master === null) return ["No master", "bad", waitSentence ?? "Writes wait until a quorum elects one."];

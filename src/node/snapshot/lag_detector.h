@@ -8,9 +8,10 @@ namespace quorate::node {
 // No clock; not thread-safe.
 class LagDetector {
  public:
-  // `commit_index` is the highest that any node is known to have committed.
-  void update(Index commit_index, Index executed_index, TimePoint now);
-  // Ends the stricter limit that applies to a node that has just started.
+  // `commit_index` is the highest that any node is known to have committed. `is_executing` means that
+  // this node has entries to execute, and a disk that responds.
+  void update(Index commit_index, Index executed_index, bool is_executing, TimePoint now);
+  // Ends the stricter limits that apply to a node that has just started.
   void end_start_up() { is_starting_ = false; }
   bool is_lagging() const { return is_lagging_; }
 
@@ -18,6 +19,9 @@ class LagDetector {
   // A sample of `commit_index`, replaced once this node has executed it.
   Index marker_index_;
   TimePoint marker_time_;
+  Index executed_index_;
+  TimePoint entry_start_time_;     // When execution of the entry after `executed_index_` began.
+  Duration longest_entry_time_{};  // Since `marker_time_`.
   bool is_starting_ = true;
   bool is_lagging_ = false;
 };

@@ -7,8 +7,9 @@ namespace {
 
 class LagDetectorTest : public testing::Test {
  protected:
-  bool is_lagging_at(int time_ms, uint64_t commit_index, uint64_t executed_index) {
-    detector_.update({commit_index}, {executed_index}, TimePoint() + std::chrono::milliseconds(time_ms));
+  bool is_lagging_at(int time_ms, uint64_t commit_index, uint64_t executed_index, bool is_executing = true) {
+    detector_.update({commit_index}, {executed_index}, is_executing,
+                     TimePoint() + std::chrono::milliseconds(time_ms));
     return detector_.is_lagging();
   }
 
@@ -31,6 +32,7 @@ TEST_F(LagDetectorTest, LimitIsStricterAtStartUp) {
 }
 
 TEST_F(LagDetectorTest, SmallGapCountsAfterADelay) {
+  detector_.end_start_up();
   EXPECT_FALSE(is_lagging_at(0, 1000, 0));
   EXPECT_FALSE(is_lagging_at(1500, 1000, 300));
   EXPECT_TRUE(is_lagging_at(2500, 1000, 500));
@@ -40,6 +42,22 @@ TEST_F(LagDetectorTest, SmallGapCountsAfterADelay) {
 TEST_F(LagDetectorTest, OneLongCommandIsNoLag) {
   EXPECT_FALSE(is_lagging_at(0, 11, 10));
   EXPECT_FALSE(is_lagging_at(60'000, 20, 10));
+}
+
+TEST_F(LagDetectorTest, NodeThatStartsBehindServesOnlyOnceItIsCurrent) {
+  EXPECT_FALSE(is_lagging_at(0, 500, 0));
+  EXPECT_TRUE(is_lagging_at(1000, 700, 300));
+  detector_.end_start_up();
+  EXPECT_TRUE(is_lagging_at(1500, 800, 500));
+  EXPECT_FALSE(is_lagging_at(2500, 1000, 950));
+}
+
+TEST_F(LagDetectorTest, CommitsBehindOneLongCommandAreNoLag) {
+  detector_.end_start_up();
+  EXPECT_FALSE(is_lagging_at(0, 11, 10));
+  EXPECT_FALSE(is_lagging_at(5000, 1000, 10));
+  EXPECT_FALSE(is_lagging_at(5010, 1000, 11));
+  EXPECT_TRUE(is_lagging_at(7500, 1500, 11, /*is_executing=*/false));
 }
 
 }  // namespace

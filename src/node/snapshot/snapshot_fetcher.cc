@@ -223,6 +223,7 @@ void SnapshotFetcher::install_snapshot(SnapshotClient& client) {
   directory_.complete_incoming_snapshot();
   client.close_session();
   spdlog::info("received a snapshot; the last attempt copied {} MiB", client.get_received_bytes() / kMiB);
+  visit_driver_(&ConsensusDriver::prepare_restart);
   restart_process_();
 }
 

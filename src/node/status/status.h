@@ -33,6 +33,7 @@ struct Status {
   std::optional<std::string> wait_reason;  // Why recovery cannot proceed.
   std::vector<MemberStatus> members;
   std::optional<std::string> version;
+  std::optional<std::string> alarm;  // See consensus::Core::get_alarm.
 };
 
 }  // namespace quorate::node

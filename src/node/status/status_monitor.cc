@@ -19,6 +19,8 @@ struct Gauges {
   prometheus::Gauge& term = metrics::get_gauge("quorate_term", "Current election term");
   prometheus::Gauge& is_master = metrics::get_gauge("quorate_is_master", "1 on the master");
   prometheus::Gauge& can_serve = metrics::get_gauge("quorate_can_serve", "1 while /health returns 200");
+  prometheus::Gauge& has_conflicting_commits = metrics::get_gauge(
+      "quorate_has_conflicting_commits", "1 if this node holds commits that the cluster lacks");
   prometheus::Gauge& unreachable_voters =
       metrics::get_gauge("quorate_unreachable_voters", "Voters that this node does not reach");
   prometheus::Gauge& commit_index =
@@ -58,6 +60,7 @@ void StatusMonitor::sample(const consensus::Core* core, bool has_master, TimePoi
 void StatusMonitor::sample_consensus(const consensus::Core& core) {
   sample_.role = consensus::get_role_name(core.get_role());
   sample_.wait_reason = core.get_wait_reason();
+  sample_.alarm = core.get_alarm();
   sample_.term = core.get_term();
   sample_.commit_index = std::max(sample_.commit_index, core.get_commit_index());
   sample_.master.reset();
@@ -87,6 +90,7 @@ void StatusMonitor::set_gauges() const {
   set_gauge(gauges.term, sample_.term.value);
   set_gauge(gauges.is_master, sample_.role == "master");
   set_gauge(gauges.can_serve, sample_.can_serve);
+  set_gauge(gauges.has_conflicting_commits, sample_.alarm.has_value());
   set_gauge(gauges.unreachable_voters,
             std::ranges::count_if(sample_.members, [&](const MemberStatus& member) {
               return member.is_voter && !member.round_trip_ms && member.name != sample_.name;
