@@ -49,6 +49,16 @@ bool Context::can_be_master() const {
          get_quorum().has_voter(self);
 }
 
+bool Context::contradicts_commit(LogPosition position) const {
+  // In one history, terms never decrease as indexes increase.
+  const auto contradicts = [&](LogPosition own) {
+    return (position.index >= own.index && position.term < own.term) ||
+           (position.index <= own.index && position.term > own.term);
+  };
+  const Index nearest_index = std::clamp(position.index, log.get_shape().start.index, log.get_commit_index());
+  return contradicts(get_position(log.get_shape(), nearest_index)) || contradicts(durable.resumption);
+}
+
 void Context::send_message(NodeId to, MessageBody body) {
   Message message{durable.cluster_id, incarnation, durable.term, std::move(body)};
   if (to == self) {

@@ -24,6 +24,8 @@ struct Context {
   bool has_lost_commits() const { return had_lost_commits && durable.is_disk_suspect; }
   // Whether this node may seek or keep the mastership.
   bool can_be_master() const;
+  // Whether a log that is committed up to `position` provably has another history than this node's.
+  bool contradicts_commit(LogPosition position) const;
 
   void send_message(NodeId to, MessageBody body);
   void request_wakeup(TimePoint time) { wake_time = std::min(wake_time, time); }

@@ -17,7 +17,7 @@ struct NodeIncarnation {
   bool operator==(const NodeIncarnation&) const = default;
 };
 
-constexpr uint32_t kDurableStateVersion = 1;
+constexpr uint32_t kDurableStateVersion = 2;  // Version 1 lacks `resumption`.
 
 // What consensus stores outside the log. The driver treats it as opaque, encodes it with base/codec.h,
 // and keeps it when it installs a snapshot.
@@ -31,8 +31,14 @@ struct DurableState {
   // The last committed change of membership. Without it a restart could wait for removed nodes.
   LogPosition committed_membership;
   std::vector<NodeIncarnation> incarnations;  // The latest known of each node, this one included.
+  // The first commit after the cluster last trusted its disks. It outlasts the log, to show a voter that
+  // returns late whether the cluster lacks some of its commits.
+  LogPosition resumption;
 
   bool operator==(const DurableState&) const = default;
 };
+
+// `version` is from 1 to kDurableStateVersion.
+DurableState decode_durable_state(uint32_t version, const std::string& bytes);
 
 }  // namespace quorate::consensus

@@ -75,12 +75,6 @@ void LocalLog::learn_commit(LogPosition position) {
   if (const auto index = find_shared_index(shape_, position)) commit_through(*index);
 }
 
-bool LocalLog::contradicts_commit(LogPosition position) const {
-  if (position.index < shape_.start.index) return position.term > shape_.start.term;
-  if (position.index > commit_index_) return position.term < get_committed().term;
-  return position.term != get_term_at(position.index);
-}
-
 void LocalLog::on_flushed(LogEpoch epoch, LogPosition position) {
   if (epoch != epoch_ || !contains_position(shape_, position)) return;
   flushed_index_ = std::max(flushed_index_, position.index);

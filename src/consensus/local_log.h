@@ -26,8 +26,6 @@ class LocalLog {
   void commit_through(Index index);
   // Commits as much as the log provably shares with a log that is committed up to `position`.
   void learn_commit(LogPosition position);
-  // Whether a log that is committed up to `position` provably has another history than this one.
-  bool contradicts_commit(LogPosition position) const;
 
   void on_flushed(LogEpoch epoch, LogPosition position);
   void on_executed(LogPosition position);

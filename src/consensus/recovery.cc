@@ -93,7 +93,17 @@ void Recovery::restart() {
   is_target_trusted_ = false;
 }
 
+void Recovery::record_resumption() {
+  const LocalLog& log = context_.log;
+  if (std::exchange(committed_term_, log.get_committed().term) == log.get_committed().term) return;
+  for (const LogPosition& start : log.get_shape().term_starts) {
+    if (start.term <= committed_term_ && start.term > log.get_term_at(start.index - 1) + kTrustTermGap)
+      context_.durable.resumption = start;
+  }
+}
+
 void Recovery::run_timers() {
+  record_resumption();
   if (context_.is_recovered) return;
   const TimePoint now = context_.now;
   if (now - request_time_ >= kRequestInterval) {

@@ -62,6 +62,7 @@ class Recovery {
   bool may_trust_disks();
   void update_target();
   void complete();
+  void record_resumption();
 
   Context& context_;
   const PeerMonitor& peers_;
@@ -72,6 +73,7 @@ class Recovery {
   std::optional<LogPosition> target_;  // Set once the replies suffice.
   bool is_target_trusted_ = false;     // They suffice only if the disks are trusted.
   Index peer_commit_index_;
+  Term committed_term_;            // As of the last call of record_resumption.
   Incarnation first_incarnation_;  // See RestartState.
   // The peers whose last reply, however old, showed that they ran on or recovered since this node's start.
   std::set<NodeId> recovered_peers_;

@@ -82,7 +82,7 @@ DataDirectory::DataDirectory(FileSystem& file_system, fs::path path, const std::
 void DataDirectory::check_identity(const std::string& cluster_name, const std::string& node_name) const {
   const Identity expected{cluster_name, node_name, get_inode_number(path_ / "lock")};
   if (const auto stored = read_state_file("identity", kIdentityVersion)) {
-    const auto identity = decode<Identity>(*stored);
+    const auto identity = decode<Identity>(stored->contents);
     if (identity.cluster_name != cluster_name || identity.node_name != node_name) {
       throw ConfigError(
           fmt::format("data directory {} belongs to node {} of cluster {}, not to node {} of cluster {}",
@@ -96,9 +96,10 @@ void DataDirectory::check_identity(const std::string& cluster_name, const std::s
 }
 
 // A corrupt file counts as absent: the node then recovers from its peers before it votes.
-std::optional<std::string> DataDirectory::read_state_file(const fs::path& name, uint32_t version) const {
+std::optional<VersionedContents> DataDirectory::read_state_file(const fs::path& name,
+                                                                uint32_t max_version) const {
   try {
-    return read_checked_file(file_system_, path_ / name, version);
+    return read_checked_file(file_system_, path_ / name, /*min_version=*/1, max_version);
   } catch (const CorruptionError& error) {
     spdlog::error("{}; this node catches up before it votes", error.what());
     mark_data_loss();
@@ -108,7 +109,8 @@ std::optional<std::string> DataDirectory::read_state_file(const fs::path& name, 
 
 std::optional<consensus::DurableState> DataDirectory::read_consensus_state() const {
   const auto stored = read_state_file("consensus", consensus::kDurableStateVersion);
-  return stored ? std::optional(decode<consensus::DurableState>(*stored)) : std::nullopt;
+  return stored ? std::optional(consensus::decode_durable_state(stored->version, stored->contents))
+                : std::nullopt;
 }
 
 void DataDirectory::write_consensus_state(const consensus::DurableState& state) const {

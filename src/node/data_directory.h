@@ -68,7 +68,8 @@ class DataDirectory {
   const Quarantine& get_quarantine() const { return quarantine_; }
 
  private:
-  std::optional<std::string> read_state_file(const std::filesystem::path& name, uint32_t version) const;
+  std::optional<VersionedContents> read_state_file(const std::filesystem::path& name,
+                                                   uint32_t max_version) const;
   void check_identity(const std::string& cluster_name, const std::string& node_name) const;
   void mark_commit_loss() const;
   std::optional<Quarantine::HistoryEnd> find_history_end() const;

@@ -108,6 +108,7 @@ void Runtime::continue_replay() {
   consensus::InitialState state = replay_.get_initial_state();
   state.durable_state = directory_.read_consensus_state();
   state.has_lost_data = directory_.has_lost_data();
+  state.has_lost_commits = directory_.has_lost_commits();
   state.has_installed_snapshot = directory_.has_installed_snapshot();
   spdlog::info("replayed the log to index {}", engine_.get_replica().get_installed_index());
   consensus_.emplace(

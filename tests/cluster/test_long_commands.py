@@ -86,7 +86,7 @@ def test_node_that_missed_the_announcement_serves_on_while_it_executes_the_comma
     with master.connect() as connection:
         cluster.control("pause c1")
         connection.execute("SET statement_timeout = '1h'")
-        connection.execute(f"INSERT INTO reports SELECT 0, max(i) FROM ({make_series(20_000_000)})")
+        connection.execute(f"INSERT INTO reports SELECT 0, max(i) FROM ({make_series(15_000_000)})")
         report_index = int(connection.execute("SHOW quorate.commit_index").fetchone()[0])
         cluster.control("resume c1")
         cluster.wait_for_master()

@@ -1,5 +1,6 @@
 """Sequences of restarts, cuts and bad disks, aimed at the cases in which recovery trusts a disk."""
 
+import os
 import shutil
 import time
 
@@ -79,7 +80,7 @@ def test_node_keeps_commits_that_the_cluster_lacks_and_raises_an_alarm(start_sit
     run_controls(cluster, "isolate a", "start all")
     with cluster.wait_for_master(cluster.nodes[1:]).connect() as connection:
         for _ in range(200 if is_log_trimmed else 1):
-            connection.execute("INSERT INTO items VALUES (%s)", ["x" * 2**20])
+            connection.execute("INSERT INTO items VALUES (%s)", [os.urandom(2**19).hex()])
     run_controls(cluster, "stop b", "stop c", "start all")
     cluster.wait_for_master(cluster.nodes[1:])
 
