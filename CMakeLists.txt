@@ -29,6 +29,7 @@ find_package(Threads REQUIRED)
 enable_testing()
 include(cmake/module.cmake)
 include(cmake/sqlite.cmake)
+include(cmake/time_zones.cmake)
 
 # Each directory may include only those before it; tests/test_include_order.py checks that.
 foreach(directory src/base src/storage src/dialect src/sqlite src/sql src/execution src/consensus src/transport

@@ -12,6 +12,7 @@ using sql::TokenCursor;
 using sql::TokenRange;
 
 bool is_node_function(const Token& name) {
+  if (sql::is_builtin_function_allowed(sql::to_lower(name.text))) return false;
   const auto has_name = [&](const auto& function) { return name.is(function.name); };
   return name.text.starts_with("quorate_") || std::ranges::any_of(sql::get_scalar_functions(), has_name) ||
          std::ranges::any_of(sql::get_aggregate_functions(), has_name) ||

@@ -56,6 +56,9 @@ constexpr size_t kMaxParameterCount = 65'535;
 constexpr size_t kMaxProcedureParameterCount = 100;
 constexpr size_t kMaxArrayElements = 1'000'000;
 constexpr size_t kMaxJsonDepth = 1000;
+constexpr size_t kMaxPatternBytes = 256 * kKiB;          // The text of a regular expression.
+constexpr size_t kMaxRegularExpressionBytes = 8 * kMiB;  // Its compiled form.
+constexpr uint64_t kMaxLikeSteps = 500'000'000;          // Comparisons of bytes to match one value.
 constexpr int kMaxNumericDigits = 15;  // Of a stored or returned NUMERIC that is not a 64-bit integer.
 
 // Storage.

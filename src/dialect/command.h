@@ -43,6 +43,7 @@ struct Statement {
   std::vector<Value> parameters;
   std::string copy_data;  // The input of COPY FROM STDIN.
   std::optional<Expectation> expectation;
+  std::string time_zone;  // The session's TimeZone setting, or empty for UTC.
 };
 
 // One write transaction.

@@ -15,7 +15,7 @@ bool may_use_template(const StatementPlan& plan) {
   const ParsedStatement& parsed = plan.get_parsed();
   return (parsed.kind == StatementKind::kWrite ||
           (parsed.kind == StatementKind::kRead && parsed.verb != "EXPLAIN")) &&
-         parsed.parameter_count == 0 && plan.get_key().second.empty();
+         parsed.parameter_count == 0 && plan.get_declared_types().empty();
 }
 
 }  // namespace
@@ -50,7 +50,8 @@ TemplateCache::Match TemplateCache::match_statement(TransactionContext& context,
         extract_literals(std::string_view(statement.get_text()).substr(0, statement.get_parsed().body_size),
                          *partial_index_names_, kMaxCachedTextBytes);
     if (!extracted) return {};
-    std::shared_ptr<StatementPlan> plan = plans_.find_entry({extracted->text, extracted->declared_types});
+    std::shared_ptr<StatementPlan> plan =
+        plans_.find_entry({extracted->text, extracted->declared_types, get_session_time_zone()});
     if (plan == nullptr) {
       plan =
           std::make_shared<StatementPlan>(std::move(extracted->text), std::move(extracted->declared_types));
@@ -91,7 +92,7 @@ PlanCache::PlanCache() : statements_(kStatementCapacity), procedures_(kProcedure
 
 std::shared_ptr<StatementPlan> PlanCache::get_statement_plan(const std::string& text,
                                                              const std::vector<Type>& declared_types) {
-  if (auto plan = statements_.find_entry({text, declared_types})) return plan;
+  if (auto plan = statements_.find_entry({text, declared_types, get_session_time_zone()})) return plan;
   auto plan = std::make_shared<StatementPlan>(text, declared_types, &templates_);
   if (should_cache(*plan)) statements_.insert_entry(plan);
   return plan;
@@ -108,7 +109,7 @@ bool PlanCache::should_cache(const StatementPlan& plan) {
 }
 
 std::shared_ptr<ProcedurePlan> PlanCache::get_procedure_plan(SchemaCache& schema, const std::string& name) {
-  if (auto plan = procedures_.find_entry(name)) return plan;
+  if (auto plan = procedures_.find_entry({name, get_session_time_zone()})) return plan;
   auto plan = std::make_shared<ProcedurePlan>(schema.get_procedure(name));
   procedures_.insert_entry(plan);
   return plan;

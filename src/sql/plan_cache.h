@@ -1,6 +1,7 @@
 #pragma once
 
 #include "dialect/syntax/literal_template.h"
+#include "dialect/types/time_zone.h"
 #include "sql/compiled_statement.h"
 #include "sql/lru_cache.h"
 
@@ -11,12 +12,13 @@ class TemplateCache;
 // A parsed statement, which is compiled on first use.
 class StatementPlan {
  public:
-  using Key = std::pair<absl::string_view, absl::Span<const Type>>;
+  using Key = std::tuple<absl::string_view, absl::Span<const Type>, TimeZone>;
 
   // With `templates`, which must outlive the plan, its literals may become parameters of a shared template.
   StatementPlan(std::string text, std::vector<Type> declared_types, TemplateCache* templates = nullptr);
 
-  Key get_key() const { return {text_, declared_types_}; }
+  Key get_key() const { return {text_, declared_types_, time_zone_}; }
+  const std::vector<Type>& get_declared_types() const { return declared_types_; }
   const std::string& get_text() const { return text_; }
   const ParsedStatement& get_parsed() const { return parsed_; }
 
@@ -29,6 +31,7 @@ class StatementPlan {
  private:
   std::string text_;
   std::vector<Type> declared_types_;
+  TimeZone time_zone_ = get_session_time_zone();
   ParsedStatement parsed_;
   TemplateCache* templates_;
   std::optional<CompiledStatement> compiled_;
@@ -58,19 +61,23 @@ class TemplateCache {
 // A procedure, each of whose statements is compiled on first use.
 class ProcedurePlan {
  public:
+  using Key = std::pair<absl::string_view, TimeZone>;
+
   explicit ProcedurePlan(ProcedureDetails details);
 
-  absl::string_view get_key() const { return details_.name; }
+  Key get_key() const { return {details_.name, time_zone_}; }
   const ProcedureDetails& get_details() const { return details_; }
 
   CompiledStatement& compile_statement(TransactionContext& context, size_t index);
 
  private:
   ProcedureDetails details_;
+  TimeZone time_zone_ = get_session_time_zone();
   std::vector<std::optional<CompiledStatement>> statements_;
 };
 
 // Keeps recently used plans. Whether a plan was cached changes no result and no call of the Environment.
+// A plan serves one session time zone, in which its literals were read.
 class PlanCache {
  public:
   PlanCache();
@@ -88,7 +95,7 @@ class PlanCache {
 
   TemplateCache templates_;
   LruCache<StatementPlan::Key, StatementPlan> statements_;
-  LruCache<absl::string_view, ProcedurePlan> procedures_;
+  LruCache<ProcedurePlan::Key, ProcedurePlan> procedures_;
   std::array<size_t, 1024> recent_text_hashes_{};  // Direct-mapped.
 };
 

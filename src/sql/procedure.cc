@@ -21,7 +21,8 @@ void check_procedure_syntax(TransactionContext& context, const ProcedureDetails&
 
 }  // namespace
 
-void convert_call_arguments(const ProcedureDetails& procedure, std::span<Value> arguments) {
+void convert_call_arguments(const ProcedureDetails& procedure, std::span<Value> arguments,
+                            bool is_client_input) {
   if (arguments.size() != procedure.parameters.size()) {
     throw SqlException(sqlstate::kUndefinedFunction,
                        fmt::format("procedure \"{}\" takes {} arguments, but got {}", procedure.name,
@@ -29,7 +30,8 @@ void convert_call_arguments(const ProcedureDetails& procedure, std::span<Value> 
   }
   for (size_t index = 0; index < arguments.size(); ++index) {
     try {
-      convert_value(arguments[index], procedure.parameters[index].type);
+      const DeclaredType& type = procedure.parameters[index].type;
+      is_client_input ? convert_input_value(arguments[index], type) : convert_value(arguments[index], type);
     } catch (const SqlException& exception) {
       Error error = exception.get_error();
       error.detail =

@@ -23,12 +23,12 @@ SqlException make_rowid_exhausted_error() {
 
 void check_value_fits(sqlite3_value* stored, const DeclaredType& type) {
   const int storage_class = sqlite3_value_type(stored);
+  if (storage_class == SQLITE_TEXT && (type.type == Type::kText || type.type == Type::kUnknown))
+    return check_utf8(get_value_bytes(stored));
   if (storage_class == SQLITE_NULL || type.type == Type::kUnknown) return;
   if (storage_class == SQLITE_INTEGER) {
     // A record holds an integral REAL as an integer.
     if (type.type == Type::kInt8 || type.type == Type::kFloat8 || type.type == Type::kFloat4) return;
-  } else if (storage_class == SQLITE_TEXT && type.type == Type::kText) {
-    return check_utf8(get_value_bytes(stored));
   } else if (storage_class == SQLITE_BLOB && type.type == Type::kBytea) {
     return;
   }

@@ -144,6 +144,7 @@ StatementResult Session::run_block_statement(const Statement& statement) {
   // Some errors make SQLite roll back its whole transaction, even those of a read_local.
   const bool follows_failure =
       std::exchange(has_failed_statement_, true) || !context_.connection.is_in_transaction();
+  const TimeZoneScope time_zone(statement.time_zone);
   const std::shared_ptr<StatementPlan> plan =
       plans_.get_statement_plan(statement.text, statement.parameter_types);
   const ParsedStatement& parsed = plan->get_parsed();
@@ -291,6 +292,7 @@ StatementResult Session::read_local(const std::string& user, const Statement& st
   static auto& read_total = metrics::get_counter("quorate_reads_total", "Read-only statements executed");
   read_total.Increment();
   const StatementTimer timer(ExecutionKind::kRead, {&statement, 1});
+  const TimeZoneScope time_zone(statement.time_zone);
   return runner_.run_statement(*plans_.get_statement_plan(statement.text, statement.parameter_types),
                                statement);
 }

@@ -81,8 +81,8 @@ Value get_change_count(const TransactionContext& context) {
 
 void register_sql_functions(TransactionContext& context) {
   for (const ScalarFunction& function : get_scalar_functions()) {
-    context.connection.register_function(function.name, function.argument_count, SQLITE_DETERMINISTIC,
-                                         function.call);
+    context.connection.register_function(function.name, function.argument_count,
+                                         function.uses_time_zone ? 0 : SQLITE_DETERMINISTIC, function.call);
   }
   for (const AggregateFunction& function : get_aggregate_functions())
     context.connection.register_aggregate(function);

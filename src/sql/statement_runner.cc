@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/sqlstate.h"
+#include "dialect/types/conversion.h"
 #include "dialect/types/decimal.h"
 #include "sql/parameter_error.h"
 #include "sql/procedure.h"
@@ -52,9 +53,9 @@ void release_large_buffers(std::vector<Value>& values) {
 void convert_parameter(const StatementPlan& plan, const Translation& translation, uint32_t number,
                        Value& value) {
   const Type type = translation.parameter_types[number - 1];
-  const absl::Span<const Type> declared_types = plan.get_key().second;
+  const absl::Span<const Type> declared_types = plan.get_declared_types();
   try {
-    convert_value(value, type);
+    convert_input_value(value, {type});
     // A NUMERIC that is written to text stays text. It needs one spelling for the request's fingerprint.
     auto* text = std::get_if<std::string>(&value);
     if (text != nullptr && type == Type::kText && number <= declared_types.size() &&
@@ -85,7 +86,7 @@ uint64_t run_compiled(const StatementPlan& plan, CompiledStatement& compiled,
 StatementDescription StatementRunner::describe_statement(StatementPlan& plan) {
   const ParsedStatement& parsed = plan.get_parsed();
   if (!is_query_kind(parsed.kind)) {
-    const absl::Span<const Type> declared_types = plan.get_key().second;
+    const absl::Span<const Type> declared_types = plan.get_declared_types();
     std::vector<Type> types(declared_types.begin(), declared_types.end());
     types.resize(std::max<size_t>(types.size(), parsed.parameter_count));
     return {std::move(types)};
@@ -197,10 +198,12 @@ void StatementRunner::convert_arguments(StatementPlan& plan, const Statement& st
     arguments_[index] = operand.get_value(statement.parameters);
     if (operand.parameter_number == 0 || index >= parameters.size()) continue;
     const Type declared_type = translation.parameter_types[operand.parameter_number - 1];
-    if (declared_type != parameters[index].type.type)
-      convert_parameter(plan, translation, operand.parameter_number, arguments_[index]);
+    if (declared_type == parameters[index].type.type) continue;
+    convert_parameter(plan, translation, operand.parameter_number, arguments_[index]);
+    if (declared_type == Type::kTimestampTz && is_zone_dependent(declared_type, parameters[index].type.type))
+      assign_value(arguments_[index], declared_type, {Type::kText}, get_session_time_zone());
   }
-  convert_call_arguments(procedure->get_details(), arguments_);
+  convert_call_arguments(procedure->get_details(), arguments_, /*is_client_input=*/true);
 }
 
 bool StatementRunner::is_direct_call(StatementPlan& plan) {

@@ -15,11 +15,13 @@
 
 namespace quorate::sql {
 
-// Deterministic and innocuous. `call` may move from its arguments, and throws SqlException.
+// Innocuous, and deterministic for a given session time zone. `call` may move from its arguments, and throws
+// SqlException.
 struct ScalarFunction {
   const char* name;
   int argument_count;  // Or -1 for any.
   Value (*call)(std::span<Value> arguments);
+  bool uses_time_zone = false;  // If so, an index or a generated column must not call it.
 };
 
 // All zeros before the first row.

@@ -11,26 +11,33 @@
 #include <cstring>
 
 #include "base/error.h"
+#include "base/limits.h"
 #include "base/sqlstate.h"
+#include "dialect/syntax/ascii.h"
 
 namespace quorate::sql {
 namespace {
 
 constexpr size_t kMaxQuotedCharacters = 100;
 
-// Returns a negative value for a malformed sequence.
-UChar32 read_code_point(std::string_view text, size_t& offset) {
-  UChar32 code_point = 0;
-  // NOLINTNEXTLINE(bugprone-inc-dec-in-conditions): inside ICU's macro.
-  U8_NEXT(reinterpret_cast<const uint8_t*>(text.data()), offset, text.size(), code_point);
-  return code_point;
-}
-
 void append_code_point(std::string& output, UChar32 code_point) {
+  if (code_point < 0x80) return output.push_back(static_cast<char>(code_point));
   std::array<uint8_t, U8_MAX_LENGTH> bytes{};
   size_t size = 0;
   U8_APPEND_UNSAFE(bytes, size, code_point);
   output.append(bytes.begin(), bytes.begin() + size);
+}
+
+// `mapping` gets a question mark in place of NUL or a malformed sequence.
+template <typename Mapping>
+std::string map_code_points(std::string_view text, Mapping mapping) {
+  std::string mapped;
+  mapped.reserve(text.size());
+  for (size_t offset = 0; offset < text.size();) {
+    const UChar32 code_point = read_code_point(text, offset);
+    append_code_point(mapped, mapping(code_point > 0 ? code_point : '?'));
+  }
+  return mapped;
 }
 
 // Whether the eight bytes at `data` are all in the range 1 to 127.
@@ -47,6 +54,13 @@ size_t read_digits(std::string_view text, size_t offset, size_t max_digit_count,
 }
 
 }  // namespace
+
+int32_t read_code_point(std::string_view text, size_t& offset) {
+  UChar32 code_point = 0;
+  // NOLINTNEXTLINE(bugprone-inc-dec-in-conditions): inside ICU's macro.
+  U8_NEXT(reinterpret_cast<const uint8_t*>(text.data()), offset, text.size(), code_point);
+  return code_point;
+}
 
 void check_utf8(std::string_view text) {
   for (size_t offset = 0; offset < text.size();) {
@@ -72,23 +86,34 @@ std::string_view get_text_prefix(std::string_view text, size_t character_count) 
   return text.substr(0, offset);
 }
 
-std::string fold_case(std::string_view text) {
-  check_utf8(text);
-  std::string folded;
-  for (size_t offset = 0; offset < text.size();) {
-    append_code_point(folded, u_foldCase(read_code_point(text, offset), U_FOLD_CASE_DEFAULT));
-  }
-  return folded;
+std::string convert_to_lower_case(std::string_view text) {
+  return std::ranges::all_of(text, absl::ascii_isascii) ? to_lower(text) : map_code_points(text, u_tolower);
+}
+
+std::string convert_to_upper_case(std::string_view text) {
+  return std::ranges::all_of(text, absl::ascii_isascii) ? to_upper(text) : map_code_points(text, u_toupper);
+}
+
+void pad_with_spaces(std::string& text, int64_t character_count) {
+  const size_t length = count_characters(text);
+  if (std::cmp_greater_equal(length, character_count)) return;
+  check_value_size(text.size() + character_count - length);
+  text.append(character_count - length, ' ');
+}
+
+void check_value_size(size_t size_bytes) {
+  if (size_bytes <= limits::kMaxValueBytes) return;
+  throw SqlException(sqlstate::kProgramLimitExceeded,
+                     fmt::format("a value exceeds the limit of {} MiB", limits::kMaxValueBytes / kMiB));
+}
+
+std::string replace_invalid_utf8(std::string_view text) {
+  return map_code_points(text, std::identity());
 }
 
 std::string quote_for_message(std::string_view text) {
   const std::string_view prefix = get_text_prefix(text, kMaxQuotedCharacters);
-  std::string quoted = "\"";
-  for (size_t offset = 0; offset < prefix.size();) {
-    const UChar32 code_point = read_code_point(prefix, offset);
-    append_code_point(quoted, code_point > 0 ? code_point : '?');
-  }
-  return quoted + (prefix.size() < text.size() ? "...\"" : "\"");
+  return fmt::format("\"{}{}\"", replace_invalid_utf8(prefix), prefix.size() < text.size() ? "..." : "");
 }
 
 char read_backslash_escape(std::string_view text, size_t& offset) {

@@ -13,8 +13,21 @@ size_t count_characters(std::string_view text);
 // Returns the first `character_count` characters of valid UTF-8.
 std::string_view get_text_prefix(std::string_view text, size_t character_count);
 
-// Applies Unicode's simple case folding.
-std::string fold_case(std::string_view text);
+// Returns the code point at `offset`, or a negative value for a malformed sequence, and advances `offset`.
+int32_t read_code_point(std::string_view text, size_t& offset);
+
+// Each applies Unicode's simple case mapping to valid UTF-8, as the locale C.UTF-8 does.
+std::string convert_to_lower_case(std::string_view text);
+std::string convert_to_upper_case(std::string_view text);
+
+// Appends spaces until `text` has at least `character_count` characters.
+void pad_with_spaces(std::string& text, int64_t character_count);
+
+// Throws SqlException (54000) past limits::kMaxValueBytes.
+void check_value_size(size_t size_bytes);
+
+// Replaces each NUL and each malformed sequence with a question mark.
+std::string replace_invalid_utf8(std::string_view text);
 
 // Returns `text` in double quotes for an error message, shortened if it is long.
 std::string quote_for_message(std::string_view text);

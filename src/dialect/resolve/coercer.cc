@@ -299,7 +299,7 @@ void Coercer::fold_constant(Expression& expression, const DeclaredType& target, 
     effective_target.scale = expression.type.declared.scale;
   try {
     if (is_decimal && is_text_type(target.type)) value = format_written_decimal(std::get<std::string>(value));
-    (is_cast ? cast_value : assign_value)(value, source, effective_target);
+    (is_cast ? cast_value : assign_value)(value, source, effective_target, get_session_time_zone());
   } catch (const SqlException& exception) {
     cursor_.throw_error(expression.range.begin, exception.get_error());
   }

@@ -138,7 +138,7 @@ std::optional<std::vector<Value>> convert_literals(std::vector<ExtractedLiteral>
     for (ExtractedLiteral& literal : literals) {
       const Type type = translation.parameter_types[parameters.size()];
       if (!is_equivalent_parameter(literal, type)) return std::nullopt;
-      convert_value(parameters.emplace_back(std::move(literal.value)), type);
+      convert_input_value(parameters.emplace_back(std::move(literal.value)), {type});
       if (type == Type::kNumeric && std::holds_alternative<std::string>(parameters.back()))
         return std::nullopt;
     }

@@ -1,11 +1,13 @@
 // Parses transaction control, settings and the other statements that concern one connection.
 
 #include <fmt/format.h>
+#include <re2/re2.h>
 
 #include <array>
 
 #include "dialect/syntax/ascii.h"
 #include "dialect/syntax/statement_parsers.h"
+#include "dialect/types/time_zone.h"
 
 namespace quorate::sql {
 namespace {
@@ -113,6 +115,21 @@ std::string read_setting_item(TokenCursor& cursor) {
   return fmt::format("{}{}", is_negative ? "-" : "", cursor.read_token().text);
 }
 
+// Reads '-08:00' [HOUR TO MINUTE] after SET TIME ZONE INTERVAL, and returns the zone in POSIX's syntax.
+std::string read_interval_time_zone(TokenCursor& cursor) {
+  static const RE2 kOffset(R"(([-+]?)(\d{1,2})(?::([0-5]\d)(?::00)?| hours?))");
+  const uint32_t token_index = cursor.get_index();
+  std::string sign;
+  int hour_count = 0;
+  std::string minutes;
+  if (!RE2::FullMatch(cursor.read_string(), kOffset, &sign, &hour_count, &minutes))
+    cursor.throw_unsupported(token_index,
+                             "a time zone interval that is not hours and minutes, as in '-08:00',");
+  cursor.accept_sequence({"HOUR", "TO", "MINUTE"});
+  const int offset_s = (hour_count * 60 + (minutes.empty() ? 0 : std::stoi(minutes))) * 60;
+  return format_fixed_zone_name(sign == "-" ? -offset_s : offset_s);
+}
+
 bool parse_set(TokenCursor& cursor, ParsedStatement& statement) {
   if (cursor.accept_sequence({"SESSION", "CHARACTERISTICS", "AS", "TRANSACTION"})) {
     return set_result(statement, StatementKind::kSetSessionCharacteristics, "SET",
@@ -126,7 +143,9 @@ bool parse_set(TokenCursor& cursor, ParsedStatement& statement) {
   const bool has_keyword_syntax = cursor.peek_token().is_any({"TIME", "NAMES"});
   setting.name = read_setting_name(cursor);
   if (!has_keyword_syntax && !cursor.accept_any({"=", "TO"})) cursor.throw_syntax_error();
-  if (!cursor.accept_token("DEFAULT") && !(has_keyword_syntax && cursor.accept_token("LOCAL"))) {
+  if (has_keyword_syntax && setting.name == "timezone" && cursor.accept_token("INTERVAL")) {
+    setting.value = read_interval_time_zone(cursor);
+  } else if (!cursor.accept_token("DEFAULT") && !(has_keyword_syntax && cursor.accept_token("LOCAL"))) {
     setting.value = read_setting_item(cursor);
     while (cursor.accept_token(",")) *setting.value += ", " + read_setting_item(cursor);
   }

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <boost/algorithm/hex.hpp>
-#include <boost/json/parse.hpp>
 #include <charconv>
 #include <cmath>
 
@@ -14,6 +13,8 @@
 #include "dialect/syntax/ascii.h"
 #include "dialect/types/datetime.h"
 #include "dialect/types/decimal.h"
+#include "dialect/types/json_reader.h"
+#include "dialect/types/jsonb.h"
 #include "dialect/types/wire_format.h"
 
 namespace quorate::sql {
@@ -22,9 +23,9 @@ namespace {
 // Beyond it, a double may be the rounded form of another integer.
 constexpr double kMaxExactInteger = 0x1p53;
 
-std::string format_value(const Value& value, Type type = Type::kUnknown) {
+std::string format_value(const Value& value, Type type = Type::kUnknown, TimeZone zone = {}) {
   std::string text;
-  append_text_value(text, value, type);
+  append_text_value(text, value, type, zone);
   return text;
 }
 
@@ -123,8 +124,7 @@ void convert_to_text(Value& value, const DeclaredType& type) {
 
 void convert_to_json(Value& value, Type type) {
   convert_to_text(value, {type});
-  const std::string& text = std::get<std::string>(value);
-  if (!is_valid_json(text)) throw_invalid_input(text, type);
+  check_json(std::get<std::string>(value));
 }
 
 bool is_hexadecimal(std::string_view digits) {
@@ -152,12 +152,13 @@ std::string parse_bytea(std::string_view text) {
 
 void convert_to_datetime(Value& value, const DeclaredType& type) {
   const int64_t time_us = parse_datetime(get_text(value, type.type), type.type);
-  value = format_datetime(type.scale >= 0 ? round_time(time_us, type.scale) : time_us, type.type);
+  value = format_datetime(type.scale >= 0 ? round_time(time_us, type.scale, kPostgresEpochUs) : time_us,
+                          type.type);
 }
 
 void convert_to_time(Value& value, const DeclaredType& type) {
   const int64_t time_us = parse_time_of_day(get_text(value, type.type));
-  value = format_time_of_day(type.scale >= 0 ? round_time(time_us, type.scale) : time_us);
+  value = format_time_of_day(type.scale >= 0 ? round_time(time_us, type.scale, 0) : time_us);
 }
 
 // SQLite continues an integer computation in floating point after an overflow.
@@ -167,21 +168,53 @@ void check_integer_overflow(const Value& value, Type type) {
   }
 }
 
+void prepare_text_source(std::string& text, Type source, Type target, TimeZone zone) {
+  if (source == Type::kChar || target == Type::kChar) text.resize(text.find_last_not_of(' ') + 1);
+  if (source == Type::kJsonb || target == Type::kJsonb) {
+    text = normalize_jsonb(text);
+    if (source != Type::kJsonb) check_no_escaped_nul(text);
+  }
+  if (!is_zone_dependent(source, target)) return;
+  if (source == Type::kTimestampTz) {
+    text = format_local_timestamp(parse_datetime(text, source), zone);
+  } else if (target == Type::kTimestampTz && !zone.is_utc()) {
+    text = format_timestamp(parse_datetime(text, target, zone));
+  } else if (target == Type::kTimestampTzArray && !text.starts_with('[')) {
+    std::vector<Value> elements = parse_array(text, Type::kText);
+    for (Value& element : elements) assign_value(element, source, {Type::kTimestampTz}, zone);
+    text = format_array(elements, Type::kTimestampTz);
+  }
+}
+
 // Replaces a value whose stored form would be misread as `target`.
-void prepare_source(Value& value, Type source, const DeclaredType& target) {
+void prepare_source(Value& value, Type source, const DeclaredType& target, TimeZone zone) {
   check_integer_overflow(value, source);
   if (std::holds_alternative<Null>(value)) return;
   if (source == Type::kNumeric && is_integer_type(target.type)) {
     value = Decimal::convert_from_value(value).format_text();
   }
+  if (auto* text = std::get_if<std::string>(&value)) prepare_text_source(*text, source, target.type, zone);
   if (!is_text_type(target.type) && !is_json_type(target.type)) return;
   if (source == Type::kBoolean) {
     value = value == Value(int64_t{0}) ? "false" : "true";
   } else if (source == Type::kNumeric) {
     convert_result_value(value, {source, -1, target.scale});
   } else if (get_element_type(source) != Type::kUnknown) {
-    value = format_value(value, source);
+    value = format_value(value, source, zone);
   }
+}
+
+// Converts a JSONB number or boolean to the SQL value, and returns that value's type.
+Type unwrap_jsonb_scalar(Value& value, Type target) {
+  const JsonKind kind = JsonReader(get_text(value, Type::kJsonb)).peek_kind();
+  if (kind == JsonKind::kNull) {
+    value = Null();
+  } else if (kind != (target == Type::kBoolean ? JsonKind::kBoolean : JsonKind::kNumber)) {
+    throw SqlException(sqlstate::kDataException,
+                       fmt::format("cannot cast jsonb value {} to type {}",
+                                   quote_for_message(format_value(value)), format_type_name({target})));
+  }
+  return target == Type::kBoolean ? Type::kBoolean : Type::kNumeric;
 }
 
 }  // namespace
@@ -190,6 +223,7 @@ void convert_value(Value& value, const DeclaredType& type) {
   if (std::holds_alternative<Null>(value)) return;
   switch (type.type) {
     case Type::kUnknown:
+      if (const auto* text = std::get_if<std::string>(&value)) check_utf8(*text);
       return;
     case Type::kInt2:
     case Type::kInt4:
@@ -198,6 +232,7 @@ void convert_value(Value& value, const DeclaredType& type) {
       return convert_to_integer(value, type.type);
     case Type::kText:
     case Type::kVarchar:
+    case Type::kChar:
     case Type::kInterval:
       return convert_to_text(value, type);
     case Type::kFloat4:
@@ -232,7 +267,18 @@ void convert_value(Value& value, const DeclaredType& type) {
   }
 }
 
+void convert_input_value(Value& value, const DeclaredType& type) {
+  if (auto* text = std::get_if<std::string>(&value))
+    prepare_text_source(*text, Type::kText, type.type, get_session_time_zone());
+  convert_value(value, type);
+}
+
 void convert_result_value(Value& value, const DeclaredType& type) {
+  if (auto* text = std::get_if<std::string>(&value)) {
+    check_utf8(*text);
+    if (type.type == Type::kJsonb) *text = normalize_jsonb(*text);
+    if (type.type == Type::kChar) pad_with_spaces(*text, type.length);
+  }
   check_integer_overflow(value, type.type);
   // Arithmetic on a value of unknown type is described as a float, but may give any integer.
   if (const auto* integer = std::get_if<int64_t>(&value);
@@ -248,8 +294,8 @@ void convert_result_value(Value& value, const DeclaredType& type) {
   }
 }
 
-void assign_value(Value& value, Type source, const DeclaredType& target) {
-  prepare_source(value, source, target);
+void assign_value(Value& value, Type source, const DeclaredType& target, TimeZone zone) {
+  prepare_source(value, source, target, zone);
   convert_value(value, target);
   if (const auto* text = std::get_if<std::string>(&value); text != nullptr && target.type == Type::kNumeric) {
     throw SqlException(Error{.sqlstate = sqlstate::kNumericValueOutOfRange,
@@ -259,9 +305,11 @@ void assign_value(Value& value, Type source, const DeclaredType& target) {
   }
 }
 
-void cast_value(Value& value, Type source, const DeclaredType& target) {
+void cast_value(Value& value, Type source, const DeclaredType& target, TimeZone zone) {
   check_integer_overflow(value, source);
   if (std::holds_alternative<Null>(value)) return;
+  if (source == Type::kJsonb && (is_number_type(target.type) || target.type == Type::kBoolean))
+    return cast_value(value, unwrap_jsonb_scalar(value, target.type), target);
   if (target.type == Type::kNumeric && target.length < 0) {
     value = Decimal::convert_from_value(value).round_to_storable().convert_to_value();
   } else if (is_integer_type(target.type) && source == Type::kNumeric) {
@@ -271,27 +319,32 @@ void cast_value(Value& value, Type source, const DeclaredType& target) {
   } else if (target.type == Type::kBoolean && std::holds_alternative<int64_t>(value)) {
     value = int64_t{std::get<int64_t>(value) != 0};
   } else if (is_text_type(target.type)) {
-    if (std::holds_alternative<Blob>(value) || source == Type::kTimestampTz)
-      value = format_value(value, source);
-    assign_value(value, source, {Type::kText, -1, target.scale});
+    if (std::holds_alternative<Blob>(value)) value = format_value(value, source);
+    assign_value(value, source, {target.type, -1, target.scale}, zone);
     auto& text = std::get<std::string>(value);
     if (target.length >= 0) text.resize(get_text_prefix(text, target.length).size());
-    return;
+    source = Type::kText;
   }
-  assign_value(value, source, target);
+  assign_value(value, source, target, zone);
+}
+
+bool is_zone_dependent(Type source, Type target) {
+  const auto is_local = [](Type type) {
+    return is_text_type(type) || type == Type::kDate || type == Type::kTimestamp || type == Type::kTime;
+  };
+  const auto has_zone = [](Type type) {
+    return type == Type::kTimestampTz || type == Type::kTimestampTzArray;
+  };
+  return (has_zone(source) && is_local(target)) || (is_local(source) && has_zone(target));
 }
 
 bool is_valid_json(std::string_view text) {
-  boost::json::error_code error;
-  boost::json::parse_options options;
-  options.max_depth = limits::kMaxJsonDepth;
-  boost::json::parse(text, error, {}, options);
-  if (error == boost::json::error::too_deep) {
-    throw SqlException(
-        sqlstate::kProgramLimitExceeded,
-        fmt::format("JSON value exceeds the limit of {} nested levels", limits::kMaxJsonDepth));
+  try {
+    check_json(text);
+    return true;
+  } catch (const SqlException&) {
+    return false;
   }
-  return !error;
 }
 
 std::string parse_uuid(std::string_view text) {

@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "dialect/types/time_zone.h"
 #include "dialect/types/types.h"
 
 namespace quorate::sql {
@@ -19,7 +20,7 @@ inline bool is_number_type(Type type) {
   return is_integer_type(type) || is_float_type(type) || type == Type::kNumeric;
 }
 inline bool is_text_type(Type type) {
-  return type == Type::kText || type == Type::kVarchar;
+  return type == Type::kText || type == Type::kVarchar || type == Type::kChar;
 }
 inline bool is_json_type(Type type) {
   return type == Type::kJson || type == Type::kJsonb;
@@ -35,10 +36,13 @@ inline bool is_formatted_type(Type type) {
 
 // Converts the value of an expression of type `source` for a column of type `target`. For a NUMERIC source
 // and a text target, `target.scale` is the source's scale.
-void assign_value(Value& value, Type source, const DeclaredType& target);
+void assign_value(Value& value, Type source, const DeclaredType& target, TimeZone zone = {});
 
 // Like assign_value, but rounds a number and truncates a string that does not fit, as a cast does.
-void cast_value(Value& value, Type source, const DeclaredType& target);
+void cast_value(Value& value, Type source, const DeclaredType& target, TimeZone zone = {});
+
+// Whether the result of assign_value or cast_value may depend on `zone`.
+bool is_zone_dependent(Type source, Type target);
 
 bool is_valid_json(std::string_view text);
 

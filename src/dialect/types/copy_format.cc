@@ -79,7 +79,7 @@ bool CopyReader::read_row(std::vector<Value>& row) {
   check_field_count(row);
   for (size_t index = 0; index < row.size(); ++index) {
     try {
-      convert_value(row[index], columns_[index].type);
+      convert_input_value(row[index], {columns_[index].type});
     } catch (const SqlException& exception) {
       Error error = exception.get_error();
       error.column = columns_[index].name;
@@ -228,7 +228,7 @@ void append_copy_row(std::string& output, std::span<const Value> row, std::span<
       continue;
     }
     field.clear();
-    append_text_value(field, row[index], columns[index].type);
+    append_text_value(field, row[index], columns[index].type, get_session_time_zone());
     append_field(output, field, options);
   }
   output += '\n';

@@ -1,16 +1,14 @@
 #include "dialect/types/datetime.h"
 
-#include <absl/strings/str_split.h>
-#include <absl/time/civil_time.h>
 #include <fmt/compile.h>
 
-#include <array>
+#include <cmath>
 
 #include "base/error.h"
 #include "base/sqlstate.h"
 #include "dialect/functions/text.h"
 #include "dialect/syntax/ascii.h"
-#include "dialect/types/decimal.h"
+#include "dialect/types/types.h"
 
 namespace quorate::sql {
 namespace {
@@ -18,66 +16,9 @@ namespace {
 constexpr absl::CivilSecond kEpoch(1970, 1, 1, 0, 0, 0);
 constexpr int64_t kMinTimeUs = (absl::CivilSecond(1, 1, 1, 0, 0, 0) - kEpoch) * kMicrosecondsPerSecond;
 constexpr int64_t kEndTimeUs = (absl::CivilSecond(10000, 1, 1, 0, 0, 0) - kEpoch) * kMicrosecondsPerSecond;
-constexpr int64_t kMicrosecondsPerMinute = 60 * kMicrosecondsPerSecond;
-constexpr int64_t kMicrosecondsPerHour = 60 * kMicrosecondsPerMinute;
 
-// A unit has a fixed duration or a number of months.
-struct TimeUnit {
-  std::string_view name;
-  int64_t duration_us;
-  int64_t month_count;
-};
-
-constexpr auto kTimeUnits = std::to_array<TimeUnit>({{"microsecond", 1, 0},
-                                                     {"millisecond", 1000, 0},
-                                                     {"second", kMicrosecondsPerSecond, 0},
-                                                     {"sec", kMicrosecondsPerSecond, 0},
-                                                     {"minute", kMicrosecondsPerMinute, 0},
-                                                     {"min", kMicrosecondsPerMinute, 0},
-                                                     {"hour", kMicrosecondsPerHour, 0},
-                                                     {"day", kMicrosecondsPerDay, 0},
-                                                     {"week", 7 * kMicrosecondsPerDay, 0},
-                                                     {"month", 0, 1},
-                                                     {"mon", 0, 1},
-                                                     {"quarter", 0, 3},
-                                                     {"year", 0, 12}});
-
-[[noreturn]] void throw_out_of_range() {
-  throw SqlException(sqlstate::kDatetimeFieldOverflow, "date or timestamp is outside the years 1 to 9999");
-}
-
-[[noreturn]] void throw_unknown_unit(std::string_view name) {
-  throw SqlException(sqlstate::kFeatureNotSupported,
-                     fmt::format("time unit {} is not supported", quote_for_message(name)));
-}
-
-const TimeUnit& get_time_unit(std::string_view name) {
-  std::string singular = to_lower(name);
-  if (singular.ends_with('s')) singular.pop_back();
-  const auto* unit = std::ranges::find(kTimeUnits, singular, &TimeUnit::name);
-  if (unit == kTimeUnits.end()) throw_unknown_unit(name);
-  return *unit;
-}
-
-// The time since the last multiple of `unit_us`, counted from Monday, 1 January of the year 1.
-int64_t get_remainder(int64_t time_us, int64_t unit_us) {
-  return (time_us - kMinTimeUs) % unit_us;
-}
-
-absl::CivilSecond get_civil_time(int64_t time_us) {
-  return kEpoch + (time_us - get_remainder(time_us, kMicrosecondsPerSecond)) / kMicrosecondsPerSecond;
-}
-
-int64_t get_time_us(absl::CivilSecond civil_time) {
-  return add_time_units(0, civil_time - kEpoch, kMicrosecondsPerSecond);
-}
-
-int64_t add_months(int64_t time_us, int64_t month_count) {
-  const absl::CivilSecond start = get_civil_time(time_us);
-  const absl::CivilMonth month = absl::CivilMonth(start) + month_count;
-  const absl::CivilDay day =
-      std::min(absl::CivilDay(month) + (start.day() - 1), absl::CivilDay(month + 1) - 1);
-  return get_time_us(day) + get_remainder(time_us, kMicrosecondsPerDay);
+int64_t get_whole_seconds(int64_t time_us) {
+  return (time_us - get_time_remainder(time_us, kMicrosecondsPerSecond)) / kMicrosecondsPerSecond;
 }
 
 class DatetimeParser {
@@ -85,16 +26,18 @@ class DatetimeParser {
   DatetimeParser(std::string_view text, Type type)
       : text_(text), rest_(strip_whitespace(text)), type_(type) {}
 
-  int64_t parse_text() {
+  int64_t parse_text(TimeZone zone) {
     const int64_t date_us = read_date();
     const bool has_separator = accept_text("T") || accept_text("t");
     skip_spaces();
     const int64_t time_of_day_us = has_separator || is_at_digit() ? read_time_of_day() : 0;
     skip_spaces();
-    const int64_t offset_us = read_offset();
+    const std::optional<int64_t> offset_us = read_offset();
     if (!rest_.empty()) throw_syntax_error();
     if (type_ == Type::kDate) return date_us;
-    return add_time_units(date_us, time_of_day_us - (type_ == Type::kTimestampTz ? offset_us : 0), 1);
+    if (type_ == Type::kTimestamp) return add_time_units(date_us, time_of_day_us, 1);
+    if (offset_us) return add_time_units(date_us, time_of_day_us - *offset_us, 1);
+    return convert_to_utc(date_us + time_of_day_us, zone);
   }
 
   int64_t parse_time() {
@@ -153,17 +96,18 @@ class DatetimeParser {
   }
 
   int64_t read_fraction() {
-    int64_t tenths_of_us = 0;
-    for (int64_t weight = kMicrosecondsPerSecond; is_at_digit(); weight /= 10) {
-      tenths_of_us += weight * read_number(1, 1, 9);
-    }
-    return (tenths_of_us + 5) / 10;
+    const std::string_view digits = rest_.substr(0, rest_.find_first_not_of("0123456789"));
+    rest_.remove_prefix(digits.size());
+    // PostgreSQL rounds the nearest double, which decides the ties.
+    double fraction = 0;
+    parse_number(std::string("0.").append(digits), fraction);
+    return std::llrint(fraction * kMicrosecondsPerSecond);
   }
 
-  int64_t read_offset() {
+  std::optional<int64_t> read_offset() {
     if (accept_text("Z") || accept_text("z") || accept_text("UTC") || accept_text("GMT")) return 0;
     const bool is_negative = accept_text("-");
-    if (!is_negative && !accept_text("+")) return 0;
+    if (!is_negative && !accept_text("+")) return std::nullopt;
     int64_t offset_us = read_number(1, 2, 15) * kMicrosecondsPerHour;
     if (accept_text(":") || is_at_digit()) offset_us += read_number(2, 2, 59) * kMicrosecondsPerMinute;
     if (accept_text(":")) offset_us += read_number(2, 2, 59) * kMicrosecondsPerSecond;
@@ -191,8 +135,8 @@ class DatetimeParser {
 
 }  // namespace
 
-int64_t parse_datetime(std::string_view text, Type type) {
-  return DatetimeParser(text, type).parse_text();
+int64_t parse_datetime(std::string_view text, Type type, TimeZone zone) {
+  return DatetimeParser(text, type).parse_text(zone);
 }
 
 std::string format_datetime(int64_t time_us, Type type) {
@@ -200,9 +144,17 @@ std::string format_datetime(int64_t time_us, Type type) {
   std::string text = fmt::format(FMT_COMPILE("{:04}-{:02}-{:02}"), time.year(), time.month(), time.day());
   if (type == Type::kDate) return text;
   fmt::format_to(std::back_inserter(text), FMT_COMPILE(" {:02}:{:02}:{:02}.{:06}"), time.hour(),
-                 time.minute(), time.second(), get_remainder(time_us, kMicrosecondsPerSecond));
+                 time.minute(), time.second(), get_time_remainder(time_us, kMicrosecondsPerSecond));
   while (text.back() == '0') text.pop_back();
   if (text.back() == '.') text.pop_back();
+  return text;
+}
+
+std::string format_local_timestamp(int64_t time_us, TimeZone zone) {
+  const int32_t offset_s = zone.get_offset_at_utc(get_whole_seconds(time_us));
+  std::string text =
+      format_timestamp(time_us + offset_s * kMicrosecondsPerSecond) + format_utc_offset(offset_s);
+  if (text.starts_with("0000")) text.append(" BC")[3] = '1';
   return text;
 }
 
@@ -225,70 +177,38 @@ int64_t add_time_units(int64_t time_us, int64_t count, int64_t unit_us) {
   int64_t result = 0;
   if (__builtin_mul_overflow(count, unit_us, &result) || __builtin_add_overflow(result, time_us, &result) ||
       result < kMinTimeUs || result >= kEndTimeUs) {
-    throw_out_of_range();
+    throw SqlException(sqlstate::kDatetimeFieldOverflow, "date or timestamp is outside the years 1 to 9999");
   }
   return result;
 }
 
-int64_t round_time(int64_t time_us, int digit_count) {
+int64_t round_time(int64_t time_us, int digit_count, int64_t origin_us) {
   int64_t unit_us = 1;
   for (; digit_count < 6; ++digit_count) unit_us *= 10;
-  return add_time_units(time_us, unit_us / 2 - get_remainder(time_us + unit_us / 2, unit_us), 1);
+  const int64_t half_us = (time_us < origin_us ? -unit_us : unit_us) / 2;
+  return add_time_units(origin_us, (time_us - origin_us + half_us) / unit_us, unit_us);
 }
 
-int64_t add_interval(int64_t time_us, std::string_view interval, int64_t factor) {
-  const std::vector<std::string> words = absl::StrSplit(std::string(interval), ' ', absl::SkipEmpty());
-  Decimal month_count;
-  Decimal duration_us;
-  for (size_t index = 0; index == 0 || index < words.size(); index += 2) {
-    const std::optional<Decimal> count =
-        index + 1 < words.size() ? Decimal::parse_text(words[index]) : std::nullopt;
-    if (!count) {
-      throw SqlException(
-          Error{.sqlstate = sqlstate::kInvalidDatetimeFormat,
-                .message = "invalid input syntax for type interval: " + quote_for_message(interval),
-                .hint = "Use numbers and units, such as '1 month 2 days'."});
-    }
-    const TimeUnit& unit = get_time_unit(words[index + 1]);
-    month_count = month_count + *count * Decimal(unit.month_count);
-    duration_us = duration_us + *count * Decimal(unit.duration_us);
-  }
-  if (!(month_count % Decimal(1)).is_zero()) {
-    throw SqlException(sqlstate::kFeatureNotSupported,
-                       "an interval with a fraction of a month is not supported");
-  }
-  const std::optional<int64_t> total_month_count = (month_count * Decimal(factor)).get_integer();
-  const std::optional<int64_t> total_us = duration_us.round_to_scale(0).get_integer();
-  if (!total_us || !total_month_count || !std::in_range<int32_t>(*total_month_count)) throw_out_of_range();
-  return add_time_units(add_months(time_us, *total_month_count), factor, *total_us);
+int64_t convert_to_local(int64_t time_us, TimeZone zone) {
+  return time_us + zone.get_offset_at_utc(get_whole_seconds(time_us)) * kMicrosecondsPerSecond;
 }
 
-int64_t truncate_time(int64_t time_us, std::string_view unit_name) {
-  const TimeUnit& unit = get_time_unit(unit_name);
-  if (unit.month_count == 0) return time_us - get_remainder(time_us, unit.duration_us);
-  const absl::CivilMonth month(get_civil_time(time_us));
-  return get_time_us(month - (month.month() - 1) % unit.month_count);
+int64_t convert_to_utc(int64_t local_us, TimeZone zone) {
+  return add_time_units(local_us, -zone.get_offset_at_local(get_whole_seconds(local_us)),
+                        kMicrosecondsPerSecond);
 }
 
-double extract_time_field(int64_t time_us, std::string_view field) {
-  const std::string name = to_lower(field);
-  const absl::CivilSecond time = get_civil_time(time_us);
-  const int iso_weekday = static_cast<int>(absl::GetWeekday(time)) + 1;
-  const int quarter = (time.month() + 2) / 3;
-  if (name == "epoch") return static_cast<double>(time_us) / kMicrosecondsPerSecond;
-  if (name == "year") return static_cast<double>(time.year());
-  if (name == "quarter") return quarter;
-  if (name == "month") return time.month();
-  if (name == "day") return time.day();
-  if (name == "hour") return time.hour();
-  if (name == "minute") return time.minute();
-  if (name == "second") {
-    return static_cast<double>(get_remainder(time_us, kMicrosecondsPerMinute)) / kMicrosecondsPerSecond;
-  }
-  if (name == "dow") return iso_weekday % 7;
-  if (name == "isodow") return iso_weekday;
-  if (name == "doy") return absl::GetYearDay(time);
-  throw_unknown_unit(field);
+int64_t get_time_remainder(int64_t time_us, int64_t unit_us) {
+  const int64_t remainder = (time_us - kMinTimeUs) % unit_us;
+  return remainder < 0 ? remainder + unit_us : remainder;  // A local time may precede the year 1.
+}
+
+absl::CivilSecond get_civil_time(int64_t time_us) {
+  return kEpoch + get_whole_seconds(time_us);
+}
+
+int64_t get_time_us(absl::CivilSecond civil_time) {
+  return add_time_units(0, civil_time - kEpoch, kMicrosecondsPerSecond);
 }
 
 }  // namespace quorate::sql

@@ -1,22 +1,32 @@
 // Dates and timestamps of the years 1 to 9999, as microseconds since the Unix epoch. Errors are SqlException.
 #pragma once
 
+#include <absl/time/civil_time.h>
+
 #include <cstdint>
 #include <string>
 #include <string_view>
 
+#include "dialect/types/time_zone.h"
 #include "dialect/types/value.h"
 
 namespace quorate::sql {
 
 constexpr int64_t kMicrosecondsPerSecond = 1'000'000;
-constexpr int64_t kMicrosecondsPerDay = 86'400 * kMicrosecondsPerSecond;
+constexpr int64_t kMicrosecondsPerMinute = 60 * kMicrosecondsPerSecond;
+constexpr int64_t kMicrosecondsPerHour = 60 * kMicrosecondsPerMinute;
+constexpr int64_t kMicrosecondsPerDay = 24 * kMicrosecondsPerHour;
+constexpr int64_t kPostgresEpochUs = 946'684'800 * kMicrosecondsPerSecond;  // 2000-01-01
 
-// Reads ISO 8601 text. Only kTimestampTz applies the offset, and kDate drops the time of day.
-int64_t parse_datetime(std::string_view text, Type type);
+// Reads ISO 8601 text. Only kTimestampTz applies the offset, or `zone` if there is none. kDate drops the time
+// of day.
+int64_t parse_datetime(std::string_view text, Type type, TimeZone zone = {});
 
 // The stored form of `type`, which is kDate, kTimestamp or kTimestampTz.
 std::string format_datetime(int64_t time_us, Type type);
+
+// The output form of a TIMESTAMPTZ, such as "2026-04-15 19:30:00-04".
+std::string format_local_timestamp(int64_t time_us, TimeZone zone);
 
 // A TIME is the microseconds since midnight, up to and including a whole day. The parser takes
 // 09:30[:00[.25]] and 0930[00], and ignores a preceding date and a following offset.
@@ -26,14 +36,17 @@ std::string format_time_of_day(int64_t time_us);
 // Returns time_us + count * unit_us, or throws if the result is outside the supported years.
 int64_t add_time_units(int64_t time_us, int64_t count, int64_t unit_us);
 
-// Rounds to `digit_count` fractional digits of a second.
-int64_t round_time(int64_t time_us, int digit_count);
+// Rounds to `digit_count` fractional digits of a second, and a tie away from `origin_us`.
+int64_t round_time(int64_t time_us, int digit_count, int64_t origin_us);
 
-// Adds `factor` times an interval such as "1 month 2 days". The day is clamped to the month's length.
-int64_t add_interval(int64_t time_us, std::string_view interval, int64_t factor);
+// A local time is represented as the time at which UTC has the same date and time of day.
+int64_t convert_to_local(int64_t time_us, TimeZone zone);
+int64_t convert_to_utc(int64_t local_us, TimeZone zone);
 
-// PostgreSQL's date_trunc and extract.
-int64_t truncate_time(int64_t time_us, std::string_view unit);
-double extract_time_field(int64_t time_us, std::string_view field);
+// The time since the last multiple of `unit_us`, counted from Monday, 1 January of the year 1.
+int64_t get_time_remainder(int64_t time_us, int64_t unit_us);
+
+absl::CivilSecond get_civil_time(int64_t time_us);
+int64_t get_time_us(absl::CivilSecond civil_time);
 
 }  // namespace quorate::sql

@@ -26,6 +26,7 @@ constexpr auto kTypes = std::to_array<TypeProperties>({
     {Type::kFloat4, Type::kFloat4Array, 4, "real", "float4"},
     {Type::kFloat8, Type::kFloat8Array, 8, "double precision", "float8"},
     {Type::kVarchar, Type::kVarcharArray, -1, "character varying", "varchar"},
+    {Type::kChar, Type::kUnknown, -1, "character", "bpchar"},
     {Type::kDate, Type::kDateArray, 4, "date", "date"},
     {Type::kTime, Type::kTimeArray, 8, "time without time zone", "time"},
     {Type::kTimestamp, Type::kTimestampArray, 8, "timestamp without time zone", "timestamp"},
@@ -58,6 +59,10 @@ Type find_type_by_name(std::string_view name) {
       {"bigserial", Type::kInt8},
       {"oid", Type::kOid},
       {"name", Type::kText},
+      {"char", Type::kChar},
+      {"character", Type::kChar},
+      {"nchar", Type::kChar},
+      {"bpchar", Type::kChar},
       {"json", Type::kJson},
       {"json text", Type::kJson},
       {"jsonb", Type::kJsonb},
@@ -94,7 +99,7 @@ void apply_modifiers(DeclaredType& declared, std::string_view text) {
   int32_t first = 0;
   int32_t second = 0;
   if (!parse_number(strip_whitespace(parts.first), first) || first < 0) return;
-  if (declared.type == Type::kVarchar) declared.length = first;
+  if (declared.type == Type::kVarchar || declared.type == Type::kChar) declared.length = first;
   if (has_fractional_seconds(declared.type)) declared.scale = std::min(first, 6);
   if (declared.type != Type::kNumeric) return;
   constexpr int32_t kMaxPrecision = 1000;  // PostgreSQL's.
@@ -157,9 +162,8 @@ std::string format_type_name(const DeclaredType& type) {
 Type get_type_from_oid(uint32_t oid) {
   constexpr uint32_t kNameOid = 19;
   constexpr uint32_t kUnknownOid = 705;
-  constexpr uint32_t kBpcharOid = 1042;
   if (oid == 0 || oid == kUnknownOid) return Type::kUnknown;
-  if (oid == kNameOid || oid == kBpcharOid) return Type::kText;
+  if (oid == kNameOid) return Type::kText;
   const auto type = static_cast<Type>(oid);
   if (find_properties(type) != nullptr || get_element_type(type) != Type::kUnknown) return type;
   throw SqlException(sqlstate::kFeatureNotSupported,

@@ -4,6 +4,8 @@
 //   floats                   double, never NaN
 //   NUMERIC                  int64_t if integral, else the double nearest to a decimal of up to 15 digits
 //   TEXT, VARCHAR, JSON      valid UTF-8 without NUL, unchanged
+//   CHAR                     likewise; it is padded only in a result
+//   JSONB                    any JSON text: see jsonb.h
 //   BYTEA                    Blob
 //   DATE                     "2026-04-15"
 //   TIME                     "09:30:00.25": no trailing zeros; at most "24:00:00"
@@ -11,7 +13,7 @@
 //   UUID                     lower-case text with hyphens
 //   arrays                   a JSON array of the elements' stored forms; a BYTEA element is "\x00ff"
 //
-// SQLite's comparison of two stored forms of one type agrees with PostgreSQL's.
+// SQLite's comparison of two stored forms of one type agrees with PostgreSQL's, except for JSONB.
 #pragma once
 
 #include <span>
@@ -71,7 +73,12 @@ inline void convert_value(Value& value, Type type) {
   convert_value(value, DeclaredType{type});
 }
 
-// Prepares a value from SQLite for a StatementResult: a NUMERIC becomes text with the scale of `type`.
+// Like convert_value, for a value from a client. Not idempotent: a TIMESTAMPTZ without an offset is in the
+// session's time zone.
+void convert_input_value(Value& value, const DeclaredType& type);
+
+// Prepares a value from SQLite for a StatementResult: a NUMERIC becomes text with the scale of `type`, a CHAR
+// is padded, and a JSONB is normalized. Throws SqlException for text that is not UTF-8.
 void convert_result_value(Value& value, const DeclaredType& type);
 
 // Whether a non-NULL value of `type` may have the storage class of Value's alternative `value_index`.

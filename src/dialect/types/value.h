@@ -19,6 +19,7 @@ enum class Type : uint32_t {
   kJson = 114,
   kFloat4 = 700,
   kFloat8 = 701,
+  kChar = 1042,
   kVarchar = 1043,
   kDate = 1082,
   kTime = 1083,

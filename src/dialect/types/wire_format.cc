@@ -19,7 +19,6 @@
 namespace quorate::sql {
 namespace {
 
-constexpr int64_t kPostgresEpochUs = 946'684'800 * kMicrosecondsPerSecond;  // 2000-01-01
 constexpr uint8_t kJsonbVersion = 1;
 constexpr uint16_t kNumericNegative = 0x4000;
 constexpr int kNumericGroupDigits = 4;  // A binary NUMERIC has digits in base 10,000.
@@ -150,7 +149,8 @@ void append_binary_array(std::string& output, const std::vector<Value>& elements
   }
 }
 
-void append_text_array(std::string& output, const std::vector<Value>& elements, Type element_type) {
+void append_text_array(std::string& output, const std::vector<Value>& elements, Type element_type,
+                       TimeZone zone) {
   output += '{';
   for (const Value& element : elements) {
     if (&element != elements.data()) output += ',';
@@ -159,7 +159,7 @@ void append_text_array(std::string& output, const std::vector<Value>& elements, 
       continue;
     }
     std::string text;
-    append_text_value(text, element, element_type);
+    append_text_value(text, element, element_type, zone);
     const bool needs_quotes = text.empty() || equals_ignoring_case(text, "NULL") ||
                               text.find_first_of("{},\"\\ \t\n\r\v\f") != std::string::npos;
     boost::replace_all(text, "\\", "\\\\");
@@ -215,16 +215,22 @@ Value get_converted_value(Value value, Type type) {
   return value;
 }
 
+// The shortest text that reads back as `real`. PostgreSQL uses an exponent from 1e15, and fmt from 1e16.
+std::string format_double(double real) {
+  if (std::isinf(real)) return real < 0 ? "-Infinity" : "Infinity";
+  if (std::abs(real) < 1e15) return fmt::to_string(real);
+  std::array<char, 32> buffer{};
+  return {buffer.begin(),
+          std::to_chars(buffer.begin(), buffer.end(), real, std::chars_format::scientific).ptr};
+}
+
 void append_storage_class(std::string& output, const Value& value) {
   std::visit(Overloaded{[](Null) {},
                         [&](int64_t integer) {
                           const fmt::format_int digits(integer);
                           output.append(digits.data(), digits.size());
                         },
-                        [&](double real) {
-                          output +=
-                              std::isinf(real) ? (real < 0 ? "-Infinity" : "Infinity") : fmt::to_string(real);
-                        },
+                        [&](double real) { output += format_double(real); },
                         [&](const std::string& text) { output += text; },
                         [&](const Blob& blob) {
                           output += "\\x";
@@ -243,6 +249,7 @@ Value decode_binary_value(std::string_view bytes, Type type) {
 }
 
 Value decode_binary_parameter(std::string_view bytes, Type type) {
+  if (type == Type::kTimestampTz) return std::get<std::string>(decode_binary_value(bytes, type)) + "+00";
   if (type != Type::kNumeric) return decode_binary_value(bytes, type);
   BinaryReader reader(bytes, type);
   const std::string text = read_numeric(reader);
@@ -250,7 +257,7 @@ Value decode_binary_parameter(std::string_view bytes, Type type) {
   return format_written_decimal(text);
 }
 
-void append_text_value(std::string& output, const Value& value, Type type) {
+void append_text_value(std::string& output, const Value& value, Type type, TimeZone zone) {
   if (type == Type::kBoolean) {
     output += get_converted_value(value, type) == Value(int64_t{1}) ? 't' : 'f';
   } else if (type == Type::kNumeric) {
@@ -258,7 +265,9 @@ void append_text_value(std::string& output, const Value& value, Type type) {
   } else if (!is_storage_class_allowed(type, value.index())) {
     append_text_value(output, get_converted_value(value, type), type);
   } else if (const Type element_type = get_element_type(type); element_type != Type::kUnknown) {
-    append_text_array(output, parse_array(std::get<std::string>(value), element_type), element_type);
+    append_text_array(output, parse_array(std::get<std::string>(value), element_type), element_type, zone);
+  } else if (type == Type::kTimestampTz && !zone.is_utc()) {
+    output += format_local_timestamp(parse_datetime(std::get<std::string>(value), type), zone);
   } else {
     append_storage_class(output, value);
     if (type == Type::kTimestampTz) output += "+00";

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "base/metrics.h"
+#include "dialect/functions/text.h"
 #include "dialect/types/types.h"
 #include "dialect/types/wire_format.h"
 #include "pgwire/protocol/message_writer.h"
@@ -59,12 +60,12 @@ void append_error(std::string& output, const Error& error, Severity severity) {
 
   MessageWriter message(output, is_warning ? 'N' : 'E');
   const auto add_field = [&](char code, std::string_view value) {
-    if (!value.empty()) message.add_byte(code).add_string(value);
+    if (!value.empty()) message.add_byte(code).add_string(sql::replace_invalid_utf8(value));
   };
   add_field('S', kSeverityNames[static_cast<size_t>(severity)]);
   add_field('V', kSeverityNames[static_cast<size_t>(severity)]);
   add_field('C', error.sqlstate);
-  message.add_byte('M').add_string(error.message);
+  message.add_byte('M').add_string(sql::replace_invalid_utf8(error.message));
   add_field('D', error.detail);
   add_field('H', error.hint);
   if (error.position != 0) add_field('P', std::to_string(error.position));
@@ -108,8 +109,10 @@ void append_data_row(std::string& output, std::span<const sql::Value> row,
       message.add_int32(kNullLength);
       continue;
     }
-    const auto append_value = formats.is_binary(index) ? sql::append_binary_value : sql::append_text_value;
-    message.add_sized_field([&] { append_value(output, row[index], columns[index].type); });
+    message.add_sized_field([&] {
+      if (formats.is_binary(index)) return sql::append_binary_value(output, row[index], columns[index].type);
+      sql::append_text_value(output, row[index], columns[index].type, sql::get_session_time_zone());
+    });
   }
   message.finish();
 }

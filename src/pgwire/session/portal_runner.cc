@@ -34,6 +34,7 @@ Task<> PortalRunner::execute(std::shared_ptr<Portal> portal, size_t max_row_coun
   } else if (is_executor_statement(kind)) {
     if (must_confirm_login(kind)) co_await confirm_login();
     sql::Statement statement = take_statement(*portal);
+    statement.time_zone = portal->time_zone = context_.settings.get_values().time_zone;
     if (kind == StatementKind::kCopyFrom) statement.copy_data = co_await receive_copy_data(prepared);
     if (const auto* user = std::get_if<sql::UserDetails>(&prepared.parsed.details); user && user->password) {
       statement.text = co_await hash_password(prepared);

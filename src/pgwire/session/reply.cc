@@ -1,5 +1,6 @@
 #include "pgwire/session/reply.h"
 
+#include "dialect/types/time_zone.h"
 #include "pgwire/errors.h"
 
 namespace quorate::pgwire {
@@ -81,6 +82,7 @@ void render_execution(Portal& portal, size_t max_row_count, Index commit_index, 
   if (parsed.kind == StatementKind::kEmpty) {
     return append_empty_message(output, EmptyMessage::kEmptyQueryResponse);
   }
+  const sql::TimeZoneScope time_zone(portal.time_zone);
   if (!is_copy(portal)) return render_rows(portal, max_row_count, output, memory);
   if (parsed.kind == StatementKind::kCopyTo) {
     reserve_output(portal.result->values, output, memory);

@@ -75,10 +75,6 @@ TimePoint Session::get_idle_deadline() const {
 Task<> Session::process_messages() {
   append_authentication(context_.get_output(), AuthenticationCode::kOk, "");
   context_.settings.append_changes(context_.get_output());
-  if (context_.settings.has_ignored_time_zone()) {
-    send_warning(context_, sqlstate::kWarning,
-                 "TimeZone stays UTC: timestamps are sent in UTC, and one without an offset is read as UTC");
-  }
   const CancelKey& key = context_.cancel_key;
   MessageWriter(context_.get_output(), 'K').add_int32(key.process_id).add_int32(key.secret).finish();
   context_.pipeline.finish_open_reply(TransactionStatus::kIdle);

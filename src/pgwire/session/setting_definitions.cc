@@ -7,6 +7,7 @@
 #include <cmath>
 
 #include "dialect/syntax/ascii.h"
+#include "dialect/types/time_zone.h"
 #include "pgwire/errors.h"
 
 namespace quorate::pgwire {
@@ -120,8 +121,12 @@ Text apply_date_style(SettingValues& /*values*/, std::string_view text) {
   return absl::StrContains(to_lower(text), "iso") ? Text("ISO, MDY") : std::nullopt;
 }
 
-Text apply_time_zone(SettingValues& /*values*/, std::string_view text) {
-  return is_utc(text) ? Text("UTC") : std::nullopt;
+Text apply_time_zone(SettingValues& values, std::string_view text) {
+  std::string name;
+  const std::optional<sql::TimeZone> zone = sql::TimeZone::parse_name(text, &name);
+  if (!zone) return std::nullopt;
+  values.time_zone = zone->is_utc() ? "" : name;
+  return name;
 }
 
 Text apply_standard_strings(SettingValues& /*values*/, std::string_view text) {
@@ -140,11 +145,6 @@ Text apply_any_text(SettingValues& /*values*/, std::string_view text) {
 }
 
 }  // namespace
-
-bool is_utc(std::string_view zone) {
-  const std::string_view name = zone.substr(0, zone.find_last_not_of("+-0:") + 1);  // Without a zero offset.
-  return !zone.empty() && is_any_of(name, {"", "utc", "gmt", "uct", "z", "etc/utc", "etc/gmt", "etc/uct"});
-}
 
 Priority parse_priority(std::string_view text) {
   if (const auto priority = find_priority(text)) return *priority;
@@ -184,7 +184,8 @@ std::span<const SettingDefinition> get_setting_definitions() {
       {"standard_conforming_strings", "on", apply_standard_strings, "on", kReported},
       {"statement_timeout", "0", apply_statement_timeout, kDurations},
       {"tcp_user_timeout", "0", apply_tcp_user_timeout, kDurations},
-      {"TimeZone", "UTC", apply_time_zone, "UTC", kReported},
+      {"TimeZone", "UTC", apply_time_zone, "a name such as UTC or America/New_York, or hours east of UTC",
+       kReported},
       {"transaction_isolation", "serializable", apply_isolation, kIsolationLevels},
       {"transaction_read_only", "off", apply_read_only, kBooleans},
   };

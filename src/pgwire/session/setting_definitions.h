@@ -18,7 +18,4 @@ struct SettingDefinition {
 
 std::span<const SettingDefinition> get_setting_definitions();
 
-// Whether `zone` is a name of UTC, or an offset of zero.
-bool is_utc(std::string_view zone);
-
 }  // namespace quorate::pgwire

@@ -75,14 +75,7 @@ void throw_unknown_setting(std::string_view name) {
 Settings::Settings(const std::string& user, const NameValuePairs& startup_values) {
   auto values = std::make_shared<SettingValues>();
   values->texts["session_authorization"] = user;
-  for (const auto& [name, text] : startup_values) {
-    const std::string key = sql::to_lower(name);
-    if (key == "timezone" && !is_utc(text)) {
-      has_ignored_time_zone_ = true;
-    } else {
-      assign_value(*values, key, text);
-    }
-  }
+  for (const auto& [name, text] : startup_values) assign_value(*values, sql::to_lower(name), text);
   if (!values->request_id.empty()) throw_session_request_id();
   defaults_ = committed_ = state_.session = state_.current = std::move(values);
 }

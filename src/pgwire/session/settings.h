@@ -21,6 +21,7 @@ struct SettingValues {
   bool is_linearizable = true;
   Index min_commit_index;
   std::string request_id;
+  std::string time_zone;                           // Empty for UTC under any name.
   std::chrono::milliseconds statement_timeout{0};  // 0 is no timeout.
   std::chrono::milliseconds tcp_user_timeout{0};
   std::chrono::milliseconds idle_in_transaction_timeout = limits::kDefaultIdleInTransactionTimeout;
@@ -47,9 +48,6 @@ class Settings {
   Settings(const std::string& user, const NameValuePairs& startup_values);
 
   const SettingValues& get_values() const { return *state_.current; }
-  // Whether `startup_values` had a zone other than UTC. That is no error, because pgJDBC always sends the
-  // JVM's.
-  bool has_ignored_time_zone() const { return has_ignored_time_zone_; }
 
   // Returns the name as PostgreSQL capitalizes it, and the value. The caller answers kCommitIndexSetting.
   std::optional<std::pair<std::string, std::string>> find(std::string_view name) const;
@@ -73,7 +71,6 @@ class Settings {
   std::shared_ptr<const SettingValues> committed_;
   std::shared_ptr<const SettingValues> reported_;  // Null before the first report.
   State state_;
-  bool has_ignored_time_zone_ = false;
 };
 
 [[noreturn]] void throw_unknown_setting(std::string_view name);

@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "dialect/functions/text.h"
 #include "sql/jobs/jobs.h"
 #include "sql/virtual_table.h"
 #include "sqlite/authorizer.h"
@@ -107,7 +108,8 @@ class JobCursor {
       case kState:
         return job_.error ? "failed" : "pending";
       case kError:
-        return job_.error ? Value(job_.error->sqlstate + ": " + job_.error->message) : Null();
+        return job_.error ? Value(job_.error->sqlstate + ": " + replace_invalid_utf8(job_.error->message))
+                          : Null();
       default:
         return format_timestamp(job_.enqueued_at_us);
     }

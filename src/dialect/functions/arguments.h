@@ -1,0 +1,41 @@
+// What the implementations of scalar functions share.
+//
+// Views, triggers, defaults and indexes store calls of these functions, so their names and arguments are
+// part of the database format. Clients can call them too, so they check their arguments.
+#pragma once
+
+#include <algorithm>
+
+#include "dialect/functions/functions.h"
+#include "dialect/types/types.h"
+
+namespace quorate::sql {
+
+using Arguments = std::span<Value>;
+
+// Each converts a non-NULL argument in place, or throws SqlException.
+inline int64_t get_integer_argument(Value& argument) {
+  convert_value(argument, Type::kInt8);
+  return std::get<int64_t>(argument);
+}
+inline const std::string& get_text_argument(Value& argument) {
+  convert_value(argument, Type::kText);
+  return std::get<std::string>(argument);
+}
+
+// Ignores NULLs.
+std::string join_text_arguments(std::string_view separator, Arguments arguments);
+
+// Makes `function` return NULL if any argument is NULL.
+template <Value (*function)(Arguments)>
+Value call_strict(Arguments arguments) {
+  const auto is_null = [](const Value& argument) { return std::holds_alternative<Null>(argument); };
+  return std::ranges::any_of(arguments, is_null) ? Value() : function(arguments);
+}
+
+// The parts of get_scalar_functions.
+std::span<const ScalarFunction> get_text_functions();
+std::span<const ScalarFunction> get_json_functions();
+std::span<const ScalarFunction> get_datetime_functions();
+
+}  // namespace quorate::sql

@@ -1,0 +1,273 @@
+// Translates PostgreSQL's regular expressions to RE2's. The two give different meanings to \b, \w, \x and
+// case-insensitivity, so every character and class becomes an explicit set of code points.
+#include <fmt/format.h>
+#include <re2/re2.h>
+#include <unicode/uchar.h>
+#include <unicode/uniset.h>
+
+#include <deque>
+#include <map>
+
+#include "base/error.h"
+#include "base/limits.h"
+#include "base/sqlstate.h"
+#include "dialect/functions/patterns.h"
+#include "dialect/functions/text.h"
+#include "dialect/syntax/ascii.h"
+
+namespace quorate::sql {
+namespace {
+
+using icu::UnicodeSet;
+
+constexpr int kMaxRepetitionCount = 255;  // PostgreSQL's.
+constexpr size_t kCachedPatternCount = 8;
+
+[[noreturn]] void throw_invalid_pattern(std::string_view cause) {
+  throw SqlException(sqlstate::kInvalidRegularExpression,
+                     fmt::format("invalid regular expression: {}", cause));
+}
+
+[[noreturn]] void throw_unsupported_syntax(std::string_view syntax) {
+  throw SqlException(sqlstate::kFeatureNotSupported,
+                     fmt::format("{} in a regular expression is not supported", syntax));
+}
+
+UnicodeSet parse_unicode_set(const char* definition) {
+  UErrorCode status = U_ZERO_ERROR;
+  UnicodeSet set(icu::UnicodeString::fromUTF8(definition), status);
+  if (status != U_ZERO_ERROR) throw std::bad_alloc();
+  return set;
+}
+
+// The classes of the locale C.UTF-8.
+const UnicodeSet& get_character_class(std::string_view name) {
+  static const std::map<std::string_view, UnicodeSet> kClasses = {
+      {"alnum", parse_unicode_set(R"([\p{Alphabetic}\p{Nd}])")},
+      {"alpha", parse_unicode_set(R"([\p{Alphabetic}\p{Nd}-[0-9]])")},
+      {"ascii", parse_unicode_set(R"([\x00-\x7f])")},
+      {"blank", parse_unicode_set(R"([\x09\x20])")},
+      {"cntrl", parse_unicode_set(R"(\p{Cc})")},
+      {"digit", parse_unicode_set("[0-9]")},
+      {"graph", parse_unicode_set(R"([[^\p{Cc}\p{Cn}\p{Z}]\xa0\u2007\u202f])")},
+      {"lower", parse_unicode_set(R"([\p{Lowercase}\u01c5\u01c8\u01cb\u01f2])")},
+      {"print", parse_unicode_set(R"([^\p{Cc}\p{Cn}\p{Zl}\p{Zp}])")},
+      {"punct", parse_unicode_set(R"([[^\p{Cc}\p{Cn}\p{Z}\p{Alphabetic}\p{Nd}]\xa0\u2007\u202f])")},
+      {"space", parse_unicode_set(R"([\p{White_Space}-[\x85\xa0\u2007\u202f]])")},
+      {"upper", parse_unicode_set(R"([\p{Uppercase}\p{Lt}])")},
+      {"word", parse_unicode_set(R"([\p{Alphabetic}\p{Nd}_])")},
+      {"xdigit", parse_unicode_set("[0-9A-Fa-f]")}};
+  const auto entry = kClasses.find(name);
+  if (entry == kClasses.end()) throw_invalid_pattern("invalid character class");
+  return entry->second;
+}
+
+class PatternTranslator {
+ public:
+  // With `is_subject_ascii`, the result serves only subjects of ASCII characters, and is much smaller.
+  PatternTranslator(std::string_view pattern, bool ignores_case, bool is_subject_ascii)
+      : rest_(pattern), ignores_case_(ignores_case), is_subject_ascii_(is_subject_ascii) {}
+
+  std::string translate_pattern() {
+    read_options();
+    bool can_repeat = false;
+    while (!rest_.empty()) {
+      if (!translate_quantifier()) {
+        can_repeat = translate_atom();
+      } else if (!std::exchange(can_repeat, false)) {
+        throw_invalid_pattern("quantifier operand invalid");
+      }
+      if (output_.size() > limits::kMaxRegularExpressionBytes) throw_invalid_pattern("it is too complex");
+    }
+    return std::move(output_);
+  }
+
+ private:
+  bool accept_text(std::string_view prefix) { return consume_prefix(rest_, prefix); }
+
+  // Consumes a match of `syntax`, and stores its groups in `groups`.
+  template <typename... Groups>
+  bool accept_syntax(const RE2& syntax, Groups&... groups) {
+    re2::StringPiece input(rest_);
+    if (!RE2::Consume(&input, syntax, &groups...)) return false;
+    rest_.remove_prefix(rest_.size() - input.size());
+    return true;
+  }
+
+  void read_options() {
+    static const RE2 kOptions(R"(\(\?([is]+)\))");
+    if (std::string options; accept_syntax(kOptions, options))
+      ignores_case_ |= contains_character(options, 'i');
+  }
+
+  bool translate_quantifier() {
+    static const RE2 kBound(R"(\{0*(\d{1,3})(,?)(?:0*(\d{1,3}))??\})");
+    if (contains_character("*+?", rest_.front())) {
+      output_ += static_cast<char>(read_literal());
+    } else if (rest_.size() > 1 && rest_[0] == '{' && absl::ascii_isdigit(rest_[1])) {
+      int min_count = 0;
+      std::string comma;
+      std::string max_count;
+      if (!accept_syntax(kBound, min_count, comma, max_count) || min_count > kMaxRepetitionCount ||
+          (!max_count.empty() && (comma.empty() || std::stoi(max_count) > kMaxRepetitionCount))) {
+        throw_invalid_pattern("invalid repetition count");
+      }
+      output_ += fmt::format("{{{}{}{}}}", min_count, comma, max_count);
+    } else {
+      return false;
+    }
+    accept_text("?");  // Greediness does not change whether there is a match.
+    return true;
+  }
+
+  // Returns whether a quantifier may follow.
+  bool translate_atom() {
+    constexpr std::pair<std::string_view, std::string_view> kOperators[] = {
+        {"(?:", "(?:"}, {"(", "(?:"}, {")", ")"},   {".", "."},     {"|", "|"},    {"^", "^"},
+        {"$", "$"},     {"\\A", "^"}, {"\\Z", "$"}, {"\\y", "\\b"}, {"\\Y", "\\B"}};
+    if (rest_.starts_with("(?") && !rest_.starts_with("(?:"))
+      throw_unsupported_syntax(quote_for_message(get_text_prefix(rest_, 3)));
+    for (const auto& [source, translation] : kOperators) {
+      if (!accept_text(source)) continue;
+      if (translation.starts_with('\\') && !is_subject_ascii_)
+        throw_unsupported_syntax("on text that is not ASCII, a word boundary");
+      output_ += translation;
+      return source == ")" || source == ".";
+    }
+    UnicodeSet set;
+    if (accept_text("[")) {
+      set = read_bracket_expression();
+    } else if (!accept_class_escape(set)) {
+      const UChar32 character = read_character();
+      add_range(set, character, character);
+    }
+    append_set(set);
+    return true;
+  }
+
+  UnicodeSet read_bracket_expression() {
+    UnicodeSet set;
+    const bool is_negated = accept_text("^");
+    const auto is_at_range_operator = [&] { return rest_.starts_with('-') && !rest_.starts_with("-]"); };
+    do {
+      if (!accept_named_class(set) && !accept_class_escape(set)) {
+        const UChar32 first = read_character();
+        const UChar32 last = is_at_range_operator() && accept_text("-") ? read_character() : first;
+        if (last < first) throw_invalid_pattern("invalid character range");
+        add_range(set, first, last);
+      }
+      if (is_at_range_operator()) throw_invalid_pattern("invalid character range");
+    } while (!accept_text("]"));
+    if (is_negated) set.complement();
+    return set;
+  }
+
+  bool accept_named_class(UnicodeSet& set) {
+    static const RE2 kNamedClass(R"(\[:(\w*):\])");
+    std::string name;
+    if (!accept_syntax(kNamedClass, name)) return false;
+    set.addAll(get_character_class(ignores_case_ && (name == "lower" || name == "upper") ? "alpha" : name));
+    return true;
+  }
+
+  bool accept_class_escape(UnicodeSet& set) {
+    if (rest_.size() < 2 || rest_[0] != '\\' || !contains_character("dswDSW", rest_[1])) return false;
+    const char letter = absl::ascii_tolower(rest_[1]);
+    UnicodeSet members = get_character_class(letter == 'd' ? "digit" : letter == 's' ? "space" : "word");
+    set.addAll(letter == rest_[1] ? members : members.complement());
+    rest_.remove_prefix(2);
+    return true;
+  }
+
+  UChar32 read_literal() {
+    if (rest_.empty()) throw_invalid_pattern("it ends inside an escape or a bracket expression");
+    size_t size = 0;
+    const UChar32 character = read_code_point(rest_, size);
+    rest_.remove_prefix(size);
+    return character;
+  }
+
+  UChar32 read_character() {
+    static const RE2 kHexadecimal("(x[[:xdigit:]]+|u[[:xdigit:]]{4}|U[[:xdigit:]]{8})");
+    static const RE2 kOctal("(0[0-7]{0,2})");
+    if (rest_.size() > 1 && rest_[0] == '[' && contains_character(".=:", rest_[1]))
+      throw_unsupported_syntax(quote_for_message(get_text_prefix(rest_, 3)));
+    if (!accept_text("\\") || rest_.empty() || !absl::ascii_isalnum(rest_.front())) return read_literal();
+    std::string digits;
+    if (accept_syntax(kOctal, digits)) return std::stoi(digits, nullptr, 8);
+    if (accept_syntax(kHexadecimal, digits)) {
+      const uint64_t character = std::strtoull(&digits[1], nullptr, 16);
+      if (character > UCHAR_MAX_VALUE) throw_invalid_pattern("an escape is outside Unicode");
+      return static_cast<UChar32>(character);
+    }
+    const auto letter = static_cast<char>(read_literal());
+    const size_t index = std::string_view("abBefnrtv").find(letter);
+    if (index == std::string_view::npos) throw_unsupported_syntax(fmt::format("the escape \\{}", letter));
+    return static_cast<uint8_t>("\a\b\\\x1b\f\n\r\t\v"[index]);
+  }
+
+  // PostgreSQL adds the lower and upper case of each character, whereas RE2 would also match s with U+017F.
+  void add_range(UnicodeSet& set, UChar32 first, UChar32 last) const {
+    static const UnicodeSet kCased = parse_unicode_set(R"(\p{Changes_When_Casemapped})");
+    if (!ignores_case_ || first != last) set.add(first, last);
+    if (!ignores_case_) return;
+    UnicodeSet cased(first, last);
+    if (first != last) cased.retainAll(kCased);
+    for (int32_t index = 0; index < cased.getRangeCount(); ++index) {
+      for (UChar32 character = cased.getRangeStart(index); character <= cased.getRangeEnd(index); ++character)
+        set.add(u_tolower(character)).add(u_toupper(character));
+    }
+  }
+
+  void append_set(UnicodeSet& set) {
+    if (is_subject_ascii_) set.retain(0, 0x7f);
+    if (set.getRangeCount() == 0) set.add(0);  // RE2 has no empty set, and no subject contains NUL.
+    output_ += '[';
+    for (int32_t index = 0; index < set.getRangeCount(); ++index)
+      output_ += fmt::format(R"(\x{{{:x}}}-\x{{{:x}}})", set.getRangeStart(index), set.getRangeEnd(index));
+    output_ += ']';
+  }
+
+  std::string_view rest_;
+  bool ignores_case_;
+  bool is_subject_ascii_;
+  std::string output_;
+};
+
+struct CompiledPattern {
+  std::tuple<std::string, bool, bool> key;  // The arguments of compile_pattern.
+  std::unique_ptr<RE2> program;
+};
+
+// The result is valid until this thread's next call.
+const RE2& compile_pattern(std::string_view pattern, bool ignores_case, bool is_subject_ascii) {
+  thread_local std::deque<CompiledPattern> cache;
+  const std::tuple key(pattern, ignores_case, is_subject_ascii);
+  for (const CompiledPattern& entry : cache) {
+    if (entry.key == key) return *entry.program;
+  }
+  if (pattern.size() > limits::kMaxPatternBytes) {
+    throw SqlException(
+        sqlstate::kProgramLimitExceeded,
+        fmt::format("regular expression exceeds the limit of {} bytes", limits::kMaxPatternBytes));
+  }
+  RE2::Options options(RE2::Quiet);
+  options.set_dot_nl(true);
+  options.set_max_mem(limits::kMaxRegularExpressionBytes);
+  auto program = std::make_unique<RE2>(
+      PatternTranslator(pattern, ignores_case, is_subject_ascii).translate_pattern(), options);
+  // RE2's message ends with a part of the translation.
+  if (!program->ok()) throw_invalid_pattern(split_once(program->error(), ':').first);
+  if (cache.size() == kCachedPatternCount) cache.pop_front();
+  return *cache.emplace_back(CompiledPattern{decltype(CompiledPattern::key)(key), std::move(program)})
+              .program;
+}
+
+}  // namespace
+
+bool match_regular_expression(std::string_view subject, std::string_view pattern, bool ignores_case) {
+  const bool is_subject_ascii = std::ranges::all_of(subject, absl::ascii_isascii);
+  return RE2::PartialMatch(subject, compile_pattern(pattern, ignores_case, is_subject_ascii));
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,199 @@
+#include "dialect/types/jsonb.h"
+
+#include <fmt/format.h>
+
+#include <map>
+
+#include "base/error.h"
+#include "base/sqlstate.h"
+#include "dialect/functions/text.h"
+#include "dialect/syntax/ascii.h"
+#include "dialect/types/json_reader.h"
+
+namespace quorate::sql {
+namespace {
+
+// The range of PostgreSQL's NUMERIC.
+constexpr int64_t kMaxIntegerDigits = 131'072;
+constexpr int64_t kMaxFractionDigits = 16'383;
+
+// The number is 0.digits * 10^point_position.
+struct JsonNumber {
+  bool is_negative = false;
+  std::string digits;  // Without leading or trailing zeros, so empty for 0.
+  int64_t point_position = 0;
+  int64_t scale = 0;  // The number of fractional digits to print.
+};
+
+JsonNumber parse_json_number(const std::string_view source) {
+  std::string_view text = source;
+  const bool has_minus = consume_prefix(text, "-");
+  auto [mantissa, exponent_text] = split_once(text, contains_character(text, 'E') ? 'E' : 'e');
+  consume_prefix(exponent_text, "+");
+  int32_t exponent = 0;
+  const bool has_valid_exponent = exponent_text.empty() || parse_number(exponent_text, exponent);
+  const auto [integer_digits, fraction_digits] = split_once(mantissa, '.');
+  const std::string digits = std::string(integer_digits).append(fraction_digits);
+
+  JsonNumber number{.scale = std::max<int64_t>(std::ssize(fraction_digits) - exponent, 0)};
+  if (const size_t begin = digits.find_first_not_of('0'); begin != std::string::npos) {
+    number.is_negative = has_minus;
+    number.digits = digits.substr(begin, digits.find_last_not_of('0') + 1 - begin);
+    number.point_position = std::ssize(integer_digits) + exponent - static_cast<int64_t>(begin);
+  }
+  if (!has_valid_exponent || number.point_position > kMaxIntegerDigits || number.scale > kMaxFractionDigits) {
+    throw SqlException(sqlstate::kNumericValueOutOfRange,
+                       fmt::format("number {} is out of range for type jsonb", quote_for_message(source)));
+  }
+  return number;
+}
+
+std::string format_json_number(const JsonNumber& number) {
+  std::string text = number.is_negative ? "-" : "";
+  for (int64_t index = std::min<int64_t>(number.point_position - 1, 0);
+       index < number.point_position + number.scale; ++index) {
+    if (index == number.point_position) text += '.';
+    text += index >= 0 && index < std::ssize(number.digits) ? number.digits[index] : '0';
+  }
+  return text;
+}
+
+struct KeyOrder {
+  bool operator()(const std::string& left, const std::string& right) const {
+    return left.size() != right.size() ? left.size() < right.size() : left < right;
+  }
+};
+
+// Consumes an object, and maps each key to what `append_value` wrote for its last value.
+template <typename Callback>
+std::map<std::string, std::string, KeyOrder> read_members(JsonReader& reader, Callback append_value) {
+  std::map<std::string, std::string, KeyOrder> members;
+  reader.read_container([&] {
+    std::string& value = members[reader.read_key()];
+    value.clear();
+    append_value(value);
+  });
+  return members;
+}
+
+class Normalizer {
+ public:
+  explicit Normalizer(JsonReader& reader) : reader_(reader) {}
+
+  void append_value(std::string& output) {
+    std::string_view separator;
+    switch (reader_.peek_kind()) {
+      case JsonKind::kString:
+        return append_json_string(output, reader_.read_string());
+      case JsonKind::kNumber:
+        return append_number(output);
+      case JsonKind::kArray:
+        output += '[';
+        reader_.read_container([&] { append_value(output += std::exchange(separator, ", ")); });
+        output += ']';
+        return;
+      case JsonKind::kObject:
+        output += '{';
+        for (const auto& [key, value] :
+             read_members(reader_, [&](std::string& text) { append_value(text); })) {
+          append_json_string(output += std::exchange(separator, ", "), key);
+          output.append(": ").append(value);
+        }
+        output += '}';
+        return;
+      default:
+        output += reader_.read_value();
+    }
+  }
+
+ private:
+  void append_number(std::string& output) {
+    const std::string text = format_json_number(parse_json_number(reader_.read_value()));
+    // An exponent makes a few bytes of input many kilobytes of output.
+    number_bytes_ += text.size();
+    check_value_size(number_bytes_);
+    output += text;
+  }
+
+  JsonReader& reader_;
+  size_t number_bytes_ = 0;
+};
+
+std::string format_ordered_count(size_t count) {
+  return {static_cast<char>(count >> 24), static_cast<char>(count >> 16), static_cast<char>(count >> 8),
+          static_cast<char>(count)};
+}
+
+// UTF-8 has no byte 0xff, so adding 1 keeps the order and frees 0 to be the terminator.
+void append_string_key(std::string& key, std::string_view text) {
+  for (const char byte : text) key += static_cast<char>(byte + 1);
+  key += '\0';
+}
+
+void append_number_key(std::string& key, const JsonNumber& number) {
+  key += number.is_negative ? '<' : number.digits.empty() ? '=' : '>';
+  std::string magnitude = format_ordered_count(number.point_position + kMaxFractionDigits);
+  append_string_key(magnitude, number.digits);
+  for (const char byte : magnitude) key += number.is_negative ? static_cast<char>(~byte) : byte;
+}
+
+// No key is a prefix of another. Containers are ordered by their size first.
+void append_sort_key(std::string& key, JsonReader& reader) {
+  const JsonKind kind = reader.peek_kind();
+  key += static_cast<char>(kind);
+  if (kind == JsonKind::kString) {
+    append_string_key(key, reader.read_string());
+  } else if (kind == JsonKind::kNumber) {
+    append_number_key(key, parse_json_number(reader.read_value()));
+  } else if (kind == JsonKind::kArray) {
+    const size_t count_offset = key.size();
+    size_t element_count = 0;
+    key += format_ordered_count(0);
+    reader.read_container([&] {
+      append_sort_key(key, reader);
+      ++element_count;
+    });
+    std::ranges::copy(format_ordered_count(element_count), &key[count_offset]);
+  } else if (kind == JsonKind::kObject) {
+    const auto members = read_members(reader, [&](std::string& value) { append_sort_key(value, reader); });
+    key += format_ordered_count(members.size());
+    for (const auto& [name, value] : members) {
+      append_string_key(key, name);
+      key += value;
+    }
+  } else {
+    key += reader.read_value();
+  }
+}
+
+}  // namespace
+
+std::string normalize_jsonb(std::string_view json) {
+  JsonReader reader(json);
+  std::string text;
+  Normalizer(reader).append_value(text);
+  reader.check_end();
+  return text;
+}
+
+std::string make_jsonb_sort_key(std::string_view json) {
+  JsonReader reader(json);
+  std::string key;
+  append_sort_key(key, reader);
+  reader.check_end();
+  // PostgreSQL sorts an empty array at the top level before every scalar.
+  if (key == static_cast<char>(JsonKind::kArray) + format_ordered_count(0)) key.clear();
+  return key;
+}
+
+void check_no_escaped_nul(std::string_view json) {
+  for (size_t offset = json.find('\\'); offset != std::string_view::npos;
+       offset = json.find('\\', offset + 2)) {
+    if (json.substr(offset).starts_with("\\u0000")) {
+      throw SqlException(sqlstate::kUntranslatableCharacter,
+                         "unsupported Unicode escape sequence: \\u0000 cannot be converted to text");
+    }
+  }
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,171 @@
+#include "dialect/types/time_zone.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/strings/escaping.h>
+#include <absl/time/internal/cctz/include/cctz/zone_info_source.h>
+#include <absl/time/time.h>
+#include <fmt/format.h>
+#include <re2/re2.h>
+
+#include <array>
+#include <cmath>
+#include <mutex>
+
+#include "base/check.h"
+#include "base/error.h"
+#include "base/sqlstate.h"
+#include "dialect/functions/text.h"
+#include "dialect/syntax/ascii.h"
+
+namespace quorate::sql {
+namespace {
+
+using absl::time_internal::cctz::ZoneInfoSource;
+
+struct Region {
+  const char* name;
+  const char* hexadecimal_tzif;
+};
+
+// Defines kDataVersion and kRegions; see cmake/time_zones.cmake.
+#include "time_zone_data.inc"
+
+constexpr int32_t kSecondsPerHour = 3600;
+constexpr int32_t kOffsetLimitHours = 168;  // PostgreSQL's.
+
+thread_local TimeZone session_time_zone;
+
+class EmbeddedSource : public ZoneInfoSource {
+ public:
+  explicit EmbeddedSource(const Region& region) : bytes_(absl::HexStringToBytes(region.hexadecimal_tzif)) {}
+
+  size_t Read(void* output, size_t size) override {
+    const size_t copied_size = bytes_.copy(static_cast<char*>(output), size);
+    bytes_.erase(0, copied_size);
+    return copied_size;
+  }
+  int Skip(size_t size) override {
+    bytes_.erase(0, size);
+    return 0;
+  }
+
+ private:
+  std::string bytes_;
+};
+
+std::optional<int32_t> find_region(std::string_view name) {
+  static const auto kIndexesByName = [] {
+    absl::flat_hash_map<std::string, int32_t> indexes;
+    for (const Region& region : kRegions) indexes.emplace(to_lower(region.name), &region - kRegions.data());
+    return indexes;
+  }();
+  const auto entry = kIndexesByName.find(to_lower(name));
+  return entry != kIndexesByName.end() ? std::optional(entry->second) : std::nullopt;
+}
+
+// Makes Abseil read the embedded database instead of the host's files.
+[[gnu::constructor]] void install_embedded_source() {
+  absl::time_internal::cctz_extension::zone_info_source_factory =
+      [](const std::string& name, const auto& /*fallback*/) -> std::unique_ptr<ZoneInfoSource> {
+    const std::optional<int32_t> index = find_region(name);
+    return index ? std::make_unique<EmbeddedSource>(kRegions[*index]) : nullptr;
+  };
+}
+
+absl::TimeZone get_region_rules(int32_t index) {
+  static std::array<std::once_flag, kRegions.size()> load_flags;
+  static std::array<absl::TimeZone, kRegions.size()> rules;
+  std::call_once(load_flags[index],
+                 [&] { QUORATE_CHECK(absl::LoadTimeZone(kRegions[index].name, &rules[index])); });
+  return rules[index];
+}
+
+std::optional<int32_t> parse_hour_offset(std::string_view text) {
+  double hours = 0;
+  consume_prefix(text, "+");
+  if (!parse_number(text, hours) || !(std::abs(hours) < kOffsetLimitHours)) return std::nullopt;
+  return static_cast<int32_t>(hours * kSecondsPerHour);
+}
+
+std::optional<int32_t> parse_posix_offset(std::string_view text) {
+  static const RE2 kSyntax(R"((?:<[-+:\w]{0,32}>|[A-Za-z]{0,32})([-+]?)(\d{1,3}(?::[0-5]?\d){0,2}))");
+  std::string sign;
+  std::string fields;
+  if (!RE2::FullMatch(text, kSyntax, &sign, &fields)) return std::nullopt;
+  int32_t offset_s = 0;
+  int32_t unit_s = kSecondsPerHour;
+  for (std::string_view rest = fields; !rest.empty(); rest = split_once(rest, ':').second, unit_s /= 60)
+    offset_s += std::stoi(std::string(rest)) * unit_s;
+  if (offset_s >= kOffsetLimitHours * kSecondsPerHour) return std::nullopt;
+  return sign == "-" ? offset_s : -offset_s;
+}
+
+}  // namespace
+
+std::optional<TimeZone> TimeZone::parse_name(std::string_view name, std::string* canonical_name) {
+  TimeZone zone;
+  if (const std::optional<int32_t> index = find_region(name)) {
+    std::string_view region_name = kRegions[*index].name;
+    if (canonical_name != nullptr) *canonical_name = region_name;
+    consume_prefix(region_name, "Etc/");
+    if (region_name != "UTC" && region_name != "GMT") zone.region_index_ = *index;
+  } else if (const std::optional<int32_t> offset_s = parse_hour_offset(name)) {
+    zone.fixed_offset_s_ = *offset_s;
+    if (canonical_name != nullptr) *canonical_name = format_fixed_zone_name(*offset_s);
+  } else if (const std::optional<int32_t> posix_offset_s = parse_posix_offset(name)) {
+    zone.fixed_offset_s_ = *posix_offset_s;
+    if (canonical_name != nullptr) *canonical_name = to_upper(name);
+  } else {
+    return std::nullopt;
+  }
+  return zone;
+}
+
+int32_t TimeZone::get_offset_at_utc(int64_t unix_time_s) const {
+  if (region_index_ < 0) return fixed_offset_s_;
+  return get_region_rules(region_index_).At(absl::FromUnixSeconds(unix_time_s)).offset;
+}
+
+int32_t TimeZone::get_offset_at_local(int64_t local_time_s) const {
+  if (region_index_ < 0) return fixed_offset_s_;
+  const auto candidates = get_region_rules(region_index_).At(absl::CivilSecond() + local_time_s);
+  const bool is_repeated = candidates.kind == absl::TimeZone::TimeInfo::REPEATED;
+  return static_cast<int32_t>(local_time_s -
+                              absl::ToUnixSeconds(is_repeated ? candidates.post : candidates.pre));
+}
+
+std::string format_utc_offset(int32_t offset_s) {
+  const int32_t magnitude = std::abs(offset_s);
+  std::string text = fmt::format("{}{:02}", offset_s < 0 ? '-' : '+', magnitude / kSecondsPerHour);
+  if (magnitude % kSecondsPerHour != 0) text += fmt::format(":{:02}", magnitude / 60 % 60);
+  if (magnitude % 60 != 0) text += fmt::format(":{:02}", magnitude % 60);
+  return text;
+}
+
+std::string format_fixed_zone_name(int32_t offset_s) {
+  const std::string offset = format_utc_offset(offset_s);
+  return fmt::format("<{}>{}{}", offset, offset_s < 0 ? '+' : '-', offset.substr(1));
+}
+
+std::string_view get_time_zone_data_version() {
+  return kDataVersion;
+}
+
+TimeZone get_session_time_zone() {
+  return session_time_zone;
+}
+
+TimeZoneScope::TimeZoneScope(std::string_view name) : previous_zone_(session_time_zone) {
+  const std::optional<TimeZone> zone = name.empty() ? TimeZone() : TimeZone::parse_name(name);
+  if (!zone) {
+    throw SqlException(sqlstate::kInvalidTimeZoneDisplacementValue,
+                       fmt::format("time zone {} not recognized", quote_for_message(name)));
+  }
+  session_time_zone = *zone;
+}
+
+TimeZoneScope::~TimeZoneScope() {
+  session_time_zone = previous_zone_;
+}
+
+}  // namespace quorate::sql
