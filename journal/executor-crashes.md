@@ -23,6 +23,16 @@ apply. One crash is not enough, since a refusal can cost a snapshot.
 
 An unexpected exception needs no restart: it fails the command on the master, and is a refusal on a follower.
 
+## What the crashed process may still do
+
+At first it ran on unchanged for up to 5 s, so it could flush, vote and checkpoint pages from a corrupt heap, with fresh checksums. Restarting from the signal handler
+would stop that, but then no other node learns of the failure, and a job crashes every voter once. Instead the handler sets a flag. Any other thread stops for good
+when it is about to write, flush, rename or remove a file, to apply records, or to return an execution's result. Without a flush there is no vote.
+
+The network thread still sends the one entry that fails the command, and counts the followers' votes for it. They execute it themselves. That is the remaining
+exposure. It lasts until that entry commits, 1 s at most, or until the process is 2 s old, or 5 s if the report blocks on a lock. A single node cannot commit
+that entry any more, so the job's ID also goes to the crash history, and the next run fails the job.
+
 ## Test
 
 The product has no hook for this. `test_executor_crashes.py` sends SIGSEGV to each executor thread of its own nodes that computes for 0.3 s

@@ -8,7 +8,7 @@ import pytest
 
 from support.cluster import Cluster
 from support.database_file import find_database_file, flip_stored_bit, replace_stored_text
-from support.sql import expect_sqlstate, make_series
+from support.sql import expect_sqlstate, make_series, receive_outcomes, send_commands
 from support.waiting import wait_until
 
 SINGLE_NODE = ("a1",)
@@ -143,6 +143,27 @@ def test_damaged_nodes_take_the_intact_copy_of_a_peer(deploy, damaged_count):
     assert sum("received a snapshot" in node.read_log() for node in deployment.nodes) == damaged_count
 
 
+def test_node_that_needs_a_snapshot_when_all_peers_are_damaged_keeps_its_own_state_too(deploy):
+    deployment = create_stopped_deployment(deploy, THREE_NODES)
+    deployment.set_keys(preferred_master_site="a")
+    *peers, node = deployment.nodes
+    for peer in peers:
+        flip_stored_bit(find_database_file(peer), "other-value")
+    flip_stored_bit(find_database_file(node), "item-note")
+    for peer in peers:
+        deployment.start_node(peer)
+    for peer in peers:
+        with expect_sqlstate("XX001"):
+            query_until_available(peer, "SELECT * FROM others")
+    peers[0].query("UPDATE items SET note = 'changed'")
+    deployment.start_node(node)
+    assert query_until_available(node, "SELECT note FROM items") == [("changed",)]
+    with expect_sqlstate("XX001"):
+        query_until_available(node, "SELECT * FROM others")
+    (path,) = list_quarantined_files(node)
+    assert b"other-value" in path.read_bytes()
+
+
 def test_single_node_that_cannot_open_its_database_exits_and_keeps_it(deploy):
     deployment = create_stopped_deployment(deploy, SINGLE_NODE)
     (node,) = deployment.nodes
@@ -154,6 +175,32 @@ def test_single_node_that_cannot_open_its_database_exits_and_keeps_it(deploy):
     path.write_bytes(original)
     deployment.start_nodes()
     assert node.query("SELECT note FROM items") == [("item-note",)]
+
+
+def test_damaged_record_block_fails_only_its_request_ids_also_after_a_compaction(deploy):
+    def make_requests(prefix):
+        return [f"INSERT INTO others VALUES ('{prefix}') WITH (request_id = '{prefix}-{number}')"
+                for number in range(1000)]
+
+    requests = make_requests("first")
+    deployment = create_stopped_deployment(deploy, SINGLE_NODE, "; ".join(requests))
+    (node,) = deployment.nodes
+    path = max(node.data_directory.rglob("*.sst"), key=lambda path: path.stat().st_size)
+    table = bytearray(path.read_bytes())
+    table[len(table) // 3] ^= 1
+    path.write_bytes(table)
+    for number in range(10):  # Each stop flushes a table, and eight tables start a compaction.
+        deployment.start_nodes()
+        node.query("; ".join(make_requests(number)))
+        deployment.stop_node(node)
+    deployment.start_nodes()
+    with node.connect() as client:
+        send_commands(client, requests)
+        assert {outcome.sqlstate for outcome in receive_outcomes(client, len(requests))} == {None, "XX001"}
+    assert node.query("SELECT count(*) FROM others WHERE value = 'first'") == [(len(requests),)]
+    wait_until(lambda: "compaction error" in node.read_log().lower(), "a compaction meets the damage")
+    node.query("DELETE FROM items")
+    check_no_restart(deployment)
 
 
 def test_damaged_crash_history_costs_no_data(deploy):

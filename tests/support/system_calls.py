@@ -2,6 +2,7 @@
 
 import ctypes
 import errno
+import fcntl
 import os
 import platform
 import struct
@@ -9,14 +10,16 @@ import struct
 _IO_SETUP, _OPENAT, _FCNTL = {"x86_64": (206, 257, 72), "aarch64": (0, 56, 25)}[platform.machine()]
 _LOAD, _JUMP_IF_EQUAL, _JUMP_IF_SET, _RETURN = 0x20, 0x15, 0x45, 0x06
 _RETURN_ERRNO, _RETURN_ALLOW = 0x00050000, 0x7FFF0000
-_THIRD_ARGUMENT_OFFSET = 32
+_SECOND_ARGUMENT_OFFSET, _THIRD_ARGUMENT_OFFSET = 24, 32
 _PR_SET_SECCOMP, _PR_SET_NO_NEW_PRIVS, _SECCOMP_MODE_FILTER = 22, 38, 2
 
 
-def _fail_system_call(number: int, error: int, flag: int = 0) -> None:
-    """With a flag, the call fails only if its third argument has that flag."""
-    flag_check = [(_LOAD, 0, 0, _THIRD_ARGUMENT_OFFSET), (_JUMP_IF_SET, 0, 1, flag)] if flag else []
-    instructions = [(_LOAD, 0, 0, 0), (_JUMP_IF_EQUAL, 0, len(flag_check) + 1, number), *flag_check,
+def _fail_system_call(number: int, error: int, flag: int = 0, command: int = 0) -> None:
+    """If they are given, the call's third argument must have flag, and its second must be command."""
+    checks = [(_LOAD, 0, 0, _THIRD_ARGUMENT_OFFSET), (_JUMP_IF_SET, 0, 1, flag)] if flag else []
+    if command:
+        checks[:0] = [(_LOAD, 0, 0, _SECOND_ARGUMENT_OFFSET), (_JUMP_IF_EQUAL, 0, len(checks) + 1, command)]
+    instructions = [(_LOAD, 0, 0, 0), (_JUMP_IF_EQUAL, 0, len(checks) + 1, number), *checks,
                     (_RETURN, 0, 0, _RETURN_ERRNO | error), (_RETURN, 0, 0, _RETURN_ALLOW)]
     code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *fields) for fields in instructions))
     program = struct.pack("HP", len(instructions), ctypes.addressof(code))
@@ -32,5 +35,5 @@ def disable_asynchronous_io() -> None:
 
 def disable_direct_io() -> None:
     """A preexec_fn that imitates a file system without O_DIRECT."""
-    for number in (_OPENAT, _FCNTL):
-        _fail_system_call(number, errno.EINVAL, os.O_DIRECT)
+    _fail_system_call(_OPENAT, errno.EINVAL, os.O_DIRECT)
+    _fail_system_call(_FCNTL, errno.EINVAL, os.O_DIRECT, fcntl.F_SETFL)

@@ -2,6 +2,7 @@
 
 #include <rocksdb/cache.h>
 #include <rocksdb/filter_policy.h>
+#include <rocksdb/listener.h>
 #include <rocksdb/rate_limiter.h>
 #include <rocksdb/table.h>
 #include <spdlog/spdlog.h>
@@ -13,6 +14,7 @@
 
 #include "base/descriptor_shares.h"
 #include "base/types.h"
+#include "storage/damage_state.h"
 #include "storage/records/record_store_memtable.h"
 #include "storage/records/record_store_numbered_keys.h"
 
@@ -38,6 +40,16 @@ class ForwardingLogger final : public rocksdb::Logger {
   void LogHeader(const char* /*format*/, va_list /*arguments*/) override {}
 };
 
+// By default, a compaction that meets a damaged block makes every later write fail.
+class DamageListener final : public rocksdb::EventListener {
+ public:
+  void OnBackgroundError(rocksdb::BackgroundErrorReason reason, rocksdb::Status* error) override {
+    if (reason != rocksdb::BackgroundErrorReason::kCompaction || !error->IsCorruption()) return;
+    report_damage(CorruptionError("record store: " + error->ToString()));
+    *error = rocksdb::Status::OK();
+  }
+};
+
 rocksdb::DBOptions make_database_options() {
   rocksdb::DBOptions options;
   options.create_if_missing = true;
@@ -60,6 +72,7 @@ rocksdb::DBOptions make_database_options() {
   // flushes.
   options.env->LowerThreadPoolCPUPriority(rocksdb::Env::LOW, rocksdb::CpuPriority::kLow);
 
+  options.listeners.push_back(std::make_shared<DamageListener>());
   options.info_log = std::make_shared<ForwardingLogger>();
   options.stats_dump_period_sec = 0;
   options.stats_persist_period_sec = 0;
