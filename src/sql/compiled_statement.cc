@@ -8,6 +8,7 @@
 #include "sql/schema/constraint_names.h"
 #include "sql/schema/page_number_check.h"
 #include "sql/sequence_functions.h"
+#include "sql/writes/reference_check.h"
 #include "sql/writes/write_plan.h"
 #include "sqlite/authorizer.h"
 #include "sqlite/memory_budget.h"
@@ -125,6 +126,10 @@ uint64_t CompiledStatement::run(std::span<const Value> parameters, StatementResu
     if (!result_query_) row_count = sqlite3_changes64(context_.connection.get_handle());
   }
   context_.rows.end_statement();
+  if (tracking_.lists_written_keys) {
+    for (const auto& [table, keys] : context_.rows.take_written_keys())
+      check_references(context_, table, keys);
+  }
   if (!context_.changed_sequences.empty()) store_changed_sequences(context_);
   return row_count;
 }

@@ -22,6 +22,7 @@ class RowObserver {
   // violation, and the caller must roll the statement back.
   void begin_statement(TrackingOptions tracking = {});
   void end_statement();
+  WrittenKeys take_written_keys() { return tracker_.take_written_keys(); }
 
   // Checks a table's definition and adds its rows, which CREATE TABLE AS hides from the hook.
   void observe_new_table(const std::string& name);

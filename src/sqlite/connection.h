@@ -3,6 +3,7 @@
 #include <exception>
 #include <functional>
 #include <list>
+#include <map>
 #include <span>
 
 #include "dialect/functions/functions.h"
@@ -55,6 +56,10 @@ class Connection {
   bool is_in_transaction() const { return sqlite3_get_autocommit(get_handle()) == 0; }
   void begin_transaction();
   void commit_transaction();
+  // Makes commit_transaction call `check` first, which may throw. Replaces an earlier check of that `name`.
+  void add_commit_check(const std::string& name, std::function<void()> check) {
+    commit_checks_[name] = std::move(check);
+  }
   // Does nothing outside a transaction.
   void roll_back_transaction();
 
@@ -114,6 +119,7 @@ class Connection {
   std::list<RegisteredFunction> functions_;
   std::list<RegisteredAggregate> aggregates_;
   std::vector<std::string> written_tables_;
+  std::map<std::string, std::function<void()>> commit_checks_;
   bool is_running_ddl_ = false;
   bool is_altering_table_ = false;
   bool has_run_ddl_ = false;

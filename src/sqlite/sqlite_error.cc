@@ -124,8 +124,8 @@ Error classify_constraint_violation(int code, std::string_view message) {
       break;
     case SQLITE_CONSTRAINT_TRIGGER:
       // SQLite implements ON DELETE RESTRICT as a trigger.
-      error.sqlstate = message == "FOREIGN KEY constraint failed" ? sqlstate::kForeignKeyViolation
-                                                                  : sqlstate::kRaiseException;
+      error.sqlstate =
+          message == "FOREIGN KEY constraint failed" ? kRestrictViolation : sqlstate::kRaiseException;
       break;
     case SQLITE_CONSTRAINT_DATATYPE:
       error.sqlstate = sqlstate::kDatatypeMismatch;

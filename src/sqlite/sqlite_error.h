@@ -6,6 +6,8 @@
 
 namespace quorate::sql {
 
+inline constexpr const char* kRestrictViolation = "23001";
+
 // Throws what SQLite's extended result `code` and `message` stand for: SqlException if every node would
 // meet the error, and otherwise NondeterministicError or bad_alloc.
 //

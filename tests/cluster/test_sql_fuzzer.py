@@ -1,4 +1,4 @@
-"""Random SQL scripts must never stop a node, make it diverge, or leave an index or a foreign key inconsistent.
+"""Random SQL scripts must not stop a node, make it diverge, or break an index or a foreign key.
 
 For a longer run: QUORATE_FUZZER_ROUNDS=200 pytest -n 4 tests/cluster/test_sql_fuzzer.py
 """
@@ -42,4 +42,4 @@ def test_random_scripts_leave_all_nodes_equal_and_consistent(start_cluster, roun
     assert "3 nodes have the same" in run_quorate("verify", "--config", cluster.config_file)
     assert [cluster.get_process_id(node) for node in cluster.nodes] == process_ids
     for node, log_size in zip(cluster.nodes, log_sizes):
-        assert re.findall(r".*(?:restart|discard|damaged|diverge|corrupt).*", node.read_log()[log_size:]) == []
+        assert not re.findall(".*(?:restart|discard|damaged|diverge|corrupt).*", node.read_log()[log_size:])

@@ -34,13 +34,40 @@ def test_update_of_a_row_that_its_own_action_changed_is_refused(block, setup, st
         block.execute(statement)
 
 
+@pytest.mark.parametrize("timing", ["", "DEFERRABLE INITIALLY DEFERRED"])
+@pytest.mark.parametrize("statement", [
+    "INSERT OR REPLACE INTO c VALUES (5, 'e', 99)",
+    "INSERT INTO c VALUES (5, 'e', 99) ON CONFLICT (id) DO UPDATE SET id = 6",
+    "CREATE TABLE other (i INT); CREATE TRIGGER both_writes AFTER INSERT ON other BEGIN "
+    "DELETE FROM c WHERE id = 7; INSERT INTO c VALUES (5, 'e', 99); END; INSERT INTO other VALUES (1)"])
+def test_foreign_key_is_checked_beside_its_set_null_action(connection, statement, timing):
+    with expect_sqlstate("23503"):
+        connection.execute(CATEGORY.format("", f"{SET_NULL} ON UPDATE SET NULL {timing}", "") + statement)
+
+
+@pytest.mark.parametrize("trigger", ["", "CREATE TRIGGER g AFTER INSERT ON c BEGIN SELECT 1; END"])
+def test_copy_checks_references_to_its_own_rows_at_its_end(block, trigger):
+    def copy_rows(data):
+        with block.cursor() as cursor:
+            with cursor.copy("COPY c FROM STDIN (FORMAT csv, HEADER)") as copy:
+                copy.write(data)
+            return cursor.rowcount
+
+    block.execute(CATEGORY.format("", "REFERENCES c", "") + trigger)
+    assert [copy_rows(""), copy_rows("\n3,c,4\n4,d,\n")] == [0, 2]
+    assert block.execute("SELECT * FROM c WHERE id > 2").fetchall() == [(3, "c", 4), (4, "d", None)]
+    with expect_sqlstate("23503"):
+        copy_rows("id,name,parent\n5,e,6\n")
+
+
 def test_replace_that_changes_only_other_rows_works(block):
     block.execute(CATEGORY.format("", SET_NULL, "") + "INSERT INTO c VALUES (3, 'c', NULL)")
     block.execute("UPDATE OR REPLACE c SET name = 'a' WHERE id = 3")
     assert block.execute("SELECT * FROM c ORDER BY id").fetchall() == [(2, "b", None), (3, "a", None)]
 
 
-@pytest.mark.parametrize("key", ["json_array(x)", "json_quote(coalesce(x, 1))", "json_set('{}', '$.a', x)", "g"])
+@pytest.mark.parametrize("key", ["json_array(x)", "json_quote(coalesce(x, 1))", "json_set('{}', '$.a', x)",
+                                 "g"])
 def test_index_does_not_depend_on_how_json_was_written(block, key):
     block.execute(f"CREATE TABLE j (x, g AS (json_object('k', x))); CREATE INDEX by_json ON j ({key})")
     block.execute("INSERT INTO j VALUES (json_object('a', 1))")

@@ -11,16 +11,15 @@ from psycopg.pq import TransactionStatus
 from support.sql import expect_sqlstate
 
 
-@pytest.mark.parametrize("action, sqlstate",
-                         [("CASCADE", "2BP01"), ("SET NULL", "2BP01"), ("NO ACTION", "23503")])
-def test_drop_table_changes_no_other_table(connection, table, action, sqlstate):
+@pytest.mark.parametrize("action", ["CASCADE", "SET NULL", "NO ACTION"])
+def test_drop_table_changes_no_other_table(connection, table, action):
     connection.execute(f"""
         CREATE TABLE {table}_child (parent_id INTEGER REFERENCES {table} ON DELETE {action});
         INSERT INTO {table} VALUES (1, 'a'); INSERT INTO {table}_child VALUES (1)""")
-    with expect_sqlstate(sqlstate):
+    with expect_sqlstate("2BP01"):
         connection.execute(f'DROP TABLE IF EXISTS public."{table.upper()}"')
     assert connection.execute(f"UPDATE {table}_child SET parent_id = NULL WHERE parent_id = 1").rowcount == 1
-    connection.execute(f"DROP TABLE {table}")
+    connection.execute(f"DROP TABLE {table}_child; DROP TABLE {table}")
 
 
 def test_table_that_refers_to_itself_can_be_dropped(connection, unique_name):

@@ -60,13 +60,6 @@ def test_pgbench(run_client, connection, table, mode, script):
     assert connection.execute(f"SELECT count(*) FROM {table}").fetchone() == (100,)
 
 
-def test_view_without_its_table_hides_no_other_object(run_psql, table):
-    run_psql(f"CREATE TABLE {table}_dropped (id INTEGER)",
-             f"CREATE VIEW {table}_view AS SELECT * FROM {table}_dropped", f"DROP TABLE {table}_dropped")
-    assert table in run_psql(r"\dt", "SELECT * FROM information_schema.columns").stdout
-    assert f"{table}_view" in run_psql(r"\dv", f"DROP VIEW {table}_view").stdout
-
-
 def test_trigger_in_a_script_needs_escaped_semicolons(run_client, run_psql, table):
     script = f"CREATE TRIGGER {table}_g BEFORE INSERT ON {table} BEGIN SELECT RAISE(ABORT, 'refused'); END;"
     assert r"write \;" in run_client("psql", "--no-psqlrc", input=script).stderr

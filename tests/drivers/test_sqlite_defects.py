@@ -77,33 +77,18 @@ def test_window_concatenation_keeps_empty_strings(run_sql, separator, preceding_
     "CREATE TABLE @t (y INTEGER); ALTER TABLE @t ADD COLUMN x NUMERIC(6,2)",
     "CREATE VIEW @t AS SELECT 7::numeric AS x, 2 AS y"])
 def test_table_under_a_view_cannot_return_with_other_types(run_sql, statements):
-    run_sql("CREATE VIEW @v AS SELECT x / y AS ratio FROM @t; DROP TABLE @t")
-    with pytest.raises(psycopg.errors.DependentObjectsStillExist, match="Drop view"):
-        run_sql(statements)
-    run_sql(f"DROP VIEW @v; {statements}")
-
-
-def test_table_under_a_view_may_return_with_the_same_types(run_sql):
-    run_sql("CREATE VIEW @v AS SELECT x / y AS ratio FROM @t WHERE x = 7")
-    run_sql("CREATE TABLE @copy AS SELECT * FROM @t; DROP TABLE @t")
-    run_sql("CREATE TABLE @t (x BIGINT PRIMARY KEY, y INTEGER, note TEXT)")
-    run_sql("INSERT INTO @t (x, y) SELECT * FROM @copy")
-    assert run_sql("SELECT * FROM @v") == [(3,)]
-
-
-def test_view_under_a_view_cannot_return_with_other_types(run_sql):
     run_sql("CREATE VIEW @v AS SELECT x, y FROM @t; CREATE VIEW @w AS SELECT x / y FROM @v")
-    run_sql("DROP TABLE @t; DROP VIEW @v; CREATE TABLE @t (x NUMERIC(6,2), y INTEGER)")
-    with pytest.raises(psycopg.errors.DependentObjectsStillExist, match="Drop view"):
-        run_sql("CREATE VIEW @v AS SELECT x, y FROM @t")
-    run_sql("DROP VIEW @w; CREATE VIEW @v AS SELECT x, y FROM @t")
+    for statement in ["DROP TABLE @t", "DROP VIEW @v"]:
+        with pytest.raises(psycopg.errors.DependentObjectsStillExist, match="Drop view"):
+            run_sql(statement)
+    run_sql(f"DROP VIEW @w; DROP VIEW @v; DROP TABLE @t; {statements}")
 
 
 def test_migration_changes_types_once_the_view_is_dropped(run_sql):
     create_view = "CREATE VIEW @v AS SELECT x / y AS ratio FROM @t WHERE x = 7"
     run_sql(create_view)
     run_sql("CREATE TABLE @new (x NUMERIC(6,2), y INTEGER); INSERT INTO @new SELECT * FROM @t; "
-            f"DROP TABLE @t; DROP VIEW @v; ALTER TABLE @new RENAME TO @t; {create_view}")
+            f"DROP VIEW @v; DROP TABLE @t; ALTER TABLE @new RENAME TO @t; {create_view}")
     assert run_sql("SELECT * FROM @v") == [(3.5,)]
 
 

@@ -87,7 +87,8 @@ class ScriptGenerator:
         event = self._choose("INSERT", "UPDATE", "DELETE")
         row = {"INSERT": "new.", "DELETE": "old."}.get(event) or self._choose("new.", "old.")
         action = self._choose("IGNORE", "ABORT, 'no'", "FAIL, 'no'", "ROLLBACK, 'no'")
-        body = self._make_optional(0.15, f"SELECT RAISE({action}) WHERE {row}id = 3") or self._make_write(row)
+        failure = f"SELECT RAISE({action}) WHERE {row}id = 3"
+        body = failure if self._has_chance(0.15) else self._make_write(row)
         return (f"CREATE TRIGGER {self._make_name()} {self._choose('BEFORE', 'AFTER')} {event} "
                 f"ON {self._choose_table()} BEGIN {body}; END")
 

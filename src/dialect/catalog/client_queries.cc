@@ -6,6 +6,7 @@
 #include "dialect/catalog/catalog.h"
 #include "dialect/catalog/catalog_model.h"
 #include "dialect/syntax/ascii.h"
+#include "dialect/syntax/parser.h"
 
 namespace quorate::sql {
 namespace {
@@ -42,7 +43,7 @@ CatalogRows describe_indexes(const CatalogClass& subject, const Classes& classes
                     "t",
                     fmt::format(" USING btree {}{}{}", index.key_text,
                                 index.predicate.empty() ? "" : " WHERE ", index.predicate),
-                    Null(), index.constraint_type, "f", "f", "f", int64_t{0}});
+                    Null(), index.constraint_type, "f", "f", "f", int64_t{0}, "f"});
   }
   return rows;
 }
@@ -103,6 +104,7 @@ constexpr auto kPsqlQueries = std::to_array<PsqlQuery>({
     {"SELECT conname, conrelid::pg_catalog.regclass AS ontable,\n", describe_references},
     {"SELECT t.tgname, pg_catalog.pg_get_triggerdef(t.oid, true),", describe_triggers},
     {"SELECT pg_catalog.pg_get_viewdef('", describe_view},
+    {"SELECT c.conname, a.attname, c.connoinherit,", nullptr},
     {"SELECT pol.polname, pol.polpermissive,\n", nullptr},
     {"SELECT oid, stxrelid::pg_catalog.regclass,", nullptr},
     {"SELECT pubname\n     , NULL\n", nullptr},
@@ -120,6 +122,18 @@ constexpr std::string_view kAsyncpgTypeQuery = R"(
            NULL AS range_subtype_name
     FROM pg_catalog.pg_type t LEFT JOIN pg_catalog.pg_type e ON e.oid = t.typelem
     WHERE t.oid = ANY($1::oid[]))";
+
+size_t count_result_columns(std::string_view query) {
+  size_t column_count = 1;
+  for (TokenCursor cursor(query); !cursor.is_at_end() && !cursor.peek_token().is("FROM");) {
+    if (cursor.peek_token().is("(")) {
+      cursor.skip_parentheses();
+    } else if (cursor.read_token().is(",")) {
+      check_column_count(++column_count);
+    }
+  }
+  return column_count;
+}
 
 CatalogRows answer_psql_query(const PsqlQuery& query, std::string_view text, Schema& schema) {
   static const RE2 kOidPattern(R"('(\d+)')");
@@ -140,7 +154,10 @@ std::optional<std::string> answer_client_query(std::string_view text, Schema& sc
   const auto* query = std::ranges::find_if(
       kPsqlQueries, [&](const PsqlQuery& candidate) { return text.starts_with(candidate.prefix); });
   if (query == kPsqlQueries.end()) return std::nullopt;
-  const CatalogRows rows = answer_psql_query(*query, text, schema);
+  CatalogRows rows = answer_psql_query(*query, text, schema);
+  // A newer psql may select more columns, and crashes if one is missing.
+  const size_t column_count = count_result_columns(text);
+  for (std::vector<Value>& row : rows) row.resize(std::max(row.size(), column_count));
   // psql looks up only the columns of foreign keys by name.
   std::vector<std::string> names = {"conname", "ontable", "condef", "sametable"};
   if (!rows.empty()) names.resize(rows.front().size(), "?column?");

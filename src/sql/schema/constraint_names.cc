@@ -4,6 +4,7 @@
 #include <absl/strings/str_join.h>
 
 #include "base/sqlstate.h"
+#include "sqlite/sqlite_error.h"
 
 namespace quorate::sql {
 namespace {
@@ -73,7 +74,7 @@ void add_constraint_names(SchemaCache& schema, std::span<const std::string> writ
     name_unique_constraint(schema.get_catalog_classes(), error);
   } else if (error.sqlstate == sqlstate::kCheckViolation) {
     name_check_constraint(schema.get_catalog_classes(), written_tables, error);
-  } else if (error.sqlstate == sqlstate::kForeignKeyViolation) {
+  } else if (error.sqlstate == sqlstate::kForeignKeyViolation || error.sqlstate == kRestrictViolation) {
     name_foreign_key(schema.get_catalog_classes(), written_tables, error);
   }
 }

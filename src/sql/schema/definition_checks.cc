@@ -29,15 +29,8 @@ bool may_refer_to(Type child, Type parent) {
   return is_text_type(child) && is_text_type(parent);
 }
 
-void check_key_types(TransactionContext& context, const Table& child, const Table& parent,
-                     const ForeignKey& key) {
-  std::vector<std::string> parent_columns = key.parent_columns;
-  if (parent_columns.empty()) {
-    for (const Row& row : context.connection.run_query(
-             "SELECT name FROM pragma_table_info(?1) WHERE pk > 0 ORDER BY pk", {parent.name})) {
-      parent_columns.push_back(get_text(row[0]));
-    }
-  }
+void check_key_types(const Table& child, const Table& parent, const ForeignKey& key) {
+  const std::vector<std::string>& parent_columns = key.parent_columns;
   for (size_t index = 0; index < std::min(key.columns.size(), parent_columns.size()); ++index) {
     const TableColumn& column = *find_by_name(child.columns, key.columns[index]);
     const TableColumn* parent_column = find_by_name(parent.columns, parent_columns[index]);
@@ -123,7 +116,7 @@ void check_foreign_keys(TransactionContext& context, const std::string& table,
       throw SqlException(sqlstate::kWrongObjectType,
                          fmt::format("referenced relation \"{}\" is not a table", key.parent));
     }
-    check_key_types(context, *context.schema.find_table(table), *parent, key);
+    check_key_types(*context.schema.find_table(table), *parent, key);
     if (has_parent_index(context, table, key)) continue;
     throw SqlException(
         sqlstate::kInvalidForeignKey,

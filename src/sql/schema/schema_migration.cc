@@ -100,7 +100,7 @@ void recompute_generated_columns(TransactionContext& context, const std::string&
 
 void check_rows(TransactionContext& context, const std::string& table, std::string_view condition) {
   const std::string query =
-      fmt::format("SELECT 1 FROM {} WHERE NOT {} LIMIT 1", quote_identifier(table), condition);
+      fmt::format("SELECT 1 FROM {} NOT INDEXED WHERE NOT {} LIMIT 1", quote_identifier(table), condition);
   if (!context.connection.run_query(query).empty())
     throw SqlException(sqlstate::kCheckViolation, "some row would violate it");
 }

@@ -17,13 +17,24 @@ std::vector<ForeignKey> load_foreign_keys(Connection& connection, const std::str
   std::vector<ForeignKey> keys;
   for (const Row& row : run_pragma(connection, "foreign_key_list", table)) {
     if (std::get<int64_t>(row[kColumnRank]) == 0) {
-      keys.push_back({.parent = get_text(row[kParentTable]),
-                      .has_update_action = is_action(row[kOnUpdate]),
-                      .has_delete_action = is_action(row[kOnDelete]),
-                      .cascades_delete = get_text(row[kOnDelete]) == "CASCADE"});
+      keys.push_back(
+          {.parent = get_text(row[kParentTable]),
+           .has_update_action = is_action(row[kOnUpdate]),
+           .has_delete_action = is_action(row[kOnDelete]),
+           .cascades_delete = get_text(row[kOnDelete]) == "CASCADE",
+           .sets_null = get_text(row[kOnDelete]) == "SET NULL" || get_text(row[kOnUpdate]) == "SET NULL"});
     }
     keys.back().columns.push_back(get_text(row[kChildColumn]));
     if (row[kParentColumn] != Value()) keys.back().parent_columns.push_back(get_text(row[kParentColumn]));
+  }
+  for (ForeignKey& key : keys) {
+    if (!key.parent_columns.empty()) continue;
+    std::vector<Row> columns = run_pragma(connection, "table_xinfo", key.parent);
+    const auto get_rank = [](const Row& row) { return std::get<int64_t>(row[kColumnKeyRank]); };
+    std::ranges::sort(columns, {}, get_rank);
+    for (const Row& row : columns) {
+      if (get_rank(row) != 0) key.parent_columns.push_back(get_text(row[kColumnName]));
+    }
   }
   return keys;
 }
@@ -57,6 +68,8 @@ TableTraits load_table_traits(Connection& connection, const std::string& table) 
     const std::string sql = get_text(row[1]);
     traits.is_view |= get_text(row[0]) == "view";
     traits.may_replace_rows |= has_replace_clause(sql);
+    traits.has_deferred_key |=
+        has_token(sql, [](const Token& token, const Token&) { return token.is("DEFERRED"); });
     if (get_text(row[0]) != "trigger") continue;
     traits.has_trigger = true;
     traits.has_delete_trigger |= has_token(

@@ -7,11 +7,12 @@ namespace quorate::sql {
 struct ForeignKey {
   std::vector<std::string> columns;
   std::string parent;
-  std::vector<std::string> parent_columns;  // Empty for the primary key.
+  std::vector<std::string> parent_columns;  // Empty if it names none and the parent has no primary key.
   // An action is CASCADE, SET NULL or SET DEFAULT.
   bool has_update_action = false;
   bool has_delete_action = false;
   bool cascades_delete = false;
+  bool sets_null = false;
 };
 
 // What can happen when a table or view is written.
@@ -20,6 +21,7 @@ struct TableTraits {
   std::vector<std::string> key_columns;  // A name of the rowid, or else the primary key in table order.
   std::vector<ForeignKey> foreign_keys;
   bool has_self_reference = false;
+  bool has_deferred_key = false;
   bool has_trigger = false;
   bool has_delete_trigger = false;
   bool may_replace_rows = false;  // A constraint or a trigger has the conflict clause REPLACE.

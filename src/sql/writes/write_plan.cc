@@ -48,6 +48,7 @@ class WritePlanner {
                                return schema_.get_traits(table).may_replace_rows;
                              });
     plan_.tracking.guards_replace = may_replace && has_nested_writes();
+    plan_.tracking.lists_written_keys = may_omit_reference_check(may_replace);
     if (traits_.is_view) return plan_;  // Only its triggers write, and they keep SQLite's meaning.
     is_append_only_ = clauses_.verb == WriteVerb::kInsert && !may_replace &&
                       std::ranges::none_of(clauses_.upserts, &UpsertClause::has_update);
@@ -187,6 +188,20 @@ class WritePlanner {
   bool reads_written_table(std::string_view text) {
     return std::ranges::any_of(list_read_relations(text),
                                [&](const std::string& name) { return written_tables_.contains(name); });
+  }
+
+  // See reference_check.h. A plain write without triggers compiles its checks before its actions.
+  bool may_omit_reference_check(bool may_replace) {
+    bool writes_after_action =
+        may_replace || std::ranges::any_of(clauses_.upserts, &UpsertClause::has_update);
+    bool may_set_null = false;
+    for (const std::string& table : written_tables_) {
+      const TableTraits& traits = schema_.get_traits(table);
+      writes_after_action |= traits.has_trigger;
+      for (const ForeignKey& key : traits.foreign_keys)
+        may_set_null |= key.sets_null && written_tables_.contains(to_lower(key.parent));
+    }
+    return writes_after_action && may_set_null;
   }
 
   bool has_nested_writes() const {

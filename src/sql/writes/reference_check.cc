@@ -1,0 +1,58 @@
+#include "sql/writes/reference_check.h"
+
+#include <fmt/format.h>
+
+#include "sqlite/sqlite_error.h"
+#include "sqlite/sqlite_value.h"
+
+namespace quorate::sql {
+namespace {
+
+// A query of the rows that lack a parent. It ends in its WHERE clause.
+std::string format_orphan_query(const std::string& table, const TableTraits& traits) {
+  std::string conditions = "0";
+  for (const ForeignKey& key : traits.foreign_keys) {
+    if (!key.sets_null || key.parent_columns.size() != key.columns.size()) continue;
+    std::vector<std::string> matches;
+    conditions += " OR ";
+    for (size_t index = 0; index < key.columns.size(); ++index) {
+      const std::string column = "child." + quote_identifier(key.columns[index]);
+      conditions += column + " NOT NULL AND ";
+      matches.push_back(fmt::format("parent.{} = +{}", quote_identifier(key.parent_columns[index]), column));
+    }
+    conditions += fmt::format("NOT EXISTS (SELECT 1 FROM {} parent WHERE {})", quote_identifier(key.parent),
+                              fmt::join(matches, " AND "));
+  }
+  return fmt::format("SELECT 1 FROM {} child WHERE ({})", quote_identifier(table), conditions);
+}
+
+void check_no_row(Connection& connection, const std::string& query, std::span<const Row> parameter_rows) {
+  const StatementHandle statement = connection.prepare_statement(query).handle;
+  for (const Row& parameters : parameter_rows) {
+    bind_values(statement.get(), parameters);
+    if (connection.step_statement(statement.get()))
+      throw_sqlite_error(SQLITE_CONSTRAINT_FOREIGNKEY, "FOREIGN KEY constraint failed");
+    connection.reset_statement(statement.get());
+  }
+}
+
+}  // namespace
+
+void check_references(TransactionContext& context, const std::string& table, std::span<const Row> keys) {
+  const TableTraits& traits = context.schema.get_traits(table);
+  std::string query = format_orphan_query(table, traits);
+  for (const std::string& column : traits.key_columns)
+    query += fmt::format(" AND {} = ?", quote_identifier(column));
+  try {
+    check_no_row(context.connection, query, keys);
+  } catch (const SqlException&) {
+    if (!traits.has_deferred_key) throw;
+    context.connection.add_commit_check(table, [&context, table] {
+      if (context.schema.find_table(table) == nullptr) return;
+      check_no_row(context.connection, format_orphan_query(table, context.schema.get_traits(table)),
+                   std::array{Row()});
+    });
+  }
+}
+
+}  // namespace quorate::sql
