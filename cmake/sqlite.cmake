@@ -12,6 +12,8 @@ target_compile_definitions(sqlite3
     # Results depend on these, so they do not follow SQLite's changing defaults.
     SQLITE_ENABLE_MATH_FUNCTIONS SQLITE_ENABLE_UPDATE_DELETE_LIMIT SQLITE_LIKE_DOESNT_MATCH_BLOBS SQLITE_SOUNDEX
     SQLITE_MAX_FUNCTION_ARG=1000 SQLITE_MAX_PAGE_COUNT=1073741823 SQLITE_MAX_VARIABLE_NUMBER=250000
+    # The resolver limits depth. Translation adds levels, and SQLite counts nested subqueries quadratically.
+    SQLITE_MAX_EXPR_DEPTH=200000 SQLITE_MAX_PARSER_DEPTH=50000
     # A connection has one thread at a time. Memory statistics would serialize all allocations on one mutex.
     SQLITE_THREADSAFE=2 SQLITE_DEFAULT_MEMSTATUS=0
     SQLITE_OMIT_DEPRECATED SQLITE_OMIT_LOAD_EXTENSION SQLITE_OMIT_SHARED_CACHE SQLITE_USE_URI

@@ -1,5 +1,6 @@
 #include "backup/plain_definition.h"
 
+#include "dialect/functions/aggregates.h"
 #include "dialect/functions/functions.h"
 #include "dialect/syntax/token_cursor.h"
 #include "sqlite/authorizer.h"

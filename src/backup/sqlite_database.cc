@@ -6,6 +6,7 @@
 #include "dialect/syntax/statement.h"
 #include "execution/replica.h"
 #include "sql/schema/schema_cache.h"
+#include "sqlite/dialect_binding.h"
 #include "sqlite/sqlite_value.h"
 
 namespace quorate::backup {
@@ -20,43 +21,6 @@ void check_result(sqlite3* handle, int code) {
   throw_if_interrupted();
   if (code != SQLITE_OK && code != SQLITE_ROW && code != SQLITE_DONE)
     throw SqliteError(sqlite3_errmsg(handle));
-}
-
-// No exception may cross SQLite's frames.
-template <typename Function, typename Body>
-void guard_call(sqlite3_context* context, Body body) {
-  try {
-    body(*static_cast<const Function*>(sqlite3_user_data(context)));
-  } catch (const std::exception& error) {
-    sqlite3_result_error(context, error.what(), -1);
-  }
-}
-
-sql::AggregateState& get_aggregate_state(sqlite3_context* context) {
-  void* state = sqlite3_aggregate_context(context, sizeof(sql::AggregateState));
-  if (state == nullptr) throw std::bad_alloc();
-  return *static_cast<sql::AggregateState*>(state);
-}
-
-void call_scalar(sqlite3_context* context, int argument_count, sqlite3_value** arguments) {
-  guard_call<sql::ScalarFunction>(context, [&](const auto& function) {
-    sql::Row values(argument_count);
-    std::ranges::transform(std::span(arguments, argument_count), values.begin(), sql::copy_value);
-    sql::set_function_result(context, function.call(values));
-  });
-}
-
-template <auto sql::AggregateFunction::* step>
-void step_aggregate(sqlite3_context* context, int /*argument_count*/, sqlite3_value** arguments) {
-  guard_call<sql::AggregateFunction>(context, [&](const auto& function) {
-    (function.*step)(get_aggregate_state(context), sql::copy_value(*arguments));
-  });
-}
-
-void get_aggregate_result(sqlite3_context* context) {
-  guard_call<sql::AggregateFunction>(context, [&](const auto& function) {
-    sql::set_function_result(context, function.get_result(get_aggregate_state(context)));
-  });
 }
 
 // `condition` filters the rows of PRAGMA table_xinfo.
@@ -123,20 +87,7 @@ std::vector<sql::Row> SqliteDatabase::run_query(std::string_view text) const {
 }
 
 void SqliteDatabase::register_dialect_functions() const {
-  constexpr int kFlags = SQLITE_UTF8 | SQLITE_DETERMINISTIC;
-  sqlite3* const handle = handle_.get();
-  for (const sql::ScalarFunction& function : sql::get_scalar_functions()) {
-    check_result(handle, sqlite3_create_function(handle, function.name, function.argument_count, kFlags,
-                                                 const_cast<sql::ScalarFunction*>(&function), call_scalar,
-                                                 nullptr, nullptr));
-  }
-  for (const sql::AggregateFunction& function : sql::get_aggregate_functions()) {
-    check_result(handle,
-                 sqlite3_create_window_function(
-                     handle, function.name, 1, kFlags, const_cast<sql::AggregateFunction*>(&function),
-                     step_aggregate<&sql::AggregateFunction::add_row>, get_aggregate_result,
-                     get_aggregate_result, step_aggregate<&sql::AggregateFunction::remove_row>, nullptr));
-  }
+  check_result(handle_.get(), sql::bind_dialect(handle_.get(), nullptr));
 }
 
 std::vector<SchemaEntry> SqliteDatabase::list_schema() const {

@@ -38,7 +38,7 @@ class DefinitionEnvironment final : public sql::Environment {
     return {};
   }
   void check_interrupt() override {}
-  bool allows_forward_references() const override { return true; }
+  bool is_import() const override { return true; }
 };
 
 size_t count_bytes(const sql::Value& value) {

@@ -51,7 +51,9 @@ constexpr size_t kMaxTranslationBytes = 4 * kMaxCommandBytes;  // Of the text th
 constexpr size_t kMaxIdentifierBytes = 255;
 constexpr size_t kMaxSyntaxNesting = 100;     // Parentheses, subqueries, function calls and prefix operators.
 constexpr size_t kMaxExpressionDepth = 1000;  // Of the expression tree, through the views that it reads.
-constexpr size_t kMaxColumnCount = 2000;      // Of a table or a query.
+constexpr size_t kMaxExpandedNodes = 1'000'000;  // With each view and common table copied to its uses.
+constexpr size_t kMaxWindowCount = 200;
+constexpr size_t kMaxColumnCount = 2000;  // Of a table or a query.
 constexpr size_t kMaxParameterCount = 65'535;
 constexpr size_t kMaxProcedureParameterCount = 100;
 constexpr size_t kMaxArrayElements = 1'000'000;
@@ -59,7 +61,8 @@ constexpr size_t kMaxJsonDepth = 1000;
 constexpr size_t kMaxPatternBytes = 256 * kKiB;          // The text of a regular expression.
 constexpr size_t kMaxRegularExpressionBytes = 8 * kMiB;  // Its compiled form.
 constexpr uint64_t kMaxLikeSteps = 500'000'000;          // Comparisons of bytes to match one value.
-constexpr int kMaxNumericDigits = 15;  // Of a stored or returned NUMERIC that is not a 64-bit integer.
+constexpr int kMaxNumericDigits = 15;                    // Of a stored NUMERIC that is not a 64-bit integer.
+constexpr int kMaxComputedDigits = 2000;                 // Of any other NUMERIC, on each side of the point.
 
 // Storage.
 // How long a read or an open transaction may delay a checkpoint before it is cancelled with 40001.

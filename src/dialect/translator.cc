@@ -23,7 +23,6 @@ Translation translate_data_statement(std::string_view text, ResolverContext& con
     translation.result_types.push_back(column.type.declared);
   }
   resolver.render_text(translation);
-  translation.missing_table_position = context.missing_table_position;
   return translation;
 }
 
@@ -32,7 +31,6 @@ Translation translate_generated_statement(std::string_view text, ResolverContext
   try {
     Translation translation = translate_data_statement(text, context);
     translation.source_map.clear();
-    translation.missing_table_position = 0;
     return translation;
   } catch (const SqlException& exception) {
     Error error = exception.get_error();
@@ -86,6 +84,7 @@ Translation translate_body(std::string_view text, const ParsedStatement& parsed,
     return translate_copy_to(std::get<CopyDetails>(parsed.details), context);
   if (parsed.kind != StatementKind::kCall && parsed.kind != StatementKind::kDdl) {
     const std::optional<std::string> answer = answer_client_query(text, context.schema);
+    if (answer) context.typing = Typing::kLoose;
     return answer ? translate_generated_statement(*answer, context) : translate_data_statement(text, context);
   }
   Translation translation;
@@ -103,10 +102,10 @@ Translation translate_body(std::string_view text, const ParsedStatement& parsed,
 }  // namespace
 
 Translation translate_statement(std::string_view text, const ParsedStatement& parsed, Schema& schema,
-                                std::span<const Type> declared_types) {
+                                std::span<const Type> declared_types, Typing typing) {
   if (parsed.kind == StatementKind::kCopyFrom)
     return translate_copy_from(std::get<CopyDetails>(parsed.details), schema);
-  ResolverContext context{.schema = schema};
+  ResolverContext context{.schema = schema, .typing = typing};
   for (const Type type : declared_types) context.parameters.push_back({type});
   context.parameters.resize(std::max<size_t>(parsed.parameter_count, declared_types.size()));
   Translation translation = translate_body(text.substr(0, parsed.body_size), parsed, context);
@@ -114,11 +113,6 @@ Translation translate_statement(std::string_view text, const ParsedStatement& pa
     if (!*option || (*option)->parameter_number == 0) continue;
     Type& type = context.parameters[(*option)->parameter_number - 1].type;
     if (type == Type::kUnknown) type = Type::kText;
-  }
-  // Every other use of such a parameter converts it itself.
-  for (const uint32_t number : context.text_parameter_numbers) {
-    if (number <= declared_types.size() && declared_types[number - 1] == Type::kNumeric)
-      context.parameters[number - 1] = {Type::kText};
   }
   translation.parameter_columns = std::move(context.parameter_columns);
   translation.parameter_assignments = std::move(context.parameter_assignments);

@@ -8,7 +8,7 @@
 
 #include "base/error.h"
 #include "dialect/schema.h"
-#include "dialect/types/value.h"
+#include "dialect/types/value_type.h"
 
 namespace quorate::sql {
 
@@ -33,7 +33,7 @@ struct ParameterColumn {
 struct Translation {
   // One SQLite statement, without the options clause. Parameter n is ?n; some may not appear.
   std::string text;
-  // One a parameter. Pass each value through convert_value before binding it.
+  // One a parameter. Pass each value through convert_parameter_value before binding it.
   std::vector<Type> parameter_types;
   std::vector<ParameterColumn> parameter_columns;
   std::vector<ParameterAssignment> parameter_assignments;
@@ -45,8 +45,6 @@ struct Translation {
   // SELECT of the arguments. Either way, convert each argument to the procedure's parameter type.
   std::vector<Operand> call_arguments;
   std::vector<SourceMapping> source_map;
-  // Error::position of the first table that does not exist, or 0. SQLite reports that error without one.
-  uint32_t missing_table_position = 0;
 };
 
 // Translates a kRead, kWrite, kDdl or kCall statement. `parsed` is parse_statement(text). The columns of a
@@ -54,8 +52,10 @@ struct Translation {
 //
 // kCopyTo gives its query. kCopyFrom gives a one-row INSERT with one parameter a column, and `columns`
 // describes those columns, for CopyReader.
+//
+// Typing::kLoose is for a definition that was written for SQLite or for an earlier release.
 Translation translate_statement(std::string_view text, const ParsedStatement& parsed, Schema& schema,
-                                std::span<const Type> declared_types);
+                                std::span<const Type> declared_types, Typing typing = Typing::kStrict);
 
 // Translates one of `procedure.statements`. The procedure's nth parameter is ?n.
 Translation translate_procedure_statement(std::string_view text, const ProcedureDetails& procedure,

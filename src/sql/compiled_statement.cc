@@ -56,8 +56,6 @@ CompiledStatement::CompiledStatement(TransactionContext& context, std::string_vi
     Error error = exception.get_error();
     if (error.position != 0) {
       error.position = get_source_position(source_text, translation_, error.position - 1);
-    } else if (error.sqlstate == sqlstate::kUndefinedTable) {
-      error.position = translation_.missing_table_position;
     }
     throw SqlException(std::move(error));
   }

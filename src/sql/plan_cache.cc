@@ -35,8 +35,10 @@ CompiledStatement& StatementPlan::compile(TransactionContext& context) {
     literals_ = std::move(match.parameters);
   }
   if (template_ != nullptr) return *template_->compiled_;
-  return compiled_.emplace(context, text_, parsed_.verb,
-                           translate_statement(text_, parsed_, context.schema, declared_types_));
+  return compiled_.emplace(
+      context, text_, parsed_.verb,
+      translate_statement(text_, parsed_, context.schema, declared_types_,
+                          context.inputs.is_import() ? Typing::kLoose : Typing::kStrict));
 }
 
 TemplateCache::TemplateCache() : plans_(kTemplateCapacity) {}

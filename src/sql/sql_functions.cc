@@ -22,6 +22,11 @@ Value make_random_integer(Inputs& inputs) {
   return std::max(std::bit_cast<int64_t>(bytes), -std::numeric_limits<int64_t>::max());
 }
 
+Value make_random_fraction(Inputs& inputs) {
+  return static_cast<double>(static_cast<uint64_t>(std::get<int64_t>(make_random_integer(inputs))) >> 11) *
+         0x1p-53;
+}
+
 Value make_random_blob(Inputs& inputs, Value& size_argument) {
   convert_value(size_argument, Type::kInt8);
   const auto* requested_size = std::get_if<int64_t>(&size_argument);
@@ -80,17 +85,12 @@ Value get_change_count(const TransactionContext& context) {
 }  // namespace
 
 void register_sql_functions(TransactionContext& context) {
-  for (const ScalarFunction& function : get_scalar_functions()) {
-    context.connection.register_function(function.name, function.argument_count,
-                                         function.uses_time_zone ? 0 : SQLITE_DETERMINISTIC, function.call);
-  }
-  for (const AggregateFunction& function : get_aggregate_functions())
-    context.connection.register_aggregate(function);
   const auto add_function = [&](const char* name, int argument_count, Connection::Function function) {
     context.connection.register_function(name, argument_count, 0, std::move(function));
   };
   add_function("now", 0, [&](auto) { return format_timestamp(context.inputs.get_time_us()); });
   add_function("random", 0, [&](auto) { return make_random_integer(context.inputs); });
+  add_function("quorate_random", 0, [&](auto) { return make_random_fraction(context.inputs); });
   add_function("randomblob", 1,
                [&](auto arguments) { return make_random_blob(context.inputs, arguments[0]); });
   add_function("gen_random_uuid", 0, [&](auto) { return make_random_uuid(context.inputs); });

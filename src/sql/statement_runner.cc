@@ -4,7 +4,6 @@
 
 #include "base/sqlstate.h"
 #include "dialect/types/conversion.h"
-#include "dialect/types/decimal.h"
 #include "sql/parameter_error.h"
 #include "sql/procedure.h"
 #include "sql/schema/schema_change.h"
@@ -50,18 +49,9 @@ void release_large_buffers(std::vector<Value>& values) {
   }
 }
 
-void convert_parameter(const StatementPlan& plan, const Translation& translation, uint32_t number,
-                       Value& value) {
-  const Type type = translation.parameter_types[number - 1];
-  const absl::Span<const Type> declared_types = plan.get_declared_types();
+void convert_parameter(const Translation& translation, uint32_t number, Value& value) {
   try {
-    convert_input_value(value, {type});
-    // A NUMERIC that is written to text stays text. It needs one spelling for the request's fingerprint.
-    auto* text = std::get_if<std::string>(&value);
-    if (text != nullptr && type == Type::kText && number <= declared_types.size() &&
-        declared_types[number - 1] == Type::kNumeric) {
-      *text = format_written_decimal(*text);
-    }
+    convert_parameter_value(value, translation.parameter_types[number - 1]);
   } catch (const SqlException& exception) {
     Error error = exception.get_error();
     name_parameter(translation, number, error);
@@ -170,7 +160,17 @@ Fingerprint StatementRunner::compute_fingerprint(const StatementPlan& plan, cons
 }
 
 Fingerprint StatementRunner::compute_converted_fingerprint(StatementPlan& plan, const Statement& statement) {
-  if (!is_direct_call(plan)) return compute_fingerprint(plan, statement, arguments_);
+  if (!is_query_kind(plan.get_parsed().kind)) return compute_fingerprint(plan, statement, arguments_);
+  if (!is_direct_call(plan)) {
+    const std::vector<Type>& types = plan.compile(context_).get_translation().parameter_types;
+    if (std::ranges::count(types, Type::kNumeric) == 0)
+      return compute_fingerprint(plan, statement, arguments_);
+    // Arguments compare by value, so 1.50 and 1.5 have one fingerprint.
+    std::vector<Value> stored_forms = arguments_;
+    for (size_t index = 0; index < plan.get_parsed().parameter_count; ++index)
+      convert_value(stored_forms[index], types[index]);
+    return compute_fingerprint(plan, statement, stored_forms);
+  }
   // A literal and a parameter of the same value are the same argument.
   fingerprint_hasher_.add_values(std::get<ProcedureDetails>(plan.get_parsed().details).name);
   for (const Value& argument : arguments_) add_argument(fingerprint_hasher_, argument);
@@ -186,7 +186,7 @@ void StatementRunner::convert_arguments(StatementPlan& plan, const Statement& st
   if (!is_direct_call(plan)) {
     arguments_ = statement.parameters;
     for (uint32_t number = 1; number <= plan.get_parsed().parameter_count; ++number) {
-      convert_parameter(plan, translation, number, arguments_[number - 1]);
+      convert_parameter(translation, number, arguments_[number - 1]);
     }
     return;
   }
@@ -199,7 +199,10 @@ void StatementRunner::convert_arguments(StatementPlan& plan, const Statement& st
     if (operand.parameter_number == 0 || index >= parameters.size()) continue;
     const Type declared_type = translation.parameter_types[operand.parameter_number - 1];
     if (declared_type == parameters[index].type.type) continue;
-    convert_parameter(plan, translation, operand.parameter_number, arguments_[index]);
+    convert_parameter(translation, operand.parameter_number, arguments_[index]);
+    if (declared_type == Type::kNumeric && !is_text_type(parameters[index].type.type) &&
+        !is_json_type(parameters[index].type.type))
+      convert_value(arguments_[index], declared_type);
     if (declared_type == Type::kTimestampTz && is_zone_dependent(declared_type, parameters[index].type.type))
       assign_value(arguments_[index], declared_type, {Type::kText}, get_session_time_zone());
   }

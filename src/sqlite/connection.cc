@@ -40,6 +40,7 @@ Connection::Connection(storage::PageTransaction& pages, JournalMode journal_mode
   vfs_.drop_overlay_on_rollback();
   configure(journal_mode);
   replace_disallowed_functions();
+  check_result(bind_dialect(get_handle(), &callback_exception_));
   sqlite3_set_authorizer(get_handle(), authorize, this);
   sqlite3_progress_handler(get_handle(), kStepsBetweenInterruptChecks, report_progress, this);
   begin_ = prepare_statement("BEGIN").handle;
@@ -167,36 +168,6 @@ void Connection::register_function(const char* name, int argument_count, int fla
   functions_.push_back({this, std::move(function)});
   check_result(sqlite3_create_function(get_handle(), name, argument_count, SQLITE_UTF8 | flags,
                                        &functions_.back(), call_function, nullptr, nullptr));
-}
-
-template <typename Body>
-void Connection::call_aggregate(sqlite3_context* context, Body body) {
-  const auto& registered = *static_cast<RegisteredAggregate*>(sqlite3_user_data(context));
-  auto* state = static_cast<AggregateState*>(sqlite3_aggregate_context(context, sizeof(AggregateState)));
-  if (state == nullptr) return sqlite3_result_error_nomem(context);
-  if (!registered.connection->guard_callback([&] { body(registered.function, *state); })) {
-    sqlite3_result_error_code(context, SQLITE_ERROR);
-  }
-}
-
-void Connection::register_aggregate(const AggregateFunction& function) {
-  const auto add_row = [](sqlite3_context* context, int, sqlite3_value** arguments) {
-    call_aggregate(context,
-                   [&](auto& callbacks, auto& state) { callbacks.add_row(state, copy_value(*arguments)); });
-  };
-  const auto remove_row = [](sqlite3_context* context, int, sqlite3_value** arguments) {
-    call_aggregate(
-        context, [&](auto& callbacks, auto& state) { callbacks.remove_row(state, copy_value(*arguments)); });
-  };
-  const auto get_result = [](sqlite3_context* context) {
-    call_aggregate(context, [&](auto& callbacks, auto& state) {
-      set_function_result(context, callbacks.get_result(state));
-    });
-  };
-  aggregates_.push_back({this, function});
-  check_result(sqlite3_create_window_function(get_handle(), function.name, 1,
-                                              SQLITE_UTF8 | SQLITE_DETERMINISTIC, &aggregates_.back(),
-                                              add_row, get_result, get_result, remove_row, nullptr));
 }
 
 void Connection::call_function(sqlite3_context* context, int argument_count, sqlite3_value** arguments) {

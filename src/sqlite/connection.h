@@ -6,7 +6,8 @@
 #include <map>
 #include <span>
 
-#include "dialect/functions/functions.h"
+#include "dialect/types/value.h"
+#include "sqlite/dialect_binding.h"
 #include "sqlite/inputs.h"
 #include "sqlite/vfs.h"
 
@@ -73,7 +74,6 @@ class Connection {
 
   // `flags` is 0 or SQLITE_DETERMINISTIC. An exception from `function` is rethrown by step_statement.
   void register_function(const char* name, int argument_count, int flags, Function function);
-  void register_aggregate(const AggregateFunction& function);
 
   // Runs the body of a callback from SQLite, whose frames no exception may cross. Keeps an exception for
   // prepare_statement or step_statement to rethrow, and then returns false.
@@ -82,11 +82,8 @@ class Connection {
     try {
       std::forward<Body>(body)();
       return true;
-    } catch (const SqlException&) {
-      if (!callback_exception_) callback_exception_ = std::current_exception();
     } catch (...) {
-      // This node's failure outranks a deterministic error.
-      callback_exception_ = std::current_exception();
+      keep_current_exception(callback_exception_);
     }
     return false;
   }
@@ -97,13 +94,6 @@ class Connection {
     Function function;
   };
 
-  struct RegisteredAggregate {
-    Connection* connection;
-    AggregateFunction function;
-  };
-
-  template <typename Body>
-  static void call_aggregate(sqlite3_context* context, Body body);
   static void call_function(sqlite3_context* context, int argument_count, sqlite3_value** arguments);
   static int authorize(void* connection, int code, const char* first_argument, const char* second_argument,
                        const char* database, const char* trigger);
@@ -117,7 +107,6 @@ class Connection {
   Inputs& inputs_;
   std::exception_ptr callback_exception_;
   std::list<RegisteredFunction> functions_;
-  std::list<RegisteredAggregate> aggregates_;
   std::vector<std::string> written_tables_;
   std::map<std::string, std::function<void()>> commit_checks_;
   bool is_running_ddl_ = false;

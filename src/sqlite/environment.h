@@ -29,8 +29,8 @@ class Environment {
   // Called every few thousand virtual machine steps. Throws SqlException to stop the execution.
   virtual void check_interrupt() = 0;
 
-  // True for an import, which creates tables in any order and checks their foreign keys at its end.
-  virtual bool allows_forward_references() const { return false; }
+  // An import creates tables in any order, and its definitions were written for SQLite.
+  virtual bool is_import() const { return false; }
 
   // Past it the execution is stopped with 54000. A follower must finish what the master finished, so it
   // returns SIZE_MAX, which also lifts the limit on temporary files.

@@ -39,7 +39,7 @@ class Inputs {
   // Forgets the recorded choices that are not among `returned_values`, which the client gets.
   void release_unseen_choices(std::span<const Value> returned_values);
 
-  bool allows_forward_references() const { return environment_->allows_forward_references(); }
+  bool is_import() const { return environment_->is_import(); }
 
   // Does nothing outside a transaction.
   void check_interrupt();

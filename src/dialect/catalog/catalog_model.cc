@@ -1,5 +1,6 @@
 #include "dialect/catalog/catalog_model.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>
 
 #include "dialect/resolve/scope.h"

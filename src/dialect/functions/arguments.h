@@ -18,10 +18,19 @@ inline int64_t get_integer_argument(Value& argument) {
   convert_value(argument, Type::kInt8);
   return std::get<int64_t>(argument);
 }
+inline double get_float_argument(Value& argument) {
+  convert_value(argument, Type::kFloat8);
+  return std::get<double>(argument);
+}
 inline const std::string& get_text_argument(Value& argument) {
   convert_value(argument, Type::kText);
   return std::get<std::string>(argument);
 }
+
+// Throws SqlException for an overflow or a NaN.
+double add_floats(double left, double right);
+
+[[noreturn]] void throw_negative_row_count(bool is_limit);
 
 // Ignores NULLs.
 std::string join_text_arguments(std::string_view separator, Arguments arguments);
@@ -34,6 +43,9 @@ Value call_strict(Arguments arguments) {
 }
 
 // The parts of get_scalar_functions.
+std::span<const ScalarFunction> get_integer_functions();
+std::span<const ScalarFunction> get_float_functions();
+std::span<const ScalarFunction> get_numeric_functions();
 std::span<const ScalarFunction> get_text_functions();
 std::span<const ScalarFunction> get_json_functions();
 std::span<const ScalarFunction> get_datetime_functions();

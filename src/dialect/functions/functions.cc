@@ -1,13 +1,13 @@
 #include "dialect/functions/functions.h"
 
-#include <bit>
 #include <cmath>
-#include <cstring>
 
+#include "base/error.h"
+#include "base/sqlstate.h"
 #include "dialect/functions/arguments.h"
+#include "dialect/functions/collations.h"
 #include "dialect/syntax/ascii.h"
 #include "dialect/types/conversion.h"
-#include "dialect/types/decimal.h"
 
 namespace quorate::sql {
 namespace {
@@ -31,16 +31,6 @@ Value call_conversion(Arguments arguments) {
   return std::move(arguments[0]);
 }
 
-template <typename Operation>
-Value compute_numeric(Arguments arguments) {
-  return Operation()(Decimal::convert_from_value(arguments[0]), Decimal::convert_from_value(arguments[1]))
-      .convert_to_value();
-}
-
-Value round_numeric(Arguments arguments) {
-  return Decimal::convert_from_value(arguments[0]).round_to_scale(get_scale(arguments[1])).convert_to_value();
-}
-
 // Ignores NULLs, unlike SQLite's min and max.
 template <typename Comparison>
 Value choose_extreme(Arguments arguments) {
@@ -60,6 +50,25 @@ Value choose_extreme(Arguments arguments) {
   return extreme;
 }
 
+// Likewise for texts in the collation that the first argument names.
+template <typename Comparison>
+Value choose_collated_extreme(Arguments arguments) {
+  const auto collation = std::ranges::find_if(get_collations(), [&](const Collation& candidate) {
+    return !arguments.empty() && arguments[0] == Value(candidate.name);
+  });
+  if (collation == get_collations().end())
+    throw SqlException(sqlstate::kUndefinedObject, "no such collation");
+  Value extreme;
+  for (Value& argument : arguments.subspan(1)) {
+    if (std::holds_alternative<Null>(argument)) continue;
+    if (std::holds_alternative<Null>(extreme) ||
+        Comparison()(collation->compare(get_text_argument(argument), get_text_argument(extreme)), 0)) {
+      extreme = std::move(argument);
+    }
+  }
+  return extreme;
+}
+
 // Returns the integer or the fraction that the text spells, or else the argument.
 Value convert_to_number(Arguments arguments) {
   if (const auto* text = std::get_if<std::string>(&arguments[0])) {
@@ -70,53 +79,16 @@ Value convert_to_number(Arguments arguments) {
   return std::move(arguments[0]);
 }
 
-Value format_numeric_parameter(Arguments arguments) {
-  return format_written_decimal(get_text_argument(arguments[0]));
-}
-
-struct NumericSum {
-  Decimal total;
-  int64_t row_count;
-};
-static_assert(sizeof(NumericSum) == sizeof(AggregateState));
-
-template <int direction>
-void accumulate_row(AggregateState& state, const Value& argument) {
-  if (std::holds_alternative<Null>(argument)) return;
-  auto sum = std::bit_cast<NumericSum>(state);
-  const Decimal term = Decimal::convert_from_value(argument);
-  sum.total = direction > 0 ? sum.total + term : sum.total - term;
-  sum.row_count += direction;
-  std::memcpy(state.data(), &sum, sizeof(sum));
-}
-
-template <bool is_average>
-Value get_sum_result(const AggregateState& state) {
-  const auto sum = std::bit_cast<NumericSum>(state);
-  if (sum.row_count == 0) return {};
-  return (is_average ? sum.total / Decimal(sum.row_count) : sum.total).convert_to_value();
-}
-
 constexpr auto kScalarFunctions = std::to_array<ScalarFunction>({
     {"quorate_assign", 5, call_strict<call_conversion<assign_value>>},
     {"quorate_cast", 5, call_strict<call_conversion<cast_value>>},
     {"quorate_local_assign", 5, call_strict<call_conversion<assign_value, true>>, true},
     {"quorate_local_cast", 5, call_strict<call_conversion<cast_value, true>>, true},
-    {"quorate_add", 2, call_strict<compute_numeric<std::plus<>>>},
-    {"quorate_subtract", 2, call_strict<compute_numeric<std::minus<>>>},
-    {"quorate_multiply", 2, call_strict<compute_numeric<std::multiplies<>>>},
-    {"quorate_divide", 2, call_strict<compute_numeric<std::divides<>>>},
-    {"quorate_modulo", 2, call_strict<compute_numeric<std::modulus<>>>},
-    {"quorate_round", 2, call_strict<round_numeric>},
     {"quorate_parse_number", 1, convert_to_number},
-    {"quorate_format_numeric", 1, call_strict<format_numeric_parameter>},
+    {"quorate_greatest", -1, choose_collated_extreme<std::greater<>>},
+    {"quorate_least", -1, choose_collated_extreme<std::less<>>},
     {"greatest", -1, choose_extreme<std::greater<>>},
     {"least", -1, choose_extreme<std::less<>>},
-});
-
-constexpr auto kAggregateFunctions = std::to_array<AggregateFunction>({
-    {"quorate_sum", accumulate_row<1>, accumulate_row<-1>, get_sum_result<false>},
-    {"quorate_avg", accumulate_row<1>, accumulate_row<-1>, get_sum_result<true>},
 });
 
 }  // namespace
@@ -124,15 +96,12 @@ constexpr auto kAggregateFunctions = std::to_array<AggregateFunction>({
 std::span<const ScalarFunction> get_scalar_functions() {
   static const auto kAllFunctions = [] {
     std::vector<ScalarFunction> functions(kScalarFunctions.begin(), kScalarFunctions.end());
-    for (const auto part : {get_text_functions(), get_json_functions(), get_datetime_functions()})
+    for (const auto part : {get_integer_functions(), get_float_functions(), get_numeric_functions(),
+                            get_text_functions(), get_json_functions(), get_datetime_functions()})
       functions.insert(functions.end(), part.begin(), part.end());
     return functions;
   }();
   return kAllFunctions;
-}
-
-std::span<const AggregateFunction> get_aggregate_functions() {
-  return kAggregateFunctions;
 }
 
 }  // namespace quorate::sql

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "dialect/signatures/casts.h"
 #include "dialect/syntax/syntax.h"
 
 namespace quorate::sql {
@@ -7,65 +8,76 @@ namespace quorate::sql {
 // The types of a statement's parameters, by number minus one. kUnknown until the context decides.
 using ParameterTypes = std::vector<DeclaredType>;
 
-// The rules of types. Given expressions whose operands are resolved, it derives their types, gives flexible
-// ones the type of their context, and inserts conversions and exact arithmetic. Errors are SqlException.
+// Converts resolved expressions to the types that their contexts need. Errors are SqlException.
 class Coercer {
  public:
   Coercer(const TokenCursor& cursor, Rewriter& rewriter, ParameterTypes& parameters)
       : cursor_(cursor), rewriter_(rewriter), parameters_(parameters) {}
 
+  // constants.cc
   void type_literal(Expression& expression);
+
+  // coercer.cc
   // Needs `parameter_number`.
   void type_parameter(Expression& expression);
-  void type_arithmetic(Expression& expression);
-  // For an expression whose value is that of one of its operands, such as CASE.
-  void type_alternatives(Expression& expression);
-
-  // PostgreSQL merges and removes keys with || and -, whereas SQLite would compute with the text.
-  void refuse_jsonb_operand(const Expression& expression) const;
-
-  // Gives a flexible expression `type` if it can have it.
-  void suggest_type(Expression& expression, Type type);
-  // Makes the operands of a comparison comparable. One with an empty range stands for a subquery's column.
-  void unify_operands(std::span<Expression* const> operands);
-  // Likewise for alternative values, and returns their common type.
-  ValueType unify_values(std::span<Expression* const> values);
-  // Makes the value fit a column of type `target`, or fail.
-  void assign_to(Expression& expression, const DeclaredType& target);
-  // Converts as `::` does. A constant is converted at once unless its type must stay visible in the text.
-  void cast_to(Expression& expression, const DeclaredType& target, bool may_fold);
-
-  // A NUMERIC function returns text if a double cannot hold its result, and SQLite would compare that text
-  // wrongly. So its call is wrapped in a conversion to the stored form, which a consumer that takes such
-  // text removes with widen_numeric.
-  void narrow_numeric(Expression& expression, int32_t scale, bool is_quotient = false);
+  // Gives a flexible expression `type`, without its modifiers. Leaves any other unchanged.
+  void suggest_type(Expression& expression, const DeclaredType& type);
+  // Throws unless `context` allows the cast. Only kAssignment always gives the stored form.
+  void convert_to(Expression& expression, const DeclaredType& target, CastContext context);
+  void assign_to(Expression& expression, const DeclaredType& target) {
+    convert_to(expression, target, CastContext::kAssignment);
+  }
+  void cast_to(Expression& expression, const DeclaredType& target) {
+    convert_to(expression, target, CastContext::kExplicit);
+  }
+  // `construct` names the clause or operator for the error.
+  void require_boolean(Expression& expression, std::string_view construct);
+  // Gives a NUMERIC its exact form.
   void widen_numeric(Expression& expression);
+  // Gives a value the form in which SQLite's own functions and untyped columns take it.
+  void expose_to_sqlite(Expression& expression);
+  // Surrounds `expression` with text that makes a value of `type` from it.
+  void wrap_value(Expression& expression, std::string prefix, std::string suffix, const ValueType& type);
+
+  // unification.cc
+  // Converts alternative values, such as the results of a CASE, to their common type and form.
+  ValueType unify_values(std::span<Expression* const> values, std::string_view construct);
+  // Prepares the comparison of the first operand with each other one, whose operator is at `token_index`.
+  void unify_operands(std::span<Expression* const> operands, uint32_t token_index);
+  // Makes SQLite compare, sort and group the values of `expression` as PostgreSQL does.
+  void make_comparable(Expression& expression);
 
  private:
-  void suggest_to_literal(Expression& expression, Type type);
-  void fold_constant(Expression& expression, const DeclaredType& target, bool is_cast);
-  void wrap_conversion(Expression& expression, const DeclaredType& target, bool is_cast);
-  void derive_from_operands(Expression& expression);
+  // constants.cc
+  void fold_constant(Expression& expression, const DeclaredType& target, CastContext context);
+  void set_constant(Expression& expression, Value value, const DeclaredType& type);
 
-  // arithmetic.cc
-  void derive_arithmetic(Expression& expression);
-  void rewrite_numeric_arithmetic(Expression& expression);
-  void rewrite_date_arithmetic(Expression& expression);
-  void rewrite_as_call(Expression& expression, std::string_view function, std::string_view separator = ",",
-                       std::string_view suffix = ")");
-  [[noreturn]] void throw_undefined_operator(const Expression& expression) const;
+  // coercer.cc
+  void infer_parameter(Expression& expression, const DeclaredType& type);
+  void check_cast(const Expression& expression, const DeclaredType& target, CastContext context) const;
+  void convert_to_numeric(Expression& expression);
+  void wrap_conversion(Expression& expression, const DeclaredType& target, CastContext context);
+
+  // unification.cc
+  void align_numeric_forms(std::span<Expression* const> operands);
+  void expose_all(std::span<Expression* const> values, const DeclaredType& type);
 
   const TokenCursor& cursor_;
   Rewriter& rewriter_;
   ParameterTypes& parameters_;
 };
 
-// Whether a value must be converted before it is written to a column of type `target`.
-bool needs_conversion(const ValueType& source, const DeclaredType& target);
+DeclaredType remove_modifiers(const DeclaredType& type);
 
-// The text before and after an expression that converts it.
-std::pair<std::string, std::string> format_conversion(const DeclaredType& source, const DeclaredType& target,
-                                                      bool is_cast);
+// The type that `signature_type` means for an operation on `values`. kInt4 means INTEGER, unless the only
+// integers beside constants are of type INT4 or narrower.
+DeclaredType choose_declared_type(Type signature_type, std::span<Expression* const> values);
+
+// The name of the expression's type in an error message.
+std::string describe_type(const Expression& expression);
+
+// The value of an integer constant.
+std::optional<int64_t> get_integer_constant(const Expression& expression);
 
 std::vector<Expression*> get_pointers(std::span<Expression> expressions);
 

@@ -7,10 +7,14 @@
 #include "dialect/functions/text.h"
 #include "dialect/resolve/resolver.h"
 #include "dialect/resolve/stored_expression.h"
+#include "dialect/resolve/view_summary.h"
 #include "dialect/types/conversion.h"
 
 namespace quorate::sql {
 namespace {
+
+// The common table through which the columns of CREATE TABLE AS are converted.
+constexpr std::string_view kSourceTableName = "quorate_source";
 
 bool is_in_primary_key(const TableDefinition& table, const ColumnDefinition& column) {
   return std::ranges::any_of(table.constraints, [&](const Constraint& constraint) {
@@ -94,8 +98,7 @@ TableReference Resolver::parse_new_name() {
 }
 
 Source Resolver::get_source(const TableReference& table) {
-  const Table* definition = find_table(table);
-  return {table.name, definition != nullptr ? get_columns(*definition) : ResolvedColumns()};
+  return {table.name, get_columns(get_table(table))};
 }
 
 void Resolver::translate_create_table() {
@@ -126,12 +129,12 @@ void Resolver::translate_create_table_as() {
                           fmt::format("column {} specified more than once", quote_for_message(column.name)));
     }
     const std::string& name = names.emplace_back(quote_identifier(column.name));
-    const auto [prefix, suffix] = format_conversion(column.type.declared, {type}, false);
-    values.push_back(affinity.empty()
-                         ? name
-                         : fmt::format("CAST({}{}{} AS {}) AS {}", prefix, name, suffix, affinity, name));
+    Expression& value = make_placeholder(column.type, name);
+    coercer_.assign_to(value, {type});
+    values.push_back(affinity.empty() ? name
+                                      : fmt::format("CAST({} AS {}) AS {}",
+                                                    rewriter_.render_range(value.range), affinity, name));
   }
-  if (columns.empty()) return;
   rewriter_.wrap_range(query.range, fmt::format("WITH {}({}) AS (", kSourceTableName, fmt::join(names, ", ")),
                        fmt::format(") SELECT {} FROM {}", fmt::join(values, ", "), kSourceTableName));
 }
@@ -172,7 +175,7 @@ void Resolver::translate_columns(TableDefinition& table, Source source) {
   for (Constraint& constraint : table.constraints) {
     check_match_type(cursor_, constraint);
     if (constraint.condition) make_repeatable(*constraint.condition, cursor_, rewriter_);
-    if (constraint.condition) resolve_expression(*constraint.condition, scope);
+    if (constraint.condition) resolve_condition(*constraint.condition, scope, "CHECK");
   }
 }
 
@@ -232,12 +235,12 @@ void Resolver::translate_column_type(std::string_view table, const ColumnDefinit
       rewriter_.replace_range(
           range, first_word.is_any({"BIGSERIAL", "SERIAL8", "BIGINT", "INT8"}) ? "BIGINT" : "INT");
     rewriter_.erase_range(column.identity_range);
-    const auto [prefix, suffix] = type.type == Type::kInt8 ? std::pair<std::string, std::string>()
-                                                           : format_conversion({Type::kInt8}, type, false);
     const bool is_always =
         !column.identity_range.is_empty() && cursor_.get_token(column.identity_range.begin + 1).is("ALWAYS");
-    constraints += fmt::format(" DEFAULT ({}{}{})", prefix,
-                               make_sequence_call(context_.schema, table, column.name, is_always), suffix);
+    Expression& key =
+        make_placeholder({{Type::kInt8}}, make_sequence_call(context_.schema, table, column.name, is_always));
+    coercer_.assign_to(key, type);
+    constraints += fmt::format(" DEFAULT ({})", rewriter_.render_range(key.range));
   }
   rewriter_.wrap_range({range.begin - 1, range.end}, "", std::move(constraints));
 }
@@ -268,21 +271,30 @@ void Resolver::translate_create_index() {
   cursor_.expect_token("(");
   parser_.parse_ordering_terms(expressions);
   cursor_.expect_token(")");
+  for (Expression& expression : expressions) {
+    make_repeatable(expression, cursor_, rewriter_);
+    resolve_expression(expression, scope);
+    coercer_.make_comparable(expression);
+  }
   if (cursor_.accept_token("WHERE")) {
-    expressions.push_back(parser_.parse_expression());
+    Expression condition = parser_.parse_expression();
+    make_repeatable(condition, cursor_, rewriter_);
+    resolve_condition(condition, scope, "WHERE");
   }
   cursor_.expect_end();
-  for (const Expression& expression : expressions) make_repeatable(expression, cursor_, rewriter_);
-  for (Expression& expression : expressions) resolve_expression(expression, scope);
 }
 
-ResolvedColumns Resolver::translate_create_view() {
+void Resolver::translate_create_view() {
+  is_view_ = true;
   parse_new_name();
   if (cursor_.peek_token().is("(")) cursor_.skip_parentheses();
   cursor_.expect_token("AS");
   Query query = parser_.parse_query();
   cursor_.expect_end();
-  return resolve_query(query, {}, {.is_table = true});
+  ViewSummary summary;
+  summary.expansion =
+      expansion_.measure_part([&] { summary.columns = resolve_query(query, {}, {.is_table = true}); });
+  rewriter_.replace_token(query.range.begin - 1, "AS " + format_view_summary(summary));
 }
 
 void Resolver::translate_create_trigger() {
@@ -293,7 +305,7 @@ void Resolver::translate_create_trigger() {
   cursor_.accept_sequence({"FOR", "EACH", "ROW"});
   if (cursor_.accept_token("WHEN")) {
     Expression condition = parser_.parse_expression();
-    resolve_expression(condition, scope);
+    resolve_condition(condition, scope, "WHEN");
   }
   cursor_.expect_token("BEGIN");
   do {

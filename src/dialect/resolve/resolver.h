@@ -1,30 +1,27 @@
 #pragma once
 
 #include <deque>
-#include <functional>
 
+#include "dialect/resolve/aggregate_placement.h"
+#include "dialect/resolve/call_template.h"
 #include "dialect/resolve/coercer.h"
 #include "dialect/resolve/scope.h"
+#include "dialect/signatures/signature.h"
 #include "dialect/syntax/parser.h"
 
 namespace quorate::sql {
 
-// What the resolver of a statement shares with those of the views that it reads.
+// What the resolver of a statement is given, and what it finds out about the parameters.
 struct ResolverContext {
   Schema& schema;
   const ProcedureDetails* procedure = nullptr;  // Whose body holds the statement.
   ParameterTypes parameters;
-  absl::flat_hash_map<std::string, ResolvedColumns> view_columns;
-  size_t depth = 0;
-  uint32_t missing_table_position = 0;
+  Typing typing = Typing::kStrict;  // No expression is typed more strictly than this.
   std::vector<ParameterColumn> parameter_columns;
   std::vector<ParameterAssignment> parameter_assignments;
-  // The NUMERIC parameters that are written to text, and so must keep their trailing zeros.
-  std::vector<uint32_t> text_parameter_numbers;
 };
 
-// Parses one statement, resolves its names and types, and rewrites it for SQLite. A name that it cannot
-// resolve gets kUnknown, and SQLite reports it. Errors are SqlException.
+// Parses one statement, resolves its names and types, and rewrites it for SQLite. Errors are SqlException.
 class Resolver {
  public:
   // `text` and `context` must outlive the resolver.
@@ -39,90 +36,137 @@ class Resolver {
   void render_text(Translation& translation) { rewriter_.render_text(translation); }
 
  private:
-  // Counts one level of recursion while it exists.
-  class DepthGuard {
-   public:
-    explicit DepthGuard(ResolverContext& context, size_t level_count = 1);
-    ~DepthGuard() { context_.depth -= level_count_; }
-
-   private:
-    ResolverContext& context_;
-    size_t level_count_;
-  };
-
   // What the consumer of a query asks of it.
   struct QueryUse {
-    std::vector<Type> suggested_types;
-    bool is_table = false;  // Its columns are referred to by name.
-    // Of a common table: where to publish its columns once its first block is resolved.
-    std::function<void(const ResolvedColumns&)> publish_columns;
+    std::vector<DeclaredType> suggested_types;  // For flexible result columns.
+    bool is_table = false;                      // Its columns are referred to by name.
+    CommonTableState* common_table = nullptr;   // The one that the query defines.
   };
 
-  // A result column of one query block.
-  struct OutputColumn {
-    std::string name;
-    Expression* expression;
+  // The result columns of the blocks of a query that are resolved so far.
+  struct QueryResult {
+    ResolvedColumns columns;
+    std::vector<std::vector<Expression*>> values;  // By column.
+
+    void add_row(const std::vector<OutputColumn>& outputs);
   };
+
+  enum class RowCount { kAny, kAtMostOne };
+
+  using JoinColumns = std::array<ColumnMatch, 2>;  // Of the left and the right side.
 
   // expression_resolver.cc
   void resolve_expression(Expression& expression, const Scope& scope);
-  void resolve_as(Expression& expression, const Scope& scope, Type type);
-  void resolve_children(Expression& expression, const Scope& scope);
-  void type_operator(Expression& expression);
+  void resolve_expressions(std::vector<Expression>& expressions, const Scope& scope);
+  void resolve_condition(Expression& condition, const Scope& scope, std::string_view construct);
+  // Like resolve_expression, but allows an interval.
+  void resolve_argument(Expression& expression, const Scope& scope);
+  [[noreturn]] void refuse_interval(const Expression& interval) const;
+  void resolve_by_kind(Expression& expression, const Scope& scope);
+  static void adopt_operand(Expression& expression);
   void resolve_parameter(Expression& expression);
-  const ResolvedColumn* find_column(const Expression& reference, const Scope& scope) const;
+  std::string get_name(const Expression& expression) const;
+  std::string get_qualifier(const Expression& reference) const;
   void resolve_column(Expression& expression, const Scope& scope);
-  void resolve_arithmetic(Expression& expression, const Scope& scope);
+  void refer_to_column(Expression& reference, const ColumnMatch& match);
+  void resolve_sqlite_name(Expression& expression, const Scope& scope);
+  void resolve_collation(Expression& expression, const Scope& scope);
+  bool is_sqlite_cast(const Expression& cast) const;
   void resolve_cast(Expression& expression, const Scope& scope);
-  void erase_cast_syntax(const Expression& expression);
+  void resolve_case(Expression& expression, const Scope& scope);
+  void resolve_scalar_subquery(Expression& expression, const Scope& scope);
+  // An expression that is not in the statement's text, and whose translation is `sql`.
+  Expression& make_placeholder(const ValueType& type, std::string sql);
+
+  // predicate_resolver.cc
+  void resolve_predicate(Expression& expression, const Scope& scope);
+  std::vector<Expression*> resolve_fields(Expression& operand, const Scope& scope);
+  void compare_rows(Expression& comparison, const Scope& scope);
+  void resolve_comparison(Expression& expression, const Scope& scope);
   void resolve_in_query(Expression& expression, const Scope& scope);
   void resolve_in_array(Expression& expression, const Scope& scope);
-  void resolve_array_constructor(Expression& left, Expression& array, const Scope& scope);
-  void type_comparison(Expression& expression);
-  void type_concatenation(Expression& expression);
+  void resolve_array_constructor(Expression& expression, const Scope& scope);
+
+  // text_resolver.cc
   void type_pattern(Expression& expression);
-  Expression& make_placeholder(const ValueType& type);
 
   // untyped_comparison.cc
   void compare_untyped_parameters(Expression& comparison);
   void order_untyped_parameters(const Expression& comparison, std::span<Expression* const> operands);
 
-  // function_resolver.cc
-  void type_function(Expression& call);
-  bool type_text_function(Expression& call, const std::string& name);
-  bool type_special_function(Expression& call, const std::string& name);
-  bool type_numeric_function(Expression& call, const std::string& name);
-  bool type_generic_function(Expression& call, const std::string& name);
+  // call_resolver.cc
+  void resolve_call(Expression& call, const Scope& scope);
+  const Signature& choose_signature(const Expression& call, const std::string& name) const;
+  ValueType convert_arguments(Expression& call, const std::string& name, const Signature& signature);
+  void apply_signature(Expression& call, const std::string& name, const Signature& signature);
+  bool type_special_call(Expression& call, const std::string& name);
+  void type_nullif(Expression& call);
   void type_enqueue(Expression& call);
-  void apply_signature(Expression& call, const std::string& name);
 
   // query_resolver.cc
   ResolvedColumns resolve_query(Query& query, const Scope& outer, const QueryUse& use);
-  void resolve_common_tables(std::vector<CommonTable>& tables, Scope& scope);
-  void resolve_tables(QueryBlock& block, Scope& scope);
-  ResolvedColumns resolve_table(TableReference& table, const Scope& scope);
-  const Table* find_table(const TableReference& table);
-  ResolvedColumns get_columns(const Table& table);
+  std::vector<OutputColumn> resolve_select(Query& query, QueryBlock& block, const Scope& outer,
+                                           QueryResult& result);
+  std::vector<OutputColumn> resolve_values(QueryBlock& block, const Scope& outer, QueryResult& result);
+  ResolvedColumns fix_recursive_columns(QueryResult& result);
+  void unify_columns(const Query& query, const QueryUse& use, QueryResult& result);
+  // Returns a placeholder for each result column. select_subquery_fields applies their conversions.
+  std::vector<Expression*> resolve_subquery_fields(Query& query, const Scope& scope,
+                                                   std::vector<DeclaredType> suggested_types = {});
+  void select_subquery_fields(const Query& query, std::span<Expression* const> fields, RowCount row_count);
+
+  // item_resolver.cc
+  Expansion resolve_output(Expression& value, const Scope& scope);
   std::vector<OutputColumn> resolve_items(std::vector<ResultItem>& items, const Scope& scope);
-  void resolve_clauses(QueryBlock& block, Scope& scope);
-  void add_column_aliases(QueryBlock& block);
+  void expand_star(ResultItem& item, const Scope& scope, std::vector<OutputColumn>& outputs);
+  void write_outputs(const std::vector<OutputColumn>& outputs, const ResolvedColumns* columns);
+  std::string find_own_name(const Expression& expression, const Scope& scope) const;
   std::string get_column_name(const Expression& expression, const Scope& scope) const;
+
+  // from_resolver.cc
+  void resolve_common_tables(std::vector<CommonTable>& tables, const Scope& scope);
+  void resolve_common_table(CommonTableState& state, const Scope& scope);
+  std::optional<ResolvedColumns> find_common_table(const TableReference& table, const Scope& scope);
+  void resolve_tables(QueryBlock& block, Scope& scope);
+  void add_sources(TableReference& table, Scope& scope);
+  ResolvedColumns resolve_table_name(TableReference& table, const Scope& scope);
+  const Table& get_table(const TableReference& table);
+  ResolvedColumns get_columns(const Table& table);
+
+  // join_resolver.cc
+  void resolve_join(Join& join, Scope& scope);
+  std::array<Expression*, 2> make_join_operands(const JoinColumns& inputs);
+  ResolvedColumn merge_join_columns(const Join& join, const JoinColumns& inputs);
+
+  // ordering_resolver.cc
+  void order_nulls(const OrderingTerm& term, bool is_not_null);
+  std::optional<size_t> find_output(const Expression& term, const std::vector<OutputColumn>& outputs);
+  Expression& refer_to_output(Expression& term, const std::vector<OutputColumn>& outputs, size_t index);
+  Expression& resolve_key(Expression& term, const Scope& scope);
+  void resolve_ordering(QueryBlock& block, const Scope& scope);
+  void resolve_result_ordering(QueryBlock& block, const ResolvedColumns& columns);
+  void resolve_window(Window& window, const Scope& scope);
+  void resolve_frame_offsets(Window& window, const Scope& scope);
+  void scale_numeric_range(Window& window);
+  void resolve_limits(QueryBlock& block, const Scope& scope);
 
   // write_resolver.cc
   ResolvedColumns resolve_data_statement(const Scope& outer);
   ResolvedColumns resolve_write(Write& write, const Scope& outer);
   std::vector<TableColumn> get_target_columns(const Table& table, const std::vector<std::string>& names);
   void assign_column(Expression& value, const DeclaredType& target);
-  void keep_parameter_text(Expression& value, Type target);
-  void assign_row(std::span<Expression> row, std::span<const TableColumn> targets, const Scope& scope);
-  void assign_query(Query& query, std::span<const TableColumn> targets, const Scope& scope, bool needs_where);
+  void resolve_assignments(std::vector<Assignment>& assignments, const Table& table, const Scope& scope);
+  void resolve_row(std::span<Expression> row, const Scope& scope);
+  void assign_row(std::span<Expression> row, std::span<const TableColumn> targets);
+  void assign_query(Query& query, std::span<const TableColumn> targets, const Scope& scope,
+                    RowCount row_count);
 
   // definition_resolver.cc
   void translate_create_table();
   void translate_create_table_as();
   void translate_alter_table();
   void translate_create_index();
-  ResolvedColumns translate_create_view();
+  void translate_create_view();
   void translate_create_trigger();
   void translate_columns(TableDefinition& table, Source source);
   void avoid_numeric_affinity(ColumnDefinition& column);
@@ -136,13 +180,11 @@ class Resolver {
   Rewriter rewriter_;
   Parser parser_;
   Coercer coercer_;
-  // The translation will be stored in the schema, so it must not depend on objects that may appear later,
-  // and its types must be recoverable from its text.
+  // The translation will be stored in the schema, so it must not depend on objects that may appear later.
   bool is_stored_ = false;
+  bool is_view_ = false;
+  ExpansionMeter expansion_;
   std::deque<Expression> placeholders_;
 };
-
-// The name of the common table through which a query's columns are renamed or converted.
-inline constexpr std::string_view kSourceTableName = "quorate_source";
 
 }  // namespace quorate::sql

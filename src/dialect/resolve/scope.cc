@@ -2,18 +2,31 @@
 
 namespace quorate::sql {
 
-const ResolvedColumn* Scope::find_column(std::string_view table, std::string_view name) const {
-  for (const Source& source : sources) {
-    if (table.empty() ? source.needs_qualifier : !equals_ignoring_case(source.name, table)) continue;
-    if (const ResolvedColumn* column = find_by_name(source.columns, name)) return column;
-  }
-  return parent != nullptr ? parent->find_column(table, name) : nullptr;
+std::string Source::format_reference(const ResolvedColumn& column) const {
+  if (!column.substitute.empty()) return column.substitute;
+  return quote_identifier(name) + "." +
+         quote_identifier(column.sql_name.empty() ? column.name : column.sql_name);
 }
 
-const ResolvedColumns* Scope::find_common_table(std::string_view name) const {
-  if (const auto entry = common_tables.find(to_lower(name)); entry != common_tables.end())
-    return &entry->second;
-  return parent != nullptr ? parent->find_common_table(name) : nullptr;
+ColumnMatch find_source_column(std::span<const Source> sources, std::string_view table,
+                               std::string_view name) {
+  ColumnMatch match;
+  for (const Source& source : sources) {
+    if (table.empty() ? source.needs_qualifier : !equals_ignoring_case(source.name, table)) continue;
+    for (const ResolvedColumn& column : source.columns) {
+      if ((table.empty() && column.is_merged) || !equals_ignoring_case(column.name, name)) continue;
+      match = {.source = &source, .column = &column, .is_ambiguous = match.column != nullptr};
+    }
+    if (!table.empty() && match.column != nullptr) break;
+  }
+  return match;
+}
+
+ColumnMatch Scope::find_column(std::string_view table, std::string_view name) const {
+  ColumnMatch match = find_source_column(std::span(sources).subspan(first_visible_index), table, name);
+  if (match.column == nullptr) return parent != nullptr ? parent->find_column(table, name) : match;
+  match.scope = this;
+  return match;
 }
 
 }  // namespace quorate::sql

@@ -1,8 +1,11 @@
 // The names that an expression can see.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
 
+#include <functional>
+
+#include "dialect/resolve/expansion.h"
 #include "dialect/syntax/syntax.h"
 
 namespace quorate::sql {
@@ -11,7 +14,16 @@ struct ResolvedColumn {
   std::string name;
   ValueType type;
   bool is_hidden = false;  // Left out of * and of table.*.
-  bool is_merged = false;  // Left out of *, because USING or NATURAL joins it to an earlier column.
+  bool is_merged = false;  // USING or NATURAL has replaced it, so it needs its table's name.
+  bool is_key = false;     // Part of its table's primary key.
+  Expansion expansion;     // What SQLite may add for each reference.
+  std::string sql_name;    // Of a subquery's column: its unique name in the translation.
+  std::string substitute;  // The translation of each reference, if SQLite does not know the column by `name`.
+  const ResolvedColumn* origin = nullptr;  // Of a column of USING: the input column that it always equals.
+
+  size_t get_identity() const {
+    return origin != nullptr ? origin->get_identity() : reinterpret_cast<size_t>(this);
+  }
 };
 
 using ResolvedColumns = std::vector<ResolvedColumn>;
@@ -21,18 +33,76 @@ struct Source {
   std::string name;
   ResolvedColumns columns;
   bool needs_qualifier = false;  // True for `excluded`, `new` and `old`.
+
+  // An unambiguous reference to one of `columns` in the translation.
+  std::string format_reference(const ResolvedColumn& column) const;
+};
+
+// A result column of one query block.
+struct OutputColumn {
+  std::string name;
+  Expression* expression;
+  ResultItem* item = nullptr;  // Null in VALUES.
+  Expansion expansion;
+  bool is_substituted = false;  // A column of * that has a ResolvedColumn::substitute.
+};
+
+struct CommonTableState {
+  CommonTable* definition = nullptr;
+  bool is_resolving = false;
+  std::optional<ResolvedColumns> columns;
+  Expansion expansion;
+  // While the later blocks of its query are resolved: fixes the columns' types for a recursive reference.
+  std::function<ResolvedColumns()> fix_columns;
+};
+
+enum class Clause : uint8_t { kOther, kJoinCondition, kWhere, kGroupBy, kItems, kHaving, kWindow, kOrderBy };
+
+struct Scope;
+
+struct ColumnMatch {
+  const Scope* scope = nullptr;
+  const Source* source = nullptr;
+  const ResolvedColumn* column = nullptr;
+  bool is_ambiguous = false;
+};
+
+// A column reference outside any aggregate of the column's own query block.
+struct ColumnUse {
+  uint32_t token_index;
+  const Source* source;
+  const ResolvedColumn* column;
+};
+
+// What the resolution of a block's expressions has met so far.
+struct BlockProgress {
+  Clause clause = Clause::kOther;
+  size_t reference_count = 0;
+  size_t aggregate_count = 0;
+  size_t window_call_count = 0;
+  std::vector<ColumnUse> grouped_uses;  // In the clauses that are evaluated after grouping.
+
+  bool is_after_grouping() const { return clause >= Clause::kItems; }
 };
 
 struct Scope {
   const Scope* parent = nullptr;
   std::vector<Source> sources;
-  absl::flat_hash_map<std::string, ResolvedColumns> common_tables;  // By lower-case name.
-  std::string returning_alias;  // In a RETURNING clause, the written table's alias.
+  std::string returning_alias;     // In a RETURNING clause, the written table's alias.
+  size_t first_visible_index = 0;  // An ON clause sees only the `sources` of its own join.
+  QueryBlock* block = nullptr;
+  std::vector<OutputColumn> outputs;
+  // Expressions see their scopes as constant, and update only these.
+  mutable absl::node_hash_map<std::string, CommonTableState> common_tables;  // By lower-case name.
+  mutable BlockProgress progress;
 
-  // `table` may be empty. Each returns null if no enclosing scope has the name.
-  const ResolvedColumn* find_column(std::string_view table, std::string_view name) const;
-  const ResolvedColumns* find_common_table(std::string_view name) const;
+  // Searches this scope and then the enclosing ones. `table` may be empty.
+  ColumnMatch find_column(std::string_view table, std::string_view name) const;
 };
+
+// Searches only `sources`, and leaves the match's scope null.
+ColumnMatch find_source_column(std::span<const Source> sources, std::string_view table,
+                               std::string_view name);
 
 // Finds an element of `range` by its case-insensitive name, or returns null.
 template <typename Range>

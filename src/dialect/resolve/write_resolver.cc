@@ -34,6 +34,13 @@ std::pair<std::string, std::string> format_null_key_check(const TableColumn& tar
                                  quote_literal(target.name))};
 }
 
+// Empty if a subquery supplies the values of several columns.
+std::span<Expression> get_assigned_values(Assignment& assignment) {
+  Expression& value = assignment.value;
+  if (assignment.columns.size() > 1 && value.kind == ExpressionKind::kSubquery) return {};
+  return value.kind == ExpressionKind::kRow ? std::span(value.operands) : std::span(&value, 1);
+}
+
 }  // namespace
 
 ResolvedColumns Resolver::translate_data_statement() {
@@ -53,9 +60,7 @@ ResolvedColumns Resolver::resolve_data_statement(const Scope& outer) {
 ResolvedColumns Resolver::resolve_write(Write& write, const Scope& outer) {
   Scope statement_scope{.parent = &outer};
   resolve_common_tables(write.common_tables, statement_scope);
-  const Table missing_table;
-  const Table* found_table = find_table(write.target);
-  const Table& table = found_table != nullptr ? *found_table : missing_table;
+  const Table& table = get_table(write.target);
   const Source target{write.target.alias.empty() ? write.target.name : write.target.alias,
                       get_columns(table)};
 
@@ -63,43 +68,56 @@ ResolvedColumns Resolver::resolve_write(Write& write, const Scope& outer) {
     const std::vector<TableColumn> targets = get_target_columns(table, write.columns);
     QueryBlock& first_block = write.source->blocks.front();
     if (write.source->blocks.size() == 1 && write.source->common_tables.empty() &&
-        !first_block.rows.empty()) {
+        !first_block.rows.empty() && first_block.range.end == write.source->range.end) {
       for (std::vector<Expression>& row : first_block.rows) {
         if (!write.overrides_identity) check_identity_values(targets, row);
-        assign_row(row, targets, statement_scope);
+        resolve_row(row, statement_scope);
+        assign_row(row, targets);
       }
     } else {
       if (!write.overrides_identity) check_identity_values(targets, {});
-      assign_query(*write.source, targets, statement_scope, write.has_upsert);
+      assign_query(*write.source, targets, statement_scope, RowCount::kAny);
+      // SQLite needs a WHERE between a FROM and ON CONFLICT.
+      if (write.has_upsert) rewriter_.wrap_range(write.source->range, "SELECT * FROM (", ") WHERE 1");
     }
   }
 
-  Scope scope{.parent = &statement_scope,
-              .sources = {target, {write.target.name, target.columns, true}},
-              .returning_alias = write.target.alias};
-  std::vector<ResultItem> returning = std::move(write.block.items);
-  ResolvedColumns columns;
-  for (OutputColumn& output : resolve_items(returning, scope)) {
-    columns.push_back({std::move(output.name), output.expression->type});
-  }
-  scope.sources.pop_back();  // Only RETURNING refers to an aliased table by its name.
-  scope.returning_alias.clear();
+  Scope scope{.parent = &statement_scope, .sources = {target}};
   if (write.has_upsert) scope.sources.push_back({"excluded", target.columns, true});
   resolve_tables(write.block, scope);
-  for (Assignment& assignment : write.assignments) {
-    const std::vector<TableColumn> targets = get_target_columns(table, assignment.columns);
-    Expression& value = assignment.value;
-    const std::span<Expression> row =
-        value.kind == ExpressionKind::kRow ? std::span(value.operands) : std::span(&value, 1);
-    check_identity_values(targets, row);
-    if (targets.size() > 1 && value.kind == ExpressionKind::kSubquery) {
-      assign_query(*value.query, targets, scope, false);
-    } else {
-      assign_row(row, targets, scope);
-    }
+  for (Expression& condition : write.block.conditions) resolve_condition(condition, scope, "WHERE");
+  for (Expression& key : write.block.terms) {
+    resolve_expression(key, scope);
+    coercer_.make_comparable(key);
   }
-  resolve_clauses(write.block, scope);
+  resolve_ordering(write.block, scope);
+  resolve_limits(write.block, statement_scope);
+  resolve_assignments(write.assignments, table, scope);
+
+  const Scope returning_scope{.parent = &statement_scope,
+                              .sources = {target, {write.target.name, target.columns, true}},
+                              .returning_alias = write.target.alias};
+  ResolvedColumns columns;
+  for (OutputColumn& output : resolve_items(write.block.items, returning_scope))
+    columns.push_back({std::move(output.name), output.expression->type});
   return columns;
+}
+
+// All values are resolved before any is assigned, so that a parameter cannot take the type of one column and
+// be converted to that of another.
+void Resolver::resolve_assignments(std::vector<Assignment>& assignments, const Table& table,
+                                   const Scope& scope) {
+  for (Assignment& assignment : assignments) resolve_row(get_assigned_values(assignment), scope);
+  for (Assignment& assignment : assignments) {
+    const std::vector<TableColumn> targets = get_target_columns(table, assignment.columns);
+    const std::span<Expression> row = get_assigned_values(assignment);
+    check_identity_values(targets, row);
+    if (row.empty()) assign_query(*assignment.value.query, targets, scope, RowCount::kAtMostOne);
+    assign_row(row, targets);
+    // An overflow leaves a double, which the check of each written row refuses.
+    if (assignment.value.overflow_check && table.view_sql.empty() && targets.front().type.type == Type::kInt8)
+      rewriter_.remove_wrap(*assignment.value.overflow_check);
+  }
 }
 
 // Without `names`, the columns that an INSERT without a column list writes.
@@ -124,28 +142,20 @@ std::vector<TableColumn> Resolver::get_target_columns(const Table& table,
   return targets;
 }
 
-// A NUMERIC parameter is written to text as 1.50, and not as its stored form, 1.5.
-void Resolver::keep_parameter_text(Expression& value, Type target) {
-  if (value.parameter_number == 0 || context_.procedure != nullptr || value.get_type() != Type::kNumeric ||
-      !(is_text_type(target) || is_json_type(target))) {
-    return;
-  }
-  context_.text_parameter_numbers.push_back(value.parameter_number);
-  coercer_.widen_numeric(value);
-  rewriter_.wrap_range(value.range, "quorate_format_numeric(", ")");
-  value.type = {{Type::kText}, true};
-}
-
 void Resolver::assign_column(Expression& value, const DeclaredType& target) {
   const uint32_t parameter_number = value.parameter_number;
-  keep_parameter_text(value, target.type);
   coercer_.assign_to(value, target);
   if (parameter_number != 0 && value.parameter_number == 0)
     context_.parameter_assignments.push_back({parameter_number, target});
 }
 
-void Resolver::assign_row(std::span<Expression> row, std::span<const TableColumn> targets,
-                          const Scope& scope) {
+void Resolver::resolve_row(std::span<Expression> row, const Scope& scope) {
+  for (Expression& value : row) {
+    if (value.kind != ExpressionKind::kDefault) resolve_expression(value, scope);
+  }
+}
+
+void Resolver::assign_row(std::span<Expression> row, std::span<const TableColumn> targets) {
   for (size_t index = 0; index < row.size(); ++index) {
     Expression& value = row[index];
     // SQLite reports a row of the wrong size.
@@ -155,7 +165,6 @@ void Resolver::assign_row(std::span<Expression> row, std::span<const TableColumn
       rewriter_.replace_range(value.range, has_default ? "(" + target->default_expression + ")" : "NULL");
       continue;
     }
-    resolve_expression(value, scope);
     if (target == nullptr) continue;
     if (value.parameter_number != 0)
       context_.parameter_columns.push_back({value.parameter_number, target->name});
@@ -174,26 +183,18 @@ void Resolver::assign_row(std::span<Expression> row, std::span<const TableColumn
 }
 
 // The conversions go around the query, so that its DISTINCT, GROUP BY and ORDER BY see the original values.
-// SQLite needs a WHERE between a FROM and ON CONFLICT.
 void Resolver::assign_query(Query& query, std::span<const TableColumn> targets, const Scope& scope,
-                            bool needs_where) {
-  QueryUse use;
-  for (const TableColumn& target : targets) use.suggested_types.push_back(target.type.type);
-  const ResolvedColumns columns = resolve_query(query, scope, use);
-  if (columns.size() != targets.size() || columns.empty()) return;
-  std::vector<std::string> names;
-  std::vector<std::string> values;
-  for (size_t index = 0; index < columns.size(); ++index) {
-    names.push_back(fmt::format("c{}", index + 1));
-    const auto [key_prefix, key_suffix] = format_null_key_check(targets[index]);
-    values.push_back(is_stored_ ? names.back() : fmt::format("{}{}{}", key_prefix, names.back(), key_suffix));
-    if (!needs_conversion(columns[index].type, targets[index].type)) continue;
-    const auto [prefix, suffix] = format_conversion(columns[index].type.declared, targets[index].type, false);
-    values.back() = fmt::format("{}{}{}", prefix, names.back(), suffix);
+                            RowCount row_count) {
+  std::vector<DeclaredType> types(targets.size());
+  std::ranges::transform(targets, types.begin(), &TableColumn::type);
+  const std::vector<Expression*> fields = resolve_subquery_fields(query, scope, std::move(types));
+  if (fields.size() != targets.size()) return;  // SQLite reports it.
+  for (size_t index = 0; index < fields.size(); ++index) {
+    coercer_.assign_to(*fields[index], targets[index].type);
+    if (auto [prefix, suffix] = format_null_key_check(targets[index]); !is_stored_ && !prefix.empty())
+      rewriter_.wrap_range(fields[index]->range, std::move(prefix), std::move(suffix));
   }
-  if (values == names && !needs_where) return;
-  rewriter_.wrap_range(query.range, fmt::format("WITH {}({}) AS (", kSourceTableName, fmt::join(names, ", ")),
-                       fmt::format(") SELECT {} FROM {} WHERE 1", fmt::join(values, ", "), kSourceTableName));
+  select_subquery_fields(query, fields, row_count);
 }
 
 std::optional<std::vector<Operand>> Resolver::translate_call(const std::string& procedure_name) {
@@ -216,11 +217,16 @@ std::optional<std::vector<Operand>> Resolver::translate_call(const std::string& 
     const DeclaredType& type = procedure->parameters[index].type;
     resolve_expression(argument, {});
     if (argument.parameter_number != 0) {
-      coercer_.suggest_type(argument, type.type);
-      keep_parameter_text(argument, type.type);
-      coercer_.widen_numeric(argument);
+      coercer_.suggest_type(argument, type);
       operands.push_back({argument.parameter_number});
       continue;
+    }
+    // An argument of any type is converted, but is not rounded to an integer.
+    argument.type.typing = std::max(argument.type.typing, Typing::kLoose);
+    if (is_integer_type(type.type) && is_number_type(argument.get_type()) &&
+        !is_integer_type(argument.get_type())) {
+      coercer_.expose_to_sqlite(argument);
+      coercer_.wrap_value(argument, "", "", {});
     }
     coercer_.assign_to(argument, type);
     if (argument.constant && type.type != Type::kUnknown)

@@ -1,5 +1,6 @@
+// Parses the operands of expressions.
 #include <absl/container/flat_hash_set.h>
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include "base/limits.h"
 #include "base/sqlstate.h"
@@ -24,10 +25,6 @@ bool is_reserved_word(const Token& token) {
   return kWords.contains(to_lower(token.text));
 }
 
-bool is_pattern_operator(const Token& token) {
-  return token.is_any({"LIKE", "ILIKE", "GLOB", "REGEXP", "MATCH", "~", "!~", "~*", "!~*"});
-}
-
 bool is_literal(const Token& token) {
   return token.kind == TokenKind::kNumber || token.kind == TokenKind::kString ||
          token.kind == TokenKind::kBlob || token.is_any({"NULL", "TRUE", "FALSE"});
@@ -50,13 +47,24 @@ Parser::NestingGuard::NestingGuard(Parser& parser) : parser_(parser) {
   }
 }
 
+// Throws 0A000 if `keywords` are next.
+void Parser::refuse_keywords(std::initializer_list<std::string_view> keywords, const char* hint) {
+  const uint32_t begin = cursor_.get_index();
+  if (cursor_.accept_sequence(keywords))
+    cursor_.throw_unsupported(begin, fmt::to_string(fmt::join(keywords, " ")), hint);
+}
+
 bool Parser::is_at_name() const {
   return cursor_.peek_token().is_identifier() && !is_reserved_word(cursor_.peek_token());
 }
 
-bool Parser::is_at_literal_type() const {
-  return cursor_.peek_token().is_any(
-      {"DATE", "TIME", "TIMESTAMP", "TIMESTAMPTZ", "INTERVAL", "UUID", "JSON", "JSONB"});
+// As in DATE '2026-04-15'. SQLite would take the string for an alias.
+bool Parser::is_at_typed_literal() const {
+  const Token& token = cursor_.peek_token();
+  if (token.kind != TokenKind::kWord) return false;
+  if (cursor_.peek_token(1).kind != TokenKind::kString)
+    return token.is_any({"TIME", "TIMESTAMP"}) && cursor_.peek_token(1).is_any({"WITH", "WITHOUT"});
+  return token.is("INTERVAL") || parse_written_type(token.text).type != Type::kUnknown;
 }
 
 void Parser::finish_expression(Expression& expression) const {
@@ -74,126 +82,12 @@ void Parser::parse_expressions(std::vector<Expression>& expressions) {
 }
 
 std::vector<Expression> Parser::parse_argument_list() {
+  const NestingGuard guard(*this);
   std::vector<Expression> arguments;
   cursor_.expect_token("(");
   if (!cursor_.peek_token().is(")")) parse_expressions(arguments);
   cursor_.expect_token(")");
   return arguments;
-}
-
-// Of the infix or postfix operator at the cursor.
-Parser::Precedence Parser::get_precedence() const {
-  const Token& token = cursor_.peek_token();
-  if (token.is_any({",", ")"})) return kNone;
-  if (token.is("OR")) return kOr;
-  if (token.is("AND")) return kAnd;
-  if (token.is_any({"<", "<=", ">", ">="})) return kOrdering;
-  if (token.is_any({"&", "|", "<<", ">>"})) return kBitwise;
-  if (token.is_any({"+", "-"})) return kAdditive;
-  if (token.is_any({"*", "/", "%"})) return kMultiplicative;
-  if (token.is_any({"||", "->", "->>"})) return kConcatenation;
-  if (token.is("COLLATE")) return kCollate;
-  if (token.is("::")) return kCast;
-  const bool is_predicate =
-      token.is_any({"=", "==", "<>", "!=", "IS", "NOT", "IN", "BETWEEN", "ISNULL", "NOTNULL"}) ||
-      is_pattern_operator(token) || (token.is("OPERATOR") && cursor_.peek_token(1).is("("));
-  return is_predicate ? kEquality : kNone;
-}
-
-Expression Parser::parse_binary(int min_precedence) {
-  const NestingGuard guard(*this);
-  Expression expression = parse_prefix();
-  for (Precedence precedence = get_precedence(); precedence >= min_precedence;
-       precedence = get_precedence()) {
-    expression = parse_infix(std::move(expression), precedence);
-  }
-  return expression;
-}
-
-Expression Parser::parse_infix(Expression left, Precedence precedence) {
-  Expression expression{
-      .kind = ExpressionKind::kComparison, .range = left.range, .token_index = cursor_.get_index()};
-  expression.operands.reserve(2);
-  expression.operands.push_back(std::move(left));
-  if (precedence == kEquality) {
-    parse_predicate(expression);
-  } else if (cursor_.accept_token("::")) {
-    parse_cast_type(expression);
-  } else if (precedence == kCollate) {
-    expression.kind = ExpressionKind::kParentheses;
-    parse_collation();
-  } else {
-    const Token& symbol = cursor_.read_token();
-    if (precedence <= kAnd) expression.kind = ExpressionKind::kLogical;
-    if (precedence == kBitwise) expression.kind = ExpressionKind::kBitwise;
-    if (precedence == kAdditive || precedence == kMultiplicative)
-      expression.kind = ExpressionKind::kArithmetic;
-    if (precedence == kConcatenation) {
-      expression.kind = symbol.is("||") ? ExpressionKind::kConcatenation : ExpressionKind::kJsonAccess;
-    }
-    if (!parse_quantified_operand(expression)) expression.operands.push_back(parse_binary(precedence + 1));
-  }
-  finish_expression(expression);
-  return expression;
-}
-
-void Parser::parse_predicate(Expression& expression) {
-  const auto parse_operand = [&] { expression.operands.push_back(parse_binary(kEquality + 1)); };
-  if (cursor_.accept_any({"ISNULL", "NOTNULL"}) || cursor_.accept_sequence({"NOT", "NULL"})) return;
-  if (cursor_.accept_any({"=", "==", "<>", "!="})) {
-    if (!parse_quantified_operand(expression)) parse_operand();
-    return;
-  }
-  if (cursor_.accept_token("IS")) {
-    cursor_.accept_token("NOT");
-    cursor_.accept_sequence({"DISTINCT", "FROM"});
-    return parse_operand();
-  }
-  cursor_.accept_token("NOT");
-  if (cursor_.accept_token("IN")) return parse_in_list(expression);
-  if (cursor_.accept_token("BETWEEN")) {
-    expression.operands.push_back(parse_binary(kNot));
-    cursor_.expect_token("AND");
-    return parse_operand();
-  }
-  const bool is_qualified = cursor_.accept_sequence({"OPERATOR", "(", "pg_catalog", "."});
-  if (!is_pattern_operator(cursor_.peek_token())) cursor_.throw_syntax_error();
-  expression.kind = ExpressionKind::kPattern;
-  expression.token_index = cursor_.get_index();
-  cursor_.read_token();
-  if (is_qualified) cursor_.expect_token(")");
-  parse_operand();
-  if (cursor_.accept_token("ESCAPE")) parse_operand();
-}
-
-void Parser::parse_in_list(Expression& expression) {
-  if (!cursor_.peek_token().is("(")) {
-    parse_table_name();
-    if (cursor_.peek_token().is("(")) expression.clauses = parse_argument_list();
-  } else if (is_at_query(1)) {
-    expression.kind = ExpressionKind::kInQuery;
-    expression.query = parse_subquery();
-  } else {
-    std::ranges::move(parse_argument_list(), std::back_inserter(expression.operands));
-  }
-}
-
-// Parses what follows the operator in "= ANY (...)" and "<> ALL (...)".
-bool Parser::parse_quantified_operand(Expression& expression) {
-  if (!cursor_.peek_token().is_any({"ANY", "SOME", "ALL"}) || !cursor_.peek_token(1).is("(")) return false;
-  const bool is_all = cursor_.read_token().is("ALL");
-  const Token& symbol = cursor_.get_token(expression.token_index);
-  if (!(is_all ? symbol.is_any({"<>", "!="}) : symbol.is("="))) {
-    cursor_.throw_unsupported(expression.token_index, "a quantified comparison other than = ANY and <> ALL");
-  }
-  rewriter_.replace_range(cursor_.get_range_from(expression.token_index), is_all ? "NOT IN" : "IN");
-  if (is_at_query(1)) {
-    parse_in_list(expression);
-  } else {
-    expression.kind = ExpressionKind::kInArray;
-    expression.operands.push_back(parse_parenthesized_expression());
-  }
-  return true;
 }
 
 void Parser::parse_collation() {
@@ -206,26 +100,9 @@ void Parser::parse_collation() {
 }
 
 void Parser::parse_cast_type(Expression& expression) {
-  expression.kind = cursor_.accept_token("INTERVAL") ? ExpressionKind::kInterval : ExpressionKind::kCast;
-  if (expression.kind == ExpressionKind::kCast) expression.type.declared = cursor_.read_type();
-}
-
-Expression Parser::parse_prefix() {
-  Expression expression{.range = {cursor_.get_index()}, .token_index = cursor_.get_index()};
-  const Token& token = cursor_.peek_token();
-  if (token.is("-") && cursor_.peek_token(1).kind == TokenKind::kNumber) {
-    cursor_.set_index(++expression.token_index + 1);
-  } else if (cursor_.accept_any({"-", "+", "~", "NOT"})) {
-    expression.kind = token.is("-")   ? ExpressionKind::kNegation
-                      : token.is("+") ? ExpressionKind::kParentheses
-                      : token.is("~") ? ExpressionKind::kBitwise
-                                      : ExpressionKind::kLogical;
-    expression.operands.push_back(parse_binary(token.is("NOT") ? kNot : kUnary));
-  } else {
-    parse_primary(expression);
-  }
-  finish_expression(expression);
-  return expression;
+  expression.kind = ExpressionKind::kCast;
+  expression.type.declared =
+      cursor_.accept_token("INTERVAL") ? DeclaredType{Type::kInterval} : cursor_.read_type();
 }
 
 void Parser::parse_primary(Expression& expression) {
@@ -252,25 +129,33 @@ bool Parser::parse_keyword_expression(Expression& expression) {
     expression.kind = ExpressionKind::kExists;
     expression.query = parse_subquery();
   } else if (cursor_.accept_sequence({"CAST", "("})) {
+    const NestingGuard guard(*this);
     expression.operands.push_back(parse_expression());
     cursor_.expect_token("AS");
     parse_cast_type(expression);
     cursor_.expect_token(")");
   } else if (cursor_.accept_sequence({"ARRAY", "["})) {
+    const NestingGuard guard(*this);
     expression.kind = ExpressionKind::kArray;
     if (!cursor_.peek_token().is("]")) parse_expressions(expression.operands);
     cursor_.expect_token("]");
   } else if (next.is("(") && cursor_.accept_token("RAISE")) {
     expression.kind = ExpressionKind::kRaise;
     cursor_.skip_parentheses();
-  } else if (is_at_literal_type() && (next.kind == TokenKind::kString || cursor_.peek_token(3).is("ZONE"))) {
+  } else if (is_at_quantifier()) {
+    refuse_quantifier();
+  } else if (cursor_.peek_token().is("ARRAY") && is_at_query(2)) {
+    cursor_.throw_unsupported(cursor_.get_index(), "ARRAY of a subquery");
+  } else if (is_at_typed_literal()) {
     parse_cast_type(expression);
     if (cursor_.peek_token().kind != TokenKind::kString) cursor_.throw_syntax_error();
     expression.operands.push_back(parse_prefix());
     // It would be taken for an alias.
     if (cursor_.peek_token().is_any({"YEAR", "MONTH", "DAY", "HOUR", "MINUTE", "SECOND"}))
-      cursor_.throw_syntax_error();
+      cursor_.throw_unsupported(cursor_.get_index(), "a unit after an interval's string",
+                                "Write it inside the string.");
   } else {
+    refuse_keywords({"GROUPING", "SETS"});
     return false;
   }
   return true;
@@ -282,13 +167,16 @@ void Parser::parse_parenthesized(Expression& expression) {
     expression.query = parse_subquery();
     return;
   }
+  const NestingGuard guard(*this);
   cursor_.expect_token("(");
   parse_expressions(expression.operands);
+  refuse_parenthesized_operand();
   cursor_.expect_token(")");
   expression.kind = expression.operands.size() == 1 ? ExpressionKind::kParentheses : ExpressionKind::kRow;
 }
 
 void Parser::parse_case(Expression& expression) {
+  const NestingGuard guard(*this);
   expression.kind =
       cursor_.peek_token().is("WHEN") ? ExpressionKind::kSearchedCase : ExpressionKind::kSimpleCase;
   if (expression.kind == ExpressionKind::kSimpleCase) expression.clauses.push_back(parse_expression());
@@ -316,47 +204,68 @@ void Parser::parse_name(Expression& expression) {
                                        "CURRENT_USER", "SESSION_USER", "CURRENT_SCHEMA"});
   const bool has_arguments = cursor_.peek_token().is("(");
   expression.kind = is_niladic || has_arguments ? ExpressionKind::kFunction : ExpressionKind::kColumn;
+  expression.arguments_end = cursor_.get_index();
   if (has_arguments) parse_call(expression);
 }
 
 void Parser::parse_call(Expression& expression) {
+  const NestingGuard guard(*this);
+  const Token& name = cursor_.get_token(expression.token_index);
   cursor_.expect_token("(");
-  if (cursor_.get_token(expression.token_index).is("EXTRACT") && cursor_.peek_token(1).is("FROM")) {
-    const uint32_t begin = cursor_.get_index();
-    const std::string field = cursor_.read_name();
+  if (name.is("EXTRACT") && cursor_.peek_token(1).is("FROM")) {
+    const uint32_t index = cursor_.get_index();
+    std::string field = cursor_.read_name();
+    rewriter_.replace_token(index, quote_literal(field));
+    expression.operands.push_back(
+        {.range = {index, index + 1}, .token_index = index, .constant = std::move(field)});
     cursor_.read_token();
-    rewriter_.replace_range(cursor_.get_range_from(begin), quote_literal(field) + ",");
+    rewriter_.replace_token(index + 1, ",");
   }
-  cursor_.accept_any({"DISTINCT", "ALL"});
-  if (!cursor_.accept_token("*") && !cursor_.peek_token().is(")")) parse_expressions(expression.operands);
+  expression.is_distinct = !cursor_.accept_token("ALL") && cursor_.accept_token("DISTINCT");
+  const auto refuse_keyword_argument = [&](std::initializer_list<std::string_view> keywords) {
+    if (!cursor_.peek_token().is_any(keywords)) return;
+    const std::string keyword =
+        cursor_.peek_token().is("ORDER") ? "ORDER BY" : to_upper(cursor_.peek_token().text);
+    cursor_.throw_unsupported(cursor_.get_index(), fmt::format("{} inside a call of {}", keyword, name.text));
+  };
+  refuse_keyword_argument({"BOTH", "LEADING", "TRAILING", "VARIADIC"});
+  if (!(name.is("COUNT") && cursor_.accept_token("*")) && !cursor_.peek_token().is(")"))
+    parse_expressions(expression.operands);
+  refuse_keyword_argument({"ORDER", "FROM", "FOR", "PLACING"});
   cursor_.expect_token(")");
+  expression.arguments_end = cursor_.get_index();
+  refuse_keywords({"WITHIN", "GROUP"});
   if (cursor_.accept_sequence({"FILTER", "(", "WHERE"})) {
     expression.clauses.push_back(parse_expression());
     cursor_.expect_token(")");
   }
-  if (cursor_.peek_token().is("OVER") && cursor_.peek_token(1).is("(")) {
-    cursor_.read_token();
-    parse_window(expression.clauses);
-    expression.has_window = true;
-  } else if (cursor_.peek_token(1).is_identifier() && !is_reserved_word(cursor_.peek_token(1)) &&
-             cursor_.accept_token("OVER")) {
-    cursor_.read_name();
-    expression.has_window = true;
+  const Token& next = cursor_.peek_token(1);
+  if ((next.is("(") || (next.is_identifier() && !is_reserved_word(next))) && cursor_.accept_token("OVER")) {
+    expression.window =
+        std::make_unique<Window>(next.is("(") ? parse_window() : Window{.base_name = cursor_.read_name()});
   }
 }
 
-void Parser::parse_window(std::vector<Expression>& terms) {
+Window Parser::parse_window() {
+  // SQLite nests one subquery for each window.
+  if (++window_count_ > limits::kMaxWindowCount) {
+    throw SqlException(sqlstate::kProgramLimitExceeded,
+                       fmt::format("statement exceeds the limit of {} windows", limits::kMaxWindowCount));
+  }
+  Window window;
   cursor_.expect_token("(");
   if (is_at_name() && !cursor_.peek_token().is_any({"PARTITION", "ROWS", "RANGE", "GROUPS"}))
-    cursor_.read_token();
-  if (cursor_.accept_sequence({"PARTITION", "BY"})) parse_expressions(terms);
-  if (cursor_.accept_sequence({"ORDER", "BY"})) parse_ordering_terms(terms);
+    window.base_name = cursor_.read_name();
+  if (cursor_.accept_sequence({"PARTITION", "BY"})) parse_expressions(window.partition_terms);
+  if (cursor_.accept_sequence({"ORDER", "BY"})) window.ordering_terms = parse_ordering();
+  window.has_range_frame = cursor_.peek_token().is("RANGE");
   while (!cursor_.accept_token(")")) {
     if (!cursor_.accept_any({"ROWS", "RANGE", "GROUPS", "BETWEEN", "AND", "UNBOUNDED", "PRECEDING",
                              "FOLLOWING", "CURRENT", "ROW", "EXCLUDE", "NO", "OTHERS", "GROUP", "TIES"})) {
-      terms.push_back(parse_binary(kNot));
+      window.frame_offsets.push_back(parse_binary(kNot));
     }
   }
+  return window;
 }
 
 }  // namespace quorate::sql

@@ -75,7 +75,7 @@ class LiteralExtractor {
     if (is_comparison_operator(previous) || previous.is("BETWEEN")) return is_free_column(column);
     if (previous.is("AND"))
       return get_preceding(begin, 3).is("BETWEEN") && is_free_column(get_preceding(begin, 4));
-    // column = column + literal, where the literal's scale cannot show in the result.
+    // column = column + literal.
     return previous.is_any({"+", "-"}) && get_preceding(begin, 3).is("=") && is_free_column(column) &&
            get_preceding(begin, 4).text == column.text;
   }
@@ -99,9 +99,10 @@ class LiteralExtractor {
     if (is_negative) text.insert(0, 1, '-');
     int64_t integer = 0;
     const bool is_integer = is_number && parse_number(text, integer);
-    result_.declared_types.push_back(is_integer ? Type::kInt8 : Type::kUnknown);
-    result_.literals.push_back(
-        {is_integer ? Value(integer) : Value(std::move(text)), is_number && !is_integer});
+    // Like an integer literal, an INT4 leaves the type of an operation to the other operand.
+    const Type integer_type = std::in_range<int32_t>(integer) ? Type::kInt4 : Type::kInt8;
+    result_.declared_types.push_back(is_integer ? integer_type : is_number ? Type::kNumeric : Type::kUnknown);
+    result_.literals.push_back(is_integer ? Value(integer) : Value(std::move(text)));
 
     const size_t offset = cursor_.get_offset(get_preceding(index, is_negative ? 1 : 0));
     result_.text += cursor_.get_text().substr(copied_size_, offset - copied_size_);
@@ -117,12 +118,6 @@ class LiteralExtractor {
   bool is_in_rows_ = false;  // In the VALUES clause of an INSERT.
 };
 
-bool is_equivalent_parameter(const ExtractedLiteral& literal, Type type) {
-  if (literal.is_decimal) return type == Type::kNumeric || is_float_type(type);
-  // A string that becomes NUMERIC keeps its written scale, and a parameter does not.
-  return type != Type::kUnknown && type != Type::kNumeric;
-}
-
 }  // namespace
 
 std::optional<LiteralTemplate> extract_literals(std::string_view text, const NameSet& fixed_columns,
@@ -130,26 +125,22 @@ std::optional<LiteralTemplate> extract_literals(std::string_view text, const Nam
   return LiteralExtractor(text, fixed_columns).extract_all(max_bytes);
 }
 
-std::optional<std::vector<Value>> convert_literals(std::vector<ExtractedLiteral> literals,
+std::optional<std::vector<Value>> convert_literals(std::vector<Value> literals,
                                                    const Translation& translation) {
-  std::vector<Value> parameters;
-  parameters.reserve(literals.size());
   try {
-    for (ExtractedLiteral& literal : literals) {
-      const Type type = translation.parameter_types[parameters.size()];
-      if (!is_equivalent_parameter(literal, type)) return std::nullopt;
-      convert_input_value(parameters.emplace_back(std::move(literal.value)), {type});
-      if (type == Type::kNumeric && std::holds_alternative<std::string>(parameters.back()))
-        return std::nullopt;
+    for (size_t index = 0; index < literals.size(); ++index) {
+      // Beside an untyped value, an untyped parameter may be read as a number, and a string may not.
+      if (translation.parameter_types[index] == Type::kUnknown) return std::nullopt;
+      convert_parameter_value(literals[index], translation.parameter_types[index]);
     }
     for (const auto& [number, target] : translation.parameter_assignments) {
-      Value assigned = parameters[number - 1];
+      Value assigned = literals[number - 1];
       assign_value(assigned, translation.parameter_types[number - 1], target);
     }
   } catch (const SqlException&) {
     return std::nullopt;
   }
-  return parameters;
+  return literals;
 }
 
 NameSet list_partial_index_names(Schema& schema) {

@@ -15,15 +15,10 @@ namespace quorate::sql {
 
 using NameSet = absl::flat_hash_set<std::string>;  // In lower case.
 
-struct ExtractedLiteral {
-  Value value;  // An integer, or the text of a string or of a decimal number.
-  bool is_decimal = false;
-};
-
 struct LiteralTemplate {
   std::string text;  // The nth literal is $n.
   std::vector<Type> declared_types;
-  std::vector<ExtractedLiteral> literals;
+  std::vector<Value> literals;  // Each is an integer, or the text of a string or of a decimal number.
 };
 
 // Extracts the literals that are a whole value of INSERT or SET, or are compared with a column outside
@@ -34,7 +29,7 @@ std::optional<LiteralTemplate> extract_literals(std::string_view text, const Nam
 
 // Returns the parameters for `translation`, which is that of the template. Returns nothing if a literal would
 // mean something else as a parameter, or does not fit its type: the original statement must then run.
-std::optional<std::vector<Value>> convert_literals(std::vector<ExtractedLiteral> literals,
+std::optional<std::vector<Value>> convert_literals(std::vector<Value> literals,
                                                    const Translation& translation);
 
 // The names in the conditions of partial indexes. SQLite uses such an index only if it sees the literal.

@@ -26,18 +26,18 @@ class Parser {
   void parse_column_definition(TableDefinition& table);
 
  private:
-  // SQLite's, from the loosest to the tightest.
+  // PostgreSQL's, from the loosest to the tightest.
   enum Precedence {
     kNone,
     kOr,
     kAnd,
     kNot,
-    kEquality,
-    kOrdering,
-    kBitwise,
+    kIs,
+    kComparison,
+    kMembership,  // IN, BETWEEN and LIKE.
+    kOtherOperator,
     kAdditive,
     kMultiplicative,
-    kConcatenation,
     kCollate,
     kUnary,
     kCast,
@@ -53,43 +53,61 @@ class Parser {
     Parser& parser_;
   };
 
-  // expression_parser.cc
+  // operator_parser.cc
   Precedence get_precedence() const;
   Expression parse_binary(int min_precedence);
   Expression parse_infix(Expression left, Precedence precedence);
-  void parse_predicate(Expression& expression);
+  Expression parse_prefix();
+  void parse_operator(Expression& expression, Precedence precedence);
+  void parse_is_test(Expression& expression);
+  void parse_comparison(Expression& expression);
+  bool is_at_quantifier() const;
+  [[noreturn]] void refuse_quantifier() const;
+  void parse_membership_test(Expression& expression);
   void parse_in_list(Expression& expression);
-  bool parse_quantified_operand(Expression& expression);
+
+  // expression_parser.cc
+  void refuse_keywords(std::initializer_list<std::string_view> keywords, const char* hint = "");
   void parse_collation();
   void parse_cast_type(Expression& expression);
-  Expression parse_prefix();
   void parse_primary(Expression& expression);
   bool parse_keyword_expression(Expression& expression);
   void parse_parenthesized(Expression& expression);
   void parse_case(Expression& expression);
   void parse_name(Expression& expression);
   void parse_call(Expression& expression);
-  void parse_window(std::vector<Expression>& terms);
+  Window parse_window();
   void parse_expressions(std::vector<Expression>& expressions);
   void finish_expression(Expression& expression) const;
   bool is_at_name() const;
-  bool is_at_literal_type() const;
+  bool is_at_typed_literal() const;
 
   // query_parser.cc
   bool is_at_query(uint32_t distance = 0) const;
+  bool is_at_subquery() const;
   std::unique_ptr<Query> parse_subquery();
+  void refuse_parenthesized_operand() const;
+  std::optional<SetOperator> parse_set_operator();
   std::vector<CommonTable> parse_common_tables();
   void parse_query_blocks(Query& query);
   QueryBlock parse_query_block();
   void parse_result_items(QueryBlock& block);
   std::optional<std::string> parse_alias();
-  void parse_joins(QueryBlock& block);
-  void parse_table_reference(QueryBlock& block);
-  void parse_index_hint();
   void parse_where(QueryBlock& block);
+  std::vector<OrderingTerm> parse_ordering();
   void parse_order_and_limit(QueryBlock& block);
   void parse_offset_and_fetch(QueryBlock& block);
   void parse_locking_clause();
+
+  // from_parser.cc. `table_count` counts the tables of one FROM clause.
+  bool is_at_join() const;
+  bool is_at_join_condition() const;
+  void parse_joins(QueryBlock& block);
+  TableReference parse_join_chain(TableReference left, uint32_t begin, size_t& table_count);
+  TableReference parse_join_condition(Join join);
+  TableReference parse_table_reference(size_t& table_count);
+  void parse_table_alias(TableReference& table);
+  void parse_index_hint();
 
   // write_parser.cc
   Write parse_write();
@@ -109,7 +127,10 @@ class Parser {
   TokenCursor& cursor_;
   Rewriter& rewriter_;
   size_t nesting_ = 0;
+  size_t window_count_ = 0;
 };
+
+[[noreturn]] void refuse_parenthesized_query(const TokenCursor& cursor);
 
 // Each throws 54000 past its limit.
 void check_column_count(size_t column_count);

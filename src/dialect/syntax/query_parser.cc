@@ -1,16 +1,41 @@
+#include <fmt/format.h>
+
+#include "base/sqlstate.h"
 #include "dialect/syntax/parser.h"
 
 namespace quorate::sql {
 namespace {
 
-bool is_join_keyword(const Token& token) {
-  return token.is_any({"NATURAL", "LEFT", "RIGHT", "FULL", "OUTER", "INNER", "CROSS"});
+constexpr size_t kMaxSetOperandCount = 500;  // SQLite's limit.
+
+// INTERSECT binds tighter than UNION and EXCEPT, whereas SQLite applies all three from left to right.
+void group_intersections(const std::vector<QueryBlock>& blocks, Rewriter& rewriter) {
+  for (size_t first = 0, last = 0; first < blocks.size(); first = ++last) {
+    while (last + 1 < blocks.size() && blocks[last + 1].set_operator == SetOperator::kIntersect) ++last;
+    if (first > 0 && last > first)
+      rewriter.wrap_range({blocks[first].range.begin, blocks[last].range.end}, "SELECT * FROM (", ")");
+  }
 }
 
 }  // namespace
 
 bool Parser::is_at_query(uint32_t distance) const {
   return cursor_.peek_token(distance).is_any({"SELECT", "VALUES", "WITH"});
+}
+
+// A subquery may have several pairs of parentheses.
+bool Parser::is_at_subquery() const {
+  uint32_t pair_count = 0;
+  while (pair_count <= limits::kMaxSyntaxNesting && cursor_.peek_token(pair_count).is("(")) ++pair_count;
+  if (pair_count == 0 || !is_at_query(pair_count)) return false;
+  uint32_t distance = pair_count;
+  for (uint32_t depth = pair_count; depth > 0 && pair_count > 1; ++distance) {
+    const Token& token = cursor_.peek_token(distance);
+    if (token.kind == TokenKind::kEnd || (depth < pair_count && !token.is(")"))) return false;
+    if (token.is("(")) ++depth;
+    if (token.is(")")) --depth;
+  }
+  return true;
 }
 
 std::variant<Query, Write> Parser::parse_data_statement() {
@@ -25,40 +50,84 @@ std::variant<Query, Write> Parser::parse_data_statement() {
 }
 
 Query Parser::parse_query() {
-  const NestingGuard guard(*this);
   Query query{.range = {cursor_.get_index()}, .common_tables = parse_common_tables()};
   parse_query_blocks(query);
   return query;
 }
 
 std::unique_ptr<Query> Parser::parse_subquery() {
+  const NestingGuard guard(*this);
+  const uint32_t begin = cursor_.get_index();
   cursor_.expect_token("(");
-  auto query = std::make_unique<Query>(parse_query());
+  const bool is_redundant = cursor_.peek_token().is("(");
+  auto query = is_redundant ? parse_subquery() : std::make_unique<Query>(parse_query());
+  refuse_parenthesized_operand();
   cursor_.expect_token(")");
+  // SQLite would take "IN ((SELECT ...))" for a list of one value.
+  if (is_redundant) {
+    rewriter_.replace_token(begin, "");
+    rewriter_.replace_token(cursor_.get_index() - 1, "");
+  }
   return query;
+}
+
+// Call it where a closing parenthesis is due.
+void Parser::refuse_parenthesized_operand() const {
+  if (cursor_.peek_token().is_any({"UNION", "INTERSECT", "EXCEPT"})) refuse_parenthesized_query(cursor_);
+}
+
+void refuse_parenthesized_query(const TokenCursor& cursor) {
+  cursor.throw_unsupported(cursor.get_index(), "a parenthesized query as a statement or in a set operation",
+                           "Write SELECT * FROM (query) instead.");
 }
 
 std::vector<CommonTable> Parser::parse_common_tables() {
   std::vector<CommonTable> tables;
   if (!cursor_.accept_token("WITH")) return tables;
-  cursor_.accept_token("RECURSIVE");
+  const bool is_recursive = cursor_.accept_token("RECURSIVE");
   do {
-    CommonTable table{.name = cursor_.read_name()};
+    CommonTable table{.name = cursor_.read_name(), .is_recursive = is_recursive};
     if (cursor_.peek_token().is("(")) table.column_names = cursor_.read_name_list();
     cursor_.expect_token("AS");
     cursor_.accept_token("NOT");
     cursor_.accept_token("MATERIALIZED");
     table.query = parse_subquery();
+    refuse_keywords({"SEARCH"});
+    refuse_keywords({"CYCLE"});
     tables.push_back(std::move(table));
   } while (cursor_.accept_token(","));
   return tables;
 }
 
+std::optional<SetOperator> Parser::parse_set_operator() {
+  refuse_keywords({"INTERSECT", "ALL"});
+  refuse_keywords({"EXCEPT", "ALL"});
+  if (cursor_.accept_sequence({"UNION", "ALL"})) return SetOperator::kUnionAll;
+  const Token& keyword = cursor_.peek_token();
+  if (!cursor_.accept_any({"UNION", "INTERSECT", "EXCEPT"})) return std::nullopt;
+  if (cursor_.accept_token("DISTINCT")) rewriter_.replace_token(cursor_.get_index() - 1, "");
+  return keyword.is("UNION")    ? SetOperator::kUnion
+         : keyword.is("EXCEPT") ? SetOperator::kExcept
+                                : SetOperator::kIntersect;
+}
+
 void Parser::parse_query_blocks(Query& query) {
-  do {
-    query.blocks.push_back(parse_query_block());
-  } while (cursor_.accept_sequence({"UNION", "ALL"}) || cursor_.accept_any({"UNION", "INTERSECT", "EXCEPT"}));
-  parse_order_and_limit(query.blocks.back());
+  for (std::optional next = SetOperator::kUnionAll; next; next = parse_set_operator()) {
+    if (query.blocks.size() == kMaxSetOperandCount) {
+      throw SqlException(sqlstate::kProgramLimitExceeded,
+                         fmt::format("set operation exceeds the limit of {} queries", kMaxSetOperandCount));
+    }
+    const uint32_t begin = cursor_.get_index();
+    QueryBlock& block = query.blocks.emplace_back(parse_query_block());
+    block.range = cursor_.get_range_from(begin);
+    block.set_operator = *next;
+  }
+  group_intersections(query.blocks, rewriter_);
+  QueryBlock& last = query.blocks.back();
+  parse_order_and_limit(last);
+  // SQLite's VALUES takes no ORDER BY or LIMIT.
+  if (!last.rows.empty() && cursor_.get_index() != last.range.end)
+    rewriter_.wrap_range(last.range, "SELECT * FROM (", ")");
   parse_locking_clause();
   query.range.end = cursor_.get_index();
 }
@@ -71,22 +140,22 @@ QueryBlock Parser::parse_query_block() {
     } while (cursor_.accept_token(","));
     return block;
   }
+  if (cursor_.peek_token().is("(")) refuse_parenthesized_query(cursor_);
   cursor_.expect_token("SELECT");
-  if (cursor_.accept_sequence({"DISTINCT", "ON"})) {
-    cursor_.throw_unsupported(cursor_.get_index() - 2, "DISTINCT ON", "Use row_number() in a subquery.");
-  }
+  refuse_keywords({"DISTINCT", "ON"}, "Use row_number() in a subquery.");
   block.is_distinct = cursor_.peek_token().is("DISTINCT");
   cursor_.accept_any({"DISTINCT", "ALL"});
   parse_result_items(block);
+  if (cursor_.peek_token().is("INTO")) cursor_.throw_unsupported(cursor_.get_index(), "SELECT INTO");
   if (cursor_.accept_token("FROM")) parse_joins(block);
   parse_where(block);
   if (cursor_.accept_sequence({"GROUP", "BY"})) parse_expressions(block.terms);
-  if (cursor_.accept_token("HAVING")) block.conditions.push_back(parse_expression());
+  if (cursor_.accept_token("HAVING")) block.having = parse_expression();
   if (cursor_.accept_token("WINDOW")) {
     do {
-      cursor_.read_name();
+      std::string name = cursor_.read_name();
       cursor_.expect_token("AS");
-      parse_window(block.terms);
+      block.windows.emplace_back(parse_window()).name = std::move(name);
     } while (cursor_.accept_token(","));
   }
   return block;
@@ -94,7 +163,7 @@ QueryBlock Parser::parse_query_block() {
 
 void Parser::parse_result_items(QueryBlock& block) {
   do {
-    ResultItem item;
+    ResultItem item{.range = {cursor_.get_index()}};
     if (cursor_.peek_token(1).is(".") && cursor_.peek_token(2).is("*")) {
       item.name = cursor_.read_name();
       cursor_.accept_sequence({".", "*"});
@@ -102,124 +171,73 @@ void Parser::parse_result_items(QueryBlock& block) {
       item.expression = parse_expression();
       item.name = parse_alias();
     }
+    item.range.end = cursor_.get_index();
     block.items.push_back(std::move(item));
+    check_column_count(block.items.size());
   } while (cursor_.accept_token(","));
 }
 
 std::optional<std::string> Parser::parse_alias() {
   if (cursor_.accept_token("AS")) return cursor_.read_name();
   const Token& token = cursor_.peek_token();
-  const bool starts_clause = is_join_keyword(token) || token.is_any({"INDEXED", "OFFSET", "FETCH", "FOR"}) ||
+  const bool starts_clause = is_at_join() ||
+                             token.is_any({"INDEXED", "OFFSET", "FETCH", "FOR", "TABLESAMPLE"}) ||
                              (token.is("WINDOW") && cursor_.peek_token(2).is("AS"));
   if (token.kind == TokenKind::kString || (is_at_name() && !starts_clause)) return cursor_.read_name();
   return std::nullopt;
-}
-
-void Parser::parse_joins(QueryBlock& block) {
-  for (bool is_natural = false;;) {
-    const size_t first_index = block.tables.size();
-    parse_table_reference(block);
-    std::vector<std::string> using_columns;
-    if (!cursor_.peek_token(1).is("CONFLICT") && cursor_.accept_token("ON")) {
-      block.conditions.push_back(parse_expression());
-    } else if (cursor_.accept_token("USING")) {
-      using_columns = cursor_.read_name_list();
-    }
-    block.tables[first_index].is_natural_join = is_natural;
-    block.tables[first_index].using_columns = std::move(using_columns);
-    is_natural = false;
-    if (cursor_.accept_token(",")) continue;
-    if (!is_join_keyword(cursor_.peek_token()) && !cursor_.peek_token().is("JOIN")) return;
-    while (is_join_keyword(cursor_.peek_token())) is_natural |= cursor_.read_token().is("NATURAL");
-    cursor_.expect_token("JOIN");
-  }
-}
-
-void Parser::parse_table_reference(QueryBlock& block) {
-  const NestingGuard guard(*this);
-  if (cursor_.peek_token().is("(") && !is_at_query(1)) {
-    const size_t first_index = block.tables.size();
-    cursor_.read_token();
-    parse_joins(block);
-    cursor_.expect_token(")");
-    if (const std::optional<std::string> alias = parse_alias()) {
-      for (TableReference& table : std::span(block.tables).subspan(first_index)) table.alias = *alias;
-    }
-    return;
-  }
-  TableReference table;
-  if (cursor_.peek_token().is("(")) {
-    table.query = parse_subquery();
-  } else {
-    table = parse_table_name();
-    if (cursor_.peek_token().is("(")) table.arguments = parse_argument_list();
-  }
-  table.alias = parse_alias().value_or("");
-  if (table.query != nullptr && cursor_.peek_token().is("(")) {
-    const uint32_t begin = cursor_.get_index();
-    table.column_names = cursor_.read_name_list();
-    rewriter_.erase_range(cursor_.get_range_from(begin));
-  }
-  parse_index_hint();
-  block.tables.push_back(std::move(table));
-}
-
-TableReference Parser::parse_table_name() {
-  if (!is_at_name() && cursor_.peek_token().kind != TokenKind::kString) cursor_.throw_syntax_error();
-  const uint32_t begin = cursor_.get_index();
-  TableReference table{.name = cursor_.read_name()};
-  if (cursor_.accept_token(".")) {
-    table.schema = to_lower(table.name);
-    if (table.schema == "public") rewriter_.erase_range(cursor_.get_range_from(begin));
-    table.name = cursor_.read_name();
-  }
-  table.name_range = cursor_.get_range_from(begin);
-  return table;
-}
-
-void Parser::parse_index_hint() {
-  if (cursor_.accept_sequence({"INDEXED", "BY"})) cursor_.read_name();
-  cursor_.accept_sequence({"NOT", "INDEXED"});
 }
 
 void Parser::parse_where(QueryBlock& block) {
   if (cursor_.accept_token("WHERE")) block.conditions.push_back(parse_expression());
 }
 
-void Parser::parse_ordering_terms(std::vector<Expression>& terms) {
+std::vector<OrderingTerm> Parser::parse_ordering() {
+  std::vector<OrderingTerm> terms;
   do {
-    terms.push_back(parse_expression());
-    cursor_.accept_any({"ASC", "DESC"});
-    if (cursor_.accept_token("NULLS")) cursor_.accept_any({"FIRST", "LAST"});
+    OrderingTerm& term = terms.emplace_back(parse_expression());
+    refuse_keywords({"USING"}, "Use ASC or DESC.");
+    term.is_descending = !cursor_.accept_token("ASC") && cursor_.accept_token("DESC");
+    term.has_null_order = cursor_.accept_token("NULLS") && cursor_.accept_any({"FIRST", "LAST"});
+    term.range = cursor_.get_range_from(term.expression.range.begin);
+    check_column_count(terms.size());
   } while (cursor_.accept_token(","));
+  return terms;
+}
+
+void Parser::parse_ordering_terms(std::vector<Expression>& terms) {
+  for (OrderingTerm& term : parse_ordering()) terms.push_back(std::move(term.expression));
 }
 
 void Parser::parse_order_and_limit(QueryBlock& block) {
-  if (cursor_.accept_sequence({"ORDER", "BY"})) parse_ordering_terms(block.terms);
+  if (cursor_.accept_sequence({"ORDER", "BY"})) block.ordering_terms = parse_ordering();
   if (cursor_.accept_sequence({"LIMIT", "ALL"})) {
     rewriter_.replace_token(cursor_.get_index() - 1, "-1");
   } else if (cursor_.accept_token("LIMIT")) {
-    parse_expressions(block.limits);
+    block.limit = parse_expression();
+    if (cursor_.accept_token(",")) block.offset = std::exchange(block.limit, parse_expression());
   } else {
     return parse_offset_and_fetch(block);
   }
-  if (cursor_.accept_token("OFFSET")) block.limits.push_back(parse_expression());
+  if (!block.offset && cursor_.accept_token("OFFSET")) block.offset = parse_expression();
 }
 
 // Rewrites "[OFFSET n [ROWS]] [FETCH FIRST m ROWS ONLY]" to "LIMIT [n,] m".
 void Parser::parse_offset_and_fetch(QueryBlock& block) {
   const bool has_offset = cursor_.accept_token("OFFSET");
   const uint32_t offset_index = cursor_.get_index() - 1;
-  if (has_offset) block.limits.push_back(parse_expression());
+  if (has_offset) block.offset = parse_expression();
   const uint32_t begin = cursor_.get_index();
   if (has_offset) cursor_.accept_any({"ROW", "ROWS"});
+  if (cursor_.peek_token().is("LIMIT"))
+    cursor_.throw_unsupported(cursor_.get_index(), "LIMIT after OFFSET", "Write LIMIT first.");
   const bool has_count =
       cursor_.accept_sequence({"FETCH", "FIRST"}) || cursor_.accept_sequence({"FETCH", "NEXT"});
   if (has_offset) rewriter_.replace_token(offset_index, has_count ? "LIMIT" : "LIMIT -1 OFFSET");
   rewriter_.replace_range(cursor_.get_range_from(begin), !has_count ? "" : has_offset ? "," : "LIMIT");
   if (!has_count) return;
   const bool is_one_row = cursor_.peek_token().is_any({"ROW", "ROWS"});
-  if (!is_one_row) block.limits.push_back(parse_expression());
+  if (!is_one_row) block.limit = parse_expression();
+  if (cursor_.peek_token(2).is("TIES")) cursor_.throw_unsupported(cursor_.get_index(), "WITH TIES");
   if (!cursor_.accept_sequence({"ROW", "ONLY"}) && !cursor_.accept_sequence({"ROWS", "ONLY"}))
     cursor_.throw_syntax_error();
   rewriter_.replace_range(cursor_.get_range_from(cursor_.get_index() - 2), is_one_row ? "1" : "");

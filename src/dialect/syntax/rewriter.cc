@@ -24,42 +24,48 @@ void append_separated(std::string& output, std::string_view text) {
 
 }  // namespace
 
-Rewriter::Rewriter(const TokenCursor& cursor) : cursor_(cursor) {
-  uint32_t highest_number = 0;
+Rewriter::Rewriter(const TokenCursor& cursor)
+    : cursor_(cursor), last_edit_indexes_(cursor.get_token_count() + 1, kNoEdit) {
   for (uint32_t index = 0; index < cursor.get_token_count(); ++index) {
     const Token& token = cursor.get_token(index);
-    if (token.kind == TokenKind::kParameter) {
-      const uint32_t number = get_parameter_number(cursor, index);
-      const bool is_bare = number > kMaxNumberedParameter && number == highest_number + 1;
-      replace_token(index, is_bare ? "?" : fmt::format("?{}", number));
-      highest_number = std::max(highest_number, number);
-    } else if (token.kind == TokenKind::kString && !token.text.starts_with('\'')) {
+    if (token.kind == TokenKind::kString && !token.text.starts_with('\''))
       replace_token(index, quote_literal(unquote_token(token)));
-    }
   }
 }
 
-void Rewriter::add_edit(uint32_t token_index, Slot slot, std::string text) {
+void Rewriter::add_edit(uint32_t token_index, TokenRange range, Slot slot, std::string text) {
   inserted_bytes_ += text.size();
   if (inserted_bytes_ > limits::kMaxTranslationBytes) {
     throw SqlException(
         sqlstate::kProgramLimitExceeded,
         fmt::format("translated statement exceeds the limit of {} bytes", limits::kMaxTranslationBytes));
   }
-  const auto sequence = static_cast<int64_t>(edits_.size());
-  edits_.push_back({token_index, slot, slot == Slot::kSuffix ? sequence : -sequence, std::move(text)});
+  const uint32_t previous_index = std::exchange(last_edit_indexes_[token_index], edits_.size());
+  edits_.push_back({range, slot, previous_index, std::move(text)});
 }
 
 void Rewriter::replace_range(TokenRange range, std::string text) {
-  if (range.is_empty()) return;
-  add_edit(range.begin, Slot::kReplacement, std::move(text));
-  for (uint32_t index = range.begin + 1; index < range.end; ++index) add_edit(index, Slot::kReplacement, "");
+  for (uint32_t index = range.begin; index < range.end; ++index) {
+    const uint32_t last_index = last_edit_indexes_[index];
+    if (last_index != kNoEdit && edits_[last_index].slot == Slot::kReplacement && text.empty()) {
+      edits_[last_index].text.clear();
+    } else {
+      add_edit(index, {index, index + 1}, Slot::kReplacement, std::exchange(text, {}));
+    }
+  }
+}
+
+void Rewriter::overwrite_range(TokenRange range, std::string text) {
+  for (uint32_t index = range.begin; index < range.end; ++index) {
+    for (Edit* edit : list_edits(index, range)) edit->text.clear();
+  }
+  replace_range(range, std::move(text));
 }
 
 Rewriter::WrapId Rewriter::wrap_range(TokenRange range, std::string prefix, std::string suffix) {
   const auto id = static_cast<WrapId>(edits_.size());
-  add_edit(range.begin, Slot::kPrefix, std::move(prefix));
-  add_edit(range.end - 1, Slot::kSuffix, std::move(suffix));
+  add_edit(range.begin, range, Slot::kPrefix, std::move(prefix));
+  add_edit(range.end - 1, range, Slot::kSuffix, std::move(suffix));
   return id;
 }
 
@@ -68,41 +74,75 @@ void Rewriter::remove_wrap(WrapId id) {
   edits_[id + 1].text.clear();
 }
 
-void Rewriter::append_token(std::string& output, uint32_t token_index, std::span<const Edit> edits) const {
-  auto edit = edits.begin();
-  for (; edit != edits.end() && edit->slot == Slot::kPrefix; ++edit) append_separated(output, edit->text);
-  const bool is_replaced = edit != edits.end() && edit->slot == Slot::kReplacement;
-  append_separated(output, is_replaced ? edit->text : cursor_.get_token(token_index).text);
-  for (; edit != edits.end(); ++edit) {
-    if (edit->slot == Slot::kSuffix) append_separated(output, edit->text);
-  }
+TokenRange Rewriter::add_fragment(std::string text) {
+  const auto index = static_cast<uint32_t>(last_edit_indexes_.size());
+  last_edit_indexes_.push_back(kNoEdit);
+  replace_token(index, std::move(text));
+  return {index, index + 1};
 }
 
-void Rewriter::render_text(Translation& translation) {
-  std::ranges::sort(edits_, {},
-                    [](const Edit& edit) { return std::tuple(edit.token_index, edit.slot, edit.order); });
-  std::string& output = translation.text;
-  output.reserve(cursor_.get_text().size());
-  auto next_edit = edits_.cbegin();
+std::vector<Rewriter::Edit*> Rewriter::list_edits(uint32_t token_index, TokenRange range) {
+  std::vector<Edit*> edits;
+  for (uint32_t index = last_edit_indexes_[token_index]; index != kNoEdit;
+       index = edits_[index].previous_index) {
+    Edit& edit = edits_[index];
+    if (edit.range.begin >= range.begin && edit.range.end <= range.end) edits.push_back(&edit);
+  }
+  std::ranges::sort(edits, {}, [&](const Edit* edit) {
+    const int64_t direction = edit->slot == Slot::kSuffix ? 1 : -1;
+    return std::tuple(edit->slot, direction * (edit->range.end - edit->range.begin),
+                      direction * (edit - edits_.data()));
+  });
+  return edits;
+}
+
+std::string Rewriter::format_token(uint32_t token_index, bool is_final) {
+  const Token& token = cursor_.get_token(token_index);
+  if (token.kind != TokenKind::kParameter) return std::string(token.text);
+  const uint32_t number = get_parameter_number(cursor_, token_index);
+  has_copied_parameter_ |= !is_final && number > kMaxNumberedParameter;
+  const bool is_bare =
+      !has_copied_parameter_ && number > kMaxNumberedParameter && number == highest_parameter_number_ + 1;
+  if (is_final) highest_parameter_number_ = std::max(highest_parameter_number_, number);
+  return is_bare ? "?" : fmt::format("?{}", number);
+}
+
+std::string Rewriter::render_tokens(TokenRange range, std::vector<SourceMapping>* source_map) {
+  std::string output;
   bool follows_edit = true;
-  for (uint32_t index = 0; index < cursor_.get_token_count(); ++index) {
+  for (uint32_t index = range.begin; index < range.end; ++index) {
     const Token& token = cursor_.get_token(index);
-    const std::string_view gap(index == 0 ? token.text.begin() : cursor_.get_token(index - 1).text.end(),
-                               token.text.begin());
+    const std::string_view gap(
+        index == range.begin ? token.text.begin() : cursor_.get_token(index - 1).text.end(),
+        token.text.begin());
     // Comments are dropped, because SQLite does not nest them.
     const bool is_plain_gap = gap.find_first_not_of(" \t\r\n") == std::string_view::npos;
     output += is_plain_gap ? gap : " ";
-    const auto first_edit = next_edit;
-    while (next_edit != edits_.cend() && next_edit->token_index == index) ++next_edit;
-    const bool has_edit = first_edit != next_edit;
-    if (has_edit || follows_edit || !is_plain_gap) {
-      translation.source_map.push_back({output.size(), cursor_.get_offset(token)});
-      append_token(output, index, {first_edit, next_edit});
-    } else {
+    const bool has_edit = last_edit_indexes_[index] != kNoEdit || token.kind == TokenKind::kParameter;
+    if (!std::exchange(follows_edit, has_edit) && !has_edit && is_plain_gap) {
       output += token.text;
+      continue;
     }
-    follows_edit = has_edit;
+    if (source_map != nullptr) source_map->push_back({output.size(), cursor_.get_offset(token)});
+    const std::vector<Edit*> edits = list_edits(index, range);
+    auto edit = edits.begin();
+    for (; edit != edits.end() && (*edit)->slot == Slot::kPrefix; ++edit)
+      append_separated(output, (*edit)->text);
+    const bool is_replaced = edit != edits.end() && (*edit)->slot == Slot::kReplacement;
+    append_separated(output, is_replaced ? (*edit)->text : format_token(index, source_map != nullptr));
+    for (; edit != edits.end(); ++edit) {
+      if ((*edit)->slot == Slot::kSuffix) append_separated(output, (*edit)->text);
+    }
   }
+  return output;
+}
+
+std::string Rewriter::render_range(TokenRange range) {
+  return render_tokens(range, nullptr);
+}
+
+void Rewriter::render_text(Translation& translation) {
+  translation.text = render_tokens({0, cursor_.get_token_count()}, &translation.source_map);
 }
 
 }  // namespace quorate::sql

@@ -6,6 +6,7 @@
 
 #include "base/sqlstate.h"
 #include "dialect/syntax/ascii.h"
+#include "dialect/syntax/parser.h"
 #include "dialect/syntax/statement_parsers.h"
 
 namespace quorate::sql {
@@ -134,7 +135,8 @@ bool classify_definition(TokenCursor& cursor, ParsedStatement& statement) {
 
 [[noreturn]] void refuse_statement(const TokenCursor& cursor) {
   const Token& first = cursor.peek_token();
-  if (first.is_any({"PRAGMA", "ATTACH", "DETACH", "VACUUM", "LISTEN", "NOTIFY", "PREPARE", "EXECUTE",
+  if (first.is("(")) refuse_parenthesized_query(cursor);
+  if (first.is_any({"TABLE", "PRAGMA", "ATTACH", "DETACH", "VACUUM", "LISTEN", "NOTIFY", "PREPARE", "EXECUTE",
                     "DECLARE", "FETCH", "GRANT", "REVOKE", "LOCK", "DO", "COMMENT", "MERGE"})) {
     cursor.throw_unsupported(0, to_upper(first.text));
   }

@@ -7,10 +7,13 @@
 #include <vector>
 
 #include "dialect/syntax/rewriter.h"
+#include "dialect/types/value_type.h"
 
 namespace quorate::sql {
 
+struct Join;
 struct Query;
+struct Window;
 
 enum class ExpressionKind : uint8_t {
   kLiteral,
@@ -18,105 +21,139 @@ enum class ExpressionKind : uint8_t {
   kColumn,
   kDefault,
   kRaise,
-  kParentheses,  // Also COLLATE and unary plus, which keep the value.
+  kParentheses,
+  kCollation,
   kRow,
-  kNegation,
-  kArithmetic,
-  kBitwise,
-  kConcatenation,
-  kJsonAccess,
-  kLogical,     // AND, OR, NOT.
-  kComparison,  // Of the first operand with each other one: also BETWEEN, IN (list), IS and ISNULL.
-  kPattern,     // LIKE, ILIKE, GLOB, REGEXP, MATCH and ~.
+  kOperator,    // A prefix or infix operator that resolves through the signatures.
+  kLogical,     // AND, OR, NOT, IS TRUE, IS FALSE and IS UNKNOWN.
+  kComparison,  // Of the first operand with each other one: also BETWEEN, IN (list) and IS DISTINCT FROM.
+  kNullTest,
+  kPattern,  // LIKE, ILIKE, GLOB, REGEXP, MATCH and ~.
   kInQuery,
   kInArray,  // = ANY and <> ALL.
   kArray,
   kSearchedCase,  // `operands` are the results, and `clauses` the conditions.
   kSimpleCase,    // `operands` are the results, and `clauses` the compared expressions.
   kCast,
-  kInterval,
-  kFunction,  // `clauses` are the expressions of FILTER and OVER.
+  kFunction,  // `clauses` holds the condition of FILTER.
   kSubquery,
   kExists,
 };
 
-// What resolution has found out about the values of an expression or a column.
-struct ValueType {
-  DeclaredType declared;
-  bool is_stored_form = false;
-  // The result of one integer operation on stored forms, which is a double if it has overflowed. No integer
-  // column takes that double, but a further operation could make it look like an integer.
-  bool may_overflow = false;
-  bool is_quotient = false;  // A NUMERIC that has been rounded by a division.
-};
-
 struct Expression {
   ExpressionKind kind = ExpressionKind::kLiteral;
+  bool needs_parentheses = false;  // SQLite's precedence could bind its operands differently.
+  bool is_distinct = false;        // An aggregate call with DISTINCT.
   TokenRange range;
-  uint32_t token_index = 0;  // Of the operator, the literal, or the function's or column's name.
+  uint32_t token_index = 0;    // Of the operator, the literal, or the function's or column's name.
+  uint32_t arguments_end = 0;  // In a call, the index of the token after the argument list.
   uint32_t depth = 1;
-  bool has_window = false;  // Of a function: it has an OVER clause.
   std::vector<Expression> operands;
   std::vector<Expression> clauses;
   std::unique_ptr<Query> query;
+  std::unique_ptr<Window> window;
 
   // The parser sets this for a cast; the resolver sets it and all that follows otherwise.
   ValueType type;
-  // The context may still choose the type: the expression consists of untyped parameters, strings, NULLs,
-  // or decimal literals and integers.
+  // A string, a NULL or an untyped parameter, whose type the context will choose: PostgreSQL's `unknown`.
   bool is_flexible = false;
-
+  bool is_collated = false;  // Coercer::make_comparable has given it a collation.
   uint32_t parameter_number = 0;
-  std::optional<Value> constant;              // A decimal literal is held as its text.
-  std::optional<Rewriter::WrapId> narrowing;  // See Coercer::narrow_numeric.
+  std::optional<Value> constant;
+  std::optional<Rewriter::WrapId> overflow_check;  // Of a 64-bit operation whose result is the value.
+  // Equal for expressions of one query block that compute the same value. Set for a column reference; see
+  // get_identity for other expressions.
+  size_t identity = 0;
 
   Type get_type() const { return type.declared.type; }
 };
 
-inline const Expression& skip_parentheses(const Expression& expression) {
+template <typename Node>
+Node& skip_parentheses(Node& expression) {
   return expression.kind == ExpressionKind::kParentheses ? skip_parentheses(expression.operands.front())
                                                          : expression;
 }
 
+struct OrderingTerm {
+  Expression expression;
+  TokenRange range;  // With ASC or DESC.
+  bool is_descending = false;
+  bool has_null_order = false;  // NULLS FIRST or NULLS LAST.
+};
+
+struct Window {
+  std::string name;       // In a WINDOW clause.
+  std::string base_name;  // The named window that this one refers to or extends.
+  std::vector<Expression> partition_terms;
+  std::vector<OrderingTerm> ordering_terms;
+  bool has_range_frame = false;
+  std::vector<Expression> frame_offsets;
+  size_t node_count = 0;  // Set by the resolver: what each use of the window expands to.
+};
+
 struct ResultItem {
   std::optional<Expression> expression;  // Absent for * and table.*.
   std::optional<std::string> name;       // The alias, or the table of table.*.
+  TokenRange range;                      // With the alias.
 };
 
-// An item of FROM, or the target of a statement. A parenthesized join is flattened.
+// An item of FROM, or the target of a statement: a name, a subquery or a join.
 struct TableReference {
   TokenRange name_range;
   std::string schema;
   std::string name;
-  std::string alias;
   std::unique_ptr<Query> query;
+  std::unique_ptr<Join> join;
+  std::string alias;
   std::vector<std::string> column_names;
   std::vector<Expression> arguments;
-  bool is_natural_join = false;
-  std::vector<std::string> using_columns;
 };
+
+struct Join {
+  TableReference left;
+  TableReference right;
+  TokenRange range;
+  bool preserves_left = false;   // LEFT or FULL.
+  bool preserves_right = false;  // RIGHT or FULL.
+  // The parser erases NATURAL and USING, and the resolver writes the equivalent ON clause.
+  bool is_natural = false;
+  std::vector<std::string> using_columns;
+  std::optional<Expression> condition;
+};
+
+enum class SetOperator : uint8_t { kUnionAll, kUnion, kIntersect, kExcept };
 
 // One SELECT or VALUES of a compound query, or the like clauses of a write.
 struct QueryBlock {
+  TokenRange range;
+  SetOperator set_operator = SetOperator::kUnionAll;  // Joins the block to the preceding ones.
   bool is_distinct = false;
   std::vector<ResultItem> items;
   std::vector<std::vector<Expression>> rows;
   std::vector<TableReference> tables;
-  std::vector<Expression> conditions;  // ON, WHERE and HAVING.
-  std::vector<Expression> terms;       // GROUP BY, WINDOW and ORDER BY.
-  std::vector<Expression> limits;
+  std::vector<Expression> conditions;  // WHERE.
+  std::vector<Expression> terms;       // GROUP BY, or the targets of ON CONFLICT.
+  std::optional<Expression> having;
+  std::vector<Window> windows;
+  std::vector<OrderingTerm> ordering_terms;
+  std::optional<Expression> limit;
+  std::optional<Expression> offset;
 };
 
 struct CommonTable {
   std::string name;
+  bool is_recursive = false;  // Its WITH clause says RECURSIVE.
   std::vector<std::string> column_names;
   std::unique_ptr<Query> query;
 };
 
 struct Query {
-  TokenRange range;
+  TokenRange range;  // Empty for SQLite's "IN table", whose one block has only that table.
   std::vector<CommonTable> common_tables;
   std::vector<QueryBlock> blocks;  // The last one holds ORDER BY and LIMIT.
+  // The resolver sets these.
+  std::string first_column_name;
+  bool has_at_most_one_row = false;
 };
 
 struct Assignment {

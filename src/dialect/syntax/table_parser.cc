@@ -68,7 +68,7 @@ bool Parser::parse_column_option(ColumnDefinition& column) {
   } else if (cursor_.accept_token("DEFAULT")) {
     // A following COLLATE belongs to the column.
     Expression value = parse_prefix();
-    while (get_precedence() >= kBitwise && get_precedence() != kCollate) {
+    while (get_precedence() >= kOtherOperator && get_precedence() != kCollate) {
       value = parse_infix(std::move(value), get_precedence());
     }
     column.default_value = std::move(value);

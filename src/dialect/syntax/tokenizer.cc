@@ -160,14 +160,15 @@ TokenKind Tokenizer::scan_operator() {
     return TokenKind::kOperator;
   }
   for (const std::string_view symbol :
-       {"->>", "!~*", "::", "||", "->", "<=", ">=", "<>", "!=", "==", "<<", ">>", "!~", "~*"}) {
+       {"->>", "!~*", "#>>", "::", "||", "->", "<=", ">=", "<>", "!=", "==", "<<", ">>",
+        "!~",  "~*",  "@>",  "<@", "@@", "@?", "#>", "#-", "?|", "?&", "&&", "^@", "|/"}) {
     if (text_.substr(offset_).starts_with(symbol)) {
       offset_ += symbol.size();
       return TokenKind::kOperator;
     }
   }
-  if (first == '?') throw_syntax_error("syntax error at \"?\": parameters are written $1, $2, ...");
-  if (!contains_character(";.+-*/%=<>&|~[]", first)) {
+  if (first == '?') throw_syntax_error("operator ? is not supported, and parameters are written $1, $2, ...");
+  if (!contains_character(";.+-*/%=<>&|~[]^#@", first)) {
     throw_syntax_error(fmt::format("syntax error at or near \"{}\"", first));
   }
   ++offset_;

@@ -101,7 +101,7 @@ void convert_to_numeric(Value& value, const DeclaredType& type) {
   Decimal decimal = Decimal::convert_from_value(value);
   if (type.length >= 0) {
     decimal = decimal.round_to_scale(type.scale);
-    if (decimal.count_integer_digits() > type.length - type.scale) {
+    if (!decimal.is_zero() && decimal.count_integer_digits() > type.length - type.scale) {
       throw SqlException(sqlstate::kNumericValueOutOfRange,
                          fmt::format("numeric field overflow: {} does not fit type {}", decimal.format_text(),
                                      format_type_name(type)));
@@ -186,13 +186,21 @@ void prepare_text_source(std::string& text, Type source, Type target, TimeZone z
   }
 }
 
+// A NUMERIC rounds half away from zero, and a double half to even. The result may be text.
+void round_to_integer(Value& value, Type source) {
+  if (source == Type::kNumeric) {
+    value = Decimal::convert_from_value(value).round_to_scale(0).convert_to_value();
+  } else if (const auto* real = std::get_if<double>(&value)) {
+    if (std::isinf(*real)) throw_out_of_range(value, Type::kInt8);
+    value = fmt::format("{:.0f}", *real);
+  }
+}
+
 // Replaces a value whose stored form would be misread as `target`.
 void prepare_source(Value& value, Type source, const DeclaredType& target, TimeZone zone) {
   check_integer_overflow(value, source);
   if (std::holds_alternative<Null>(value)) return;
-  if (source == Type::kNumeric && is_integer_type(target.type)) {
-    value = Decimal::convert_from_value(value).format_text();
-  }
+  if (is_number_type(source) && is_integer_type(target.type)) round_to_integer(value, source);
   if (auto* text = std::get_if<std::string>(&value)) prepare_text_source(*text, source, target.type, zone);
   if (!is_text_type(target.type) && !is_json_type(target.type)) return;
   if (source == Type::kBoolean) {
@@ -273,6 +281,15 @@ void convert_input_value(Value& value, const DeclaredType& type) {
   convert_value(value, type);
 }
 
+void convert_parameter_value(Value& value, Type type) {
+  if (type == Type::kNumeric) return convert_to_exact_numeric(value, 0);
+  convert_input_value(value, {type});
+}
+
+void convert_to_exact_numeric(Value& value, int32_t min_scale) {
+  if (!std::holds_alternative<Null>(value)) value = Decimal::convert_from_value(value).format_text(min_scale);
+}
+
 void convert_result_value(Value& value, const DeclaredType& type) {
   if (auto* text = std::get_if<std::string>(&value)) {
     check_utf8(*text);
@@ -289,9 +306,7 @@ void convert_result_value(Value& value, const DeclaredType& type) {
               .message = fmt::format("integer {} does not fit the result's type, double precision", *integer),
               .hint = "Cast the operands, for example with ::bigint."});
   }
-  if (type.type == Type::kNumeric && !std::holds_alternative<Null>(value)) {
-    value = Decimal::convert_from_value(value).format_text(type.scale);
-  }
+  if (type.type == Type::kNumeric) convert_to_exact_numeric(value, type.scale);
 }
 
 void assign_value(Value& value, Type source, const DeclaredType& target, TimeZone zone) {
@@ -312,10 +327,10 @@ void cast_value(Value& value, Type source, const DeclaredType& target, TimeZone 
     return cast_value(value, unwrap_jsonb_scalar(value, target.type), target);
   if (target.type == Type::kNumeric && target.length < 0) {
     value = Decimal::convert_from_value(value).round_to_storable().convert_to_value();
-  } else if (is_integer_type(target.type) && source == Type::kNumeric) {
-    value = Decimal::convert_from_value(value).round_to_scale(0).convert_to_value();
-  } else if (is_integer_type(target.type) && std::holds_alternative<double>(value)) {
-    value = fmt::format("{:.0f}", std::get<double>(value));
+  } else if (target.type == Type::kNumeric) {
+    return convert_value(value, target);
+  } else if (is_integer_type(target.type)) {
+    round_to_integer(value, source);
   } else if (target.type == Type::kBoolean && std::holds_alternative<int64_t>(value)) {
     value = int64_t{std::get<int64_t>(value) != 0};
   } else if (is_text_type(target.type)) {

@@ -34,6 +34,13 @@ inline bool is_formatted_type(Type type) {
   return is_datetime_type(type) || type == Type::kTime || type == Type::kUuid;
 }
 
+// Gives a client's parameter the form in which a translation expects it: the stored one, or a NUMERIC's exact
+// one.
+void convert_parameter_value(Value& value, Type type);
+
+// Gives a number the exact form of a NUMERIC, with at least `min_scale` fractional digits.
+void convert_to_exact_numeric(Value& value, int32_t min_scale);
+
 // Converts the value of an expression of type `source` for a column of type `target`. For a NUMERIC source
 // and a text target, `target.scale` is the source's scale.
 void assign_value(Value& value, Type source, const DeclaredType& target, TimeZone zone = {});

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <charconv>
-#include <limits>
 
 #include "base/error.h"
 #include "base/limits.h"
@@ -14,33 +13,44 @@
 namespace quorate::sql {
 namespace {
 
-constexpr int kMaxDigits = 38;
-constexpr int kQuotientDigits = 18;  // The product of two quotients fits.
-constexpr int kMaxScale = 300;       // Keeps every value in the range of normal doubles.
+constexpr int kGroupDigits = 4;
+constexpr int kWordDigits = 18;  // Any such number fits an int64_t.
 
-[[noreturn]] void throw_overflow() {
-  throw SqlException(sqlstate::kNumericValueOutOfRange,
-                     fmt::format("numeric value exceeds the limit of {} digits", kMaxDigits));
-}
-
-void check_divisor(const Decimal& divisor) {
-  if (divisor.is_zero()) throw SqlException(sqlstate::kDivisionByZero, "division by zero");
-}
+constexpr auto kPowersOfTen = [] {
+  std::array<int64_t, kWordDigits + 1> powers = {1};
+  for (size_t index = 1; index < powers.size(); ++index) powers[index] = 10 * powers[index - 1];
+  return powers;
+}();
 
 }  // namespace
 
-Decimal::Decimal(Coefficient coefficient, int scale)
-    : coefficient_(shift_left(coefficient, -scale)), scale_(coefficient == 0 ? 0 : std::max(scale, 0)) {
-  for (; scale_ > 0 && coefficient_ % 10 == 0; --scale_) coefficient_ /= 10;
-  constexpr Coefficient kLimit = Coefficient{10'000'000'000'000'000'000U} * 10'000'000'000'000'000'000U;
-  if (coefficient_ >= kLimit || coefficient_ <= -kLimit || scale_ > kMaxScale) throw_overflow();
+void throw_division_by_zero() {
+  throw SqlException(sqlstate::kDivisionByZero, "division by zero");
 }
 
-Decimal::Coefficient Decimal::shift_left(Coefficient coefficient, int digit_count) {
-  for (; digit_count > 0 && coefficient != 0; --digit_count) {
-    if (__builtin_mul_overflow(coefficient, 10, &coefficient)) throw_overflow();
-  }
-  return coefficient;
+void throw_numeric_overflow() {
+  throw SqlException(sqlstate::kNumericValueOutOfRange,
+                     fmt::format("numeric value exceeds the limit of {} digits before or after the point",
+                                 limits::kMaxComputedDigits));
+}
+
+int choose_inexact_scale(int exponent, int operand_scale) {
+  constexpr int kMinSignificantDigits = 16;
+  constexpr int kMaxScale = 1000;
+  return std::min(std::max(kMinSignificantDigits - exponent, operand_scale), kMaxScale);
+}
+
+Decimal::Decimal(Coefficient coefficient, int scale)
+    : coefficient_(std::move(coefficient)), scale_(std::max(scale, 0)) {
+  if (std::abs(scale) > limits::kMaxComputedDigits) throw_numeric_overflow();
+  if (scale < 0) coefficient_ = shift_left(coefficient_, -scale);
+  const bool is_large = !is_zero() && msb(abs(coefficient_)) > size_t{3} * limits::kMaxComputedDigits;
+  if (is_large && count_integer_digits() > limits::kMaxComputedDigits) throw_numeric_overflow();
+}
+
+Decimal::Coefficient Decimal::shift_left(const Coefficient& coefficient, int digit_count) {
+  if (digit_count <= kWordDigits) return coefficient * kPowersOfTen[digit_count];
+  return coefficient * pow(Coefficient(10), digit_count);
 }
 
 std::optional<Decimal> Decimal::parse_text(std::string_view text) {
@@ -49,129 +59,132 @@ std::optional<Decimal> Decimal::parse_text(std::string_view text) {
   int16_t exponent = 0;
   if (const size_t offset = text.find_first_of("eE"); offset != std::string_view::npos) {
     std::string_view digits = text.substr(offset + 1);
-    consume_prefix(digits, "+");
+    if (!digits.starts_with("+-")) consume_prefix(digits, "+");
     if (!parse_number(digits, exponent)) return std::nullopt;
     text = text.substr(0, offset);
   }
   if (text.empty() || text == ".") return std::nullopt;
-  const size_t point = text.find('.');
-  while (point != std::string_view::npos && text.back() == '0') text.remove_suffix(1);
-  Coefficient coefficient = 0;
-  for (size_t offset = 0; offset < text.size(); ++offset) {
-    if (offset == point) continue;
-    if (!absl::ascii_isdigit(text[offset])) return std::nullopt;
-    if (__builtin_add_overflow(shift_left(coefficient, 1), text[offset] - '0', &coefficient))
-      throw_overflow();
+  auto [whole, fraction] = split_once(text, '.');
+  whole.remove_prefix(std::min(whole.find_first_not_of('0'), whole.size()));
+  Coefficient coefficient;
+  for (const std::string_view digits : {whole, fraction}) {
+    if (!std::ranges::all_of(digits, absl::ascii_isdigit)) return std::nullopt;
+    if (digits.size() > limits::kMaxComputedDigits) throw_numeric_overflow();
+    for (size_t offset = 0; offset < digits.size(); offset += kWordDigits) {
+      const std::string_view word_digits = digits.substr(offset, kWordDigits);
+      int64_t word = 0;
+      parse_number(word_digits, word);
+      coefficient = coefficient * kPowersOfTen[word_digits.size()] + word;
+    }
   }
-  const int scale = point == std::string_view::npos ? 0 : static_cast<int>(text.size() - point - 1);
-  return Decimal(is_negative ? -coefficient : coefficient, scale - exponent);
+  return Decimal(is_negative ? -coefficient : coefficient, static_cast<int>(fraction.size()) - exponent);
 }
 
 Decimal Decimal::convert_from_value(const Value& value) {
   if (const auto* integer = std::get_if<int64_t>(&value)) return Decimal(*integer);
-  if (std::holds_alternative<Blob>(value)) {
+  if (const auto* real = std::get_if<double>(&value))
+    return convert_from_value(fmt::format("{:.{}g}", *real, limits::kMaxNumericDigits));
+  if (std::holds_alternative<Blob>(value))
     throw SqlException(sqlstate::kDatatypeMismatch, "cannot convert a blob to type numeric");
-  }
-  const auto* real = std::get_if<double>(&value);
-  const std::string text = real != nullptr ? fmt::format("{:.{}g}", *real, limits::kMaxNumericDigits)
-                                           : std::get<std::string>(value);
-  if (const std::optional<Decimal> decimal = parse_text(strip_whitespace(text))) return *decimal;
+  const auto& text = std::get<std::string>(value);
+  if (std::optional<Decimal> decimal = parse_text(strip_whitespace(text))) return std::move(*decimal);
   throw SqlException(sqlstate::kInvalidTextRepresentation,
                      "invalid input syntax for type numeric: " + quote_for_message(text));
 }
 
 Decimal Decimal::operator+(const Decimal& other) const {
   const int scale = std::max(scale_, other.scale_);
-  Coefficient sum = 0;
-  if (__builtin_add_overflow(shift_left(coefficient_, scale - scale_),
-                             shift_left(other.coefficient_, scale - other.scale_), &sum)) {
-    throw_overflow();
-  }
-  return {sum, scale};
+  return {get_coefficient(scale) + other.get_coefficient(scale), scale};
 }
 
 Decimal Decimal::operator*(const Decimal& other) const {
-  Coefficient product = 0;
-  if (__builtin_mul_overflow(coefficient_, other.coefficient_, &product)) throw_overflow();
-  return {product, scale_ + other.scale_};
+  return {coefficient_ * other.coefficient_, scale_ + other.scale_};
+}
+
+std::pair<int, int64_t> Decimal::get_leading_group() const {
+  if (is_zero()) return {0, 0};
+  const int exponent = (count_integer_digits() - 1) >> 2;  // Divides by kGroupDigits, and rounds down.
+  return {exponent,
+          (coefficient_ * kPowersOfTen[kGroupDigits] / shift_left(1, scale_ + kGroupDigits * (exponent + 1)))
+              .convert_to<int64_t>()};
 }
 
 Decimal Decimal::operator/(const Decimal& divisor) const {
-  check_divisor(divisor);
-  Coefficient quotient = coefficient_ / divisor.coefficient_;
-  Coefficient remainder = coefficient_ % divisor.coefficient_;
-  int scale = scale_ - divisor.scale_;
-  const Coefficient bound = shift_left(1, kQuotientDigits);
-  // Long division, to one digit more than the result keeps.
-  while (remainder != 0 && (scale < 1 || (quotient < bound && quotient > -bound))) {
-    remainder = shift_left(remainder, 1);
-    if (__builtin_add_overflow(shift_left(quotient, 1), remainder / divisor.coefficient_, &quotient)) {
-      throw_overflow();
-    }
-    remainder %= divisor.coefficient_;
-    ++scale;
-  }
-  return Decimal(quotient, scale).round_to_scale(remainder == 0 ? scale : scale - 1);
+  if (divisor.is_zero()) throw_division_by_zero();
+  const auto [exponent, group] = get_leading_group();
+  const auto [divisor_exponent, divisor_group] = divisor.get_leading_group();
+  const int scale =
+      choose_inexact_scale(kGroupDigits * (exponent - divisor_exponent - (group <= divisor_group ? 1 : 0)),
+                           std::max(scale_, divisor.scale_));
+  // One more digit decides the rounding.
+  return Decimal(
+             shift_left(coefficient_, scale + 1 + divisor.scale_) / shift_left(divisor.coefficient_, scale_),
+             scale + 1)
+      .round_to_scale(scale);
 }
 
 Decimal Decimal::operator%(const Decimal& divisor) const {
-  check_divisor(divisor);
+  if (divisor.is_zero()) throw_division_by_zero();
   const int scale = std::max(scale_, divisor.scale_);
-  return {shift_left(coefficient_, scale - scale_) % shift_left(divisor.coefficient_, scale - divisor.scale_),
-          scale};
+  return {get_coefficient(scale) % divisor.get_coefficient(scale), scale};
 }
 
-Decimal Decimal::round_to_scale(int scale) const {
-  if (scale >= scale_) return *this;
-  if (scale_ - scale > kMaxDigits) return {};
-  const Coefficient with_guard_digit = coefficient_ / shift_left(1, scale_ - scale - 1);
-  return {(with_guard_digit + (coefficient_ < 0 ? -5 : 5)) / 10, scale};
+std::strong_ordering Decimal::operator<=>(const Decimal& other) const {
+  const int scale = std::max(scale_, other.scale_);
+  return get_coefficient(scale).compare(other.get_coefficient(scale)) <=> 0;
+}
+
+Decimal Decimal::round_to_scale(int scale, Rounding rounding) const {
+  if (scale > limits::kMaxComputedDigits) throw_numeric_overflow();
+  if (scale >= scale_) return {get_coefficient(scale), scale};
+  if (scale < -limits::kMaxComputedDigits) return {};
+  const Coefficient unit = shift_left(1, scale_ - scale);
+  const Coefficient remainder = coefficient_ % unit;
+  const bool moves_away_from_zero = (rounding == Rounding::kHalfAwayFromZero && 2 * abs(remainder) >= unit) ||
+                                    (rounding == Rounding::kDown && remainder < 0) ||
+                                    (rounding == Rounding::kUp && remainder > 0);
+  return {coefficient_ / unit + (moves_away_from_zero ? get_sign() : 0), scale};
 }
 
 Decimal Decimal::round_to_storable() const {
-  return round_to_scale(std::max(limits::kMaxNumericDigits - count_integer_digits(), 0));
+  return round_to_scale(std::clamp(limits::kMaxNumericDigits - count_integer_digits(), 0, scale_));
 }
 
-int Decimal::count_digits() const {
-  int digit_count = 0;
-  for (Coefficient rest = coefficient_; rest != 0; rest /= 10) ++digit_count;
-  return digit_count;
+std::string Decimal::format_digits() const {
+  const Coefficient magnitude = abs(coefficient_);
+  return magnitude < kPowersOfTen.back() ? std::to_string(magnitude.convert_to<int64_t>()) : magnitude.str();
 }
 
 int Decimal::count_integer_digits() const {
-  return count_digits() - scale_;
+  return is_zero() ? 0 : static_cast<int>(format_digits().size()) - scale_;
 }
 
 std::optional<int64_t> Decimal::get_integer() const {
-  const auto integer = static_cast<int64_t>(coefficient_);
-  return scale_ == 0 && integer == coefficient_ ? std::optional(integer) : std::nullopt;
+  const Coefficient unit = shift_left(1, scale_);
+  const auto integer = (coefficient_ / unit).convert_to<int64_t>();
+  return unit * integer == coefficient_ ? std::optional(integer) : std::nullopt;
 }
 
 Value Decimal::convert_to_value() const {
+  constexpr int kMinExponent = -300;  // Keeps to the range of normal doubles.
   if (const std::optional<int64_t> integer = get_integer()) return *integer;
-  std::string text = format_text();
-  if (count_digits() > limits::kMaxNumericDigits) return text;
+  std::string text = format_text(1);
+  text.erase(text.find_last_not_of('0') + 1);
+  const int integer_digit_count = count_integer_digits();
+  const int64_t digit_count = integer_digit_count + std::ssize(split_once(text, '.').second);
+  if (text.ends_with('.')) text.pop_back();
+  if (digit_count > limits::kMaxNumericDigits || integer_digit_count < kMinExponent) return text;
   double real = 0;
-  std::from_chars(text.data(), text.data() + text.size(), real);
+  parse_number(text, real);
   return real;
 }
 
 std::string Decimal::format_text(int min_scale) const {
-  std::string text = fmt::format("{:0{}}", coefficient_ < 0 ? -coefficient_ : coefficient_, scale_ + 1);
+  std::string text = format_digits();
+  text.insert(0, std::max<int64_t>(scale_ + 1 - std::ssize(text), 0), '0');
   if (std::max(scale_, min_scale) > 0) text.insert(text.size() - scale_, 1, '.');
   text.append(std::max(min_scale - scale_, 0), '0');
-  return coefficient_ < 0 ? "-" + text : text;
-}
-
-std::string format_written_decimal(std::string_view text) {
-  const Decimal number = Decimal::convert_from_value(std::string(text));
-  const std::string lower_text = to_lower(strip_whitespace(text));
-  auto [mantissa, exponent_digits] = split_once(lower_text, 'e');
-  consume_prefix(exponent_digits, "+");
-  int16_t exponent = 0;
-  parse_number(exponent_digits, exponent);
-  const int64_t scale = std::ssize(split_once(mantissa, '.').second) - exponent;
-  return number.format_text(static_cast<int>(std::clamp<int64_t>(scale, 0, kMaxScale)));
+  return get_sign() < 0 ? "-" + text : text;
 }
 
 }  // namespace quorate::sql

@@ -1,6 +1,8 @@
-// Exact decimal arithmetic for NUMERIC.
+// Exact decimal arithmetic with the rules of PostgreSQL's NUMERIC.
 #pragma once
 
+#include <boost/multiprecision/cpp_int.hpp>
+#include <compare>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -9,10 +11,12 @@
 
 namespace quorate::sql {
 
-// A number of up to 38 digits. An operation whose result has more throws SqlException (22003).
-// Rounding is half away from zero.
+// A number and the count of fractional digits that it is shown with. An operation whose result passes
+// limits::kMaxComputedDigits throws SqlException (22003).
 class Decimal {
  public:
+  enum class Rounding { kHalfAwayFromZero, kTowardZero, kDown, kUp };
+
   Decimal() = default;
   explicit Decimal(int64_t integer) : coefficient_(integer) {}
 
@@ -25,39 +29,53 @@ class Decimal {
   Decimal operator+(const Decimal& other) const;
   Decimal operator-(const Decimal& other) const { return *this + -other; }
   Decimal operator*(const Decimal& other) const;
-  // Rounds the quotient to at least 18 significant digits. Both throw 22012 for a zero divisor.
+  // Rounds the quotient to at least 16 significant digits. Both throw 22012 for a zero divisor.
   Decimal operator/(const Decimal& divisor) const;
   Decimal operator%(const Decimal& divisor) const;
+  // These ignore the scale.
+  std::strong_ordering operator<=>(const Decimal& other) const;
+  bool operator==(const Decimal& other) const { return std::is_eq(*this <=> other); }
 
-  // A negative `scale` rounds to tens, hundreds and so on.
-  Decimal round_to_scale(int scale) const;
+  // The result has `scale` fractional digits. A negative one rounds to tens, hundreds and so on.
+  Decimal round_to_scale(int scale, Rounding rounding = Rounding::kHalfAwayFromZero) const;
   // Rounds to the number of digits that a double holds.
   Decimal round_to_storable() const;
+  // Multiplies by 10^exponent.
+  Decimal shift_point(int exponent) const { return {coefficient_, scale_ - exponent}; }
+  Decimal get_magnitude() const { return get_sign() < 0 ? -*this : *this; }
 
   // The number of digits before the point; 0 or less for a magnitude below 1.
   int count_integer_digits() const;
-  bool is_zero() const { return coefficient_ == 0; }
+  int get_scale() const { return scale_; }
+  int get_sign() const { return coefficient_.sign(); }
+  bool is_zero() const { return coefficient_.is_zero(); }
   std::optional<int64_t> get_integer() const;
 
-  // An int64_t or a double if either holds the number, else its text.
+  // The stored form if an int64_t or a double holds the number, else its text without trailing zeros.
   Value convert_to_value() const;
   // Pads the fraction with zeros to `min_scale` digits.
   std::string format_text(int min_scale = 0) const;
 
  private:
-  __extension__ using Coefficient = __int128;
+  using Coefficient =
+      boost::multiprecision::number<boost::multiprecision::cpp_int_backend<>, boost::multiprecision::et_off>;
 
-  // Removes trailing zeros from the fraction, and makes a negative scale 0.
+  // Makes a negative scale 0.
   Decimal(Coefficient coefficient, int scale);
-  static Coefficient shift_left(Coefficient coefficient, int digit_count);
-  int count_digits() const;
+  static Coefficient shift_left(const Coefficient& coefficient, int digit_count);
+  Coefficient get_coefficient(int scale) const { return shift_left(coefficient_, scale - scale_); }
+  std::string format_digits() const;
+  // The exponent and the first digit in base 10,000, by which PostgreSQL chooses a quotient's scale.
+  std::pair<int, int64_t> get_leading_group() const;
 
-  Coefficient coefficient_ = 0;
+  Coefficient coefficient_;
   int scale_ = 0;  // The value is coefficient_ / 10^scale_.
 };
 
-// The text of a number with the scale that it was written with, such as "1.50" or, for "1e3", "1000". Throws
-// SqlException if `text` is not a number.
-std::string format_written_decimal(std::string_view text);
+// The scale of a rounded result whose decimal exponent is about `exponent`.
+int choose_inexact_scale(int exponent, int operand_scale);
+
+[[noreturn]] void throw_division_by_zero();
+[[noreturn]] void throw_numeric_overflow();
 
 }  // namespace quorate::sql

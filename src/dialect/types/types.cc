@@ -126,6 +126,8 @@ DeclaredType parse_type_name(std::string_view name, Type (*find_type)(std::strin
       find_type(absl::StrJoin(absl::StrSplit(words, absl::ByAnyChar(" \t\r\n\""), absl::SkipEmpty()), " "))};
   if (is_array) return {get_array_type(declared.type)};
   apply_modifiers(declared, modifiers);
+  declared.resolves_as_int4 = declared.type == Type::kInt8 && words.find("big") == std::string::npos &&
+                              !contains_character(words, '8');
   return declared;
 }
 

@@ -30,8 +30,18 @@ struct DeclaredType {
   int32_t length = -1;  // n of VARCHAR(n), p of NUMERIC(p, s), or -1.
   int32_t scale = -1;   // s of NUMERIC(p, s), p of TIMESTAMP(p), or -1.
 
-  bool operator==(const DeclaredType&) const = default;
+  // A kInt8 that is declared as INTEGER. It holds 64 bits, but functions and operators take it for
+  // PostgreSQL's
+  // integer: its sum is a bigint, and not a numeric.
+  bool resolves_as_int4 = false;
+
+  // Whether both types have the same values.
+  bool operator==(const DeclaredType& other) const {
+    return type == other.type && length == other.length && scale == other.scale;
+  }
 };
+
+inline constexpr DeclaredType kIntegerType{.type = Type::kInt8, .resolves_as_int4 = true};
 
 struct TypeProperties {
   Type type;

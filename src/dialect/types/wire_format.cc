@@ -75,15 +75,13 @@ std::string read_numeric(BinaryReader& reader) {
     text += fmt::format("{:04}", group);
   }
   return Decimal::convert_from_value(fmt::format("{}e{}", text, (weight + 1) * kNumericGroupDigits))
-      .format_text(display_scale);
+      .round_to_scale(display_scale, Decimal::Rounding::kTowardZero)
+      .format_text();
 }
 
 // The text of a NUMERIC keeps the scale that convert_result_value gave it.
 std::string format_numeric(const Value& value) {
-  const auto* text = std::get_if<std::string>(&value);
-  const size_t point = text != nullptr ? text->find('.') : std::string::npos;
-  return Decimal::convert_from_value(value).format_text(
-      point == std::string::npos ? 0 : static_cast<int>(text->size() - point - 1));
+  return Decimal::convert_from_value(value).format_text();
 }
 
 void append_numeric(std::string& output, std::string_view text) {
@@ -252,9 +250,9 @@ Value decode_binary_parameter(std::string_view bytes, Type type) {
   if (type == Type::kTimestampTz) return std::get<std::string>(decode_binary_value(bytes, type)) + "+00";
   if (type != Type::kNumeric) return decode_binary_value(bytes, type);
   BinaryReader reader(bytes, type);
-  const std::string text = read_numeric(reader);
+  std::string text = read_numeric(reader);
   reader.check_end();
-  return format_written_decimal(text);
+  return text;
 }
 
 void append_text_value(std::string& output, const Value& value, Type type, TimeZone zone) {

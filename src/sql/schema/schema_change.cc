@@ -73,7 +73,7 @@ void run_ddl(TransactionContext& context, StatementPlan& plan, std::span<const V
     const SchemaObject& created = objects[old_objects.size()];
     check_new_object(context, created);
     if (created.type == "table") {
-      if (!context.inputs.allows_forward_references()) check_foreign_keys(context, created.name);
+      if (!context.inputs.is_import()) check_foreign_keys(context, created.name);
       context.rows.observe_new_table(created.name);
     }
   }

@@ -57,7 +57,12 @@ std::vector<TableExpression> list_table_expressions(std::string_view sql) {
 }
 
 std::string translate_definition(TransactionContext& context, const std::string& source) {
-  return translate_statement(source, parse_statement(source), context.schema, {}).text;
+  const ParsedStatement parsed = parse_statement(source);
+  try {
+    return translate_statement(source, parsed, context.schema, {}).text;
+  } catch (const SqlException&) {
+    return translate_statement(source, parsed, context.schema, {}, Typing::kLoose).text;
+  }
 }
 
 // Returns the parenthesized translation of `stored_text`.

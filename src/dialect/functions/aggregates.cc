@@ -1,0 +1,120 @@
+#include "dialect/functions/aggregates.h"
+
+#include <deque>
+#include <map>
+#include <numeric>
+
+#include "base/error.h"
+#include "base/sqlstate.h"
+#include "dialect/functions/arguments.h"
+#include "dialect/types/decimal.h"
+
+namespace quorate::sql {
+namespace {
+
+enum class Statistic { kSum, kAverage };
+
+template <Statistic statistic, bool has_stored_result = false>
+class NumericSum final : public Aggregate {
+ public:
+  void add_row(Value argument) override { accumulate_term(argument, 1); }
+  void remove_row(Value argument) override { accumulate_term(argument, -1); }
+
+  Value compute_result() override {
+    if (row_count_ == 0) return {};
+    Decimal result = total_.round_to_scale(row_counts_by_scale_.rbegin()->first);
+    if (statistic == Statistic::kAverage) result = result / Decimal(row_count_);
+    return has_stored_result ? result.convert_to_value() : result.format_text();
+  }
+
+ private:
+  void accumulate_term(const Value& argument, int direction) {
+    if (std::holds_alternative<Null>(argument)) return;
+    const Decimal term = Decimal::convert_from_value(argument);
+    total_ = direction > 0 ? total_ + term : total_ - term;
+    row_count_ += direction;
+    if ((row_counts_by_scale_[term.get_scale()] += direction) == 0)
+      row_counts_by_scale_.erase(term.get_scale());
+  }
+
+  Decimal total_;
+  int64_t row_count_ = 0;
+  std::map<int, int64_t> row_counts_by_scale_;  // The sum has the largest scale that is still in the frame.
+};
+
+// A subtraction would not undo the rounding of an addition, so a frame is summed again after it has lost
+// rows.
+template <Statistic statistic, bool keeps_frame>
+class FloatSum final : public Aggregate {
+ public:
+  void add_row(Value argument) override {
+    if (std::holds_alternative<Null>(argument)) return;
+    const double term = get_float_argument(argument);
+    if (total_) total_ = add_floats(*total_, term);
+    ++row_count_;
+    if (keeps_frame) frame_.push_back(term);
+  }
+
+  void remove_row(Value argument) override {
+    if (std::holds_alternative<Null>(argument) || frame_.empty()) return;
+    frame_.pop_front();
+    --row_count_;
+    total_.reset();
+  }
+
+  Value compute_result() override {
+    if (row_count_ == 0) return {};
+    if (!total_) total_ = std::accumulate(frame_.begin(), frame_.end(), kEmptyTotal, add_floats);
+    return statistic == Statistic::kAverage ? *total_ / static_cast<double>(row_count_) : *total_;
+  }
+
+ private:
+  // The sum of -0 alone is -0, and its average is 0.
+  static constexpr double kEmptyTotal = statistic == Statistic::kSum ? -0.0 : 0.0;
+
+  std::optional<double> total_ = kEmptyTotal;
+  int64_t row_count_ = 0;
+  std::deque<double> frame_;
+};
+
+// The value of a scalar subquery.
+class SingleValue final : public Aggregate {
+ public:
+  void add_row(Value argument) override {
+    if (value_)
+      throw SqlException(sqlstate::kCardinalityViolation,
+                         "more than one row returned by a subquery used as an expression");
+    value_ = std::move(argument);
+  }
+  void remove_row(Value /*argument*/) override { value_.reset(); }
+  Value compute_result() override { return value_.value_or(Null()); }
+
+ private:
+  std::optional<Value> value_;
+};
+
+template <typename State>
+std::unique_ptr<Aggregate> create_state() {
+  return std::make_unique<State>();
+}
+
+constexpr auto kFunctions = std::to_array<AggregateFunction>({
+    {"quorate_numeric_sum", create_state<NumericSum<Statistic::kSum>>},
+    {"quorate_numeric_avg", create_state<NumericSum<Statistic::kAverage>>},
+    {"quorate_float_sum", create_state<FloatSum<Statistic::kSum, false>>},
+    {"quorate_float_avg", create_state<FloatSum<Statistic::kAverage, false>>},
+    {"quorate_float_sum_window", create_state<FloatSum<Statistic::kSum, true>>},
+    {"quorate_float_avg_window", create_state<FloatSum<Statistic::kAverage, true>>},
+    {"quorate_single", create_state<SingleValue>},
+    // Definitions that earlier releases stored call these.
+    {"quorate_sum", create_state<NumericSum<Statistic::kSum, true>>},
+    {"quorate_avg", create_state<NumericSum<Statistic::kAverage, true>>},
+});
+
+}  // namespace
+
+std::span<const AggregateFunction> get_aggregate_functions() {
+  return kFunctions;
+}
+
+}  // namespace quorate::sql

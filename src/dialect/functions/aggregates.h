@@ -1,0 +1,29 @@
+// The aggregates that translated text calls. All are deterministic and innocuous, and take one argument.
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "dialect/types/value.h"
+
+namespace quorate::sql {
+
+// The state of one group or window frame. Each method may throw SqlException.
+class Aggregate {
+ public:
+  virtual ~Aggregate() = default;
+
+  virtual void add_row(Value argument) = 0;
+  // Removes the oldest row from a frame. `argument` is the value with which it was added.
+  virtual void remove_row(Value argument) = 0;
+  virtual Value compute_result() = 0;
+};
+
+struct AggregateFunction {
+  const char* name;
+  std::unique_ptr<Aggregate> (*create_state)();
+};
+
+std::span<const AggregateFunction> get_aggregate_functions();
+
+}  // namespace quorate::sql

@@ -1,0 +1,24 @@
+// The orders of values that are held as text, and do not compare as their bytes do.
+#pragma once
+
+#include <span>
+#include <string_view>
+
+#include "dialect/types/value_type.h"
+
+namespace quorate::sql {
+
+// Indexes store the names and depend on the orders, so both are part of the database format.
+struct Collation {
+  const char* name;
+  Type type;
+  // Returns a negative number, 0 or a positive one. It is a total order of all strings, and never throws.
+  int (*compare)(std::string_view left, std::string_view right);
+};
+
+std::span<const Collation> get_collations();
+
+// Returns null if SQLite's own comparison is right for values of `type`.
+const Collation* find_collation(const ValueType& type);
+
+}  // namespace quorate::sql

@@ -1,0 +1,99 @@
+// Checked arithmetic on doubles. SQLite's own overflows to infinity, and gives NULL outside a domain.
+#include <cmath>
+
+#include "base/error.h"
+#include "base/sqlstate.h"
+#include "dialect/functions/arguments.h"
+#include "dialect/types/decimal_math.h"
+
+namespace quorate::sql {
+namespace {
+
+// The flags say whether the operands justify such a result.
+double check_result(double result, bool may_be_infinite, bool may_be_zero = true) {
+  const char* message = std::isnan(result)                       ? "the result is NaN, which is not supported"
+                        : std::isinf(result) && !may_be_infinite ? "value out of range: overflow"
+                        : result == 0 && !may_be_zero            ? "value out of range: underflow"
+                                                                 : nullptr;
+  if (message != nullptr) throw SqlException(sqlstate::kNumericValueOutOfRange, message);
+  return result;
+}
+
+double subtract_floats(double left, double right) {
+  return add_floats(left, -right);
+}
+
+double multiply_floats(double left, double right) {
+  return check_result(left * right, std::isinf(left) || std::isinf(right), left == 0 || right == 0);
+}
+
+double divide_floats(double dividend, double divisor) {
+  if (divisor == 0) throw_division_by_zero();
+  return check_result(dividend / divisor, std::isinf(dividend), dividend == 0 || std::isinf(divisor));
+}
+
+double raise_to_power(double base, double exponent) {
+  check_power_domain(base, exponent, std::floor(exponent) == exponent);
+  const bool has_infinity = std::isinf(base) || std::isinf(exponent);
+  return check_result(std::pow(base, exponent), has_infinity, has_infinity || base == 0);
+}
+
+double take_exponential(double exponent) {
+  return check_result(std::exp(exponent), std::isinf(exponent), std::isinf(exponent));
+}
+
+template <double (*function)(double), void (*check_domain)(double)>
+double call_in_domain(double number) {
+  check_domain(number);
+  return function(number);
+}
+
+template <double (*function)(double)>
+Value call_unary(Arguments arguments) {
+  const double result = function(get_float_argument(arguments[0]));
+  if (std::isnan(result)) throw SqlException(sqlstate::kNumericValueOutOfRange, "input is out of range");
+  return result;
+}
+
+template <double (*function)(double, double)>
+Value call_binary(Arguments arguments) {
+  const double left = get_float_argument(arguments[0]);
+  return function(left, get_float_argument(arguments[1]));
+}
+
+Value parse_float(Arguments arguments) {
+  return get_float_argument(arguments[0]);
+}
+
+constexpr auto kFunctions = std::to_array<ScalarFunction>({
+    {"quorate_float", 1, call_strict<parse_float>},
+    {"quorate_float_add", 2, call_strict<call_binary<add_floats>>},
+    {"quorate_float_subtract", 2, call_strict<call_binary<subtract_floats>>},
+    {"quorate_float_multiply", 2, call_strict<call_binary<multiply_floats>>},
+    {"quorate_float_divide", 2, call_strict<call_binary<divide_floats>>},
+    {"quorate_float_power", 2, call_strict<call_binary<raise_to_power>>},
+    {"quorate_float_round", 1, call_strict<call_unary<std::rint>>},
+    {"quorate_float_exp", 1, call_strict<call_unary<take_exponential>>},
+    {"quorate_float_sqrt", 1, call_strict<call_unary<call_in_domain<std::sqrt, check_square_root_domain>>>},
+    {"quorate_float_ln", 1, call_strict<call_unary<call_in_domain<std::log, check_logarithm_domain>>>},
+    {"quorate_float_log10", 1, call_strict<call_unary<call_in_domain<std::log10, check_logarithm_domain>>>},
+    {"quorate_float_sin", 1, call_strict<call_unary<std::sin>>},
+    {"quorate_float_cos", 1, call_strict<call_unary<std::cos>>},
+    {"quorate_float_tan", 1, call_strict<call_unary<std::tan>>},
+    {"quorate_float_asin", 1, call_strict<call_unary<std::asin>>},
+    {"quorate_float_acos", 1, call_strict<call_unary<std::acos>>},
+    {"quorate_float_acosh", 1, call_strict<call_unary<std::acosh>>},
+    {"quorate_float_atanh", 1, call_strict<call_unary<std::atanh>>},
+});
+
+}  // namespace
+
+double add_floats(double left, double right) {
+  return check_result(left + right, std::isinf(left) || std::isinf(right));
+}
+
+std::span<const ScalarFunction> get_float_functions() {
+  return kFunctions;
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,194 @@
+// Resolves calls of functions and operators through their signatures.
+#include <fmt/ranges.h>
+
+#include "base/sqlstate.h"
+#include "dialect/functions/collations.h"
+#include "dialect/resolve/resolver.h"
+#include "dialect/signatures/overloads.h"
+#include "dialect/types/conversion.h"
+
+namespace quorate::sql {
+namespace {
+
+using enum Type;
+
+std::vector<Type> list_argument_types(const Expression& call, bool are_loose_values_untyped) {
+  std::vector<Type> types;
+  types.reserve(call.operands.size());
+  for (const Expression& argument : call.operands) {
+    const bool is_untyped =
+        are_loose_values_untyped ? !argument.type.is_strict() : argument.type.is_untyped();
+    types.push_back(argument.is_flexible ? kUnknown
+                    : is_untyped         ? kUntyped
+                                         : get_signature_type(argument.type.declared));
+  }
+  return types;
+}
+
+// Such as "function sum(text)" or "operator date * integer".
+std::string describe_call(const Expression& call, std::string_view name) {
+  std::vector<std::string> types;
+  std::ranges::transform(call.operands, std::back_inserter(types), describe_type);
+  if (call.kind == ExpressionKind::kFunction)
+    return fmt::format("function {}({})", name, fmt::join(types, ", "));
+  types.emplace(types.end() - 1, name);
+  return fmt::format("operator {}", fmt::join(types, " "));
+}
+
+// SQLite's lag cannot look ahead, and both functions take the default for a NULL offset.
+std::string format_offset_call(const Expression& call, std::string_view name) {
+  if (call.operands.size() < 2 || get_integer_constant(call.operands[1]).value_or(-1) >= 0) return "";
+  return fmt::format("lead({{0}}, {}({{1}}){})", name == "lag" ? "-" : "",
+                     call.operands.size() == 3 ? ", iif(({1}) IS NULL, NULL, {2})" : "");
+}
+
+}  // namespace
+
+void Resolver::resolve_call(Expression& call, const Scope& scope) {
+  const std::string name = to_lower(get_name(call));
+  const bool may_aggregate = std::ranges::any_of(
+      find_signatures(name), [](const Signature* signature) { return signature->has_trait(kAggregate); });
+  const std::optional<ProgressSnapshot> snapshot =
+      may_aggregate || call.window != nullptr ? std::optional(ProgressSnapshot(scope)) : std::nullopt;
+  for (Expression& argument : call.operands) resolve_argument(argument, scope);
+  for (Expression& filter : call.clauses) resolve_condition(filter, scope, "FILTER");
+  if (call.window != nullptr) resolve_window(*call.window, scope);
+
+  const Signature* signature = type_special_call(call, name) ? nullptr : &choose_signature(call, name);
+  const bool is_aggregate = signature != nullptr && signature->has_trait(kAggregate);
+  const bool needs_window = signature != nullptr && signature->has_trait(kNeedsWindow);
+  if (needs_window && call.window == nullptr) {
+    cursor_.throw_error(call.token_index, sqlstate::kWrongObjectType,
+                        fmt::format("window function {} requires an OVER clause", name));
+  }
+  if (!is_aggregate &&
+      (call.is_distinct || !call.clauses.empty() || (call.window != nullptr && !needs_window))) {
+    cursor_.throw_error(call.token_index, sqlstate::kWrongObjectType,
+                        fmt::format("{} is not an aggregate function", name));
+  }
+  if (call.window != nullptr) {
+    snapshot->record_window_call(call, cursor_);
+  } else if (is_aggregate) {
+    snapshot->record_aggregate_call(call, cursor_);
+  }
+  if (signature != nullptr) apply_signature(call, name, *signature);
+}
+
+const Signature& Resolver::choose_signature(const Expression& call, const std::string& name) const {
+  const Signatures& overloads = find_signatures(name);
+  const bool is_operator = call.kind != ExpressionKind::kFunction;
+  Signatures best = choose_signatures(overloads, list_argument_types(call, false), is_operator);
+  if (best.empty()) best = choose_signatures(overloads, list_argument_types(call, true), is_operator);
+  if (best.empty() || best.front()->has_trait(kUndefined)) {
+    cursor_.throw_error(call.token_index, sqlstate::kUndefinedFunction,
+                        describe_call(call, name) + " does not exist",
+                        overloads.empty() ? "Quorate has only some of PostgreSQL's functions and operators."
+                                          : "Cast the arguments.");
+  }
+  if (best.size() > 1) {
+    cursor_.throw_error(call.token_index, sqlstate::kAmbiguousFunction,
+                        describe_call(call, name) + " is not unique", "Cast the arguments.");
+  }
+  if (best.front()->has_trait(kUnsupported))
+    cursor_.throw_unsupported(call.token_index, describe_call(call, name));
+  return *best.front();
+}
+
+// Returns the type of the result.
+ValueType Resolver::convert_arguments(Expression& call, const std::string& name, const Signature& signature) {
+  const DeclaredType integer_type = choose_declared_type(kInt4, get_pointers(call.operands));
+  const auto declare_type = [&](Type type) { return type == kInt4 ? integer_type : DeclaredType{type}; };
+  ValueType result{.declared = declare_type(signature.result),
+                   .is_stored_form = signature.result != kNumeric,
+                   .is_inexact = signature.has_trait(kInexact)};
+  if (signature.has_trait(kSqlite)) result.typing = Typing::kLoose;
+  std::vector<Expression*> common_arguments;
+  for (size_t index = 0; index < call.operands.size(); ++index) {
+    Expression& argument = call.operands[index];
+    const Type parameter = signature.get_parameter(index);
+    if (argument.get_type() == kInterval && parameter != kInterval) refuse_interval(argument);
+    if (signature.has_trait(kSqlite)) argument.type.typing = std::max(argument.type.typing, Typing::kLoose);
+    if (parameter == kCommon) {
+      common_arguments.push_back(&argument);
+    } else if (parameter == kAsText) {
+      coercer_.cast_to(argument, {kText});
+    } else if (parameter == kAny || parameter == kUntyped) {
+      coercer_.expose_to_sqlite(argument);
+    } else {
+      coercer_.convert_to(argument, declare_type(parameter), CastContext::kImplicit);
+      // The functions on NUMERIC also read stored forms, but not their scale.
+      if (argument.type.declared.scale > 0) coercer_.widen_numeric(argument);
+      result.typing = std::max(result.typing, argument.type.typing);
+      result.is_inexact |= argument.type.is_inexact;
+    }
+  }
+  if (!common_arguments.empty()) {
+    const ValueType common = coercer_.unify_values(common_arguments, to_upper(name));
+    if (signature.result == kCommon) result = common;
+    result.is_not_null = false;
+  }
+  if (signature.result == kUntyped || signature.result == kUntypedNumber)
+    return {{signature.result == kUntyped ? kUnknown : kFloat8}, true, Typing::kDynamic};
+  return result;
+}
+
+void Resolver::apply_signature(Expression& call, const std::string& name, const Signature& signature) {
+  call.type = convert_arguments(call, name, signature);
+  if (call.is_distinct || signature.has_trait(kComparing)) {
+    for (Expression& argument : call.operands) coercer_.make_comparable(argument);
+  }
+  std::string sql(signature.sql);
+  if (call.window != nullptr && signature.has_trait(kHasWindowVariant)) sql += "_window";
+  if (name == "lag" || name == "lead") sql = format_offset_call(call, name);
+  // SQLite passes collations only to its own functions.
+  if (const Collation* collation = find_collation(call.type);
+      collation != nullptr && (name == "greatest" || name == "least")) {
+    sql = "quorate_" + name;
+    rewriter_.wrap_range(call.operands.front().range, quote_literal(collation->name) + ",", "");
+  }
+  rewrite_call(call, sql, rewriter_);
+  if (!signature.has_trait(kMayOverflow)) return;
+  const Rewriter::WrapId check =
+      rewriter_.wrap_range(call.range, fmt::format("quorate_int{}(", get_type_size(call.get_type())), ")");
+  if (call.get_type() == kInt8) call.overflow_check = check;
+}
+
+// Types the calls that no signature describes. Returns false for any other.
+bool Resolver::type_special_call(Expression& call, const std::string& name) {
+  if (name == "nullif" && call.operands.size() == 2) {
+    type_nullif(call);
+  } else if ((name == "enqueue" || name == "enqueue_unique") && !call.operands.empty()) {
+    type_enqueue(call);
+  } else if (context_.typing == Typing::kStrict || (name != "random" && !name.starts_with("quorate_"))) {
+    return false;
+  }
+  return true;
+}
+
+void Resolver::type_nullif(Expression& call) {
+  Expression& value = call.operands[0];
+  const std::vector<Expression*> operands = get_pointers(call.operands);
+  const DeclaredType own_type = value.type.declared;
+  call.type = coercer_.unify_values(operands, "NULLIF");
+  call.type.is_not_null = false;
+  coercer_.unify_operands(operands, call.token_index);
+  if (call.type.is_untyped()) return;
+  // PostgreSQL compares two types of integers, or of dates, without converting either.
+  const bool keeps_type =
+      is_datetime_type(own_type.type) || (is_integer_type(own_type.type) && is_integer_type(call.get_type()));
+  if (keeps_type || call.get_type() == kVarchar)
+    coercer_.cast_to(call, keeps_type ? own_type : DeclaredType{kText});
+}
+
+// The executor converts the arguments; this only gives parameters and literals their types.
+void Resolver::type_enqueue(Expression& call) {
+  call.type = {{kInt8}};
+  const std::optional<Value>& constant = call.operands.front().constant;
+  const auto* name = constant ? std::get_if<std::string>(&*constant) : nullptr;
+  const ProcedureDetails* procedure = name != nullptr ? context_.schema.find_procedure(*name) : nullptr;
+  if (procedure == nullptr || procedure->parameters.size() + 1 != call.operands.size()) return;
+  for (size_t index = 1; index < call.operands.size(); ++index)
+    coercer_.suggest_type(call.operands[index], procedure->parameters[index - 1].type);
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,105 @@
+// Types literals, and converts constants during translation.
+#include <fmt/format.h>
+
+#include <boost/algorithm/hex.hpp>
+
+#include "base/limits.h"
+#include "dialect/resolve/coercer.h"
+#include "dialect/types/conversion.h"
+#include "dialect/types/wire_format.h"
+
+namespace quorate::sql {
+namespace {
+
+using enum Type;
+
+// Whether SQLite is sure to read `number` as the nearest double.
+bool is_parsed_exactly(std::string_view number) {
+  return number.find_first_not_of("-.0123456789") == std::string_view::npos &&
+         std::cmp_less_equal(number.size(), limits::kMaxNumericDigits);
+}
+
+std::string format_constant(const Value& value) {
+  if (std::holds_alternative<Null>(value)) return "NULL";
+  if (const auto* blob = std::get_if<Blob>(&value)) return "x'" + boost::algorithm::hex(blob->bytes) + "'";
+  if (const auto* text = std::get_if<std::string>(&value)) return quote_literal(*text);
+  std::string number;
+  append_text_value(number, value, kUnknown);
+  if (std::holds_alternative<int64_t>(value)) return number;
+  if (is_parsed_exactly(number)) return contains_character(number, '.') ? number : number + ".0";
+  return fmt::format("quorate_float({})", quote_literal(number));
+}
+
+DeclaredType get_literal_type(int64_t integer) {
+  return std::in_range<int32_t>(integer) ? kIntegerType : DeclaredType{kInt8};
+}
+
+}  // namespace
+
+void Coercer::type_literal(Expression& expression) {
+  const Token& token = cursor_.get_token(expression.token_index);
+  const auto keep_literal = [&](Value value, const DeclaredType& type, bool is_flexible = false) {
+    expression.constant = std::move(value);
+    expression.type = {type};
+    expression.is_flexible = is_flexible;
+  };
+  // The parser has read the field of EXTRACT.
+  if (expression.constant) return keep_literal(*expression.constant, {kText});
+  if (token.kind == TokenKind::kString) return keep_literal(unquote_token(token), {kText}, true);
+  if (token.is("NULL")) return keep_literal(Null(), {kText}, true);
+  if (token.kind == TokenKind::kWord) return keep_literal(int64_t{token.is("TRUE")}, {kBoolean});
+  if (token.kind == TokenKind::kBlob) {
+    expression.type = {{kBytea}};
+    return;
+  }
+  const bool is_hexadecimal = token.text.find_first_of("xX") != std::string_view::npos;
+  std::string text(token.text.substr(is_hexadecimal ? 2 : 0));
+  if (expression.range.begin != expression.token_index) text.insert(0, 1, '-');
+  int64_t integer = 0;
+  const char* const text_end = text.data() + text.size();
+  const auto [end, error] = std::from_chars(text.data(), text_end, integer, is_hexadecimal ? 16 : 10);
+  if (error == std::errc() && end == text_end) return keep_literal(integer, get_literal_type(integer));
+  if (is_hexadecimal)
+    cursor_.throw_unsupported(expression.token_index, "a hexadecimal literal beyond bigint");
+  keep_literal(std::move(text), {kText});
+  fold_constant(expression, {kNumeric}, CastContext::kExplicit);
+}
+
+void Coercer::fold_constant(Expression& expression, const DeclaredType& target, CastContext context) {
+  if (expression.type.declared == target && expression.type.is_stored_form) {
+    expression.type.declared = target;
+    expression.is_flexible = false;
+    return;
+  }
+  Value value = *expression.constant;
+  try {
+    const Type source = expression.get_type();
+    if (context == CastContext::kAssignment) {
+      assign_value(value, source, target, get_session_time_zone());
+    } else if (target != DeclaredType{kNumeric}) {
+      cast_value(value, source, target, get_session_time_zone());
+    }
+    if (target.type == kNumeric) convert_to_exact_numeric(value, target.scale);
+  } catch (const SqlException& exception) {
+    cursor_.throw_error(expression.range.begin, exception.get_error());
+  }
+  set_constant(expression, std::move(value), target);
+}
+
+// The `value` of a NUMERIC is its exact form. Its translation is the stored form, if it has one.
+void Coercer::set_constant(Expression& expression, Value value, const DeclaredType& type) {
+  expression.type = {.declared = type, .typing = expression.type.typing};
+  expression.is_flexible = false;
+  std::string text = format_constant(value);
+  if (const auto* number = std::get_if<std::string>(&value); number != nullptr && type.type == kNumeric) {
+    Value stored = value;
+    convert_value(stored, kNumeric);
+    expression.type.is_stored_form = !std::holds_alternative<std::string>(stored);
+    expression.type.declared = {kNumeric, -1, static_cast<int32_t>(split_once(*number, '.').second.size())};
+    if (expression.type.is_stored_form) text = is_parsed_exactly(*number) ? *number : format_constant(stored);
+  }
+  rewriter_.replace_range(expression.range, std::move(text));
+  expression.constant = std::move(value);
+}
+
+}  // namespace quorate::sql

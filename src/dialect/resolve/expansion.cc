@@ -1,0 +1,35 @@
+#include "dialect/resolve/expansion.h"
+
+#include <fmt/format.h>
+
+#include "base/sqlstate.h"
+#include "dialect/syntax/parser.h"
+
+namespace quorate::sql {
+namespace {
+
+// A large statement may still read its common tables a few times.
+constexpr size_t kFreeCopyCount = 4;
+
+}  // namespace
+
+ExpansionMeter::Level::Level(ExpansionMeter& meter, size_t node_count) : meter_(meter) {
+  ++meter.written_node_count_;
+  meter.add_copy({node_count, 1});
+  ++meter.depth_;
+}
+
+void ExpansionMeter::add_copy(const Expansion& definition) {
+  total_.depth = std::max(total_.depth, depth_ + definition.depth);
+  check_expression_depth(total_.depth);
+  total_.node_count += definition.node_count;
+  if (total_.node_count > limits::kMaxExpandedNodes + kFreeCopyCount * written_node_count_) {
+    throw SqlException(
+        sqlstate::kProgramLimitExceeded,
+        fmt::format("statement exceeds the limit of {} nodes once its views, common tables and "
+                    "subqueries are expanded",
+                    limits::kMaxExpandedNodes));
+  }
+}
+
+}  // namespace quorate::sql

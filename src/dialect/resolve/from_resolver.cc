@@ -1,0 +1,177 @@
+// Resolves the tables of FROM and WITH.
+#include <fmt/ranges.h>
+
+#include "base/sqlstate.h"
+#include "dialect/catalog/catalog.h"
+#include "dialect/functions/text.h"
+#include "dialect/resolve/resolver.h"
+#include "dialect/resolve/view_summary.h"
+
+namespace quorate::sql {
+namespace {
+
+void check_name_count(size_t name_count, size_t column_count, std::string_view table) {
+  if (name_count > column_count) {
+    throw SqlException(sqlstate::kInvalidColumnReference,
+                       fmt::format("table {} has {} columns available but {} columns specified",
+                                   quote_for_message(table), column_count, name_count));
+  }
+}
+
+void rename_columns(Source& source, const std::vector<std::string>& names) {
+  check_name_count(names.size(), source.columns.size(), source.name);
+  for (size_t index = 0; index < source.columns.size(); ++index) {
+    ResolvedColumn& column = source.columns[index];
+    if (index < names.size() || (!column.sql_name.empty() && column.sql_name != column.name))
+      column.substitute = source.format_reference(column);
+    if (index < names.size()) column.name = names[index];
+  }
+}
+
+// The one source that an alias makes of a join's.
+Source merge_sources(std::span<const Source> sources, std::string alias) {
+  Source merged{std::move(alias)};
+  for (const Source& source : sources) {
+    for (const ResolvedColumn& column : source.columns) {
+      if (column.is_hidden || column.is_merged) continue;
+      merged.columns.push_back({.name = column.name,
+                                .type = column.type,
+                                .expansion = column.expansion,
+                                .substitute = source.format_reference(column)});
+    }
+  }
+  return merged;
+}
+
+}  // namespace
+
+void Resolver::resolve_common_tables(std::vector<CommonTable>& tables, const Scope& scope) {
+  for (CommonTable& table : tables) {
+    if (!scope.common_tables.try_emplace(to_lower(table.name), CommonTableState{&table}).second) {
+      throw SqlException(sqlstate::kDuplicateAlias, fmt::format("WITH query name {} specified more than once",
+                                                                quote_for_message(table.name)));
+    }
+  }
+  for (const CommonTable& table : tables) {
+    CommonTableState& state = scope.common_tables.at(to_lower(table.name));
+    if (!state.columns) resolve_common_table(state, scope);
+  }
+}
+
+void Resolver::resolve_common_table(CommonTableState& state, const Scope& scope) {
+  state.is_resolving = true;
+  state.expansion = expansion_.measure_definition([&] {
+    state.columns =
+        resolve_query(*state.definition->query, scope, {.is_table = true, .common_table = &state});
+  });
+  state.is_resolving = false;
+  state.fix_columns = nullptr;
+}
+
+// Without RECURSIVE, a common table does not see itself or later ones. In SQLite it always does.
+std::optional<ResolvedColumns> Resolver::find_common_table(const TableReference& table, const Scope& scope) {
+  const auto entry = scope.common_tables.find(to_lower(table.name));
+  const auto search_parent = [&] {
+    return scope.parent != nullptr ? find_common_table(table, *scope.parent) : std::nullopt;
+  };
+  if (entry == scope.common_tables.end()) return search_parent();
+  CommonTableState& state = entry->second;
+  if (!state.columns && !state.definition->is_recursive) {
+    if (search_parent())
+      cursor_.throw_unsupported(table.name_range.begin,
+                                "reading a WITH query inside a WITH clause that reuses its name");
+    if (context_.schema.find_table(table.name) != nullptr) {
+      rewriter_.wrap_range(table.name_range, "main.", "");
+      return std::nullopt;
+    }
+  }
+  if (!state.columns && !state.is_resolving) resolve_common_table(state, scope);
+  if (!state.columns && state.fix_columns) state.columns = state.fix_columns();
+  if (!state.columns) {
+    cursor_.throw_error(
+        table.name_range.begin, sqlstate::kInvalidRecursion,
+        fmt::format("recursive reference to query {} must follow a UNION", quote_for_message(table.name)));
+  }
+  expansion_.add_copy(state.expansion);
+  ResolvedColumns columns = *state.columns;
+  const std::vector<std::string>& names = state.definition->column_names;
+  check_name_count(names.size(), columns.size(), table.name);
+  for (size_t index = 0; index < names.size(); ++index)
+    columns[index].name = columns[index].sql_name = names[index];
+  return columns;
+}
+
+void Resolver::resolve_tables(QueryBlock& block, Scope& scope) {
+  for (TableReference& table : block.tables) add_sources(table, scope);
+}
+
+void Resolver::add_sources(TableReference& table, Scope& scope) {
+  const size_t first_index = scope.sources.size();
+  Source source{table.alias.empty() ? table.name : table.alias};
+  if (table.join != nullptr) {
+    resolve_join(*table.join, scope);
+    if (table.alias.empty()) return;
+    source = merge_sources(std::span(scope.sources).subspan(first_index), table.alias);
+    scope.sources.resize(first_index);
+  } else if (table.query != nullptr) {
+    source.columns = resolve_query(*table.query, *scope.parent, {.is_table = true});
+    if (const TokenRange range = table.query->range; source.name.empty()) {
+      source.name = fmt::format("quorate_query_{}", range.begin);
+      rewriter_.wrap_range({range.begin - 1, range.end + 1}, "", " AS " + source.name);
+    }
+  } else {
+    source.columns = resolve_table_name(table, scope);
+  }
+  if (find_by_name(scope.sources, source.name) != nullptr) {
+    throw SqlException(sqlstate::kDuplicateAlias,
+                       fmt::format("table name {} specified more than once", quote_for_message(source.name)));
+  }
+  rename_columns(source, table.column_names);
+  scope.sources.push_back(std::move(source));
+}
+
+ResolvedColumns Resolver::resolve_table_name(TableReference& table, const Scope& scope) {
+  resolve_expressions(table.arguments, scope);
+  if (table.schema.empty()) {
+    if (std::optional<ResolvedColumns> columns = find_common_table(table, scope)) return std::move(*columns);
+  }
+  if (const std::optional<CatalogRelation> relation =
+          find_catalog_relation(table.schema, table.name, context_.schema)) {
+    if (is_stored_)
+      cursor_.throw_unsupported(table.name_range.begin, "a catalog table in a view or a trigger");
+    const std::string alias = table.alias.empty() ? " AS " + quote_identifier(table.name) : "";
+    rewriter_.replace_range(table.name_range, fmt::format("({}){}", relation->query, alias));
+    return get_columns(relation->table);
+  }
+  return get_columns(get_table(table));
+}
+
+const Table& Resolver::get_table(const TableReference& table) {
+  if (const Table* definition = context_.schema.find_table(table.name)) return *definition;
+  const bool is_function = !table.arguments.empty();
+  cursor_.throw_error(table.name_range.begin,
+                      is_function ? sqlstate::kUndefinedFunction : sqlstate::kUndefinedTable,
+                      fmt::format("{} {} does not exist", is_function ? "function" : "relation",
+                                  quote_for_message(table.name)));
+}
+
+ResolvedColumns Resolver::get_columns(const Table& table) {
+  // A view of an earlier release may lack the summary. SQLite then knows the types of its plain columns.
+  const ViewSummary summary =
+      table.view_sql.empty() ? ViewSummary() : parse_view_summary(table.view_sql).value_or(ViewSummary());
+  expansion_.add_copy(summary.expansion);
+  ResolvedColumns columns = summary.columns;
+  columns.resize(table.columns.size());
+  for (size_t index = 0; index < columns.size(); ++index) {
+    const TableColumn& column = table.columns[index];
+    if (index >= summary.columns.size()) {
+      columns[index] = {.type = {.declared = column.type, .is_not_null = column.is_not_null},
+                        .is_hidden = column.is_hidden,
+                        .is_key = column.is_key};
+    }
+    columns[index].name = column.name;
+  }
+  return columns;
+}
+
+}  // namespace quorate::sql

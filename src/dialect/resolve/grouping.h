@@ -1,0 +1,15 @@
+// The equivalence of expressions, and the rule that a grouped query uses only what it groups by.
+#pragma once
+
+#include "dialect/resolve/scope.h"
+
+namespace quorate::sql {
+
+// A hash that is equal for resolved expressions of one query block that differ only in spelling.
+size_t get_identity(Expression& expression, const TokenCursor& cursor);
+
+// Throws 42803 if the block of `scope` uses a column outside aggregates and `keys`, unless `keys` hold the
+// primary key of the column's table.
+void check_grouping(const Scope& scope, std::span<Expression* const> keys, const TokenCursor& cursor);
+
+}  // namespace quorate::sql

@@ -1,0 +1,126 @@
+// Resolves and names the result columns of a query block.
+#include <fmt/ranges.h>
+
+#include "base/sqlstate.h"
+#include "dialect/functions/text.h"
+#include "dialect/resolve/resolver.h"
+
+namespace quorate::sql {
+namespace {
+
+constexpr std::string_view kAnonymousColumn = "?column?";
+
+std::string get_internal_name(const DeclaredType& declared) {
+  const Type element_type = get_element_type(declared.type);
+  const std::span<const TypeProperties> types = get_type_properties();
+  const auto found =
+      std::ranges::find(types, element_type != Type::kUnknown ? element_type : get_signature_type(declared),
+                        &TypeProperties::type);
+  return std::string(found != types.end() ? found->internal_name : kAnonymousColumn);
+}
+
+}  // namespace
+
+// Returns what a reference to `value` adds when SQLite replaces it by `value`.
+Expansion Resolver::resolve_output(Expression& value, const Scope& scope) {
+  const Expansion expansion = expansion_.measure_part([&] { resolve_expression(value, scope); });
+  return {expansion.node_count - 1, expansion.depth - 1};
+}
+
+std::vector<OutputColumn> Resolver::resolve_items(std::vector<ResultItem>& items, const Scope& scope) {
+  std::vector<OutputColumn> outputs;
+  for (ResultItem& item : items) {
+    if (item.expression) {
+      const Expansion expansion = resolve_output(*item.expression, scope);
+      outputs.push_back({item.name ? *item.name : get_column_name(*item.expression, scope), &*item.expression,
+                         &item, expansion});
+    } else {
+      expand_star(item, scope, outputs);
+    }
+    check_column_count(outputs.size());
+  }
+  return outputs;
+}
+
+void Resolver::expand_star(ResultItem& item, const Scope& scope, std::vector<OutputColumn>& outputs) {
+  const size_t first_index = outputs.size();
+  for (const Source& source : scope.sources) {
+    if (item.name ? !equals_ignoring_case(*item.name, source.name) : source.needs_qualifier) continue;
+    for (const ResolvedColumn& column : source.columns) {
+      if (column.is_hidden || (column.is_merged && !item.name)) continue;
+      Expression& reference = make_placeholder({}, source.format_reference(column));
+      refer_to_column(reference, {&scope, &source, &column});
+      outputs.push_back({column.name, &reference, &item, column.expansion, !column.substitute.empty()});
+    }
+    if (item.name) break;
+  }
+  if (outputs.size() != first_index) return;
+  if (!item.name)
+    cursor_.throw_error(item.range.begin, sqlstate::kSyntaxError,
+                        "SELECT * with no tables specified is not valid");
+  cursor_.throw_error(item.range.begin, sqlstate::kUndefinedTable,
+                      "missing FROM-clause entry for table " + quote_for_message(*item.name));
+}
+
+// Spells out each * that SQLite would expand differently. With `columns`, gives each output its sql_name.
+void Resolver::write_outputs(const std::vector<OutputColumn>& outputs, const ResolvedColumns* columns) {
+  std::vector<std::string> star_items;
+  bool is_star_changed = false;
+  for (size_t index = 0; index < outputs.size() && outputs[index].item != nullptr; ++index) {
+    const OutputColumn& output = outputs[index];
+    const TokenRange range = output.expression->range;
+    const std::string& name = columns != nullptr ? (*columns)[index].sql_name : output.name;
+    const std::string alias = columns != nullptr ? " AS " + quote_identifier(name) : "";
+    if (output.item->expression) {
+      if (alias.empty() || output.item->name == name) continue;
+      rewriter_.erase_range({range.end, output.item->range.end});
+      rewriter_.wrap_range(range, "", alias);
+      continue;
+    }
+    // A view keeps its columns when its tables get more.
+    is_star_changed |=
+        is_view_ || output.is_substituted || name != output.name || rewriter_.is_wrapped(range);
+    star_items.push_back(rewriter_.render_range(range) + alias);
+    if (index + 1 < outputs.size() && outputs[index + 1].item == output.item) continue;
+    if (std::exchange(is_star_changed, false))
+      rewriter_.replace_range(output.item->range, fmt::to_string(fmt::join(star_items, ", ")));
+    star_items.clear();
+  }
+}
+
+// The name that an expression has of its own, and passes on through casts and ELSE. Empty if it has none.
+std::string Resolver::find_own_name(const Expression& expression, const Scope& scope) const {
+  switch (expression.kind) {
+    case ExpressionKind::kColumn: {
+      const ResolvedColumn* column =
+          scope.find_column(get_qualifier(expression), get_name(expression)).column;
+      return column != nullptr ? column->name : get_name(expression);
+    }
+    case ExpressionKind::kFunction:
+    case ExpressionKind::kExists:
+      return cursor_.get_token(expression.token_index).is("trim") ? "btrim" : to_lower(get_name(expression));
+    case ExpressionKind::kSearchedCase:
+    case ExpressionKind::kSimpleCase:
+      if (!cursor_.get_token(expression.operands.back().range.begin - 1).is("ELSE")) return "";
+      [[fallthrough]];
+    case ExpressionKind::kParentheses:
+    case ExpressionKind::kCollation:
+    case ExpressionKind::kCast:
+      return find_own_name(expression.operands.back(), scope);
+    case ExpressionKind::kSubquery:
+      return expression.query->first_column_name;
+    default:
+      return "";
+  }
+}
+
+std::string Resolver::get_column_name(const Expression& expression, const Scope& scope) const {
+  if (std::string name = find_own_name(expression, scope); !name.empty()) return name;
+  const ExpressionKind kind = skip_parentheses(expression).kind;
+  if (kind == ExpressionKind::kCast) return get_internal_name(expression.type.declared);
+  return std::string(kind == ExpressionKind::kSearchedCase || kind == ExpressionKind::kSimpleCase
+                         ? "case"
+                         : kAnonymousColumn);
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,109 @@
+// Resolves joins. USING and NATURAL become ON, so that their columns are converted like any other operands.
+#include <fmt/ranges.h>
+
+#include "base/sqlstate.h"
+#include "dialect/functions/text.h"
+#include "dialect/resolve/resolver.h"
+
+namespace quorate::sql {
+namespace {
+
+void allow_nulls(std::span<Source> sources) {
+  for (Source& source : sources) {
+    for (ResolvedColumn& column : source.columns) column.type.is_not_null = false;
+  }
+}
+
+std::vector<std::string> list_common_names(std::span<const Source> left, std::span<const Source> right) {
+  std::vector<std::string> names;
+  for (const Source& source : left) {
+    for (const ResolvedColumn& column : source.columns) {
+      if (column.is_hidden || column.is_merged) continue;
+      const ResolvedColumn* other = find_source_column(right, "", column.name).column;
+      if (other != nullptr && !other->is_hidden) names.push_back(column.name);
+    }
+  }
+  return names;
+}
+
+// Finds the column `name` on one side of a join, and marks it as merged.
+ColumnMatch take_join_column(std::span<Source> sources, const std::string& name) {
+  const ColumnMatch match = find_source_column(sources, "", name);
+  if (match.column == nullptr || match.is_ambiguous) {
+    throw SqlException(
+        match.is_ambiguous ? sqlstate::kAmbiguousColumn : sqlstate::kUndefinedColumn,
+        fmt::format("join column {} must appear exactly once on each side", quote_for_message(name)));
+  }
+  sources[match.source - sources.data()].columns[match.column - match.source->columns.data()].is_merged =
+      true;
+  return match;
+}
+
+}  // namespace
+
+void Resolver::resolve_join(Join& join, Scope& scope) {
+  const size_t left_index = scope.sources.size();
+  add_sources(join.left, scope);
+  const size_t right_index = scope.sources.size();
+  add_sources(join.right, scope);
+  const std::span<Source> left = std::span(scope.sources).subspan(left_index, right_index - left_index);
+  const std::span<Source> right = std::span(scope.sources).subspan(right_index);
+  if (join.condition) {
+    if (context_.typing == Typing::kStrict) scope.first_visible_index = left_index;
+    scope.progress.clause = Clause::kJoinCondition;
+    resolve_condition(*join.condition, scope, "JOIN/ON");
+    scope.progress.clause = Clause::kOther;
+    scope.first_visible_index = 0;
+  }
+  Source merged;
+  std::vector<std::string> equalities;
+  for (const std::string& name : join.is_natural ? list_common_names(left, right) : join.using_columns) {
+    const JoinColumns inputs = {take_join_column(left, name), take_join_column(right, name)};
+    merged.columns.push_back(merge_join_columns(join, inputs));
+    const std::array<Expression*, 2> operands = make_join_operands(inputs);
+    coercer_.unify_operands(operands, join.range.begin);
+    equalities.push_back(rewriter_.render_range(operands[0]->range) + " = " +
+                         rewriter_.render_range(operands[1]->range));
+  }
+  if (join.preserves_left) allow_nulls(right);
+  if (join.preserves_right) allow_nulls(left);
+  if (equalities.empty()) return;
+  // The narrower range puts it inside any parentheses that the parser has added.
+  rewriter_.wrap_range({join.range.begin + 1, join.range.end}, "",
+                       fmt::format(" ON {}", fmt::join(equalities, " AND ")));
+  // The merged columns come first in *.
+  scope.sources.insert(scope.sources.begin() + static_cast<ptrdiff_t>(left_index), std::move(merged));
+}
+
+std::array<Expression*, 2> Resolver::make_join_operands(const JoinColumns& inputs) {
+  std::array<Expression*, 2> operands{};
+  std::ranges::transform(inputs, operands.begin(), [&](const ColumnMatch& input) {
+    expansion_.add_copy(input.column->expansion);
+    return &make_placeholder(input.column->type, input.source->format_reference(*input.column));
+  });
+  return operands;
+}
+
+ResolvedColumn Resolver::merge_join_columns(const Join& join, const JoinColumns& inputs) {
+  ResolvedColumn merged{inputs[0].column->name};
+  std::array<Expression*, 2> values{};
+  merged.expansion = expansion_.measure_definition([&] { values = make_join_operands(inputs); });
+  merged.type = coercer_.unify_values(values, "JOIN/USING");
+  const auto render_value = [&](size_t side) { return rewriter_.render_range(values[side]->range); };
+  if (join.preserves_left && join.preserves_right) {
+    merged.substitute = fmt::format("coalesce({}, {})", render_value(0), render_value(1));
+    return merged;
+  }
+  const auto keeps_type = [&](size_t side) {
+    return inputs[side].column->type.declared.type == merged.type.declared.type;
+  };
+  const size_t side =
+      join.preserves_right || (!join.preserves_left && !keeps_type(0) && keeps_type(1)) ? 1 : 0;
+  merged.substitute = render_value(side);
+  merged.type.is_not_null =
+      inputs[side].column->type.is_not_null || (!join.preserves_left && !join.preserves_right);
+  if (keeps_type(side)) merged.origin = inputs[side].column;
+  return merged;
+}
+
+}  // namespace quorate::sql

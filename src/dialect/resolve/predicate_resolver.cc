@@ -1,0 +1,142 @@
+// Resolves logical operators, comparisons and tests of membership.
+#include <fmt/format.h>
+
+#include "base/sqlstate.h"
+#include "dialect/resolve/resolver.h"
+#include "dialect/types/conversion.h"
+
+namespace quorate::sql {
+namespace {
+
+bool is_row(const Expression& expression) {
+  return skip_parentheses(expression).kind == ExpressionKind::kRow;
+}
+
+}  // namespace
+
+void Resolver::resolve_predicate(Expression& expression, const Scope& scope) {
+  switch (expression.kind) {
+    case ExpressionKind::kLogical:
+      for (Expression& operand : expression.operands)
+        resolve_condition(operand, scope, to_upper(cursor_.get_token(expression.token_index).text));
+      return;
+    case ExpressionKind::kComparison:
+      return resolve_comparison(expression, scope);
+    case ExpressionKind::kInQuery:
+      return resolve_in_query(expression, scope);
+    case ExpressionKind::kInArray:
+      return resolve_in_array(expression, scope);
+    case ExpressionKind::kExists:
+      resolve_query(*expression.query, scope, {});
+      // SQLite ignores DISTINCT in EXISTS, even before an OFFSET.
+      if (expression.query->blocks.back().offset)
+        rewriter_.wrap_range(expression.query->range, "SELECT 1 FROM (", ")");
+      return;
+    default:
+      resolve_expressions(expression.operands, scope);
+      if (expression.kind == ExpressionKind::kPattern) type_pattern(expression);
+  }
+}
+
+// Returns the fields of a row or of a subquery, or else `operand` itself.
+std::vector<Expression*> Resolver::resolve_fields(Expression& operand, const Scope& scope) {
+  Expression& inner = skip_parentheses(operand);
+  if (inner.kind == ExpressionKind::kSubquery) return resolve_subquery_fields(*inner.query, scope);
+  if (inner.kind != ExpressionKind::kRow) {
+    resolve_expression(operand, scope);
+    return {&operand};
+  }
+  resolve_expressions(inner.operands, scope);
+  return get_pointers(inner.operands);
+}
+
+// Compares the operands of `comparison`, and its subquery if it has one, field by field.
+void Resolver::compare_rows(Expression& comparison, const Scope& scope) {
+  std::vector<std::vector<Expression*>> rows;
+  const bool has_rows = std::ranges::any_of(comparison.operands, is_row);
+  for (Expression& operand : comparison.operands) {
+    if (!has_rows) resolve_expression(operand, scope);
+    rows.push_back(has_rows ? resolve_fields(operand, scope) : std::vector{&operand});
+  }
+  if (comparison.query != nullptr) rows.push_back(resolve_subquery_fields(*comparison.query, scope));
+  const size_t field_count = rows.front().size();
+  if (std::ranges::any_of(rows, [&](const auto& row) { return row.size() != field_count; }))
+    cursor_.throw_error(comparison.token_index, sqlstate::kSyntaxError,
+                        "the compared rows have different numbers of columns");
+  for (size_t index = 0; index < field_count; ++index) {
+    std::vector<Expression*> fields(rows.size());
+    std::ranges::transform(rows, fields.begin(), [&](const auto& row) { return row[index]; });
+    coercer_.unify_operands(fields, comparison.token_index);
+    if (comparison.query == nullptr) order_untyped_parameters(comparison, fields);
+  }
+  for (size_t index = 0; has_rows && index < comparison.operands.size(); ++index) {
+    const Expression& operand = skip_parentheses(comparison.operands[index]);
+    if (operand.kind == ExpressionKind::kSubquery)
+      select_subquery_fields(*operand.query, rows[index], RowCount::kAtMostOne);
+  }
+  if (comparison.query != nullptr) select_subquery_fields(*comparison.query, rows.back(), RowCount::kAny);
+}
+
+void Resolver::resolve_comparison(Expression& expression, const Scope& scope) {
+  compare_rows(expression, scope);
+  if (std::ranges::none_of(expression.operands, is_row)) compare_untyped_parameters(expression);
+}
+
+void Resolver::resolve_in_query(Expression& expression, const Scope& scope) {
+  if (!expression.query->range.is_empty()) return compare_rows(expression, scope);
+  for (Expression* field : resolve_fields(expression.operands.front(), scope))
+    coercer_.expose_to_sqlite(*field);
+  Scope table_scope{.parent = &scope};
+  resolve_tables(expression.query->blocks.front(), table_scope);
+}
+
+void Resolver::resolve_in_array(Expression& expression, const Scope& scope) {
+  Expression& left = expression.operands[0];
+  Expression& array = expression.operands[1];
+  resolve_expression(left, scope);
+  if (array.kind == ExpressionKind::kArray ||
+      (array.kind == ExpressionKind::kCast && array.operands.front().kind == ExpressionKind::kArray)) {
+    return resolve_array_constructor(expression, scope);
+  }
+  resolve_expression(array, scope);
+  if (array.is_flexible) {
+    if (!left.is_flexible && left.get_type() == Type::kUnknown) {
+      cursor_.throw_error(array.range.begin, sqlstate::kIndeterminateDatatype,
+                          "could not determine the type of the array",
+                          "Cast it, for example with ::text[] or ::bigint[].");
+    }
+    const Type array_type = is_text_type(left.get_type()) ? Type::kUnknown : get_array_type(left.get_type());
+    coercer_.suggest_type(array, {array_type != Type::kUnknown ? array_type : Type::kTextArray});
+  }
+  const Type element_type = get_element_type(array.get_type());
+  if (element_type == Type::kUnknown)
+    cursor_.throw_error(array.range.begin, sqlstate::kWrongObjectType,
+                        "ANY and ALL require an array or a subquery");
+  Expression& element = make_placeholder({}, "value");
+  coercer_.cast_to(element, {element_type});
+  element.type.typing = context_.typing;
+  coercer_.unify_operands(std::array{&left, &element}, expression.token_index);
+  // A NULL array compares as one NULL element. The inner SELECT keeps json_each's columns out of its scope.
+  rewriter_.wrap_range(array.range,
+                       fmt::format("SELECT {} FROM (SELECT coalesce(", rewriter_.render_range(element.range)),
+                       ", '[null]') AS elements), json_each(elements)");
+}
+
+void Resolver::resolve_array_constructor(Expression& expression, const Scope& scope) {
+  Expression& array = expression.operands[1];
+  const bool has_cast = array.kind == ExpressionKind::kCast;
+  Expression& constructor = has_cast ? array.operands.front() : array;
+  resolve_expressions(constructor.operands, scope);
+  std::vector<Expression*> operands = get_pointers(constructor.operands);
+  if (!has_cast && std::ranges::all_of(operands, &Expression::is_flexible))
+    coercer_.unify_values(operands, "ARRAY");
+  for (Expression* element : operands) {
+    if (has_cast) coercer_.cast_to(*element, {get_element_type(array.get_type())});
+  }
+  operands.insert(operands.begin(), &expression.operands.front());
+  coercer_.unify_operands(operands, expression.token_index);
+  rewriter_.erase_range({array.range.begin, constructor.range.begin + 2});
+  rewriter_.erase_range({constructor.range.end - 1, array.range.end});
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,195 @@
+// Gives alternative values, and the operands of a comparison, one type.
+#include <fmt/format.h>
+
+#include "base/sqlstate.h"
+#include "dialect/functions/collations.h"
+#include "dialect/resolve/coercer.h"
+#include "dialect/types/conversion.h"
+
+namespace quorate::sql {
+namespace {
+
+using enum Type;
+using Values = std::span<Expression* const>;
+
+struct CommonType {
+  DeclaredType type{kText};
+  bool is_dynamic = false;               // The values keep their types, and SQLite's rules apply.
+  const Expression* mismatch = nullptr;  // A value that has no type in common with those before it.
+};
+
+bool is_null_constant(const Expression* value) {
+  return value->constant && std::holds_alternative<Null>(*value->constant);
+}
+
+bool has_stored_form(const Expression* value) {
+  return value->type.is_stored_form;
+}
+
+bool is_valid_input(const Expression& expression, Type type) {
+  if (!expression.is_flexible || !expression.constant) return true;
+  try {
+    Value value = *expression.constant;
+    convert_value(value, type);
+    return true;
+  } catch (const SqlException&) {
+    return false;
+  }
+}
+
+CommonType choose_common_type(Values values) {
+  CommonType common;
+  std::optional<Type> type;
+  bool is_loose = false;
+  for (const Expression* value : values) {
+    if (value->is_flexible) continue;
+    is_loose |= !value->type.is_strict();
+    common.is_dynamic |= value->type.is_untyped();
+    if (value->get_type() == kUnknown || common.mismatch != nullptr) continue;
+    const Type next = get_signature_type(value->type.declared);
+    if (const std::optional<Type> merged = find_common_type(type.value_or(next), next)) {
+      type = merged;
+    } else {
+      common.mismatch = value;
+    }
+  }
+  common.type = choose_declared_type(type.value_or(common.is_dynamic ? kUnknown : kText), values);
+  const auto is_valid = [&](const Expression* value) { return is_valid_input(*value, common.type.type); };
+  common.is_dynamic |= is_loose && (common.mismatch != nullptr || !std::ranges::all_of(values, is_valid));
+  return common;
+}
+
+// The type with its modifiers, if all values but NULLs have the same.
+std::optional<DeclaredType> find_identical_type(Values values) {
+  std::optional<DeclaredType> type;
+  for (const Expression* value : values) {
+    if (is_null_constant(value)) continue;
+    if (value->is_flexible || (type && *type != value->type.declared)) return std::nullopt;
+    type = value->type.declared;
+  }
+  return type;
+}
+
+// The scale with which the stored forms of all NUMERIC values but NULLs are shown, if there is one.
+std::optional<int32_t> find_stored_scale(Values values) {
+  std::optional<int32_t> scale;
+  for (const Expression* value : values) {
+    if (is_null_constant(value)) continue;
+    const int32_t next = std::max(value->type.declared.scale, 0);
+    if (!has_stored_form(value) || scale.value_or(next) != next) return std::nullopt;
+    scale = next;
+  }
+  return scale;
+}
+
+}  // namespace
+
+DeclaredType choose_declared_type(Type signature_type, Values values) {
+  if (signature_type != kInt4) return {signature_type};
+  const auto is_wide = [](const Expression* value) { return value->get_type() == kInt8 && !value->constant; };
+  const bool is_narrow =
+      std::ranges::count(values, kInt4, &Expression::get_type) != 0 && std::ranges::none_of(values, is_wide);
+  return is_narrow ? DeclaredType{kInt4} : kIntegerType;
+}
+
+// A flexible value still takes the `type` of the typed ones, if it can.
+void Coercer::expose_all(Values values, const DeclaredType& type) {
+  for (Expression* value : values) {
+    if (is_valid_input(*value, type.type)) suggest_type(*value, type);
+    expose_to_sqlite(*value);
+  }
+}
+
+ValueType Coercer::unify_values(Values values, std::string_view construct) {
+  if (values.size() == 1 && !values.front()->is_flexible) return values.front()->type;
+  const CommonType common = choose_common_type(values);
+  if (common.is_dynamic) {
+    const bool is_number = std::ranges::all_of(values, is_number_type, &Expression::get_type);
+    expose_all(values, common.type);
+    return {{is_number ? kFloat8 : kUnknown}, true, Typing::kDynamic};
+  }
+  if (common.mismatch != nullptr) {
+    cursor_.throw_error(
+        common.mismatch->range.begin, sqlstate::kDatatypeMismatch,
+        fmt::format("{} types {} and {} cannot be matched", construct,
+                    format_type_name({get_signature_type(common.type)}), describe_type(*common.mismatch)));
+  }
+  ValueType result{.declared = common.type, .is_not_null = true};
+  if (const std::optional<DeclaredType> identical = find_identical_type(values);
+      identical && identical->type != kNumeric) {
+    result.declared.length = identical->length;
+    result.declared.scale = identical->scale;
+  }
+  for (Expression* value : values) {
+    convert_to(*value, result.declared, CastContext::kImplicit);
+    result.typing = std::max(result.typing, value->type.typing);
+    result.is_inexact |= value->type.is_inexact;
+    result.is_not_null &= value->type.is_not_null;
+  }
+  if (common.type.type != kNumeric) return result;
+  if (const std::optional<int32_t> scale = find_stored_scale(values)) {
+    result.declared.scale = *scale;
+  } else {
+    for (Expression* value : values) widen_numeric(*value);
+    result.is_stored_form = false;
+  }
+  return result;
+}
+
+void Coercer::unify_operands(Values operands, uint32_t token_index) {
+  CommonType common = choose_common_type(operands);
+  if (common.is_dynamic) return expose_all(operands, common.type);
+  if (common.mismatch != nullptr) {
+    const Token& symbol = cursor_.get_token(token_index);
+    cursor_.throw_error(
+        token_index, sqlstate::kUndefinedFunction,
+        fmt::format("operator does not exist: {} {} {}", format_type_name({get_signature_type(common.type)}),
+                    symbol.kind == TokenKind::kOperator ? symbol.text : "=", describe_type(*common.mismatch)),
+        "Cast one of the operands.");
+  }
+  if (common.type.type == kVarchar) common.type = {kText};
+  for (Expression* operand : operands) {
+    // SQLite compares an integer with a double by value, and a conversion would hide the column's indexes.
+    const bool is_number_column =
+        skip_parentheses(*operand).kind == ExpressionKind::kColumn && has_stored_form(operand);
+    if (!is_float_type(common.type.type) || !is_number_column)
+      convert_to(*operand, common.type, CastContext::kImplicit);
+  }
+  if (!std::ranges::all_of(operands, has_stored_form)) align_numeric_forms(operands);
+  for (Expression* operand : operands) make_comparable(*operand);
+}
+
+// A key orders like its exact value against any stored form, so a column stays as it is and keeps its
+// indexes. Two keys may be equal although their values differ.
+void Coercer::align_numeric_forms(Values operands) {
+  const auto is_stored_variable = [](const Expression* operand) {
+    return has_stored_form(operand) && !operand->constant;
+  };
+  const bool uses_keys =
+      is_stored_variable(operands.front()) ||
+      (operands.size() > 1 && std::ranges::all_of(operands.subspan(1), is_stored_variable));
+  for (Expression* operand : operands) {
+    if (!uses_keys) {
+      widen_numeric(*operand);
+    } else if (!has_stored_form(operand)) {
+      wrap_value(*operand, "quorate_numeric_key(", ")", {{kNumeric}});
+    }
+  }
+}
+
+void Coercer::make_comparable(Expression& expression) {
+  suggest_type(expression, {kText});
+  const Type type = expression.get_type();
+  if (type == kJson && expression.type.is_strict()) {
+    cursor_.throw_error(expression.range.begin, sqlstate::kUndefinedFunction,
+                        "could not identify a comparison operator for type json",
+                        "Cast it to jsonb or text.");
+  }
+  if (get_element_type(type) != kUnknown)
+    cursor_.throw_unsupported(expression.range.begin, "a comparison of arrays");
+  const Collation* collation = find_collation(expression.type);
+  if (collation != nullptr && !std::exchange(expression.is_collated, true))
+    rewriter_.wrap_range(expression.range, "", fmt::format(" COLLATE {}", collation->name));
+}
+
+}  // namespace quorate::sql

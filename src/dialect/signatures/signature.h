@@ -1,0 +1,64 @@
+// The operators and functions of the dialect. A call that matches no signature is refused, so each signature
+// is a promise: it gives PostgreSQL's answer or an error, unless only SQLite has it.
+#pragma once
+
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "dialect/types/value.h"
+
+namespace quorate::sql {
+
+// Pseudo-types, which only signatures have. There, kInt4 is PostgreSQL's integer: INT4 or INTEGER.
+//
+// A parameter that takes any value as SQLite sees it.
+inline constexpr Type kAny{1};
+// A parameter that takes any value, cast to text.
+inline constexpr Type kAsText{2};
+// Parameters whose arguments are converted to their common type, or a result of that type.
+inline constexpr Type kCommon{3};
+// Like kAny, but the signature applies only if such a parameter gets an untyped argument. Or an untyped
+// result.
+inline constexpr Type kUntyped{4};
+// A result that is an integer or a double, and is described as a double.
+inline constexpr Type kUntypedNumber{5};
+
+enum SignatureTrait : uint32_t {
+  kVariadic = 1 << 0,  // The last parameter takes one or more arguments.
+  kAggregate = 1 << 1,
+  kNeedsWindow = 1 << 2,
+  // With OVER, the aggregate's name gets the suffix _window.
+  kHasWindowVariant = 1 << 3,
+  kComparing = 1 << 4,    // It compares its kCommon arguments.
+  kMayOverflow = 1 << 5,  // Its integer result needs a range check.
+  kInexact = 1 << 6,      // It rounds its NUMERIC result.
+  // Only SQLite has it. It applies if no other signature does, and its result is Typing::kLoose.
+  kSqlite = 1 << 7,
+  // Only PostgreSQL has it. It is listed so that its calls do not resolve to another signature.
+  kUnsupported = 1 << 8,
+  kUndefined = 1 << 9,  // An exception to a more general signature: PostgreSQL does not have it.
+};
+
+struct Signature {
+  std::string_view names;  // In lower case, separated by spaces.
+  std::vector<Type> parameters;
+  Type result;
+  // The translation: empty to keep the call as it is, a function's name, or a template. In a template, {0} is
+  // the first argument and {b} the width of an integer result in bits. An aggregate takes no template.
+  std::string_view sql;
+  uint32_t traits = 0;
+
+  bool has_trait(SignatureTrait trait) const { return (traits & trait) != 0; }
+  Type get_parameter(size_t index) const { return parameters[std::min(index, parameters.size() - 1)]; }
+};
+
+// One table for each subject.
+std::vector<Signature> list_number_signatures();
+std::vector<Signature> list_aggregate_signatures();
+std::vector<Signature> list_text_signatures();
+std::vector<Signature> list_json_signatures();
+std::vector<Signature> list_datetime_signatures();
+std::vector<Signature> list_general_signatures();
+
+}  // namespace quorate::sql

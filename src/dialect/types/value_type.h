@@ -1,0 +1,30 @@
+#pragma once
+
+#include "dialect/types/types.h"
+
+namespace quorate::sql {
+
+// Which rules govern a value whose type does not suit its context.
+enum class Typing : uint8_t {
+  kStrict,  // PostgreSQL's: the statement is refused.
+  // SQLite's. The value comes from one of SQLite's own functions, such as datetime('now'), or is part of a
+  // definition that was not written for these rules.
+  kLoose,
+  kDynamic,  // Like kLoose, and its storage class is unknown: it is computed from an untyped value.
+};
+
+// What resolution has found out about the values of an expression or a column.
+struct ValueType {
+  DeclaredType declared;
+  // False only for a NUMERIC in its exact form, which is text with all of its digits, such as '1.50'. The
+  // stored form is an integer or a double that is shown with `declared.scale` digits.
+  bool is_stored_form = true;
+  Typing typing = Typing::kStrict;
+  bool is_inexact = false;  // A NUMERIC that has been rounded, as by a division.
+  bool is_not_null = false;
+
+  bool is_untyped() const { return declared.type == Type::kUnknown || typing == Typing::kDynamic; }
+  bool is_strict() const { return declared.type != Type::kUnknown && typing == Typing::kStrict; }
+};
+
+}  // namespace quorate::sql

@@ -1,0 +1,126 @@
+#include "sqlite/dialect_binding.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include "base/error.h"
+#include "dialect/functions/aggregates.h"
+#include "dialect/functions/collations.h"
+#include "dialect/functions/functions.h"
+#include "sqlite/sqlite_value.h"
+
+namespace quorate::sql {
+namespace {
+
+// The user data of one function.
+struct Binding {
+  std::exception_ptr* exception;
+  decltype(ScalarFunction::call) call = nullptr;
+  decltype(AggregateFunction::create_state) create_state = nullptr;
+};
+
+void delete_binding(void* binding) {
+  delete static_cast<Binding*>(binding);
+}
+
+// No exception may cross SQLite's frames.
+template <typename Body>
+void guard_call(sqlite3_context* context, Body body) noexcept {
+  const auto& binding = *static_cast<Binding*>(sqlite3_user_data(context));
+  try {
+    body(binding);
+  } catch (const std::exception& error) {
+    if (binding.exception != nullptr) keep_current_exception(*binding.exception);
+    sqlite3_result_error(context, error.what(), -1);
+  } catch (...) {
+    if (binding.exception != nullptr) keep_current_exception(*binding.exception);
+    sqlite3_result_error_code(context, SQLITE_ERROR);
+  }
+}
+
+void call_scalar(sqlite3_context* context, int argument_count, sqlite3_value** arguments) {
+  guard_call(context, [&](const Binding& binding) {
+    absl::InlinedVector<Value, 5> values;
+    for (sqlite3_value* argument : std::span(arguments, argument_count))
+      values.push_back(copy_value(argument));
+    set_function_result(context, binding.call({values.data(), values.size()}));
+  });
+}
+
+// Every integer operation ends in this check, so its success skips the conversions to Value and back.
+void check_bigint(sqlite3_context* context, int argument_count, sqlite3_value** arguments) {
+  if (sqlite3_value_type(*arguments) != SQLITE_INTEGER)
+    return call_scalar(context, argument_count, arguments);
+  sqlite3_result_int64(context, sqlite3_value_int64(*arguments));
+}
+
+// The state lives until finish_aggregate, which SQLite also calls after an error.
+Aggregate& get_state(sqlite3_context* context, const Binding& binding) {
+  auto** state = static_cast<Aggregate**>(sqlite3_aggregate_context(context, sizeof(Aggregate*)));
+  if (state == nullptr) throw std::bad_alloc();
+  if (*state == nullptr) *state = binding.create_state().release();
+  return **state;
+}
+
+template <void (Aggregate::*step)(Value)>
+void step_aggregate(sqlite3_context* context, int /*argument_count*/, sqlite3_value** arguments) {
+  guard_call(context,
+             [&](const Binding& binding) { (get_state(context, binding).*step)(copy_value(*arguments)); });
+}
+
+void read_aggregate(sqlite3_context* context) {
+  guard_call(context, [&](const Binding& binding) {
+    set_function_result(context, get_state(context, binding).compute_result());
+  });
+}
+
+void finish_aggregate(sqlite3_context* context) {
+  guard_call(context, [&](const Binding& binding) {
+    const std::unique_ptr<Aggregate> state(&get_state(context, binding));
+    set_function_result(context, state->compute_result());
+  });
+}
+
+int compare_texts(void* collation, int left_size, const void* left, int right_size, const void* right) {
+  return static_cast<const Collation*>(collation)->compare(
+      {static_cast<const char*>(left), static_cast<size_t>(left_size)},
+      {static_cast<const char*>(right), static_cast<size_t>(right_size)});
+}
+
+}  // namespace
+
+int bind_dialect(sqlite3* handle, std::exception_ptr* exception) {
+  constexpr int kFlags = SQLITE_UTF8 | SQLITE_DETERMINISTIC;
+  for (const ScalarFunction& function : get_scalar_functions()) {
+    const int code = sqlite3_create_function_v2(
+        handle, function.name, function.argument_count, function.uses_time_zone ? SQLITE_UTF8 : kFlags,
+        new Binding{exception, function.call},
+        function.name == std::string_view("quorate_int8") ? check_bigint : call_scalar, nullptr, nullptr,
+        delete_binding);
+    if (code != SQLITE_OK) return code;
+  }
+  for (const AggregateFunction& function : get_aggregate_functions()) {
+    const int code = sqlite3_create_window_function(
+        handle, function.name, 1, kFlags, new Binding{exception, nullptr, function.create_state},
+        step_aggregate<&Aggregate::add_row>, finish_aggregate, read_aggregate,
+        step_aggregate<&Aggregate::remove_row>, delete_binding);
+    if (code != SQLITE_OK) return code;
+  }
+  for (const Collation& collation : get_collations()) {
+    const int code = sqlite3_create_collation(handle, collation.name, SQLITE_UTF8,
+                                              const_cast<Collation*>(&collation), compare_texts);
+    if (code != SQLITE_OK) return code;
+  }
+  return SQLITE_OK;
+}
+
+void keep_current_exception(std::exception_ptr& kept) noexcept {
+  try {
+    throw;
+  } catch (const SqlException&) {
+    if (!kept) kept = std::current_exception();
+  } catch (...) {
+    kept = std::current_exception();
+  }
+}
+
+}  // namespace quorate::sql
