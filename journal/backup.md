@@ -106,3 +106,16 @@ records, which the source does not report.
 
 `SIGINT` left a copy of each node in `/var/tmp`. Removing the files from a signal thread would race with the threads that write them, so the signal sets a flag, and the progress
 reports and SQLite's progress handler throw. On 141 MiB the exit took 0.06 to 0.4 s, but 4 s during the import's `quick_check`. A second signal ends the process at once.
+
+## Copies that were stale, or impossible
+
+A deposed master reports `is_master` until it resigns, so its commit index bounded nothing. The client now polls a linearizable read barrier on every node that
+answers, and takes the first index. A blocking request would have stalled the source's one snapshot thread for 5 s whenever no master exists. The online copy without
+a master is gone: its warning is easy to miss in a scheduled job, and `--data-dir` serves a disaster better.
+
+SQLite's `quick_check` evaluates virtual columns and judges values by their affinity, so it refused valid databases. Checksums now decide whether a backup is
+sound. Plain SQLite would export a damaged last overflow page as a wrong value, so checkpoints are read through a VFS that checks them. The export ran with
+`journal_mode = OFF`, under which a failed statement cannot be undone; each object now has a transaction of its own.
+
+The first three random schemas all had rows without their foreign key's parent, which the cluster had accepted and `import` refused. An export of a damaged database
+has such rows too. So an export carries an `application_id`, for which `import` only warns.

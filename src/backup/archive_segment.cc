@@ -33,7 +33,7 @@ std::vector<Index> list_segments(const fs::path& directory) {
 
 ArchiveSegment read_segment(const fs::path& directory, Index first_index, consensus::ClusterId cluster_id) {
   const fs::path path = get_segment_path(directory, first_index);
-  auto segment = decode<ArchiveSegment>(read_checked_input(path, kArchiveFormatVersion).contents);
+  auto segment = read_input_with_semantics<ArchiveSegment>(path, kArchiveFormatVersion);
   if (segment.cluster_id != cluster_id) {
     throw StorageError(fmt::format("{} belongs to another cluster: its cluster ID is {:016x}, not {:016x}",
                                    path.string(), segment.cluster_id, cluster_id));

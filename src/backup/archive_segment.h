@@ -5,11 +5,12 @@
 #include <vector>
 
 #include "base/batch.h"
+#include "base/semantics.h"
 #include "consensus/cluster_id.h"
 
 namespace quorate::backup {
 
-constexpr uint32_t kArchiveFormatVersion = 1;
+constexpr uint32_t kArchiveFormatVersion = 2;
 
 // Consecutive committed batches. The times are from the clock of the node that supplied them.
 struct ArchiveSegment {
@@ -17,6 +18,7 @@ struct ArchiveSegment {
   int64_t earliest_time_us = 0;  // None of the batches had committed then. 0 if that is unknown.
   int64_t latest_time_us = 0;    // All of them had.
   std::vector<Batch> batches;    // At least one.
+  Semantics semantics;           // Of the node that supplied the batches.
 };
 
 // Returns the segments' first indexes, in ascending order. A month's archive has millions.

@@ -10,6 +10,8 @@ namespace {
 namespace protocol = node::snapshot_protocol;
 
 constexpr Duration kReplyTimeout = std::chrono::seconds(5);
+constexpr Duration kReadIndexTimeout = std::chrono::seconds(2);
+constexpr Duration kFlushPollInterval = std::chrono::milliseconds(5);
 
 }  // namespace
 
@@ -30,7 +32,7 @@ Archiver::Archiver(const ClusterConfig& config, const std::filesystem::path& dir
                         : read_segment(directory_, segments.back(), cluster_id_).batches.back().last_index;
 }
 
-void Archiver::archive_new_batches() {
+bool Archiver::archive_new_batches() {
   try {
     if (!source_name_) {
       const Source source = find_best_source();
@@ -44,9 +46,11 @@ void Archiver::archive_new_batches() {
       spdlog::info("archiving from index {}, from node {}", archived_index_ + 1, source.name);
     }
     copy_from(*source_name_);
+    return true;
   } catch (const node::TransferError& error) {
     spdlog::warn("archiving is interrupted after index {}: {}", archived_index_, error.what());
     source_name_.reset();
+    return false;
   }
 }
 
@@ -69,22 +73,27 @@ Source Archiver::find_best_source() {
 
 void Archiver::copy_from(const std::string& node_name) {
   node::SnapshotClient client = cluster_.make_snapshot_client(node_name, {.reply_timeout = kReplyTimeout});
+  const Source source{node_name, client.call_source(protocol::Describe{})};
+  const std::optional<Index> read_index = cluster_.find_read_index({source}, kReadIndexTimeout);
+  const TimePoint deadline = Clock::now() + kReplyTimeout;
   while (true) {
     auto [state, batches] = client.call_source(protocol::ReadLog{archived_index_ + 1});
     if (state.cluster_id != cluster_id_)
       throw node::TransferError(fmt::format("node {} is not in this archive's cluster", node_name));
     if (!batches.empty()) {
       archived_index_ = batches.back().last_index;
-      write_segment(directory_, {cluster_id_, caught_up_time_us_, state.time_us, std::move(batches)});
+      write_segment(directory_,
+                    {cluster_id_, caught_up_time_us_, state.time_us, std::move(batches), state.semantics});
     } else if (archived_index_ < state.readable_index) {
       throw node::TransferError(fmt::format("node {} lacks that part of the log", node_name));
     }
     if (archived_index_ < state.readable_index) continue;
-    if (!state.is_current)
+    if (read_index && archived_index_ >= *read_index) break;
+    if (!read_index || Clock::now() > deadline)
       throw node::TransferError(fmt::format("node {} has no master, or is catching up", node_name));
-    caught_up_time_us_ = state.time_us;
-    return;
+    std::this_thread::sleep_for(kFlushPollInterval);
   }
+  caught_up_time_us_ = source.state.time_us;
 }
 
 }  // namespace quorate::backup

@@ -15,10 +15,10 @@ class Archiver {
   // StorageError if the archive is another cluster's.
   Archiver(const ClusterConfig& config, const std::filesystem::path& directory);
 
-  // Archives all that has committed. If its source fails, it logs that, and the next call takes another. The
-  // time between calls is the resolution of a restore to a time. Throws StorageError, also if another
-  // cluster has replaced the archive's.
-  void archive_new_batches();
+  // Archives all that was acknowledged before the call. If its source fails, it logs that and returns false,
+  // and the next call takes another. The time between calls is the resolution of a restore to a time. Throws
+  // StorageError, also if another cluster has replaced the archive's.
+  bool archive_new_batches();
 
  private:
   Source find_best_source();

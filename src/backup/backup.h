@@ -1,4 +1,3 @@
-// Takes backups. `output_directory` is as for write_backup.
 #pragma once
 
 #include "backup/manifest.h"
@@ -6,14 +5,22 @@
 
 namespace quorate::backup {
 
-// Copies the running node `node_name`, or the nearest follower if that is empty. If the master answers, the
-// backup holds every write that was acknowledged before the call.
-Manifest back_up_cluster(const ClusterConfig& config, const std::string& node_name,
-                         size_t max_bytes_per_second, const std::filesystem::path& output_directory);
+struct CopyOptions {
+  std::string node_name;  // If empty, the nearest follower.
+  // If set, the node is stopped. It is copied with all of its log, also the commands whose commit it has not
+  // heard of.
+  std::filesystem::path data_directory;
+  size_t max_bytes_per_second = 100 * kMiB;
+  bool accepts_damaged_pages = false;
+};
 
-// Copies a stopped node, with all of its log: also the commands whose commit it has not heard of.
-Manifest back_up_data_directory(const ClusterConfig& config, const std::string& node_name,
-                                const std::filesystem::path& data_directory,
-                                const std::filesystem::path& output_directory);
+// Writes a node's state to `directory`, and returns its commit index. The copy of a running node holds every
+// write that was acknowledged before the call.
+Index copy_node(const ClusterConfig& config, const CopyOptions& options,
+                const std::filesystem::path& directory);
+
+// `output_directory` is as for write_backup.
+Manifest back_up_node(const ClusterConfig& config, const CopyOptions& options,
+                      const std::filesystem::path& output_directory);
 
 }  // namespace quorate::backup

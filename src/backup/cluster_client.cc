@@ -1,9 +1,7 @@
 #include "backup/cluster_client.h"
 
 #include <boost/asio/ip/host_name.hpp>
-
-#include "base/thread.h"
-#include "node/format_versions.h"
+#include <random>
 
 namespace quorate::backup {
 namespace {
@@ -13,6 +11,8 @@ constexpr Duration kDescribeTimeout = std::chrono::seconds(3);
 constexpr int kMaxRoundCount = 3;
 // A request is dropped while its link is connecting. The timeout doubles with each attempt.
 constexpr Duration kFirstAttemptTimeout = std::chrono::milliseconds(50);
+constexpr Duration kReadIndexTimeout = std::chrono::seconds(10);
+constexpr Duration kReadIndexPollInterval = std::chrono::milliseconds(5);
 
 // Nodes keep one link, one session and some metrics for each name. So clients that run at once need different
 // names, and later ones must reuse them. Binding `reservation` to an abstract socket address holds a name
@@ -32,38 +32,38 @@ std::string reserve_client_name(boost::asio::local::datagram_protocol::socket& r
 // The transport needs an address to listen on, which no node dials.
 ClusterClient::ClusterClient(const ClusterConfig& config)
     : nodes_(config.nodes),
-      transport_(network_, config,
-                 {.name = reserve_client_name(name_reservation_), .peer_address = {"127.0.0.1", 0}},
-                 node::get_format_versions(),
-                 {.on_message =
-                      [this](NodeId peer, transport::Channel channel, std::string_view message) {
-                        if (channel == transport::Channel::kSnapshot) rpc_.receive_message(peer, message);
-                      },
-                  .on_connected = [](NodeId, transport::Channel) {}}),
-      rpc_(network_, transport_, network_, [](NodeId, std::string_view) -> std::string {
-        throw DecodeError("a client serves no snapshot");
-      }) {
-  transport_.set_peers(nodes_);
-  thread_ = start_thread("network", [this] { network_.run(); });
-}
-
-ClusterClient::~ClusterClient() {
-  network_.stop();
+      host_(
+          config, {.name = reserve_client_name(name_reservation_), .peer_address = {"127.0.0.1", 0}},
+          [](NodeId, std::string_view) -> std::string { throw DecodeError("a client serves no snapshot"); }) {
 }
 
 std::optional<Source> ClusterClient::describe_node(const std::string& name) {
   for (Duration timeout = kFirstAttemptTimeout; timeout < kDescribeTimeout; timeout *= 2) {
-    rpc_.abandon_calls(make_node_id(name));
     const TimePoint sent_at = Clock::now();
-    try {
-      const auto state = make_snapshot_client(name, {.reply_timeout = timeout})
-                             .call_source(node::snapshot_protocol::Describe{});
-      return Source{name, state, Clock::now() - sent_at};
-    } catch (const node::TransferError&) {
-      continue;
-    }
+    if (const auto state = host_.try_call(make_node_id(name), node::snapshot_protocol::Describe{}, timeout))
+      return Source{name, *state, Clock::now() - sent_at};
   }
   return std::nullopt;
+}
+
+std::optional<Index> ClusterClient::find_read_index(const std::vector<Source>& sources, Duration timeout) {
+  std::random_device random;
+  const node::snapshot_protocol::PollReadIndex request{std::uniform_int_distribution<uint64_t>(1)(random)};
+  for (const TimePoint deadline = Clock::now() + timeout; Clock::now() < deadline;) {
+    for (const Source& source : sources) {
+      if (const auto index = host_.try_call(make_node_id(source.name), request, kDescribeTimeout))
+        return index;
+    }
+    std::this_thread::sleep_for(kReadIndexPollInterval);
+  }
+  return std::nullopt;
+}
+
+Index ClusterClient::get_read_index(const std::vector<Source>& sources) {
+  if (const std::optional<Index> index = find_read_index(sources, kReadIndexTimeout)) return *index;
+  throw node::TransferError(
+      "no master with a quorum answers, so a copy could lack acknowledged writes; if the quorum is lost for "
+      "good, stop a node and pass its --node and --data-dir to `quorate backup` or `quorate export`");
 }
 
 std::vector<Source> ClusterClient::describe_nodes() {

@@ -2,9 +2,8 @@
 
 #include <boost/asio/local/datagram_protocol.hpp>
 #include <set>
-#include <thread>
 
-#include "node/snapshot/snapshot_client.h"
+#include "node/rpc_host.h"
 
 namespace quorate::backup {
 
@@ -19,16 +18,21 @@ struct Source {
 class ClusterClient {
  public:
   explicit ClusterClient(const ClusterConfig& config);
-  ~ClusterClient();
 
   // Returns the nodes that answer within a few seconds, best source first: those that are current, among them
   // followers before the master, then the nearest. Waits longer for the first node, and for
   // `expected_names`. Throws TransferError if none answers.
   std::vector<Source> find_sources(const std::set<std::string>& expected_names = {});
 
+  // Returns a commit index that covers every write acknowledged before the call, as a linearizable read
+  // does. Returns nullopt if none of `sources` gets one from a master with a quorum within `timeout`.
+  std::optional<Index> find_read_index(const std::vector<Source>& sources, Duration timeout);
+  // The same with a timeout that outlasts an election. Throws TransferError.
+  Index get_read_index(const std::vector<Source>& sources);
+
   node::SnapshotClient make_snapshot_client(const std::string& node_name,
                                             node::SnapshotClient::Options options = {}) {
-    return {rpc_, make_node_id(node_name), std::move(options)};
+    return host_.make_snapshot_client(make_node_id(node_name), std::move(options));
   }
 
  private:
@@ -36,11 +40,9 @@ class ClusterClient {
   std::vector<Source> describe_nodes();
 
   const std::vector<NodeConfig> nodes_;
-  boost::asio::io_context network_{1};
-  boost::asio::local::datagram_protocol::socket name_reservation_{network_};
-  transport::Transport transport_;
-  node::RpcEndpoint rpc_;
-  std::jthread thread_;
+  boost::asio::io_context reservation_context_;
+  boost::asio::local::datagram_protocol::socket name_reservation_{reservation_context_};
+  node::RpcHost host_;
 };
 
 // Returns the source named `node_name`, or the first if that is empty. Throws TransferError.

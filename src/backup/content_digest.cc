@@ -38,8 +38,9 @@ void hash_tables(const SqliteDatabase& database, PartHashers& parts) {
     parts["definition of " + table].add_item(entry);
     if (entry.type != "table") continue;
     PartHasher& rows = parts["table " + table];
-    SqliteStatement scan = database.prepare_statement(fmt::format(
-        "SELECT {}, * FROM {} NOT INDEXED", database.find_rowid_name(entry.name).value_or("NULL"), table));
+    TableColumns columns = database.list_writable_columns(entry.name);
+    std::ranges::copy(database.list_generated_columns(entry.name).names, std::back_inserter(columns.names));
+    SqliteStatement scan = database.prepare_statement(format_select(entry.name, columns));
     for (sql::Row row; scan.read_row(row);) rows.add_item(row);
   }
 }
@@ -100,7 +101,7 @@ ContentDigest compute_content_digest(const std::filesystem::path& state_director
                                      const storage::RecordReader& records, int64_t request_horizon_ms) {
   const SqliteDatabase database = open_checkpoint(state_directory);
   if (const auto damage = database.find_damage(/*checks_indexes=*/true))
-    throw CorruptionError("its database is damaged: " + *damage);
+    throw CorruptionError(fmt::format("its database is inconsistent: {}; REINDEX repairs an index", *damage));
   PartHashers parts;
   hash_tables(database, parts);
   hash_records(records, request_horizon_ms, parts);

@@ -6,11 +6,20 @@
 
 #include "base/codec.h"
 #include "base/file.h"
+#include "base/semantics.h"
 
 namespace quorate::backup {
 
 // Returns the contents of a file from write_checked_file. Throws StorageError.
 VersionedContents read_checked_input(const std::filesystem::path& path, uint32_t max_version);
+
+// Reads a manifest or a segment. Both end with their semantics, which version 1 lacks.
+template <typename Contents>
+Contents read_input_with_semantics(const std::filesystem::path& path, uint32_t max_version) {
+  VersionedContents file = read_checked_input(path, max_version);
+  if (file.version == 1) encode_to(file.contents, Semantics{});
+  return decode<Contents>(file.contents);
+}
 
 // A directory that held nothing, so that writing to it destroys nothing.
 class OutputDirectory {

@@ -9,9 +9,9 @@
 #include "backup/files.h"
 #include "backup/progress.h"
 #include "backup/sqlite_database.h"
-#include "consensus/membership.h"
 #include "execution/replica.h"
 #include "node/snapshot/snapshot_protocol.h"
+#include "node/upgrade/state_upgrade.h"
 
 namespace quorate::backup {
 namespace {
@@ -62,25 +62,26 @@ void verify_pages(const fs::path& pages_directory) {
     storage::DatabaseCopySource source(pages);  // It checks each page that it reads.
     for (uint64_t number = 0; source.get_remaining_bytes() > 0; ++number) {
       throw_if_interrupted();
-      source.read_chunk(number);
+      const std::optional<storage::DatabaseChunk> chunk = source.read_chunk(number);
+      if (!chunk || chunk->damaged_pages.empty()) continue;
+      throw CorruptionError(
+          fmt::format("page {} is damaged; `quorate export` saves the rows of the other pages",
+                      chunk->damaged_pages.front()));
     }
   }
   fs::remove(pages_directory / storage::kJournalFileName);
+  // The checksums are valid, so the node holds the same pages, and a backup of them is better than none.
   if (const auto damage =
-          open_checkpoint(pages_directory.parent_path()).find_damage(/*checks_indexes=*/false)) {
-    throw CorruptionError("the copy of the database is damaged: " + *damage);
-  }
+          open_checkpoint(pages_directory.parent_path()).find_damage(/*checks_indexes=*/false))
+    report_step("warning: the database is inconsistent, and so is its backup: {}", *damage);
 }
 
 Manifest seal_backup(const fs::path& directory) {
   FileSystem& file_system = get_posix_file_system();
-  const storage::CheckpointMetadata checkpoint =
-      storage::read_manifest(file_system, directory / execution::kPagesDirectoryName).value().metadata;
-  Manifest manifest{.position = checkpoint.position, .time_us = get_wall_time_us()};
-  if (!checkpoint.membership.empty()) {
-    manifest.cluster_id =
-        consensus::decode_membership_record(*decode<Batch>(checkpoint.membership).payload).cluster_id;
-  }
+  const storage::CheckpointMetadata checkpoint = node::read_checkpoint_metadata(directory);
+  Manifest manifest{
+      .position = checkpoint.position, .time_us = get_wall_time_us(), .semantics = checkpoint.semantics};
+  if (const auto record = node::find_membership_record(checkpoint)) manifest.cluster_id = record->cluster_id;
 
   report_step("verifying the backup");
   verify_pages(directory / execution::kPagesDirectoryName);
@@ -120,8 +121,7 @@ Manifest read_manifest(const fs::path& directory) {
   if (!fs::exists(directory / kManifestName)) {
     throw StorageError(fmt::format("{} is not a complete backup: it has no manifest", directory.string()));
   }
-  auto manifest =
-      decode<Manifest>(read_checked_input(directory / kManifestName, kBackupFormatVersion).contents);
+  auto manifest = read_input_with_semantics<Manifest>(directory / kManifestName, kBackupFormatVersion);
   for (const BackupFile& file : manifest.files) {
     if (!is_valid_file_path(file.path)) {
       throw CorruptionError(

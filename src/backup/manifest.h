@@ -6,12 +6,13 @@
 #include <filesystem>
 
 #include "base/batch.h"
+#include "base/semantics.h"
 #include "consensus/cluster_id.h"
 #include "dialect/command.h"
 
 namespace quorate::backup {
 
-constexpr uint32_t kBackupFormatVersion = 1;
+constexpr uint32_t kBackupFormatVersion = 2;
 
 struct BackupFile {
   std::string path;  // Within the backup.
@@ -24,6 +25,7 @@ struct Manifest {
   LogPosition position;
   int64_t time_us = 0;  // No command in the backup committed later.
   std::vector<BackupFile> files;
+  Semantics semantics;  // Of the checkpoint.
 
   uint64_t get_total_bytes() const;
 };

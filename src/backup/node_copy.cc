@@ -21,6 +21,8 @@ auto retry_transfer(const std::string& node_name, Transfer transfer) {
     throw_if_interrupted();
     try {
       return transfer();
+    } catch (const node::DamagedSourceError&) {
+      throw;
     } catch (const node::TransferError& error) {
       if (attempt_count == kMaxAttemptCount)
         throw node::TransferError(fmt::format("cannot copy node {}: {}", node_name, error.what()));
@@ -58,12 +60,11 @@ class TransferMonitor {
 }  // namespace
 
 NodeCopy::NodeCopy(ClusterClient& cluster, const Source& source, const std::filesystem::path& directory,
-                   Index min_index, size_t max_bytes_per_second)
-    : source_(source),
-      client_(cluster.make_snapshot_client(source.name, {.max_bytes_per_second = max_bytes_per_second})) {
+                   Index min_index, node::SnapshotClient::Options options)
+    : source_(source), client_(cluster.make_snapshot_client(source.name, options)) {
   wait_for_commit(min_index);
-  node::SnapshotClient snapshot_client = cluster.make_snapshot_client(
-      source.name, {.max_bytes_per_second = max_bytes_per_second, .on_progress = TransferMonitor(source)});
+  options.on_progress = TransferMonitor(source);
+  node::SnapshotClient snapshot_client = cluster.make_snapshot_client(source.name, std::move(options));
   retry_transfer(source_.name, [&] { return snapshot_client.open_session(/*discards_session=*/true); });
   retry_transfer(source_.name, [&] {
     describe_source();
@@ -127,12 +128,6 @@ std::vector<Batch> NodeCopy::read_log(Index first_index) {
     }
     std::this_thread::sleep_for(kLogPollInterval);
   }
-}
-
-Index get_highest_commit_index(const std::vector<Source>& sources) {
-  Index index;
-  for (const Source& source : sources) index = std::max(index, source.state.commit_index);
-  return index;
 }
 
 }  // namespace quorate::backup

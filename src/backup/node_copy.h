@@ -12,7 +12,7 @@ class NodeCopy {
  public:
   // Transfers the snapshot into `directory`. It is no older than `min_index`.
   NodeCopy(ClusterClient& cluster, const Source& source, const std::filesystem::path& directory,
-           Index min_index, size_t max_bytes_per_second);
+           Index min_index, node::SnapshotClient::Options options);
 
   OfflineReplica& get_replica() { return *replica_; }
   // Brings the files to exactly `index`, which is committed, ends a batch and is consistent.
@@ -30,9 +30,5 @@ class NodeCopy {
   node::SnapshotClient client_;  // For the requests that need no session.
   std::optional<OfflineReplica> replica_;
 };
-
-// The highest commit index that `sources` report. If the master is among them, that covers every write that
-// was acknowledged before they were asked.
-Index get_highest_commit_index(const std::vector<Source>& sources);
 
 }  // namespace quorate::backup

@@ -1,5 +1,7 @@
 #include "backup/offline_replica.h"
 
+#include "node/upgrade/state_upgrade.h"
+
 namespace quorate::backup {
 namespace {
 
@@ -10,10 +12,15 @@ constexpr size_t kRecordCacheBytes = 48 * kMiB;
 constexpr size_t kMaxQueuedBytes = 4 * kMiB;
 constexpr Duration kPollInterval = std::chrono::milliseconds(1);
 
+std::filesystem::path prepare_directory(const std::filesystem::path& directory) {
+  node::upgrade_state(directory);
+  return directory;
+}
+
 }  // namespace
 
 OfflineReplica::OfflineReplica(const std::filesystem::path& directory)
-    : engine_(get_posix_file_system(), {.directory = directory,
+    : engine_(get_posix_file_system(), {.directory = prepare_directory(directory),
                                         .page_cache_bytes = kPageCacheBytes,
                                         .record_cache_bytes = kRecordCacheBytes,
                                         .on_event = [] {},

@@ -14,6 +14,7 @@ class ReplayError : public std::runtime_error {
 // Executes log batches on a state directory that no node has open. Not thread-safe.
 class OfflineReplica {
  public:
+  // First upgrades a state that has other semantics.
   explicit OfflineReplica(const std::filesystem::path& directory);
 
   // The end of the last batch that was passed, or else the checkpoint.

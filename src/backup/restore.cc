@@ -7,6 +7,7 @@
 #include "backup/manifest.h"
 #include "backup/offline_replica.h"
 #include "node/data_directory.h"
+#include "node/format_versions.h"
 
 namespace quorate::backup {
 namespace {
@@ -47,6 +48,34 @@ void check_targets(const Manifest& manifest, const RestoreOptions& options) {
   }
 }
 
+void check_payload_version(const Batch& batch) {
+  if (!execution::has_other_payload_version(batch)) return;
+  throw ConfigError(fmt::format(
+      "the archive has commands of another release from index {} on, which this release cannot reproduce. "
+      "With the earlier release, run this `quorate restore`, and then `quorate backup --data-dir` on its "
+      "result. Restore that backup with this release",
+      batch.first_index));
+}
+
+// Replays the batches that follow the replica's position, through `last_index`.
+void replay_segment(ArchiveSegment segment, Index last_index, OfflineReplica& replica) {
+  const std::string differences = describe_differences(segment.semantics, node::get_current_semantics());
+  try {
+    for (Batch& batch : segment.batches) {
+      if (batch.last_index <= replica.get_position().index || batch.first_index > last_index) continue;
+      check_payload_version(batch);
+      replica.replay_batch(truncate_batch(std::move(batch), last_index));
+    }
+    if (!differences.empty()) replica.finish_replay();
+  } catch (const ReplayError& error) {
+    if (differences.empty()) throw;
+    throw ReplayError(fmt::format(
+        "{}; the archive has {}. Restore it with those libraries, and then take a backup with `quorate "
+        "backup --data-dir`",
+        error.what(), differences));
+  }
+}
+
 // Replays the archive's segments, and returns whether it has reached a target.
 bool replay_segments(const Manifest& manifest, const RestoreOptions& options, OfflineReplica& replica) {
   const Index last_index = options.until_index.value_or(Index{std::numeric_limits<uint64_t>::max()});
@@ -65,10 +94,7 @@ bool replay_segments(const Manifest& manifest, const RestoreOptions& options, Of
           next_index, segment.batches.front().first_index - 1, next_index - 1));
     }
     if (options.until_time_us && is_past_time(segment, *options.until_time_us)) return true;
-    for (Batch& batch : segment.batches) {
-      if (batch.last_index >= next_index && batch.first_index <= last_index)
-        replica.replay_batch(truncate_batch(std::move(batch), last_index));
-    }
+    replay_segment(std::move(segment), last_index, replica);
   }
   return replica.get_position().index == last_index;
 }

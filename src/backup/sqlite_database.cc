@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "backup/checksum_vfs.h"
 #include "backup/interruption.h"
 #include "dialect/syntax/statement.h"
 #include "execution/replica.h"
@@ -20,7 +21,7 @@ constexpr int kInstructionsPerInterruptionCheck = 10'000;
 void check_result(sqlite3* handle, int code) {
   throw_if_interrupted();
   if (code != SQLITE_OK && code != SQLITE_ROW && code != SQLITE_DONE)
-    throw SqliteError(sqlite3_errmsg(handle));
+    throw SqliteError(code & 0xff, sqlite3_errmsg(handle));
 }
 
 // `condition` filters the rows of PRAGMA table_xinfo.
@@ -30,6 +31,26 @@ void append_columns(const SqliteDatabase& database, const std::string& table, st
            "SELECT name, type FROM pragma_table_xinfo({}) WHERE {}", quote_literal(table), condition))) {
     columns.names.push_back(get_text(row[0]));
     columns.types.push_back(sql::parse_declared_type(get_text(row[1])));
+  }
+}
+
+// `argument` is a quoted table name, or the number of messages. Throws SqliteError if an expression fails.
+std::optional<std::string> run_integrity_check(const SqliteDatabase& database, bool checks_indexes,
+                                               std::string_view argument) {
+  try {
+    SqliteStatement check = database.prepare_statement(
+        fmt::format("PRAGMA {}({})", checks_indexes ? "integrity_check" : "quick_check", argument));
+    for (sql::Row row; check.read_row(row);) {
+      // SQLite also reports a value that does not suit its column's affinity or NOT NULL, which is no damage.
+      std::string message = get_text(row[0]);
+      if (message != "ok" &&
+          !std::string_view(message).substr(message.find(' ') + 1).starts_with("value in "))
+        return message;
+    }
+    return std::nullopt;
+  } catch (const SqliteError& error) {
+    if (!error.is_corruption()) throw;
+    return error.what();
   }
 }
 
@@ -63,11 +84,11 @@ sql::Row SqliteStatement::run_with(const sql::Row& parameters) {
   return row;
 }
 
-SqliteDatabase::SqliteDatabase(const std::filesystem::path& path, int flags)
+SqliteDatabase::SqliteDatabase(const std::filesystem::path& path, int flags, const char* vfs_name)
     : handle_(nullptr, sqlite3_close_v2) {
   sqlite3* handle = nullptr;
   // SQLite would take a relative path that starts with "file:" for a URI.
-  const int code = sqlite3_open_v2(std::filesystem::absolute(path).c_str(), &handle, flags, nullptr);
+  const int code = sqlite3_open_v2(std::filesystem::absolute(path).c_str(), &handle, flags, vfs_name);
   handle_.reset(handle);
   try {
     check_result(handle, code);
@@ -75,7 +96,7 @@ SqliteDatabase::SqliteDatabase(const std::filesystem::path& path, int flags)
         handle, kInstructionsPerInterruptionCheck, [](void*) { return is_interrupted() ? 1 : 0; }, nullptr);
     run_query("PRAGMA cache_size = -32768");  // In KiB. Also reads the schema.
   } catch (const SqliteError& error) {
-    throw SqliteError(fmt::format("cannot open {}: {}", path.string(), error.what()));
+    throw SqliteError(error.get_code(), fmt::format("cannot open {}: {}", path.string(), error.what()));
   }
 }
 
@@ -115,9 +136,27 @@ TableColumns SqliteDatabase::list_writable_columns(const std::string& table) con
   return columns;
 }
 
+std::vector<std::string> SqliteDatabase::list_failing_columns(const std::string& table) const {
+  TableColumns columns;
+  append_columns(*this, table, fmt::format("hidden = {}", sql::kVirtualColumn), columns);
+  std::erase_if(columns.names, [&](const std::string& column) {
+    try {
+      run_query(fmt::format("SELECT count({}) FROM {} NOT INDEXED", sql::quote_identifier(column),
+                            sql::quote_identifier(table)));
+      return true;
+    } catch (const SqliteError& error) {
+      return !error.is_statement_error();
+    }
+  });
+  return columns.names;
+}
+
 TableColumns SqliteDatabase::list_generated_columns(const std::string& table) const {
   TableColumns columns;
-  append_columns(*this, table, "hidden", columns);
+  std::vector<std::string> failing_names = list_failing_columns(table);
+  for (std::string& name : failing_names) name = quote_literal(name);
+  append_columns(*this, table, fmt::format("hidden AND name NOT IN ({})", fmt::join(failing_names, ", ")),
+                 columns);
   return columns;
 }
 
@@ -130,24 +169,31 @@ void SqliteDatabase::copy_autoincrement_counters(const SqliteDatabase& source) c
 
 std::optional<std::string> SqliteDatabase::find_damage(bool checks_indexes) const {
   run_query("PRAGMA ignore_check_constraints = ON");  // They may call functions that only a node has.
-  try {
-    std::string verdict =
-        get_text(run_query(checks_indexes ? "PRAGMA integrity_check(1)" : "PRAGMA quick_check(1)").at(0)[0]);
-    return verdict == "ok" ? std::nullopt : std::optional(std::move(verdict));
-  } catch (const SqliteError& error) {
-    return error.what();
+  // The whole database first. If an expression fails there, each table alone.
+  std::vector<std::string> arguments{std::to_string(std::numeric_limits<int>::max())};
+  for (const SchemaEntry& entry : list_schema()) {
+    if (entry.type == "table") arguments.push_back(quote_literal(entry.name));
   }
+  for (const std::string& argument : arguments) {
+    try {
+      std::optional<std::string> damage = run_integrity_check(*this, checks_indexes, argument);
+      if (damage || argument == arguments.front()) return damage;
+    } catch (const SqliteError& error) {
+      if (!error.is_statement_error()) throw;
+    }
+  }
+  return std::nullopt;
 }
 
 SqliteDatabase open_checkpoint(const std::filesystem::path& state_directory) {
   SqliteDatabase database(state_directory / execution::kPagesDirectoryName / storage::kDatabaseFileName,
-                          SQLITE_OPEN_READONLY);
+                          SQLITE_OPEN_READONLY, get_checksum_vfs_name());
   database.register_dialect_functions();
   return database;
 }
 
 std::string format_select(const std::string& table, const TableColumns& columns) {
-  return fmt::format("SELECT {} FROM {}", sql::quote_identifiers(columns.names),
+  return fmt::format("SELECT {} FROM {} NOT INDEXED", sql::quote_identifiers(columns.names),
                      sql::quote_identifier(table));
 }
 

@@ -10,7 +10,18 @@ namespace quorate::backup {
 
 class SqliteError : public std::runtime_error {
  public:
-  using std::runtime_error::runtime_error;
+  SqliteError(int code, const std::string& message) : std::runtime_error(message), code_(code) {}
+
+  int get_code() const { return code_; }
+  bool is_corruption() const { return code_ == SQLITE_CORRUPT; }
+  // Whether an expression, a constraint or a name failed, and not a file or the memory.
+  bool is_statement_error() const {
+    return code_ == SQLITE_ERROR || code_ == SQLITE_CONSTRAINT || code_ == SQLITE_MISMATCH ||
+           code_ == SQLITE_TOOBIG;
+  }
+
+ private:
+  int code_;  // A primary result code.
 };
 
 // Methods throw SqliteError.
@@ -42,8 +53,8 @@ struct TableColumns {
 // Not thread-safe. Methods throw SqliteError.
 class SqliteDatabase {
  public:
-  // `flags` are those of sqlite3_open_v2.
-  SqliteDatabase(const std::filesystem::path& path, int flags);
+  // `flags` and `vfs_name` are those of sqlite3_open_v2.
+  SqliteDatabase(const std::filesystem::path& path, int flags, const char* vfs_name = nullptr);
   // Does not own `handle`.
   explicit SqliteDatabase(sqlite3* handle) : handle_(handle, [](sqlite3*) { return SQLITE_OK; }) {}
 
@@ -58,10 +69,14 @@ class SqliteDatabase {
   std::optional<std::string> find_rowid_name(const std::string& table) const;
   // The columns that determine a row: the rowid, if any, then all that are not generated.
   TableColumns list_writable_columns(const std::string& table) const;
+  // The virtual columns whose expression fails for some row. ALTER TABLE adds them without evaluating it.
+  std::vector<std::string> list_failing_columns(const std::string& table) const;
+  // Leaves out the failing ones.
   TableColumns list_generated_columns(const std::string& table) const;
   // Replaces the AUTOINCREMENT counters by those of `source`, which has the same tables.
   void copy_autoincrement_counters(const SqliteDatabase& source) const;
-  // Returns the first structural error. Only `checks_indexes` compares indexes with their tables.
+  // Returns the first structural error. Only `checks_indexes` compares indexes with their tables. An
+  // expression that fails is no damage, but ends the check of its table.
   std::optional<std::string> find_damage(bool checks_indexes) const;
 
  private:
@@ -71,6 +86,7 @@ class SqliteDatabase {
 // Opens the last checkpoint of a state directory or backup read-only, with the dialect's functions.
 SqliteDatabase open_checkpoint(const std::filesystem::path& state_directory);
 
+// The query uses no index, which could be inconsistent.
 std::string format_select(const std::string& table, const TableColumns& columns);
 std::string format_insert(const std::string& table, const TableColumns& columns);
 

@@ -5,14 +5,19 @@
 // `output_file` must not exist. It appears only when it is complete.
 #pragma once
 
-#include "base/cluster_config.h"
+#include "backup/backup.h"
 
 namespace quorate::backup {
 
-// Each returns the commit index of the exported state.
-Index export_backup(const std::filesystem::path& backup_directory, const std::filesystem::path& output_file);
-// Takes a temporary backup beside `output_file`, as back_up_cluster does.
-Index export_cluster(const ClusterConfig& config, const std::string& node_name, size_t max_bytes_per_second,
-                     const std::filesystem::path& output_file);
+struct ExportResult {
+  Index commit_index;
+  std::vector<std::string> damaged_tables;  // These lack the rows of damaged pages.
+};
+
+ExportResult export_backup(const std::filesystem::path& backup_directory,
+                           const std::filesystem::path& output_file);
+// Makes a temporary copy of the node beside `output_file`.
+ExportResult export_node(const ClusterConfig& config, CopyOptions options,
+                         const std::filesystem::path& output_file);
 
 }  // namespace quorate::backup

@@ -1,5 +1,7 @@
 #include "backup/sqlite_import.h"
 
+#include "backup/exporter.h"
+#include "backup/generated_expressions.h"
 #include "backup/imported_value.h"
 #include "backup/progress.h"
 #include "backup/sqlite_database.h"
@@ -8,6 +10,8 @@
 #include "base/sqlstate.h"
 #include "dialect/syntax/statement.h"
 #include "execution/replica.h"
+#include "node/format_versions.h"
+#include "node/upgrade/offline_page_store.h"
 #include "sql/executor.h"
 #include "sql/schema/schema_cache.h"
 
@@ -18,7 +22,7 @@ namespace fs = std::filesystem;
 using sql::quote_identifier;
 using storage::PageTransaction;
 
-constexpr size_t kPageCacheBytes = 256 * kMiB;
+constexpr LogPosition kImportPosition{Index{1}, Term{1}};
 constexpr size_t kRecordCacheBytes = 16 * kMiB;
 // A transaction ends at either, which bounds its overlay.
 constexpr size_t kTransactionRowCount = 4096;
@@ -146,7 +150,8 @@ class TableCopier {
   bool has_row_;
 };
 
-void check_foreign_keys(const SqliteDatabase& target) {
+// An export has the rows that a cluster held, or those that damage left, so it is never refused.
+void check_foreign_keys(const SqliteDatabase& source, const SqliteDatabase& target) {
   const std::vector<sql::Row> dangling_keys = target.run_query(
       R"(SELECT name, key."table" FROM sqlite_schema, pragma_foreign_key_list(name) key WHERE type = 'table' AND
          key."table" COLLATE NOCASE NOT IN (SELECT name FROM sqlite_schema WHERE type = 'table') LIMIT 1)");
@@ -159,9 +164,12 @@ void check_foreign_keys(const SqliteDatabase& target) {
   const std::vector<sql::Row> rows = target.run_query(
       R"(SELECT ifnull('rowid ' || rowid, 'a row'), "table", parent FROM pragma_foreign_key_check LIMIT 1)");
   if (rows.empty()) return;
-  throw ConfigError(fmt::format("cannot import {} of table {}: its foreign key has no row in table {}",
-                                sql::get_text(rows[0][0]), quote_identifier(sql::get_text(rows[0][1])),
-                                quote_identifier(sql::get_text(rows[0][2]))));
+  const std::string violation =
+      fmt::format("{} of table {}: its foreign key has no row in table {}", sql::get_text(rows[0][0]),
+                  quote_identifier(sql::get_text(rows[0][1])), quote_identifier(sql::get_text(rows[0][2])));
+  if (std::get<int64_t>(source.run_query("PRAGMA application_id").at(0)[0]) != kExportApplicationId)
+    throw ConfigError("cannot import " + violation);
+  report_step("warning: {}", violation);
 }
 
 // Definitions go through the executor, which translates them. Rows go straight to SQLite, with triggers and
@@ -169,39 +177,28 @@ void check_foreign_keys(const SqliteDatabase& target) {
 class Importer {
  public:
   Importer(const SqliteDatabase& source, const fs::path& directory)
-      : source_(source),
-        directory_(directory),
-        pages_(get_posix_file_system(),
-               {.directory = directory / execution::kPagesDirectoryName, .cache_bytes = kPageCacheBytes}) {}
+      : source_(source), directory_(directory), pages_(directory) {}
 
   void write_state() {
     std::vector<SchemaEntry> schema = source_.list_schema();
     std::erase_if(schema, [](const SchemaEntry& entry) { return entry.name.starts_with("sqlite_"); });
     create_objects(schema);
     for (const SchemaEntry& entry : schema) {
-      if (entry.type == "table") copy_rows(entry.name);
+      if (entry.type == "table") copy_table(entry.name);
     }
     run_sqlite_transaction(
         [this](const SqliteDatabase& target) { target.copy_autoincrement_counters(source_); });
-    run_sqlite_transaction(check_foreign_keys);
-    if (index_ != pages_.get_checkpoint_metadata().position.index) write_checkpoint();
+    run_sqlite_transaction([this](const SqliteDatabase& target) { check_foreign_keys(source_, target); });
+    write_checkpoint();
     storage::RecordStore records(directory_ / execution::kRecordsDirectoryName, kRecordCacheBytes);
-    records.apply(index_, {});
+    records.apply(kImportPosition.index, {});
     records.flush();
   }
 
  private:
-  void run_transaction(absl::FunctionRef<storage::PageChanges(PageTransaction&)> execute) {
-    storage::PageChanges changes;
-    {
-      PageTransaction transaction(pages_, pages_.open_installed_snapshot(),
-                                  PageTransaction::Purpose::kInstall, std::numeric_limits<size_t>::max());
-      changes = execute(transaction);
-    }
-    pages_.install(++index_, std::move(changes));
-    pages_.commit(index_);
-    pages_.collect_garbage();
-    if (pages_.get_dirty_bytes() > kPageCacheBytes / 2) write_checkpoint();
+  void run_transaction(node::OfflinePageStore::Transaction execute) {
+    pages_.run_transaction(execute);
+    if (pages_.is_checkpoint_due()) write_checkpoint();
   }
 
   void run_sqlite_transaction(absl::FunctionRef<void(const SqliteDatabase&)> execute) {
@@ -219,8 +216,7 @@ class Importer {
   }
 
   void write_checkpoint() {
-    pages_.begin_checkpoint({.position = {index_, Term{1}}});
-    pages_.write_checkpoint(storage::skip_pacing);
+    pages_.write_checkpoint({.position = kImportPosition, .semantics = node::get_current_semantics()});
   }
 
   // Returns the error, if any.
@@ -254,6 +250,33 @@ class Importer {
     }
   }
 
+  // Replaces the stored definition of `table` by `transform` of it, and returns the original.
+  std::string replace_definition(const std::string& table,
+                                 absl::FunctionRef<std::string(std::string_view)> transform) {
+    constexpr std::string_view kCondition = "type = 'table' AND name = ?1 COLLATE NOCASE";
+    std::string original;
+    run_sqlite_transaction([&](const SqliteDatabase& target) {
+      original = sql::get_text(
+          target.prepare_statement(fmt::format("SELECT sql FROM sqlite_schema WHERE {}", kCondition))
+              .run_with({table})
+              .at(0));
+      target.run_query("PRAGMA writable_schema = ON");
+      target.prepare_statement(fmt::format("UPDATE sqlite_schema SET sql = ?2 WHERE {}", kCondition))
+          .run_with({table, transform(original)});
+    });
+    return original;
+  }
+
+  // An INSERT evaluates the virtual columns, so those that fail in the source have no expression meanwhile.
+  void copy_table(const std::string& table) {
+    const std::vector<std::string> failing_columns = source_.list_failing_columns(table);
+    if (failing_columns.empty()) return copy_rows(table);
+    const std::string definition = replace_definition(
+        table, [&](std::string_view text) { return clear_generated_expressions(text, failing_columns); });
+    copy_rows(table);
+    replace_definition(table, [&](std::string_view) { return definition; });
+  }
+
   void copy_rows(const std::string& table) {
     for (TableCopier copier(source_, table); copier.has_row();) {
       run_sqlite_transaction([&](const SqliteDatabase& target) { copier.copy_some_rows(target); });
@@ -263,8 +286,7 @@ class Importer {
 
   const SqliteDatabase& source_;
   const fs::path directory_;
-  storage::PageStore pages_;
-  Index index_;
+  node::OfflinePageStore pages_;
   ProgressReporter progress_;
 };
 

@@ -8,6 +8,7 @@ namespace {
 bool has_unknown_word(const sql::TokenCursor& cursor, sql::TokenRange type_range) {
   for (uint32_t index = type_range.begin; index < type_range.end; ++index) {
     const sql::Token& word = cursor.get_token(index);
+    if (word.is("MONEY")) return false;  // It stays refused: an untyped column would compute inexactly.
     if (word.is("CITEXT") ||
         (word.is_identifier() && sql::parse_declared_type(word.text).type == sql::Type::kUnknown)) {
       return true;

@@ -33,13 +33,14 @@ Verification verify_nodes(const ClusterConfig& config, const std::set<std::strin
   const OutputDirectory scratch(scratch_directory);
   ClusterClient cluster(config);
   const std::vector<Source> sources = cluster.find_sources(node_names);
-  Verification result{get_highest_commit_index(sources)};
+  Verification result{cluster.get_read_index(sources)};
   std::set<std::string> names = node_names;
 
   report_step("copying {} nodes to {}", names.size(), scratch.get_path().string());
   const auto copies = run_for_each_node(names, result.problems, [&](const std::string& name) {
-    return std::make_unique<NodeCopy>(cluster, choose_source(sources, name), scratch.get_path() / name,
-                                      result.index, max_bytes_per_second);
+    return std::make_unique<NodeCopy>(
+        cluster, choose_source(sources, name), scratch.get_path() / name, result.index,
+        node::SnapshotClient::Options{.max_bytes_per_second = max_bytes_per_second});
   });
   for (const auto& [name, copy] : copies)
     result.index = std::max(result.index, copy->get_replica().get_first_consistent_index());

@@ -13,6 +13,7 @@
 #include "backup/verify.h"
 #include "base/thread.h"
 #include "cli/commands.h"
+#include "dialect/syntax/statement.h"
 #include "dialect/types/datetime.h"
 #include "tools/dev/cluster_files.h"
 #include "tools/emulator/network_namespace.h"
@@ -22,18 +23,15 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr size_t kDefaultBytesPerSecond = 100 * kMiB;
 constexpr size_t kMinBytesPerSecond = kMiB;
 constexpr Duration kArchiveInterval = std::chrono::seconds(1);
+constexpr int kFinalArchiveAttemptCount = 3;
 constexpr int kNiceValue = 10;
 
-struct Options {
+struct Options : backup::CopyOptions {
   fs::path config_path;
   fs::path input_path;
   fs::path output_path;
-  fs::path data_directory;
-  std::string node_name;
-  size_t max_bytes_per_second = kDefaultBytesPerSecond;
 };
 
 // Files are private, and a node on the same machine gets the CPU first.
@@ -69,6 +67,11 @@ ClusterConfig load_running_cluster(const fs::path& config_path) {
   return load_cluster_config(config_path);
 }
 
+ClusterConfig load_source_cluster(const Options& options) {
+  return options.data_directory.empty() ? load_running_cluster(options.config_path)
+                                        : load_cluster_config(options.config_path);
+}
+
 // The subcommand prepares the process, and then calls `run`.
 CLI::App& add_command(CLI::App& app, const char* name, const char* description, std::string_view examples,
                       std::function<void()> run) {
@@ -94,6 +97,16 @@ void add_rate_option(CLI::App& command, Options& options) {
       ->type_name("SIZE");
 }
 
+void add_copy_options(CLI::App& command, Options& options) {
+  CLI::Option* node =
+      command.add_option("--node", options.node_name, "The node to copy (default: the nearest follower)");
+  command
+      .add_option("--data-dir", options.data_directory,
+                  "Copy this data directory of the stopped --node instead, with all of its log")
+      ->needs(node);
+  add_rate_option(command, options);
+}
+
 void print_backup(const backup::Manifest& manifest, const fs::path& directory) {
   fmt::print("wrote a verified backup to {}: commit index {}, term {}, {}, {:.1f} MiB\n", directory.string(),
              manifest.position.index, manifest.position.term, backup::format_time(manifest.time_us),
@@ -105,24 +118,12 @@ void add_backup_command(CLI::App& app) {
   CLI::App& command = add_command(
       app, "backup", "Take a consistent, verified backup of a running cluster",
       "quorate backup --config cluster.toml --output /backups/2026-04-15", [options] {
-        print_backup(
-            options->data_directory.empty()
-                ? backup::back_up_cluster(load_running_cluster(options->config_path), options->node_name,
-                                          options->max_bytes_per_second, options->output_path)
-                : backup::back_up_data_directory(load_cluster_config(options->config_path),
-                                                 options->node_name, options->data_directory,
-                                                 options->output_path),
-            options->output_path);
+        print_backup(backup::back_up_node(load_source_cluster(*options), *options, options->output_path),
+                     options->output_path);
       });
   command.add_option("--config", options->config_path, "The cluster file")->required();
   command.add_option("--output", options->output_path, "A missing or empty directory")->required();
-  CLI::Option* node =
-      command.add_option("--node", options->node_name, "The node to copy (default: the nearest follower)");
-  command
-      .add_option("--data-dir", options->data_directory,
-                  "Copy this data directory of the stopped --node instead, with all of its log")
-      ->needs(node);
-  add_rate_option(command, *options);
+  add_copy_options(command, *options);
 }
 
 void add_restore_command(CLI::App& app) {
@@ -165,7 +166,10 @@ void run_archiver(const Options& options) {
   backup::Archiver archiver(config, options.output_path);
   for (; !backup::is_interrupted(); std::this_thread::sleep_for(kArchiveInterval))
     archiver.archive_new_batches();
-  archiver.archive_new_batches();
+  for (int attempt = 0; attempt < kFinalArchiveAttemptCount; ++attempt) {
+    if (archiver.archive_new_batches()) return;
+  }
+  throw std::runtime_error("no master with a quorum answers, so the archive may lack the latest writes");
 }
 
 void add_archive_command(CLI::App& app) {
@@ -191,24 +195,27 @@ void add_import_command(CLI::App& app) {
   command.add_option("--output", options->output_path, "A missing or empty directory")->required();
 }
 
+void run_export(const Options& options) {
+  const auto [index, damaged_tables] =
+      options.config_path.empty()
+          ? backup::export_backup(options.input_path, options.output_path)
+          : backup::export_node(load_source_cluster(options), options, options.output_path);
+  fmt::print("exported commit index {} to {}\n", index, options.output_path.string());
+  if (damaged_tables.empty()) return;
+  throw std::runtime_error("the export lacks the rows on damaged pages of " +
+                           sql::quote_identifiers(damaged_tables));
+}
+
 void add_export_command(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   CLI::App& command = add_command(
       app, "export", "Write the tables of a cluster or a backup as an ordinary SQLite file",
-      "quorate export --config cluster.toml --output ledger.sqlite", [options] {
-        const Index index =
-            options->config_path.empty()
-                ? backup::export_backup(options->input_path, options->output_path)
-                : backup::export_cluster(load_running_cluster(options->config_path), options->node_name,
-                                         options->max_bytes_per_second, options->output_path);
-        fmt::print("exported commit index {} to {}\n", index, options->output_path.string());
-      });
+      "quorate export --config cluster.toml --output ledger.sqlite", [options] { run_export(*options); });
   CLI::App& source = *command.add_option_group("Source")->require_option(1);
   source.add_option("--config", options->config_path, "The file of a running cluster");
   source.add_option("--input", options->input_path, "A backup");
   command.add_option("--output", options->output_path, "The new SQLite file")->required();
-  command.add_option("--node", options->node_name, "The node to copy (default: the nearest follower)");
-  add_rate_option(command, *options);
+  add_copy_options(command, *options);
 }
 
 void run_verification(const Options& options, std::set<std::string> node_names) {
@@ -229,7 +236,8 @@ void run_verification(const Options& options, std::set<std::string> node_names) 
 }
 
 void add_verify_command(CLI::App& app) {
-  const auto options = std::make_shared<Options>(Options{.output_path = "/var/tmp"});
+  const auto options = std::make_shared<Options>();
+  options->output_path = "/var/tmp";
   const auto node_names = std::make_shared<std::set<std::string>>();
   CLI::App& command =
       add_command(app, "verify", "Compare the contents of the running nodes at one commit index",

@@ -1,6 +1,9 @@
 #include "node/log_replay.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/codec.h"
+#include "node/upgrade/state_upgrade.h"
 
 namespace quorate::node {
 namespace {
@@ -20,7 +23,7 @@ bool has_position(const storage::Log& log, LogPosition position) {
 }
 
 LogReplay::LogReplay(storage::Log& log, execution::Engine& engine, const DataDirectory& directory)
-    : log_(log), engine_(engine) {
+    : log_(log), engine_(engine), state_directory_(directory.get_state_path()) {
   if (log.has_lost_batches()) directory.record_log_damage(log);
   const storage::CheckpointMetadata checkpoint = engine.get_replica().get_pages().get_checkpoint_metadata();
   if (log.get_start().index > checkpoint.position.index) {
@@ -36,7 +39,11 @@ LogReplay::LogReplay(storage::Log& log, execution::Engine& engine, const DataDir
 
 bool LogReplay::feed_batches() {
   const Index end_index = log_.get_end().index;
-  if (fed_index_ == end_index) return true;
+  if (fed_index_ == end_index) {
+    if (engine_.get_queued_bytes() > 0 && !engine_.is_refusing()) return false;
+    check_library_change();
+    return true;
+  }
   // After a refusal nothing executes, but consensus still needs the log's memberships.
   if (engine_.get_queued_bytes() >= kMaxQueuedBytes && !engine_.is_refusing()) return false;
   const std::vector<Batch> batches = log_.read_batches(fed_index_ + 1, kReadBytes);
@@ -49,6 +56,20 @@ bool LogReplay::feed_batches() {
   }
   engine_.get_replica().set_commit_index(state_.commit_index);
   return false;
+}
+
+void LogReplay::check_library_change() const {
+  if (!engine_.is_refusing()) return clear_library_change(state_directory_);
+  const std::string change = describe_library_change(state_directory_);
+  if (change.empty()) return;
+  const std::string message = fmt::format(
+      "cannot reproduce the command at index {}, which was logged with {}. Start the node with the earlier "
+      "libraries, and stop it with SIGTERM once it is idle, which moves the log into a checkpoint",
+      engine_.get_replica().get_installed_index() + 1, change);
+  const Batch& batch = state_.membership_batches.back();
+  if (consensus::decode_membership_record(*batch.payload).membership.members.size() == 1)
+    throw ConfigError(message);
+  spdlog::error("{}. Otherwise it takes a snapshot from a peer that has executed the command", message);
 }
 
 }  // namespace quorate::node

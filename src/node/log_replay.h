@@ -16,15 +16,19 @@ class LogReplay {
   // Resets a log that the checkpoint has overtaken. Throws CorruptionError if there is a gap between them.
   LogReplay(storage::Log& log, execution::Engine& engine, const DataDirectory& directory);
 
-  // Passes more batches to the engine, if it has room. Returns true once it has passed them all.
+  // Passes more batches to the engine, if it has room. Returns true once the engine has executed them
+  // all, or refuses one. Throws ConfigError if changed libraries cause that, and the node has no peer.
   bool feed_batches();
 
   // Without the durable state. Complete once feed_batches has returned true.
   const consensus::InitialState& get_initial_state() const { return state_; }
 
  private:
+  void check_library_change() const;
+
   storage::Log& log_;
   execution::Engine& engine_;
+  const std::filesystem::path state_directory_;
   Index fed_index_;
   consensus::InitialState state_;
 };

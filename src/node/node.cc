@@ -5,6 +5,7 @@
 #include "node/environment_check.h"
 #include "node/failure_handler.h"
 #include "node/runtime.h"
+#include "node/upgrade/directory_upgrade.h"
 #include "storage/damage_state.h"
 
 namespace quorate::node {
@@ -22,6 +23,8 @@ Node::Node(const ClusterConfig& config, const std::string& node_name,
   set_fatal_error_handler(handle_failure);
   execution::install_crash_handler();
   try {
+    if (upgrade_directory(config, config.get_node(node_name), *directory_) == UpgradeResult::kRestartRequired)
+      on_restart_required();
     runtime_ = std::make_unique<Runtime>(config, node_name, *directory_, std::move(on_restart_required));
   } catch (const StorageError& error) {
     handle_failure(error);

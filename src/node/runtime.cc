@@ -57,7 +57,7 @@ Runtime::Runtime(ClusterConfig config, const std::string& node_name, DataDirecto
               [this](Term term) { return consensus_->find_master(term); }),
       gateway_(engine_.get_replica(), writes_, reads_),
       monitor_(self_, engine_.get_replica()),
-      snapshot_source_(engine_.get_replica(), log_, directory,
+      snapshot_source_(engine_.get_replica(), log_, directory, reads_,
                        [this](const auto& visitor) {
                          visit_driver([&](ConsensusDriver& driver) { visitor(driver.get_core()); });
                        }),

@@ -1,6 +1,7 @@
 #include "transport/hello.h"
 
 #include <absl/strings/escaping.h>
+#include <spdlog/spdlog.h>
 
 #include "base/codec.h"
 
@@ -32,6 +33,11 @@ Hello parse_hello(std::string_view message, const FormatVersions& versions, std:
   if (hello.sender_name == node_name) throw DecodeError("the peer has this node's name");
   if (static_cast<size_t>(hello.channel) >= kChannelNames.size()) {
     throw DecodeError(fmt::format("channel {} does not exist", static_cast<int>(hello.channel)));
+  }
+  const std::string differences = describe_differences(hello.versions.semantics, versions.semantics);
+  if (!differences.empty() && hello.channel == Channel::kControl) {
+    spdlog::warn("peer {:?} has {}; a command whose result depends on that can fail", hello.sender_name,
+                 differences);
   }
   return hello;
 }

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "base/cluster_config.h"
+#include "base/semantics.h"
 
 namespace quorate::transport {
 
@@ -18,6 +19,8 @@ struct FormatVersions {
   uint32_t log_payload = 0;
   uint32_t page_store = 0;
   uint32_t record_store = 0;
+  // May differ, since machines update their libraries in turn, and digests detect a changed result.
+  Semantics semantics;
 };
 
 // Never called from within a method of Transport.

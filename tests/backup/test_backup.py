@@ -225,15 +225,15 @@ def test_survivor_of_a_lost_majority_is_backed_up(deploy, tmp_path):
     for node in deployment.nodes[:2]:
         deployment.kill_node(node)
     wait_until(lambda: survivor.get_status()["master"] is None, "the survivor has no master")
-    assert "no master answers" in deployment.run_command("backup", "--output", tmp_path / "online")
+    assert "--data-dir" in deployment.run_command("backup", "--output", tmp_path / "online",
+                                                  expected_exit_code=1)
 
     offline_flags = ("backup", "--node", survivor.name, "--data-dir", survivor.data_directory,
                      "--output", tmp_path / "offline")
     assert "in use" in deployment.run_command(*offline_flags, expected_exit_code=1)
     deployment.kill_node(survivor)
     deployment.run_command(*offline_flags)
-    for name in ("online", "offline"):
-        check_sample_database(deploy().start_from_backup(tmp_path / name))
+    check_sample_database(deploy().start_from_backup(tmp_path / "offline"))
 
 
 def start_slow_copy(deployment, command, output_path):

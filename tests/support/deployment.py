@@ -23,9 +23,13 @@ def run_quorate(*arguments: object, expected_exit_code: int = 0) -> str:
 
 
 class Deployment(contextlib.ExitStack):
-    """A node's site is the first letter of its name. The nodes end with the `with` block."""
+    """A node's site is the first letter of its name. The nodes end with the `with` block.
 
-    def __init__(self, directory: Path, node_names: Sequence[str] = ("a1",)) -> None:
+    A data directory stores its cluster's peer addresses, so one from a fixture needs the same peer_ports.
+    """
+
+    def __init__(self, directory: Path, node_names: Sequence[str] = ("a1",),
+                 peer_ports: Sequence[int] = ()) -> None:
         super().__init__()
         directory.mkdir(exist_ok=True)
         self.config_file = directory / "cluster.toml"
@@ -38,6 +42,7 @@ class Deployment(contextlib.ExitStack):
                 f'memory_limit = "512MiB"\nallow_single_site = {str(len(node_names) == 1).lower()}\n')
         for name in node_names:
             sql_port, peer_port, http_port = (reserve_port(self) for _ in range(3))
+            peer_port = peer_ports[len(self.nodes)] if peer_ports else peer_port
             text += (f'\n[[nodes]]\nname = "{name}"\nsite = "{name[0]}"\n'
                      f'sql_address = "127.0.0.1:{sql_port}"\npeer_address = "127.0.0.1:{peer_port}"\n'
                      f'http_address = "127.0.0.1:{http_port}"\n')

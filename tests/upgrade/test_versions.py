@@ -1,23 +1,87 @@
-"""Releases that are not safe together refuse each other."""
+"""Builds that are not safe together refuse each other. Other libraries may differ while results do not."""
 
-import sqlite3
+import math
+import re
+import subprocess
+
+import pytest
 
 from support.cluster import BINARY
 from support.waiting import wait_until
 
+SCHEMA = "CREATE TABLE angles (x REAL); CREATE INDEX by_cosine ON angles (cos(x)); INSERT INTO angles VALUES (1)"
 
-def test_nodes_with_different_sqlite_versions_refuse_each_other(deploy, tmp_path):
-    version = sqlite3.sqlite_version
-    other_version = "9" + version[1:]
+
+@pytest.fixture
+def replace_libm(tmp_path, monkeypatch):
+    """A function after which cos returns 0.5 in each new process."""
+    library = tmp_path / "cos.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, "-x", "c", "-"], check=True,
+                   input=b"double cos(double x) { return 0.5; }")
+    monkeypatch.setenv("ASAN_OPTIONS", "verify_asan_link_order=0", prepend=":")
+    return lambda: monkeypatch.setenv("LD_PRELOAD", str(library))
+
+
+def test_nodes_with_different_sqlite_sources_refuse_each_other(deploy, tmp_path):
+    contents = BINARY.read_bytes()
+    source_id = re.search(rb"\d{4}-\d\d-\d\d \d\d:\d\d:\d\d [0-9a-f]{60}", contents)[0]
+    other_id = b"9" + source_id[1:]
     other_binary = tmp_path / "quorate"
-    other_binary.write_bytes(
-        BINARY.read_bytes().replace(f"{version}\0".encode(), f"{other_version}\0".encode()))
+    other_binary.write_bytes(contents.replace(source_id, other_id))
     other_binary.chmod(0o700)
     deployment = deploy("a1", "b1")
     first, second = deployment.nodes
     deployment.start_node(first)
     deployment.start_node(second, other_binary)
-    for node, own, other in ((first, version, other_version), (second, other_version, version)):
-        message = f'the peer\'s SQLite version is "{other}", but this node\'s is "{own}"'
-        wait_until(lambda: message in node.read_log(), f"{node.name} logs the refusal")
+    for node, own, other in ((first, source_id, other_id), (second, other_id, source_id)):
+        pattern = f"the peer's SQLite version is .*{other.decode()}.*, but this node's is .*{own.decode()}"
+        wait_until(lambda: re.search(pattern, node.read_log()), f"{node.name} logs the refusal")
         assert not node.is_healthy()
+
+
+def test_crashed_node_rejoins_with_another_libm_and_rebuilds_its_indexes(deploy, replace_libm):
+    deployment = deploy("a1", "b1", "c1")
+    deployment.start_nodes()
+    node = deployment.nodes[0]
+    node.query(SCHEMA)
+    deployment.run_command("verify")  # It checkpoints.
+    node.query("INSERT INTO angles VALUES (2)")
+    deployment.kill_node(node)
+    replace_libm()
+    deployment.start_node(node)
+    wait_until(node.is_healthy, "the node is back")
+    assert "the checkpoint has libm" in node.read_log()
+    assert 'peer "a1" has libm' in deployment.nodes[1].read_log()
+    assert node.query("SELECT x FROM angles WHERE cos(x) = 0.5 ORDER BY x") == [(1,), (2,)]
+    assert node.query("DELETE FROM angles WHERE x = 1 RETURNING x") == [(1,)]
+    assert "snapshot" not in node.read_log()
+
+
+def test_log_and_archive_are_not_replayed_to_another_result(deploy, tmp_path, replace_libm, monkeypatch):
+    deployment = deploy()
+    deployment.start_nodes()
+    [node] = deployment.nodes
+    node.query(SCHEMA)
+    with deployment.run_archiver(tmp_path / "archive"):
+        deployment.run_command("backup", "--output", tmp_path / "backup")
+        node.query("UPDATE angles SET x = cos(x)")
+    deployment.kill_node(node)
+
+    replace_libm()
+    restored = deploy()
+    assert "the archive has libm" in restored.restore_node(
+        restored.nodes[0], tmp_path / "backup", "--archive", tmp_path / "archive", expected_exit_code=1)
+    assert "the node had libm" in deployment.run_command(
+        "backup", "--node", node.name, "--data-dir", node.data_directory, "--output", tmp_path / "offline",
+        expected_exit_code=1)
+    assert deployment.start_node(node).wait(timeout=60) == 1
+    assert "with the earlier libraries" in node.read_log()
+
+    monkeypatch.delenv("LD_PRELOAD")
+    deployment.start_nodes()
+    assert node.query("SELECT x FROM angles") == [(math.cos(1),)]
+    deployment.run_command("verify")
+    deployment.stop_node(node)
+    replace_libm()
+    deployment.start_nodes()
+    assert node.query("DELETE FROM angles WHERE cos(x) = 0.5 RETURNING x") == [(math.cos(1),)]

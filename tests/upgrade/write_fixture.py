@@ -1,9 +1,9 @@
-"""Writes a fixture for test_fixtures.py. Run it once for each new format, and keep the older files:
+"""Writes a fixture for test_fixtures.py with a released binary. Keep the files of older releases:
 
-    PYTHONPATH=tests python3 tests/upgrade/write_fixture.py tests/upgrade/data_directory_2.tar.xz
-    PYTHONPATH=tests python3 tests/upgrade/write_fixture.py tests/upgrade/backup_2.tar.xz
+    QUORATE_BINARY=released/quorate PYTHONPATH=tests python3 tests/upgrade/write_fixture.py \\
+        tests/upgrade/stopped_cluster_3.tar.xz
 
-The first account is in the checkpoint or the backup, and the second only in the log or the archive.
+The file's name is a key of WRITERS, and the version of the release's log payload.
 """
 
 import sys
@@ -13,24 +13,35 @@ from pathlib import Path
 
 from support.deployment import Deployment
 from support.load import wait_for_jobs
-from support.sample_database import NAMES, SCHEMA, write_account
-from support.waiting import wait_until
+from support.upgrade_database import deploy_fixture_cluster, write_upgrade_database
 
 
-def finish_data_directory(deployment: Deployment) -> list[Path]:
+def write_stopped_node(deployment: Deployment) -> list[Path]:
     [node] = deployment.nodes
-    wait_until(lambda: node.get_status()["checkpoint_index"] > 0, "a checkpoint has ended", timeout_s=90)
-    write_account(node, NAMES[1])
-    deployment.kill_node(node)
+    write_upgrade_database(node, has_pending_job=False)
+    wait_for_jobs(node)
+    deployment.stop_node(node)
     return [node.data_directory]
 
 
-def finish_backup(deployment: Deployment) -> list[Path]:
+def write_stopped_cluster(deployment: Deployment) -> list[Path]:
+    """The nodes stop in turn while jobs run, so their checkpoints differ, and each log has a tail."""
+    write_upgrade_database(deployment.nodes[0], has_pending_job=True)
+    for node in deployment.nodes:
+        deployment.stop_node(node)
+    return [node.data_directory for node in deployment.nodes]
+
+
+def write_backup(deployment: Deployment) -> list[Path]:
     backup, archive = (deployment.config_file.with_name(name) for name in ("backup", "archive"))
+    write_upgrade_database(deployment.nodes[0], has_pending_job=True)
     deployment.run_command("backup", "--output", backup)
     with deployment.run_archiver(archive):
-        write_account(deployment.nodes[0], NAMES[1])
+        deployment.nodes[0].query("CREATE TABLE archived (id INTEGER)")
     return [backup, archive]
+
+
+WRITERS = {"stopped_node": write_stopped_node, "stopped_cluster": write_stopped_cluster, "backup": write_backup}
 
 
 def remove_owner(member: tarfile.TarInfo) -> tarfile.TarInfo:
@@ -40,15 +51,12 @@ def remove_owner(member: tarfile.TarInfo) -> tarfile.TarInfo:
 
 
 def write_fixture(output_file: Path) -> None:
-    with tempfile.TemporaryDirectory() as directory, Deployment(Path(directory)) as deployment:
+    kind = output_file.name.rpartition("_")[0]
+    deploy = deploy_fixture_cluster if kind == "stopped_cluster" else Deployment
+    with tempfile.TemporaryDirectory() as directory, deploy(Path(directory)) as deployment:
         deployment.start_nodes()
-        [node] = deployment.nodes
-        node.query(SCHEMA)
-        write_account(node, NAMES[0])
-        wait_for_jobs(node)
-        finish_fixture = finish_backup if output_file.name.startswith("backup") else finish_data_directory
         with tarfile.open(output_file, "w:xz") as archive:
-            for path in finish_fixture(deployment):
+            for path in WRITERS[kind](deployment):
                 archive.add(path, path.name, filter=remove_owner)
 
 

@@ -6,6 +6,7 @@
 #include <variant>
 
 #include "consensus/membership.h"
+#include "node/upgrade/log_tail.h"
 #include "storage/checkpoint/database_copy.h"
 
 namespace quorate::node::snapshot_protocol {
@@ -54,6 +55,7 @@ struct SourceState {
   Index log_start_index;
   int64_t time_us = 0;  // Read after the indexes.
   uint64_t database_bytes = 0;
+  Semantics semantics;
 };
 
 // This request and the following ones need no session.
@@ -77,10 +79,23 @@ struct QueryDamage {
   using Reply = bool;  // Whether the source has found damage in its state.
 };
 
+// The first request with an ID starts a linearizable read barrier. The reply is nullopt until that has
+// passed.
+struct PollReadIndex {
+  using Reply = Index;  // Committed, and covers every write acknowledged before the first request.
+  uint64_t barrier_id = 0;
+};
+
+// A node that waits to upgrade answers this request too.
+struct FindTail {
+  using Reply = TailReport;
+  storage::CheckpointMetadata checkpoint;
+};
+
 struct Request {
   uint64_t copy_id = 0;  // Ignored by Open.
   std::variant<Open, ReadPages, ExportRecords, ReadRecordFile, Close, Describe, ReadLog, MeasureState,
-               QueryDamage>
+               QueryDamage, PollReadIndex, FindTail>
       body;
 };
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/compression.h"
+#include "node/format_versions.h"
 #include "storage/damage_state.h"
 
 namespace quorate::node {
@@ -83,6 +84,24 @@ std::optional<bool> SnapshotSource::answer_peer(NodeId, uint64_t, const protocol
   return storage::has_damage();
 }
 
+std::optional<Index> SnapshotSource::answer_peer(NodeId peer, uint64_t,
+                                                 const protocol::PollReadIndex& request) {
+  auto& [id, has_passed] = barriers_[peer];
+  if (std::exchange(id, request.barrier_id) != request.barrier_id || !has_passed.valid()) {
+    const auto promise = std::make_shared<std::promise<bool>>();
+    has_passed = promise->get_future();
+    reads_.wait({}, [promise](const std::optional<Error>& error) { promise->set_value(!error); });
+  }
+  // After a failure, the next request starts another barrier.
+  if (has_passed.wait_for(Duration()) != std::future_status::ready || !has_passed.get()) return std::nullopt;
+  return replica_.get_applied_index();
+}
+
+std::optional<TailReport> SnapshotSource::answer_peer(NodeId, uint64_t, const protocol::FindTail& request) {
+  return find_tail(log_, request.checkpoint,
+                   {replica_.get_pages().get_checkpoint_metadata(), is_disk_suspect(directory_)});
+}
+
 protocol::SourceState SnapshotSource::describe_state() const {
   protocol::SourceState state;
   visit_core_([&](const consensus::Core& core) {
@@ -96,6 +115,7 @@ protocol::SourceState SnapshotSource::describe_state() const {
   state.log_start_index = log_.get_start().index;
   state.time_us = get_wall_time_us();
   state.database_bytes = replica_.get_pages().get_file_bytes();
+  state.semantics = get_current_semantics();
   return state;
 }
 

@@ -1,11 +1,13 @@
 #pragma once
 
+#include <future>
 #include <map>
 #include <set>
 
 #include "consensus/core.h"
 #include "execution/replica.h"
 #include "node/data_directory.h"
+#include "node/read/read_barrier.h"
 #include "node/snapshot/snapshot_protocol.h"
 #include "storage/log/log.h"
 
@@ -19,8 +21,12 @@ class SnapshotSource {
   using CoreVisitor = std::function<void(const std::function<void(const consensus::Core&)>&)>;
 
   SnapshotSource(execution::Replica& replica, const storage::Log& log, const DataDirectory& directory,
-                 CoreVisitor visit_core)
-      : replica_(replica), log_(log), directory_(directory), visit_core_(std::move(visit_core)) {}
+                 ReadBarrier& reads, CoreVisitor visit_core)
+      : replica_(replica),
+        log_(log),
+        directory_(directory),
+        reads_(reads),
+        visit_core_(std::move(visit_core)) {}
 
   // Throws DecodeError.
   std::string answer_request(NodeId peer, std::string_view encoded_request);
@@ -38,6 +44,11 @@ class SnapshotSource {
     TimePoint last_used_at;
   };
 
+  struct PendingBarrier {
+    uint64_t id = 0;
+    std::future<bool> has_passed;
+  };
+
   template <typename Body>
   std::optional<typename Body::Reply> answer_peer(NodeId peer, uint64_t copy_id, const Body& request);
   std::optional<uint64_t> answer_peer(NodeId peer, uint64_t, const snapshot_protocol::Open& request);
@@ -47,6 +58,8 @@ class SnapshotSource {
                                                                const snapshot_protocol::ReadLog& request);
   std::optional<uint64_t> answer_peer(NodeId, uint64_t, const snapshot_protocol::MeasureState&);
   static std::optional<bool> answer_peer(NodeId, uint64_t, const snapshot_protocol::QueryDamage&);
+  std::optional<Index> answer_peer(NodeId peer, uint64_t, const snapshot_protocol::PollReadIndex& request);
+  std::optional<TailReport> answer_peer(NodeId, uint64_t, const snapshot_protocol::FindTail& request);
   snapshot_protocol::SourceState describe_state() const;
 
   std::optional<snapshot_protocol::ReadPages::Reply> handle_operation(
@@ -60,7 +73,9 @@ class SnapshotSource {
   execution::Replica& replica_;
   const storage::Log& log_;
   const DataDirectory& directory_;
+  ReadBarrier& reads_;
   const CoreVisitor visit_core_;
+  std::map<NodeId, PendingBarrier> barriers_;
   std::map<NodeId, Session> sessions_;
 };
 

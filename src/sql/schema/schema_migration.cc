@@ -7,6 +7,7 @@
 #include "dialect/translator.h"
 #include "sql/jobs/jobs.h"
 #include "sql/schema/legacy_source.h"
+#include "sql/schema/table_expressions.h"
 #include "sql/sql_functions.h"
 
 namespace quorate::sql {
@@ -24,37 +25,6 @@ class EmptyEnvironment final : public Environment {
   }
   void check_interrupt() override {}
 };
-
-// The parenthesized expression of a CHECK, DEFAULT or AS clause in the text of a table.
-struct TableExpression {
-  std::string keyword;
-  std::string column;  // Meaningless for a CHECK.
-  size_t offset = 0;
-  size_t size = 0;
-};
-
-// Leaves out constant defaults: rows that are older than their column read its value from that text.
-std::vector<TableExpression> list_table_expressions(std::string_view sql) {
-  std::vector<TableExpression> expressions;
-  TokenCursor cursor(sql);
-  while (!cursor.accept_token("(")) cursor.read_token();
-  for (std::string column = unquote_token(cursor.peek_token()); !cursor.is_at_end();) {
-    const Token& token = cursor.read_token();
-    if (token.is(",")) column = unquote_token(cursor.peek_token());
-    if (!cursor.peek_token().is("(")) continue;
-    const uint32_t begin = cursor.get_index();
-    cursor.skip_parentheses();
-    const TokenRange range = cursor.get_range_from(begin);
-    constexpr uint32_t kMaxConstantTokenCount = 4;  // As in (-1).
-    const bool is_constant = range.end - begin <= kMaxConstantTokenCount ||
-                             cursor.get_token(begin + 1).is_any({"CAST", "(", "-", "+"});
-    if (token.is_any({"CHECK", "AS"}) || (token.is("DEFAULT") && !is_constant)) {
-      expressions.push_back({to_upper(token.text), column, cursor.get_offset(cursor.get_token(begin)),
-                             cursor.get_text(range).size()});
-    }
-  }
-  return expressions;
-}
 
 std::string translate_definition(TransactionContext& context, const std::string& source) {
   const ParsedStatement parsed = parse_statement(source);
@@ -119,16 +89,21 @@ class SchemaMigration {
  public:
   explicit SchemaMigration(TransactionRunner run_transaction) : run_transaction_(run_transaction) {}
 
+  std::vector<std::string> rebuild_indexes() {
+    for (const SchemaObject& object : list_affected_objects()) {
+      if (object.type != "index") continue;
+      const std::string name = quote_identifier(object.name);
+      if (const auto error = try_step(
+              [&](TransactionContext& context) { context.connection.run_query("REINDEX main." + name); }))
+        warnings_.push_back(
+            fmt::format("index {} may be stale; correct its rows and run REINDEX: {}", name, *error));
+    }
+    return std::move(warnings_);
+  }
+
   std::vector<std::string> migrate_objects() {
-    std::vector<SchemaObject> objects;
-    run_step([&](TransactionContext& context) {
-      objects = context.schema.list_objects();
-      std::erase_if(objects, [&](const SchemaObject& object) {
-        return object.type == "index" && !has_computed_values(context, object);
-      });
-    });
     // An object is younger than those that it reads.
-    for (const SchemaObject& object : objects) {
+    for (const SchemaObject& object : list_affected_objects()) {
       if (object.type == "table") {
         migrate_table(object);
       } else if (object.type == "index") {
@@ -144,6 +119,18 @@ class SchemaMigration {
 
  private:
   using Step = absl::FunctionRef<void(TransactionContext&)>;
+
+  // Leaves out the indexes of stored columns.
+  std::vector<SchemaObject> list_affected_objects() {
+    std::vector<SchemaObject> objects;
+    run_step([&](TransactionContext& context) {
+      objects = context.schema.list_objects();
+      std::erase_if(objects, [&](const SchemaObject& object) {
+        return object.type == "index" && !has_computed_values(context, object);
+      });
+    });
+    return objects;
+  }
 
   static bool has_computed_values(TransactionContext& context, const SchemaObject& index) {
     constexpr std::string_view kQuery = R"(
@@ -263,6 +250,10 @@ class SchemaMigration {
 
 std::vector<std::string> migrate_schema(TransactionRunner run_transaction) {
   return SchemaMigration(run_transaction).migrate_objects();
+}
+
+std::vector<std::string> rebuild_computed_indexes(TransactionRunner run_transaction) {
+  return SchemaMigration(run_transaction).rebuild_indexes();
 }
 
 }  // namespace quorate::sql

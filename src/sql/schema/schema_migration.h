@@ -20,4 +20,8 @@ using TransactionRunner =
 // results.
 std::vector<std::string> migrate_schema(TransactionRunner run_transaction);
 
+// Rebuilds the indexes that hold computed values, and changes no definition. Returns a warning for each index
+// that keeps its entries, because its expression fails or its keys are no longer unique.
+std::vector<std::string> rebuild_computed_indexes(TransactionRunner run_transaction);
+
 }  // namespace quorate::sql

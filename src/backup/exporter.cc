@@ -1,0 +1,143 @@
+#include "backup/exporter.h"
+
+#include <absl/strings/ascii.h>
+
+#include <set>
+
+#include "backup/generated_expressions.h"
+#include "backup/plain_definition.h"
+#include "backup/progress.h"
+#include "backup/table_scan.h"
+#include "dialect/syntax/statement.h"
+#include "sqlite/authorizer.h"
+
+namespace quorate::backup {
+namespace {
+
+namespace fs = std::filesystem;
+using sql::quote_identifier;
+
+// Copies row by row into a new file, so that no free page holds a password verifier or a deleted row.
+class Exporter {
+ public:
+  Exporter(const fs::path& state_directory, const fs::path& path)
+      : source_(open_checkpoint(state_directory)),
+        output_(path, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE) {}
+
+  std::vector<std::string> write_database() {
+    output_.run_query("PRAGMA journal_mode = MEMORY");  // New pages are not journaled.
+    output_.run_query("PRAGMA synchronous = OFF");
+    output_.run_query(fmt::format("PRAGMA application_id = {}", kExportApplicationId));
+    output_.run_query(
+        "PRAGMA ignore_check_constraints = ON");  // The rows passed them when they were written.
+    std::vector<SchemaEntry> schema = source_.list_schema();
+    std::erase_if(schema, [](const SchemaEntry& entry) {
+      return entry.name.starts_with(sql::kInternalPrefix) || entry.name.starts_with("sqlite_");
+    });
+    for (const SchemaEntry& entry : schema) {
+      if (entry.type == "table") {
+        export_table(entry);
+      } else if (const auto error = entry.type == "view" ? export_view(entry) : create_if_plain(entry)) {
+        report_step("note: {} {} is left out, because {}", entry.type, quote_identifier(entry.name), *error);
+      }
+    }
+    output_.copy_autoincrement_counters(source_);
+    return {damaged_tables_.begin(), damaged_tables_.end()};
+  }
+
+ private:
+  // If an expression or a constraint fails in `write`, undoes its changes and returns the message.
+  std::optional<std::string> try_transaction(absl::FunctionRef<void()> write) {
+    try {
+      output_.run_query("BEGIN");
+      write();
+      output_.run_query("COMMIT");
+      return std::nullopt;
+    } catch (const SqliteError& error) {
+      if (!error.is_statement_error() && !error.is_corruption()) throw;
+      output_.run_query("ROLLBACK");
+      return fmt::format("of this error: {}", error.what());
+    }
+  }
+
+  void create_and_fill_table(const std::string& table, const std::string& definition) {
+    output_.run_query(definition);
+    const TableColumns columns =
+        (source_.find_rowid_name(table) == output_.find_rowid_name(table) ? output_ : source_)
+            .list_writable_columns(table);
+    SqliteStatement insert = output_.prepare_statement(format_insert(table, columns));
+    uint64_t row_count = 0;
+    const bool is_intact = scan_readable_rows(source_, table, columns, [&](const sql::Row& row) {
+      insert.run_with(row);
+      progress_.report_progress("exported {} rows of {}", ++row_count, table);
+    });
+    if (!is_intact) damaged_tables_.insert(table);
+  }
+
+  // Without declared types, SQLite changes no value.
+  void export_untyped_rows(const std::string& table) {
+    std::vector<std::string> columns = source_.list_writable_columns(table).names;
+    if (source_.find_rowid_name(table)) columns.erase(columns.begin());
+    create_and_fill_table(
+        table, fmt::format("CREATE TABLE {} ({})", quote_identifier(table), sql::quote_identifiers(columns)));
+  }
+
+  void export_table(const SchemaEntry& table) {
+    const std::string name = quote_identifier(table.name);
+    const std::vector<std::string> failing_columns = source_.list_failing_columns(table.name);
+    if (!failing_columns.empty()) {
+      report_step("note: table {} has NULL in the virtual columns {}, whose expressions fail", name,
+                  sql::quote_identifiers(failing_columns));
+    }
+    const std::string evaluable_definition = clear_generated_expressions(table.sql, failing_columns);
+    const std::string definition = make_plain_table_definition(evaluable_definition);
+    if (definition != evaluable_definition) {
+      report_step(
+          "note: table {} loses the DEFAULT, CHECK or GENERATED clauses that need Quorate's functions", name);
+    }
+    // An inconsistent unique index may have let in duplicates.
+    if (const auto error = try_transaction([&] { create_and_fill_table(table.name, definition); })) {
+      report_step("note: table {} loses its types, constraints and generated columns, because {}", name,
+                  *error);
+      if (const auto last_error = try_transaction([&] { export_untyped_rows(table.name); }))
+        throw std::runtime_error(fmt::format("cannot export table {}, because {}", name, *last_error));
+    }
+  }
+
+  // This and export_view return why the object is left out, if it is.
+  std::optional<std::string> create_if_plain(const SchemaEntry& entry) {
+    if (!is_plain_sql(entry.sql) || replaced_views_.contains(absl::AsciiStrToLower(entry.table_name)))
+      return "it needs Quorate's functions";
+    return try_transaction([&] { output_.run_query(entry.sql); });
+  }
+
+  std::optional<std::string> export_view(const SchemaEntry& view) {
+    const std::string name = quote_identifier(view.name);
+    try {
+      source_.prepare_statement("SELECT * FROM " + name);
+    } catch (const SqliteError& error) {
+      replaced_views_.insert(absl::AsciiStrToLower(view.name));
+      return fmt::format("only a node can evaluate it: {}", error.what());
+    }
+    if (is_plain_sql(view.sql)) return create_if_plain(view);
+    replaced_views_.insert(absl::AsciiStrToLower(view.name));
+    std::optional<std::string> error = try_transaction([&] { export_untyped_rows(view.name); });
+    if (!error)
+      report_step("note: view {} becomes a table of its rows, because it needs Quorate's functions", name);
+    return error;
+  }
+
+  const SqliteDatabase source_;
+  const SqliteDatabase output_;
+  std::set<std::string> replaced_views_;  // In lower case.
+  std::set<std::string> damaged_tables_;
+  ProgressReporter progress_;
+};
+
+}  // namespace
+
+std::vector<std::string> export_checkpoint(const fs::path& state_directory, const fs::path& path) {
+  return Exporter(state_directory, path).write_database();
+}
+
+}  // namespace quorate::backup

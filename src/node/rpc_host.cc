@@ -1,0 +1,20 @@
+#include "node/rpc_host.h"
+
+#include "base/thread.h"
+#include "node/format_versions.h"
+
+namespace quorate::node {
+
+RpcHost::RpcHost(const ClusterConfig& config, const NodeConfig& self, RpcEndpoint::Handler handler)
+    : transport_(network_, config, self, get_format_versions(),
+                 {.on_message =
+                      [this](NodeId peer, transport::Channel channel, std::string_view message) {
+                        if (channel == transport::Channel::kSnapshot) rpc_.receive_message(peer, message);
+                      },
+                  .on_connected = [](NodeId, transport::Channel) {}}),
+      rpc_(network_, transport_, network_, std::move(handler)) {
+  transport_.set_peers(config.nodes);
+  thread_ = start_thread("network", [this] { network_.run(); });
+}
+
+}  // namespace quorate::node

@@ -1,0 +1,180 @@
+#include "node/upgrade/directory_upgrade.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/compression.h"
+#include "node/rpc_host.h"
+#include "node/snapshot/snapshot_receiver.h"
+#include "node/upgrade/log_tail.h"
+#include "node/upgrade/state_upgrade.h"
+
+namespace quorate::node {
+namespace {
+
+namespace protocol = snapshot_protocol;
+using storage::CheckpointMetadata;
+
+constexpr Duration kPollInterval = std::chrono::milliseconds(100);
+constexpr Duration kReplyTimeout = std::chrono::seconds(1);
+constexpr Duration kWaitReportInterval = std::chrono::seconds(60);
+// A node that cannot upgrade answers for this long before it exits, so that its peers reach the same result.
+constexpr Duration kExitDelay = 5 * kReplyTimeout;
+
+constexpr std::string_view kRemedy =
+    "Nothing was changed. To move the log into a checkpoint, start the earlier release on all nodes without "
+    "clients, wait until pending_job_count is 0, and stop it with SIGTERM. Alternatively, take a backup with "
+    "the earlier release, and restore it with this one";
+
+// Among checkpoints at the same index, prefers an upgraded one.
+std::pair<NodeId, CheckpointMetadata> find_latest_checkpoint(const TailReports& reports) {
+  const auto& [id, report] = *std::ranges::max_element(reports, {}, [](const auto& entry) {
+    const CheckpointMetadata& checkpoint = entry.second.own_checkpoint;
+    return std::pair(checkpoint.position.index, !is_from_earlier_release(checkpoint));
+  });
+  return {id, report.own_checkpoint};
+}
+
+class DirectoryUpgrade {
+ public:
+  DirectoryUpgrade(const ClusterConfig& config, const NodeConfig& self, const DataDirectory& directory,
+                   storage::Log& log, CheckpointMetadata checkpoint)
+      : config_(config),
+        self_(self),
+        directory_(directory),
+        log_(log),
+        checkpoint_(std::move(checkpoint)),
+        has_lost_data_(is_disk_suspect(directory)),
+        host_(config, self, [this](NodeId, std::string_view request) { return answer_request(request); }) {}
+
+  // Returns nullopt if it must wait for other nodes.
+  std::optional<UpgradeResult> try_upgrade() {
+    TailReports reports = collect_reports(checkpoint_);
+    if (!may_tail_have_committed(get_membership(checkpoint_), reports)) {
+      truncate_tail(checkpoint_);
+      upgrade_state(directory_.get_state_path());
+      return UpgradeResult::kReady;
+    }
+
+    const auto [source_id, latest] = find_latest_checkpoint(reports);
+    const consensus::Membership membership = get_membership(latest);
+    reports = collect_reports(latest);
+    const bool is_complete = !may_tail_have_committed(membership, reports);
+    if (!is_from_earlier_release(latest)) {
+      if (is_complete && receive_snapshot(source_id, latest)) return UpgradeResult::kRestartRequired;
+    } else if (!is_complete && have_all_voters_reported(membership, reports) &&
+               find_latest_checkpoint(reports).first == source_id) {
+      if (reports.size() > 1) std::this_thread::sleep_for(kExitDelay);
+      throw ConfigError(fmt::format(
+          "the log has commands of an earlier release after index {}, the latest checkpoint of any node, and "
+          "this release cannot reproduce them. {}",
+          latest.position.index, kRemedy));
+    }
+    return std::nullopt;
+  }
+
+ private:
+  consensus::Membership get_membership(const CheckpointMetadata& checkpoint) const {
+    const auto record = find_membership_record(checkpoint);
+    return record ? record->membership : consensus::make_membership(config_.nodes);
+  }
+
+  TailReport make_report(const CheckpointMetadata& checkpoint) const {
+    return find_tail(log_, checkpoint, {checkpoint_, has_lost_data_});
+  }
+
+  std::string answer_request(std::string_view encoded_request) const {
+    const auto request = decode<protocol::Request>(encoded_request);
+    const auto* body = std::get_if<protocol::FindTail>(&request.body);
+    return compress(encode(body != nullptr ? std::optional(make_report(body->checkpoint)) : std::nullopt));
+  }
+
+  bool is_other_cluster(const CheckpointMetadata& checkpoint) const {
+    const auto record = find_membership_record(checkpoint);
+    const auto state = directory_.read_consensus_state();
+    return record && state && record->cluster_id != state->cluster_id &&
+           !consensus::can_become(record->cluster_id, state->cluster_id) &&
+           !consensus::can_become(state->cluster_id, record->cluster_id);
+  }
+
+  TailReports collect_reports(const CheckpointMetadata& checkpoint) {
+    std::map<NodeId, std::future<std::optional<TailReport>>> replies;
+    for (const NodeConfig& node : config_.nodes) {
+      replies[make_node_id(node.name)] = std::async(std::launch::async, [&] {
+        return node.name == self_.name
+                   ? make_report(checkpoint)
+                   : host_.try_call(make_node_id(node.name), protocol::FindTail{checkpoint}, kReplyTimeout);
+      });
+    }
+    TailReports reports;
+    for (auto& [id, reply] : replies) {
+      std::optional<TailReport> report = reply.get();
+      if (report && (id == make_node_id(self_.name) || !is_other_cluster(report->own_checkpoint)))
+        reports.emplace(id, std::move(*report));
+    }
+    return reports;
+  }
+
+  // Requires that the tail after `checkpoint` has not committed.
+  void truncate_tail(const CheckpointMetadata& checkpoint) {
+    if (const auto tail_start = make_report(checkpoint).tail_start) {
+      spdlog::warn("dropping the indexes {} to {} of the log, which never committed", tail_start->index,
+                   log_.get_end().index);
+      log_.truncate_after(tail_start->index - 1);
+    }
+  }
+
+  bool receive_snapshot(NodeId source_id, const CheckpointMetadata& checkpoint) {
+    spdlog::warn("the checkpoint at index {} lacks commits of an earlier release; receiving a snapshot",
+                 checkpoint_.position.index);
+    try {
+      SnapshotClient client = host_.make_snapshot_client(source_id);
+      SnapshotReceiver(client, directory_.get_file_system(), directory_.get_incoming_path(),
+                       checkpoint.position.index)
+          .receive_snapshot();
+      client.close_session();
+    } catch (const TransferError& error) {
+      spdlog::warn("the snapshot is interrupted: {}", error.what());
+      return false;
+    }
+    truncate_tail(checkpoint);
+    directory_.complete_incoming_snapshot();
+    return true;
+  }
+
+  const ClusterConfig& config_;
+  const NodeConfig& self_;
+  const DataDirectory& directory_;
+  storage::Log& log_;
+  const CheckpointMetadata checkpoint_;
+  const bool has_lost_data_;
+  RpcHost host_;
+};
+
+}  // namespace
+
+UpgradeResult upgrade_directory(const ClusterConfig& config, const NodeConfig& self,
+                                const DataDirectory& directory) {
+  const CheckpointMetadata checkpoint = read_checkpoint_metadata(directory.get_state_path());
+  std::optional<storage::Log> log;
+  if (is_from_earlier_release(checkpoint) && !std::filesystem::is_empty(directory.get_state_path()))
+    log.emplace(directory.get_file_system(), directory.get_log_path());
+  if (!log || (log->get_end() == LogPosition() && checkpoint.position == LogPosition())) {
+    record_library_change(directory.get_state_path());
+    upgrade_state(directory.get_state_path());
+    return UpgradeResult::kReady;
+  }
+
+  DirectoryUpgrade upgrade(config, self, directory, *log, checkpoint);
+  for (TimePoint report_at = Clock::now();;) {
+    std::this_thread::sleep_for(kPollInterval);  // The first also lets the links connect.
+    if (const auto result = upgrade.try_upgrade()) return *result;
+    if (Clock::now() < report_at) continue;
+    report_at = Clock::now() + kWaitReportInterval;
+    spdlog::warn(
+        "the data is from an earlier release; waiting for the other nodes to start this release, "
+        "to learn which checkpoint holds all commits. If they cannot start: {}",
+        kRemedy);
+  }
+}
+
+}  // namespace quorate::node

@@ -1,0 +1,44 @@
+// Decides whether a checkpoint holds all that an earlier release committed. Its commands cannot be executed,
+// so a node may continue from a checkpoint only if those after it have provably not committed.
+//
+// The *tail* of a log begins with the first batch after the checkpoint that has an earlier release's commands
+// or changes the members. Logs commit in order, so that batch decides for the whole tail.
+#pragma once
+
+#include <map>
+
+#include "consensus/membership.h"
+#include "node/data_directory.h"
+#include "storage/checkpoint/checkpoint_manifest.h"
+#include "storage/log/log.h"
+
+namespace quorate::node {
+
+// What one node's log holds after the checkpoint in question.
+struct TailReport {
+  storage::CheckpointMetadata own_checkpoint;
+  bool has_lost_data = false;  // See is_disk_suspect.
+  bool is_unknown = false;     // The log is empty or damaged, or starts later.
+  std::optional<LogPosition> tail_start;
+  bool is_tail_committed = false;  // False if this node does not know.
+};
+
+using TailReports = std::map<NodeId, TailReport>;
+
+// Returns nullopt for the checkpoint of an empty database.
+std::optional<consensus::MembershipRecord> find_membership_record(
+    const storage::CheckpointMetadata& checkpoint);
+
+// Whether `directory` is a copy or was damaged, and the node has not recovered since.
+bool is_disk_suspect(const DataDirectory& directory);
+
+// Returns `report` with what `log` holds after `checkpoint`.
+TailReport find_tail(const storage::Log& log, const storage::CheckpointMetadata& checkpoint,
+                     TailReport report);
+
+bool have_all_voters_reported(const consensus::Membership& membership, const TailReports& reports);
+
+// Whether a quorum of `membership`, that of the checkpoint, may have held the same tail.
+bool may_tail_have_committed(const consensus::Membership& membership, const TailReports& reports);
+
+}  // namespace quorate::node

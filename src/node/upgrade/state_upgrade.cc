@@ -1,0 +1,76 @@
+#include "node/upgrade/state_upgrade.h"
+
+#include <spdlog/spdlog.h>
+
+#include "execution/replica.h"
+#include "node/format_versions.h"
+#include "node/upgrade/offline_page_store.h"
+#include "sql/schema/schema_migration.h"
+
+namespace quorate::node {
+namespace {
+
+constexpr const char* kLibraryChangeFileName = "library_change";
+constexpr uint32_t kLibraryChangeVersion = 1;
+
+}  // namespace
+
+storage::CheckpointMetadata read_checkpoint_metadata(const std::filesystem::path& state_directory) {
+  return storage::read_manifest(get_posix_file_system(), state_directory / execution::kPagesDirectoryName)
+      .value_or(storage::CheckpointManifest{})
+      .metadata;
+}
+
+bool is_from_earlier_release(const storage::CheckpointMetadata& checkpoint) {
+  return checkpoint.semantics.version < get_current_semantics().version;
+}
+
+void upgrade_state(const std::filesystem::path& state_directory) {
+  storage::CheckpointMetadata checkpoint = read_checkpoint_metadata(state_directory);
+  const Semantics& semantics = get_current_semantics();
+  if (checkpoint.semantics == semantics) return;
+  const std::string differences = describe_differences(checkpoint.semantics, semantics);
+  if (checkpoint.semantics.version > semantics.version) {
+    throw ConfigError(
+        fmt::format("{} is from a later release: it has {}", state_directory.string(), differences));
+  }
+
+  OfflinePageStore pages(state_directory);
+  std::vector<std::string> warnings;
+  if (!is_from_earlier_release(checkpoint)) {
+    spdlog::warn("rebuilding expression and partial indexes, because the checkpoint has {}", differences);
+    warnings = sql::rebuild_computed_indexes([&](OfflinePageStore::Transaction execute) {
+      pages.run_transaction(execute);
+      if (pages.is_checkpoint_due()) pages.write_checkpoint(checkpoint);
+    });
+  } else if (checkpoint.position.index != Index()) {
+    spdlog::warn("upgrading an earlier release's definitions and indexes, at index {}",
+                 checkpoint.position.index);
+    // A definition must not be migrated twice, so all changes go into one checkpoint.
+    warnings = sql::migrate_schema(std::bind_front(&OfflinePageStore::run_transaction, &pages));
+  }
+  for (const std::string& warning : warnings) spdlog::warn("{}", warning);
+  checkpoint.semantics = semantics;
+  pages.write_checkpoint(std::move(checkpoint));
+}
+
+void record_library_change(const std::filesystem::path& state_directory) {
+  if (const std::string change = describe_library_change(state_directory); !change.empty()) {
+    write_checked_file(get_posix_file_system(), state_directory / kLibraryChangeFileName,
+                       kLibraryChangeVersion, change);
+  }
+}
+
+std::string describe_library_change(const std::filesystem::path& state_directory) {
+  const storage::CheckpointMetadata checkpoint = read_checkpoint_metadata(state_directory);
+  if (is_from_earlier_release(checkpoint)) return "";
+  return read_checked_file(get_posix_file_system(), state_directory / kLibraryChangeFileName,
+                           kLibraryChangeVersion)
+      .value_or(describe_differences(checkpoint.semantics, get_current_semantics()));
+}
+
+void clear_library_change(const std::filesystem::path& state_directory) {
+  get_posix_file_system().remove_file(state_directory / kLibraryChangeFileName);
+}
+
+}  // namespace quorate::node

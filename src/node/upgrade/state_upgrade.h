@@ -1,0 +1,26 @@
+// Brings a state directory's checkpoint to this process's semantics. See journal/upgrades.md.
+#pragma once
+
+#include "storage/checkpoint/checkpoint_manifest.h"
+
+namespace quorate::node {
+
+// Returns empty metadata if `state_directory` has no checkpoint. Writes nothing.
+storage::CheckpointMetadata read_checkpoint_metadata(const std::filesystem::path& state_directory);
+
+bool is_from_earlier_release(const storage::CheckpointMetadata& checkpoint);
+
+// Translates an earlier release's definitions again, or rebuilds the indexes that other libraries computed.
+// Then records the current semantics in a checkpoint at the same log position, so a call after a crash
+// repeats the work. Does nothing if they are recorded already. Throws ConfigError for a later release's
+// state.
+void upgrade_state(const std::filesystem::path& state_directory);
+
+// upgrade_state replaces the record of the libraries under which the log after the checkpoint was written.
+// Called before it, this keeps their differences in a file, until that log has been reproduced.
+void record_library_change(const std::filesystem::path& state_directory);
+// Describes the other libraries under which the log may have been written. Empty if there are none.
+std::string describe_library_change(const std::filesystem::path& state_directory);
+void clear_library_change(const std::filesystem::path& state_directory);
+
+}  // namespace quorate::node

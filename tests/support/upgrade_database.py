@@ -1,0 +1,64 @@
+"""The sample database, with a pending job and with indexes whose keys release 279b3df computed otherwise."""
+
+import contextlib
+import socket
+from pathlib import Path
+from typing import Iterator
+
+from support.cluster import Node
+from support.deployment import Deployment
+from support.load import wait_for_jobs
+from support.sample_database import check_sample_database, write_sample_database
+from support.waiting import wait_until
+
+CLUSTER_NODE_NAMES = ("a1", "a2", "b1", "b2", "c1", "c2")
+CLUSTER_PEER_PORTS = range(17441, 17447)  # Below the ephemeral ports.
+SCRIPT = r"""
+CREATE TABLE people (id INTEGER PRIMARY KEY, email TEXT, score REAL, profile JSONB);
+CREATE INDEX people_by_score ON people (round(score, 2));
+CREATE INDEX people_by_cafe ON people ((profile ->> 'café'));
+CREATE INDEX people_with_a ON people (id) WHERE email LIKE 'a%';
+CREATE UNIQUE INDEX people_by_email ON people (lower(email));
+INSERT INTO people VALUES (1, 'É@example.com', 2.675, '{"caf\u00e9": "yes"}'), (2, 'é@example.com', 1.005, '{}'),
+  (3, 'Ann@example.com', 0.285, NULL);
+CREATE TABLE polls (is_enabled INTEGER, final_count INTEGER);
+INSERT INTO polls VALUES (1, 0);
+CREATE PROCEDURE poll() AS $$
+  SELECT enqueue('poll') FROM polls WHERE is_enabled = 1;
+  UPDATE polls SET final_count = final_count + 1 WHERE is_enabled = 0;
+$$;
+"""
+
+
+@contextlib.contextmanager
+def deploy_fixture_cluster(directory: Path) -> Iterator[Deployment]:
+    """The port after CLUSTER_PEER_PORTS is the lock that makes concurrent tests use them in turn."""
+    with socket.socket() as lock:
+        def try_lock() -> bool:
+            with contextlib.suppress(OSError):
+                lock.bind(("127.0.0.1", CLUSTER_PEER_PORTS.stop))
+                return True
+            return False
+
+        wait_until(try_lock, "the fixture's peer ports are free", timeout_s=300)
+        with Deployment(directory, CLUSTER_NODE_NAMES, CLUSTER_PEER_PORTS) as deployment:
+            yield deployment
+
+
+def write_upgrade_database(node: Node, has_pending_job: bool) -> None:
+    """The pending job queues itself again, until check_upgrade_database disables it."""
+    write_sample_database(node)
+    node.query(SCRIPT)
+    if has_pending_job:
+        node.query("CALL poll()")
+
+
+def check_upgrade_database(node: Node, has_pending_job: bool) -> None:
+    node.query("UPDATE polls SET is_enabled = 0")
+    wait_for_jobs(node)
+    assert node.query("SELECT final_count FROM polls") == [(int(has_pending_job),)]
+    check_sample_database(node)
+    assert node.query("SELECT id FROM people WHERE profile ->> 'café' = 'yes'") == [(1,)]
+    assert node.query("SELECT id FROM people WHERE lower(email) = 'é@example.com' ORDER BY id") == [(1,), (2,)]
+    assert node.query("SELECT id FROM people WHERE email LIKE 'a%'") == []
+    node.query("UPDATE people SET email = email || id, score = score + 1, profile = '[]'")
