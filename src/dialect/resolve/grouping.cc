@@ -35,11 +35,29 @@ size_t hash_token(const Token& token) {
   return token.is_identifier() ? absl::HashOf(to_lower(text)) : absl::HashOf(token.kind, text);
 }
 
+// In a procedure, "WHERE column = :parameter" leaves the column one value, so it is as good as grouped.
+void add_fixed_columns(const Expression& condition, const TokenCursor& cursor,
+                       absl::flat_hash_set<size_t>& identities) {
+  const Expression& test = skip_parentheses(condition);
+  const Token& symbol = cursor.get_token(test.token_index);
+  for (size_t side = 0; side < test.operands.size(); ++side) {
+    const Expression& operand = test.operands[side];
+    if (symbol.is("AND")) add_fixed_columns(operand, cursor, identities);
+    if (test.kind == ExpressionKind::kComparison && symbol.is("=") &&
+        operand.kind == ExpressionKind::kColumn &&
+        cursor.get_token(test.operands[1 - side].token_index).kind == TokenKind::kNamedParameter) {
+      identities.insert(operand.identity);
+    }
+  }
+}
+
 class GroupingCheck {
  public:
   GroupingCheck(const Scope& scope, std::span<Expression* const> keys, const TokenCursor& cursor)
       : cursor_(cursor) {
     for (Expression* key : keys) key_identities_.insert(get_identity(*key, cursor));
+    for (const Expression& condition : scope.block->conditions)
+      add_fixed_columns(condition, cursor, key_identities_);
     for (const ColumnUse& use : scope.progress.grouped_uses) {
       if (!is_key(*use.column) && !has_grouped_primary_key(*use.source))
         ungrouped_uses_.emplace(use.token_index, use);
