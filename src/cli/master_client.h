@@ -1,11 +1,6 @@
 #pragma once
 
-#include <libpq-fe.h>
-
-#include <memory>
-
-#include "base/cluster_config.h"
-#include "base/error.h"
+#include "cli/admin_connection.h"
 
 namespace quorate::cli {
 
@@ -24,9 +19,6 @@ class MasterClient {
                                 const std::vector<std::string>& parameters) const;
 
  private:
-  using Connection = std::unique_ptr<PGconn, decltype(&PQfinish)>;
-
-  Connection open_connection(const NodeConfig& node) const;
   void wait_for_result(PGconn* connection, const std::string& master) const;
 
   const ClusterConfig& config_;

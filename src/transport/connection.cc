@@ -139,6 +139,7 @@ void Connection::write_next_chunk() {
   const std::string_view chunk = send_queue_.advance_chunk();
   is_writing_ = !chunk.empty();
   if (!is_writing_) return;
+  renew_key_if_due(chunk.size());
   // Other handlers run between the TLS records of a large chunk.
   asio::async_write(stream_, asio::buffer(chunk),
                     [self = shared_from_this()](const error_code& error, size_t) {
@@ -147,6 +148,14 @@ void Connection::write_next_chunk() {
   if (redundant_path_) redundant_path_->send_copy(written_offset_, chunk);
   written_offset_ += chunk.size();
   has_written_since_sample_ = true;
+}
+
+void Connection::renew_key_if_due(size_t byte_count) {
+  if (key_record_count_ >= kRecordsPerKey) {
+    // It fails only on a connection that is already broken, which the write then reports.
+    if (SSL_key_update(stream_.native_handle(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1) key_record_count_ = 0;
+  }
+  key_record_count_ += 1 + byte_count / SSL3_RT_MAX_PLAIN_LENGTH;
 }
 
 bool Connection::check_result(const error_code& error) {

@@ -33,6 +33,9 @@ class ConnectionObserver {
 
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
+  // The sending key is renewed after this many TLS records. RFC 8446, section 5.5 allows about 2^24.5.
+  static constexpr size_t kRecordsPerKey = size_t{1} << 14;
+
   Connection(Socket socket, const Endpoint& remote_endpoint, boost::asio::ssl::context& tls_context,
              ConnectionObserver& observer);
 
@@ -73,6 +76,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void deliver_bytes(std::string_view bytes);
   void schedule_write();
   void write_next_chunk();
+  // Call before each write of `byte_count` bytes, while no write is in progress.
+  void renew_key_if_due(size_t byte_count);
   // Returns whether the connection is still open after an operation that ended with `error`.
   bool check_result(const boost::system::error_code& error);
   void report_failure(const std::string& reason, bool is_misconfigured);
@@ -89,6 +94,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool is_connected_ = false;
   bool is_authenticated_ = false;
   bool is_writing_ = false;
+  size_t key_record_count_ = 0;  // The TLS records that the current sending key has encrypted.
   WindowPrimer primer_;
   SendQueue send_queue_;
   ReceiveBuffer receive_buffer_;

@@ -160,6 +160,57 @@ TEST_F(TransportTest, DeliversMessagesOfAllSizesInOrderInBothDirections) {
   }
 }
 
+TEST_F(TransportTest, RenewsTheTlsKeysOfBothDirections) {
+  static constexpr size_t kRoundTripCount = 2 * Connection::kRecordsPerKey + 10;
+  struct EchoObserver final : ConnectionObserver {
+    void handle_message(Connection& connection, std::string_view message) override {
+      EXPECT_EQ(message, "echo");
+      if (++message_count < 2 * kRoundTripCount) connection.send(message);
+    }
+    void handle_failure(Connection&, const std::string& reason, bool) override { ADD_FAILURE() << reason; }
+
+    size_t message_count = 0;
+  } observer;
+  int update_count = 0;
+  asio::ssl::context context = make_tls_context(kCluster);
+  SSL_CTX_set_msg_callback_arg(context.native_handle(), &update_count);
+  SSL_CTX_set_msg_callback(context.native_handle(),
+                           [](int is_sent, int, int type, const void* message, size_t, SSL*, void* count) {
+                             if (is_sent == 0 && type == SSL3_RT_HANDSHAKE &&
+                                 *static_cast<const uint8_t*>(message) == SSL3_MT_KEY_UPDATE)
+                               ++*static_cast<int*>(count);
+                           });
+  const Endpoint endpoint = get_endpoint(config_a_);
+  tcp::acceptor acceptor(io_context_, endpoint);
+  const ConnectionHandle client(
+      std::make_shared<Connection>(Socket(io_context_), endpoint, context, observer));
+  client->start_as_client();
+  const ConnectionHandle server(
+      std::make_shared<Connection>(acceptor.accept(io_context_), endpoint, context, observer));
+  server->start_as_server();
+  ASSERT_TRUE(run_until([&] { return client->is_authenticated(); }));
+  client->send(std::string_view("echo"));
+  ASSERT_TRUE(run_until([&] { return observer.message_count == 2 * kRoundTripCount; }));
+  EXPECT_EQ(update_count, 4);
+}
+
+TEST_F(TransportTest, KeepsItsConnectionWhenKeysAreRenewedBetweenLargeMessages) {
+  TestNode a(io_context_, config_a_);
+  TestNode b(io_context_, config_b_);
+  connect(a, b);
+  const auto message = std::make_shared<const std::string>(16 * kMiB, 'x');
+  for (size_t sent_bytes = 0; sent_bytes <= Connection::kRecordsPerKey * SSL3_RT_MAX_PLAIN_LENGTH;
+       sent_bytes += message->size()) {
+    a.transport.send(b.id, Channel::kReplication, message);
+    b.transport.send(a.id, Channel::kReplication, message);
+    for (TestNode* node : {&a, &b}) {
+      ASSERT_TRUE(run_until([&] { return !node->messages.empty(); }));
+      ASSERT_TRUE(std::exchange(node->messages, {})[Channel::kReplication].front() == *message);
+    }
+  }
+  EXPECT_EQ(a.connection_counts[Channel::kReplication], 1);
+}
+
 TEST_F(TransportTest, DoesNotQueueOneChannelBehindAnother) {
   TestNode a(io_context_, config_a_);
   TestNode b(io_context_, config_b_);

@@ -10,15 +10,22 @@ constexpr size_t kSaltBytes = 16;
 
 Credentials::Credentials(const ClusterConfig& cluster)
     : salt_key_(compute_hmac(cluster.secret, "SCRAM salts")),
-      first_admin_verifier_(derive_verifier(cluster.admin_password, make_salt(kAdminName))) {}
+      first_admin_verifier_(make_verifier(kAdminName, cluster.admin_password)) {}
 
-std::string Credentials::make_salt(const std::string& user_name) const {
-  return compute_hmac(salt_key_, user_name).substr(0, kSaltBytes);
+std::string Credentials::make_salt(const std::string& input) const {
+  return compute_hmac(salt_key_, input).substr(0, kSaltBytes);
+}
+
+// The salt is public, so it depends on the password only through the slow key derivation. The NUL byte keeps
+// its input apart from every user name.
+ScramVerifier Credentials::make_verifier(const std::string& user_name, const std::string& password) const {
+  const std::string password_hash = derive_verifier(password, make_salt(user_name)).stored_key;
+  return derive_verifier(password, make_salt('\0' + password_hash));
 }
 
 std::string Credentials::hash_password(const std::string& user_name, const std::string& password) const {
   if (parse_verifier(password)) return password;
-  return format_verifier(derive_verifier(password, make_salt(user_name)));
+  return format_verifier(make_verifier(user_name, password));
 }
 
 ScramVerifier Credentials::get_verifier(const std::string& user_name,

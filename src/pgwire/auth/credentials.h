@@ -8,8 +8,8 @@ namespace quorate::pgwire {
 
 // Makes and selects the password verifiers of a cluster. Immutable.
 //
-// A salt is a keyed hash of the user name. So a retried CREATE USER is the same command, and the salt
-// does not show whether a user exists.
+// A salt is a hash of the user name and the password, keyed with the cluster's secret. So it changes with the
+// password, and yet a retried CREATE USER is the same command. An unknown user has a constant salt too.
 class Credentials {
  public:
   explicit Credentials(const ClusterConfig& cluster);
@@ -21,7 +21,8 @@ class Credentials {
   ScramVerifier get_verifier(const std::string& user_name, const std::optional<sql::User>& user) const;
 
  private:
-  std::string make_salt(const std::string& user_name) const;
+  std::string make_salt(const std::string& input) const;
+  ScramVerifier make_verifier(const std::string& user_name, const std::string& password) const;
 
   std::string salt_key_;
   ScramVerifier first_admin_verifier_;

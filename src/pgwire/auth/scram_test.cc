@@ -3,6 +3,8 @@
 #include <absl/strings/escaping.h>
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "base/error.h"
 #include "pgwire/auth/credentials.h"
 
@@ -73,10 +75,25 @@ TEST(CredentialsTest, FirstAdminPasswordAppliesOnlyWhileNoneIsStored) {
   EXPECT_EQ(credentials.hash_password("ann", second), second);
 }
 
-TEST(CredentialsTest, SaltDoesNotShowWhetherAUserExists) {
-  const Credentials credentials(ClusterConfig{.secret = "secret"});
-  EXPECT_EQ(credentials.get_verifier("ann", std::nullopt).salt,
-            credentials.get_verifier("ann", sql::User{credentials.hash_password("ann", "x")}).salt);
+TEST(CredentialsTest, SaltIsStableAndChangesWithTheSecretTheUserAndThePassword) {
+  std::set<std::string> salts;
+  for (const char* secret : {"first secret", "second secret"}) {
+    for (const char* name : {"ann", "bob"}) {
+      // The empty password stands for a user that does not exist.
+      for (const std::string password : {"", "first", "second"}) {
+        const auto get_salt = [&] {
+          const Credentials credentials(ClusterConfig{.secret = secret});
+          std::optional<sql::User> user;
+          if (!password.empty()) user = {credentials.hash_password(name, password)};
+          return credentials.get_verifier(name, user).salt;
+        };
+        const std::string salt = get_salt();
+        EXPECT_EQ(salt.size(), 16);
+        EXPECT_EQ(salt, get_salt());
+        EXPECT_TRUE(salts.insert(salt).second);
+      }
+    }
+  }
 }
 
 }  // namespace

@@ -15,12 +15,26 @@ std::optional<size_t> check_transfer(ssize_t result) {
   return result < 0 && errno == EAGAIN ? std::optional<size_t>(0) : std::nullopt;
 }
 
+// Of the TLS 1.2 ciphers that the host's OpenSSL configuration allows, keeps those with forward secrecy and
+// authenticated encryption. All ciphers of TLS 1.3 have both.
+void restrict_ciphers(SSL_CTX* context) {
+  std::string names;
+  const STACK_OF(SSL_CIPHER)* ciphers = SSL_CTX_get_ciphers(context);
+  for (int index = 0; index < sk_SSL_CIPHER_num(ciphers); ++index) {
+    const SSL_CIPHER* cipher = sk_SSL_CIPHER_value(ciphers, index);
+    if (SSL_CIPHER_get_kx_nid(cipher) == NID_kx_ecdhe && SSL_CIPHER_is_aead(cipher) == 1)
+      names.append(SSL_CIPHER_get_name(cipher)).push_back(':');
+  }
+  const bool has_cipher = SSL_CTX_set_cipher_list(context, names.c_str()) == 1;
+  SSL_CTX_set_min_proto_version(context, has_cipher ? TLS1_2_VERSION : TLS1_3_VERSION);
+}
+
 }  // namespace
 
 asio::ssl::context make_tls_context(const ClusterConfig& cluster) {
   asio::ssl::context context(asio::ssl::context::tls_server);
   SSL_CTX* handle = context.native_handle();
-  SSL_CTX_set_min_proto_version(handle, TLS1_2_VERSION);
+  restrict_ciphers(handle);
   // PostgreSQL clients do not resume sessions.
   SSL_CTX_set_options(handle, SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET);
   SSL_CTX_set_num_tickets(handle, 0);
