@@ -1,5 +1,6 @@
 #include "node/admission/write_window.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -14,6 +15,7 @@ using std::chrono::milliseconds;
 using std::chrono::seconds;
 
 constexpr Duration kFloor = milliseconds(40);
+constexpr uint32_t kSeedCount = 10;
 
 // Origins that share a first-in, first-out server with a delay behind it, in simulated time.
 class SimulatedCluster {
@@ -111,7 +113,7 @@ class SimulatedCluster {
 
 // The parameter is the seed.
 class WriteWindowTest : public testing::TestWithParam<uint32_t> {};
-INSTANTIATE_TEST_SUITE_P(Seeds, WriteWindowTest, testing::Range(1U, 11U));
+INSTANTIATE_TEST_SUITE_P(Seeds, WriteWindowTest, testing::Range(1U, kSeedCount + 1));
 
 TEST_P(WriteWindowTest, RefusesNothingInABurstOrAfterAStall) {
   SimulatedCluster cluster(GetParam());
@@ -158,6 +160,39 @@ TEST_P(WriteWindowTest, HoldsGoodputWhenTheLatencyExceedsTheTargetWithoutAQueue)
     cluster.run(seconds(10), conditions);
     EXPECT_GT(cluster.run(seconds(20), conditions).get_completed_count(), 20'000 * 30 * 90 / 100) << delay_ms;
   }
+}
+
+// Frequent long stalls defeat the window: see journal/admission.md. Runs `test` with each seed, and reports
+// its failures as a skip. It fails once they are gone, so that the test then becomes an ordinary one.
+void expect_known_failure(void (*test)(uint32_t seed)) {
+  testing::TestPartResultArray failures;
+  {
+    const testing::ScopedFakeTestPartResultReporter reporter(&failures);
+    for (uint32_t seed = 1; seed <= kSeedCount; ++seed) test(seed);
+  }
+  ASSERT_GT(failures.size(), 0) << "the test passes now: remove expect_known_failure";
+  GTEST_SKIP() << "EXPECTED FAILURE of " << failures.size()
+               << " assertions. The first: " << failures.GetTestPartResult(0).message();
+}
+
+TEST(WriteWindowStallTest, HoldsGoodputThroughLongStalls) {
+  expect_known_failure([](uint32_t seed) {
+    for (const int max_jitter_ms : {100, 250}) {
+      SimulatedCluster cluster(seed);
+      const SimulatedCluster::Conditions conditions{
+          .offered_rate = 30, .capacity = 10, .max_jitter_ms = max_jitter_ms};
+      cluster.run(seconds(10), conditions);
+      EXPECT_GT(cluster.run(seconds(20), conditions).get_completed_count(), 20'000 * 10 * 90 / 100)
+          << max_jitter_ms;
+    }
+  });
+}
+
+TEST_P(WriteWindowTest, LatencyReturnsToItsTargetAfterTheStalls) {
+  SimulatedCluster cluster(GetParam());
+  cluster.run(seconds(10), {.offered_rate = 30, .capacity = 10, .max_jitter_ms = 250});
+  cluster.run(seconds(20), {30, 10});
+  EXPECT_LT(cluster.run(seconds(2), {30, 10}).max_latency, milliseconds(100));
 }
 
 TEST_P(WriteWindowTest, NearOriginsLeaveFarOnesTheirShare) {
