@@ -7,7 +7,6 @@ namespace quorate::execution {
 namespace {
 
 constexpr size_t kMaxShardJobCount = 440;
-constexpr size_t kMaxJobBytes = 256;
 
 bool is_cached_job_kind(std::string_view key) {
   return key.starts_with(sql::kPendingJobKind) || key.starts_with(sql::kUniqueJobKind);

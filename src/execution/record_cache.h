@@ -15,6 +15,8 @@ namespace quorate::execution {
 // yet, and some pending jobs. Thread-safe. It is sharded by key, so that an apply stops no worker.
 class RecordCache {
  public:
+  static constexpr size_t kMaxJobBytes = 256;  // A larger stored job is not cached.
+
   using RecordValue = std::optional<std::string>;  // nullopt for a deleted record.
 
   // Returns nullopt if only the store knows.

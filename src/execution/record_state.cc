@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "storage/records/scan_page.h"
 
 namespace quorate::execution {
 namespace {
@@ -30,13 +31,22 @@ std::optional<std::string> RecordState::read_record(std::string_view key) const 
 std::vector<storage::Record> RecordState::scan_records(std::string_view begin, std::string_view end,
                                                        size_t max_count) const {
   auto merged = overlay_.list_unapplied_writes(begin, end);
-  // Each overlay entry hides at most one stored record.
-  for (storage::Record& record : store_.scan_records(begin, end, max_count + merged.size())) {
-    merged.try_emplace(std::move(record.key), std::move(record.value));
-  }
   std::vector<storage::Record> records;
-  for (auto& [key, value] : merged) {
-    if (value && records.size() < max_count) records.push_back({key, std::move(*value)});
+  size_t value_bytes = 0;
+  for (std::string next_key(begin); next_key < end;) {
+    std::vector<storage::Record> page = store_.scan_records(next_key, end, max_count);
+    next_key = !page.empty() && storage::is_scan_page_full(page, max_count) ? page.back().key + '\0'
+                                                                            : std::string(end);
+    for (storage::Record& record : page) merged.try_emplace(std::move(record.key), std::move(record.value));
+    // `merged` is complete only below `next_key`.
+    for (auto entry = merged.begin(); entry != merged.end() && entry->first < next_key;
+         entry = merged.erase(entry)) {
+      RecordCache::RecordValue& value = entry->second;
+      if (!value) continue;
+      value_bytes += value->size();
+      records.push_back({entry->first, std::move(*value)});
+      if (records.size() >= max_count || value_bytes >= storage::kMaxScanPageBytes) return records;
+    }
   }
   return records;
 }
@@ -45,12 +55,19 @@ std::vector<sql::PendingJobHeader> RecordState::load_pending_jobs(int64_t first_
   std::unique_lock release_lock(release_mutex_);
   if (has_overlay_) keys_released_during_scan_.emplace();
   release_lock.unlock();
-  const std::vector<storage::Record> records = store_.scan_records(
-      sql::make_pending_job_key(first_job_id), std::string(1, sql::kPendingJobKind + 1), max_count);
   std::vector<sql::PendingJobHeader> jobs;
-  jobs.reserve(records.size());
-  for (const storage::Record& record : records)
-    jobs.push_back(sql::decode_pending_job_header(record.key, record.value));
+  std::vector<storage::Record> records;  // Those that are small enough for the cache.
+  for (bool has_more = true; has_more && jobs.size() < max_count;) {
+    const size_t missing_count = max_count - jobs.size();
+    std::vector<storage::Record> page =
+        store_.scan_records(sql::make_pending_job_key(jobs.empty() ? first_job_id : jobs.back().id + 1),
+                            std::string(1, sql::kPendingJobKind + 1), missing_count);
+    has_more = storage::is_scan_page_full(page, missing_count);
+    for (storage::Record& record : page) {
+      jobs.push_back(sql::decode_pending_job_header(record.key, record.value));
+      if (record.value.size() <= RecordCache::kMaxJobBytes) records.push_back(std::move(record));
+    }
+  }
 
   release_lock.lock();
   if (const auto stale_keys = std::exchange(keys_released_during_scan_, std::nullopt)) {

@@ -3,6 +3,7 @@
 #include "base/limits.h"
 #include "base/sqlstate.h"
 #include "sqlite/nondeterministic_error.h"
+#include "storage/records/scan_page.h"
 
 namespace quorate::sql {
 namespace {
@@ -25,7 +26,8 @@ RecordOverlay::ScanPage RecordOverlay::scan_records(std::string_view begin, std:
   std::vector<storage::Record> stored =
       call_external([&] { return environment_->scan_records(begin, end, kScanPageRecordCount); });
   ScanPage page;
-  if (stored.size() == kScanPageRecordCount) end = page.next_key.emplace(stored.back().key + '\0');
+  if (storage::is_scan_page_full(stored, kScanPageRecordCount))
+    end = page.next_key.emplace(stored.back().key + '\0');
 
   auto write = writes_.lower_bound(begin);
   const auto append_writes_before = [&](std::string_view key) {

@@ -11,6 +11,23 @@ namespace quorate::sql {
 // since construction past `max_bytes`, or the working memory pool past its limit. Budgets do not nest.
 class MemoryBudget {
  public:
+  // Counts memory that is not SQLite's in this thread's budget, until its destruction.
+  class Charge {
+   public:
+    Charge() = default;
+    Charge(const Charge&) = delete;
+    ~Charge() { add_bytes(-byte_count_); }
+
+    // Throws bad_alloc past the budget.
+    void set_bytes(size_t byte_count) {
+      if (!add_bytes(static_cast<int64_t>(byte_count) - byte_count_)) throw std::bad_alloc();
+      byte_count_ = static_cast<int64_t>(byte_count);
+    }
+
+   private:
+    int64_t byte_count_ = 0;
+  };
+
   explicit MemoryBudget(size_t max_bytes);
   MemoryBudget(const MemoryBudget&) = delete;
   ~MemoryBudget();

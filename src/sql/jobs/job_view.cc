@@ -8,6 +8,8 @@
 #include "sql/jobs/jobs.h"
 #include "sql/virtual_table.h"
 #include "sqlite/authorizer.h"
+#include "sqlite/memory_budget.h"
+#include "storage/records/scan_page.h"
 
 namespace quorate::sql {
 namespace {
@@ -86,6 +88,7 @@ class JobCursor {
         if (auto value = records_.read_record(key)) page_.records.push_back({std::move(key), *value});
       }
     }
+    charge_page();
     load_row();
   }
 
@@ -116,11 +119,16 @@ class JobCursor {
   }
 
  private:
+  // The factor covers the decoded copy in `job_`.
+  void charge_page() { charge_.set_bytes(2 * storage::count_value_bytes(page_.records)); }
+
   void load_row() {
     while (is_at_end() && !remaining_kinds_.empty()) {
       const char kind = remaining_kinds_.back();
+      page_.records.clear();
       page_ =
           records_.scan_records(page_.next_key.value_or(make_job_key(kind, 0)), std::string{kind, '\xff'});
+      charge_page();
       index_ = 0;
       if (!page_.next_key) remaining_kinds_.pop_back();
     }
@@ -133,6 +141,7 @@ class JobCursor {
   RecordOverlay::ScanPage page_;
   size_t index_ = 0;
   Job job_;
+  MemoryBudget::Charge charge_;
 };
 
 }  // namespace

@@ -16,6 +16,7 @@
 #include "storage/records/key_filter.h"
 #include "storage/records/record_store_filter.h"
 #include "storage/records/record_store_options.h"
+#include "storage/records/scan_page.h"
 
 namespace quorate::storage {
 namespace {
@@ -190,7 +191,8 @@ class RecordStore::Database {
   // Appends from a range within one column family, until `records` has `max_count`.
   void scan_family(const rocksdb::Snapshot* snapshot, std::string_view begin, std::string_view end,
                    size_t max_count, std::vector<Record>& records) const {
-    if (begin >= end || records.size() >= max_count) return;
+    if (begin >= end || is_scan_page_full(records, max_count)) return;
+    size_t value_bytes = count_value_bytes(records);
     const rocksdb::Slice upper_bound(end);
     rocksdb::ReadOptions options;
     options.snapshot = snapshot;
@@ -198,7 +200,9 @@ class RecordStore::Database {
     const std::unique_ptr<rocksdb::Iterator> iterator = open_iterator(options, get_family(begin));
     for (iterator->Seek(begin); iterator->Valid(); iterator->Next()) {
       records.push_back({iterator->key().ToString(), iterator->value().ToString()});
-      if (records.size() == max_count) break;  // Next could step over many tombstones.
+      value_bytes += records.back().value.size();
+      // Next could step over many tombstones.
+      if (records.size() == max_count || value_bytes >= kMaxScanPageBytes) break;
     }
     check_status(iterator->status());
   }

@@ -37,7 +37,8 @@ class RecordReader {
  public:
   virtual ~RecordReader() = default;
   virtual std::optional<std::string> read_record(std::string_view key) const = 0;
-  // Returns the first `max_count` records with `begin` <= key < `end`, in key order.
+  // Returns the first `max_count` records with `begin` <= key < `end`, in key order. It returns fewer
+  // once they fill a page: see scan_page.h.
   virtual std::vector<Record> scan_records(std::string_view begin, std::string_view end,
                                            size_t max_count) const = 0;
 };
