@@ -1,5 +1,7 @@
 #include "node/memory_guard.h"
 
+#include <sys/prctl.h>
+
 #include "base/memory/mallctl.h"
 #include "base/memory/memory_exhaustion.h"
 #include "base/metrics.h"
@@ -17,6 +19,9 @@ constexpr size_t kRestorationDivisor = 256;
 void purge_free_memory() {
   static auto& purge_count = metrics::get_counter("quorate_memory_purges_total",
                                                   "Times that free memory was returned to the kernel");
+  // The kernel would fill the purged ranges again to form huge pages. The allocator would not know, and so
+  // would never purge them a second time.
+  [[maybe_unused]] static const int kResult = prctl(PR_SET_THP_DISABLE, 1UL, 0UL, 0UL, 0UL);
   purge_count.Increment();
   mallctl("arena.0.purge", nullptr, nullptr, nullptr, 0);
 }

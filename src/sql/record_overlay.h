@@ -32,6 +32,8 @@ class RecordOverlay {
   // nullopt deletes the record. Throws 54000 past limits::kMaxRecordWriteBytes.
   void write_record(std::string key, std::optional<std::string> value);
 
+  bool has_write(std::string_view key) const { return writes_.contains(key); }
+
   void add_pending_jobs(int64_t count) { pending_job_delta_ += count; }
   int64_t get_pending_job_delta() const { return pending_job_delta_; }
 

@@ -29,11 +29,6 @@ Digest hash_error(const Error& error) {
   return hasher.take_digest();
 }
 
-// Whether the error answers a request for good: a constraint violation or a raised exception.
-bool is_final_error(const Error& error) {
-  return error.sqlstate.starts_with("23") || error.sqlstate == sqlstate::kRaiseException;
-}
-
 SqlException make_failed_transaction_error() {
   return {sqlstate::kInFailedSqlTransaction,
           "current transaction is aborted, commands ignored until end of transaction block"};
@@ -70,6 +65,7 @@ void Session::begin_transaction(storage::PageTransaction& pages, Environment& en
   context_.result_bytes = 0;
   reset_function_state(context_);
   runner_.forget_request();
+  retry_guard_.reset();
   has_begun_local_block_ = false;
   savepoints_.clear();
   has_failed_statement_ = false;
@@ -99,6 +95,7 @@ void Session::set_user(const std::string& user) {
 std::string Session::check_block_request_id(const std::string& request_id) {
   std::string key = make_request_key(context_.user, request_id);
   if (context_.records.read_record(key)) throw make_request_reused_error();
+  retry_guard_.disable();
   return key;
 }
 
@@ -116,6 +113,10 @@ Execution Session::execute_command(const Command& command) {
       result.statements.pop_back();
     }
     roll_back_pages();
+    if (result.error->sqlstate != sqlstate::kRequestIdReused &&
+        retry_guard_.would_refuse(std::span(command.statements).subspan(result.statements.size()))) {
+      result.error = make_request_reused_error().get_error();
+    }
     context_.records.discard_writes();
     if (!command.is_block && command.statements.size() == 1 && is_final_error(*result.error)) {
       runner_.record_request_error(*result.error);
@@ -131,12 +132,14 @@ void Session::run_command(const Command& command, CommandResult& result) {
     context_.check_may_write("a transaction with a request ID", Role::kReadWrite);
     context_.records.write_record(std::move(key), encode_request_record({}, {}, StatementResult()));
   }
+  if (command.statements.size() == 1) retry_guard_.disable();
   result.statements.reserve(command.statements.size());
   for (const Statement& statement : command.statements) {
-    result.statements.push_back(statement.expectation ? verify_block_statement(statement)
+    result.statements.push_back(statement.expectation ? verify_statement(statement, command.is_block)
                                                       : run_block_statement(statement));
   }
   if (has_failed_statement_) throw make_failed_transaction_error();
+  retry_guard_.check_transaction();
   context_.connection.commit_transaction();
 }
 
@@ -160,14 +163,16 @@ StatementResult Session::run_block_statement(const Statement& statement) {
     check_block_request_id(setting->value.value_or(""));
     result.tag = parsed.verb;
   } else {
+    retry_guard_.begin_statement(parsed);
     result = runner_.run_statement(*plan, statement);
+    retry_guard_.end_statement(parsed, statement);
   }
   has_failed_statement_ = false;
   return result;
 }
 
 // The client already has the statement's rows, so only its tag is returned.
-StatementResult Session::verify_block_statement(const Statement& statement) {
+StatementResult Session::verify_statement(const Statement& statement, bool is_in_block) {
   const Expectation& expectation = *statement.expectation;
   if (expectation.result_digest == Digest{}) {
     has_failed_statement_ = true;
@@ -175,6 +180,7 @@ StatementResult Session::verify_block_statement(const Statement& statement) {
   }
   const size_t earlier_result_bytes = std::exchange(context_.result_bytes, 0);
   context_.inputs.replay_statement(expectation);
+  const absl::Cleanup end_statement = [&] { context_.inputs.end_statement(); };
   StatementResult result;
   Digest digest{};
   try {
@@ -182,8 +188,11 @@ StatementResult Session::verify_block_statement(const Statement& statement) {
     digest = hash_result(result);
   } catch (const SqlException& exception) {
     digest = hash_error(exception.get_error());
+    // A retry would get these errors too, so they are no serialization failure.
+    const bool is_newly_reused =
+        digest != expectation.result_digest && exception.get_error().sqlstate == sqlstate::kRequestIdReused;
+    if (is_newly_reused || (!is_in_block && is_final_error(exception.get_error()))) throw;
   }
-  context_.inputs.end_statement();
   context_.result_bytes = earlier_result_bytes;
   if (digest != expectation.result_digest) {
     throw SqlException(Error{.sqlstate = sqlstate::kSerializationFailure,
@@ -207,7 +216,7 @@ void Session::run_savepoint_statement(const ParsedStatement& parsed) {
   const std::string& name = std::get<NameDetails>(parsed.details).name;
   if (parsed.kind == StatementKind::kSavepoint) {
     connection.run_query(fmt::format("SAVEPOINT s{}", savepoints_.size()));
-    savepoints_.push_back({name, context_.records.make_savepoint()});
+    savepoints_.push_back({name, context_.records.make_savepoint(), retry_guard_.make_savepoint()});
     return;
   }
   const auto found = std::ranges::find(std::views::reverse(savepoints_), name, &Savepoint::name);
@@ -223,6 +232,7 @@ void Session::run_savepoint_statement(const ParsedStatement& parsed) {
   }
   connection.run_query(fmt::format("ROLLBACK TO s{}", depth));
   context_.records.roll_back_to(found->records);
+  retry_guard_.roll_back_to(found->retry_guard);
   savepoints_.resize(depth + 1);
   // A statement that the master skips must leave no trace.
   reset_function_state(context_);

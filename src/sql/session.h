@@ -1,6 +1,7 @@
 #pragma once
 
 #include "sql/executor.h"
+#include "sql/request_ids/retry_guard.h"
 #include "sql/statement_runner.h"
 
 namespace quorate::sql {
@@ -32,6 +33,7 @@ class Session {
   struct Savepoint {
     std::string name;
     RecordOverlay::Savepoint records;
+    size_t retry_guard = 0;
   };
 
   void set_user(const std::string& user);
@@ -39,7 +41,7 @@ class Session {
 
   void run_command(const Command& command, CommandResult& result);
   StatementResult run_block_statement(const Statement& statement);
-  StatementResult verify_block_statement(const Statement& statement);
+  StatementResult verify_statement(const Statement& statement, bool is_in_block);
   void run_savepoint_statement(const ParsedStatement& parsed);
 
   void roll_back_pages();
@@ -48,6 +50,7 @@ class Session {
   TransactionContext context_;
   PlanCache plans_;
   StatementRunner runner_;
+  RetryGuard retry_guard_{context_, plans_};
   const JournalMode journal_mode_;
   const uint64_t schema_version_;
   bool is_broken_ = false;

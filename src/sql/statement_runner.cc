@@ -31,16 +31,6 @@ std::string_view trim_whitespace(std::string_view text) {
   return text.substr(0, text.find_last_not_of(kWhitespace) + 1);
 }
 
-std::string make_statement_request_key(const std::string& user, const Value& request_id) {
-  if (const auto* text = std::get_if<std::string>(&request_id)) return make_request_key(user, *text);
-  if (std::holds_alternative<Null>(request_id)) {
-    throw SqlException(sqlstate::kNullValueNotAllowed, "request_id must not be NULL");
-  }
-  Value text = request_id;
-  convert_value(text, Type::kText);
-  return make_request_key(user, get_text(text));
-}
-
 void release_large_buffers(std::vector<Value>& values) {
   for (Value& value : values) {
     const auto* blob = std::get_if<Blob>(&value);

@@ -3,16 +3,21 @@
 QUORATE_TEST_MEMORY_LIMIT_MIB scales the tests to another limit than the smallest.
 """
 
+import collections
 import contextlib
 import os
 import select
+import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import psycopg
 import pytest
 
+from support.cluster import Cluster
 from support.processes import get_peak_memory_bytes, has_sanitizer
-from support.sql import make_series, send_commands
+from support.protocol import make_query, open_session_socket, read_messages
+from support.sql import expect_sqlstate, make_series, send_commands
 from support.waiting import wait_until
 
 MIB = 1 << 20
@@ -135,9 +140,97 @@ def test_many_clients_make_the_same_large_request(cluster, request_):
 
 
 def test_clients_of_all_nodes_mix_large_requests(cluster):
-    """With commands of the largest size too, the peak depends on timing. See journal/memory-limit.md."""
-    requests = [request for request in REQUESTS if request not in (write_large_parameter, copy_rows)]
-    run_concurrently(cluster.nodes, requests * len(cluster.nodes) * 2)
+    run_concurrently(cluster.nodes, REQUESTS * len(cluster.nodes) * 2)
+
+
+def test_clients_of_all_nodes_send_the_largest_commands(cluster):
+    run_concurrently(cluster.nodes, [write_large_parameter, copy_rows] * CLIENT_COUNT)
+
+
+def get_follower(cluster):
+    master = cluster.wait_for_master()
+    return next(node for node in cluster.nodes if node != master)
+
+
+def pipeline_unread_calls(node, result_sizes):
+    """Reads no reply until the node has stopped committing. Returns the count of each type of reply."""
+    node.query("CREATE PROCEDURE get_blob(size INTEGER) AS $$"
+               " INSERT INTO numbers VALUES (1); SELECT zeroblob(:size) $$")
+    packet = b"".join(make_query(f"CALL get_blob({size})") for size in result_sizes)
+    counts = collections.Counter()
+    with open_session_socket(node.connection_string) as client, ThreadPoolExecutor(1) as executor:
+        executor.submit(client.sendall, packet)
+        last_index = None
+        while last_index != (last_index := node.get_status().get("commit_index", last_index)):
+            time.sleep(1)
+        for message_type, _ in read_messages(client.makefile("rb")):
+            counts[message_type] += 1
+            if counts["Z"] == len(result_sizes):
+                break
+    assert counts["C"] + counts["40003"] + counts["53000"] == len(result_sizes), counts
+    assert node.query("SELECT count(*) FROM numbers") == [(counts["C"] + counts["40003"],)]
+    return counts
+
+
+def test_slow_reader_of_pipelined_calls_gets_every_result(cluster):
+    call_count = LIMIT_MIB * 8
+    assert pipeline_unread_calls(get_follower(cluster), [200_000] * call_count)["D"] == call_count
+
+
+@pytest.mark.parametrize("get_node", [get_follower, Cluster.wait_for_master])
+def test_results_of_pipelined_calls_grow_suddenly(cluster, get_node):
+    pipeline_unread_calls(get_node(cluster), [1] * 2000 + [200_000] * LIMIT_MIB * 8)
+
+
+def test_many_clients_read_no_replies_of_medium_size(cluster):
+    with contextlib.ExitStack() as stack:
+        clients = [stack.enter_context(open_session_socket(cluster.nodes[0].connection_string))
+                   for _ in range(150)]
+        for client in clients:
+            client.sendall(make_query("SELECT zeroblob(100000)") * 60)
+        for client in clients:
+            assert client.recv(1)
+        assert cluster.nodes[0].query("SELECT 1") == [(1,)]
+
+
+def test_clients_send_many_short_statements(cluster):
+    def run_short_statements(connection):
+        with contextlib.suppress(psycopg.errors.ProgramLimitExceeded):
+            connection.execute("SELECT 1;" * statement_count)
+
+    for statement_count in (LIMIT_MIB * 50, 250_000, COMMAND_MIB * MIB // 9):
+        run_concurrently(cluster.nodes[-1:], [run_short_statements] * 8)
+
+
+def test_large_failed_jobs_are_listed(cluster):
+    node, job_count = cluster.wait_for_master(), LIMIT_MIB // 3
+    node.query("CREATE PROCEDURE refuse_blob(contents BLOB) AS $$ SELECT fail('refused') $$")
+    for _ in range(job_count):
+        run_request(node, lambda client: client.execute(f"SELECT enqueue('refuse_blob', zeroblob({4 * MIB}))"))
+    wait_until(lambda: node.get_status().get("pending_job_count") == 0, "all jobs have failed")
+    assert len(cluster.query_replicas("SELECT id FROM quorate_jobs LIMIT 1")) == 1
+    assert node.query("SELECT delete_job(id) FROM quorate_jobs LIMIT 1") == [(True,)]
+    assert cluster.query_replicas("SELECT count(*) FROM quorate_jobs") == [(job_count - 1,)]
+    joined_views = ", ".join(f"quorate_jobs AS j{index}" for index in range(40))
+    with expect_sqlstate("54000", "53000"):
+        node.query(f"SELECT 1 FROM {joined_views} LIMIT 1")
+    run_concurrently([node], [lambda client: client.execute("SELECT count(*) FROM quorate_jobs")] * CLIENT_COUNT)
+
+
+def test_kernel_cannot_refill_returned_memory(start_cluster):
+    """While a process may use huge pages, the kernel merges its sparse pages into resident huge ones."""
+    cluster = start_cluster("--layout", "1", "--memory-limit", "512MiB")
+    node, process_id = cluster.nodes[0], cluster.get_process_id(cluster.nodes[0])
+    if has_sanitizer(process_id):
+        pytest.skip("a sanitizer replaces the allocator")
+    node.query("CREATE TABLE blobs (contents BLOB)")
+
+    def has_returned_memory():
+        run_concurrently([node], [write_many_pages, read_large_blobs, write_large_parameter] * 5)
+        return node.get_metric("quorate_memory_purges_total") > 0
+
+    wait_until(has_returned_memory, "the node has returned memory to the kernel")
+    assert "THP_enabled:\t1" not in Path(f"/proc/{process_id}/status").read_text()
 
 
 def test_clients_read_no_replies(cluster):

@@ -5,6 +5,7 @@ from decimal import Decimal
 
 import pytest
 
+from support.protocol import Client, open_session_socket
 from support.sql import expect_sqlstate
 
 
@@ -68,6 +69,107 @@ def test_fail_is_a_final_result(connection, table):
         with expect_sqlstate("P0001"):
             connection.execute(f"CALL {table}_check() WITH (request_id = '{table}')")
         connection.execute(f"INSERT INTO {table} (value) VALUES ('a')")
+
+
+def run_with_flush(node, statement):
+    """Awaits the result before the Sync, as psycopg's pipeline mode does. Returns the SQLSTATEs."""
+    with open_session_socket(node.connection_string) as session_socket:
+        replies = Client(session_socket).run_with_flush([statement])
+    return [reply_type for reply_type, _ in replies if len(reply_type) > 1]
+
+
+@pytest.mark.parametrize("sqlstate, values", [
+    ("P0001", "NULL, 1 WHERE CASE WHEN EXISTS (SELECT 1 FROM {0}) THEN true ELSE fail('empty') IS NULL END"),
+    ("23514", "NULL, count(*) FROM {0}"),
+    ("23503", "1, 1"),  # It fails only at the Sync.
+])
+def test_error_after_a_flush_is_a_final_result(cluster, connection, table, sqlstate, values):
+    connection.execute(f"""CREATE TABLE {table}_child (
+        parent_id INT REFERENCES {table} DEFERRABLE INITIALLY DEFERRED, amount INT CHECK (amount > 0))""")
+    insert = f"INSERT INTO {table}_child SELECT {values.format(table)} RETURNING amount"
+    request = f"{insert} WITH (request_id = '{table}')"
+    assert run_with_flush(cluster.nodes[-1], request) == [sqlstate]
+    connection.execute(f"INSERT INTO {table} VALUES (1, 'a')")
+    assert run_with_flush(cluster.nodes[-1], request) == [sqlstate]
+    with expect_sqlstate(sqlstate):
+        cluster.nodes[0].query(request)
+    for _ in range(2):
+        assert run_with_flush(cluster.nodes[-1], f"{insert} WITH (request_id = '{table} again')") == []
+    assert cluster.query_replicas(f"SELECT count(*) FROM {table}_child") == [(1,)]
+
+
+def test_success_after_a_flush_commits_only_with_its_batch(connection, table):
+    with expect_sqlstate("23505"), connection.pipeline():
+        assert connection.execute(make_insert(table), ("a", table)).fetchall() == [(1,)]
+        connection.execute(f"INSERT INTO {table} VALUES (1, 'b')")
+    assert connection.execute(make_insert(table), ("c", table)).fetchall() == [(1,)]
+
+
+def run_simple_query(connection, statements):
+    connection.execute("; ".join(statements))
+
+
+def run_batch(connection, statements):
+    with connection.pipeline():
+        for statement in statements:
+            connection.execute(statement)
+
+
+def run_whole_block(connection, statements):
+    run_simple_query(connection, ["BEGIN", *statements, "COMMIT"])
+
+
+def run_interactive_block(connection, statements):
+    with connection.transaction():
+        for statement in statements:
+            connection.execute(statement)
+
+
+@pytest.mark.parametrize("run_command", [run_simple_query, run_batch, run_whole_block, run_interactive_block])
+@pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize("write", ["INSERT INTO {0} (value) VALUES ('a')", "INSERT INTO {0} VALUES (9, 'a')",
+                                   "CALL {0}_insert()"])
+def test_retry_with_a_write_that_has_no_id_is_refused(cluster, connection, table, run_command, order, write):
+    connection.execute(f"CREATE PROCEDURE {table}_insert() AS $$ INSERT INTO {table} (value) VALUES ('a') $$")
+    statements = [write.format(table), f"INSERT INTO {table} VALUES (5, 'b') WITH (request_id = '{table}')"]
+    run_command(connection, statements[::order])
+    fails_before_the_id_is_sent = run_command is run_interactive_block and order == 1 and "9" in write
+    with expect_sqlstate("23505" if fails_before_the_id_is_sent else "22023"):
+        run_command(connection, statements[::order])
+    assert cluster.nodes[0].query(f"SELECT value FROM {table} ORDER BY value") == [("a",), ("b",)]
+
+
+@pytest.mark.parametrize("other_statements", [
+    ["SELECT * FROM {0}"], ["CALL {0}_read()"], ["SAVEPOINT s", "DELETE FROM {0}", "ROLLBACK TO s"],
+    ["SET LOCAL quorate.request_id = '{0} block'", "UPDATE {0} SET value = 'b'"],
+])
+@pytest.mark.parametrize("run_command", [run_whole_block, run_interactive_block])
+def test_retry_that_repeats_no_write_is_accepted(connection, table, run_command, other_statements):
+    connection.execute(f"CREATE PROCEDURE {table}_read() AS $$ SELECT * FROM {table} $$")
+    request = f"INSERT INTO {table} (value) VALUES ('b') WITH (request_id = '{table}')"
+    run_command(connection, [f"DELETE FROM {table}", request, request])
+    run_command(connection, [*(statement.format(table) for statement in other_statements), request])
+    assert connection.execute(f"SELECT value FROM {table}").fetchall() == [("b",)]
+
+
+@pytest.mark.parametrize("other_value, has_write_without_id", [("a", True), ("b", False)])
+def test_id_that_commits_during_a_block_refuses_it(cluster, table, other_value, has_write_without_id):
+    with cluster.nodes[-1].connect(autocommit=False) as connection:
+        if has_write_without_id:
+            connection.execute(f"INSERT INTO {table} (value) VALUES ('c') RETURNING id")
+        connection.execute(make_insert(table), ("a", table))
+        cluster.nodes[0].query(make_insert(table), other_value, table)
+        with expect_sqlstate("22023"):
+            connection.commit()
+    assert cluster.query_replicas(f"SELECT value FROM {table}") == [(other_value,)]
+
+
+def test_password_change_can_be_retried_at_any_node(cluster, unique_name):
+    statement = f"CREATE USER {unique_name} PASSWORD '{{}}' WITH (request_id = '{unique_name}')"
+    for node in cluster.nodes:
+        node.query(statement.format("first"))
+    with expect_sqlstate("22023"):
+        cluster.nodes[0].query(statement.format("second"))
 
 
 def test_other_errors_leave_the_id_unused(connection, unique_name):

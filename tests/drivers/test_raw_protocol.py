@@ -6,14 +6,11 @@ import struct
 
 import pytest
 
+from support.protocol import make_message, open_session_socket, read_messages
 from support.sql import ENDLESS_QUERY
 
 TLS_REQUEST = struct.pack("!II", 8, 80877103)
 GSS_REQUEST = struct.pack("!II", 8, 80877104)
-
-
-def make_message(message_type, body):
-    return message_type + struct.pack("!I", len(body) + 4) + body
 
 
 def make_startup(version, parameters=b"user\0admin\0\0"):
@@ -23,11 +20,8 @@ def make_startup(version, parameters=b"user\0admin\0\0"):
 def read_replies(stream, last_type=None):
     """Returns the message types, with the SQLSTATE for an error, up to last_type or the end of the stream."""
     replies = []
-    while header := stream.read(5):
-        body = stream.read(struct.unpack("!I", header[1:])[0] - 4)
-        message_type = header[:1].decode()
-        if message_type != "S":
-            replies.append(body.split(b"\0C")[1][:5].decode() if message_type == "E" else message_type)
+    for message_type, _ in read_messages(stream):
+        replies.append(message_type)
         if message_type == last_type:
             break
     return replies
@@ -41,12 +35,8 @@ def new_socket(login):
 
 @pytest.fixture
 def session_socket(cluster):
-    """The socket of a connection that libpq has logged in."""
-    connection = cluster.nodes[-1].connect()
-    with socket.fromfd(connection.fileno(), socket.AF_INET, socket.SOCK_STREAM) as open_socket:
-        open_socket.settimeout(60)
+    with open_session_socket(cluster.nodes[-1].connection_string) as open_socket:
         yield open_socket
-    connection.close()
 
 
 @pytest.mark.parametrize("packet, expected_replies", [

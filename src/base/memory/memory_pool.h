@@ -60,7 +60,7 @@ class MemoryLease {
     pool_.gauge_.Decrement(static_cast<double>(released_bytes));
   }
 
- private:
+  // Like try_grow, but without the allowance of kFreeBytes.
   bool lease_bytes(size_t total_bytes) {
     if (max_bytes_ != SIZE_MAX && check_memory_exhausted()) return false;
     const size_t added_bytes = total_bytes - leased_bytes_;
@@ -74,6 +74,7 @@ class MemoryLease {
     return true;
   }
 
+ private:
   MemoryPool& pool_;
   const size_t max_bytes_;
   size_t leased_bytes_ = 0;

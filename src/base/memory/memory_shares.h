@@ -23,6 +23,9 @@ struct MemoryShares {
   size_t record_cache_bytes = (limit_bytes - kFixedBytes) / 100 * 15;
   size_t working_bytes = limit_bytes / 8;  // Of all executions, with their results until these are rendered.
   size_t client_bytes = limit_bytes / 8;   // Of all connections.
+  // Results of writes that wait for their commit or their client. They mostly count in the last two shares
+  // too.
+  size_t waiting_result_bytes = limit_bytes / 4;
 
   // What one command or read may have. A node holds several copies of a command at once.
   size_t max_working_bytes = std::min(working_bytes, limits::kMaxWorkingMemoryBytes);

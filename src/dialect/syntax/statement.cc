@@ -215,7 +215,7 @@ std::string read_object_name(TokenCursor& cursor) {
   return cursor.read_name();
 }
 
-std::vector<std::string_view> split_statements(std::string_view text) {
+std::vector<std::string_view> split_statements(std::string_view text, size_t max_count) {
   check_utf8(text);
   std::vector<std::string_view> statements;
   Tokenizer tokenizer(text);
@@ -226,6 +226,7 @@ std::vector<std::string_view> split_statements(std::string_view text) {
       end = token.text.end();
     }
     if (end != begin) statements.emplace_back(begin, end);
+    if (statements.size() == max_count) break;
   }
   return statements;
 }

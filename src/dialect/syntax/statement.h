@@ -123,8 +123,8 @@ struct ParsedStatement {
   size_t token_count = 0;
 };
 
-// Returns the non-empty statements of `text`, without their semicolons.
-std::vector<std::string_view> split_statements(std::string_view text);
+// Returns the first `max_count` non-empty statements of `text`, without their semicolons.
+std::vector<std::string_view> split_statements(std::string_view text, size_t max_count = SIZE_MAX);
 
 // Parses one statement, which may end in a semicolon. Checks the syntax of kRead, kWrite, kDdl and kCall
 // only as far as classification needs; translate_statement checks the rest.

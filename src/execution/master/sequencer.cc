@@ -4,6 +4,7 @@
 
 #include "base/metrics.h"
 #include "base/thread.h"
+#include "execution/result_memory.h"
 
 namespace quorate::execution {
 namespace {
@@ -55,7 +56,7 @@ Sequencer::ValidationResult Sequencer::sequence(const Task& task, std::string_vi
             Entry{task.id, task.work, inputs,
                   distance <= kMaxDependencyDistance ? static_cast<uint32_t>(distance) : 0, attempt.digest});
   if (task.id.origin == origin_)
-    batch.own_results.push_back({task.id.number, index, std::move(attempt.result)});
+    batch.own_results.push_back({task.id.number, index, retain_result(std::move(attempt.result))});
   lock.unlock();
   if (was_empty) seal_wakeup_.notify();
   return ValidationResult::kValid;

@@ -2,6 +2,7 @@
 
 #include "base/metrics.h"
 #include "execution/replay/replay_work.h"
+#include "execution/result_memory.h"
 
 namespace quorate::execution {
 namespace {
@@ -270,7 +271,8 @@ Replayer::Outcome Replayer::install_entry(Slot& slot) {
   if (slot.entry.id == kAnnouncementId) preparer_.start(slot.preparation, slot.get_position());
   ExecutedBatch& executed = slot.batch->executed;
   if (slot.entry.id.origin == origin_) {
-    executed.own_results.push_back({slot.entry.id.number, slot.index, std::move(attempt->result)});
+    executed.own_results.push_back(
+        {slot.entry.id.number, slot.index, retain_result(std::move(attempt->result))});
   }
   if (slot.index == executed.batch.last_index) replica_.end_batch({slot.index, executed.batch.term});
   return Outcome::kInstalled;

@@ -205,8 +205,10 @@ void WriteTracker::finish(WriteMap::iterator position, WriteOutcome outcome) {
   if (connection->second.empty()) numbers_by_connection_.erase(connection);
   if (number <= last_indexed_number_) {
     for (SubmittedWrite& retry : retries_.remove_attempt(request)) {
-      // An error may belong to the attempt alone, as its cancellation does.
-      if (outcome.result.error) {
+      // An error may belong to the attempt alone, as its cancellation does. The copy of a result with a lease
+      // would not be counted.
+      const std::vector<sql::StatementResult>& statements = outcome.result.statements;
+      if (outcome.result.error || (!statements.empty() && statements.back().lease.value)) {
         track_write(std::move(retry));
       } else {
         deliver_outcome(retry, outcome);

@@ -49,7 +49,7 @@ Task<Message> MessageSource::read_message(size_t held_bytes) {
       idle_start_.reset();
       co_return *message;
     } else if (std::exchange(is_flush_requested_, false) && transaction_.has_deferred_work()) {
-      co_await transaction_.finish_deferred_work();
+      co_await transaction_.handle_flush();
       continue;
     } else {
       if (!transaction_.has_deferred_work()) pipeline.flush_open_reply();

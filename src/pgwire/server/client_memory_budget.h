@@ -2,9 +2,11 @@
 
 #include <atomic>
 
+#include "base/error.h"
 #include "base/limits.h"
 #include "base/memory/memory_exhaustion.h"
 #include "base/metrics.h"
+#include "base/sqlstate.h"
 
 namespace quorate::pgwire {
 
@@ -37,12 +39,18 @@ class MemoryAccount {
     bytes_ = bytes;
   }
 
-  // Adds to the account until the next set_bytes, if the budget has room.
-  bool try_add_bytes(size_t bytes) {
-    if (budget_.used_bytes + bytes > budget_.limit_bytes || check_memory_exhausted()) return false;
+  // Adds to the account until the next set_bytes. Throws SqlException (53000) if the budget has no room.
+  void reserve_bytes(size_t bytes) {
+    // The account's own bytes are left out, or a request near the limit could never succeed.
+    if (budget_.used_bytes - bytes_ + bytes > budget_.limit_bytes || check_memory_exhausted()) {
+      throw SqlException(
+          Error{sqlstate::kBusy, "clients hold their whole share of memory_limit", "retry_after_ms=1000"});
+    }
     set_bytes(bytes_ + bytes);
-    return true;
   }
+
+  // Whether the budget is exceeded, and the process has no other memory to spare.
+  bool is_exhausted() const { return is_memory_exhausted() && budget_.used_bytes > budget_.limit_bytes; }
 
   size_t get_limit_bytes() const { return budget_.limit_bytes; }
 

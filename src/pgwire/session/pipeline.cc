@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "base/limits.h"
 #include "base/metrics.h"
+#include "dialect/memory_size.h"
 #include "pgwire/session/settings.h"
 
 namespace quorate::pgwire {
@@ -49,10 +50,13 @@ void Pipeline::submit_write(node::WriteRequest request, size_t command_bytes) {
   entry.is_write = entry.is_running = true;
   entry.start_time = sample_start_time();
   ++write_count_;
-  client_.submit_write(std::move(request), [this, &entry](node::WriteOutcome outcome) {
+  const bool may_return_rows = entry.reply.may_return_rows();
+  if (may_return_rows) result_window_.add_write();
+  client_.submit_write(std::move(request), [this, &entry, may_return_rows](node::WriteOutcome outcome) {
     entry.is_running = false;
     entry.commit_index = outcome.commit_index;
-    const size_t result_bytes = pgwire::estimate_bytes(outcome.result);
+    const size_t result_bytes = sql::estimate_memory_bytes(outcome.result);
+    if (may_return_rows) result_window_.finish_write(result_bytes, /*is_success=*/!outcome.result.error);
     entry.bytes += result_bytes;
     queued_bytes_ += result_bytes;
     entry.result = std::move(outcome.result);
@@ -78,9 +82,9 @@ void Pipeline::start_read(Entry& entry, node::SnapshotRequest snapshot) {
   auto run_read = [read = entry.read, result_bytes = read_result_bytes_,
                    is_front](node::LocalTransaction& transaction) {
     ReadOutcome outcome{transaction.get_commit_index()};
-    if (!is_front && *result_bytes > limits::kMaxUnsentReplyBytes) return outcome;
+    if (!is_front && (*result_bytes > limits::kMaxUnsentReplyBytes || is_memory_exhausted())) return outcome;
     outcome.result = read_statements(transaction, read->user, read->statements);
-    *result_bytes += pgwire::estimate_bytes(*outcome.result);
+    *result_bytes += sql::estimate_memory_bytes(*outcome.result);
     return outcome;
   };
   auto store_outcome = [&entry](std::variant<ReadOutcome, Error> response) {
@@ -100,7 +104,7 @@ void Pipeline::start_read(Entry& entry, node::SnapshotRequest snapshot) {
 // again, as does a postponed one. Its first snapshot met its consistency level, so a newer one does too.
 bool Pipeline::restart_read_if_needed(Entry& entry) {
   if (entry.result) {
-    *read_result_bytes_ -= pgwire::estimate_bytes(*entry.result);
+    *read_result_bytes_ -= sql::estimate_memory_bytes(*entry.result);
     const bool has_no_snapshot = entry.result->error && entry.commit_index == Index{};
     if (has_no_snapshot || entry.commit_index >= commit_index_) return false;
   }
@@ -153,16 +157,22 @@ Task<> Pipeline::wait_until_empty() {
 
 bool Pipeline::is_full() const {
   return queue_.size() >= limits::kMaxPipelineDepth || read_count_ >= limits::kMaxPipelinedReadCount ||
-         queued_bytes_ >= limits::kMaxPipelineBytes || get_output().size() >= limits::kMaxUnsentReplyBytes;
+         queued_bytes_ >= limits::kMaxPipelineBytes || result_window_.is_full() || !can_add_output();
+}
+
+bool Pipeline::can_add_output() const {
+  return get_output().empty() ||
+         (get_output().size() < limits::kMaxUnsentReplyBytes && !is_memory_exhausted());
 }
 
 size_t Pipeline::estimate_bytes() const {
-  return open_reply_.estimate_bytes() + queued_bytes_ + *read_result_bytes_ + output_.capacity();
+  return open_reply_.estimate_bytes() + queued_bytes_ + result_window_.estimate_bytes() +
+         *read_result_bytes_ + output_.capacity();
 }
 
 bool Pipeline::render_finished_replies() {
   bool has_rendered = false;
-  while (!queue_.empty() && get_output().size() < limits::kMaxUnsentReplyBytes) {
+  while (!queue_.empty() && can_add_output()) {
     Entry& entry = queue_.front();
     if (entry.is_running || (entry.read && restart_read_if_needed(entry))) break;
     render_entry(entry);

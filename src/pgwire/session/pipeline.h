@@ -5,6 +5,7 @@
 #include "pgwire/server/client_memory_budget.h"
 #include "pgwire/session/database_client.h"
 #include "pgwire/session/reply.h"
+#include "pgwire/session/result_window.h"
 
 namespace quorate::pgwire {
 
@@ -78,11 +79,13 @@ class Pipeline {
   Entry& push_open_reply(size_t command_bytes);
   void start_read(Entry& entry, node::SnapshotRequest snapshot);
   bool restart_read_if_needed(Entry& entry);
+  bool can_add_output() const;
   void render_entry(Entry& entry);
 
   DatabaseClient& client_;
   Event& event_;
   MemoryAccount& memory_;
+  ResultWindow result_window_{memory_.get_limit_bytes() / 2};  // Of the writes that may return rows.
   Reply open_reply_;
   std::list<Entry> queue_;
   size_t queued_bytes_ = 0;

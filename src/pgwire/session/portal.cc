@@ -1,6 +1,7 @@
 #include "pgwire/session/portal.h"
 
 #include "base/limits.h"
+#include "dialect/memory_size.h"
 #include "pgwire/errors.h"
 
 namespace quorate::pgwire {
@@ -13,22 +14,11 @@ size_t PreparedStatement::estimate_bytes() const {
 }
 
 size_t estimate_bytes(const std::vector<sql::Value>& values) {
-  size_t bytes = values.size() * sizeof(int64_t);
-  for (const sql::Value& value : values) {
-    if (const auto* text = std::get_if<std::string>(&value)) bytes += text->size();
-    if (const auto* blob = std::get_if<sql::Blob>(&value)) bytes += blob->bytes.size();
-  }
-  return bytes;
+  return values.size() * sizeof(int64_t) + sql::count_content_bytes(values);
 }
 
 size_t estimate_bytes(const sql::Statement& statement) {
   return statement.text.size() + statement.copy_data.size() + estimate_bytes(statement.parameters);
-}
-
-size_t estimate_bytes(const sql::CommandResult& result) {
-  size_t bytes = 0;
-  for (const sql::StatementResult& statement : result.statements) bytes += estimate_bytes(statement.values);
-  return bytes;
 }
 
 void add_statement_result(sql::CommandResult& result, sql::StatementResult statement, size_t& total_bytes) {

@@ -39,7 +39,6 @@ struct Portal {
 // Memory estimates, for the limits.
 size_t estimate_bytes(const std::vector<sql::Value>& values);
 size_t estimate_bytes(const sql::Statement& statement);
-size_t estimate_bytes(const sql::CommandResult& result);
 
 // Appends to `result` and adds to `total_bytes`. Throws SqlException past limits::kMaxResultBytes.
 void add_statement_result(sql::CommandResult& result, sql::StatementResult statement, size_t& total_bytes);

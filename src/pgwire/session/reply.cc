@@ -1,5 +1,7 @@
 #include "pgwire/session/reply.h"
 
+#include <absl/strings/ascii.h>
+
 #include "dialect/types/time_zone.h"
 #include "pgwire/errors.h"
 
@@ -8,8 +10,21 @@ namespace {
 
 using sql::StatementKind;
 
+// Every connection of a node can hold a reply of this size at once.
+constexpr size_t kMaxUnrefusedReplyBytes = 8 * kKiB;
+
 bool is_copy(const Portal& portal) {
   return std::holds_alternative<sql::CopyDetails>(portal.statement->parsed.details);
+}
+
+bool can_have_rows(const Portal& portal) {
+  const PreparedStatement& statement = *portal.statement;
+  const sql::ParsedStatement& parsed = statement.parsed;
+  if (parsed.kind == StatementKind::kCopyTo) return true;
+  if (!portal.query_offset) return !statement.description.columns.empty();
+  // The statement of a simple query has no description.
+  return parsed.kind == StatementKind::kCall || parsed.verb == "SELECT" ||
+         !std::ranges::search(statement.text, std::string_view("returning"), {}, absl::ascii_tolower).empty();
 }
 
 void render_description(Portal& portal, std::string& output) {
@@ -36,12 +51,9 @@ size_t estimate_rendered_bytes(std::span<const sql::Value> values) {
 // Otherwise each connection of a client that reads slowly could hold a reply of the largest size.
 void reserve_output(std::span<const sql::Value> values, std::string& output, MemoryAccount& memory) {
   const size_t bytes = estimate_rendered_bytes(values);
-  if (bytes <= limits::kMaxUnsentReplyBytes) return;
+  if (bytes <= (memory.is_exhausted() ? kMaxUnrefusedReplyBytes : limits::kMaxUnsentReplyBytes)) return;
   check_limit(bytes, memory.get_limit_bytes(), "reply size in bytes", "memory_limit / 8");
-  if (!memory.try_add_bytes(bytes)) {
-    throw SqlException(
-        Error{sqlstate::kBusy, "clients hold their whole share of memory_limit", "retry_after_ms=1000"});
-  }
+  memory.reserve_bytes(bytes);
   output.reserve(output.size() + bytes + kKiB);
 }
 
@@ -107,6 +119,9 @@ void Reply::add_portal_description(std::shared_ptr<Portal> portal) {
 void Reply::add_execution(std::shared_ptr<Portal> portal, size_t max_row_count,
                           std::optional<size_t> statement_index) {
   slot_bytes_ += sizeof(Slot) + sizeof(Portal) + portal->estimated_bytes;
+  // The statement of a simple query belongs to its portal alone.
+  if (portal->query_offset) slot_bytes_ += sizeof(PreparedStatement);
+  may_return_rows_ |= can_have_rows(*portal);
   slots_.push_back({SlotKind::kExecution, bytes_.size(), std::move(portal), max_row_count, statement_index});
 }
 

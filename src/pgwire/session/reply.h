@@ -33,6 +33,7 @@ class Reply {
   void add_skip_flag(std::shared_ptr<bool> is_skipped);
 
   bool is_empty() const { return bytes_.empty() && slots_.empty(); }
+  bool may_return_rows() const { return may_return_rows_; }
   size_t estimate_bytes() const { return bytes_.size() + slot_bytes_; }
 
   // Appends the responses up to the first error, and returns that error for the caller to send. Rows for
@@ -63,6 +64,7 @@ class Reply {
   std::string bytes_;
   absl::InlinedVector<Slot, 2> slots_;
   size_t slot_bytes_ = 0;
+  bool may_return_rows_ = false;
   std::vector<SkipFlag> skip_flags_;
 };
 

@@ -2,11 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/memory/memory_shares.h"
-#include "dialect/functions/text.h"
 #include "pgwire/protocol/bind_message.h"
 #include "pgwire/protocol/message_writer.h"
 #include "pgwire/session/session_statements.h"
+#include "pgwire/session/simple_query.h"
 
 namespace quorate::pgwire {
 namespace {
@@ -24,22 +23,6 @@ std::pair<char, std::string_view> read_target(std::string_view body) {
     MessageReader::throw_malformed("the target is neither a statement nor a portal");
   }
   return {target, name};
-}
-
-std::shared_ptr<Portal> make_query_portal(std::string_view text, uint32_t query_offset) {
-  auto statement = std::make_shared<PreparedStatement>();
-  statement->text = text;
-  try {
-    statement->parsed = sql::parse_statement(text, get_memory_shares().max_token_count);
-  } catch (const SqlException& exception) {
-    Error error = exception.get_error();
-    if (error.position != 0) error.position += query_offset;
-    throw SqlException(std::move(error));
-  }
-  if (const uint32_t count = statement->parsed.parameter_count; count != 0) {
-    throw SqlException(sqlstate::kUndefinedParameter, fmt::format("there is no parameter ${}", count));
-  }
-  return std::make_shared<Portal>(Portal{.statement = std::move(statement), .query_offset = query_offset});
 }
 
 }  // namespace
@@ -169,44 +152,34 @@ Task<> Session::handle_query(std::string_view body) {
   sql::check_utf8(query);
   statements_.remove("");
   context_.portals.remove("");
-  is_pipelining_ |= has_overlapping_command();
+  context_.is_pipelining |= has_overlapping_command();
 
-  const std::vector<std::string_view> texts = sql::split_statements(query);
-  check_limit(texts.size(), limits::kMaxTransactionStatementCount, "statement count of the query",
-              "kMaxTransactionStatementCount");
-  if (texts.empty()) append_empty_message(context_.get_output(), EmptyMessage::kEmptyQueryResponse);
-  std::string_view uncounted_text = query;
-  uint32_t query_offset = 0;
-  for (const std::string_view text : texts) {
+  const std::vector<QueryStatement> statements = split_query(query, context_.memory);
+  if (statements.size() == 1) check_syntax_if_failed(transaction_, query);
+  if (statements.empty()) append_empty_message(context_.get_output(), EmptyMessage::kEmptyQueryResponse);
+  for (const QueryStatement& statement : statements) {
     if (transaction_.is_commit_requested()) co_await commit_block(/*ends_command=*/true);
-    const size_t preceding_bytes = text.data() - uncounted_text.data();
-    query_offset += sql::count_characters(uncounted_text.substr(0, preceding_bytes));
-    uncounted_text.remove_prefix(preceding_bytes);
-    co_await runner_.execute(make_query_portal(text, query_offset), 0);
+    co_await runner_.execute(make_query_portal(statement), 0);
   }
 }
 
 // Whether a block has arrived whole, from a client that waits for its outcome.
 bool Session::must_await_block() {
   if (!transaction_.is_commit_requested() || !transaction_.has_deferred_statements()) return false;
-  is_pipelining_ |= has_overlapping_command();
-  return !is_pipelining_;
+  context_.is_pipelining |= has_overlapping_command();
+  return !context_.is_pipelining;
 }
 
 bool Session::has_overlapping_command() const {
   return messages_.has_unread_input() || context_.pipeline.has_writes() || context_.pipeline.has_reads();
 }
 
-// In PostgreSQL an error before COMMIT skips it, and the block stays aborted until the client ends it. That
-// would fail a pipelining client's later commands, so its block is rolled back instead.
 Task<> Session::commit_block(bool ends_command) {
-  const bool is_block = transaction_.get_status() == TransactionStatus::kInBlock;
   try {
     co_await transaction_.finish_deferred_work();
   } catch (const SqlException&) {
-    if (ends_command) is_pipelining_ |= messages_.has_unread_input();
-    // report_error then marks the block as aborted.
-    if (is_block && !is_pipelining_ && transaction_.has_failed_before_commit()) transaction_.begin_block();
+    if (ends_command) context_.is_pipelining |= messages_.has_unread_input();
+    transaction_.reopen_block_if_commit_was_skipped();
     throw;
   }
 }

@@ -59,9 +59,6 @@ class Session {
   MessageSource messages_{context_, transaction_, statements_};
   PortalRunner runner_{context_, transaction_, statements_, messages_};
   bool is_skipping_to_sync_ = false;
-  // Whether the client has ever overlapped a simple query or a block with another command. Its blocks then
-  // fail alone.
-  bool is_pipelining_ = false;
   bool has_received_terminate_ = false;
   Task<> task_;  // Last, because it starts at once and uses the other members.
 };

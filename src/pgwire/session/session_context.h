@@ -75,6 +75,9 @@ struct SessionContext : ClientIdentity {
   // Rises whenever this connection's view of the schema changes through its own transactions.
   uint64_t ddl_count = 0;
   Index ddl_commit_index;
+  // Whether the client has ever overlapped a simple query or a block with another command. Its blocks then
+  // fail alone.
+  bool is_pipelining = false;
 };
 
 }  // namespace quorate::pgwire

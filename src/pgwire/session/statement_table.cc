@@ -1,6 +1,7 @@
 #include "pgwire/session/statement_table.h"
 
 #include "base/memory/memory_shares.h"
+#include "dialect/syntax_check.h"
 #include "pgwire/session/session_statements.h"
 
 namespace quorate::pgwire {
@@ -23,6 +24,10 @@ void merge_declared_types(PreparedStatement& statement) {
 }
 
 }  // namespace
+
+void check_syntax_if_failed(const Transaction& transaction, std::string_view text) {
+  if (transaction.get_status() == TransactionStatus::kFailed) sql::check_syntax(text);
+}
 
 void check_transaction_accepts(const Transaction& transaction, StatementKind kind) {
   if (transaction.get_status() != TransactionStatus::kFailed || kind == StatementKind::kEmpty ||
@@ -131,6 +136,7 @@ Task<std::shared_ptr<const PreparedStatement>> StatementTable::describe(
   statement->text = text;
   statement->declared_types = std::move(declared_types);
   statement->parsed = sql::parse_statement(text, get_memory_shares().max_token_count);
+  check_syntax_if_failed(transaction_, text);
   check_transaction_accepts(transaction_, statement->parsed.kind);
 
   std::optional<Index> snapshot_index;

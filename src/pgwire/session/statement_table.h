@@ -59,6 +59,8 @@ class StatementTable {
   size_t total_bytes_ = 0;
 };
 
+// In a failed transaction nothing is compiled, yet a syntax error in `text` takes precedence over 25P02.
+void check_syntax_if_failed(const Transaction& transaction, std::string_view text);
 // Throws 25P02 if the transaction has failed, unless a statement of `kind` can end that state.
 void check_transaction_accepts(const Transaction& transaction, sql::StatementKind kind);
 

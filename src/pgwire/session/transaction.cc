@@ -1,12 +1,15 @@
 #include "pgwire/session/transaction.h"
 
 #include "base/memory/memory_pool.h"
-#include "pgwire/session/local_run.h"
+#include "sql/request_ids/request_record.h"
 
 namespace quorate::pgwire {
 namespace {
 
 using sql::StatementKind;
+
+// How often a request may fail locally and then succeed on the master before the client gets 40001.
+constexpr int kMaxFlushAttemptCount = 16;
 
 bool is_schema_change(StatementKind kind) {
   return kind == StatementKind::kDdl || kind == StatementKind::kCreateProcedure ||
@@ -62,8 +65,22 @@ void Transaction::record_access(const sql::ParsedStatement& parsed) {
   }
 }
 
-size_t Transaction::request_commit() {
+void Transaction::begin_block() {
+  if (state_.status == TransactionStatus::kIdle && !state_.deferred.empty()) {
+    state_.begin_index = state_.executed.size() + state_.deferred.size();
+  }
+  state_.status = TransactionStatus::kInBlock;
+}
+
+// If a deferred statement before BEGIN has failed, the client sees BEGIN skipped, so no block is open.
+void Transaction::skip_begin_after_failure(const Outcome& outcome) {
+  const size_t end_index = outcome.first_statement_index + outcome.result.statements.size();
+  if (end_index < std::exchange(state_.begin_index, 0)) state_.status = TransactionStatus::kIdle;
+}
+
+std::optional<size_t> Transaction::request_commit() {
   state_.is_commit_requested = true;
+  if (!state_.has_write && state_.deferred.empty()) return std::nullopt;
   return state_.executed.size() + state_.deferred.size();
 }
 
@@ -126,10 +143,29 @@ Task<> Transaction::finish_deferred_work() {
   return state_.is_commit_requested ? commit_and_wait() : run_deferred_statements();
 }
 
+Task<> Transaction::handle_flush() {
+  if (!state_.is_commit_requested) {
+    if (is_single_request()) co_return co_await flush_single_request();
+    co_return co_await run_deferred_statements();
+  }
+  try {
+    co_await commit_and_wait();
+  } catch (const SqlException&) {
+    reopen_block_if_commit_was_skipped();
+    throw;
+  }
+}
+
+// In PostgreSQL an error before COMMIT skips it, and the block stays aborted until the client ends it. That
+// would fail a pipelining client's later commands, so its block stays rolled back instead.
+void Transaction::reopen_block_if_commit_was_skipped() {
+  if (has_failed_before_commit_ && !context_.is_pipelining) begin_block();
+}
+
 Task<> Transaction::reject_deferred_statements(Error error) {
   co_await context_.pipeline.wait_until_empty();
   state_.deferred.clear();
-  context_.pipeline.resolve_open_reply({{.error = std::move(error)}, state_.executed.size()}, Index{});
+  resolve_local_run({.command = {.error = std::move(error)}});
 }
 
 Task<> Transaction::run_deferred_statements(bool ends_with_savepoint) {
@@ -142,12 +178,16 @@ Task<> Transaction::run_deferred_statements(bool ends_with_savepoint) {
                .request_id = must_check_request_id ? request_id : ""};
   if (state_.is_read_only) run.read_count = run.statements.size() - (ends_with_savepoint ? 1 : 0);
   state_.checked_request_id = request_id;
-  co_await context_.pipeline.wait_until_empty();
+  resolve_local_run(co_await run_locally(std::move(run), Index{}));
+}
 
+Task<LocalRunResult> Transaction::run_locally(LocalRun run, Index min_commit_index) {
+  co_await context_.pipeline.wait_until_empty();
   auto execute = [run = std::move(run)](node::LocalTransaction& transaction) mutable {
     return execute_local_run(transaction, std::move(run));
   };
   node::SnapshotRequest request = context_.make_snapshot_request();
+  request.min_commit_index = std::max(request.min_commit_index, min_commit_index);
   LocalRunResult result;
   try {
     // An open block keeps an SQLite connection, whose cache grows with each statement.
@@ -156,8 +196,12 @@ Task<> Transaction::run_deferred_statements(bool ends_with_savepoint) {
   } catch (const SqlException& exception) {
     result.command.error = exception.get_error();
   }
+  co_return result;
+}
 
+void Transaction::resolve_local_run(LocalRunResult result) {
   Outcome outcome{std::move(result.command), state_.executed.size()};
+  skip_begin_after_failure(outcome);
   if (state_.is_read_only) {
     state_.bytes = 0;
   } else {
@@ -166,11 +210,36 @@ Task<> Transaction::run_deferred_statements(bool ends_with_savepoint) {
   context_.pipeline.resolve_open_reply(std::move(outcome), result.commit_index);
 }
 
+// Whether the transaction so far is one statement with a request ID, outside a block.
+bool Transaction::is_single_request() const {
+  return state_.has_only_request_statements && state_.status == TransactionStatus::kIdle &&
+         state_.executed.size() + state_.deferred.size() == 1 &&
+         context_.settings.get_values().request_id.empty();
+}
+
+// A single request's final error must be recorded before the client sees it, but its success must not commit
+// before the Sync. So the master gets the failed statement with its expectation, and either records an error
+// or answers 40001.
+Task<> Transaction::flush_single_request() {
+  const LocalRun run{.user = context_.user, .statements = std::exchange(state_.deferred, {})};
+  LocalRunResult result;
+  for (int attempt_count = 0; attempt_count < kMaxFlushAttemptCount; ++attempt_count) {
+    result = co_await run_locally(run, result.commit_index);
+    if (!result.command.error || !sql::is_final_error(*result.command.error)) break;
+    state_.executed = std::move(result.executed_statements);
+    node::WriteRequest request = take_write_request();
+    node::WriteOutcome written = co_await context_.client.execute_write(std::move(request));
+    result = {std::move(written.result), written.commit_index};
+    if (!result.command.error || result.command.error->sqlstate != sqlstate::kSerializationFailure) break;
+  }
+  resolve_local_run(std::move(result));
+}
+
 node::WriteRequest Transaction::take_write_request() {
   const SettingValues& settings = context_.settings.get_values();
   sql::Command command{.user = context_.user, .block_request_id = settings.request_id};
-  command.is_block =
-      state_.status != TransactionStatus::kIdle || !state_.executed.empty() || !settings.request_id.empty();
+  command.is_block = state_.status != TransactionStatus::kIdle ||
+                     (!state_.executed.empty() && !is_single_request()) || !settings.request_id.empty();
   if (state_.executed.empty()) {
     command.statements = std::exchange(state_.deferred, {});
   } else {
@@ -199,14 +268,16 @@ Task<> Transaction::commit_and_wait() {
       if (state_.has_ddl)
         context_.ddl_commit_index = std::max(context_.ddl_commit_index, written.commit_index);
       const bool is_committed = !written.result.error;
-      context_.pipeline.resolve_open_reply({std::move(written.result), 0, is_committed},
-                                           written.commit_index);
+      Outcome outcome{std::move(written.result), 0, is_committed};
+      skip_begin_after_failure(outcome);
+      context_.pipeline.resolve_open_reply(std::move(outcome), written.commit_index);
     } else if (!state_.deferred.empty()) {
       state_.is_read_only = true;
       co_await run_deferred_statements();
     }
   } catch (const SqlException& exception) {
-    has_failed_before_commit_ = !has_all_results && !is_retry_error(exception.get_error());
+    has_failed_before_commit_ = state_.status != TransactionStatus::kIdle && !has_all_results &&
+                                !is_retry_error(exception.get_error());
     roll_back();
     throw;
   }

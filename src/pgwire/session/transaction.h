@@ -1,5 +1,6 @@
 #pragma once
 
+#include "pgwire/session/local_run.h"
 #include "pgwire/session/session_context.h"
 
 namespace quorate::pgwire {
@@ -18,9 +19,6 @@ class Transaction {
   bool is_commit_requested() const { return state_.is_commit_requested; }
   bool has_ddl() const { return state_.has_ddl; }
   bool has_deferred_statements() const { return !state_.deferred.empty(); }
-  // After finish_deferred_work has failed a commit: whether the error is a statement's, and not the command's
-  // as a whole.
-  bool has_failed_before_commit() const { return has_failed_before_commit_; }
   // Whether the open reply cannot be rendered before finish_deferred_work or handle_sync.
   bool has_deferred_work() const { return !state_.deferred.empty() || state_.is_commit_requested; }
   size_t estimate_bytes() const { return state_.bytes; }
@@ -28,9 +26,9 @@ class Transaction {
   // Returns the statement's index, for its slot in the open reply.
   size_t defer_statement(sql::Statement statement, const sql::ParsedStatement& parsed);
 
-  void begin_block() { state_.status = TransactionStatus::kInBlock; }
-  // Defers the commit, and returns the index for the slot of COMMIT.
-  size_t request_commit();
+  void begin_block();
+  // Defers the commit, and returns the index for the slot of COMMIT, unless there is nothing to execute.
+  std::optional<size_t> request_commit();
   void roll_back();
   // Records an error that the client is told of.
   void record_error();
@@ -40,6 +38,10 @@ class Transaction {
 
   // Finishes the deferred work and renders the open reply.
   Task<> finish_deferred_work();
+  // The same for a Flush that the client waits for.
+  Task<> handle_flush();
+  // Call after finish_deferred_work has failed a commit, and before record_error.
+  void reopen_block_if_commit_was_skipped();
   // Renders the open reply as if the first deferred statement had failed, and throws `error`.
   Task<> reject_deferred_statements(Error error);
   // Handles a Sync. It commits unless a block stays open, and may leave the open reply in the pipeline.
@@ -68,17 +70,24 @@ class Transaction {
     std::vector<sql::Statement> deferred;
     std::vector<Savepoint> savepoints;
     size_t bytes = 0;
+    size_t begin_index = 0;  // The statements before this index precede BEGIN, and some are still deferred.
   };
 
   void record_access(const sql::ParsedStatement& parsed);
   void check_request_id_is_used() const;
   Task<> run_deferred_statements(bool ends_with_savepoint = false);
+  Task<LocalRunResult> run_locally(LocalRun run, Index min_commit_index);
+  void resolve_local_run(LocalRunResult result);
+  void skip_begin_after_failure(const Outcome& outcome);
+  bool is_single_request() const;
+  Task<> flush_single_request();
   Task<> commit_and_wait();
   node::WriteRequest take_write_request();
   void end_transaction(bool is_committed);
 
   SessionContext& context_;
   State state_;
+  // Whether the last commit failed in a statement of its block, and not as a whole.
   bool has_failed_before_commit_ = false;
 };
 

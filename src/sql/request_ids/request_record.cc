@@ -5,6 +5,7 @@
 
 #include "base/limits.h"
 #include "base/sqlstate.h"
+#include "dialect/types/types.h"
 
 namespace quorate::sql {
 namespace {
@@ -46,6 +47,16 @@ std::string make_request_key(std::string_view user, std::string_view request_id)
   encode_to(key, user);
   key += request_id;
   return key;
+}
+
+std::string make_statement_request_key(const std::string& user, const Value& request_id) {
+  if (const auto* text = std::get_if<std::string>(&request_id)) return make_request_key(user, *text);
+  if (std::holds_alternative<Null>(request_id)) {
+    throw SqlException(sqlstate::kNullValueNotAllowed, "request_id must not be NULL");
+  }
+  Value text = request_id;
+  convert_value(text, Type::kText);
+  return make_request_key(user, std::get<std::string>(text));
 }
 
 std::optional<int64_t> parse_request_time_ms(std::string_view key) {

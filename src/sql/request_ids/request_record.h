@@ -5,6 +5,7 @@
 #include <span>
 #include <variant>
 
+#include "base/sqlstate.h"
 #include "dialect/command.h"
 #include "sql/hasher.h"
 
@@ -26,6 +27,14 @@ struct RequestRecord {
 
 // Throws SqlException unless `request_id` has a valid size.
 std::string make_request_key(std::string_view user, std::string_view request_id);
+// The same for the value of a statement's option request_id.
+std::string make_statement_request_key(const std::string& user, const Value& request_id);
+
+// Whether `error` is recorded as the result of a single statement: a constraint violation or a raised
+// exception.
+inline bool is_final_error(const Error& error) {
+  return error.sqlstate.starts_with("23") || error.sqlstate == sqlstate::kRaiseException;
+}
 
 // If `key` is that of a request ID in the form of a version 7 UUID, returns its milliseconds since the epoch.
 std::optional<int64_t> parse_request_time_ms(std::string_view key);

@@ -1,0 +1,77 @@
+#include "sql/request_ids/retry_guard.h"
+
+#include "sql/request_ids/request_record.h"
+
+namespace quorate::sql {
+
+void RetryGuard::reset() {
+  is_enabled_ = true;
+  is_retry_ = false;
+  roll_back_to(0);
+}
+
+void RetryGuard::roll_back_to(size_t savepoint) {
+  uncovered_writes_.resize(savepoint);
+  read_only_count_ = std::min(read_only_count_, savepoint);
+}
+
+void RetryGuard::begin_statement(const ParsedStatement& parsed) {
+  const bool is_write = parsed.kind >= StatementKind::kWrite && parsed.kind <= StatementKind::kCopyFrom;
+  if (!is_enabled_ || !is_write || parsed.request_id) return;
+  uncovered_writes_.push_back(
+      parsed.kind == StatementKind::kCall ? std::get<ProcedureDetails>(parsed.details).name : "");
+  check_transaction();
+}
+
+void RetryGuard::end_statement(const ParsedStatement& parsed, const Statement& statement) {
+  if (!is_enabled_ || !parsed.request_id) return;
+  // A new request has written its record.
+  is_retry_ |= !context_.records.has_write(make_key(*parsed.request_id, statement));
+  check_transaction();
+}
+
+void RetryGuard::check_transaction() {
+  if (!is_enabled_ || !is_retry_) return;
+  for (; read_only_count_ < uncovered_writes_.size(); ++read_only_count_) {
+    const std::string& procedure_name = uncovered_writes_[read_only_count_];
+    if (!procedure_name.empty() && !can_write(procedure_name)) continue;
+    Error error = make_request_reused_error().get_error();
+    error.hint = "The command also has a write without a request ID, which would take effect twice.";
+    throw SqlException(std::move(error));
+  }
+}
+
+bool RetryGuard::would_refuse(std::span<const Statement> remaining_statements) {
+  if (!is_enabled_) return false;
+  for (const Statement& statement : remaining_statements) {
+    try {
+      const auto plan = plans_.get_statement_plan(statement.text, statement.parameter_types);
+      const ParsedStatement& parsed = plan->get_parsed();
+      begin_statement(parsed);
+      if (!parsed.request_id || statement.parameters.size() < parsed.parameter_count) continue;
+      is_retry_ = is_retry_ || has_committed(make_key(*parsed.request_id, statement));
+      check_transaction();
+    } catch (const SqlException& exception) {
+      if (exception.get_error().sqlstate == sqlstate::kRequestIdReused) return true;
+    }
+  }
+  return false;
+}
+
+std::string RetryGuard::make_key(const Operand& request_id, const Statement& statement) const {
+  return make_statement_request_key(context_.user, request_id.get_value(statement.parameters));
+}
+
+bool RetryGuard::has_committed(const std::string& key) {
+  if (context_.records.has_write(key)) return false;
+  const std::optional<std::string> record = context_.records.read_record(key);
+  return record && std::holds_alternative<StatementResult>(decode_request_record(*record).outcome);
+}
+
+bool RetryGuard::can_write(const std::string& procedure_name) {
+  return std::ranges::any_of(
+      context_.schema.get_procedure(procedure_name).statements,
+      [](const std::string& text) { return parse_statement(text).kind != StatementKind::kRead; });
+}
+
+}  // namespace quorate::sql
