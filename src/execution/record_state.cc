@@ -17,6 +17,14 @@ std::string make_sequence_key(std::string_view name) {
   return 's' + std::string(name);
 }
 
+// Returns 0 for an ordinary entry. The limit on unapplied entries bounds those.
+size_t count_large_entry_bytes(std::span<const storage::RecordWrite> writes) {
+  constexpr size_t kMaxOrdinaryBytes = 2 * kKiB;
+  size_t bytes = writes.size_bytes();
+  for (const storage::RecordWrite& write : writes) bytes += write.value ? write.value->size() : 0;
+  return bytes > kMaxOrdinaryBytes ? bytes : 0;
+}
+
 }  // namespace
 
 RecordState::RecordState(storage::RecordStore& store)
@@ -95,14 +103,18 @@ void RecordState::install(Index index, RecordChanges changes) {
     Counter& counter = sequences_[name];
     counter.value = std::max(counter.value, value);
   }
-  unapplied_.push_back({index, std::move(changes)});
+  const size_t bytes = count_large_entry_bytes(changes.writes);
+  if (bytes != 0) unapplied_bytes_ += bytes;
+  unapplied_.push_back({index, std::move(changes), bytes});
   if (has_overlay_) add_to_overlay(unapplied_.back());
 }
 
 void RecordState::discard_after(Index index) {
   const std::lock_guard release_lock(release_mutex_);
   const std::lock_guard lock(mutex_);
-  while (!unapplied_.empty() && unapplied_.back().index > index) unapplied_.pop_back();
+  for (; !unapplied_.empty() && unapplied_.back().index > index; unapplied_.pop_back()) {
+    unapplied_bytes_ -= unapplied_.back().bytes;
+  }
   int64_t horizon_ms = read_stored_request_horizon_ms();
   for (const InstalledChanges& installed : unapplied_) {
     horizon_ms = std::max(horizon_ms, installed.changes.request_horizon_ms);
@@ -190,6 +202,9 @@ void RecordState::release_applied_changes(std::span<const InstalledChanges* cons
   }
   std::vector<InstalledChanges> released;  // Freed after `mutex_` is unlocked.
   released.reserve(applied.size());
+  for (const InstalledChanges* installed : applied) {
+    if (installed->bytes != 0) unapplied_bytes_ -= installed->bytes;
+  }
   const std::lock_guard lock(mutex_);
   for (; released.size() < applied.size(); unapplied_.pop_front())
     released.push_back(std::move(unapplied_.front()));

@@ -55,6 +55,9 @@ class RecordState final : public storage::RecordReader {
   // those that the store kept across a restart.
   std::vector<sql::PendingJobHeader> apply_through(Index index);
 
+  // The memory of the large entries that the store does not have yet.
+  size_t get_unapplied_bytes() const { return unapplied_bytes_; }
+
   // See request_retention.h.
   int64_t get_request_horizon_ms() const { return request_horizon_ms_; }
 
@@ -66,6 +69,7 @@ class RecordState final : public storage::RecordReader {
   struct InstalledChanges {
     Index index;
     RecordChanges changes;
+    size_t bytes = 0;
   };
   struct Counter {
     int64_t value = 0;
@@ -78,6 +82,7 @@ class RecordState final : public storage::RecordReader {
   int64_t read_stored_integer(std::string_view key) const;
 
   storage::RecordStore& store_;
+  std::atomic<size_t> unapplied_bytes_ = 0;
   std::atomic<int64_t> pending_job_count_;
   std::atomic<int64_t> request_horizon_ms_ = read_stored_request_horizon_ms();
 

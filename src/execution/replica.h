@@ -43,6 +43,7 @@ class Replica {
   size_t get_page_cache_bytes() const { return options_.page_cache_bytes; }
   // The most that one command or interactive block may write.
   size_t get_max_overlay_bytes() const { return options_.page_cache_bytes / 4; }
+  size_t get_max_unapplied_record_bytes() const { return options_.page_cache_bytes / 32; }
 
   // Installation.
   bool is_valid(const Attempt& attempt) const;

@@ -7,15 +7,19 @@
 #include "base/check.h"
 #include "base/metrics.h"
 #include "base/sqlstate.h"
+#include "dialect/memory_size.h"
 #include "sql/jobs/jobs.h"
 #include "sql/sql_functions.h"
 #include "sql/statement_statistics.h"
+#include "sqlite/memory_budget.h"
 #include "sqlite/nondeterministic_error.h"
 
 namespace quorate::sql {
 namespace {
 
 constexpr std::string_view kBlockRequestIdSetting = "quorate.request_id";
+// The copies of a running job's arguments, in its records and in the log entry.
+constexpr size_t kRunningJobCopyCount = 8;
 
 Digest hash_result(const StatementResult& result) {
   Hasher hasher;
@@ -242,6 +246,9 @@ void Session::run_savepoint_statement(const ParsedStatement& parsed) {
 Execution Session::execute_job(int64_t job_id, const std::optional<Error>& failure) {
   std::optional<Job> job = start_job(context_.records, job_id);
   if (!job) return finish_execution({});
+  // Makes large jobs take turns. The cap keeps each one within its own limit, or it could not even fail.
+  MemoryBudget::reserve_bytes(std::min(kRunningJobCopyCount * count_content_bytes(job->call.arguments),
+                                       max_working_memory_bytes_ / 4 * 3));
   const StatementTimer timer(job->call.procedure);
   job->error = failure;
   if (!failure) {

@@ -75,8 +75,12 @@ void MemoryBudget::set_result_bytes(size_t byte_count) {
   thread_budget->result_bytes_ = result_bytes;
 }
 
-void MemoryBudget::reserve_bytes(size_t byte_count) {
+void MemoryBudget::charge_bytes(size_t byte_count) {
   if (!add_bytes(static_cast<int64_t>(byte_count))) throw std::bad_alloc();
+}
+
+void MemoryBudget::reserve_bytes(size_t byte_count) {
+  charge_bytes(byte_count);
   add_bytes(-static_cast<int64_t>(byte_count));
 }
 

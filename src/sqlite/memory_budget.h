@@ -39,6 +39,8 @@ class MemoryBudget {
 
   // Counts the result so far in this thread's budget. Throws bad_alloc past it.
   static void set_result_bytes(size_t byte_count);
+  // Counts memory that outlasts this thread's budget. Throws bad_alloc past the budget.
+  static void charge_bytes(size_t byte_count);
   // Leases room for `byte_count` of short-lived memory that is not SQLite's. Throws bad_alloc past the
   // budget.
   static void reserve_bytes(size_t byte_count);

@@ -206,15 +206,36 @@ def test_large_failed_jobs_are_listed(cluster):
     node, job_count = cluster.wait_for_master(), LIMIT_MIB // 3
     node.query("CREATE PROCEDURE refuse_blob(contents BLOB) AS $$ SELECT fail('refused') $$")
     for _ in range(job_count):
-        run_request(node, lambda client: client.execute(f"SELECT enqueue('refuse_blob', zeroblob({4 * MIB}))"))
+        run_request(node, lambda client: client.execute("SELECT enqueue('refuse_blob', zeroblob(4 << 20))"))
     wait_until(lambda: node.get_status().get("pending_job_count") == 0, "all jobs have failed")
-    assert len(cluster.query_replicas("SELECT id FROM quorate_jobs LIMIT 1")) == 1
-    assert node.query("SELECT delete_job(id) FROM quorate_jobs LIMIT 1") == [(True,)]
-    assert cluster.query_replicas("SELECT count(*) FROM quorate_jobs") == [(job_count - 1,)]
+
+    def check_value(query, expected):
+        def read_value(connection):
+            assert connection.execute(query).fetchall() == [(expected,)]
+
+        run_request(node, read_value)
+
+    check_value("SELECT state FROM quorate_jobs LIMIT 1", "failed")
+    check_value("SELECT delete_job(id) FROM quorate_jobs LIMIT 1 WITH (request_id = 'delete')", True)
+    check_value("SELECT count(*) FROM quorate_jobs", job_count - 1)
     joined_views = ", ".join(f"quorate_jobs AS j{index}" for index in range(40))
     with expect_sqlstate("54000", "53000"):
         node.query(f"SELECT 1 FROM {joined_views} LIMIT 1")
-    run_concurrently([node], [lambda client: client.execute("SELECT count(*) FROM quorate_jobs")] * CLIENT_COUNT)
+    run_concurrently([node], [lambda client: client.execute("SELECT id FROM quorate_jobs")] * CLIENT_COUNT)
+
+
+@pytest.mark.parametrize("job_count, argument_bytes", [(1, 2 * MIB), (100, MIB), (2_000_000, 1)])
+def test_clients_queue_many_bytes_of_jobs(cluster, job_count, argument_bytes):
+    def queue_jobs(connection):
+        with contextlib.suppress(psycopg.errors.ProgramLimitExceeded):
+            connection.execute(f"SELECT count(enqueue('ignore_blob', zeroblob({argument_bytes})))"
+                               f" FROM ({make_series(job_count)})")
+
+    node = cluster.wait_for_master()
+    node.query("CREATE PROCEDURE ignore_blob(contents BLOB) AS $$ SELECT 1 $$")
+    for _ in range(3):
+        run_concurrently(cluster.nodes, [queue_jobs] * CLIENT_COUNT)
+    wait_until(lambda: node.get_status().get("pending_job_count") == 0, "all jobs have finished")
 
 
 def test_kernel_cannot_refill_returned_memory(start_cluster):

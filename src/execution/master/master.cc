@@ -118,8 +118,10 @@ size_t Master::get_ready_count() const {
   const uint64_t unapplied_count = replica_.get_installed_index() - applied_index;
   const size_t cache_bytes = replica_.get_page_cache_bytes();
   // Large uncommitted entries are few, but count in the dirty bytes.
-  const bool is_full = unapplied_count > cache_bytes / kCacheBytesPerUnappliedEntry ||
-                       (unapplied_count > 0 && replica_.is_page_cache_full());
+  const bool is_full =
+      unapplied_count > cache_bytes / kCacheBytesPerUnappliedEntry ||
+      (unapplied_count > 0 && replica_.is_page_cache_full()) ||
+      replica_.get_records().get_unapplied_bytes() > replica_.get_max_unapplied_record_bytes();
   if (is_full || replica_.is_backlogged()) return 0;
   // A deep lane justifies a whole worker, but no more than one.
   return std::min(queue_.get_task_count(), queue_.get_ready_count() * kTasksPerWorker);

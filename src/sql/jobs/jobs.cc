@@ -6,11 +6,15 @@
 #include "base/limits.h"
 #include "base/sqlstate.h"
 #include "sql/procedure.h"
+#include "sqlite/memory_budget.h"
 
 namespace quorate::sql {
 namespace {
 
 constexpr std::string_view kJobSequence = "job";
+// On its way into the record store, a queued job takes this much memory.
+constexpr size_t kStoredJobCopyCount = 3;
+constexpr size_t kJobOverheadBytes = 128;
 
 Error make_job_size_error(std::string_view part) {
   return {sqlstate::kProgramLimitExceeded,
@@ -21,6 +25,7 @@ void write_pending_job(TransactionContext& context, int64_t job_id, JobCall call
   const Job job{context.inputs.get_time_us(), is_unique, std::move(call)};
   std::string record = encode_job(job);
   if (record.size() > limits::kMaxJobBytes) throw SqlException(make_job_size_error("call"));
+  MemoryBudget::charge_bytes(kJobOverheadBytes + kStoredJobCopyCount * record.size());
   context.records.write_record(make_pending_job_key(job_id), std::move(record));
   context.records.add_pending_jobs(1);
 }
