@@ -8,10 +8,9 @@ namespace {
 // An incarnation is a start count, then random bits that tell apart the starts of two copies of a disk.
 constexpr int kIncarnationRandomBitCount = 32;
 
-// A node learns a cluster ID from a commit or a restore, so an empty log does not mean that it is new.
 bool detect_lost_commits(const InitialState& state) {
-  return state.has_lost_commits || (state.durable_state && state.durable_state->cluster_id != ClusterId() &&
-                                    state.log.end == LogPosition());
+  return state.has_lost_commits ||
+         (state.durable_state && state.durable_state->has_held_commits && state.log.end == LogPosition());
 }
 
 DurableState restore_durable_state(const Options& options, const InitialState& state) {

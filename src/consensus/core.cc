@@ -218,6 +218,8 @@ void Core::Components::check_incarnation() {
 void Core::Components::update_membership() {
   const MembershipLog& memberships = context.log.get_memberships();
   DurableState& durable = context.durable;
+  durable.has_held_commits |=
+      std::min(context.log.get_commit_index(), context.log.get_flushed_index()) > Index();
   const ClusterId committed_id = memberships.get_committed().cluster_id;
   if (can_become(durable.cluster_id, committed_id)) durable.cluster_id = committed_id;
   if (memberships.get_committed_change().index > durable.committed_membership.index) {

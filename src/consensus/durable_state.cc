@@ -5,7 +5,10 @@
 namespace quorate::consensus {
 
 DurableState decode_durable_state(uint32_t version, const std::string& bytes) {
-  return decode<DurableState>(version == 1 ? bytes + encode(LogPosition()) : bytes);
+  if (version == kDurableStateVersion) return decode<DurableState>(bytes);
+  auto state = decode<DurableState>(bytes + encode(LogPosition()) + encode(false));
+  state.has_held_commits = state.cluster_id != ClusterId();
+  return state;
 }
 
 }  // namespace quorate::consensus

@@ -17,7 +17,7 @@ struct NodeIncarnation {
   bool operator==(const NodeIncarnation&) const = default;
 };
 
-constexpr uint32_t kDurableStateVersion = 2;  // Version 1 lacks `resumption`.
+constexpr uint32_t kDurableStateVersion = 2;  // Version 1 ends with `incarnations`.
 
 // What consensus stores outside the log. The driver treats it as opaque, encodes it with base/codec.h,
 // and keeps it when it installs a snapshot.
@@ -34,6 +34,7 @@ struct DurableState {
   // The first commit after the cluster last trusted its disks. It outlasts the log, to show a voter that
   // returns late whether the cluster lacks some of its commits.
   LogPosition resumption;
+  bool has_held_commits = false;  // If so, an empty log has lost them.
 
   bool operator==(const DurableState&) const = default;
 };

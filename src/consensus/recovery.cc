@@ -169,8 +169,8 @@ std::optional<std::string> Recovery::get_wait_reason() const {
   }
   if (silent_names.empty() && !damaged_names.empty()) {
     return fmt::format(
-        "{} lost data, and too few voters have an intact copy; restore a backup, or accept the loss as "
-        "docs/operations.md describes",
+        "{} lost data, and too few voters have an intact copy; restore a backup, or see has_lost_commits in "
+        "docs/operations.md to accept the loss",
         fmt::join(damaged_names, ", "));
   }
   if (silent_names.empty()) return "too many voters have empty disks, or the cluster files differ";
@@ -217,7 +217,7 @@ bool Recovery::has_lost_commits(NodeId id) const {
 // Whether every node of the cluster file has an empty log, and none has lost an earlier one.
 bool Recovery::is_cluster_new() const {
   const std::vector<Membership>& memberships = context_.get_quorum().get_memberships();
-  return context_.log.get_end() == LogPosition() &&
+  return context_.log.get_end() == LogPosition() && context_.durable.cluster_id == ClusterId() &&
          std::ranges::all_of(memberships.front().members, [&](const Member& member) {
            if (has_lost_commits(member.id)) return false;
            const RecoveryReply* reply = find_reply(member.id);

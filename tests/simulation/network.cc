@@ -27,9 +27,10 @@ void Network::send_message(NodeId from, NodeId to, const consensus::Message& mes
   }
   if (scheduler_.draw_chance(options.disorder_probability)) {
     if (scheduler_.draw_chance(0.7)) {
-      scheduler_.schedule_after(scheduler_.draw_duration(0ms, 3s), [this, from, to, bytes = packet.bytes] {
-        endpoints_.at(to).receiver(from, bytes);
-      });
+      const TimePoint time = scheduler_.get_time() + scheduler_.draw_duration(0ms, 3s);
+      disorder_end_ = std::max(disorder_end_, time);
+      scheduler_.schedule_at(
+          time, [this, from, to, bytes = packet.bytes] { endpoints_.at(to).receiver(from, bytes); });
     }
     if (scheduler_.draw_chance(0.7)) return;
   }

@@ -38,6 +38,8 @@ class Network {
   void heal_all_links();
   bool is_cut(NodeId from, NodeId to) const;
   uint64_t get_bytes_between_sites() const { return bytes_between_sites_; }
+  // When the last message arrives that NetworkOptions::disorder_probability has delayed. No cut stops those.
+  TimePoint get_disorder_end() const { return disorder_end_; }
 
   NetworkOptions options;
   MessageFilter should_drop;  // Optional. It sees every message sent.
@@ -67,6 +69,7 @@ class Network {
   std::map<std::pair<NodeId, NodeId>, Link> links_;
   std::map<std::pair<std::string, std::string>, std::set<const Link*>> site_links_;
   uint64_t bytes_between_sites_ = 0;
+  TimePoint disorder_end_;
 };
 
 }  // namespace quorate::simulation

@@ -115,6 +115,7 @@ bool has_healthy_quorum(Cluster& cluster, const consensus::Membership& membershi
 // Requires progress while faults last. Returns the longest wait for a commit that kResumeTimeout applied to.
 Duration run_phases(Cluster& cluster, FaultInjector& injector, size_t phase_count) {
   Scheduler& scheduler = cluster.environment.scheduler;
+  cluster.run_for(std::max(cluster.environment.network.get_disorder_end() - cluster.get_time(), Duration()));
   if (!cluster.commit_write(kLivenessTimeout)) throw PromiseViolation("no commit without any fault");
   const consensus::Membership membership = cluster.find_master()->get_core().get_membership();
   Duration longest_wait{};

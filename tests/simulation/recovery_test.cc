@@ -64,6 +64,21 @@ TEST_F(RecoveryTest, PowerLossAtAnyMomentOfFormationDoesNotBlockIt) {
   }
 }
 
+TEST_F(RecoveryTest, FounderThatMissedAllCommitsHasLostNone) {
+  cluster_.emplace(1, "a1 b1 c1");
+  get_network().should_drop = [](NodeId, NodeId to, const Message& message) {
+    return to == make_node_id("c1") && consensus::uses_replication_channel(message);
+  };
+  cluster_->start_processes("a1 b1 c1");
+  cluster_->run_for(2s);
+  ASSERT_NE(get_node("c1").get_core().get_cluster_id(), consensus::ClusterId());
+  ASSERT_EQ(get_node("c1").get_core().get_flushed_index(), Index());
+  restart_processes("c1");
+  wipe_and_restart("b1");
+  get_network().should_drop = nullptr;
+  expect_convergence();
+}
+
 TEST_F(RecoveryTest, SingleNodeFormsAndRestartsAtOnce) {
   cluster_.emplace(1, "a1");
   for (int round = 0; round < 2; ++round) {
