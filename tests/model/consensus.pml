@@ -1,5 +1,6 @@
 /*
- * Election, commit, recovery from an old disk and the dropping of a refused batch.
+ * Election, commit, recovery from an old disk or an outage, restarts for snapshots, and the dropping of a
+ * refused batch.
  *
  * Abstractions:
  * - Each master appends one batch, so a log is a set of terms, held as a bit mask.
@@ -8,6 +9,8 @@
  * - Any node may time out or refuse a batch at any moment, which covers pre-vote, handover and every clock.
  * - A node restarts at most once, so the incarnations that a node knows are a set of nodes.
  * - Site 0 may be rolled back, undetectably. An empty disk is the extreme case.
+ * - Progress is checked as a safety property, with CHECK_PROGRESS: from any state, all faults may freeze
+ *   around a connected, healthy quorum, and neither recovery nor a master outside it may then block it.
  *
  * Each BUG_ macro removes one safeguard, and must make the check fail.
  */
@@ -62,17 +65,22 @@ byte unconfirmed[VOTER_COUNT]; /* Replies of peers that were recovering too. */
 byte refusers[VOTER_COUNT];   /* Of a master: those that testify against REFUSED_TERM. */
 bool may_have_voted[VOTER_COUNT]; /* For the refused batch. */
 bool has_committed[VOTER_COUNT];
+byte outage_peers[VOTER_COUNT]; /* Of a recovered node: those that may still take it for one that restarted. */
 
 byte dropping_terms; /* The terms whose master must drop the refused batch. */
 
 /* History, for the assertions. */
 byte restarted;
+byte faulted;   /* Recovering after a fault, which a restart for a snapshot is not. */
+byte in_outage; /* Recovering since a moment at which a quorum was. */
 byte bad_disks;
 byte master_terms;
 byte committed[MAX_TERM + 1]; /* The log that the master of each term committed. */
 
 hidden byte counter;
 hidden byte holders;
+hidden byte healthy;
+hidden byte linked;
 
 inline become(node, new_role) {
   role[node] = new_role;
@@ -104,6 +112,13 @@ inline learn_restarts(node, restarts) {
   known_restarts[node] = known_restarts[node] | (restarts)
 }
 
+inline note_master() {
+#ifdef BUG_TRUST_WITHOUT_MASTER
+  outage_peers[self] = 0;
+#endif
+  skip
+}
+
 inline start_election() {
   adopt_term(self, term[self] + 1);
   become(self, CANDIDATE);
@@ -123,6 +138,7 @@ inline grant_vote(peer) {
 }
 
 inline open_term() {
+  note_master();
   assert(!HAS(master_terms, term[self]));
   master_terms = master_terms | BIT(term[self]);
   if
@@ -139,6 +155,7 @@ inline open_term() {
 
 /* Takes the master's log up to last_term, truncating only on a conflict. */
 inline receive_batches(peer, last_term) {
+  note_master();
   adopt_term(self, term[peer]);
   if
   :: role[self] == CANDIDATE -> become(self, FOLLOWER)
@@ -185,6 +202,19 @@ inline restart() {
   may_have_voted[self] = false
 }
 
+inline note_fault() {
+  faulted = faulted | BIT(self);
+  in_outage = in_outage | (IS_QUORUM(faulted) -> faulted : 0)
+}
+
+inline install_snapshot() {
+#ifdef BUG_RECOVER_AFTER_SNAPSHOT
+  restart()
+#else
+  become(self, FOLLOWER)
+#endif
+}
+
 inline roll_back() {
   bad_disks = bad_disks | BIT(self);
   known_restarts[self] = 0;
@@ -228,6 +258,16 @@ inline hear_from_peer(peer) {
 #define COVERS(site) IS_BLOCKING(supporters[self] | ((unconfirmed[self] | BIT(self)) & ~SITE_OF(site * SITE_SIZE)))
 #define HAS_ENOUGH_REPLIES (CAN_RESTORE && COVERS(0) && COVERS(1) && COVERS(2))
 
+/* Recovery::has_all_lost_power. The replies that count are those of the voters that are reachable now. */
+#define IN_SAME_OUTAGE(node) \
+  ((role[(node) % VOTER_COUNT] == RECOVERING || HAS(outage_peers[(node) % VOTER_COUNT], self)) << (node))
+#define SAME_OUTAGE (IN_SAME_OUTAGE(0) | IN_SAME_OUTAGE(1) | IN_SAME_OUTAGE(2) | IN_SAME_OUTAGE(3) | \
+                     IN_SAME_OUTAGE(4) | IN_SAME_OUTAGE(5))
+#define REPLIED (supporters[self] | unconfirmed[self] | BIT(self))
+#define MAY_TRUST_DISKS (IS_QUORUM(REPLIED) && (REPLIED & ~SAME_OUTAGE) == 0)
+/* The fault model, in terms of the faults alone: a rollback in a quorum's outage is two lost sites. */
+#define EXCEEDS_FAULT_MODEL (HAS(in_outage, self) && bad_disks != 0)
+
 inline complete_recovery() {
   for (counter : 1 .. MAX_TERM) {
     /* Later commits may have left this node out. */
@@ -235,6 +275,11 @@ inline complete_recovery() {
   }
   committed_at_restart = 0;
   bad_disks = bad_disks & ~BIT(self);
+  faulted = faulted & ~BIT(self);
+  in_outage = in_outage & ~BIT(self);
+#ifdef BUG_TRUST_WITHOUT_MASTER
+  outage_peers[self] = 255;
+#endif
   become(self, FOLLOWER);
 #ifndef BUG_VOTE_IN_RECOVERY_TERM
   has_voted[self] = true;
@@ -245,6 +290,46 @@ inline complete_recovery() {
 inline note_commits_at_restart() {
   for (counter : 1 .. MAX_TERM) {
     committed_at_restart = committed_at_restart | (committed[counter] != 0 -> BIT(counter) : 0)
+  }
+}
+
+/* Master::is_active. Of the nodes that the master reaches, those outside the quorum answer but cannot vote. */
+#define ABLE_FOLLOWERS (linked & healthy | BIT(self))
+#ifdef BUG_COUNT_ANY_ANSWER
+#define KEEPS_MASTERSHIP IS_QUORUM(linked | BIT(self))
+#else
+#define KEEPS_MASTERSHIP IS_QUORUM(ABLE_FOLLOWERS)
+#endif
+
+/* The nodes that hear a master grant no pre-vote. So it must commit, resign, or leave a quorum alone. */
+inline check_master_blocks_no_quorum() {
+  for (linked : 0 .. BIT(VOTER_COUNT) - 1) {
+    assert(!KEEPS_MASTERSHIP || IS_QUORUM(ABLE_FOLLOWERS) || IS_QUORUM(healthy & ~linked))
+  }
+}
+
+inline check_quorum_suffices_for_recovery() {
+  become(self, RECOVERING);
+  for (linked : 0 .. VOTER_COUNT - 1) {
+    if
+    :: linked != self && HAS(healthy, linked) -> hear_from_peer(linked)
+    :: else
+    fi
+  }
+  assert(HAS_ENOUGH_REPLIES || MAY_TRUST_DISKS)
+}
+
+inline check_progress() {
+  for (healthy : 0 .. BIT(VOTER_COUNT) - 1) {
+    if
+    :: IS_QUORUM(healthy) && (healthy & faulted) == 0 ->
+       if
+       :: role[self] == MASTER && !HAS(healthy, self) -> check_master_blocks_no_quorum()
+       :: role[self] == RECOVERING && HAS(healthy, self) -> check_quorum_suffices_for_recovery()
+       :: else
+       fi
+    :: else
+    fi
   }
 }
 
@@ -296,8 +381,15 @@ proctype Node(byte self) {
               :: HAS(SITE_OF(0), self) -> roll_back()
               :: true
               fi;
-              d_step { note_commits_at_restart(); restart() } }
+              d_step { note_commits_at_restart(); restart(); note_fault() } }
   :: d_step { role[self] == RECOVERING && HAS_ENOUGH_REPLIES -> complete_recovery() }
+  :: d_step { role[self] == RECOVERING && !HAS_ENOUGH_REPLIES && MAY_TRUST_DISKS && !EXCEEDS_FAULT_MODEL ->
+              outage_peers[self] = unconfirmed[self]; complete_recovery() }
+  :: d_step { HAS(RESTARTING_NODES & ~restarted, self) && COUNT(restarted) < MAX_RESTART_COUNT &&
+              role[self] != MASTER -> install_snapshot() }
+#ifdef CHECK_PROGRESS
+  :: d_step { check_progress(); skip }
+#endif
   od
 }
 
