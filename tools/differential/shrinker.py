@@ -1,5 +1,6 @@
 """Reduces a case to a small one that shows the same fault."""
 
+import re
 from dataclasses import replace
 from typing import Callable, Iterator
 
@@ -50,4 +51,5 @@ def get_shape(node: Node) -> str:
     """Returns the node's text without its literals, parameters and columns, to group similar cases."""
     if node.type_name and not any(isinstance(part, Node) for part in node.parts):
         return "_"
-    return "".join(get_shape(part) if isinstance(part, Node) else str(part) for part in node.parts)
+    return "".join(get_shape(part) if isinstance(part, Node) else re.sub(r"\d|plain|keyed", "", str(part))
+                   for part in node.parts)

@@ -39,7 +39,8 @@ class WriteGenerator(QueryGenerator):
     def make_table_case(self) -> Case:
         """Creates a table with defaults, constraints and an index, and writes to it."""
         self.parameter_probability = 0
-        columns = self.random.sample(VALUE_COLUMNS[:-1], 3)
+        columns = self.random.sample([column for column in VALUE_COLUMNS
+                                      if column.declaration not in ("JSON", "NUMERIC")], 3)
         first, second, third = columns
         definitions = [self._define_column(column) for column in columns]
         has_generated_column = self.draw(0.3)
