@@ -16,6 +16,24 @@ A changed password must stop working at once, which needs a linearizable snapsho
 A random salt would make each retry of `CREATE USER … WITH (request_id = …)` a different command, and so give 22023. The salt is instead
 an HMAC of the user name under the cluster secret. The mock exchange for an unknown user gets the same salt, so it does not show who exists.
 
+That salt never changed, so a table of guesses built for one stolen verifier served for every later password of the user. Now the HMAC covers the password too.
+
+| option | verdict |
+| --- | --- |
+| a random salt, left out of the request's fingerprint | A retry with another password would pass as the same command. |
+| an HMAC of the plain password | The salt is sent before authentication, so a holder of the cluster secret could test guesses at the speed of one HMAC. |
+| **an HMAC of the password's PBKDF2 key** | Two key derivations for each new password. Logins cost the same. |
+
+As with PostgreSQL, an observer who sees a salt change learns that the user exists. The test that an unknown and a known user have equal salts had to go.
+
+## How subcommands authenticate a node
+
+They rely on channel binding, so that they need no authority's certificate. libpq's `sslmode=require` silently becomes `verify-ca` when `~/.postgresql/root.crt`
+exists, so they now name a path that cannot exist. RFC 5929 defines no binding for a signature without a hash function, which made Ed25519 fail.
+`channel_binding=prefer` would let anyone in the path ask for the plain password, and `verify-ca` needs a root that the cluster file does not name. So the subcommand
+drives `PQconnectPoll` itself, and checks the peer's certificate against `tls_certificate_file` between the handshake and the startup packet.
+A node with an Ed448 key failed the TLS handshake itself. I did not find out why.
+
 ## Threads and buffers
 
 TLS handshakes and SCRAM run on their own threads, at nice 5, and the socket moves to an I/O thread afterwards. Asio's TLS stream keeps

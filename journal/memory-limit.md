@@ -59,10 +59,45 @@ The range is over the nodes' highest peak in each run of the mixed test.
 ## What is left
 
 - The bound is enforced by measurement and a margin, not proved. The next entry of the log and the copies of a command in transit cannot be refused. No run of the
-  final code passed its limit, but with both in the mix one came within 8 MiB, so the test sends the largest commands only by themselves.
+  final code passed its limit, but with both in the mix one came within 8 MiB. The test left them out for a time, and has them again.
 - Compiled statements in the plan caches are limited by count, not by bytes, and the guard cannot free them.
 - Tokens inside a procedure's body are not leased.
 - A client that reads a few bytes a minute keeps its reply, and so its part of the connections' share.
+
+## Further owners of memory
+
+Each row but the last took a node of 279b3df past 256 MiB in `test_memory_limit.py`. The last was found by reading.
+
+| input | cause | change |
+| --- | --- | --- |
+| pipelined calls that return 200 kB, at a follower | Results below 256 KiB had no lease, and thousands of writes were submitted before the first result. | See below. |
+| 150 clients that read no replies of 200 kB | Each could hold 1 MiB of output and 1 MiB of results. | While memory is exhausted, a connection holds one reply. |
+| `SELECT 1;` repeated | Only the text counted, not the portal of each statement. | 2 KiB is reserved for each. |
+| `quorate_jobs` | A scan took 256 records of any size. So did the job scheduler and `verify`, with other counts. | A scan ends at 1 MiB, and each cursor's page counts as working memory. |
+| queued and running jobs | Their records were in no budget, and the master limited unapplied entries only by count. | They count as working memory, and unapplied records are limited in bytes. |
+
+### Results of pipelined writes
+
+| option | verdict |
+| --- | --- |
+| Pause replay. | One slow client would hold back the node's votes. |
+| Spill to disk. | Not built: disk writes on a connection's thread, and only a larger bound. |
+| Only discard results, with 40003. | A client that merely reads slowly would lose most of them. |
+| **A window by expected size, and discard as the last resort** | With results of equal size, all arrive. A new connection needs a few round trips to reach its full depth. |
+
+### A node above its limit while idle
+
+`quorate bench large --memory-limit 512MiB` had left a follower at 569 MiB. One run of 279b3df with three nodes, stopped after 5 minutes, did not repeat that: the peak was 473 MiB.
+But after purges had cut the master's huge pages from 415 to 42 MiB, they grew back to 96 MiB within a minute. The kernel's `khugepaged` fills purged holes to form huge pages,
+and jemalloc takes those holes for clean, so it never purges them again. The guard now disables huge pages for the process at its first purge.
+After a load that caused purges, an idle node of 279b3df grew from 435 to 440 MiB in 20 s, and one with the change stayed at 434. Forcing the merge with `MADV_COLLAPSE`
+did not leave the older node above its limit: the next purge freed enough. So this is a real leak, but it is not proved to be the cause of the 569 MiB.
+
+### Still open: very large jobs on a small node
+
+85 jobs of 4 MiB took a follower with a limit of 256 MiB to 265 MiB, on an overloaded machine. It had 89 table files, because compactions run at a low priority. An iterator holds one
+block of each file of level 0, and a block is at least one record. With 300 such jobs and 1 GiB, the peak was 899 MiB. RocksDB's blob files should cure it, but snapshots and backups
+resume and verify only table files. The test scales the jobs with the limit: 300 of 1/256 of it.
 
 ## A million tracked commands
 

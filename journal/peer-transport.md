@@ -83,3 +83,11 @@ Two changes were made, neither timed alone. An idle connection is no longer samp
 within one TLS record is delivered in place. Driving OpenSSL without Asio would save the empty receives and some `epoll_wait` calls, at most 5% by the profile, and was not built.
 
 What grows with the rate is outside the transport: tracking writes, and queueing escalated ones. The latter takes the queue's lock for each command, and that lock stood out in the master's profile.
+
+## Key renewal
+
+OpenSSL never renews a TLS 1.3 key, and RFC 8446 allows about 2^24.5 records for one AES-GCM key. Reconnecting would cost a resend and a cold congestion window.
+Instead each sender calls `SSL_key_update` between two writes, once it has sent 2^14 records. That is far below the bound, so tests and ordinary runs pass through it.
+
+Datagrams are lost and reordered, so they cannot signal a change. Their key is derived from the stream offset, which each one carries: a new key for each 64 MiB.
+The root key lives as long as the connection, so this bounds the use of each key, and adds no forward secrecy within a connection.

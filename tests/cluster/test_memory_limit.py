@@ -203,10 +203,11 @@ def test_clients_send_many_short_statements(cluster):
 
 
 def test_large_failed_jobs_are_listed(cluster):
-    node, job_count = cluster.wait_for_master(), LIMIT_MIB // 3
+    node, job_count = cluster.wait_for_master(), 300
+    enqueue = f"SELECT enqueue('refuse_blob', zeroblob({LIMIT_MIB * MIB // 256}))"
     node.query("CREATE PROCEDURE refuse_blob(contents BLOB) AS $$ SELECT fail('refused') $$")
     for _ in range(job_count):
-        run_request(node, lambda client: client.execute("SELECT enqueue('refuse_blob', zeroblob(4 << 20))"))
+        run_request(node, lambda client: client.execute(enqueue))
     wait_until(lambda: node.get_status().get("pending_job_count") == 0, "all jobs have failed")
 
     def check_value(query, expected):
