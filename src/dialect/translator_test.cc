@@ -16,11 +16,12 @@ std::string repeat_text(std::string_view text, size_t count) {
 
 TEST(TranslatorTest, LeavesSqliteSyntaxUnchanged) {
   for (const char* text : {
-           "SELECT [i], `s`, x'00', 0x1F, -1.5, a.*, i ISNULL, s NOT GLOB 'a', i IS NOT TRUE FROM t a NOT "
+           "SELECT [i], `s`, x'00', 0x1F, -1.5, a.*, i ISNULL, s NOT GLOB 'a', b IS NOT TRUE FROM t a NOT "
            "INDEXED",
            "SELECT sum(i) FILTER (WHERE b) OVER (w ROWS BETWEEN 1 PRECEDING AND CURRENT ROW) FROM t WINDOW w "
-           "AS (ORDER BY i)",
-           "SELECT 1 FROM (t LEFT OUTER JOIN v USING (d)), json_each(j) WHERE 1 IN t AND 2 NOT IN () LIMIT "
+           "AS (ORDER BY i NULLS FIRST)",
+           "SELECT 1 FROM (t LEFT OUTER JOIN v ON t.d = v.d), json_each(j) WHERE 1 IN t AND 2 NOT IN () "
+           "LIMIT "
            "1, 2",
            "INSERT OR IGNORE INTO t (i, s) SELECT count(*), s FROM t GROUP BY s",
            "INSERT INTO t (i) VALUES (1) ON CONFLICT (i) WHERE b DO UPDATE SET i = i + excluded.i RETURNING "
@@ -50,8 +51,8 @@ TEST(TranslatorTest, EvaluatesOnlyComputedCallArguments) {
   EXPECT_EQ(direct.text, "");
   EXPECT_EQ(direct.call_arguments[0].parameter_number, 1);
   EXPECT_EQ(direct.call_arguments[1].literal, Value("2026-01-01"));
-  EXPECT_THAT(schema.translate_text("CALL p(1 + 1, $1)").text,
-              testing::ContainsRegex("^SELECT +1 \\+ 1, \\?1$"));
+  EXPECT_THAT(schema.translate_text("CALL p(1 & 1, $1)").text,
+              testing::ContainsRegex("^SELECT +1 & 1, \\?1$"));
   EXPECT_EQ(catch_error([&] { schema.translate_text("CALL p(1)"); }).sqlstate, "42883");
 }
 

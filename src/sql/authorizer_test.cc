@@ -78,12 +78,11 @@ TEST_F(AccessTest, InternalTablesAreUnreachable) {
 }
 
 TEST_F(AccessTest, RefusesWhatDiffersBetweenNodes) {
-  run_all({"CREATE TABLE versions (a TEXT DEFAULT (sqlite_version()))"});
-  for (const char* text : {"SELECT sqlite_version()",
+  for (const char* text : {"CREATE TABLE versions (a TEXT DEFAULT (sqlite_version()))",
+                           "SELECT sqlite_version()",
                            "SELECT total_changes()",
                            "SELECT load_extension('missing')",
                            "SELECT fts3_tokenizer('simple')",
-                           "INSERT INTO versions DEFAULT VALUES",
                            "SELECT * FROM dbstat",
                            "SELECT * FROM sqlite_stmt",
                            "SELECT * FROM pragma_page_count",
@@ -106,7 +105,7 @@ TEST_F(AccessTest, RefusesWhatDiffersBetweenNodes) {
   EXPECT_EQ(run("INSERT INTO t SELECT rootpage FROM pages"), sqlstate::kFeatureNotSupported);
   EXPECT_EQ(run("CREATE TABLE u AS SELECT rootpage FROM pages"), sqlstate::kFeatureNotSupported);
   run_all({"INSERT INTO t SELECT count(*) FROM sqlite_schema", "ALTER TABLE t RENAME TO r",
-           "ALTER TABLE r RENAME TO t", "DROP TABLE versions"});
+           "ALTER TABLE r RENAME TO t"});
   EXPECT_EQ(run("SELECT DISTINCT rootpage FROM sqlite_schema"), "NULL");
   EXPECT_EQ(run("SELECT name FROM pragma_table_info('t')"), "a");
   EXPECT_EQ(run("SELECT sum(value) FROM json_each('[1, 2]')"), "3");

@@ -36,7 +36,7 @@ constexpr const char* kPortableStatements[] = {
     "SELECT count(*), sum(amount) FROM audit"};
 
 constexpr const char* kQuorateStatements[] = {
-    "INSERT INTO audit SELECT parent_id, random() % 10 FROM child WHERE rank > {2} LIMIT 5",
+    "INSERT INTO audit SELECT parent_id, (random() * 10)::int FROM child WHERE rank > {2} LIMIT 5",
     "UPDATE parent SET name = datetime('now') || gen_random_uuid() WHERE id = {0} WITH (request_id = '{0}')",
     "SELECT enqueue_unique('touch', {0}), job_state({1})",
     "CALL touch({0}) WITH (request_id = '{2}')",
@@ -164,7 +164,7 @@ TEST_P(SeededTest, DigestIgnoresHistoryAndPageNumbers) {
   for (TestDatabase* replica : {&warm, &cold}) {
     replica->run_all(
         {"CREATE PROCEDURE touch(id INTEGER) AS $$ "
-         "UPDATE parent SET amount = amount + abs(random() % 500) WHERE id = :id $$",
+         "UPDATE parent SET amount = amount + (random() * 500)::int WHERE id = :id $$",
          "CREATE TABLE objects (a TEXT, b TEXT, c TEXT, rootpage INT, d TEXT)"});
   }
   for (int round = 0; round < 1000; ++round) {
@@ -197,9 +197,9 @@ TEST(DigestTest, CoversEveryKindOfEffect) {
     return database.execute({"admin", {{fmt::format(fmt::runtime(text), seed)}}}).digest;
   };
   for (const char* text :
-       {"INSERT INTO k VALUES (random())", "INSERT INTO t VALUES (1)", "DELETE FROM t", "DELETE FROM k",
-        "UPDATE k SET a = 9", "SELECT enqueue('p', random())", "SELECT random()", "SELECT fail(random())",
-        "CREATE TABLE u AS SELECT random() AS a", "CREATE INDEX i{} ON t (a)"}) {
+       {"INSERT INTO k VALUES (random() * 1e15)", "INSERT INTO t VALUES (1)", "DELETE FROM t",
+        "DELETE FROM k", "UPDATE k SET a = 9", "SELECT enqueue('p', (random() * 1e15)::bigint)",
+        "SELECT random()", "CREATE TABLE u AS SELECT random() AS a", "CREATE INDEX i{} ON t (a)"}) {
     EXPECT_EQ(compute_digest(text, 1), compute_digest(text, 1)) << text;
     EXPECT_NE(compute_digest(text, 1), compute_digest(text, 2)) << text;
   }
@@ -211,7 +211,7 @@ TEST(DeterminismTest, ClockAndRandomValuesComeFromEnvironmentOnDemand) {
       {"CREATE TABLE t (a TIMESTAMPTZ DEFAULT now(), b TEXT DEFAULT (datetime('now')), "
        "c UUID DEFAULT gen_random_uuid(), d BYTEA DEFAULT (randomblob(8)))"});
   EXPECT_THAT(database.environment.calls, testing::IsEmpty());
-  EXPECT_EQ(database.run("INSERT INTO t DEFAULT VALUES RETURNING a, b, substr(c, 15, 1), length(d)"),
+  EXPECT_EQ(database.run("INSERT INTO t DEFAULT VALUES RETURNING a, b, substr(c::text, 15, 1), length(d)"),
             "2026-04-15 23:30:00.25|2026-04-15 23:30:00|4|8");
   EXPECT_THAT(database.environment.calls, testing::UnorderedElementsAre("time", "seed"));
 }

@@ -45,7 +45,7 @@ TEST_F(BlockTest, WriteSkewIsSerializationFailure) {
 
 TEST_F(BlockTest, ReturnedKeysTimeAndRandomValuesAreFinal) {
   const std::string insert =
-      "INSERT INTO events (note) VALUES (now() || gen_random_uuid() || random()) RETURNING *";
+      "INSERT INTO events (note) VALUES (now()::text || gen_random_uuid() || random()) RETURNING *";
   Block first(*this);
   Block second(*this);
   const std::string first_row = first.run(insert);

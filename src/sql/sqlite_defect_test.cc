@@ -47,17 +47,18 @@ TEST_F(SqliteDefectTest, SlidingExtremumHonorsItsFilter) {
 }
 
 TEST_F(SqliteDefectTest, LeftJoinKeepsASubqueryColumnAfterARowWithoutAMatch) {
-  ASSERT_EQ(run("CREATE VIEW v AS SELECT x, (SELECT count(*) FROM t) AS total, (SELECT name FROM t) AS name, "
+  ASSERT_EQ(run("CREATE VIEW v AS SELECT x, (SELECT count(*) FROM t) AS total, (SELECT name FROM t LIMIT 1) "
+                "AS name, "
                 "EXISTS (SELECT 1 FROM t) AS has_rows FROM t WHERE x <> 2"),
             "CREATE VIEW");
   EXPECT_EQ(run("SELECT total, v.name, has_rows FROM t LEFT JOIN v USING (x) ORDER BY t.x"),
             "4|1|1;NULL|NULL|NULL;NULL|NULL|NULL;4|1|1");
-  EXPECT_EQ(run("SELECT count(*) FROM v WHERE name = 1 AND total = '4'"), "2");
+  EXPECT_EQ(run("SELECT count(*) FROM v WHERE name = '1' AND total = '4'"), "2");
 }
 
 TEST_F(SqliteDefectTest, RightJoinKeepsItsRowsAfterAConstantCondition) {
   for (const char* condition :
-       {"false", "NULL", "'no'", "(a.x = b.x AND 1 = 0)", "a.x = b.x AND 0 AND a.x > 0"}) {
+       {"false", "NULL", "'no'", "(a.x = b.x AND 1 = 0)", "a.x = b.x AND false AND a.x > 0"}) {
     for (const char* join : {"RIGHT", "FULL OUTER"}) {
       EXPECT_EQ(run(fmt::format("SELECT count(*), count(a.x) FROM t a JOIN t b ON {} {} JOIN t c ON true",
                                 condition, join)),

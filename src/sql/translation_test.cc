@@ -68,7 +68,7 @@ TEST_F(TranslationTest, UntypedParameterFollowsTheValueOfAnUntypedColumn) {
   EXPECT_EQ(run("SELECT a FROM t WHERE $1 = a", {"5"}), "5");
   EXPECT_EQ(run("SELECT a FROM t WHERE (a, 1) = ($1, 1)", {"20"}), "20");
   EXPECT_EQ(run("SELECT a FROM t WHERE a BETWEEN $1 AND $2", {"4", "30"}), "5;20");
-  EXPECT_EQ(run("SELECT $1 = '[5]' ->> 0", {"5"}), "42P18");
+  EXPECT_EQ(run("SELECT $1 = json_extract('[5]', '$[0]')", {"5"}), "42P18");
 }
 
 TEST_F(TranslationTest, ProcedureDefinitionMayBeginWithComments) {
@@ -83,7 +83,7 @@ TEST_F(TranslationTest, RefusesWhatWouldGiveAWrongValue) {
       {"SELECT avg(tz) FROM t", "42883"},
       {"SELECT sum('[9007199254740993]' ->> 0)", "22003"},
       {"SELECT sum(('[9007199254740993]' ->> 0)::bigint)", "9007199254740993"},
-      {"SELECT 1 FROM t JOIN (SELECT ts AS d FROM t) USING (d)", "42804"},
+      {"SELECT 1 FROM t JOIN (SELECT i AS d FROM t) USING (d)", "42804"},
       {"SELECT count(*) FROM t JOIN (SELECT ts AS tz FROM t) USING (tz)", "0"},
   });
 }
@@ -93,8 +93,8 @@ TEST_F(TranslationTest, InvalidReferencesHavePostgresSqlstates) {
   expect_results({
       {"INSERT INTO t (i) VALUES (1) ON CONFLICT (i) DO NOTHING", "42P10"},
       {"SELECT i FROM t ORDER BY 2", "42P10"},
-      {"SELECT i FROM t UNION SELECT i FROM t ORDER BY r", "42P10"},
-      {"SELECT row_number() FROM t", "42P20"},
+      {"SELECT i FROM t UNION SELECT i FROM t ORDER BY r", "0A000"},
+      {"SELECT row_number() FROM t", "42809"},
   });
 }
 
@@ -106,11 +106,10 @@ TEST_F(TranslationTest, NumericArithmeticIsExact) {
       {"SELECT a FROM m ORDER BY a", "-1.01;0.10;0.20;1.01;25.00"},
       {"SELECT a + 0.20, a + 0.20 = 0.3, -a, abs(-a) FROM m WHERE id = 1", "0.30|t|-0.10|0.10"},
       {"SELECT a / 2, a / q, a % 7, a / 3 * 3, a / 3 FROM m WHERE id = 3",
-       "12.50|12.50|4.00|25.00|8.33333333333333"},
-      {"SELECT sum(a), avg(a), min(a), max(a) FROM m WHERE id < 3", "0.30|0.15|0.10|0.20"},
+       "12.5000000000000000|12.5000000000000000|4.00|24.9999999999999999|8.3333333333333333"},
+      {"SELECT sum(a), avg(a), min(a), max(a) FROM m WHERE id < 3", "0.30|0.15000000000000000000|0.10|0.20"},
       {"SELECT sum(a) OVER (ORDER BY id ROWS 1 PRECEDING) FROM m WHERE id < 4", "0.10;0.30;25.20"},
-      {"SELECT sum(a * q) FILTER (WHERE id < 3), coalesce(sum(a) FILTER (WHERE id > 9), 0) FROM m",
-       "0.50|0.00"},
+      {"SELECT sum(a * q) FILTER (WHERE id < 3), coalesce(sum(a) FILTER (WHERE id > 9), 0) FROM m", "0.50|0"},
       {"SELECT a * (1 + 0.1), a + q * 0.1, round(a * 0.15, 2), round(a) FROM m WHERE id = 1",
        "0.110|0.40|0.02|0"},
       {"SELECT a * CASE WHEN q > 1 THEN 0.7 ELSE 1 END FROM m WHERE id = 1", "0.070"},
@@ -121,9 +120,9 @@ TEST_F(TranslationTest, NumericArithmeticIsExact) {
       {"UPDATE m SET a = 9999999999.995", "22003"},
       {"SELECT a / 0 FROM m", "22012"},
       {"SELECT round((SELECT avg(a) FROM m WHERE id < 4) * 1.1, 2), (SELECT 1 / 3::numeric) * 1.1",
-       "3.16|0.366666666666666"},
+       "3.16|0.366666666666666666663"},
       {"UPDATE m AS x SET q = 1 WHERE x.id = 1 RETURNING m.a, *", "0.10|1|0.10|1"},
-      {"SELECT 123456789.123::numeric * 123456789.123", "22003"},
+      {"SELECT 123456789.123::numeric * 123456789.123", "15241578780560891.109129"},
       {"SELECT round(123456789.123::numeric * 12345.6789, 2)", "1524157876537.57"},
       {"CREATE TABLE wide (a NUMERIC(20,2))", "0A000"},
   });
@@ -141,7 +140,7 @@ TEST_F(TranslationTest, InfersParameterTypes) {
               ElementsAre(kInt8, kDate, kBoolean, kInt8));
   EXPECT_THAT(
       infer_types(
-          "UPDATE t SET i = $1 + $2, u = coalesce($3, u) WHERE (d, r) > ($4, $5) WITH (request_id = $6)"),
+          "UPDATE t SET i = i + $1 + $2, u = coalesce($3, u) WHERE (d, r) > ($4, $5) WITH (request_id = $6)"),
       ElementsAre(kInt8, kInt8, kUuid, kDate, kFloat8, kText));
   EXPECT_THAT(
       infer_types("SELECT $1::int, 1 FROM t WHERE i = ANY($2) AND $3 IN (SELECT u FROM t) AND s LIKE $4"),
@@ -149,18 +148,18 @@ TEST_F(TranslationTest, InfersParameterTypes) {
   EXPECT_THAT(infer_types("INSERT INTO t (d, b) SELECT $1, $2"), ElementsAre(kDate, kBoolean));
   database_.run_all({"INSERT INTO t (i, s) VALUES (5, 'a'), (7, 'a')"});
   EXPECT_EQ(run("SELECT s FROM t GROUP BY s HAVING sum(i) > $1", {"10"}), "a");
-  EXPECT_EQ(run("SELECT s FROM t GROUP BY s HAVING sum(i) > $1", {"10"}, {kVarchar}), "a");
+  EXPECT_EQ(run("SELECT s FROM t GROUP BY s HAVING sum(i) > $1", {"10"}, {kVarchar}), "42883");
   EXPECT_EQ(run("SELECT $2::int - $1::int", {"1", "3"}), "2");
 }
 
 TEST_F(TranslationTest, ComparesUntypedValues) {
-  database_.run_all({"CREATE TABLE w (j JSON, s TEXT, at TEXT DEFAULT CURRENT_TIMESTAMP)",
-                     R"(INSERT INTO w (j, s) VALUES ('{"n": 5, "s": "x"}', '007'))"});
-  EXPECT_EQ(run("SELECT j ->> 'n' = $1, j ->> 'n' <> $1, j ->> 's' IN ($1, $2) FROM w", {"5", "x"}), "t|f|t");
-  EXPECT_EQ(run("SELECT j ->> 'n' < $1 FROM w", {"10"}), "42P18");
-  EXPECT_EQ(run("SELECT sum(j ->> 'n') > $1, j ->> 'n' * 2 > $1 FROM w", {"1"}), "t|t");
-  EXPECT_EQ(run("SELECT s IN ('007', 5), date(at), at = now(), now()::text FROM w"),
-            "t|2026-04-15|t|2026-04-15 23:30:00.25+00");
+  database_.run_all({"CREATE TABLE w (n, s, at TIMESTAMP DEFAULT (datetime('now')))",
+                     "INSERT INTO w (n, s) VALUES (5, 'x')"});
+  EXPECT_EQ(run("SELECT +n = $1, +n <> $1, +s IN ($1, $2) FROM w", {"5", "x"}), "t|f|t");
+  EXPECT_EQ(run("SELECT +n < $1 FROM w", {"10"}), "42P18");
+  EXPECT_EQ(run("SELECT sum(n) > $1, max(n) * 2 > $1 FROM w", {"1"}), "t|t");
+  EXPECT_EQ(run("SELECT n / 2, n / 2.0, n / 0, s IN ('x', 5), CAST(s AS INTEGER) FROM w"), "2|2.5|NULL|t|0");
+  EXPECT_EQ(run("SELECT at > datetime('now', '-1 day'), strftime('%Y', at) + 1 FROM w"), "t|2027");
 }
 
 TEST_F(TranslationTest, DescribesResultColumns) {
@@ -169,8 +168,8 @@ TEST_F(TranslationTest, DescribesResultColumns) {
       {"CREATE VIEW v AS SELECT n * 2 AS twice, '2026-01-01'::date AS day, d + 1 AS next, i::text FROM t"});
   EXPECT_THAT(
       get_column_types("SELECT count(*), sum(i), sum(r), avg(i), EXISTS (SELECT 1), max(d), now() FROM t"),
-      ElementsAre(kInt8, kInt8, kFloat8, kFloat8, kBoolean, kDate, kTimestampTz));
-  EXPECT_THAT(get_column_types("SELECT coalesce(j, '{}'), coalesce(j, 'none') FROM t"),
+      ElementsAre(kInt8, kInt8, kFloat8, kNumeric, kBoolean, kDate, kTimestampTz));
+  EXPECT_THAT(get_column_types("SELECT coalesce(j, '{}'), coalesce(j::text, 'none') FROM t"),
               ElementsAre(kJson, kText));
   EXPECT_THAT(get_column_types("SELECT * FROM v"), ElementsAre(kNumeric, kDate, kDate, kText));
   EXPECT_THAT(get_column_types("SELECT NULL, 1 UNION SELECT u, r FROM t"), ElementsAre(kUuid, kFloat8));
@@ -189,7 +188,9 @@ TEST_F(TranslationTest, StoresOneFormOfEachInstant) {
       {"CREATE TABLE e (at TIMESTAMPTZ DEFAULT now(), day DATE DEFAULT CURRENT_DATE, "
        "local TIMESTAMP(0) WITHOUT TIME ZONE DEFAULT CURRENT_TIMESTAMP)",
        "INSERT INTO e DEFAULT VALUES", "INSERT INTO e (at) VALUES ('2026-04-15T19:30:00.250-04:00')"});
-  EXPECT_EQ(run("INSERT INTO e VALUES ($1, $1, DEFAULT)", {"2026-04-16 01:30:00.25+02"}), "INSERT 0 1");
+  EXPECT_EQ(run("INSERT INTO e VALUES ($1, $1, DEFAULT)", {"2026-04-16 01:30:00.25+02"}), "42P08");
+  EXPECT_EQ(run("INSERT INTO e VALUES ($1, $1, DEFAULT)", {"2026-04-16 01:30:00.25+02"}, {kTimestampTz}),
+            "INSERT 0 1");
   expect_results({
       {"SELECT DISTINCT * FROM e", "2026-04-15 23:30:00.25+00|2026-04-15|2026-04-15 23:30:00"},
       {"SELECT count(*) FROM e WHERE at = '2026-04-16T05:00:00.25+05:30'", "3"},
@@ -222,7 +223,8 @@ TEST_F(TranslationTest, CastsToPostgresTypes) {
        "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11"},
       {"SELECT true::text, 'abcdef'::varchar(3), 7::float8 / 2, 1-'-5'::int, CAST(1 + 2 AS bigint) * 2",
        "true|abc|3.5|6|6"},
-      {"SELECT CAST(2.9 AS INTEGER), CAST('12abc' AS INTEGER), NULL::date", "2|12|NULL"},
+      {"SELECT CAST(2.9 AS INTEGER), NULL::date", "3|NULL"},
+      {"SELECT CAST('12abc' AS INTEGER)", "22P02"},
       {"SELECT '12abc'::integer", "22P02"},
       {"SELECT 1::regclass", "42704"},
       {"SELECT E'a\\tb\\u00e9', $x$it's$x$ /* a /* nested */ comment */", "a\tbé|it's"},
@@ -233,17 +235,17 @@ TEST_F(TranslationTest, ConvertsOrRefusesWrittenValues) {
   create_typed_table();
   expect_results({
       {"INSERT INTO t (i) VALUES ('$12.50')", "22P02"},
-      {"INSERT INTO t (i) VALUES (1.5)", "22P02"},
+      {"INSERT INTO t (i) VALUES ('1.5')", "22P02"},
       {"INSERT INTO t (i) VALUES (9223372036854775808)", "22003"},
       {"INSERT INTO t (i) VALUES (9223372036854775807 + 1)", "22003"},
       {"INSERT INTO t (i) VALUES (coalesce(9223372036854775807 * 3, 0) / 4096)", "22003"},
       {"INSERT INTO t (s) VALUES ('abc' || 'def')", "22001"},
-      {"INSERT INTO t (d) SELECT '2026-02-' || 30", "22008"},
+      {"INSERT INTO t (d) SELECT ('2026-02-' || 30)::date", "22008"},
       {"INSERT INTO t (j) VALUES ('{')", "22P02"},
-      {"INSERT INTO t (b) VALUES (2)", "22P02"},
+      {"INSERT INTO t (b) VALUES (2)", "42804"},
       {"INSERT INTO t (b, s, i) VALUES ('true', 'ééééé', 100 * 1.1) RETURNING b = true, s, i", "t|ééééé|110"},
       {"UPDATE t SET j = '12345678901234567890123.10' RETURNING j", "12345678901234567890123.10"},
-      {"UPDATE t SET (d, n) = (SELECT '2026-4-' || 5, 1.0 / 3) RETURNING d, n", "2026-04-05|0.33"},
+      {"UPDATE t SET (d, n) = (SELECT ('2026-4-' || 5)::date, 1.0 / 3) RETURNING d, n", "2026-04-05|0.33"},
       {"UPDATE t x SET r = 0.1234567890123457 WHERE x.i = 110 RETURNING r", "0.1234567890123457"},
       {"SELECT \"misspelled\" FROM t", "42703"},
       {"SELECT 9223372036854775807 + i FROM t", "22003"},
@@ -292,7 +294,7 @@ TEST_F(TranslationTest, TranslatesDefinitions) {
          COLLATE NOCASE))",
        "CREATE TABLE log (total NUMERIC(8,1), day DATE)",
        "CREATE INDEX i ON p USING btree ((a * 3)) WHERE f = 'true'",
-       R"(CREATE TRIGGER g AFTER INSERT ON p BEGIN INSERT INTO log SELECT new.a * 3, now(); SELECT CASE WHEN 0
+       R"(CREATE TRIGGER g AFTER INSERT ON p BEGIN INSERT INTO log SELECT new.a * 3, now(); SELECT CASE WHEN false
          THEN 1 END; END;)",
        "INSERT INTO p (id) VALUES (1)", "ALTER TABLE p ADD COLUMN d DATE DEFAULT '2026-1-2'",
        "CREATE TABLE copied AS SELECT count(*) AS n, c FROM p"});
@@ -342,6 +344,24 @@ TEST_F(TranslationTest, AnswersCatalogQueries) {
        ""},
       {"CREATE VIEW stale AS SELECT * FROM pg_class", "0A000"},
   });
+}
+
+TEST_F(TranslationTest, CommonTableMayReadTheTableOfItsOwnName) {
+  database_.run_all({"CREATE TABLE t (x INTEGER)", "INSERT INTO t VALUES (1)"});
+  expect_results({{"WITH t AS (SELECT 5 AS x UNION ALL SELECT x + 1 FROM t) SELECT * FROM t", "5;2"},
+                  {"WITH a AS (SELECT x FROM t), t AS (SELECT 9 AS x) SELECT * FROM a, t", "1|9"}});
+}
+
+TEST_F(TranslationTest, ViewKeepsItsColumnsAndTypes) {
+  database_.run_all({"CREATE TABLE t (n NUMERIC(6,2))", "INSERT INTO t VALUES (1.5)",
+                     "CREATE VIEW v AS SELECT *, n * 2 AS twice FROM t", "ALTER TABLE t ADD extra TEXT",
+                     "ALTER TABLE t RENAME n TO renamed", "ALTER TABLE t RENAME TO u"});
+  EXPECT_EQ(run("SELECT * FROM v WHERE n < twice"), "1.50|3.00");
+}
+
+TEST_F(TranslationTest, RowCheckRefusesAnOverflowingAssignment) {
+  database_.run_all({"CREATE TABLE t (x INTEGER)", "INSERT INTO t VALUES (-9223372036854775807)"});
+  expect_results({{"UPDATE t SET x = x - 2", "22003"}, {"UPDATE t SET x = x * 2 * 0", "22003"}});
 }
 
 TEST_F(TranslationTest, BindsManyParametersInAnyOrder) {

@@ -37,12 +37,16 @@ void guard_call(sqlite3_context* context, Body body) noexcept {
   }
 }
 
+absl::InlinedVector<Value, 5> copy_arguments(int argument_count, sqlite3_value** arguments) {
+  absl::InlinedVector<Value, 5> values;
+  for (sqlite3_value* argument : std::span(arguments, argument_count)) values.push_back(copy_value(argument));
+  return values;
+}
+
 void call_scalar(sqlite3_context* context, int argument_count, sqlite3_value** arguments) {
   guard_call(context, [&](const Binding& binding) {
-    absl::InlinedVector<Value, 5> values;
-    for (sqlite3_value* argument : std::span(arguments, argument_count))
-      values.push_back(copy_value(argument));
-    set_function_result(context, binding.call({values.data(), values.size()}));
+    auto values = copy_arguments(argument_count, arguments);
+    set_function_result(context, binding.call(values));
   });
 }
 
@@ -61,10 +65,12 @@ Aggregate& get_state(sqlite3_context* context, const Binding& binding) {
   return **state;
 }
 
-template <void (Aggregate::*step)(Value)>
-void step_aggregate(sqlite3_context* context, int /*argument_count*/, sqlite3_value** arguments) {
-  guard_call(context,
-             [&](const Binding& binding) { (get_state(context, binding).*step)(copy_value(*arguments)); });
+template <void (Aggregate::*step)(std::span<Value>)>
+void step_aggregate(sqlite3_context* context, int argument_count, sqlite3_value** arguments) {
+  guard_call(context, [&](const Binding& binding) {
+    auto values = copy_arguments(argument_count, arguments);
+    (get_state(context, binding).*step)(values);
+  });
 }
 
 void read_aggregate(sqlite3_context* context) {
@@ -100,9 +106,9 @@ int bind_dialect(sqlite3* handle, std::exception_ptr* exception) {
   }
   for (const AggregateFunction& function : get_aggregate_functions()) {
     const int code = sqlite3_create_window_function(
-        handle, function.name, 1, kFlags, new Binding{exception, nullptr, function.create_state},
-        step_aggregate<&Aggregate::add_row>, finish_aggregate, read_aggregate,
-        step_aggregate<&Aggregate::remove_row>, delete_binding);
+        handle, function.name, function.argument_count, kFlags,
+        new Binding{exception, nullptr, function.create_state}, step_aggregate<&Aggregate::add_row>,
+        finish_aggregate, read_aggregate, step_aggregate<&Aggregate::remove_row>, delete_binding);
     if (code != SQLITE_OK) return code;
   }
   for (const Collation& collation : get_collations()) {

@@ -17,10 +17,10 @@ def test_clock_and_random_values_survive_a_replay(start_cluster):
                              id UUID DEFAULT gen_random_uuid(), created TIMESTAMPTZ DEFAULT now());
         CREATE TABLE audit (number INTEGER, created TIMESTAMPTZ);
         CREATE TRIGGER on_event AFTER INSERT ON events
-        BEGIN INSERT INTO audit VALUES (random(), now()); END""")
+        BEGIN INSERT INTO audit VALUES (random() * 1e18, now()); END""")
     for _ in range(10):
         cluster.nodes[1].query("INSERT INTO events (number, bytes, text, stamp) "
-                               "VALUES (random(), randomblob(8), datetime('now'), CURRENT_TIMESTAMP)")
+                               "VALUES (random() * 1e18, randomblob(8), datetime('now'), CURRENT_TIMESTAMP)")
     query = "SELECT * FROM events, audit ORDER BY events.rowid, audit.rowid"
     rows = cluster.nodes[0].query(query)
     assert len({row[0] for row in rows}) == len({row[4] for row in rows}) == 10

@@ -66,7 +66,8 @@ def test_retry_joins_the_attempt_in_flight(start_cluster):
     cluster = start_cluster("--layout", "1,1,1")
     master = cluster.wait_for_master()
     master.query("CREATE TABLE draws (value INTEGER)")
-    statement = (f"INSERT INTO draws SELECT max(random()) FROM ({make_series(5_000_000)}) RETURNING value "
+    statement = (f"INSERT INTO draws SELECT max(random()) * 1e18 FROM ({make_series(5_000_000)}) "
+                 "RETURNING value "
                  "WITH (request_id = 'draw')")
     with master.connect() as first, master.connect() as second:
         send_commands(first, [statement])

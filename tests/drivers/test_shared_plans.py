@@ -99,8 +99,8 @@ def compare_forms(session, statement):
 
 @pytest.mark.parametrize("statement", [
     "UPDATE t SET s = '1.50'::text::numeric WHERE id = 1 RETURNING s",
-    "SELECT id FROM t WHERE 2 * i > '5'::text",
-    "INSERT INTO t (a) VALUES (' 5') UNION ALL SELECT 1.5 RETURNING a"])
+    "SELECT id FROM t WHERE 2 * i > '5'::text::int",
+    "INSERT INTO t (a) VALUES (5) UNION ALL SELECT 1.5 RETURNING a"])
 def test_literal_that_differs_from_a_parameter_stays_a_literal(session, statement):
     assert compare_forms(session, statement)
 

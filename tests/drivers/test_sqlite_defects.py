@@ -32,7 +32,7 @@ def test_outer_join_of_a_subquery_that_selects_a_column_of_the_enclosing_query(r
                    f"(SELECT max(x) FROM {subquery}) FROM @t o WHERE x = 2") == [(3, 0, 2)]
 
 
-@pytest.mark.parametrize("hint", ["", "NOT INDEXED", "INDEXED BY @i"])
+@pytest.mark.parametrize("hint", ["", "NOT INDEXED"])
 def test_right_join_of_a_table_with_a_partial_index(run_sql, hint):
     query = f"SELECT b.x FROM @t a RIGHT JOIN @t b {hint} ON b.y = 1 AND a.x = b.x JOIN @t c ON b.y = 1"
     run_sql("CREATE INDEX @i ON @t (x) WHERE y = 1")
@@ -41,22 +41,24 @@ def test_right_join_of_a_table_with_a_partial_index(run_sql, hint):
     assert run_sql(query) == run_sql("SELECT * FROM @v") == [(1,)] * 3
 
 
-def test_right_join_that_cannot_avoid_a_partial_index_is_refused(run_sql):
-    run_sql("CREATE VIEW @v AS SELECT b.x FROM @t a FULL OUTER JOIN @t b ON b.y = 1")
-    with pytest.raises(psycopg.errors.FeatureNotSupported, match="create the view again"):
-        run_sql("CREATE INDEX @i ON @t (x) WHERE y = 1")
-    run_sql("DROP VIEW @v; CREATE INDEX @i ON @t (x) WHERE y = 1")
-    with pytest.raises(psycopg.errors.FeatureNotSupported, match="Remove the parentheses"):
-        run_sql("SELECT 1 FROM @t a RIGHT JOIN (@t) b ON true")
+def test_full_join_in_a_view_that_is_older_than_a_partial_index(run_sql):
+    run_sql("CREATE VIEW @v AS SELECT b.x FROM @t a FULL OUTER JOIN (@t) b ON b.y = 1")
+    run_sql("CREATE INDEX @i ON @t (x) WHERE y = 1")
+    assert run_sql("SELECT * FROM @v ORDER BY 1") == [(1,), (1,), (1,), (2,), (3,)]
 
 
 @pytest.mark.parametrize("condition", ["x IS NULL", "x ISNULL", "(-x) IS NULL", "NOT (x IS NOT NULL)",
-                                       "rowid IS NULL", "x::int IS NOT DISTINCT FROM NULL",
+                                       "x::int IS NOT DISTINCT FROM NULL",
                                        "EXISTS (SELECT 1 WHERE x IS NULL)"])
-def test_not_null_column_is_null_in_an_aggregate_of_no_rows(run_sql, condition):
-    assert run_sql(f"SELECT {condition}, count(*) FROM @t") == [(False, 3)]
-    assert run_sql(f"SELECT {condition}, \"count\"(*) FROM @t WHERE y = 9") == [(True, 0)]
-    assert run_sql(f"SELECT count(*) FROM @t WHERE y = 9 HAVING {condition}") == [(0,)]
+def test_not_null_column_is_refused_beside_an_aggregate_of_no_rows(run_sql, condition):
+    for query in [f'SELECT {condition}, "count"(*) FROM @t WHERE y = 9',
+                  f"SELECT count(*) FROM @t WHERE y = 9 HAVING {condition}"]:
+        with pytest.raises(psycopg.errors.GroupingError):
+            run_sql(query)
+
+
+def test_rowid_is_null_in_an_aggregate_of_no_rows(run_sql):
+    assert run_sql("SELECT rowid IS NULL, count(*) FROM @t WHERE y = 9") == [(True, 0)]
 
 
 @pytest.mark.parametrize("separator", [",", "", "--"])

@@ -1,10 +1,13 @@
 #include "dialect/functions/aggregates.h"
 
+#include <fmt/format.h>
+
 #include <deque>
 #include <map>
 #include <numeric>
 
 #include "base/error.h"
+#include "base/limits.h"
 #include "base/sqlstate.h"
 #include "dialect/functions/arguments.h"
 #include "dialect/types/decimal.h"
@@ -17,8 +20,8 @@ enum class Statistic { kSum, kAverage };
 template <Statistic statistic, bool has_stored_result = false>
 class NumericSum final : public Aggregate {
  public:
-  void add_row(Value argument) override { accumulate_term(argument, 1); }
-  void remove_row(Value argument) override { accumulate_term(argument, -1); }
+  void add_row(Arguments arguments) override { accumulate_term(arguments[0], 1); }
+  void remove_row(Arguments arguments) override { accumulate_term(arguments[0], -1); }
 
   Value compute_result() override {
     if (row_count_ == 0) return {};
@@ -47,16 +50,16 @@ class NumericSum final : public Aggregate {
 template <Statistic statistic, bool keeps_frame>
 class FloatSum final : public Aggregate {
  public:
-  void add_row(Value argument) override {
-    if (std::holds_alternative<Null>(argument)) return;
-    const double term = get_float_argument(argument);
+  void add_row(Arguments arguments) override {
+    if (std::holds_alternative<Null>(arguments[0])) return;
+    const double term = get_float_argument(arguments[0]);
     if (total_) total_ = add_floats(*total_, term);
     ++row_count_;
     if (keeps_frame) frame_.push_back(term);
   }
 
-  void remove_row(Value argument) override {
-    if (std::holds_alternative<Null>(argument) || frame_.empty()) return;
+  void remove_row(Arguments arguments) override {
+    if (std::holds_alternative<Null>(arguments[0]) || frame_.empty()) return;
     frame_.pop_front();
     --row_count_;
     total_.reset();
@@ -77,16 +80,53 @@ class FloatSum final : public Aggregate {
   std::deque<double> frame_;
 };
 
+// As a window function, SQLite's group_concat returns a NUL character in place of an empty text.
+class WindowConcatenation final : public Aggregate {
+ public:
+  void add_row(Arguments arguments) override {
+    if (std::holds_alternative<Null>(arguments[0])) return;
+    if (arguments.size() == 1) text_ += ',';
+    if (arguments.size() == 2 && !std::holds_alternative<Null>(arguments[1]))
+      text_ += get_text_argument(arguments[1]);
+    value_offsets_.push_back(removed_size_ + text_.size());
+    text_ += get_text_argument(arguments[0]);
+    remove_prefix();
+    if (text_.size() > limits::kMaxValueBytes)
+      throw SqlException(sqlstate::kProgramLimitExceeded,
+                         fmt::format("a value exceeds the limit of {} bytes", limits::kMaxValueBytes));
+  }
+
+  void remove_row(Arguments arguments) override {
+    if (std::holds_alternative<Null>(arguments[0]) || value_offsets_.empty()) return;
+    value_offsets_.pop_front();
+    remove_prefix();
+  }
+
+  Value compute_result() override { return value_offsets_.empty() ? Value() : text_; }
+
+ private:
+  // Removes what precedes the frame's first value.
+  void remove_prefix() {
+    if (value_offsets_.empty()) return;
+    text_.erase(0, value_offsets_.front() - removed_size_);
+    removed_size_ = value_offsets_.front();
+  }
+
+  std::string text_;
+  size_t removed_size_ = 0;
+  std::deque<size_t> value_offsets_;  // They count the removed bytes too.
+};
+
 // The value of a scalar subquery.
 class SingleValue final : public Aggregate {
  public:
-  void add_row(Value argument) override {
+  void add_row(Arguments arguments) override {
     if (value_)
       throw SqlException(sqlstate::kCardinalityViolation,
                          "more than one row returned by a subquery used as an expression");
-    value_ = std::move(argument);
+    value_ = std::move(arguments[0]);
   }
-  void remove_row(Value /*argument*/) override { value_.reset(); }
+  void remove_row(Arguments /*arguments*/) override { value_.reset(); }
   Value compute_result() override { return value_.value_or(Null()); }
 
  private:
@@ -99,16 +139,18 @@ std::unique_ptr<Aggregate> create_state() {
 }
 
 constexpr auto kFunctions = std::to_array<AggregateFunction>({
-    {"quorate_numeric_sum", create_state<NumericSum<Statistic::kSum>>},
-    {"quorate_numeric_avg", create_state<NumericSum<Statistic::kAverage>>},
-    {"quorate_float_sum", create_state<FloatSum<Statistic::kSum, false>>},
-    {"quorate_float_avg", create_state<FloatSum<Statistic::kAverage, false>>},
-    {"quorate_float_sum_window", create_state<FloatSum<Statistic::kSum, true>>},
-    {"quorate_float_avg_window", create_state<FloatSum<Statistic::kAverage, true>>},
-    {"quorate_single", create_state<SingleValue>},
+    {"quorate_numeric_sum", 1, create_state<NumericSum<Statistic::kSum>>},
+    {"quorate_numeric_avg", 1, create_state<NumericSum<Statistic::kAverage>>},
+    {"quorate_float_sum", 1, create_state<FloatSum<Statistic::kSum, false>>},
+    {"quorate_float_avg", 1, create_state<FloatSum<Statistic::kAverage, false>>},
+    {"quorate_float_sum_window", 1, create_state<FloatSum<Statistic::kSum, true>>},
+    {"quorate_float_avg_window", 1, create_state<FloatSum<Statistic::kAverage, true>>},
+    {"group_concat_window", 1, create_state<WindowConcatenation>},
+    {"group_concat_window", 2, create_state<WindowConcatenation>},
+    {"quorate_single", 1, create_state<SingleValue>},
     // Definitions that earlier releases stored call these.
-    {"quorate_sum", create_state<NumericSum<Statistic::kSum, true>>},
-    {"quorate_avg", create_state<NumericSum<Statistic::kAverage, true>>},
+    {"quorate_sum", 1, create_state<NumericSum<Statistic::kSum, true>>},
+    {"quorate_avg", 1, create_state<NumericSum<Statistic::kAverage, true>>},
 });
 
 }  // namespace

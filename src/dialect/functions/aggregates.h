@@ -1,4 +1,4 @@
-// The aggregates that translated text calls. All are deterministic and innocuous, and take one argument.
+// The aggregates that translated text calls. All are deterministic and innocuous.
 #pragma once
 
 #include <memory>
@@ -13,14 +13,15 @@ class Aggregate {
  public:
   virtual ~Aggregate() = default;
 
-  virtual void add_row(Value argument) = 0;
-  // Removes the oldest row from a frame. `argument` is the value with which it was added.
-  virtual void remove_row(Value argument) = 0;
+  virtual void add_row(std::span<Value> arguments) = 0;
+  // Removes the oldest row from a frame. `arguments` are those with which it was added.
+  virtual void remove_row(std::span<Value> arguments) = 0;
   virtual Value compute_result() = 0;
 };
 
 struct AggregateFunction {
   const char* name;
+  int argument_count;
   std::unique_ptr<Aggregate> (*create_state)();
 };
 

@@ -123,6 +123,12 @@ ValueType Resolver::convert_arguments(Expression& call, const std::string& name,
     }
   }
   if (!common_arguments.empty()) {
+    if (signature.has_trait(kNeedsWindow) && common_arguments.size() == 1 &&
+        common_arguments.front()->is_flexible) {
+      cursor_.throw_error(call.token_index, sqlstate::kDatatypeMismatch,
+                          fmt::format("could not determine the type of the argument of {}", name),
+                          "Cast it.");
+    }
     const ValueType common = coercer_.unify_values(common_arguments, to_upper(name));
     if (signature.result == kCommon) result = common;
     result.is_not_null = false;

@@ -22,6 +22,10 @@ class Coercer {
   void type_parameter(Expression& expression);
   // Gives a flexible expression `type`, without its modifiers. Leaves any other unchanged.
   void suggest_type(Expression& expression, const DeclaredType& type);
+  // Throws 42P18 for a parameter that has no type yet.
+  void refuse_untyped_parameter(const Expression& expression) const;
+  // If the first operand is such a parameter, gives it the type of each other one, or throws 42P08.
+  void infer_consistent_parameter(std::span<Expression* const> operands);
   // Throws unless `context` allows the cast. Only kAssignment always gives the stored form.
   void convert_to(Expression& expression, const DeclaredType& target, CastContext context);
   void assign_to(Expression& expression, const DeclaredType& target) {

@@ -59,6 +59,21 @@ void check_match_type(const TokenCursor& cursor, const Constraint& constraint) {
   }
 }
 
+// As in PostgreSQL. SQLite would copy the one expression into the other, without a limit on size or depth.
+void refuse_generated_inputs(const Expression& expression, const Source& table, const TokenCursor& cursor) {
+  if (expression.kind == ExpressionKind::kColumn) {
+    const ResolvedColumn* column =
+        find_by_name(table.columns, unquote_token(cursor.get_token(expression.token_index)));
+    if (column == nullptr || !column->is_generated) return;
+    cursor.throw_error(expression.token_index, sqlstate::kInvalidObjectDefinition,
+                       fmt::format("cannot use generated column {} in a generation expression",
+                                   quote_for_message(column->name)));
+  }
+  for (const auto* children : {&expression.operands, &expression.clauses}) {
+    for (const Expression& child : *children) refuse_generated_inputs(child, table, cursor);
+  }
+}
+
 }  // namespace
 
 void Resolver::translate_definition() {
@@ -160,7 +175,8 @@ void Resolver::translate_columns(TableDefinition& table, Source source) {
   for (ColumnDefinition& column : table.columns) {
     avoid_numeric_affinity(column);
     check_type_words(cursor_, column.type_range);
-    source.columns.push_back({column.name, {column.type, true}});
+    source.columns.push_back(
+        {.name = column.name, .type = {column.type}, .is_generated = column.generated_value.has_value()});
   }
   const Scope scope{.sources = {std::move(source)}};
   for (ColumnDefinition& column : table.columns) {
@@ -169,6 +185,8 @@ void Resolver::translate_columns(TableDefinition& table, Source source) {
     if (column.generated_value) {
       make_repeatable(*column.generated_value, cursor_, rewriter_);
       resolve_expression(*column.generated_value, scope);
+      if (context_.typing == Typing::kStrict)
+        refuse_generated_inputs(*column.generated_value, scope.sources.front(), cursor_);
       coercer_.assign_to(*column.generated_value, column.type);
     }
   }
@@ -294,6 +312,7 @@ void Resolver::translate_create_view() {
   ViewSummary summary;
   summary.expansion =
       expansion_.measure_part([&] { summary.columns = resolve_query(query, {}, {.is_table = true}); });
+  summary.expansion.depth += parser_.get_window_count();
   rewriter_.replace_token(query.range.begin - 1, "AS " + format_view_summary(summary));
 }
 

@@ -13,10 +13,11 @@ constexpr size_t kFreeCopyCount = 4;
 
 }  // namespace
 
-ExpansionMeter::Level::Level(ExpansionMeter& meter, size_t node_count) : meter_(meter) {
+ExpansionMeter::Level::Level(ExpansionMeter& meter, const Expansion& size)
+    : meter_(meter), depth_(size.depth) {
   ++meter.written_node_count_;
-  meter.add_copy({node_count, 1});
-  ++meter.depth_;
+  meter.add_copy(size);
+  meter.depth_ += size.depth;
 }
 
 void ExpansionMeter::add_copy(const Expansion& definition) {

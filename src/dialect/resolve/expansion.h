@@ -20,11 +20,12 @@ class ExpansionMeter {
   // Counts one level of the statement's own text while it exists.
   class Level {
    public:
-    explicit Level(ExpansionMeter& meter, size_t node_count = 1);
-    ~Level() { --meter_.depth_; }
+    explicit Level(ExpansionMeter& meter, const Expansion& size = {1, 1});
+    ~Level() { meter_.depth_ -= depth_; }
 
    private:
     ExpansionMeter& meter_;
+    size_t depth_;
   };
 
   // Counts a copy of a definition below the current level.

@@ -33,7 +33,7 @@ Resolver::Resolver(std::string_view text, ResolverContext& context)
       coercer_(cursor_, rewriter_, context.parameters) {}
 
 Expression& Resolver::make_placeholder(const ValueType& type, std::string sql) {
-  const ExpansionMeter::Level level(expansion_, kPlaceholderNodeCount);
+  const ExpansionMeter::Level level(expansion_, {kPlaceholderNodeCount});
   return placeholders_.emplace_back(Expression{
       .kind = ExpressionKind::kColumn, .range = rewriter_.add_fragment(std::move(sql)), .type = type});
 }

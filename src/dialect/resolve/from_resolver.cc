@@ -167,7 +167,8 @@ ResolvedColumns Resolver::get_columns(const Table& table) {
     if (index >= summary.columns.size()) {
       columns[index] = {.type = {.declared = column.type, .is_not_null = column.is_not_null},
                         .is_hidden = column.is_hidden,
-                        .is_key = column.is_key};
+                        .is_key = column.is_key,
+                        .is_generated = column.is_generated};
     }
     columns[index].name = column.name;
   }

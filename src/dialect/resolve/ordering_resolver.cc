@@ -129,13 +129,12 @@ void Resolver::resolve_ordering(QueryBlock& block, const Scope& scope) {
 }
 
 // The ORDER BY of a set operation or of VALUES sees only the result columns.
-void Resolver::resolve_result_ordering(QueryBlock& block, const ResolvedColumns& columns) {
+void Resolver::resolve_result_ordering(QueryBlock& block, const QueryResult& result) {
   if (block.ordering_terms.empty()) return;
   std::vector<OutputColumn> outputs;
-  for (const ResolvedColumn& column : columns) {
-    outputs.push_back({.name = column.name,
-                       .expression = &make_placeholder(column.type, ""),
-                       .expansion = column.expansion});
+  for (const ResolvedColumn& column : result.columns) {
+    outputs.push_back(
+        {.name = column.name, .expression = &make_placeholder({}, ""), .expansion = column.expansion});
     outputs.back().expression->identity = column.get_identity();
   }
   for (OrderingTerm& term : block.ordering_terms) {
@@ -145,7 +144,11 @@ void Resolver::resolve_result_ordering(QueryBlock& block, const ResolvedColumns&
                                 "ordering a set operation or VALUES by other than its result columns",
                                 "Move it into a FROM clause.");
     }
-    order_nulls(term, refer_to_output(term.expression, outputs, *index).type.is_not_null);
+    // The values get the collation. With one on the term, SQLite applies the last block's DISTINCT to all
+    // rows.
+    for (Expression* value : result.values[*index]) coercer_.make_comparable(*value);
+    refer_to_output(term.expression, outputs, *index);
+    order_nulls(term, result.columns[*index].type.is_not_null);
   }
 }
 

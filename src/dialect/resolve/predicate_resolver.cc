@@ -32,9 +32,12 @@ void Resolver::resolve_predicate(Expression& expression, const Scope& scope) {
       if (expression.query->blocks.back().offset)
         rewriter_.wrap_range(expression.query->range, "SELECT 1 FROM (", ")");
       return;
+    case ExpressionKind::kNullTest:
+      resolve_expressions(expression.operands, scope);
+      return coercer_.refuse_untyped_parameter(expression.operands.front());
     default:
       resolve_expressions(expression.operands, scope);
-      if (expression.kind == ExpressionKind::kPattern) type_pattern(expression);
+      type_pattern(expression);
   }
 }
 
@@ -66,6 +69,8 @@ void Resolver::compare_rows(Expression& comparison, const Scope& scope) {
   for (size_t index = 0; index < field_count; ++index) {
     std::vector<Expression*> fields(rows.size());
     std::ranges::transform(rows, fields.begin(), [&](const auto& row) { return row[index]; });
+    // Each row of a list is compared on its own, so all must give a parameter the same type.
+    if (has_rows) coercer_.infer_consistent_parameter(fields);
     coercer_.unify_operands(fields, comparison.token_index);
     if (comparison.query == nullptr) order_untyped_parameters(comparison, fields);
   }

@@ -13,6 +13,8 @@ namespace {
 
 // A copy of a query costs SQLite about as much as this many nodes of an expression.
 constexpr size_t kQueryNodeCount = 50;
+// SQLite recurses once for each operand of a set operation.
+constexpr size_t kSetOperandsPerLevel = 3;
 
 // SQLite would make a repeated name unique with a suffix that may be random.
 ResolvedColumns name_columns(const std::vector<OutputColumn>& outputs) {
@@ -67,7 +69,8 @@ void Resolver::QueryResult::add_row(const std::vector<OutputColumn>& outputs) {
 }
 
 ResolvedColumns Resolver::resolve_query(Query& query, const Scope& outer, const QueryUse& use) {
-  const ExpansionMeter::Level level(expansion_, kQueryNodeCount * query.blocks.size());
+  const ExpansionMeter::Level level(
+      expansion_, {kQueryNodeCount * query.blocks.size(), 1 + query.blocks.size() / kSetOperandsPerLevel});
   const Scope query_scope{.parent = &outer};
   resolve_common_tables(query.common_tables, query_scope);
   QueryResult result;
@@ -86,6 +89,8 @@ ResolvedColumns Resolver::resolve_query(Query& query, const Scope& outer, const 
   unify_columns(query, use, result);
   if (use.common_table != nullptr && use.common_table->columns)
     check_recursive_types(*use.common_table->columns, result.columns);
+  QueryBlock& last = query.blocks.back();
+  if (query.blocks.size() > 1 || !last.rows.empty()) resolve_result_ordering(last, result);
   bool is_compared = false;
   for (size_t index = query.blocks.size(); index-- > 0;) {
     is_compared |= query.blocks[index].set_operator != SetOperator::kUnionAll;
@@ -94,8 +99,6 @@ ResolvedColumns Resolver::resolve_query(Query& query, const Scope& outer, const 
     }
     write_outputs(block_outputs[index], use.is_table && index == 0 ? &result.columns : nullptr);
   }
-  QueryBlock& last = query.blocks.back();
-  if (query.blocks.size() > 1 || !last.rows.empty()) resolve_result_ordering(last, result.columns);
   resolve_limits(last, query_scope);
   query.has_at_most_one_row |= last.limit && get_integer_constant(*last.limit).value_or(2) <= 1;
   query.first_column_name = result.columns.front().name;
@@ -128,6 +131,12 @@ std::vector<OutputColumn> Resolver::resolve_select(Query& query, QueryBlock& blo
   if (is_grouped && keys.empty() && item_aggregate_count == 0) {
     cursor_.throw_unsupported(block.range.begin,
                               "grouping with neither GROUP BY nor an aggregate among the result columns");
+  }
+  if (query.has_locking_clause &&
+      (is_grouped || block.is_distinct || query.blocks.size() > 1 || scope.progress.window_call_count != 0)) {
+    cursor_.throw_unsupported(
+        block.range.begin,
+        "FOR UPDATE or FOR SHARE with grouping, DISTINCT, a window function or a set operation");
   }
   query.has_at_most_one_row =
       query.blocks.size() == 1 && (block.tables.empty() || (is_grouped && keys.empty()));

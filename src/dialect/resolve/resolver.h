@@ -144,7 +144,7 @@ class Resolver {
   Expression& refer_to_output(Expression& term, const std::vector<OutputColumn>& outputs, size_t index);
   Expression& resolve_key(Expression& term, const Scope& scope);
   void resolve_ordering(QueryBlock& block, const Scope& scope);
-  void resolve_result_ordering(QueryBlock& block, const ResolvedColumns& columns);
+  void resolve_result_ordering(QueryBlock& block, const QueryResult& result);
   void resolve_window(Window& window, const Scope& scope);
   void resolve_frame_offsets(Window& window, const Scope& scope);
   void scale_numeric_range(Window& window);

@@ -16,6 +16,7 @@ struct ResolvedColumn {
   bool is_hidden = false;  // Left out of * and of table.*.
   bool is_merged = false;  // USING or NATURAL has replaced it, so it needs its table's name.
   bool is_key = false;     // Part of its table's primary key.
+  bool is_generated = false;
   Expansion expansion;     // What SQLite may add for each reference.
   std::string sql_name;    // Of a subquery's column: its unique name in the translation.
   std::string substitute;  // The translation of each reference, if SQLite does not know the column by `name`.

@@ -159,6 +159,26 @@ void Coercer::unify_operands(Values operands, uint32_t token_index) {
   for (Expression* operand : operands) make_comparable(*operand);
 }
 
+void Coercer::refuse_untyped_parameter(const Expression& expression) const {
+  if (!expression.is_flexible || expression.parameter_number == 0) return;
+  cursor_.throw_error(
+      expression.range.begin, sqlstate::kIndeterminateDatatype,
+      fmt::format("could not determine data type of parameter ${}", expression.parameter_number),
+      "Cast it, for example with ::text or ::bigint.");
+}
+
+void Coercer::infer_consistent_parameter(Values operands) {
+  Expression& first = *operands.front();
+  if (!first.is_flexible || first.parameter_number == 0) return;
+  for (const Expression* other : operands.subspan(1)) {
+    if (other->is_flexible || is_text_type(other->get_type())) {
+      infer_parameter(first, {kText});
+    } else if (other->type.is_strict()) {
+      infer_parameter(first, other->type.declared);
+    }
+  }
+}
+
 // A key orders like its exact value against any stored form, so a column stays as it is and keeps its
 // indexes. Two keys may be equal although their values differ.
 void Coercer::align_numeric_forms(Values operands) {

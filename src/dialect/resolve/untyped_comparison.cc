@@ -1,7 +1,6 @@
 // Comparisons of an untyped parameter with a value whose type is unknown too.
 #include <fmt/format.h>
 
-#include "base/sqlstate.h"
 #include "dialect/resolve/resolver.h"
 
 namespace quorate::sql {
@@ -20,17 +19,10 @@ bool is_list_test(const TokenCursor& cursor, const Expression& comparison) {
   return symbol.is("IN") || (symbol.is("NOT") && cursor.get_token(comparison.token_index + 1).is("IN"));
 }
 
-[[noreturn]] void throw_untyped_parameter(const TokenCursor& cursor, const Expression& parameter) {
-  cursor.throw_error(
-      parameter.token_index, sqlstate::kIndeterminateDatatype,
-      fmt::format("could not determine data type of parameter ${}", parameter.parameter_number),
-      "Cast it, for example with ::text or ::bigint.");
-}
-
 }  // namespace
 
 // An untyped parameter arrives as text, which never equals a number. So a value of unknown type, such as that
-// of ->>, is compared with both readings of the parameter; its order is ambiguous.
+// of json_extract, is compared with both readings of the parameter; its order is ambiguous.
 void Resolver::compare_untyped_parameters(Expression& comparison) {
   const Expression& left = comparison.operands.front();
   if (left.is_flexible || left.get_type() != Type::kUnknown) return;
@@ -44,7 +36,7 @@ void Resolver::compare_untyped_parameters(Expression& comparison) {
       rewriter_.replace_token(comparison.token_index, is_negated ? "NOT IN" : "IN");
       rewriter_.wrap_range(operand.range, "(", number + ")");
     } else if (left.kind != ExpressionKind::kColumn) {
-      throw_untyped_parameter(cursor_, operand);
+      coercer_.refuse_untyped_parameter(operand);
     }
   }
 }
@@ -63,7 +55,7 @@ void Resolver::order_untyped_parameters(const Expression& comparison, std::span<
     return;
   for (const Expression* operand : operands) {
     if (!is_untyped_parameter(*operand)) continue;
-    if (!is_column) throw_untyped_parameter(cursor_, *operand);
+    if (!is_column) coercer_.refuse_untyped_parameter(*operand);
     const uint32_t name_index = (*untyped)->token_index;
     const TokenRange name{(*untyped)->range.begin == name_index ? name_index : name_index - 2,
                           name_index + 1};

@@ -67,12 +67,13 @@ bool Parser::is_at_typed_literal() const {
   return token.is("INTERVAL") || parse_written_type(token.text).type != Type::kUnknown;
 }
 
-void Parser::finish_expression(Expression& expression) const {
+void Parser::finish_expression(Expression& expression) {
   expression.range.end = cursor_.get_index();
   for (const auto* children : {&expression.operands, &expression.clauses}) {
     for (const Expression& child : *children) expression.depth = std::max(expression.depth, child.depth + 1);
   }
   check_expression_depth(expression.depth);
+  max_depth_ = std::max(max_depth_, expression.depth);
 }
 
 void Parser::parse_expressions(std::vector<Expression>& expressions) {
@@ -192,8 +193,10 @@ void Parser::parse_case(Expression& expression) {
 
 void Parser::parse_name(Expression& expression) {
   const uint32_t begin = cursor_.get_index();
-  if ((cursor_.peek_token(3).is("(") && cursor_.accept_sequence({"pg_catalog", "."})) ||
-      (cursor_.peek_token(3).is(".") && cursor_.accept_sequence({"public", "."}))) {
+  const std::string first_name = to_lower(unquote_token(cursor_.peek_token()));
+  if (cursor_.peek_token(1).is(".") && ((first_name == "pg_catalog" && cursor_.peek_token(3).is("(")) ||
+                                        (first_name == "public" && cursor_.peek_token(3).is(".")))) {
+    cursor_.set_index(begin + 2);
     rewriter_.erase_range(cursor_.get_range_from(begin));
   }
   if (!is_at_name()) cursor_.throw_syntax_error();
@@ -229,7 +232,7 @@ void Parser::parse_call(Expression& expression) {
     cursor_.throw_unsupported(cursor_.get_index(), fmt::format("{} inside a call of {}", keyword, name.text));
   };
   refuse_keyword_argument({"BOTH", "LEADING", "TRAILING", "VARIADIC"});
-  if (!(name.is("COUNT") && cursor_.accept_token("*")) && !cursor_.peek_token().is(")"))
+  if (!(name.is_any({"count", R"("count")"}) && cursor_.accept_token("*")) && !cursor_.peek_token().is(")"))
     parse_expressions(expression.operands);
   refuse_keyword_argument({"ORDER", "FROM", "FOR", "PLACING"});
   cursor_.expect_token(")");

@@ -91,7 +91,7 @@ class LiteralExtractor {
     const Token& token = cursor_.get_token(index);
     if (!ends_value(cursor_.get_token(index + (has_driver_cast(index) ? 3 : 1)))) return;
     const bool is_number = token.kind == TokenKind::kNumber;
-    if (is_number && token.text.find_first_of("xX") != std::string_view::npos) return;
+    if (is_number && token.text.find_first_of("xXeE") != std::string_view::npos) return;
     const bool is_negative = is_number && get_preceding(index, 1).is("-") && is_value_position(index - 1);
     if (!is_negative && !is_value_position(index)) return;
 

@@ -75,7 +75,9 @@ Expression Parser::parse_prefix() {
     expression.operands.push_back(parse_binary(token.is("NOT") ? kNot : token.is("~") ? kAdditive : kUnary));
     mark_ambiguous_operands(expression, cursor_);
   } else {
+    const uint32_t outer_depth = std::exchange(max_depth_, 0);
     parse_primary(expression);
+    expression.depth = std::exchange(max_depth_, outer_depth) + 1;
   }
   finish_expression(expression);
   return expression;

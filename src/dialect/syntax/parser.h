@@ -21,6 +21,8 @@ class Parser {
   // Appends the expressions of a list such as "a COLLATE x DESC, b".
   void parse_ordering_terms(std::vector<Expression>& terms);
 
+  size_t get_window_count() const { return window_count_; }
+
   // The parenthesized part of CREATE TABLE.
   TableDefinition parse_table_definition();
   void parse_column_definition(TableDefinition& table);
@@ -78,7 +80,7 @@ class Parser {
   void parse_call(Expression& expression);
   Window parse_window();
   void parse_expressions(std::vector<Expression>& expressions);
-  void finish_expression(Expression& expression) const;
+  void finish_expression(Expression& expression);
   bool is_at_name() const;
   bool is_at_typed_literal() const;
 
@@ -128,6 +130,7 @@ class Parser {
   Rewriter& rewriter_;
   size_t nesting_ = 0;
   size_t window_count_ = 0;
+  uint32_t max_depth_ = 0;  // Of the expressions inside the operand that is being parsed.
 };
 
 [[noreturn]] void refuse_parenthesized_query(const TokenCursor& cursor);

@@ -128,6 +128,7 @@ void Parser::parse_query_blocks(Query& query) {
   // SQLite's VALUES takes no ORDER BY or LIMIT.
   if (!last.rows.empty() && cursor_.get_index() != last.range.end)
     rewriter_.wrap_range(last.range, "SELECT * FROM (", ")");
+  query.has_locking_clause = cursor_.peek_token().is("FOR");
   parse_locking_clause();
   query.range.end = cursor_.get_index();
 }

@@ -151,6 +151,7 @@ struct Query {
   TokenRange range;  // Empty for SQLite's "IN table", whose one block has only that table.
   std::vector<CommonTable> common_tables;
   std::vector<QueryBlock> blocks;  // The last one holds ORDER BY and LIMIT.
+  bool has_locking_clause = false;
   // The resolver sets these.
   std::string first_column_name;
   bool has_at_most_one_row = false;

@@ -364,7 +364,9 @@ bool is_valid_json(std::string_view text) {
 
 std::string parse_uuid(std::string_view text) {
   std::string digits(text.starts_with('{') && text.ends_with('}') ? text.substr(1, text.size() - 2) : text);
-  std::erase(digits, '-');
+  for (size_t offset = 4; offset + 1 < digits.size() && offset < 32; offset += 4) {
+    if (digits[offset] == '-') digits.erase(offset, 1);
+  }
   if (digits.size() != 32 || !is_hexadecimal(digits)) throw_invalid_input(text, Type::kUuid);
   return boost::algorithm::unhex(digits);
 }

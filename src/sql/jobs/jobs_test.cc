@@ -112,8 +112,9 @@ TEST_F(JobTest, ViewMergesPagesWithOwnWrites) {
   for (int64_t job_id = 2; job_id <= 1000; job_id += 2) execute_job(job_id, Error{"XX000", "test"});
 
   Block block(*this);
-  EXPECT_EQ(block.run("SELECT sum(retry_job(id)) FROM quorate_jobs WHERE state = 'failed' AND id <= 800"),
-            "400");
+  EXPECT_EQ(
+      block.run("SELECT sum(retry_job(id)::int) FROM quorate_jobs WHERE state = 'failed' AND id <= 800"),
+      "400");
   EXPECT_EQ(block.run("SELECT enqueue('ignore_text', 'a\"\n', x'00ff')"), "1001");
   EXPECT_EQ(block.run("SELECT state, count(*), count(DISTINCT id) FROM quorate_jobs GROUP BY 1"),
             "failed|100|100;pending|901|901");
