@@ -18,9 +18,10 @@ TEST(TranslatorTest, LeavesSqliteSyntaxUnchanged) {
   for (const char* text : {
            "SELECT [i], `s`, x'00', 0x1F, -1.5, a.*, i ISNULL, s NOT GLOB 'a', b IS NOT TRUE FROM t a NOT "
            "INDEXED",
-           "SELECT sum(i) FILTER (WHERE b) OVER (w ROWS BETWEEN 1 PRECEDING AND CURRENT ROW) FROM t WINDOW w "
+           "SELECT total(i) FILTER (WHERE b) OVER (w ROWS BETWEEN 1 PRECEDING AND CURRENT ROW) FROM t WINDOW "
+           "w "
            "AS (ORDER BY i NULLS FIRST)",
-           "SELECT 1 FROM (t LEFT OUTER JOIN v ON t.d = v.d), json_each(j) WHERE 1 IN t AND 2 NOT IN () "
+           "SELECT 1 FROM (t LEFT OUTER JOIN v ON t.d = v.d) WHERE 1 IN t AND 2 NOT IN () "
            "LIMIT "
            "1, 2",
            "INSERT OR IGNORE INTO t (i, s) SELECT count(*), s FROM t GROUP BY s",

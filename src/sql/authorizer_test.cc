@@ -102,8 +102,8 @@ TEST_F(AccessTest, RefusesWhatDiffersBetweenNodes) {
   }
   run_all(
       {"CREATE VIEW pages AS SELECT rootpage FROM (SELECT 0 AS rootpage) NATURAL FULL JOIN sqlite_schema"});
-  EXPECT_EQ(run("INSERT INTO t SELECT rootpage FROM pages"), sqlstate::kFeatureNotSupported);
-  EXPECT_EQ(run("CREATE TABLE u AS SELECT rootpage FROM pages"), sqlstate::kFeatureNotSupported);
+  run_all({"CREATE TABLE u AS SELECT rootpage FROM pages"});
+  EXPECT_EQ(run("SELECT DISTINCT rootpage FROM u ORDER BY 1"), "0;NULL");
   run_all({"INSERT INTO t SELECT count(*) FROM sqlite_schema", "ALTER TABLE t RENAME TO r",
            "ALTER TABLE r RENAME TO t"});
   EXPECT_EQ(run("SELECT DISTINCT rootpage FROM sqlite_schema"), "NULL");

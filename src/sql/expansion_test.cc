@@ -28,14 +28,14 @@ class ExpansionTest : public testing::Test, public TestDatabase {
  protected:
   ExpansionTest() { run_all({"CREATE TABLE t (x INTEGER)", "INSERT INTO t VALUES (1)"}); }
 
-  // Creates views, each on the one before, until one is refused. Returns the result of the last.
+  // Creates views, each on the one before, until one is refused. Returns the row count of the last.
   std::string read_deepest_view(std::string_view pattern) {
     std::string previous = "t";
     for (int index = 0; index < 2000; ++index) {
       const std::string name = fmt::format("v{}", index);
       if (run(fmt::format("CREATE VIEW {} AS {}", name, fmt::format(fmt::runtime(pattern), previous))) ==
           kRefused)
-        return run("SELECT min(x) FROM " + previous);
+        return run("SELECT count(*) FROM " + previous);
       previous = name;
     }
     return "no view was refused";

@@ -175,9 +175,10 @@ TEST_F(TranslationTest, DescribesResultColumns) {
   EXPECT_THAT(get_column_types("SELECT NULL, 1 UNION SELECT u, r FROM t"), ElementsAre(kUuid, kFloat8));
   EXPECT_THAT(get_column_types("WITH RECURSIVE c(x) AS (SELECT 1 UNION SELECT x + 1 FROM c) SELECT x FROM c"),
               ElementsAre(kInt8));
-  EXPECT_THAT(describe_statement("SELECT count(*), I, t.i::text, 1, 2 AS \"Two\" FROM t").columns,
-              ElementsAre(Column{"count", kInt8}, Column{"i", kInt8}, Column{"i", kText},
-                          Column{"?column?", kInt8}, Column{"Two", kInt8}));
+  EXPECT_THAT(
+      describe_statement("SELECT count(*), I, t.i::text, 1, 2 AS \"Two\" FROM t GROUP BY t.i").columns,
+      ElementsAre(Column{"count", kInt8}, Column{"i", kInt8}, Column{"i", kText}, Column{"?column?", kInt8},
+                  Column{"Two", kInt8}));
   EXPECT_EQ(describe_statement("SELECT * FROM t JOIN v USING (i) NATURAL JOIN (SELECT 1 AS r, 2 AS z)")
                 .columns.size(),
             15);
@@ -297,7 +298,7 @@ TEST_F(TranslationTest, TranslatesDefinitions) {
        R"(CREATE TRIGGER g AFTER INSERT ON p BEGIN INSERT INTO log SELECT new.a * 3, now(); SELECT CASE WHEN false
          THEN 1 END; END;)",
        "INSERT INTO p (id) VALUES (1)", "ALTER TABLE p ADD COLUMN d DATE DEFAULT '2026-1-2'",
-       "CREATE TABLE copied AS SELECT count(*) AS n, c FROM p"});
+       "CREATE TABLE copied AS SELECT count(*) AS n, c FROM p GROUP BY c"});
   expect_results({{"SELECT * FROM p WHERE c = 'X'", "1|0.10|0.20|t|x|2026-01-02"},
                   {"SELECT * FROM log", "0.3|2026-04-15"},
                   {"UPDATE p SET a = 0.4", "23514"},
@@ -362,6 +363,13 @@ TEST_F(TranslationTest, ViewKeepsItsColumnsAndTypes) {
 TEST_F(TranslationTest, RowCheckRefusesAnOverflowingAssignment) {
   database_.run_all({"CREATE TABLE t (x INTEGER)", "INSERT INTO t VALUES (-9223372036854775807)"});
   expect_results({{"UPDATE t SET x = x - 2", "22003"}, {"UPDATE t SET x = x * 2 * 0", "22003"}});
+}
+
+TEST_F(TranslationTest, VolatileColumnOfASubqueryHasOneValue) {
+  database_.run_all({"CREATE TABLE t (x INTEGER)", "INSERT INTO t VALUES (1), (2)",
+                     "CREATE VIEW v AS SELECT gen_random_uuid() AS r FROM t"});
+  expect_results({{"WITH s AS (SELECT random() AS r FROM t) SELECT count(*) FROM s WHERE r = r", "2"},
+                  {"SELECT r = r FROM v", "t;t"}});
 }
 
 TEST_F(TranslationTest, BindsManyParametersInAnyOrder) {

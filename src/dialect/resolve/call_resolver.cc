@@ -129,6 +129,7 @@ ValueType Resolver::convert_arguments(Expression& call, const std::string& name,
                           fmt::format("could not determine the type of the argument of {}", name),
                           "Cast it.");
     }
+    if (signature.result != kCommon) coercer_.refuse_untyped_parameter(*common_arguments.front());
     const ValueType common = coercer_.unify_values(common_arguments, to_upper(name));
     if (signature.result == kCommon) result = common;
     result.is_not_null = false;
@@ -143,6 +144,7 @@ void Resolver::apply_signature(Expression& call, const std::string& name, const 
   if (call.is_distinct || signature.has_trait(kComparing)) {
     for (Expression& argument : call.operands) coercer_.make_comparable(argument);
   }
+  if (signature.has_trait(kVolatile)) ++volatile_call_count_;
   std::string sql(signature.sql);
   if (call.window != nullptr && signature.has_trait(kHasWindowVariant)) sql += "_window";
   if (name == "lag" || name == "lead") sql = format_offset_call(call, name);
@@ -189,6 +191,7 @@ void Resolver::type_nullif(Expression& call) {
 // The executor converts the arguments; this only gives parameters and literals their types.
 void Resolver::type_enqueue(Expression& call) {
   call.type = {{kInt8}};
+  ++volatile_call_count_;
   const std::optional<Value>& constant = call.operands.front().constant;
   const auto* name = constant ? std::get_if<std::string>(&*constant) : nullptr;
   const ProcedureDetails* procedure = name != nullptr ? context_.schema.find_procedure(*name) : nullptr;

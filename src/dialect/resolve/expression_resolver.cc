@@ -239,6 +239,7 @@ void Resolver::resolve_cast(Expression& expression, const Scope& scope) {
     expression.type.typing = Typing::kLoose;
     return;
   }
+  if (operand.parameter_number != 0) coercer_.suggest_type(operand, target);
   const size_t identity = get_identity(operand, cursor_);
   expression.identity = operand.type.declared == target
                             ? identity

@@ -73,6 +73,7 @@ ResolvedColumns Resolver::resolve_query(Query& query, const Scope& outer, const 
       expansion_, {kQueryNodeCount * query.blocks.size(), 1 + query.blocks.size() / kSetOperandsPerLevel});
   const Scope query_scope{.parent = &outer};
   resolve_common_tables(query.common_tables, query_scope);
+  const size_t volatile_call_count = volatile_call_count_;
   QueryResult result;
   std::vector<std::vector<OutputColumn>> block_outputs;
   for (QueryBlock& block : query.blocks) {
@@ -87,8 +88,8 @@ ResolvedColumns Resolver::resolve_query(Query& query, const Scope& outer, const 
     }
   }
   unify_columns(query, use, result);
-  if (use.common_table != nullptr && use.common_table->columns)
-    check_recursive_types(*use.common_table->columns, result.columns);
+  const bool is_recursive = use.common_table != nullptr && use.common_table->columns;
+  if (is_recursive) check_recursive_types(*use.common_table->columns, result.columns);
   QueryBlock& last = query.blocks.back();
   if (query.blocks.size() > 1 || !last.rows.empty()) resolve_result_ordering(last, result);
   bool is_compared = false;
@@ -101,6 +102,9 @@ ResolvedColumns Resolver::resolve_query(Query& query, const Scope& outer, const 
   }
   resolve_limits(last, query_scope);
   query.has_at_most_one_row |= last.limit && get_integer_constant(*last.limit).value_or(2) <= 1;
+  // An OFFSET keeps SQLite from copying a volatile call into each reference to its column.
+  if (use.is_table && !is_recursive && volatile_call_count_ != volatile_call_count)
+    rewriter_.wrap_range(query.range, "SELECT * FROM (", ") LIMIT -1 OFFSET 0");
   query.first_column_name = result.columns.front().name;
   return std::move(result.columns);
 }

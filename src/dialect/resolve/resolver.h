@@ -184,6 +184,7 @@ class Resolver {
   bool is_stored_ = false;
   bool is_view_ = false;
   ExpansionMeter expansion_;
+  size_t volatile_call_count_ = 0;
   std::deque<Expression> placeholders_;
 };
 

@@ -54,10 +54,11 @@ std::vector<Signature> list_number_signatures() {
       {"pi", {}, kFloat8},
       {"degrees", {kFloat8}, kFloat8, "quorate_float_divide({0}, pi() / 180)"},
       {"radians", {kFloat8}, kFloat8, "quorate_float_multiply({0}, pi() / 180)"},
-      {"random", {}, kFloat8, "quorate_random"},
+      {"random", {}, kFloat8, "quorate_random", kVolatile},
 
       // These make a call with an argument of unknown type ambiguous, as it is in PostgreSQL.
       {"-", {kInterval}, kInterval, "", kUnsupported},
+      {"* /", {kInterval, kFloat8}, kInterval, "", kUnsupported},
       {"trunc", {kInterval}, kInterval, "", kUndefined},
 
       {"round", {kFloat8, kInt8}, kFloat8, "", kSqlite},

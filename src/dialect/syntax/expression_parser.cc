@@ -214,6 +214,7 @@ void Parser::parse_name(Expression& expression) {
 void Parser::parse_call(Expression& expression) {
   const NestingGuard guard(*this);
   const Token& name = cursor_.get_token(expression.token_index);
+  if (name.is("POSITION")) cursor_.throw_unsupported(expression.token_index, "position", "Use strpos.");
   cursor_.expect_token("(");
   if (name.is("EXTRACT") && cursor_.peek_token(1).is("FROM")) {
     const uint32_t index = cursor_.get_index();

@@ -181,6 +181,11 @@ void Parser::parse_result_items(QueryBlock& block) {
 std::optional<std::string> Parser::parse_alias() {
   if (cursor_.accept_token("AS")) return cursor_.read_name();
   const Token& token = cursor_.peek_token();
+  // To PostgreSQL, the strings in B'101' and in a continued literal are no aliases.
+  const Token& previous = cursor_.get_token(cursor_.get_index() - 1);
+  if (token.kind == TokenKind::kString &&
+      (previous.kind == TokenKind::kString || previous.text.end() == token.text.begin()))
+    cursor_.throw_unsupported(cursor_.get_index(), "a string with a prefix or in several parts");
   const bool starts_clause = is_at_join() ||
                              token.is_any({"INDEXED", "OFFSET", "FETCH", "FOR", "TABLESAMPLE"}) ||
                              (token.is("WINDOW") && cursor_.peek_token(2).is("AS"));
