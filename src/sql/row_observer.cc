@@ -73,7 +73,7 @@ void RowObserver::end_statement() {
   for (const TableLayout* layout : std::exchange(tables_at_max_rowid_, {})) create_rowid_trigger(*layout);
 }
 
-void RowObserver::observe_new_table(const std::string& name) {
+uint64_t RowObserver::observe_new_table(const std::string& name) {
   const TableLayout& layout = get_layout(name.c_str());
   for (const StoredColumn& column : layout.columns) {
     if (const std::string_view stem = strip_duplicate_suffix(column.name);
@@ -90,11 +90,13 @@ void RowObserver::observe_new_table(const std::string& name) {
   }
   const StatementHandle scan =
       connection_.prepare_statement("SELECT * FROM " + quote_identifier(name)).handle;
-  while (connection_.step_statement(scan.get())) {
+  uint64_t row_count = 0;
+  for (; connection_.step_statement(scan.get()); ++row_count) {
     for (const StoredColumn& column : layout.columns) {
       observe_value(layout, column, sqlite3_column_value(scan.get(), column.table_index));
     }
   }
+  return row_count;
 }
 
 void RowObserver::on_change(void* observer, sqlite3* handle, int operation, const char* /*database*/,

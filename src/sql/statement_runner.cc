@@ -234,8 +234,8 @@ StatementResult StatementRunner::run_with_arguments(StatementPlan& plan, const S
     case StatementKind::kAlterUser:
     case StatementKind::kDropUser: {
       const absl::Cleanup clear = [&] { clear_caches(); };
-      change_schema(context_, plan, arguments_);
-      break;
+      result.tag = change_schema(context_, plan, arguments_);
+      return result;
     }
     default:
       throw SqlException(sqlstate::kFeatureNotSupported,

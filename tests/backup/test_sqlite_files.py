@@ -79,6 +79,9 @@ def test_imported_sqlite_file_seeds_a_cluster(deploy, tmp_path, pragmas):
     ("BLOB", "zeroblob(70000000)", 'rowid 1 of table "t"'),
     ("MONEY", "1", 'cannot import table "t"'),
     ("SERIAL", "1", "declare it INTEGER"),
+    ("TEXT DEFAULT (datetime('now', 'localtime'))", "'a'", "'localtime'"),
+    ("INTEGER REFERENCES missing", "NULL", "which does not exist"),
+    ("INTEGER REFERENCES t (k), k", "NULL, 1", "foreign key mismatch"),
 ])
 def test_import_names_what_it_refuses(tmp_path, definition, value, expected_message):
     run_shell(tmp_path / "app.sqlite", f"CREATE TABLE t (c {definition}); INSERT INTO t VALUES ({value})")

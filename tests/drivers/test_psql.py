@@ -2,6 +2,8 @@
 
 import pytest
 
+from support.postgres import PROGRAM_DIRECTORY
+
 
 @pytest.fixture
 def run_psql(run_client):
@@ -24,6 +26,12 @@ def test_describes_tables_and_indexes(run_psql, unique_name):
     description = run_psql(rf"\d {unique_name}").stdout
     assert ["name", "character varying(80)", "", "not null", "'x'"] in split_cells(description)
     assert f"{unique_name}_by_name" in description
+
+
+def test_psql_of_the_reference_server_describes_an_indexed_table(run_client, table):
+    for command in [rf"\d {table}", rf"\d+ {table}"]:
+        output = run_client(PROGRAM_DIRECTORY / "psql", "--no-psqlrc", "--command", command).stdout
+        assert f'"{table}_pkey" PRIMARY KEY, btree (id)' in output
 
 
 def test_copies_csv_as_people_save_it(run_psql, connection, table, tmp_path):

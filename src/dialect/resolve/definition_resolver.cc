@@ -293,6 +293,8 @@ void Resolver::translate_create_index() {
     make_repeatable(expression, cursor_, rewriter_);
     resolve_expression(expression, scope);
     coercer_.make_comparable(expression);
+    // SQLite would take a string for a column's name.
+    if (expression.constant) rewriter_.wrap_range(expression.range, "ifnull(", ", NULL)");
   }
   if (cursor_.accept_token("WHERE")) {
     Expression condition = parser_.parse_expression();

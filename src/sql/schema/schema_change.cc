@@ -54,7 +54,14 @@ void alter_table(TransactionContext& context, CompiledStatement& statement, cons
   check_foreign_keys(context, table.name, earlier_keys);
 }
 
-void run_ddl(TransactionContext& context, StatementPlan& plan, std::span<const Value> parameters) {
+bool is_create_table_as(std::string_view statement_text) {
+  TokenCursor cursor(statement_text);
+  while (!cursor.peek_token().is_any({"(", "AS"})) cursor.read_token();
+  return cursor.peek_token().is("AS");
+}
+
+// Returns the command tag.
+std::string run_ddl(TransactionContext& context, StatementPlan& plan, std::span<const Value> parameters) {
   const std::vector<SchemaObject> old_objects = context.schema.list_objects();
   CompiledStatement& statement = plan.compile(context);
   const std::string& verb = plan.get_parsed().verb;
@@ -69,15 +76,18 @@ void run_ddl(TransactionContext& context, StatementPlan& plan, std::span<const V
   context.rows.begin_statement();
   const std::vector<SchemaObject> objects = context.schema.list_objects();
   for (const SchemaObject& object : objects) context.effects.add_values(object);
+  std::string tag = verb;
   if (verb.starts_with("CREATE") && objects.size() > old_objects.size()) {
     const SchemaObject& created = objects[old_objects.size()];
     check_new_object(context, created);
     if (created.type == "table") {
       if (!context.inputs.is_import()) check_foreign_keys(context, created.name);
-      context.rows.observe_new_table(created.name);
+      const uint64_t row_count = context.rows.observe_new_table(created.name);
+      if (is_create_table_as(plan.get_text())) tag = format_command_tag("SELECT", row_count);
     }
   }
   context.rows.end_statement();
+  return tag;
 }
 
 UserAccount get_account(TransactionContext& context, const std::string& name) {
@@ -136,11 +146,13 @@ Role get_required_role(const TransactionContext& context, const ParsedStatement&
 
 }  // namespace
 
-void change_schema(TransactionContext& context, StatementPlan& plan, std::span<const Value> parameters) {
+std::string change_schema(TransactionContext& context, StatementPlan& plan,
+                          std::span<const Value> parameters) {
   const ParsedStatement& parsed = plan.get_parsed();
   context.check_may_write(parsed.verb, get_required_role(context, parsed));
   const auto* procedure = std::get_if<ProcedureDetails>(&parsed.details);
   const auto* user = std::get_if<UserDetails>(&parsed.details);
+  std::string tag = parsed.verb;
   context.connection.run_as_ddl([&] {
     switch (parsed.kind) {
       case StatementKind::kCreateProcedure:
@@ -154,9 +166,10 @@ void change_schema(TransactionContext& context, StatementPlan& plan, std::span<c
       case StatementKind::kDropUser:
         return drop_user(context, *user);
       default:
-        return run_ddl(context, plan, parameters);
+        tag = run_ddl(context, plan, parameters);
     }
   });
+  return tag;
 }
 
 }  // namespace quorate::sql

@@ -6,6 +6,8 @@ namespace quorate::sql {
 
 // Runs DDL, or a statement that creates, alters or drops a procedure or a user. Whether it succeeds or
 // not, the caller must then clear whatever depends on the schema.
-void change_schema(TransactionContext& context, StatementPlan& plan, std::span<const Value> parameters);
+// Returns the command tag.
+std::string change_schema(TransactionContext& context, StatementPlan& plan,
+                          std::span<const Value> parameters);
 
 }  // namespace quorate::sql
