@@ -15,5 +15,8 @@ The inverse loses some information:
 Each expression of a table is migrated alone, so that one refusal does not hold back the others. Constant defaults are left as they are: rows older than
 an added column read their value from that text, and would read NULL if it became a function call.
 
-The rows win every conflict. A check that some row now violates keeps its text. So does a unique index that now has duplicates, and a second, non-unique index serves
-the queries. Only if the old expression has duplicates too, under the new SQLite, does the index lose its uniqueness. Each case is logged.
+The rows win every conflict. A check that some row now violates keeps its text.
+
+My first plan for a unique index that now has duplicates was to keep its old expression. That failed in the test: `lower` itself now folds Unicode, so the old text has the
+duplicates too. Dropping the uniqueness would admit any new duplicate. The index instead gets a predicate that exempts all but the first row of each group, and a second, non-unique
+index serves the queries. Each case is logged.

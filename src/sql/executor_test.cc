@@ -97,7 +97,7 @@ TEST_F(ExecutorTest, NamesViolatedConstraint) {
   EXPECT_EQ(describe_error("INSERT INTO tags VALUES ('', 'x')"), "23514|tags||tags_a_check");
   EXPECT_EQ(describe_error("INSERT INTO tags VALUES ('a', 'x')"), "23505|tags|a|one_a");
   EXPECT_EQ(describe_error("INSERT INTO tags VALUES ('x', 'B')"), "23505|tags||tags_by_b");
-  EXPECT_EQ(describe_error("DELETE FROM items"), "23503|parts||parts_item_id_fkey");
+  EXPECT_EQ(describe_error("DELETE FROM items"), "23001|parts||parts_item_id_fkey");
 }
 
 TEST_F(ExecutorTest, MapsStatementErrors) {

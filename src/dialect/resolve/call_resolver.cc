@@ -78,7 +78,8 @@ const Signature& Resolver::choose_signature(const Expression& call, const std::s
   const Signatures& overloads = find_signatures(name);
   const bool is_operator = call.kind != ExpressionKind::kFunction;
   Signatures best = choose_signatures(overloads, list_argument_types(call, false), is_operator);
-  if (best.empty()) best = choose_signatures(overloads, list_argument_types(call, true), is_operator);
+  if (best.empty() || best.front()->has_trait(kUndefined))
+    best = choose_signatures(overloads, list_argument_types(call, true), is_operator);
   if (best.empty() || best.front()->has_trait(kUndefined)) {
     cursor_.throw_error(call.token_index, sqlstate::kUndefinedFunction,
                         describe_call(call, name) + " does not exist",

@@ -74,7 +74,7 @@ bool CopyReader::read_row(std::vector<Value>& row) {
   }
   if (offset_ == 0 && options_.header != CopyHeader::kAbsent && read_fields(row)) check_header(row);
   if (columns_.size() > 1 && offset_ < data_.size() && is_line_break(data_[offset_]))
-    throw_format_error(line_number_, "the line is empty", "Remove it: every line is a row.");
+    throw_format_error(line_number_, "the line is empty", "Remove the empty line: every line is a row.");
   if (!read_fields(row)) return false;
   check_field_count(row);
   for (size_t index = 0; index < row.size(); ++index) {

@@ -6,12 +6,16 @@
 #include "dialect/resolve/scope.h"
 #include "dialect/translator.h"
 #include "sql/jobs/jobs.h"
+#include "sql/schema/duplicate_exemption.h"
 #include "sql/schema/legacy_source.h"
 #include "sql/schema/table_expressions.h"
 #include "sql/sql_functions.h"
 
 namespace quorate::sql {
 namespace {
+
+// Ends the name of the index that serves queries in place of a unique one with exempt rows.
+constexpr const char* kLookupSuffix = "_lookup";
 
 // Each node migrates its own copy, so no result may depend on an input.
 class EmptyEnvironment final : public Environment {
@@ -80,11 +84,6 @@ void check_rows(TransactionContext& context, const std::string& table, std::stri
     throw SqlException(sqlstate::kCheckViolation, "some row would violate it");
 }
 
-std::string remove_uniqueness(std::string_view index_sql) {
-  return consume_prefix(index_sql, "CREATE UNIQUE") ? fmt::format("CREATE{}", index_sql)
-                                                    : std::string(index_sql);
-}
-
 class SchemaMigration {
  public:
   explicit SchemaMigration(TransactionRunner run_transaction) : run_transaction_(run_transaction) {}
@@ -102,8 +101,10 @@ class SchemaMigration {
   }
 
   std::vector<std::string> migrate_objects() {
-    // An object is younger than those that it reads.
-    for (const SchemaObject& object : list_affected_objects()) {
+    std::vector<SchemaObject> objects = list_affected_objects();
+    // Recomputing a column needs indexes that can be built. Otherwise, an object follows those that it reads.
+    std::ranges::stable_partition(objects, [](const SchemaObject& object) { return object.type == "index"; });
+    for (const SchemaObject& object : objects) {
       if (object.type == "table") {
         migrate_table(object);
       } else if (object.type == "index") {
@@ -148,7 +149,8 @@ class SchemaMigration {
       const auto migrate_expression = [&](TransactionContext& context) {
         const std::string text = translate_table_expression(context, *context.schema.find_table(table.name),
                                                             expression, stored_text);
-        if (text == stored_text) return;
+        // Stored values may be stale although the text is the same.
+        if (text == stored_text && expression.keyword != "AS") return;
         if (expression.keyword == "CHECK") check_rows(context, table.name, text);
         new_sql.replace(expression.offset + sql.size() - table.sql.size(), expression.size, text);
         store_definition(context, table, new_sql);
@@ -172,15 +174,18 @@ class SchemaMigration {
         })) {
       return;
     }
-    if (!try_step([&](TransactionContext& context) { rebuild_index(context, ""); })) {
-      // Queries now have the new expression, which needs an index of its own.
-      if (!sql.empty()) try_step([&](TransactionContext& context) { add_lookup_index(context, index, sql); });
-    } else if (!try_step([&](TransactionContext& context) {
-                 rebuild_index(context, remove_uniqueness(sql.empty() ? index.sql : sql));
-               })) {
-      warnings_.back() =
-          fmt::format("index {} is no longer unique, because some rows now have equal keys", name);
-    } else if (!try_step([&](TransactionContext& context) {
+    if (sql.empty()) sql = index.sql;
+    const auto exempt_duplicates = [&](TransactionContext& context) {
+      rebuild_index(context, exempt_duplicate_rows(context, index.table_name, sql));
+      add_lookup_index(context, index, sql);
+    };
+    if (sql.starts_with("CREATE UNIQUE") && !try_step(exempt_duplicates)) {
+      warnings_.back() = fmt::format(
+          "index {} is no longer unique for some rows, whose keys are now equal. It refuses new duplicates. "
+          "Correct those rows, create it again, and drop index {}",
+          name, quote_identifier(index.name + kLookupSuffix));
+    } else if (try_step([&](TransactionContext& context) { rebuild_index(context, ""); }) &&
+               !try_step([&](TransactionContext& context) {
                  context.connection.run_query("DROP INDEX " + name);
                })) {
       warnings_.back() =
@@ -192,7 +197,7 @@ class SchemaMigration {
     TokenCursor cursor(sql);
     while (!cursor.accept_token("ON")) cursor.read_token();
     context.connection.run_query(
-        fmt::format("CREATE INDEX {} ON {}", quote_identifier(index.name + "_lookup"),
+        fmt::format("CREATE INDEX {} ON {}", quote_identifier(index.name + kLookupSuffix),
                     cursor.get_text({cursor.get_index(), cursor.get_token_count()})));
   }
 

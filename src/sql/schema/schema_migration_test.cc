@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "dialect/syntax/ascii.h"
 #include "sql/sql_functions.h"
 #include "testing/test_database.h"
 
@@ -51,6 +52,10 @@ std::vector<std::string> load_and_migrate(TestDatabase& database, const std::str
     TransactionContext context(pages, JournalMode::kOff);
     context.inputs.reset(&database.environment);
     register_sql_functions(context);
+    // That release folded only ASCII letters.
+    context.connection.register_function("lower", 1, SQLITE_DETERMINISTIC, [](std::span<Value> arguments) {
+      return to_lower(get_text(arguments[0]));
+    });
     context.connection.begin_transaction();
     context.connection.run_as_ddl([&] {
       for (const char* definition : kLegacySchema) context.connection.run_query(definition);
@@ -89,7 +94,7 @@ TEST(SchemaMigrationTest, IndexesServeTheirQueries) {
   }
 }
 
-TEST(SchemaMigrationTest, DefinitionThatTheRowsContradictKeepsItsText) {
+TEST(SchemaMigrationTest, RowsThatContradictADefinitionStay) {
   TestDatabase database;
   EXPECT_THAT(load_and_migrate(database, "(1, 'aÉ', 3), (2, 'aé', 4)"),
               ElementsAre(HasSubstr("CHECK (cents"), HasSubstr("by_email")));
