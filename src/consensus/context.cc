@@ -55,7 +55,8 @@ bool Context::contradicts_commit(LogPosition position) const {
            (position.index <= own.index && position.term > own.term);
   };
   const Index nearest_index = std::clamp(position.index, log.get_shape().start.index, log.get_commit_index());
-  return contradicts(get_position(log.get_shape(), nearest_index)) || contradicts(durable.resumption);
+  return contradicts(get_position(log.get_shape(), nearest_index)) ||
+         std::ranges::any_of(durable.resumptions, contradicts);
 }
 
 void Context::send_message(NodeId to, MessageBody body) {

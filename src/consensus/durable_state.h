@@ -31,9 +31,9 @@ struct DurableState {
   // The last committed change of membership. Without it a restart could wait for removed nodes.
   LogPosition committed_membership;
   std::vector<NodeIncarnation> incarnations;  // The latest known of each node, this one included.
-  // The first commit after the cluster last trusted its disks. It outlasts the log, to show a voter that
-  // returns late whether the cluster lacks some of its commits.
-  LogPosition resumption;
+  // The first commit after each outage that ended with trusted disks, in order. They outlast the log, to show
+  // a voter that returns late whether the cluster lacks some of its commits.
+  std::vector<LogPosition> resumptions;
   bool has_held_commits = false;  // If so, an empty log has lost them.
 
   bool operator==(const DurableState&) const = default;

@@ -96,9 +96,11 @@ void Recovery::restart() {
 void Recovery::record_resumption() {
   const LocalLog& log = context_.log;
   if (std::exchange(committed_term_, log.get_committed().term) == log.get_committed().term) return;
+  std::vector<LogPosition>& resumptions = context_.durable.resumptions;
   for (const LogPosition& start : log.get_shape().term_starts) {
-    if (start.term <= committed_term_ && start.term > log.get_term_at(start.index - 1) + kTrustTermGap)
-      context_.durable.resumption = start;
+    const bool is_new =
+        start.term <= committed_term_ && (resumptions.empty() || start.term > resumptions.back().term);
+    if (is_new && start.term > log.get_term_at(start.index - 1) + kTrustTermGap) resumptions.push_back(start);
   }
 }
 

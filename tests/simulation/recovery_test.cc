@@ -31,6 +31,16 @@ class RecoveryTest : public ClusterTest {
     for (Node* node : cluster_->get_all_nodes()) node->lose_power();
   }
 
+  void form_cluster_and_trim_log_without(std::string_view names) {
+    cluster_.emplace(1, kSixVoters);
+    cluster_->environment.options.log_tail_bytes = 0;
+    start_and_settle(kSixVoters);
+    cluster_->kill_processes(names);
+    cluster_->set_write_load(10ms, 4 * kKiB);
+    cluster_->run_for(1s);
+    for (Node* node : cluster_->get_all_nodes()) node->write_checkpoint();
+  }
+
   void copy_site_b() {
     for (Node* node : cluster_->get_nodes("b1 b2")) copies_.emplace_back(node, node->copy_disk());
   }
@@ -201,13 +211,7 @@ TEST_F(RecoveryTest, TrustAfterOneOutageDoesNotCoverALaterRestart) {
 }
 
 TEST_F(RecoveryTest, SiteInstallsSnapshotsWhileTheMastersSiteIsLost) {
-  cluster_.emplace(1, kSixVoters);
-  cluster_->environment.options.log_tail_bytes = 0;
-  start_and_settle(kSixVoters);
-  cluster_->kill_processes("c1 c2");
-  cluster_->set_write_load(10ms, 4 * kKiB);
-  cluster_->run_for(1s);
-  for (Node* node : cluster_->get_all_nodes()) node->write_checkpoint();
+  form_cluster_and_trim_log_without("c1 c2");
   cluster_->start_processes("c1 c2");
   cluster_->run_for(60ms);
   cluster_->kill_processes("a1 a2");
@@ -277,13 +281,7 @@ TEST_F(RecoveryTest, NodeThatWasNotAddedDoesNotRecoverOnItsOwnClusterFile) {
 }
 
 TEST_F(RecoveryTest, NodeBehindTheTrimmedLogTakesASnapshot) {
-  cluster_.emplace(1, kSixVoters);
-  cluster_->environment.options.log_tail_bytes = 0;
-  start_and_settle(kSixVoters);
-  cluster_->kill_processes("c1");
-  cluster_->set_write_load(10ms, 4 * kKiB);
-  cluster_->run_for(1s);
-  for (Node* node : cluster_->get_all_nodes()) node->write_checkpoint();
+  form_cluster_and_trim_log_without("c1");
   start_and_settle("c1");
   EXPECT_EQ(get_node("c1").get_snapshot_count(), 1);
   EXPECT_EQ(get_node("c1").get_core().get_snapshot_source(Index{1}), get_node("c2").get_id());
