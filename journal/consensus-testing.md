@@ -77,3 +77,29 @@ All runs use `SITE_SIZE=2`, and none found an error.
 | 3 | all | any 4 | yes | partial: `BITSTATE_BITS=26`, which saturated | 39,299,820 |
 
 With the bounds of the fourth row, `BUG_TRUST_OWN_SITE` fails after 1.8 million states and `BUG_KEEP_OLD_VOTES` after 4.3 million.
+
+## Why 100,000 clean runs missed three faults
+
+The faults: trust after a recovery without a master (recovery.md), two restarts for snapshots while a site is lost, and a master that counts followers which cannot vote.
+
+- **The checker copied the bug.** It ended a run without a verdict by the core's own condition, "has not followed a master". Rerunning seeds 0 to 99,999 on the old core gave the same 23 runs
+  (1301, 2161, 4818, ...). By a condition stated in terms of the faults alone, that a quorum was unrecovered after faults at one moment, **none of the 23** was in the exception. None went on to lose a write.
+- **Progress was checked only after every repair**, and both stalls end with the repair.
+- **Faults were too short.** Most were repaired within 2 s, and trust takes 3 s. They also piled up, so that little committed between them.
+- **The model** had no trust, no snapshots and no notion of progress.
+
+Each seed now runs its old schedule, and then 12 phases. A phase replaces all faults by a random cut, restart and hang, mostly of whole sites, and usually lasts until a commit or 4 s.
+A run loses its verdict only if a check fails after a rightful trust with a rollback pending. Seeds 0 to 4,999, with the old core (the commit "Simulate lasting faults"):
+
+| finding | runs | first seeds |
+| --- | --- | --- |
+| recovered without a committed index | 6 | 9, 1363, 1785, 2777, 3099, 4336; the old checker would have excused all but 2777 |
+| no commit in 10 s, although a quorum could catch up | 119 | 3, 112, 147 |
+| no commit in 2 s, although a quorum was current | 25 | 52, 163, 449 |
+
+The model finds each when a macro restores the old rule: `BUG_TRUST_WITHOUT_MASTER` after 229 states, `BUG_RECOVER_AFTER_SNAPSHOT` and `BUG_COUNT_ANY_ANSWER` after 21.
+Its progress check is weaker than liveness: it asserts two necessary conditions in every state. With six voters and two restarts it did not finish in 60 s, so it runs with three voters and restarts (55,060 states),
+and with six and none (8,066). Trust and snapshots raised the first and last searches of the table above to 1,998,605 and 1,917,149 states. The larger searches were not repeated.
+
+The first 24,000 or so seeds on the fixed core had 11 failures. Five were a new deadlock (recovery.md, "Formation"). Six were the new check's own: messages that the earlier schedule had delayed by up to 3 s
+crossed the phase's cut, and kept a master alive. The phases now begin after the last such message.

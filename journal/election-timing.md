@@ -26,3 +26,23 @@ started together. That failover took 1,056 to 1,666 ms over 60 seeds, about half
 of which 800 are the master's wait for a quorum.
 
 The core's clock advances by at most 100 ms a tick. A paused process or a clock jump therefore expires no timer before the queued heartbeats are read.
+
+## A master that cannot commit
+
+A master counted every follower that answered. With a cut from one site and a neighbour that could not vote, it kept four of six, and its heartbeats kept the other site from an election.
+
+| option | verdict |
+| --- | --- |
+| Resign after a time without a commit | Rejected: a long command would cause elections. |
+| Followers report whether they can vote | Chosen. One that reports a hang still counts while it keeps up. |
+| Also hand over after 800 ms without a commit, to a voter that has executed the batch and reaches more voters | Chosen: a follower needs 1.5 s to notice a hung log, and 5 s for its other files. |
+
+The longest gap between acknowledgements of one client at c1, on six emulated nodes, in three runs. Four clusters shared the machine.
+
+| fault | seconds |
+| --- | --- |
+| a cut from b, and the master's neighbour has a hung log | 1.24, 1.14, 1.23 |
+| a cut from b, and the neighbour cannot recover | 0.98, 0.96, 1.00 |
+| the master's site is isolated | 0.55, 0.53, 0.53 |
+
+The first release had no master that b and c agreed on after 60 s in the first two cases. Not covered within 2 s: a hung page store on a needed follower, when no voter reaches more voters than the master does.
