@@ -338,7 +338,7 @@ machine whose load average was 100 to 240. `ctest` and `pytest` were started sep
 
 `make sanitize-address` then ran in one piece on 480be3d, on 30 CPUs, in 17 minutes. It wrote no report. All unit programs and 527 end-to-end tests passed, and one failed:
 `test_node_that_is_far_behind_refuses_clients_instead_of_holding_them`, which also failed in 1 of 12 repeats. Replay was so slow that the node took an optional snapshot, and its restart closed the test's
-connection. The estimate was inflated fourfold by a burst that had already ended. Neither the estimate nor the test has been changed. The thread sanitizer has not run again.
+connection. The estimate was inflated fourfold by a burst that had already ended. The commit rate is now taken over the last 1 to 2 s instead of the whole backlog; the test is unchanged. The thread sanitizer has not run again.
 
 `tests/thread_sanitizer.supp` has one line, `race:librocksdb.so`. It also hides races in the memtable and the compaction filter, whose stacks pass through RocksDB. Those were read instead:
 one has a single writer, and the other a mutex. It stays, because only an instrumented RocksDB would allow a narrower one.

@@ -13,6 +13,7 @@ constexpr double kMinSpeedup = 2;
 constexpr double kMaxExtrapolation = 20;
 // New commits lengthen the estimate of a replay by at most this factor.
 constexpr double kMaxLoadFactor = 4;
+constexpr Duration kCommitSampleInterval = 1s;
 // A longer wait for one batch is a long command or a hung disk, and says nothing about the other batches.
 constexpr Duration kExecutionStallTimeout = 1s;
 // A peer is current if its lag is at most this node's divided by this.
@@ -40,9 +41,12 @@ void CatchUp::run_timers() {
     backlog_.reset();
     if (snapshot_time_ && now - *snapshot_time_ >= kSnapshotCooldown) snapshot_time_.reset();
   } else if (!backlog_) {
-    backlog_ = {executed_index_, {}, commit_index, now};
+    backlog_ = {executed_index_, {}, {commit_index, now}, {commit_index, now}};
   } else if (finished_time < kExecutionStallTimeout) {
     backlog_->execution_time += finished_time;
+  }
+  if (backlog_ && now - backlog_->newer_commit.time >= kCommitSampleInterval) {
+    backlog_->older_commit = std::exchange(backlog_->newer_commit, {commit_index, now});
   }
 }
 
@@ -53,8 +57,8 @@ CatchUp::Seconds CatchUp::estimate_replay_time(Index index) const {
   if (sample_count < context_.options.min_replay_sample_count) return {};
   const double replay_rate = static_cast<double>(sample_count) / Seconds(backlog_->execution_time).count();
   const double commit_rate =
-      static_cast<double>(context_.log.get_cluster_commit_index() - backlog_->first_commit_index) /
-      Seconds(context_.now - backlog_->start_time).count();
+      static_cast<double>(context_.log.get_cluster_commit_index() - backlog_->older_commit.index) /
+      Seconds(context_.now - backlog_->older_commit.time).count();
   return Seconds(static_cast<double>(index - executed_index_) /
                  std::max(replay_rate - commit_rate, replay_rate / kMaxLoadFactor));
 }

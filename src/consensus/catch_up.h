@@ -29,12 +29,18 @@ class CatchUp {
  private:
   using Seconds = std::chrono::duration<double>;
 
+  struct CommitSample {
+    Index index;  // The cluster's commit index.
+    TimePoint time;
+  };
+
   // Since this node last had executed all that it knew to be committed.
   struct Backlog {
     Index first_executed_index;
     Duration execution_time{};  // In which batches waited for execution, and so not for the network.
-    Index first_commit_index;   // The cluster's, at `start_time`.
-    TimePoint start_time;
+    // The commit rate is measured from the older sample, so that a burst which has ended stops counting.
+    CommitSample older_commit;
+    CommitSample newer_commit;
   };
 
   Seconds estimate_replay_time(Index index) const;

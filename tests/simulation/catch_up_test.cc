@@ -75,6 +75,21 @@ TEST_F(CatchUpTest, ShortReplayTakesNoSnapshot) {
   EXPECT_EQ(count_snapshots(), 0);
 }
 
+TEST_F(CatchUpTest, BurstThatHasEndedDoesNotInflateTheEstimate) {
+  form_cluster();
+  move_mastership("a1");
+  cluster_->environment.snapshot_bytes = 2048 * kGiB;  // No snapshot starts during the burst.
+  Node& node = get_node("b1");
+  node.conditions.max_execution_time = 12ms;
+  cluster_->set_write_load(1ms);
+  cluster_->run_for(2s);
+  cluster_->set_write_load(0ms);
+  // Five seconds of replay remain.
+  ASSERT_TRUE(cluster_->run_until(
+      [&] { return node.get_applied_index() + 1600 > cluster_->get_commit_index(); }, 30s));
+  EXPECT_FALSE(node.get_core().propose_snapshot());
+}
+
 TEST_F(CatchUpTest, StalledExecutorTakesNoSnapshot) {
   fall_behind("b1");
   get_node("b1").conditions.is_executor_stopped = true;
