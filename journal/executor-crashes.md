@@ -33,6 +33,9 @@ The network thread still sends the one entry that fails the command, and counts 
 exposure. It lasts until that entry commits, 1 s at most, or until the process is 2 s old, or 5 s if the report blocks on a lock. A single node cannot commit
 that entry any more, so the job's ID also goes to the crash history, and the next run fails the job.
 
+A crash while preparing an announced command was first remembered by the announcement's position. Once a master without voting followers resigned, each new term announced
+the job again, and crashed both followers again, in 3 of 4 runs for the whole 35 s. It is now remembered by the command's ID.
+
 ## Test
 
 The product has no hook for this. `test_executor_crashes.py` sends SIGSEGV to each executor thread of its own nodes that computes for 0.3 s

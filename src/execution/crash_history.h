@@ -6,6 +6,7 @@
 
 #include "base/batch.h"
 #include "base/file.h"
+#include "execution/entry.h"
 
 namespace quorate::execution {
 
@@ -13,6 +14,11 @@ namespace quorate::execution {
 class CrashHistory {
  public:
   CrashHistory(FileSystem& file_system, const std::filesystem::path& directory);
+
+  // Stands for every announcement of a command, since each new master announces it at another position.
+  static LogPosition make_announcement_key(CommandId id) {
+    return {Index{id.number}, Term{~id.origin.value}};
+  }
 
   // How often the entry crashed earlier runs.
   int64_t count_crashes(LogPosition position) const { return std::ranges::count(positions_, position); }

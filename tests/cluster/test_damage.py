@@ -247,7 +247,7 @@ def test_single_node_with_a_damaged_log_keeps_it_and_waits_for_the_operator(depl
     (segment,) = (path for path in node.data_directory.glob("log/*.log") if b"second-row" in path.read_bytes())
     flip_stored_bit(segment, "second-row")
     deployment.start_node(node)
-    wait_until(lambda: node.is_healthy() or "has_lost_commits" in str(node.get_status()), "recovery has begun")
+    wait_until(lambda: node.is_healthy() or "lost data" in str(node.get_status()), "recovery has begun")
     assert not node.is_healthy()
     deployment.stop_node(node)
     (node.data_directory / "has_lost_commits").unlink()

@@ -69,7 +69,7 @@ std::vector<std::shared_ptr<Preparer::Preparation>> Preparer::match_entries(Term
 }
 
 void Preparer::start(const std::shared_ptr<Preparation>& preparation, LogPosition position) {
-  if (crashes_.count_crashes(position) > 0) return;
+  if (crashes_.count_crashes(CrashHistory::make_announcement_key(preparation->id)) > 0) return;
   preparation->position = position;
   {
     const std::lock_guard lock(mutex_);
@@ -160,7 +160,8 @@ std::unique_ptr<Attempt> Preparer::execute_preparation(Preparation& preparation)
   };
   environment.emplace(preparation.inputs, get_memory_shares().max_working_bytes, check_interrupt);
   try {
-    return replay_work(replica_, crashes_, preparation.position, preparation.work, *environment,
+    return replay_work(replica_, crashes_, preparation.position,
+                       CrashHistory::make_announcement_key(preparation.id), preparation.work, *environment,
                        replica_.get_max_overlay_bytes());
   } catch (const AttemptAbandoned&) {
     return nullptr;

@@ -23,10 +23,10 @@ void wait_before_retry(LogPosition position, const Error& error) {
 }  // namespace
 
 std::unique_ptr<Attempt> replay_work(Replica& replica, const CrashHistory& crashes, LogPosition position,
-                                     std::string_view work, ReplayingEnvironment& environment,
-                                     size_t max_overlay_bytes) {
+                                     LogPosition crash_key, std::string_view work,
+                                     ReplayingEnvironment& environment, size_t max_overlay_bytes) {
   const auto on_crash = [&](const Error& error) {
-    crashes.record_crash(position);
+    crashes.record_crash(crash_key);
     spdlog::critical("replay of index {} of term {}: {}", position.index, position.term, error.message);
   };
   const CrashGuard guard(on_crash);

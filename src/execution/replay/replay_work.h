@@ -5,11 +5,11 @@
 
 namespace quorate::execution {
 
-// Executes the encoded `work` of the entry at `position`, and records a crash in `crashes`. Returns null if
+// Executes the encoded `work` of the entry at `position`, and records a crash as `crash_key`. Returns null if
 // the execution fails in a way that the master's did not. Throws StorageError, or AttemptAbandoned if the
 // work must run again, as after a lack of memory or of temporary space.
 std::unique_ptr<Attempt> replay_work(Replica& replica, const CrashHistory& crashes, LogPosition position,
-                                     std::string_view work, ReplayingEnvironment& environment,
-                                     size_t max_overlay_bytes);
+                                     LogPosition crash_key, std::string_view work,
+                                     ReplayingEnvironment& environment, size_t max_overlay_bytes);
 
 }  // namespace quorate::execution

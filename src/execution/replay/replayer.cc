@@ -198,8 +198,9 @@ std::unique_ptr<Attempt> Replayer::execute_entry(const Slot& slot, bool is_next)
   };
   ReplayingEnvironment environment(slot.entry.inputs, get_limit(get_memory_shares().max_working_bytes),
                                    check_interrupt);
-  std::unique_ptr<Attempt> attempt = replay_work(replica_, crashes_, slot.get_position(), slot.entry.work,
-                                                 environment, get_limit(replica_.get_max_overlay_bytes()));
+  std::unique_ptr<Attempt> attempt =
+      replay_work(replica_, crashes_, slot.get_position(), slot.get_position(), slot.entry.work, environment,
+                  get_limit(replica_.get_max_overlay_bytes()));
   if (attempt && slot.entry.id.origin != origin_) attempt->result = {};
   return attempt;
 }

@@ -6,12 +6,13 @@
 #include <boost/endian/conversion.hpp>
 #include <map>
 #include <random>
+#include <thread>
 
 #include "base/codec.h"
 #include "base/error.h"
 #include "base/file.h"
 #include "base/temporary_directory.h"
-#include "base/thread.h"
+#include "storage/damage_state.h"
 #include "storage/records/record_store_options.h"
 
 namespace quorate::storage {
@@ -241,17 +242,21 @@ TEST_F(RecordStoreTest, ScanReportsADamagedFirstBlockOfALaterTable) {
 TEST_F(RecordStoreTest, KeyFilterReportsADamagedFirstBlockOfALaterTable) {
   GTEST_FLAG_SET(death_test_style, "threadsafe");  // RocksDB's threads do not survive a fork.
   // An incomplete filter would hide the last record, whose table is intact.
-  const auto read_until_hidden = [&] {
+  const auto is_last_record_visible = [&] {
     write_damaged_tables(get_path(), kPermanentRecordKind);
     RecordStore store(get_path(), kMemoryBytes);
-    // The process aborts, so no destructor removes its directory.
-    set_fatal_error_handler(
-        [&](const std::exception&) { std::filesystem::remove_all(directory_.get_path()); });
-    ASSERT_TRUE(store.read_record("r199"));  // Opens its table before the handler can remove it.
     store.start_key_filter();
-    while (store.read_record("r199")) std::this_thread::yield();
+    while (!has_damage() && store.read_record("r199")) std::this_thread::yield();
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));  // The filter's thread ends.
+    return has_damage() && store.read_record("r199");
   };
-  EXPECT_DEATH(read_until_hidden(), "checksum mismatch");
+  // In a process of its own, since has_damage stays true.
+  const auto check_and_exit = [&] {
+    const bool is_visible = is_last_record_visible();
+    std::filesystem::remove_all(directory_.get_path());
+    std::_Exit(is_visible ? EXIT_SUCCESS : EXIT_FAILURE);
+  };
+  EXPECT_EXIT(check_and_exit(), testing::ExitedWithCode(EXIT_SUCCESS), "");
 }
 
 TEST_F(RecordStoreTest, RefusesADirectoryThatIsInUse) {
