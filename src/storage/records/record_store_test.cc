@@ -12,6 +12,7 @@
 #include "base/error.h"
 #include "base/file.h"
 #include "base/temporary_directory.h"
+#include "base/thread.h"
 #include "storage/damage_state.h"
 #include "storage/records/record_store_options.h"
 
