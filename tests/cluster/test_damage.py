@@ -244,7 +244,8 @@ def test_single_node_with_a_damaged_log_keeps_it_and_waits_for_the_operator(depl
     for value in ("first", "second-row", "third"):
         node.query("INSERT INTO others VALUES (%s)", value)
     deployment.kill_node(node)
-    (segment,) = (path for path in node.data_directory.glob("log/*.log") if b"second-row" in path.read_bytes())
+    (segment,) = (path for path in node.data_directory.glob("log/*.log")
+                  if b"second-row" in path.read_bytes())
     flip_stored_bit(segment, "second-row")
     deployment.start_node(node)
     wait_until(lambda: node.is_healthy() or "lost data" in str(node.get_status()), "recovery has begun")
