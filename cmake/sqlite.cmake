@@ -16,5 +16,7 @@ target_compile_definitions(sqlite3
     SQLITE_MAX_EXPR_DEPTH=200000 SQLITE_MAX_PARSER_DEPTH=50000
     # A connection has one thread at a time. Memory statistics would serialize all allocations on one mutex.
     SQLITE_THREADSAFE=2 SQLITE_DEFAULT_MEMSTATUS=0
+    # With a custom page cache, all threads would update these statistics without a mutex.
+    SQLITE_DISABLE_PAGECACHE_OVERFLOW_STATS
     SQLITE_OMIT_DEPRECATED SQLITE_OMIT_LOAD_EXTENSION SQLITE_OMIT_SHARED_CACHE SQLITE_USE_URI
     HAVE_FDATASYNC HAVE_ISNAN HAVE_MALLOC_H HAVE_MALLOC_USABLE_SIZE HAVE_USLEEP)
