@@ -44,12 +44,12 @@ def read_many_integers(connection):
 
 def read_endless_result(connection):
     with pytest.raises(psycopg.errors.ProgramLimitExceeded):
-        connection.execute(make_series(-1))
+        connection.execute(make_series(2**62))
 
 
 def sort_rows(connection):
     rows = f"SELECT printf('%0100000d', -i) AS digits FROM ({make_series(LIMIT_MIB * 2)})"
-    query = f"SELECT count(*) FROM (SELECT digits FROM ({rows}) ORDER BY 1 LIMIT -1 OFFSET 1)"
+    query = f"SELECT count(*) FROM (SELECT digits FROM ({rows}) ORDER BY 1 OFFSET 1)"
     assert connection.execute(query).fetchall() == [(LIMIT_MIB * 2 - 1,)]
 
 

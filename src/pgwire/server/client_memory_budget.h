@@ -49,9 +49,7 @@ class MemoryAccount {
     set_bytes(bytes_ + bytes);
   }
 
-  // Whether the budget is exceeded, and the process has no other memory to spare.
-  bool is_exhausted() const { return is_memory_exhausted() && budget_.used_bytes > budget_.limit_bytes; }
-
+  bool is_budget_exceeded() const { return budget_.used_bytes > budget_.limit_bytes; }
   size_t get_limit_bytes() const { return budget_.limit_bytes; }
 
   // Whether the budget is exceeded and this account holds more than an equal share of it. If such accounts
@@ -59,8 +57,7 @@ class MemoryAccount {
   // account is over the limit.
   bool is_over_limit() const {
     if (bytes_ > limits::kMaxUnsentReplyBytes && is_memory_exhausted()) return true;
-    return bytes_ != 0 && budget_.used_bytes > budget_.limit_bytes &&
-           bytes_ > budget_.limit_bytes / budget_.account_count;
+    return bytes_ != 0 && is_budget_exceeded() && bytes_ > budget_.limit_bytes / budget_.account_count;
   }
 
  private:

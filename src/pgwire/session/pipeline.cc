@@ -11,7 +11,27 @@ namespace {
 
 // A larger output buffer is freed once it has been sent, so that idle connections stay small.
 constexpr size_t kMaxRetainedOutputBytes = 4 * kKiB;
+constexpr size_t kMaxUnleasedResultBytes = 8 * kKiB;
 constexpr uint32_t kSamplingInterval = 16;
+
+// The results of all connections' reads that have run and are not rendered yet.
+MemoryPool& get_read_result_pool() {
+  static MemoryPool pool("read_results");
+  return pool;
+}
+
+// Whether a read may run before the earlier replies of its connection have been rendered.
+bool can_read_ahead(size_t connection_result_bytes) {
+  return connection_result_bytes <= limits::kMaxUnsentReplyBytes && !is_memory_exhausted() &&
+         get_read_result_pool().get_used_bytes() <= get_memory_shares().client_bytes / 2;
+}
+
+std::unique_ptr<MemoryLease> lease_read_result(size_t byte_count) {
+  if (byte_count <= kMaxUnleasedResultBytes) return nullptr;
+  auto lease = std::make_unique<MemoryLease>(get_read_result_pool(), SIZE_MAX);
+  lease->lease_bytes(byte_count);
+  return lease;
+}
 
 std::optional<TimePoint> sample_start_time() {
   thread_local uint32_t command_count = 0;
@@ -82,9 +102,11 @@ void Pipeline::start_read(Entry& entry, node::SnapshotRequest snapshot) {
   auto run_read = [read = entry.read, result_bytes = read_result_bytes_,
                    is_front](node::LocalTransaction& transaction) {
     ReadOutcome outcome{transaction.get_commit_index()};
-    if (!is_front && (*result_bytes > limits::kMaxUnsentReplyBytes || is_memory_exhausted())) return outcome;
+    if (!is_front && !can_read_ahead(*result_bytes)) return outcome;
     outcome.result = read_statements(transaction, read->user, read->statements);
-    *result_bytes += sql::estimate_memory_bytes(*outcome.result);
+    const size_t byte_count = sql::estimate_memory_bytes(*outcome.result);
+    *result_bytes += byte_count;
+    outcome.lease = lease_read_result(byte_count);
     return outcome;
   };
   auto store_outcome = [&entry](std::variant<ReadOutcome, Error> response) {
@@ -94,6 +116,7 @@ void Pipeline::start_read(Entry& entry, node::SnapshotRequest snapshot) {
     } else {
       entry.commit_index = std::get<ReadOutcome>(response).commit_index;
       entry.result = std::move(std::get<ReadOutcome>(response).result);
+      entry.read_lease = std::move(std::get<ReadOutcome>(response).lease);
     }
   };
   run_on_snapshot(client_.get_database(), std::move(snapshot), std::move(run_read),
@@ -161,8 +184,8 @@ bool Pipeline::is_full() const {
 }
 
 bool Pipeline::can_add_output() const {
-  return get_output().empty() ||
-         (get_output().size() < limits::kMaxUnsentReplyBytes && !is_memory_exhausted());
+  return get_output().empty() || (get_output().size() < limits::kMaxUnsentReplyBytes &&
+                                  !memory_.is_budget_exceeded() && !is_memory_exhausted());
 }
 
 size_t Pipeline::estimate_bytes() const {

@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "base/memory/memory_pool.h"
 #include "pgwire/server/client_memory_budget.h"
 #include "pgwire/session/database_client.h"
 #include "pgwire/session/reply.h"
@@ -61,6 +62,7 @@ class Pipeline {
   struct ReadOutcome {
     Index commit_index;
     std::optional<sql::CommandResult> result;  // Absent if the read was postponed to save memory.
+    std::unique_ptr<MemoryLease> lease;
   };
 
   struct Entry {
@@ -69,6 +71,7 @@ class Pipeline {
     std::shared_ptr<const ReadRequest> read;
     node::Interrupt read_interrupt;
     std::optional<sql::CommandResult> result;
+    std::unique_ptr<MemoryLease> read_lease;  // Of a read's result that is not small.
     bool is_running = false;
     Index commit_index;
     std::optional<TransactionStatus> ready_status;

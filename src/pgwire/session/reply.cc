@@ -51,7 +51,9 @@ size_t estimate_rendered_bytes(std::span<const sql::Value> values) {
 // Otherwise each connection of a client that reads slowly could hold a reply of the largest size.
 void reserve_output(std::span<const sql::Value> values, std::string& output, MemoryAccount& memory) {
   const size_t bytes = estimate_rendered_bytes(values);
-  if (bytes <= (memory.is_exhausted() ? kMaxUnrefusedReplyBytes : limits::kMaxUnsentReplyBytes)) return;
+  if (bytes <= kMaxUnrefusedReplyBytes) return;
+  if (bytes <= limits::kMaxUnsentReplyBytes && !(memory.is_budget_exceeded() && check_memory_exhausted()))
+    return;
   check_limit(bytes, memory.get_limit_bytes(), "reply size in bytes", "memory_limit / 8");
   memory.reserve_bytes(bytes);
   output.reserve(output.size() + bytes + kKiB);
