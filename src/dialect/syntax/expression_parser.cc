@@ -102,8 +102,13 @@ void Parser::parse_collation() {
 
 void Parser::parse_cast_type(Expression& expression) {
   expression.kind = ExpressionKind::kCast;
-  expression.type.declared =
-      cursor_.accept_token("INTERVAL") ? DeclaredType{Type::kInterval} : cursor_.read_type();
+  const bool names_sequence = cursor_.get_token(expression.range.begin - 2).is_any({"nextval", "setval"});
+  if (names_sequence && cursor_.accept_token("REGCLASS")) {
+    expression.type.declared = {Type::kText};
+  } else {
+    expression.type.declared =
+        cursor_.accept_token("INTERVAL") ? DeclaredType{Type::kInterval} : cursor_.read_type();
+  }
 }
 
 void Parser::parse_primary(Expression& expression) {
