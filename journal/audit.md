@@ -287,7 +287,7 @@ had not used, the libraries' *later* release notes. "Read" means compared with t
 | A new data directory is durable, and so are the files of `quorate init`. | fsync(2) | Only the last new level was flushed, and the keys not at all. Read; no test. | Both are flushed. |
 
 The SQLite results were compared with 3.54.1, on 22 hand-picked cases of which 17 differed. The changes of translation form dialect revision 3, tested in `sqlite_defect_test.cc`.
-Four defects remain and are in [the manual](../docs/sql.md#known-defects-of-sqlite-340), and a fifth concerns `UNION ALL` of a text and an integer. **The sample is not complete: the root
+Four defects remain and were listed in the manual, and a fifth concerns `UNION ALL` of a text and an integer. **The sample is not complete: the root
 cause is the age of the library.** A newer SQLite would change the peer handshake and the results of logged statements, so it needs an upgrade path of its own.
 
 ### No mismatch

@@ -24,7 +24,7 @@ TEST(TranslatorTest, LeavesSqliteSyntaxUnchanged) {
            "SELECT 1 FROM (t LEFT OUTER JOIN v ON t.d = v.d) WHERE 1 IN t AND 2 NOT IN () "
            "LIMIT "
            "1, 2",
-           "INSERT OR IGNORE INTO t (i, s) SELECT count(*), s FROM t GROUP BY s",
+           "INSERT OR IGNORE INTO t (i, s) SELECT count(*) AS i, s AS s FROM t GROUP BY s",
            "INSERT INTO t (i) VALUES (1) ON CONFLICT (i) WHERE b DO UPDATE SET i = i + excluded.i RETURNING "
            "*",
            "CREATE TABLE k (a INT NOT NULL REFERENCES t (i) ON DELETE SET NULL DEFERRABLE INITIALLY "

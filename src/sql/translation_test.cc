@@ -179,9 +179,10 @@ TEST_F(TranslationTest, DescribesResultColumns) {
       describe_statement("SELECT count(*), I, t.i::text, 1, 2 AS \"Two\" FROM t GROUP BY t.i").columns,
       ElementsAre(Column{"count", kInt8}, Column{"i", kInt8}, Column{"i", kText}, Column{"?column?", kInt8},
                   Column{"Two", kInt8}));
-  EXPECT_EQ(describe_statement("SELECT * FROM t JOIN v USING (i) NATURAL JOIN (SELECT 1 AS r, 2 AS z)")
-                .columns.size(),
-            15);
+  EXPECT_EQ(
+      describe_statement("SELECT * FROM t JOIN v AS w (n) USING (n) NATURAL JOIN (SELECT 1 AS r, 2 AS z)")
+          .columns.size(),
+      15);
 }
 
 TEST_F(TranslationTest, StoresOneFormOfEachInstant) {

@@ -133,8 +133,10 @@ std::vector<OutputColumn> Resolver::resolve_select(Query& query, QueryBlock& blo
   const bool is_grouped = !keys.empty() || block.having || scope.progress.aggregate_count != 0;
   if (is_grouped && context_.typing == Typing::kStrict) check_grouping(scope, keys, cursor_);
   if (is_grouped && keys.empty() && item_aggregate_count == 0) {
-    cursor_.throw_unsupported(block.range.begin,
-                              "grouping with neither GROUP BY nor an aggregate among the result columns");
+    // Without GROUP BY, SQLite groups only if a result column has an aggregate.
+    Expression& value = *scope.outputs.front().expression;
+    if (value.constant != Value()) coercer_.suggest_type(value, {Type::kText});
+    rewriter_.wrap_range(value.range, "iif(count(*) >= 0,", ", NULL)");
   }
   if (query.has_locking_clause &&
       (is_grouped || block.is_distinct || query.blocks.size() > 1 || scope.progress.window_call_count != 0)) {

@@ -129,7 +129,11 @@ std::string Rewriter::render_tokens(TokenRange range, std::vector<SourceMapping>
     for (; edit != edits.end() && (*edit)->slot == Slot::kPrefix; ++edit)
       append_separated(output, (*edit)->text);
     const bool is_replaced = edit != edits.end() && (*edit)->slot == Slot::kReplacement;
-    append_separated(output, is_replaced ? (*edit)->text : format_token(index, source_map != nullptr));
+    if (!is_replaced && output.ends_with('.') && cursor_.get_token(index - 1).is(".")) {
+      output += token.text;
+    } else {
+      append_separated(output, is_replaced ? (*edit)->text : format_token(index, source_map != nullptr));
+    }
     for (; edit != edits.end(); ++edit) {
       if ((*edit)->slot == Slot::kSuffix) append_separated(output, (*edit)->text);
     }
