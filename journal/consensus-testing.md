@@ -103,3 +103,5 @@ and with six and none (8,066). Trust and snapshots raised the first and last sea
 
 The first 24,000 or so seeds on the fixed core had 11 failures. Five were a new deadlock (recovery.md, "Formation"). Six were the new check's own: messages that the earlier schedule had delayed by up to 3 s
 crossed the phase's cut, and kept a master alive. The phases now begin after the last such message.
+After that, seeds 0 to 29,999 had no failure, and the longest wait of a current quorum was 1,483 ms. Only the last 5,000 ran with the list of resumptions instead of a single one.
+31 ended without a verdict. I traced one such run, 1954, on an earlier build: a site was cut off, a second was rolled back, and the third restarted.
