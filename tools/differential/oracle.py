@@ -30,6 +30,7 @@ class Verdict:
     outcome: Outcome
     cause: str = ""  # Equal for cases that probably show the same fault.
     detail: str = ""
+    group_key: str = ""  # If set, identifies the fault better than the statement's shape does.
 
     def __str__(self) -> str:
         return f"{self.outcome.value}: {self.cause} {self.detail}"
@@ -62,7 +63,8 @@ def judge_replies(expected: Reply, actual: Reply, statement: Statement) -> Verdi
         if _SQLITE_FUNCTION.match(expected.message):
             return Verdict(Outcome.SQLITE_FUNCTION)
         return Verdict(Outcome.SILENT_DIFFERENCE, f"only PostgreSQL refuses, {expected.sqlstate}",
-                       f"PostgreSQL: {expected.message}; Quorate: {actual.rows[:1] or actual.command_tag}")
+                       f"PostgreSQL: {expected.message}; Quorate: {actual.rows[:1] or actual.command_tag}",
+                       _summarize_refusal(expected))
     if difference := compare_answers(expected, actual, statement.tree.render([]), statement.is_ordered):
         return Verdict(Outcome.SILENT_DIFFERENCE, difference.kind,
                        f"PostgreSQL: {difference.expected!s:.200}; Quorate: {difference.actual!s:.200}")

@@ -64,7 +64,8 @@ class QueryGenerator(ExpressionGenerator):
 
     def make_key(self, type_name: str, scope: Scope) -> Node:
         """Returns an expression whose equal values have equal text, unlike 1.0 and 1.00, or 0 and -0."""
-        columns = [column for column in scope if column.type_name == type_name and column.declaration]
+        columns = [column for column in scope
+                   if column.type_name == type_name and column.declaration not in ("", "NUMERIC")]
         if columns and self.draw(0.6):
             return Node((self.random.choice(columns).name,), type_name)
         prefix, suffix = {"numeric": ("round(", ", 2)"), "float": ("((", ") + 0)"),
@@ -85,14 +86,17 @@ class QueryGenerator(ExpressionGenerator):
         source, scope = self._make_relation()
         for _ in range(join_count):
             relation, columns = self._make_relation()
+            keyword = self.random.choice(_JOINS)
+            # PostgreSQL cannot hash a date with a timestamp, which it would need to for a FULL JOIN.
+            mixed_types = [{"int", "numeric"}] + [{"date", "timestamp"}] * (keyword != "FULL JOIN")
             pairs = [(left.name, right.name) for left in scope for right in columns
                      if left.type_name == right.type_name != "json"
-                     or {left.type_name, right.type_name} in ({"int", "numeric"}, {"date", "timestamp"})]
+                     or {left.type_name, right.type_name} in mixed_types]
             scope = scope + columns
             if not pairs or self.draw(0.1):
                 join = make_optional(" CROSS JOIN ", relation)
             else:
-                join = make_optional(f" {self.random.choice(_JOINS)} ", relation,
+                join = make_optional(f" {keyword} ", relation,
                                      " ON {} = {}".format(*self.random.choice(pairs)),
                                      self.make_clause(0.3, " AND (", scope, ")"))
             source = concatenate(source, join)

@@ -2,6 +2,7 @@
 
 import contextlib
 import tempfile
+from collections import Counter
 from pathlib import Path
 from typing import Iterable, Iterator
 
@@ -13,7 +14,7 @@ from differential.syntax import Case
 from support.deployment import Deployment
 from support.postgres import create_database
 
-_MAX_SHRUNK_CASE_COUNT = 150  # Later silent differences are only counted.
+_MAX_SHRUNK_CASE_COUNT = 25  # For each cause. Later silent differences are only counted.
 
 
 def load_schema(oracle: Oracle) -> None:
@@ -53,17 +54,19 @@ def run_cases(cases: Iterable[Case], oracle: Oracle, baseline: Oracle | None = N
         return verdict
 
     report = Report()
+    cause_counts: Counter[tuple[Outcome, str]] = Counter()
     for case in cases:
         verdict, shape = judge_case(case), ""
         outcome = verdict.outcome
         report.outcome_counts[outcome] += 1
-        if outcome in FAILURES and report.outcome_counts[outcome] <= _MAX_SHRUNK_CASE_COUNT:
+        cause_counts[outcome, verdict.cause] += 1
+        if outcome in FAILURES and cause_counts[outcome, verdict.cause] <= _MAX_SHRUNK_CASE_COUNT:
             shrunk_case = shrink_case(case, lambda candidate: judge_case(candidate).can_explain(verdict))
             # A failure that depends on earlier statements, as through a cached plan, may not repeat.
             if (shrunk_verdict := judge_case(shrunk_case)).outcome == outcome:
                 case, verdict = shrunk_case, shrunk_verdict
             if outcome == Outcome.SILENT_DIFFERENCE:
-                shape = get_shape(case.statements[0].tree).removesuffix(case.row_source)
+                shape = verdict.group_key or get_shape(case.statements[0].tree)
         elif outcome in (Outcome.AGREE, Outcome.SILENT_DIFFERENCE):
             continue
         report.add_example(Group(outcome, verdict.cause, shape),

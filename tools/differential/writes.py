@@ -45,7 +45,7 @@ class WriteGenerator(QueryGenerator):
         definitions = [self._define_column(column) for column in columns]
         has_generated_column = self.draw(0.3)
         generated = make_optional(f", {third.name} {third.declaration} GENERATED ALWAYS AS (",
-                                  self.make_expression(third.type_name, columns[:2], 1), ") STORED")
+                                  self.make_key(third.type_name, columns[:2]), ") STORED")
         trees = [concatenate(
             "CREATE TABLE created (id BIGINT PRIMARY KEY, ", definitions[0], ", ", definitions[1],
             generated if has_generated_column else "",
@@ -72,7 +72,8 @@ class WriteGenerator(QueryGenerator):
 
     def _define_column(self, column: Column) -> Node:
         declaration = self.random.choice([column.declaration, *_DECLARATIONS.get(column.type_name, [])])
-        default = make_optional(" DEFAULT (", self.make_expression(column.type_name, [], self.draw(0.3)), ")",
+        depth = column.type_name != "float" and self.draw(0.3)  # A stored -0 is a known difference.
+        default = make_optional(" DEFAULT (", self.make_expression(column.type_name, [], depth), ")",
                                 " NOT NULL" * self.draw(0.3))
         return concatenate(f"{column.name} {declaration}", default if self.draw(0.6) else "")
 
