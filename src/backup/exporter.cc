@@ -8,6 +8,7 @@
 #include "backup/plain_definition.h"
 #include "backup/progress.h"
 #include "backup/table_scan.h"
+#include "dialect/resolve/view_summary.h"
 #include "dialect/syntax/statement.h"
 #include "sqlite/authorizer.h"
 
@@ -34,7 +35,8 @@ class Exporter {
     std::erase_if(schema, [](const SchemaEntry& entry) {
       return entry.name.starts_with(sql::kInternalPrefix) || entry.name.starts_with("sqlite_");
     });
-    for (const SchemaEntry& entry : schema) {
+    for (SchemaEntry& entry : schema) {
+      entry.sql = remove_error_checks(entry.sql);
       if (entry.type == "table") {
         export_table(entry);
       } else if (const auto error = entry.type == "view" ? export_view(entry) : create_if_plain(entry)) {
@@ -74,12 +76,18 @@ class Exporter {
     if (!is_intact) damaged_tables_.insert(table);
   }
 
-  // Without declared types, SQLite changes no value.
-  void export_untyped_rows(const std::string& table) {
-    std::vector<std::string> columns = source_.list_writable_columns(table).names;
-    if (source_.find_rowid_name(table)) columns.erase(columns.begin());
-    create_and_fill_table(
-        table, fmt::format("CREATE TABLE {} ({})", quote_identifier(table), sql::quote_identifiers(columns)));
+  // Without declared types, SQLite changes no value. Only a NUMERIC that a view computes as text gets a type.
+  void export_untyped_rows(const SchemaEntry& entry) {
+    std::vector<std::string> columns = source_.list_writable_columns(entry.name).names;
+    if (source_.find_rowid_name(entry.name)) columns.erase(columns.begin());
+    const sql::ViewSummary summary = sql::parse_view_summary(entry.sql).value_or(sql::ViewSummary{});
+    for (size_t index = 0; index < columns.size(); ++index) {
+      const bool is_numeric_text =
+          index < summary.columns.size() && !summary.columns[index].type.is_stored_form;
+      columns[index] = quote_identifier(columns[index]) + (is_numeric_text ? " NUMERIC" : "");
+    }
+    create_and_fill_table(entry.name, fmt::format("CREATE TABLE {} ({})", quote_identifier(entry.name),
+                                                  fmt::join(columns, ", ")));
   }
 
   void export_table(const SchemaEntry& table) {
@@ -99,7 +107,7 @@ class Exporter {
     if (const auto error = try_transaction([&] { create_and_fill_table(table.name, definition); })) {
       report_step("note: table {} loses its types, constraints and generated columns, because {}", name,
                   *error);
-      if (const auto last_error = try_transaction([&] { export_untyped_rows(table.name); }))
+      if (const auto last_error = try_transaction([&] { export_untyped_rows(table); }))
         throw std::runtime_error(fmt::format("cannot export table {}, because {}", name, *last_error));
     }
   }
@@ -108,7 +116,7 @@ class Exporter {
   std::optional<std::string> create_if_plain(const SchemaEntry& entry) {
     if (!is_plain_sql(entry.sql) || replaced_views_.contains(absl::AsciiStrToLower(entry.table_name)))
       return "it needs Quorate's functions";
-    return try_transaction([&] { output_.run_query(entry.sql); });
+    return try_transaction([&] { output_.run_query(sql::remove_view_summary(entry.sql)); });
   }
 
   std::optional<std::string> export_view(const SchemaEntry& view) {
@@ -121,7 +129,7 @@ class Exporter {
     }
     if (is_plain_sql(view.sql)) return create_if_plain(view);
     replaced_views_.insert(absl::AsciiStrToLower(view.name));
-    std::optional<std::string> error = try_transaction([&] { export_untyped_rows(view.name); });
+    std::optional<std::string> error = try_transaction([&] { export_untyped_rows(view); });
     if (!error)
       report_step("note: view {} becomes a table of its rows, because it needs Quorate's functions", name);
     return error;

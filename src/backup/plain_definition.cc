@@ -1,5 +1,10 @@
 #include "backup/plain_definition.h"
 
+#include <fmt/format.h>
+
+#include <map>
+#include <optional>
+
 #include "dialect/functions/aggregates.h"
 #include "dialect/functions/functions.h"
 #include "dialect/syntax/token_cursor.h"
@@ -26,8 +31,68 @@ bool is_plain_range(const TokenCursor& cursor, TokenRange range) {
     const Token& token = cursor.get_token(index);
     if (token.is(sql::kJobView) || (cursor.get_token(index + 1).is("(") && is_node_function(token)))
       return false;
+    if (token.is("COLLATE") && cursor.get_token(index + 1).text.starts_with("quorate_")) return false;
   }
   return true;
+}
+
+// Returns a format string that takes the first two arguments, or nothing.
+std::optional<std::string_view> find_unchecked_form(std::string_view function_name) {
+  static const std::map<std::string_view, std::string_view> kForms = {
+      {"quorate_int2", "({})"},
+      {"quorate_int4", "({})"},
+      {"quorate_int8", "({})"},
+      {"quorate_single", "({})"},
+      {"quorate_limit", "coalesce({}, -1)"},
+      {"quorate_offset", "coalesce({}, 0)"},
+      {"quorate_integer_divide", "(({}) / ({}))"},
+      {"quorate_integer_modulo", "(({}) % ({}))"},
+      {"quorate_float", "CAST({} AS REAL)"},
+      {"quorate_float_add", "(({}) + ({}))"},
+      {"quorate_float_subtract", "(({}) - ({}))"},
+      {"quorate_float_multiply", "(({}) * ({}))"},
+      {"quorate_float_divide", "(({}) / ({}))"},
+      {"quorate_float_power", "power({}, {})"},
+      {"quorate_float_sqrt", "sqrt({})"},
+      {"quorate_float_exp", "exp({})"},
+      {"quorate_float_ln", "ln({})"},
+      {"quorate_float_log10", "log10({})"},
+      {"quorate_float_sum", "sum({})"},
+      {"quorate_float_sum_window", "sum({})"},
+      {"quorate_float_avg", "avg({})"},
+      {"quorate_float_avg_window", "avg({})"}};
+  const auto form = kForms.find(function_name);
+  return form == kForms.end() ? std::nullopt : std::optional(form->second);
+}
+
+// Returns the text of `range`, which has balanced parentheses, with its calls in their unchecked forms.
+std::string render_unchecked(TokenCursor& cursor, TokenRange range) {
+  std::string text;
+  std::string_view rest = cursor.get_text(range);
+  for (uint32_t index = range.begin; index < range.end; ++index) {
+    const Token& name = cursor.get_token(index);
+    const std::optional<std::string_view> form = find_unchecked_form(name.text);
+    if (!form || !cursor.get_token(index + 1).is("(")) continue;
+    std::vector<std::string> arguments;
+    for (++index; !cursor.get_token(index).is(")") && index < range.end;) {
+      cursor.set_index(index + 1);
+      while (!cursor.is_at_end() && !cursor.peek_token().is_any({",", ")"})) {
+        if (cursor.peek_token().is("(")) {
+          cursor.skip_parentheses();
+        } else {
+          cursor.read_token();
+        }
+      }
+      const TokenRange argument = cursor.get_range_from(index + 1);
+      arguments.push_back(render_unchecked(cursor, argument));
+      index = argument.end;
+    }
+    arguments.resize(2);
+    text.append(rest.begin(), name.text.begin());
+    text += fmt::format(fmt::runtime(*form), arguments[0], arguments[1]);
+    rest = {cursor.get_token(index).text.end(), rest.end()};
+  }
+  return text.append(rest);
 }
 
 // Consumes a clause that holds an expression, if one is next.
@@ -45,6 +110,11 @@ bool accept_expression_clause(TokenCursor& cursor) {
 }
 
 }  // namespace
+
+std::string remove_error_checks(std::string_view text) {
+  TokenCursor cursor(text);
+  return render_unchecked(cursor, {0, cursor.get_token_count()});
+}
 
 bool is_plain_sql(std::string_view text) {
   const TokenCursor cursor(text);

@@ -1,4 +1,4 @@
-// Stored definitions call functions that only a node has, such as quorate_add and now.
+// Stored definitions call functions that only a node has, such as quorate_numeric_add and now.
 #pragma once
 
 #include <string>
@@ -6,7 +6,10 @@
 
 namespace quorate::backup {
 
-// Whether plain SQLite has every function and table that `text` uses.
+// Replaces each call that only adds error checks to an operation of SQLite's with that operation.
+std::string remove_error_checks(std::string_view text);
+
+// Whether plain SQLite has every function, collation and table that `text` uses.
 bool is_plain_sql(std::string_view text);
 
 // Returns the CREATE TABLE statement `text` without the CHECK, DEFAULT and GENERATED clauses that are not

@@ -14,6 +14,13 @@ TEST(PlainDefinitionTest, IgnoresNamesThatAreNotCalls) {
   EXPECT_TRUE(is_plain_sql("SELECT now, 'now()', \"quorate_add\" FROM t -- now()"));
   EXPECT_FALSE(is_plain_sql("SELECT NOW ()"));
   EXPECT_FALSE(is_plain_sql("SELECT * FROM quorate_jobs"));
+  EXPECT_FALSE(is_plain_sql("SELECT '1.5' COLLATE quorate_numeric < '10'"));
+}
+
+TEST(PlainDefinitionTest, ReplacesCheckedOperationsWithPlainOnes) {
+  EXPECT_EQ(remove_error_checks("SELECT 2 * quorate_integer_divide(quorate_int8(a + max(b, 1)), c - 1, 64), "
+                                "'quorate_int8(1)', quorate_float_sum(DISTINCT r) OVER w FROM t"),
+            "SELECT 2 * (((a + max(b, 1))) / (c - 1)), 'quorate_int8(1)', sum(DISTINCT r) OVER w FROM t");
 }
 
 TEST(PlainDefinitionTest, RemovesOnlyTheClausesThatNeedANode) {

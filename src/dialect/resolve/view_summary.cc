@@ -33,6 +33,15 @@ std::string format_view_summary(const ViewSummary& summary) {
   return text + " */";
 }
 
+std::string remove_view_summary(std::string_view view_sql) {
+  const std::string_view summary = find_summary_text(view_sql);
+  if (summary.empty()) return std::string(view_sql);
+  std::string_view rest(summary.end(), view_sql.end());
+  consume_prefix(rest, "*/");
+  return std::string(view_sql.begin(), summary.begin() - kSummaryPrefix.size())
+      .append(strip_leading_whitespace(rest));
+}
+
 std::optional<ViewSummary> parse_view_summary(std::string_view view_sql) {
   std::istringstream input{std::string(find_summary_text(view_sql))};
   ViewSummary summary;

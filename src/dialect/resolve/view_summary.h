@@ -16,4 +16,6 @@ std::string format_view_summary(const ViewSummary& summary);
 // Returns nothing if `view_sql` has no valid summary.
 std::optional<ViewSummary> parse_view_summary(std::string_view view_sql);
 
+std::string remove_view_summary(std::string_view view_sql);
+
 }  // namespace quorate::sql
