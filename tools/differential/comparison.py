@@ -12,7 +12,7 @@ from differential.session import Answer, Row
 _INT4, _INT8, _FLOAT8, _NUMERIC = (postgres_types[name] for name in ("int4", "int8", "float8", "numeric"))
 # INTEGER holds 64 bits.
 _WIDENED_TYPES = {_INT4.oid: _INT8.oid, _INT4.array_oid: _INT8.array_oid}
-_INEXACT_OPERATION = re.compile(r"[/^]|\b(avg|sqrt|exp|ln|log|log10|pow|power|stddev\w*|var\w*)\(", re.I)
+_INEXACT_OPERATION = re.compile(r"/(?!\*)(?<!\*/)|\^|\b(avg|sqrt|exp|ln|log|log10|pow|power)\(", re.I)
 _EXACT_DIGIT_COUNT = 15
 
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import enum
+import itertools
 import re
 from dataclasses import dataclass, replace
 from typing import Iterator
@@ -16,8 +17,10 @@ class Outcome(enum.Enum):
     AGREE = "agree"
     BOTH_REFUSE = "both refuse"
     OTHER_SQLSTATE = "both refuse, with different SQLSTATEs"
+    OTHER_PARAMETER_TYPE = "same answer, with another inferred parameter type"
     WIDE_INTEGER = "INTEGER holds 64 bits"
     SQLITE_FUNCTION = "a function that only SQLite has"
+    POSTGRES_DEFECT = "PostgreSQL finds no collation for constants in a generated column"
     EVALUATION_ORDER = "PostgreSQL fails in an operand that the answer does not need"
     QUORATE_REFUSES = "only Quorate refuses"
     REGRESSION = "only Quorate refuses, and the baseline agrees"
@@ -48,8 +51,8 @@ def _summarize_refusal(refusal: Refusal) -> str:
     return f"{refusal.sqlstate} " + re.sub(r"""(?s)".*"|'.*'|-?\b\d[\d.e+]*""", "_", refusal.message)[:110]
 
 
-def judge_replies(expected: Reply, actual: Reply, statement: Statement) -> Verdict:
-    """Classifies PostgreSQL's reply (expected) and Quorate's (actual)."""
+def judge_replies(expected: Reply, actual: Reply, statement: Statement, script: str = "") -> Verdict:
+    """Classifies PostgreSQL's reply (expected) and Quorate's (actual) to a statement of script."""
     if isinstance(actual, Refusal):
         if actual.sqlstate.startswith("XX") and not isinstance(expected, Refusal):
             return Verdict(Outcome.INTERNAL_ERROR, _summarize_refusal(actual), actual.message)
@@ -60,13 +63,18 @@ def judge_replies(expected: Reply, actual: Reply, statement: Statement) -> Verdi
         return Verdict(Outcome.OTHER_SQLSTATE, f"{actual.sqlstate} for {expected.sqlstate}",
                        f"PostgreSQL: {expected.message}; Quorate: {actual.message}")
     if isinstance(expected, Refusal):
+        if expected.sqlstate == "42P22":
+            return Verdict(Outcome.POSTGRES_DEFECT)
         if _SQLITE_FUNCTION.match(expected.message):
             return Verdict(Outcome.SQLITE_FUNCTION)
         return Verdict(Outcome.SILENT_DIFFERENCE, f"only PostgreSQL refuses, {expected.sqlstate}",
                        f"PostgreSQL: {expected.message}; Quorate: {actual.rows[:1] or actual.command_tag}",
                        _summarize_refusal(expected))
-    if difference := compare_answers(expected, actual, statement.tree.render([]), statement.is_ordered):
-        return Verdict(Outcome.SILENT_DIFFERENCE, difference.kind,
+    sql = script or statement.tree.render([])
+    if difference := compare_answers(expected, actual, sql, statement.is_ordered):
+        is_answer_equal = difference.kind == "parameter type"
+        outcome = Outcome.OTHER_PARAMETER_TYPE if is_answer_equal else Outcome.SILENT_DIFFERENCE
+        return Verdict(outcome, difference.kind,
                        f"PostgreSQL: {difference.expected!s:.200}; Quorate: {difference.actual!s:.200}")
     return Verdict(Outcome.AGREE)
 
@@ -93,8 +101,8 @@ class Oracle:
 
     def judge_case(self, case: Case) -> Verdict:
         expected, actual = self.postgres.run_case(case), self.quorate.run_case(case)
-        verdict = next((verdict for verdict in map(judge_replies, expected, actual, case.statements)
-                        if verdict.outcome != Outcome.AGREE), Verdict(Outcome.AGREE))
+        verdicts = map(judge_replies, expected, actual, case.statements, itertools.repeat(str(case)))
+        verdict = next((item for item in verdicts if item.outcome != Outcome.AGREE), Verdict(Outcome.AGREE))
         if verdict.outcome == Outcome.SILENT_DIFFERENCE:
             if self._is_due_to_integer_width(case, expected[-1], actual):
                 return Verdict(Outcome.WIDE_INTEGER)

@@ -8,7 +8,7 @@ from typing import Iterable, Iterator
 
 from differential.oracle import Oracle, Outcome, Verdict, connect_oracle
 from differential.report import FAILURES, Group, Report
-from differential.schema import KNOWN_DIFFERENCES_SCRIPT, list_schema_statements
+from differential.schema import list_schema_statements
 from differential.shrinker import get_shape, shrink_case
 from differential.syntax import Case
 from support.deployment import Deployment
@@ -32,7 +32,6 @@ def start_oracle(postgres_connection_string: str, binary: Path) -> Iterator[Orac
         oracle = stack.enter_context(connect_oracle(create_database(postgres_connection_string),
                                                     deployment.nodes[0].connection_string))
         load_schema(oracle)
-        oracle.postgres.run_script(KNOWN_DIFFERENCES_SCRIPT)
         try:
             yield oracle
         except ConnectionError as error:

@@ -43,14 +43,6 @@ _CONSTRAINED_ROWS = {
     "child": "(1, 1, NULL, true), (2, 1, 1, false), (3, 2, 2, true), "
              "(9, NULL, 2, false), (10, 7, NULL, true)",
 }
-# Two known differences that are not deliberate: a NUMERIC column without a scale drops trailing zeros, and a
-# stored -0 becomes 0. This script makes PostgreSQL do the same, so that they do not mask other differences.
-KNOWN_DIFFERENCES_SCRIPT = """
-CREATE FUNCTION normalize_row() RETURNS trigger LANGUAGE plpgsql
-AS 'BEGIN new.m := trim_scale(new.m); new.r := new.r + 0; RETURN new; END';
-""" + "".join(f"""
-CREATE TRIGGER normalize BEFORE INSERT OR UPDATE ON {table} FOR EACH ROW EXECUTE FUNCTION normalize_row();
-UPDATE {table} SET id = id;""" for table in ("edges", "plain", "keyed"))
 
 
 def make_insert(table: str) -> str:

@@ -39,8 +39,7 @@ class WriteGenerator(QueryGenerator):
     def make_table_case(self) -> Case:
         """Creates a table with defaults, constraints and an index, and writes to it."""
         self.parameter_probability = 0
-        columns = self.random.sample([column for column in VALUE_COLUMNS
-                                      if column.declaration not in ("JSON", "NUMERIC")], 3)
+        columns = self.random.sample(VALUE_COLUMNS[:-1], 3)
         first, second, third = columns
         definitions = [self._define_column(column) for column in columns]
         has_generated_column = self.draw(0.3)
@@ -72,8 +71,7 @@ class WriteGenerator(QueryGenerator):
 
     def _define_column(self, column: Column) -> Node:
         declaration = self.random.choice([column.declaration, *_DECLARATIONS.get(column.type_name, [])])
-        depth = column.type_name != "float" and self.draw(0.3)  # A stored -0 is a known difference.
-        default = make_optional(" DEFAULT (", self.make_expression(column.type_name, [], depth), ")",
+        default = make_optional(" DEFAULT (", self.make_expression(column.type_name, [], self.draw(0.3)), ")",
                                 " NOT NULL" * self.draw(0.3))
         return concatenate(f"{column.name} {declaration}", default if self.draw(0.6) else "")
 
