@@ -1,7 +1,7 @@
 # Changing the semantics of a log that is re-executed
 
 The log holds SQL, so its results depend on the dialect, SQLite, libm, ICU, RE2 and the time zone data. 279b3df recorded none of them in a file, and kept old
-answers alive with dialect revisions. This release changes many answers and deletes the revisions, so it cannot execute the earlier log at all.
+answers alive with dialect revisions. This release changes many answers and deletes the revisions, so an earlier command may now have another result.
 
 ## Where the record lives
 
@@ -41,7 +41,7 @@ Nothing on disk tells a clean stop from a crash, and an acknowledged last batch 
 | --- | --- |
 | Each node upgrades if its own tail is empty, and refuses otherwise | In the last two rows every node refuses. With lighter load, half of the nodes upgrade and half refuse, and neither release has a quorum. |
 | Leave tails to the handling of divergence | Recovery copies the longest log and assumes a vote for it, so an uncommitted tail can be neither executed nor dropped. |
-| Keep the earlier decoder and digest, and replay | Opens the most directories, but keeps two executors. |
+| Each node replays its tail, and then joins | Nodes would migrate at different indexes, and the migration depends on the rows. A later refusal would leave some nodes changed. |
 | Compare the logs before consensus starts | Chosen. |
 
 A checkpoint holds every commit if no quorum can have held the first command after it, where silent nodes and lost disks count as holding anything. A node with
@@ -49,7 +49,10 @@ such a checkpoint drops its tail and upgrades; any other takes a snapshot from o
 A first design trusted any upgraded peer instead. It would lose writes if an operator went back to the earlier release on the other nodes, and upgraded later.
 The first implementation asked for the latest checkpoint while no link was up, found its own, and gave up when all nodes then reported commits after it.
 
-Still refused, unchanged: the single node that was committing, and the last row, whose tail is on four logs. The earlier release folds those.
+That alone refused three of the eleven measured stops: the single nodes that were committing, and the last row, whose tail is on four logs. So earlier entries are now
+converted to the current encoding and executed by the current executor, and their digests decide. If no checkpoint is complete, the nodes with the most recent log of all
+voters execute it. They do so on a copy, before the migration. A trial in memory would need no disk, but keeps every page version of up to 800,000 entries. The digest of a
+failed command covered its message, so a tail with one is still refused, and the earlier release must fold it.
 
 The rule trusts logs as they are. If the cluster crashed, and one site's disks were undetectably rolled back before the upgrade, the other site drops a
 committed tail, unless a later batch or a checkpoint records its commit.

@@ -39,7 +39,7 @@ def test_local_archive_needs_no_network(tmp_path, version, archive_format):
 @pytest.mark.parametrize("make_archive, expected_message", [
     (lambda directory: write_archive(directory, "3.53.3"), "has SQLite 3.53.3"),
     (lambda directory: write_archive(directory, "3.9.0"), "has SQLite 3.9.0"),
-    (lambda directory: write_archive(directory, "3.53.4", grammar_name="other"), "is not SQLite's source tree"),
+    (lambda directory: write_archive(directory, "3.53.4", grammar_name="other"), "not SQLite's source tree"),
     (lambda directory: __file__, "cannot unpack"),
     (lambda directory: "missing.tar.gz", "missing.tar.gz: No such file"),
 ])

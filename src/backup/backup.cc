@@ -4,6 +4,7 @@
 #include "backup/node_copy.h"
 #include "node/data_directory.h"
 #include "node/log_replay.h"
+#include "node/upgrade/log_fold.h"
 #include "node/upgrade/state_upgrade.h"
 
 namespace quorate::backup {
@@ -34,21 +35,6 @@ Index copy_running_node(const ClusterConfig& config, const CopyOptions& options,
   }
 }
 
-void replay_whole_log(const storage::Log& log, OfflineReplica& replica) {
-  while (replica.get_position().index < log.get_end().index) {
-    const Index first_index = replica.get_position().index + 1;
-    std::vector<Batch> batches = log.read_batches(first_index, kMiB);
-    if (batches.empty()) throw CorruptionError(fmt::format("log lacks the batch at index {}", first_index));
-    if (std::ranges::any_of(batches, execution::has_other_payload_version)) {
-      throw ConfigError(
-          "the log has commands of an earlier release, which this release cannot reproduce; run "
-          "`quorate backup --data-dir` with the earlier release");
-    }
-    for (Batch& batch : batches) replica.replay_batch(std::move(batch));
-  }
-  replica.finish_replay();
-}
-
 Index copy_stopped_node(const ClusterConfig& config, const CopyOptions& options, const fs::path& directory) {
   if (!fs::exists(options.data_directory / "identity"))
     throw ConfigError(fmt::format("{} is not a data directory", options.data_directory.string()));
@@ -57,18 +43,15 @@ Index copy_stopped_node(const ClusterConfig& config, const CopyOptions& options,
   const storage::Log log(data_directory.get_file_system(), data_directory.get_log_path());
   if (log.has_lost_batches()) report_step("warning: the log is damaged after index {}", log.get_end().index);
   report_step("copying {}", data_directory.get_state_path().string());
-  fs::create_directory(directory);
-  for (const char* name : {execution::kPagesDirectoryName, execution::kRecordsDirectoryName}) {
-    fs::copy(data_directory.get_state_path() / name, directory / name);
-  }
+  node::copy_state(data_directory.get_state_path(), directory);
   const std::string differences = node::describe_library_change(data_directory.get_state_path());
-  OfflineReplica replica(directory);
+  node::OfflineReplica replica(directory, make_replay_reporter());
   try {
-    if (node::has_position(log, replica.get_position())) replay_whole_log(log, replica);
-  } catch (const ReplayError& error) {
+    if (node::has_position(log, replica.get_position())) node::replay_log(log, log.get_end().index, replica);
+  } catch (const node::ReplayError& error) {
     if (!differences.empty())
-      throw ReplayError(
-          fmt::format("{}; the node had {}. Copy it with those libraries", error.what(), differences));
+      throw node::ReplayError(fmt::format(
+          "{}; the node had {}. Copy it with the earlier release and libraries", error.what(), differences));
     // The node could not reproduce that batch either, so it voted for none from there on.
     report_step("warning: {}; the backup ends before it", error.what());
   }

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "backup/checksum_vfs.h"
 #include "backup/generated_expressions.h"
 #include "backup/plain_definition.h"
 #include "backup/progress.h"
@@ -22,7 +23,7 @@ using sql::quote_identifier;
 class Exporter {
  public:
   Exporter(const fs::path& state_directory, const fs::path& path)
-      : source_(open_checkpoint(state_directory)),
+      : source_(open_checkpoint(state_directory, get_checksum_vfs_name())),
         output_(path, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE) {}
 
   std::vector<std::string> write_database() {

@@ -72,7 +72,7 @@ NodeCopy::NodeCopy(ClusterClient& cluster, const Source& source, const std::file
     describe_source();
   });
   snapshot_client.close_session();
-  replica_.emplace(directory);
+  replica_.emplace(directory, make_replay_reporter());
 }
 
 void NodeCopy::roll_forward(Index index) {

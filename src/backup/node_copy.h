@@ -1,7 +1,8 @@
 #pragma once
 
 #include "backup/cluster_client.h"
-#include "backup/offline_replica.h"
+#include "backup/progress.h"
+#include "node/upgrade/offline_replica.h"
 
 namespace quorate::backup {
 
@@ -14,7 +15,7 @@ class NodeCopy {
   NodeCopy(ClusterClient& cluster, const Source& source, const std::filesystem::path& directory,
            Index min_index, node::SnapshotClient::Options options);
 
-  OfflineReplica& get_replica() { return *replica_; }
+  node::OfflineReplica& get_replica() { return *replica_; }
   // Brings the files to exactly `index`, which is committed, ends a batch and is consistent.
   void roll_forward(Index index);
 
@@ -28,7 +29,7 @@ class NodeCopy {
 
   const Source source_;
   node::SnapshotClient client_;  // For the requests that need no session.
-  std::optional<OfflineReplica> replica_;
+  std::optional<node::OfflineReplica> replica_;
 };
 
 }  // namespace quorate::backup

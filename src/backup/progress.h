@@ -32,4 +32,11 @@ class ProgressReporter {
   TimePoint next_report_at_ = Clock::now() + kInterval;
 };
 
+// For node::OfflineReplica.
+inline auto make_replay_reporter() {
+  return [progress = ProgressReporter()](Index index) mutable {
+    progress.report_progress("replayed the log to index {}", index);
+  };
+}
+
 }  // namespace quorate::backup

@@ -5,27 +5,16 @@
 #include "backup/archive_segment.h"
 #include "backup/files.h"
 #include "backup/manifest.h"
-#include "backup/offline_replica.h"
+#include "backup/progress.h"
 #include "node/data_directory.h"
 #include "node/format_versions.h"
+#include "node/upgrade/offline_replica.h"
 
 namespace quorate::backup {
 namespace {
 
 // A restore to a time may leave out the commands that committed up to this long before it.
 constexpr int64_t kMaxTimeUncertaintyUs = 5'000'000;
-
-// Keeps the commands of `batch` up to `last_index`.
-Batch truncate_batch(Batch batch, Index last_index) {
-  if (batch.last_index <= last_index) return batch;
-  const execution::DecodedPayload payload = execution::decode_payload(batch);
-  std::string encoded_entries;
-  for (const execution::Entry& entry : std::span(payload.entries).first(last_index - batch.first_index + 1))
-    encode_to(encoded_entries, entry);
-  batch.last_index = last_index;
-  batch.payload = execution::make_payload(encoded_entries);
-  return batch;
-}
 
 // Whether a restore to `time_us` ends before `segment`.
 bool is_past_time(const ArchiveSegment& segment, int64_t time_us) {
@@ -48,36 +37,26 @@ void check_targets(const Manifest& manifest, const RestoreOptions& options) {
   }
 }
 
-void check_payload_version(const Batch& batch) {
-  if (!execution::has_other_payload_version(batch)) return;
-  throw ConfigError(fmt::format(
-      "the archive has commands of another release from index {} on, which this release cannot reproduce. "
-      "With the earlier release, run this `quorate restore`, and then `quorate backup --data-dir` on its "
-      "result. Restore that backup with this release",
-      batch.first_index));
-}
-
 // Replays the batches that follow the replica's position, through `last_index`.
-void replay_segment(ArchiveSegment segment, Index last_index, OfflineReplica& replica) {
+void replay_segment(ArchiveSegment segment, Index last_index, node::OfflineReplica& replica) {
   const std::string differences = describe_differences(segment.semantics, node::get_current_semantics());
   try {
     for (Batch& batch : segment.batches) {
       if (batch.last_index <= replica.get_position().index || batch.first_index > last_index) continue;
-      check_payload_version(batch);
-      replica.replay_batch(truncate_batch(std::move(batch), last_index));
+      replica.replay_batch(std::move(batch), last_index);
     }
     if (!differences.empty()) replica.finish_replay();
-  } catch (const ReplayError& error) {
+  } catch (const node::ReplayError& error) {
     if (differences.empty()) throw;
-    throw ReplayError(fmt::format(
-        "{}; the archive has {}. Restore it with those libraries, and then take a backup with `quorate "
-        "backup --data-dir`",
+    throw node::ReplayError(fmt::format(
+        "{}; the archive has {}. With the earlier release and libraries, run this `quorate restore`, and "
+        "then `quorate backup --data-dir` on its result. This release restores that backup",
         error.what(), differences));
   }
 }
 
 // Replays the archive's segments, and returns whether it has reached a target.
-bool replay_segments(const Manifest& manifest, const RestoreOptions& options, OfflineReplica& replica) {
+bool replay_segments(const Manifest& manifest, const RestoreOptions& options, node::OfflineReplica& replica) {
   const Index last_index = options.until_index.value_or(Index{std::numeric_limits<uint64_t>::max()});
   const std::vector<Index> segments = list_segments(options.archive_directory);
   if (segments.empty())
@@ -99,7 +78,7 @@ bool replay_segments(const Manifest& manifest, const RestoreOptions& options, Of
   return replica.get_position().index == last_index;
 }
 
-void replay_archive(const Manifest& manifest, const RestoreOptions& options, OfflineReplica& replica) {
+void replay_archive(const Manifest& manifest, const RestoreOptions& options, node::OfflineReplica& replica) {
   report_step("replaying the archive from index {}", manifest.position.index + 1);
   if (replay_segments(manifest, options, replica) || (!options.until_index && !options.until_time_us)) return;
   throw ConfigError(
@@ -121,7 +100,7 @@ Index restore_state(const Manifest& manifest, const consensus::Membership& membe
                     const RestoreOptions& options, const node::DataDirectory& directory) {
   report_step("copying {} MiB at index {}", manifest.get_total_bytes() / kMiB, manifest.position.index);
   check_backup_files(options.backup_directory, manifest, directory.get_restoring_path());
-  OfflineReplica replica(directory.get_restoring_path());
+  node::OfflineReplica replica(directory.get_restoring_path(), make_replay_reporter());
   if (!options.archive_directory.empty()) replay_archive(manifest, options, replica);
 
   const LogPosition position = replica.get_position();

@@ -2,7 +2,6 @@
 
 #include <fmt/ranges.h>
 
-#include "backup/checksum_vfs.h"
 #include "backup/interruption.h"
 #include "dialect/syntax/statement.h"
 #include "execution/replica.h"
@@ -185,9 +184,9 @@ std::optional<std::string> SqliteDatabase::find_damage(bool checks_indexes) cons
   return std::nullopt;
 }
 
-SqliteDatabase open_checkpoint(const std::filesystem::path& state_directory) {
+SqliteDatabase open_checkpoint(const std::filesystem::path& state_directory, const char* vfs_name) {
   SqliteDatabase database(state_directory / execution::kPagesDirectoryName / storage::kDatabaseFileName,
-                          SQLITE_OPEN_READONLY, get_checksum_vfs_name());
+                          SQLITE_OPEN_READONLY, vfs_name);
   database.register_dialect_functions();
   return database;
 }

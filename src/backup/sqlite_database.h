@@ -84,7 +84,7 @@ class SqliteDatabase {
 };
 
 // Opens the last checkpoint of a state directory or backup read-only, with the dialect's functions.
-SqliteDatabase open_checkpoint(const std::filesystem::path& state_directory);
+SqliteDatabase open_checkpoint(const std::filesystem::path& state_directory, const char* vfs_name = nullptr);
 
 // The query uses no index, which could be inconsistent.
 std::string format_select(const std::string& table, const TableColumns& columns);

@@ -49,7 +49,7 @@ Verification verify_nodes(const ClusterConfig& config, const std::set<std::strin
   result.digests = run_for_each_node(names, result.problems, [&](const std::string& name) {
     NodeCopy& copy = *copies.at(name);
     copy.roll_forward(result.index);
-    OfflineReplica& replica = copy.get_replica();
+    node::OfflineReplica& replica = copy.get_replica();
     return compute_content_digest(scratch.get_path() / name, replica.get_records(),
                                   replica.read_request_horizon_ms());
   });

@@ -7,6 +7,7 @@
 namespace quorate {
 
 std::string describe_differences(const Semantics& actual, const Semantics& expected) {
+  if (actual.version == 0 && expected.version != 0) return "the semantics of an earlier release";
   if (actual.version != expected.version)
     return fmt::format("semantics version {} instead of {}", actual.version, expected.version);
   std::vector<std::string> differences;

@@ -11,7 +11,8 @@
 
 namespace quorate::execution {
 
-// Covers Entry, Work, the recorded inputs, the digest and the meaning of SQL. No other version is executed.
+// Covers Entry, Work, the recorded inputs, the digest and the meaning of SQL. A running node executes no
+// other version; see node/upgrade/earlier_payload.h.
 constexpr char kPayloadVersion = 3;
 
 // Names one run of the process that took a command from its client. Jobs have origin 0.
@@ -80,7 +81,7 @@ struct DecodedPayload {
   std::vector<Entry> entries;
 };
 
-// Whether `batch` holds commands that only another release can execute.
+// Whether `batch` holds commands of another release.
 bool has_other_payload_version(const Batch& batch);
 // Throws DecodeError.
 DecodedPayload decode_payload(const Batch& batch);

@@ -26,8 +26,8 @@ INSERT INTO shadowed VALUES ('a', 'b', 'c');
 CREATE TABLE "12" (id INTEGER PRIMARY KEY AUTOINCREMENT, "it's" TEXT);
 INSERT INTO "12" VALUES (-9223372036854775807 - 1, 'first'), (5, 'last');
 """
-UNUSUAL_QUERIES = ["SELECT * FROM late_key", "SELECT id, body, price, note FROM documents", 'SELECT * FROM "12"',
-                   "SELECT * FROM shadowed"]
+UNUSUAL_QUERIES = ["SELECT * FROM late_key", "SELECT id, body, price, note FROM documents",
+                   'SELECT * FROM "12"', "SELECT * FROM shadowed"]
 
 
 @pytest.fixture
@@ -108,7 +108,8 @@ def test_export_skips_only_the_rows_of_damaged_pages(deployment, tmp_path, is_ru
                    f"SELECT i, '{table}-' || i || '-' || hex(zeroblob(200)) FROM ({make_series(1000)})")
     node.query("CREATE TABLE large (id INTEGER PRIMARY KEY, text TEXT);"
                "INSERT INTO large VALUES (1, 'a'), (2, hex(zeroblob(9000)) || 'last-page'), (3, 'c')")
-    expected_rows = {table: set(node.query(f"SELECT * FROM {table}")) for table in ("intact", "plain", "keyed", "large")}
+    expected_rows = {table: set(node.query(f"SELECT * FROM {table}"))
+                     for table in ("intact", "plain", "keyed", "large")}
     deployment.stop_node(node)
     path = node.data_directory / "state/pages/database.sqlite"
     contents = path.read_bytes()

@@ -19,13 +19,21 @@ CREATE INDEX people_by_score ON people (round(score, 2));
 CREATE INDEX people_by_cafe ON people ((profile ->> 'café'));
 CREATE INDEX people_with_a ON people (id) WHERE email LIKE 'a%';
 CREATE UNIQUE INDEX people_by_email ON people (lower(email));
-INSERT INTO people VALUES (1, 'É@example.com', 2.675, '{"caf\u00e9": "yes"}'), (2, 'é@example.com', 1.005, '{}'),
-  (3, 'Ann@example.com', 0.285, NULL);
+INSERT INTO people VALUES (1, 'É@example.com', 2.675, '{"caf\u00e9": "yes"}'),
+  (2, 'é@example.com', 1.005, '{}'), (3, 'Ann@example.com', 0.285, NULL);
 CREATE TABLE polls (is_enabled INTEGER, final_count INTEGER);
 INSERT INTO polls VALUES (1, 0);
 CREATE PROCEDURE poll() AS $$
   SELECT enqueue('poll') FROM polls WHERE is_enabled = 1;
   UPDATE polls SET final_count = final_count + 1 WHERE is_enabled = 0;
+$$;
+CREATE TABLE receipts (id INTEGER PRIMARY KEY, cents INTEGER, added_at TIMESTAMPTZ DEFAULT now());
+CREATE TABLE summary AS SELECT 0 AS total;
+CREATE PROCEDURE rebuild_summary() AS $$ UPDATE summary SET total = (SELECT sum(cents) FROM receipts) $$;
+CREATE PROCEDURE add_receipt(id INTEGER, cents INTEGER) AS $$
+  INSERT INTO receipts (id, cents) VALUES (:id, :cents);
+  SELECT enqueue_unique('rebuild_summary');
+  SELECT count(*) FROM receipts;
 $$;
 """
 
@@ -59,6 +67,20 @@ def check_upgrade_database(node: Node, has_pending_job: bool) -> None:
     assert node.query("SELECT final_count FROM polls") == [(int(has_pending_job),)]
     check_sample_database(node)
     assert node.query("SELECT id FROM people WHERE profile ->> 'café' = 'yes'") == [(1,)]
-    assert node.query("SELECT id FROM people WHERE lower(email) = 'é@example.com' ORDER BY id") == [(1,), (2,)]
+    assert sorted(node.query("SELECT id FROM people WHERE lower(email) = 'é@example.com'")) == [(1,), (2,)]
     assert node.query("SELECT id FROM people WHERE email LIKE 'a%'") == []
     node.query("UPDATE people SET email = email || id, score = score + 1, profile = '[]'")
+
+
+def write_log_tail(node: Node) -> None:
+    """Commands whose results have not changed. A second call retries them, and must get the same results."""
+    with node.connect() as connection:
+        for number in range(1, 21):
+            assert connection.execute("CALL add_receipt(%s, %s) WITH (request_id = %s)",
+                                      (number, 100, f"receipt-{number}")).fetchall() == [(number,)]
+
+
+def check_log_tail(node: Node) -> None:
+    """Follows check_upgrade_database, which lets the jobs end."""
+    assert node.query("SELECT count(*), (SELECT total FROM summary) FROM receipts") == [(20, 2000)]
+    write_log_tail(node)

@@ -11,8 +11,8 @@ import pytest
 
 from support.deployment import run_quorate
 from support.sample_database import check_sample_database
-from support.upgrade_database import (CLUSTER_NODE_NAMES, check_upgrade_database, deploy_fixture_cluster,
-                                      write_upgrade_database)
+from support.upgrade_database import (CLUSTER_NODE_NAMES, check_log_tail, check_upgrade_database,
+                                      deploy_fixture_cluster, write_upgrade_database)
 from support.waiting import wait_until
 
 
@@ -32,8 +32,8 @@ def deploy_fixture(deploy, name):
 
 
 @pytest.fixture
-def stopped_cluster(tmp_path):
-    extract_fixture("stopped_cluster_2", tmp_path)
+def fixture_cluster(request, tmp_path):
+    extract_fixture(getattr(request, "param", "stopped_cluster_2"), tmp_path)
     with deploy_fixture_cluster(tmp_path) as deployment:
         yield deployment
     print(*(node.read_log() for node in deployment.nodes), sep="\n")
@@ -81,8 +81,8 @@ def test_upgrade_survives_crashes(deploy):
     check_upgrade_database(node, has_pending_job=False)
 
 
-def test_cluster_stopped_at_different_indexes_opens_whole(stopped_cluster):
-    deployment = stopped_cluster
+def test_cluster_stopped_at_different_indexes_opens_whole(fixture_cluster):
+    deployment = fixture_cluster
     deployment.start_nodes()
     assert "receiving a snapshot" in deployment.nodes[0].read_log()
     assert "which never committed" in deployment.nodes[-1].read_log()
@@ -96,8 +96,8 @@ def test_cluster_stopped_at_different_indexes_opens_whole(stopped_cluster):
     assert "6 nodes have the same contents" in deployment.run_command("verify")
 
 
-def test_node_without_its_peers_changes_nothing(stopped_cluster):
-    deployment = stopped_cluster
+def test_node_without_its_peers_changes_nothing(fixture_cluster):
+    deployment = fixture_cluster
     node = deployment.nodes[-1]
     expected_hashes = hash_stored_data([node])
     deployment.start_node(node)
@@ -106,8 +106,23 @@ def test_node_without_its_peers_changes_nothing(stopped_cluster):
     assert hash_stored_data([node]) == expected_hashes
 
 
-def test_log_tail_of_a_crashed_node_is_refused(deploy, tmp_path):
-    deployment = deploy_fixture(deploy, "data_directory_1")
+def test_log_tail_is_executed(deploy):
+    deployment = deploy_fixture(deploy, "crashed_node_2")
+    deployment.start_nodes()
+    check_upgrade_database(deployment.nodes[0], has_pending_job=True)
+    check_log_tail(deployment.nodes[0])
+
+
+@pytest.mark.parametrize("fixture_cluster", ["crashed_cluster_2"], indirect=True)
+def test_log_tail_of_a_cluster_is_executed(fixture_cluster):
+    fixture_cluster.start_nodes()
+    check_upgrade_database(fixture_cluster.nodes[0], has_pending_job=True)
+    check_log_tail(fixture_cluster.nodes[0])
+    assert "6 nodes have the same contents" in fixture_cluster.run_command("verify")
+
+
+def test_log_tail_with_a_changed_result_is_refused(deploy, tmp_path):
+    deployment = deploy_fixture(deploy, "changed_node_2")
     check_nodes_refuse_to_start(deployment)
     assert "with the earlier release" in deployment.run_command(
         "backup", "--node", "a1", "--data-dir", deployment.nodes[0].data_directory,
@@ -121,17 +136,31 @@ def test_backup_restores_whole_and_exports(deploy, tmp_path):
     assert "3 nodes have the same contents" in deployment.run_command("verify")
     check_upgrade_database(node, has_pending_job=True)
     run_quorate("export", "--input", tmp_path / "backup", "--output", tmp_path / "export.sqlite")
-    assert subprocess.check_output(["sqlite3", tmp_path / "export.sqlite", "SELECT total FROM totals"]) == b"2\n2\n"
+    totals = subprocess.check_output(["sqlite3", tmp_path / "export.sqlite", "SELECT total FROM totals"])
+    assert list(map(float, totals.split())) == [2, 2]
 
 
-@pytest.mark.parametrize("fixture_name", ["backup_1", "backup_2"])
-def test_archive_is_refused(deploy, tmp_path, fixture_name):
-    extract_fixture(fixture_name, tmp_path)
+def test_archive_is_executed(deploy, tmp_path):
+    extract_fixture("backup_2", tmp_path)
+    node = deploy().start_from_backup(tmp_path / "backup", "--archive", tmp_path / "archive")
+    check_upgrade_database(node, has_pending_job=True)
+    check_log_tail(node)
+
+
+def test_archive_with_a_changed_result_is_refused(deploy, tmp_path):
+    extract_fixture("changed_node_2", tmp_path)
     deployment = deploy()
     [node] = deployment.nodes
-    assert "With the earlier release, run this `quorate restore`" in deployment.restore_node(
-        node, tmp_path / "backup", "--archive", tmp_path / "archive", expected_exit_code=1)
-    deployment.start_from_backup(tmp_path / "backup")
+    flags = (tmp_path / "backup", "--archive", tmp_path / "archive")
+    output = deployment.restore_node(node, *flags, expected_exit_code=1)
+    assert "at index 4 has other effects" in output and "With the earlier release" in output
+    assert deployment.start_from_backup(*flags, "--until-index", 3).query("SELECT * FROM names") == [("a",)]
+
+
+def test_files_with_payload_version_1(deploy, tmp_path):
+    check_nodes_refuse_to_start(deploy_fixture(deploy, "data_directory_1"))  # Its log has a failed command.
+    extract_fixture("backup_1", tmp_path)
+    node = deploy().start_from_backup(tmp_path / "backup")
     assert node.query("SELECT balance FROM accounts WHERE name = 'first'") == [(2,)]
 
 
@@ -139,6 +168,7 @@ def test_earlier_release_folds_the_logs_of_a_crashed_cluster(deploy, earlier_bin
     deployment = deploy(*CLUSTER_NODE_NAMES)
     deployment.start_nodes(earlier_binary)
     write_upgrade_database(deployment.nodes[0], has_pending_job=False)
+    deployment.nodes[0].query("UPDATE people SET email = lower('Ö') WHERE id = 3")
     for node in deployment.nodes:
         deployment.kill_node(node)
     check_nodes_refuse_to_start(deployment)

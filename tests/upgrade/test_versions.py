@@ -9,7 +9,8 @@ import pytest
 from support.cluster import BINARY
 from support.waiting import wait_until
 
-SCHEMA = "CREATE TABLE angles (x REAL); CREATE INDEX by_cosine ON angles (cos(x)); INSERT INTO angles VALUES (1)"
+SCHEMA = """CREATE TABLE angles (x REAL); CREATE INDEX by_cosine ON angles (cos(x));
+            INSERT INTO angles VALUES (1)"""
 
 
 @pytest.fixture

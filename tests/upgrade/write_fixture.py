@@ -13,7 +13,7 @@ from pathlib import Path
 
 from support.deployment import Deployment
 from support.load import wait_for_jobs
-from support.upgrade_database import deploy_fixture_cluster, write_upgrade_database
+from support.upgrade_database import deploy_fixture_cluster, write_log_tail, write_upgrade_database
 
 
 def write_stopped_node(deployment: Deployment) -> list[Path]:
@@ -22,6 +22,16 @@ def write_stopped_node(deployment: Deployment) -> list[Path]:
     wait_for_jobs(node)
     deployment.stop_node(node)
     return [node.data_directory]
+
+
+def write_crashed_nodes(deployment: Deployment) -> list[Path]:
+    """The checkpoints are followed by calls with request IDs and by jobs."""
+    write_upgrade_database(deployment.nodes[0], has_pending_job=True)
+    deployment.run_command("verify")  # It checkpoints.
+    write_log_tail(deployment.nodes[0])
+    for node in deployment.nodes:
+        deployment.kill_node(node)
+    return [node.data_directory for node in deployment.nodes]
 
 
 def write_stopped_cluster(deployment: Deployment) -> list[Path]:
@@ -37,11 +47,26 @@ def write_backup(deployment: Deployment) -> list[Path]:
     write_upgrade_database(deployment.nodes[0], has_pending_job=True)
     deployment.run_command("backup", "--output", backup)
     with deployment.run_archiver(archive):
-        deployment.nodes[0].query("CREATE TABLE archived (id INTEGER)")
+        write_log_tail(deployment.nodes[0])
     return [backup, archive]
 
 
-WRITERS = {"stopped_node": write_stopped_node, "stopped_cluster": write_stopped_cluster, "backup": write_backup}
+def write_changed_node(deployment: Deployment) -> list[Path]:
+    """The log and the archive end with a command whose result has changed since 279b3df."""
+    [node] = deployment.nodes
+    backup, archive = (deployment.config_file.with_name(name) for name in ("backup", "archive"))
+    node.query("CREATE TABLE names (name TEXT)")
+    deployment.run_command("backup", "--output", backup)
+    with deployment.run_archiver(archive):
+        node.query("INSERT INTO names VALUES ('a')")
+        node.query("INSERT INTO names VALUES (lower('É'))")
+    deployment.kill_node(node)
+    return [node.data_directory, backup, archive]
+
+
+WRITERS = {"stopped_node": write_stopped_node, "stopped_cluster": write_stopped_cluster,
+           "crashed_cluster": write_crashed_nodes, "crashed_node": write_crashed_nodes,
+           "backup": write_backup, "changed_node": write_changed_node}
 
 
 def remove_owner(member: tarfile.TarInfo) -> tarfile.TarInfo:
@@ -52,7 +77,7 @@ def remove_owner(member: tarfile.TarInfo) -> tarfile.TarInfo:
 
 def write_fixture(output_file: Path) -> None:
     kind = output_file.name.rpartition("_")[0]
-    deploy = deploy_fixture_cluster if kind == "stopped_cluster" else Deployment
+    deploy = deploy_fixture_cluster if kind.endswith("cluster") else Deployment
     with tempfile.TemporaryDirectory() as directory, deploy(Path(directory)) as deployment:
         deployment.start_nodes()
         with tarfile.open(output_file, "w:xz") as archive:

@@ -3,8 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include "base/compression.h"
+#include "consensus/log_shape.h"
+#include "node/log_replay.h"
 #include "node/rpc_host.h"
 #include "node/snapshot/snapshot_receiver.h"
+#include "node/upgrade/log_fold.h"
 #include "node/upgrade/log_tail.h"
 #include "node/upgrade/state_upgrade.h"
 
@@ -49,37 +52,77 @@ class DirectoryUpgrade {
   // Returns nullopt if it must wait for other nodes.
   std::optional<UpgradeResult> try_upgrade() {
     TailReports reports = collect_reports(checkpoint_);
-    if (!may_tail_have_committed(get_membership(checkpoint_), reports)) {
-      truncate_tail(checkpoint_);
-      upgrade_state(directory_.get_state_path());
-      return UpgradeResult::kReady;
-    }
+    if (!may_tail_have_committed(get_membership(checkpoint_), reports)) return upgrade_in_place();
 
     const auto [source_id, latest] = find_latest_checkpoint(reports);
     const consensus::Membership membership = get_membership(latest);
     reports = collect_reports(latest);
-    const bool is_complete = !may_tail_have_committed(membership, reports);
-    if (!is_from_earlier_release(latest)) {
-      if (is_complete && receive_snapshot(source_id, latest)) return UpgradeResult::kRestartRequired;
-    } else if (!is_complete && have_all_voters_reported(membership, reports) &&
-               find_latest_checkpoint(reports).first == source_id) {
-      if (reports.size() > 1) std::this_thread::sleep_for(kExitDelay);
-      throw ConfigError(fmt::format(
-          "the log has commands of an earlier release after index {}, the latest checkpoint of any node, and "
-          "this release cannot reproduce them. {}",
-          latest.position.index, kRemedy));
+    const bool is_source_upgraded = !is_from_earlier_release(latest);
+    if (!may_tail_have_committed(membership, reports)) {
+      if (latest.position == checkpoint_.position) return upgrade_in_place();
+      if (!try_fold(latest.position) && !(is_source_upgraded && receive_snapshot(source_id, latest)))
+        return std::nullopt;
+      truncate_tail(latest);
+      return install_incoming_state();
     }
-    return std::nullopt;
+    if (is_source_upgraded || !have_all_voters_reported(membership, reports) ||
+        find_latest_checkpoint(reports).first != source_id)
+      return std::nullopt;
+    return commit_most_recent_log(reports);
   }
 
  private:
+  UpgradeResult upgrade_in_place() {
+    truncate_tail(checkpoint_);
+    upgrade_state(directory_.get_state_path());
+    return UpgradeResult::kReady;
+  }
+
+  UpgradeResult install_incoming_state() {
+    directory_.complete_incoming_snapshot();
+    return UpgradeResult::kRestartRequired;
+  }
+
+  // The most recent log of all holds every commit, and any master could commit the rest of it. The nodes that
+  // have it execute it, and the others wait for them.
+  std::optional<UpgradeResult> commit_most_recent_log(const TailReports& reports) {
+    LogPosition end;
+    for (const auto& [id, report] : reports) {
+      if (consensus::is_more_recent(report.history_end, end)) end = report.history_end;
+    }
+    if (end == checkpoint_.position) return upgrade_in_place();
+    if (try_fold(end)) return install_incoming_state();
+    if (std::ranges::any_of(reports, [&](const auto& entry) {
+          return entry.second.history_end == end && !entry.second.has_failed_replay;
+        }))
+      return std::nullopt;
+    if (reports.size() > 1) std::this_thread::sleep_for(kExitDelay);
+    throw ConfigError(fmt::format(
+        "this release cannot reproduce the earlier release's log up to index {}. {}", end.index, kRemedy));
+  }
+
+  // Returns whether the incoming path holds the state of `position`.
+  bool try_fold(LogPosition position) {
+    if (has_failed_replay_ || !has_position(log_, checkpoint_.position) || !has_position(log_, position))
+      return false;
+    spdlog::warn("executing the earlier release's log from index {} to {}, on a copy of the state",
+                 checkpoint_.position.index + 1, position.index);
+    try {
+      fold_log(directory_, log_, position.index);
+    } catch (const std::runtime_error& error) {
+      spdlog::warn("{}", error.what());
+      has_failed_replay_ = true;
+    }
+    return !has_failed_replay_;
+  }
+
   consensus::Membership get_membership(const CheckpointMetadata& checkpoint) const {
     const auto record = find_membership_record(checkpoint);
     return record ? record->membership : consensus::make_membership(config_.nodes);
   }
 
   TailReport make_report(const CheckpointMetadata& checkpoint) const {
-    return find_tail(log_, checkpoint, {checkpoint_, has_lost_data_});
+    return find_tail(log_, checkpoint, {checkpoint_, has_lost_data_, has_failed_replay_});
   }
 
   std::string answer_request(std::string_view encoded_request) const {
@@ -136,8 +179,6 @@ class DirectoryUpgrade {
       spdlog::warn("the snapshot is interrupted: {}", error.what());
       return false;
     }
-    truncate_tail(checkpoint);
-    directory_.complete_incoming_snapshot();
     return true;
   }
 
@@ -147,6 +188,7 @@ class DirectoryUpgrade {
   storage::Log& log_;
   const CheckpointMetadata checkpoint_;
   const bool has_lost_data_;
+  std::atomic<bool> has_failed_replay_ = false;
   RpcHost host_;
 };
 

@@ -9,9 +9,10 @@ enum class UpgradeResult { kReady, kRestartRequired };
 
 // Prepares `directory` for this process's semantics, before the node opens it.
 //
-// A directory of an earlier release stays unchanged until the peers' logs prove that some checkpoint holds
-// all commits. The node then upgrades its own checkpoint, or else receives that one as a snapshot, which
-// takes a restart. Blocks meanwhile. Throws ConfigError if all voters have answered and no checkpoint does.
+// A directory of an earlier release stays unchanged until the peers' logs show where that release's commits
+// end. The node upgrades its checkpoint if that holds them all. Otherwise it executes its log on a copy, or
+// receives a snapshot, and needs a restart. Blocks meanwhile. Throws ConfigError if no node can reproduce the
+// commits that no checkpoint holds.
 UpgradeResult upgrade_directory(const ClusterConfig& config, const NodeConfig& self,
                                 const DataDirectory& directory);
 

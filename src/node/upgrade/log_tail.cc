@@ -30,8 +30,11 @@ bool is_disk_suspect(const DataDirectory& directory) {
 
 TailReport find_tail(const storage::Log& log, const storage::CheckpointMetadata& checkpoint,
                      TailReport report) {
-  report.is_unknown = log.has_lost_batches() || log.get_end() == LogPosition() ||
-                      log.get_start().index > checkpoint.position.index;
+  const LogPosition own_position = report.own_checkpoint.position;
+  const bool is_log_overtaken = !has_position(log, own_position);
+  report.history_end = is_log_overtaken ? own_position : log.get_end();
+  report.is_unknown = log.has_lost_batches() || report.history_end == LogPosition() ||
+                      (is_log_overtaken ? own_position : log.get_start()).index > checkpoint.position.index;
   if (report.is_unknown || !has_position(log, checkpoint.position)) return report;
   const auto record = find_membership_record(checkpoint);
   for (Index index = checkpoint.position.index; index < log.get_end().index;) {

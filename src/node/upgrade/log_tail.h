@@ -1,5 +1,5 @@
-// Decides whether a checkpoint holds all that an earlier release committed. Its commands cannot be executed,
-// so a node may continue from a checkpoint only if those after it have provably not committed.
+// Decides whether a checkpoint holds all that an earlier release committed. A running node executes none of
+// its commands, so it may continue from a checkpoint only if those after it have provably not committed.
 //
 // The *tail* of a log begins with the first batch after the checkpoint that has an earlier release's commands
 // or changes the members. Logs commit in order, so that batch decides for the whole tail.
@@ -17,8 +17,10 @@ namespace quorate::node {
 // What one node's log holds after the checkpoint in question.
 struct TailReport {
   storage::CheckpointMetadata own_checkpoint;
-  bool has_lost_data = false;  // See is_disk_suspect.
-  bool is_unknown = false;     // The log is empty or damaged, or starts later.
+  bool has_lost_data = false;      // See is_disk_suspect.
+  bool has_failed_replay = false;  // It could not reproduce its log.
+  LogPosition history_end;         // Of the log, or of a checkpoint that has overtaken it.
+  bool is_unknown = false;         // The log is damaged or starts later, or the node has no data.
   std::optional<LogPosition> tail_start;
   bool is_tail_committed = false;  // False if this node does not know.
 };

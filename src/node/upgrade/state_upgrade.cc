@@ -55,6 +55,7 @@ void upgrade_state(const std::filesystem::path& state_directory) {
 }
 
 void record_library_change(const std::filesystem::path& state_directory) {
+  if (is_from_earlier_release(read_checkpoint_metadata(state_directory))) return;
   if (const std::string change = describe_library_change(state_directory); !change.empty()) {
     write_checked_file(get_posix_file_system(), state_directory / kLibraryChangeFileName,
                        kLibraryChangeVersion, change);
@@ -63,7 +64,6 @@ void record_library_change(const std::filesystem::path& state_directory) {
 
 std::string describe_library_change(const std::filesystem::path& state_directory) {
   const storage::CheckpointMetadata checkpoint = read_checkpoint_metadata(state_directory);
-  if (is_from_earlier_release(checkpoint)) return "";
   return read_checked_file(get_posix_file_system(), state_directory / kLibraryChangeFileName,
                            kLibraryChangeVersion)
       .value_or(describe_differences(checkpoint.semantics, get_current_semantics()));

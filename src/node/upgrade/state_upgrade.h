@@ -19,7 +19,8 @@ void upgrade_state(const std::filesystem::path& state_directory);
 // upgrade_state replaces the record of the libraries under which the log after the checkpoint was written.
 // Called before it, this keeps their differences in a file, until that log has been reproduced.
 void record_library_change(const std::filesystem::path& state_directory);
-// Describes the other libraries under which the log may have been written. Empty if there are none.
+// Describes the other release or libraries under which the log may have been written. Empty if there are
+// none.
 std::string describe_library_change(const std::filesystem::path& state_directory);
 void clear_library_change(const std::filesystem::path& state_directory);
 

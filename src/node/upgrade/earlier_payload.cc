@@ -1,0 +1,73 @@
+#include "node/upgrade/earlier_payload.h"
+
+#include "base/compression.h"
+#include "base/limits.h"
+#include "execution/entry.h"
+
+namespace quorate::node {
+namespace {
+
+// The types of version 2, which only adds to version 1. Copy any other type here before its encoding changes.
+struct EarlierStatement {
+  std::string text;
+  std::vector<sql::Type> parameter_types;
+  std::vector<sql::Value> parameters;
+  std::string copy_data;
+  std::optional<sql::Expectation> expectation;
+};
+
+struct EarlierCommand {
+  std::string user;
+  std::vector<EarlierStatement> statements;
+  bool is_block = false;
+  std::string block_request_id;
+};
+
+using EarlierWork = std::variant<EarlierCommand, execution::RunJob, execution::ReserveSequence,
+                                 execution::Reject, execution::Announce, execution::AdvanceRequestHorizon>;
+
+sql::Command convert_command(const EarlierCommand& earlier) {
+  sql::Command command{
+      .user = earlier.user, .is_block = earlier.is_block, .block_request_id = earlier.block_request_id};
+  for (const EarlierStatement& statement : earlier.statements) {
+    command.statements.push_back({.text = statement.text,
+                                  .parameter_types = statement.parameter_types,
+                                  .parameters = statement.parameters,
+                                  .copy_data = statement.copy_data,
+                                  .expectation = statement.expectation});
+  }
+  return command;
+}
+
+std::string convert_work(std::string_view encoded_work, bool is_announced) {
+  using execution::Work;
+  return std::visit(
+      Overloaded{[](const EarlierCommand& command) { return encode(Work(convert_command(command))); },
+                 [&](const execution::Announce& announcement) {
+                   if (is_announced) throw DecodeError("an announcement announces another");
+                   const std::string work = convert_work(announcement.work, /*is_announced=*/true);
+                   return encode(Work(execution::Announce{announcement.id, work}));
+                 },
+                 [](const auto& work) { return encode(Work(work)); }},
+      decode<EarlierWork>(encoded_work));
+}
+
+}  // namespace
+
+Batch convert_earlier_payload(Batch batch) {
+  const std::string_view payload = *batch.payload;
+  if (batch.kind != BatchKind::kCommands || !(payload.starts_with('\1') || payload.starts_with('\2')))
+    return batch;
+  const std::string earlier_entries = decompress(payload.substr(1), limits::kMaxPeerMessageBytes);
+  std::string entries;
+  for (Decoder decoder(earlier_entries); !decoder.is_at_end();) {
+    auto entry = decoder.read<execution::Entry>();
+    const std::string work = convert_work(entry.work, /*is_announced=*/false);
+    entry.work = work;
+    encode_to(entries, entry);
+  }
+  batch.payload = execution::make_payload(entries);
+  return batch;
+}
+
+}  // namespace quorate::node

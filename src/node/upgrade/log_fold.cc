@@ -1,0 +1,51 @@
+#include "node/upgrade/log_fold.h"
+
+#include <absl/cleanup/cleanup.h>
+
+namespace quorate::node {
+
+namespace fs = std::filesystem;
+
+void copy_state(const fs::path& state_directory, const fs::path& output_directory) {
+  FileSystem& file_system = get_posix_file_system();
+  for (const char* subdirectory : {execution::kPagesDirectoryName, execution::kRecordsDirectoryName}) {
+    const fs::path target = output_directory / subdirectory;
+    file_system.create_directory(target);
+    for (const std::string& name : file_system.list_directory(state_directory / subdirectory)) {
+      std::error_code error;
+      fs::copy_file(state_directory / subdirectory / name, target / name, error);
+      if (error)
+        throw StorageError(fmt::format("cannot write {}: {}", (target / name).string(), error.message()));
+      file_system.open_file(target / name, Caching::kBuffered)->flush();
+    }
+    file_system.flush_directory(target);
+  }
+}
+
+void replay_log(const storage::Log& log, Index last_index, OfflineReplica& replica) {
+  while (replica.get_position().index < last_index) {
+    const Index first_index = replica.get_position().index + 1;
+    std::vector<Batch> batches = log.read_batches(first_index, kMiB);
+    if (batches.empty()) throw CorruptionError(fmt::format("log lacks the batch at index {}", first_index));
+    for (Batch& batch : batches) {
+      if (batch.first_index <= last_index) replica.replay_batch(std::move(batch));
+    }
+  }
+  replica.finish_replay();
+}
+
+void fold_log(const DataDirectory& directory, const storage::Log& log, Index last_index) {
+  const fs::path path = directory.get_incoming_path();
+  fs::remove_all(path);
+  absl::Cleanup remove_copy = [&] {
+    std::error_code ignored;
+    fs::remove_all(path, ignored);
+  };
+  copy_state(directory.get_state_path(), path);
+  OfflineReplica replica(path, [](Index) {});
+  replay_log(log, last_index, replica);
+  replica.write_checkpoint();
+  std::move(remove_copy).Cancel();
+}
+
+}  // namespace quorate::node

@@ -1,0 +1,19 @@
+// Executes a stopped node's log on a copy of its state.
+#pragma once
+
+#include "node/data_directory.h"
+#include "node/upgrade/offline_replica.h"
+
+namespace quorate::node {
+
+// Copies the pages and records of `state_directory` to `output_directory`, durably.
+void copy_state(const std::filesystem::path& state_directory, const std::filesystem::path& output_directory);
+
+// Executes `log` from the position of `replica` through `last_index`, which ends a batch. Throws ReplayError.
+void replay_log(const storage::Log& log, Index last_index, OfflineReplica& replica);
+
+// Writes the upgraded state of `last_index` to the incoming path of `directory`. Throws ReplayError or
+// StorageError, and then leaves no file.
+void fold_log(const DataDirectory& directory, const storage::Log& log, Index last_index);
+
+}  // namespace quorate::node

@@ -1,0 +1,52 @@
+#pragma once
+
+#include "execution/engine.h"
+
+namespace quorate::node {
+
+// A command had other effects than its entry in the log records.
+class ReplayError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+// Executes log batches on a state directory that no node has open. Not thread-safe.
+//
+// An earlier release's state is migrated after the last of that release's commands, where the cluster
+// migrated it. The result of a migration depends on the rows.
+class OfflineReplica {
+ public:
+  // `on_replayed` gets the last index of each batch that was reproduced, and may throw.
+  OfflineReplica(std::filesystem::path directory, std::function<void(Index)> on_replayed);
+
+  // The end of the last batch that was passed, or else the checkpoint.
+  LogPosition get_position() const { return position_; }
+  // A copy's records may be ahead of its pages. The state is consistent from this index on.
+  Index get_first_consistent_index() { return engine_->get_replica().get_first_consistent_index(); }
+  const storage::RecordReader& get_records() { return engine_->get_replica().get_record_store(); }
+  int64_t read_request_horizon_ms() {
+    return engine_->get_replica().get_records().read_stored_request_horizon_ms();
+  }
+
+  // `batch` must follow get_position. Blocks while many batches are queued. Throws ReplayError, after which
+  // get_position is the end of the last batch that was reproduced. Commands after `last_index` are left out.
+  void replay_batch(Batch batch, std::optional<Index> last_index = std::nullopt);
+  // Waits until all batches have been executed. Throws as replay_batch does.
+  void finish_replay();
+  // Makes the pages and records durable at get_position, with the current semantics. Throws CorruptionError
+  // if that is not consistent.
+  void write_checkpoint();
+
+ private:
+  void open_engine();
+  void poll_until(absl::FunctionRef<bool()> is_done);
+
+  const std::filesystem::path directory_;
+  const std::function<void(Index)> on_replayed_;
+  bool needs_migration_;
+  std::optional<execution::Engine> engine_;
+  LogPosition position_;
+  LogPosition replayed_position_;
+};
+
+}  // namespace quorate::node
