@@ -23,7 +23,7 @@ constexpr const char* kRunawayQuery =
 // Copies the balance of account 1 into a note, with a random suffix.
 constexpr const char* kLongCommand =
     "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 300000) INSERT INTO notes SELECT "
-    "(SELECT balance FROM accounts WHERE id = 1), max(i) || random() FROM n";
+    "(SELECT balance FROM accounts WHERE id = 1), max(i)::text || random() FROM n";
 
 // Finishes only on a snapshot in which the balance of account 1 is positive.
 constexpr const char* kBalanceDependentQuery =

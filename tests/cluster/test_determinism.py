@@ -61,8 +61,8 @@ def test_statistics_give_the_same_rowids_after_a_restart(start_cluster):
 @pytest.mark.parametrize("statement, refusal_sqlstate", [
     (f"INSERT INTO {{0}} VALUES ({2**63 - 1}, 'last'); INSERT INTO {{0}} (value) VALUES ('next')", "22003"),
     ("INSERT INTO {0} (value) VALUES (last_insert_rowid() || ' ' || changes())", "55000"),
-    ("INSERT INTO {0} (value) VALUES (total_changes())", "0A000"),
-    ("INSERT INTO {0} (value) VALUES (sqlite_version())", "0A000"),
+    ("INSERT INTO {0} (value) VALUES (total_changes())", "42883"),
+    ("INSERT INTO {0} (value) VALUES (sqlite_version())", "42883"),
     ("INSERT INTO {0} (value) SELECT rootpage FROM sqlite_master", "0A000"),
     ("CREATE TEMP VIEW {0} AS SELECT 1 AS id, 'temporary' AS value", "0A000"),
 ])

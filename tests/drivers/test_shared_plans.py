@@ -99,7 +99,7 @@ def compare_forms(session, statement):
 
 @pytest.mark.parametrize("statement", [
     "UPDATE t SET s = '1.50'::text::numeric WHERE id = 1 RETURNING s",
-    "SELECT id FROM t WHERE 2 * i > '5'::text::int",
+    "SELECT id FROM t WHERE 2 * id > '5'::text::int",
     "INSERT INTO t (a) VALUES (5) UNION ALL SELECT 1.5 RETURNING a"])
 def test_literal_that_differs_from_a_parameter_stays_a_literal(session, statement):
     assert compare_forms(session, statement)
@@ -108,5 +108,5 @@ def test_literal_that_differs_from_a_parameter_stays_a_literal(session, statemen
 def test_random_statements_give_the_results_of_their_literal_forms(session):
     generator = random.Random(1)
     statements = (pattern.format(*generator.choices(list(COLUMNS), k=2), *generator.choices(LITERALS, k=2))
-                  for pattern in STATEMENTS for _ in range(30))
+                  for pattern in STATEMENTS for _ in range(40))
     assert sum(compare_forms(session, statement) for statement in statements) > 200

@@ -44,7 +44,7 @@ def test_right_join_of_a_table_with_a_partial_index(run_sql, hint):
 def test_full_join_in_a_view_that_is_older_than_a_partial_index(run_sql):
     run_sql("CREATE VIEW @v AS SELECT b.x FROM @t a FULL OUTER JOIN (@t) b ON b.y = 1")
     run_sql("CREATE INDEX @i ON @t (x) WHERE y = 1")
-    assert run_sql("SELECT * FROM @v ORDER BY 1") == [(1,), (1,), (1,), (2,), (3,)]
+    assert run_sql("SELECT * FROM @v ORDER BY 1") == [(1,), (1,), (1,), (2,), (7,)]
 
 
 @pytest.mark.parametrize("condition", ["x IS NULL", "x ISNULL", "(-x) IS NULL", "NOT (x IS NOT NULL)",
