@@ -15,6 +15,7 @@
 #include "base/thread.h"
 #include "storage/damage_state.h"
 #include "storage/records/record_store_options.h"
+#include "storage/records/scan_page.h"
 
 namespace quorate::storage {
 namespace {
@@ -36,7 +37,14 @@ class RecordStoreTest : public testing::Test {
   static void expect_consistent_counter(const RecordStore& store) {
     const uint64_t index = store.get_applied_index().value;
     EXPECT_EQ(store.read_record("counter"), std::to_string(index));
-    EXPECT_EQ(store.scan_records("r", "s", index + 1).size(), index);
+    std::vector<Record> page = store.scan_records("r", "s", index + 1);
+    size_t record_count = page.size();
+    while (is_scan_page_full(page, index + 1)) {
+      EXPECT_LT(count_value_bytes(page), kMaxScanPageBytes + page.back().value.size());
+      page = store.scan_records(page.back().key + '\0', "s", index + 1);
+      record_count += page.size();
+    }
+    EXPECT_EQ(record_count, index);
   }
 
   TemporaryDirectory directory_;
