@@ -54,12 +54,13 @@ sanitize-thread: SANITIZERS := thread
 sanitize-thread: export CTEST_FLAGS := --exclude-regex '^(simulation|model_)'
 # The reports go to files, because a cluster test may pass although one of its nodes has crashed.
 # Of undefined behavior only the summary does; its stack is in the node's log.
+# Some tests send SIGSEGV on purpose, which must not count as a report.
 sanitize-address sanitize-thread: REPORT_DIRECTORY = $(abspath build/$@/reports)
 sanitize-address sanitize-thread:
 	rm -rf $(REPORT_DIRECTORY) && mkdir -p $(REPORT_DIRECTORY)
 	export ASAN_OPTIONS=log_path=$(REPORT_DIRECTORY)/address \
 	  UBSAN_OPTIONS=log_path=$(REPORT_DIRECTORY)/undefined:print_stacktrace=1:print_summary=1 \
-	  TSAN_OPTIONS=log_path=$(REPORT_DIRECTORY)/thread:suppressions=$(abspath tests/thread_sanitizer.supp); \
+	  TSAN_OPTIONS=log_path=$(REPORT_DIRECTORY)/thread:handle_segv=0:suppressions=$(abspath tests/thread_sanitizer.supp); \
 	$(MAKE) test BUILD_DIRECTORY=build/$@ SANITIZERS=$(SANITIZERS); status=$$?; \
 	! grep -r SUMMARY $(REPORT_DIRECTORY) && exit $$status
 

@@ -20,3 +20,11 @@ target_compile_definitions(sqlite3
     SQLITE_DISABLE_PAGECACHE_OVERFLOW_STATS
     SQLITE_OMIT_DEPRECATED SQLITE_OMIT_LOAD_EXTENSION SQLITE_OMIT_SHARED_CACHE SQLITE_USE_URI
     HAVE_FDATASYNC HAVE_ISNAN HAVE_MALLOC_H HAVE_MALLOC_USABLE_SIZE HAVE_USLEEP)
+
+# ThreadSanitizer slows SQLite so much that the end-to-end tests' statements meet their time limits. So the
+# server links this copy without instrumentation. The unit tests keep the instrumented one.
+if(QUORATE_SANITIZERS STREQUAL thread)
+  add_library(sqlite3_uninstrumented OBJECT ${QUORATE_SQLITE_DIRECTORY}/sqlite3.c)
+  target_compile_options(sqlite3_uninstrumented PRIVATE -w -fno-sanitize=thread)
+  target_compile_definitions(sqlite3_uninstrumented PRIVATE $<TARGET_PROPERTY:sqlite3,COMPILE_DEFINITIONS>)
+endif()

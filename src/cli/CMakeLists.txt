@@ -7,4 +7,4 @@ if(NOT QUORATE_SANITIZERS)
   # It replaces malloc and operator new only if it is linked first.
   target_link_libraries(quorate PRIVATE jemalloc)
 endif()
-target_link_libraries(quorate PRIVATE quorate_cli)
+target_link_libraries(quorate PRIVATE quorate_cli $<TARGET_NAME_IF_EXISTS:sqlite3_uninstrumented>)

@@ -131,12 +131,18 @@ int get_current_time(sqlite3_vfs* base, sqlite3_int64* julian_ms) {
   return vfs.call_guarded(SQLITE_ERROR, [&] { *julian_ms = kUnixEpochJulianMs + vfs.get_time_us() / 1000; });
 }
 
+// Copied once, because each registration of a VFS writes the link field of the original.
+const sqlite3_vfs& get_default_vfs_copy() {
+  static const sqlite3_vfs kCopy = *sqlite3_vfs_find(nullptr);
+  return kCopy;
+}
+
 }  // namespace
 
 struct VfsConnection::State : PageVfs {
   explicit State(std::function<int64_t()> get_time)
-      : PageVfs{*sqlite3_vfs_find(nullptr), fmt::format("quorate-{}", fmt::ptr(this)),
-                sqlite3_vfs_find(nullptr), std::move(get_time)} {
+      : PageVfs{get_default_vfs_copy(), fmt::format("quorate-{}", fmt::ptr(this)), sqlite3_vfs_find(nullptr),
+                std::move(get_time)} {
     zName = name.c_str();
     szOsFile = std::max<int>(get_temporary_file_struct_bytes(*default_vfs), sizeof(DatabaseFile));
     xOpen = open_file;
