@@ -14,6 +14,11 @@ the one computed at the delete. Stripping the mark from every written value woul
 that `export` must keep plain. Instead, column references under those functions are wrapped in plain SQL, in indexes, generated columns and checks.
 The price: such an index no longer matches the same expression in a query.
 
+## ADD COLUMN with a CHECK
+
+SQLite validates it with `PRAGMA quick_check`, which the authorizer refused. Allowing the pragma passed in the unit tests' environment, and gave 54000 for a table of two rows on a node
+with 64 MiB of working memory: the check allocates a bit for each page that the header claims. The pragma is now ignored there, and one query checks the rows.
+
 ## The fuzzer
 
 `tests/support/random_sql.py` gives every table the same columns and draws keys from 1 to 6, so that conflicts, cascades and triggers meet.
@@ -28,3 +33,5 @@ INSERT INTO c VALUES (5, 99) ON CONFLICT (id) DO UPDATE SET id = 6;
 ```
 
 Statements that can compile a write after such an action now have their written rows looked up at the end, or at the commit for a deferred key.
+
+After that fix, 800 scripts of at least 150 statements (seeds 0 to 799, on clusters of three nodes) found nothing.

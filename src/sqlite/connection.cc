@@ -187,7 +187,7 @@ int Connection::authorize(void* connection, int code, const char* first_argument
   const Action action{code, to_string_view(first_argument), to_string_view(second_argument),
                       to_string_view(database)};
   if (self.is_altering_table_ && code == SQLITE_PRAGMA && action.first_argument == "quick_check")
-    return SQLITE_OK;
+    return SQLITE_IGNORE;
   int verdict = SQLITE_DENY;
   self.guard_callback([&] {
     const bool is_write = code == SQLITE_INSERT || code == SQLITE_UPDATE || code == SQLITE_DELETE;

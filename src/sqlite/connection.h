@@ -66,7 +66,8 @@ class Connection {
 
   // Lets statements change the schema for as long as `action` runs.
   void run_as_ddl(const std::function<void()>& action);
-  // Inside run_as_ddl, also allows the pragma with which SQLite checks the rows against a new column.
+  // Inside run_as_ddl, skips the pragma with which SQLite checks the rows against a new column: it allocates
+  // a bit for each possible page. The caller must check the rows.
   void run_as_alter_table(const std::function<void()>& action);
   bool is_running_ddl() const { return is_running_ddl_; }
   // If so, SQLite's cached schema may match no snapshot, and the connection must not be reused.

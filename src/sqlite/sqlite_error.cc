@@ -65,6 +65,7 @@ constexpr MessagePattern kMessagePatterns[] = {
     {"Expression tree is too large", "", sqlstate::kProgramLimitExceeded},
     {"parser stack overflow", "", sqlstate::kProgramLimitExceeded},
     {"LIKE or GLOB pattern too complex", "", sqlstate::kProgramLimitExceeded},
+    {"Cannot add a NOT NULL column", "", sqlstate::kNotNullViolation},
     {"Cannot add a ", "", sqlstate::kFeatureNotSupported},
 };
 

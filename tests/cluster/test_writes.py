@@ -93,6 +93,18 @@ def test_definition_that_would_fail_later_or_be_ignored_is_refused(block, statem
         block.execute(statement)
 
 
+def test_added_column_is_checked_against_the_rows(connection, table):
+    connection.execute(f"INSERT INTO {table} VALUES (1, NULL)")
+    with expect_sqlstate("23514"):
+        connection.execute(f"ALTER TABLE {table} ADD COLUMN fee INT DEFAULT 1 CHECK (fee > id)")
+    with expect_sqlstate("23502"):
+        connection.execute(f"ALTER TABLE {table} ADD COLUMN copied TEXT AS (value) NOT NULL")
+    connection.execute(f"ALTER TABLE {table} ADD COLUMN fee INT DEFAULT 2 CHECK (fee > id)")
+    with expect_sqlstate("23514"):
+        connection.execute(f"UPDATE {table} SET fee = 0")
+    assert connection.execute(f"CREATE TABLE {table}_copy AS SELECT * FROM {table}").rowcount == 1
+
+
 def test_skip_locked_gives_each_row_once_or_an_error(cluster, connection, table):
     connection.execute(f"INSERT INTO {table} (id) {make_series(40)}")
     next_row = f"SELECT id FROM {table} WHERE value IS NULL ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED"

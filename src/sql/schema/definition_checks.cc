@@ -7,6 +7,7 @@
 #include "dialect/syntax/table_names.h"
 #include "dialect/types/conversion.h"
 #include "sql/schema/dropped_columns.h"
+#include "sql/schema/table_expressions.h"
 
 namespace quorate::sql {
 namespace {
@@ -104,6 +105,33 @@ void check_new_object(TransactionContext& context, const SchemaObject& object) {
   }
 }
 
+void check_added_column(TransactionContext& context, const SchemaObject& old_table) {
+  const TableColumn& column = context.schema.find_table(old_table.name)->columns.back();
+  const auto check_rows = [&](std::string_view condition, const char* code, std::string_view constraint) {
+    const std::string query =
+        fmt::format("SELECT 1 FROM {} WHERE NOT {} LIMIT 1", quote_identifier(old_table.name), condition);
+    if (context.connection.run_query(query).empty()) return;
+    throw SqlException(code, fmt::format(R"({} constraint of column "{}" is violated by some row)",
+                                         constraint, column.name));
+  };
+  // SQLite would answer IS NULL from the constraint.
+  if (column.is_generated && column.is_not_null)
+    check_rows(fmt::format("(typeof({}) <> 'null')", quote_identifier(column.name)),
+               sqlstate::kNotNullViolation, "not-null");
+  const std::string sql = get_text(context.connection.run_query(
+      "SELECT sql FROM sqlite_schema WHERE type = 'table' AND name = ?1", {old_table.name})[0][0]);
+  std::set<std::string> earlier_checks;
+  for (const TableExpression& expression : list_table_expressions(old_table.sql)) {
+    if (expression.keyword == "CHECK")
+      earlier_checks.insert(old_table.sql.substr(expression.offset, expression.size));
+  }
+  for (const TableExpression& expression : list_table_expressions(sql)) {
+    const std::string text = sql.substr(expression.offset, expression.size);
+    if (expression.keyword == "CHECK" && !earlier_checks.contains(text))
+      check_rows(text, sqlstate::kCheckViolation, "check");
+  }
+}
+
 void check_foreign_keys(TransactionContext& context, const std::string& table,
                         std::span<const ForeignKey> earlier_keys) {
   for (const ForeignKey& key : context.schema.get_traits(table).foreign_keys) {
@@ -115,6 +143,10 @@ void check_foreign_keys(TransactionContext& context, const std::string& table,
     if (!parent->view_sql.empty()) {
       throw SqlException(sqlstate::kWrongObjectType,
                          fmt::format("referenced relation \"{}\" is not a table", key.parent));
+    }
+    if (key.parent_columns.empty()) {
+      throw SqlException(sqlstate::kUndefinedObject,
+                         fmt::format("there is no primary key for referenced table \"{}\"", key.parent));
     }
     check_key_types(*context.schema.find_table(table), *parent, key);
     if (has_parent_index(context, table, key)) continue;

@@ -51,6 +51,7 @@ void alter_table(TransactionContext& context, CompiledStatement& statement, cons
   const Table* altered = context.schema.find_table(table.name);
   if (altered == nullptr || altered->columns.size() <= column_count) return;
   check_new_object(context, table);
+  check_added_column(context, table);
   check_foreign_keys(context, table.name, earlier_keys);
 }
 

@@ -97,7 +97,7 @@ TEST(SchemaMigrationTest, IndexesServeTheirQueries) {
 TEST(SchemaMigrationTest, RowsThatContradictADefinitionStay) {
   TestDatabase database;
   EXPECT_THAT(load_and_migrate(database, "(1, 'aÉ', 3), (2, 'aé', 4)"),
-              ElementsAre(HasSubstr("CHECK (cents"), HasSubstr("by_email")));
+              ElementsAre(HasSubstr("by_email"), HasSubstr("CHECK (cents")));
   EXPECT_EQ(database.run("UPDATE t SET cents = 3 WHERE lower(email) = 'aé'"), "UPDATE 2");
   EXPECT_THAT(database.read("EXPLAIN QUERY PLAN SELECT id FROM t WHERE lower(email) = 'aé'"),
               HasSubstr("by_email_lookup"));
