@@ -29,7 +29,8 @@ stored form as the exact value does. 38 digits in an `__int128` did not hold the
 SQLite passes an explicit `COLLATE` up through every enclosing expression, so `CASE WHEN a * 2 > b THEN '10' ELSE '9' END` would sort as a number.
 Each expression that consumes a collation is therefore closed with `COLLATE BINARY`.
 
-One difference remains, because it needs another stored form: a `NUMERIC` column without a scale forgets trailing zeros.
+That left a column without a scale showing 1.50 as 1.5. New columns of that kind, and those of more than 15 digits, therefore store the text under the same collation.
+Existing columns keep their form.
 
 ### INTEGER
 

@@ -31,6 +31,11 @@ bool is_other_spelling(const Value& original, const Value& converted, Type type)
            sql::parse_datetime(*text, Type::kTimestampTz) ==
                sql::parse_datetime(std::get<std::string>(converted), Type::kTimestampTz);
   }
+  if (type == Type::kNumeric) {
+    Value number = converted;
+    sql::convert_value(number, type);
+    return number == original;
+  }
   // SQLite gives a JSON column numeric affinity, so a document that is a number is not stored as text.
   if (sql::is_json_type(type))
     return std::holds_alternative<int64_t>(original) || std::holds_alternative<double>(original);

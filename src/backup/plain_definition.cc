@@ -95,9 +95,10 @@ std::string render_unchecked(TokenCursor& cursor, TokenRange range) {
   return text.append(rest);
 }
 
-// Consumes a clause that holds an expression, if one is next.
+// Consumes a clause that holds an expression or the collation of a NUMERIC, if one is next.
 bool accept_expression_clause(TokenCursor& cursor) {
   const uint32_t begin = cursor.get_index();
+  if (cursor.accept_sequence({"COLLATE", "quorate_numeric"})) return true;
   if (cursor.accept_token("CONSTRAINT")) cursor.read_token();
   cursor.accept_sequence({"GENERATED", "ALWAYS"});
   if (!cursor.accept_any({"CHECK", "DEFAULT", "AS"}) || !cursor.peek_token().is("(")) {

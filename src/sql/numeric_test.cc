@@ -28,13 +28,34 @@ TEST(NumericTest, LiteralsAreTheNearestDoubles) {
 
 TEST(NumericTest, ColumnsCompareExactlyWithLongerValues) {
   TestDatabase database;
-  database.run_all(
-      {"CREATE TABLE t (n NUMERIC)", "INSERT INTO t VALUES (0), (1), (999999999999999), (4000000000000001)"});
   std::mt19937_64 random(1);
-  for (int index = 0; index < 500; ++index)
-    database.run_all({fmt::format("INSERT INTO t VALUES ({0}), (-{0})", make_storable_number(random))});
-  EXPECT_EQ(database.run("SELECT count(*) FROM t WHERE n < n + 1e-40 AND n > n - 1e-400 AND n = n * 1.000"),
-            "1004");
+  for (const int scale : {0, 2, 7, 15}) {
+    database.run_all({"DROP TABLE IF EXISTS t", fmt::format("CREATE TABLE t (n NUMERIC(15,{}))", scale),
+                      "INSERT INTO t VALUES (0)"});
+    for (int index = 0; index < 100; ++index) {
+      const std::string digits = std::to_string(random()).substr(0, 1 + index % 15);
+      database.run_all({fmt::format("INSERT INTO t VALUES ({0}e-{1}), (-{0}e-{1})", digits, scale)});
+    }
+    EXPECT_EQ(database.run("SELECT count(*) FROM t WHERE n < n + 1e-40 AND n > n - 1e-400 AND n = n * 1.000"),
+              "201");
+  }
+}
+
+TEST(NumericTest, ColumnWithoutAScaleKeepsEveryDigit) {
+  TestDatabase database;
+  database.run_all({"CREATE TABLE t (n NUMERIC UNIQUE, wide NUMERIC(19,4) DEFAULT 1)",
+                    "CREATE TABLE child (n INTEGER REFERENCES t (n))",
+                    "CREATE PROCEDURE p(n NUMERIC) AS $$ INSERT INTO t (n) VALUES (:n) $$",
+                    "CALL p(1.50) WITH (request_id = 'a')", "CALL p(1.5) WITH (request_id = 'a')",
+                    "INSERT INTO t VALUES (10, 123456789012345.67895), (-1 / 3.0, 2), (9.0, NULL)",
+                    "INSERT INTO child VALUES (9)"});
+  EXPECT_EQ(database.run("SELECT * FROM t ORDER BY n"),
+            "-0.33333333333333333333|2.0000;1.50|1.0000;9.0|NULL;10|123456789012345.6790");
+  EXPECT_EQ(database.run("INSERT INTO t (n) VALUES (1.5)"), "23505");
+  EXPECT_EQ(database.run("DELETE FROM t WHERE n = 9"), "23503");
+  const std::string query = "SELECT n FROM t WHERE n > 2 ORDER BY n";
+  EXPECT_EQ(database.run(query), "9.0;10");
+  EXPECT_TRUE(database.run("EXPLAIN QUERY PLAN " + query).ends_with("(n>?)"));
 }
 
 TEST(NumericTest, ComputedValuesSortAndGroupByValue) {

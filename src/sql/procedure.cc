@@ -30,7 +30,8 @@ void convert_call_arguments(const ProcedureDetails& procedure, std::span<Value> 
   }
   for (size_t index = 0; index < arguments.size(); ++index) {
     try {
-      const DeclaredType& type = procedure.parameters[index].type;
+      DeclaredType type = procedure.parameters[index].type;
+      type.is_exact = type.type == Type::kNumeric;
       is_client_input ? convert_input_value(arguments[index], type) : convert_value(arguments[index], type);
     } catch (const SqlException& exception) {
       Error error = exception.get_error();
@@ -38,6 +39,13 @@ void convert_call_arguments(const ProcedureDetails& procedure, std::span<Value> 
           fmt::format("In parameter {} of procedure {}.", procedure.parameters[index].name, procedure.name);
       throw SqlException(std::move(error));
     }
+  }
+}
+
+void remove_numeric_scales(const ProcedureDetails& procedure, std::span<Value> arguments) {
+  for (size_t index = 0; index < arguments.size(); ++index) {
+    if (procedure.parameters[index].type.type == Type::kNumeric)
+      convert_value(arguments[index], Type::kNumeric);
   }
 }
 

@@ -7,6 +7,8 @@ namespace quorate::sql {
 // Checks the number of `arguments`, and converts each to its parameter's type.
 void convert_call_arguments(const ProcedureDetails& procedure, std::span<Value> arguments,
                             bool is_client_input = false);
+// Makes converted arguments of equal value identical, such as 1.50 and 1.5.
+void remove_numeric_scales(const ProcedureDetails& procedure, std::span<Value> arguments);
 
 // `arguments` are converted. Stores the rows of the last statement in `result` unless that is null.
 void call_procedure(TransactionContext& context, ProcedurePlan& procedure, std::span<const Value> arguments,

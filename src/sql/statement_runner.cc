@@ -163,7 +163,13 @@ Fingerprint StatementRunner::compute_converted_fingerprint(StatementPlan& plan, 
   }
   // A literal and a parameter of the same value are the same argument.
   fingerprint_hasher_.add_values(std::get<ProcedureDetails>(plan.get_parsed().details).name);
-  for (const Value& argument : arguments_) add_argument(fingerprint_hasher_, argument);
+  std::vector<Value> stored_forms;
+  if (has_numeric_argument_) {
+    stored_forms = arguments_;
+    remove_numeric_scales(get_called_procedure(plan)->get_details(), stored_forms);
+  }
+  for (const Value& argument : has_numeric_argument_ ? stored_forms : arguments_)
+    add_argument(fingerprint_hasher_, argument);
   return take_fingerprint(fingerprint_hasher_);
 }
 
@@ -182,6 +188,8 @@ void StatementRunner::convert_arguments(StatementPlan& plan, const Statement& st
   }
   const std::shared_ptr<ProcedurePlan> procedure = get_called_procedure(plan);
   const std::vector<ProcedureParameter>& parameters = procedure->get_details().parameters;
+  has_numeric_argument_ = std::ranges::any_of(
+      parameters, [](const auto& parameter) { return parameter.type.type == Type::kNumeric; });
   arguments_.resize(translation.call_arguments.size());
   for (size_t index = 0; index < arguments_.size(); ++index) {
     const Operand& operand = translation.call_arguments[index];

@@ -52,7 +52,8 @@ class StatementRunner {
 
   TransactionContext& context_;
   PlanCache& plans_;
-  std::vector<Value> arguments_;  // A member, so that repeated statements reuse its strings' buffers.
+  std::vector<Value> arguments_;       // A member, so that repeated statements reuse its strings' buffers.
+  bool has_numeric_argument_ = false;  // Among the `arguments_` of a direct call.
   Hasher fingerprint_hasher_;
   std::optional<Request> request_;
 };

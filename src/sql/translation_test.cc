@@ -124,7 +124,6 @@ TEST_F(TranslationTest, NumericArithmeticIsExact) {
       {"UPDATE m AS x SET q = 1 WHERE x.id = 1 RETURNING m.a, *", "0.10|1|0.10|1"},
       {"SELECT 123456789.123::numeric * 123456789.123", "15241578780560891.109129"},
       {"SELECT round(123456789.123::numeric * 12345.6789, 2)", "1524157876537.57"},
-      {"CREATE TABLE wide (a NUMERIC(20,2))", "0A000"},
   });
   EXPECT_EQ(run("UPDATE m SET a = a + $1 WHERE id = 1 RETURNING a", {"0.3333333333333333333333333333"}),
             "0.43");

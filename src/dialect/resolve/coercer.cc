@@ -100,6 +100,10 @@ void Coercer::check_cast(const Expression& expression, const DeclaredType& targe
 void Coercer::convert_to(Expression& expression, const DeclaredType& target, CastContext context) {
   if (target.type == kUnknown) return expose_to_sqlite(expression);
   check_cast(expression, target, context);
+  if (target.is_exact) {
+    cast_to(expression, {kNumeric, target.length, target.scale});
+    return widen_numeric(expression);
+  }
   if (expression.constant) return fold_constant(expression, target, context);
   if (expression.is_flexible) infer_parameter(expression, target);
   if (target == DeclaredType{kNumeric} && context != CastContext::kAssignment) {

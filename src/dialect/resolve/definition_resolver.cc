@@ -74,6 +74,13 @@ void refuse_generated_inputs(const Expression& expression, const Source& table, 
   }
 }
 
+// A double holds neither more digits nor each value's own scale. An imported column has no such scales to
+// keep.
+bool needs_exact_form(const DeclaredType& type, Typing typing) {
+  return type.type == Type::kNumeric &&
+         (type.length > limits::kMaxNumericDigits || (type.length < 0 && typing == Typing::kStrict));
+}
+
 }  // namespace
 
 void Resolver::translate_definition() {
@@ -175,8 +182,10 @@ void Resolver::translate_columns(TableDefinition& table, Source source) {
   for (ColumnDefinition& column : table.columns) {
     avoid_numeric_affinity(column);
     check_type_words(cursor_, column.type_range);
-    source.columns.push_back(
-        {.name = column.name, .type = {column.type}, .is_generated = column.generated_value.has_value()});
+    column.type.is_exact |= needs_exact_form(column.type, context_.typing);
+    source.columns.push_back({.name = column.name,
+                              .type = {column.type, !column.type.is_exact},
+                              .is_generated = column.generated_value.has_value()});
   }
   const Scope scope{.sources = {std::move(source)}};
   for (ColumnDefinition& column : table.columns) {
@@ -227,10 +236,9 @@ void Resolver::translate_column_type(std::string_view table, const ColumnDefinit
       (!range.is_empty() && cursor_.get_token(range.end - 1).is("]"))) {
     cursor_.throw_unsupported(range.begin, "a column of type " + quote_for_message(cursor_.get_text(range)));
   }
-  if (type.type == Type::kNumeric && type.length > limits::kMaxNumericDigits) {
-    cursor_.throw_unsupported(
-        range.begin, fmt::format("a NUMERIC precision above {}", limits::kMaxNumericDigits),
-        "Lower the precision, or store minor units such as cents in an INTEGER column.");
+  if (type.is_exact) {
+    const std::string modifiers = type.length < 0 ? "" : fmt::format("({},{})", type.length, type.scale);
+    rewriter_.replace_range(range, fmt::format("NUMERIC TEXT{} COLLATE quorate_numeric", modifiers));
   }
   // NUMERIC affinity would turn a JSON number into a double.
   if (is_json_type(type.type))

@@ -165,7 +165,9 @@ ResolvedColumns Resolver::get_columns(const Table& table) {
   for (size_t index = 0; index < columns.size(); ++index) {
     const TableColumn& column = table.columns[index];
     if (index >= summary.columns.size()) {
-      columns[index] = {.type = {.declared = column.type, .is_not_null = column.is_not_null},
+      columns[index] = {.type = {.declared = column.type,
+                                 .is_stored_form = !column.type.is_exact,
+                                 .is_not_null = column.is_not_null},
                         .is_hidden = column.is_hidden,
                         .is_key = column.is_key,
                         .is_generated = column.is_generated};

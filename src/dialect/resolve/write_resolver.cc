@@ -136,8 +136,10 @@ std::vector<TableColumn> Resolver::get_target_columns(const Table& table,
   if (table.view_sql.empty()) return targets;
   const ResolvedColumns view_columns = get_columns(table);
   for (TableColumn& target : targets) {
-    if (const ResolvedColumn* column = find_by_name(view_columns, target.name))
+    if (const ResolvedColumn* column = find_by_name(view_columns, target.name)) {
       target.type = column->type.declared;
+      target.type.is_exact = !column->type.is_stored_form;
+    }
   }
   return targets;
 }
@@ -214,7 +216,8 @@ std::optional<std::vector<Operand>> Resolver::translate_call(const std::string& 
   std::vector<Operand> operands;
   for (size_t index = 0; index < arguments.size(); ++index) {
     Expression& argument = arguments[index];
-    const DeclaredType& type = procedure->parameters[index].type;
+    DeclaredType type = procedure->parameters[index].type;
+    type.is_exact = type.type == Type::kNumeric;
     resolve_expression(argument, {});
     if (argument.parameter_number != 0) {
       coercer_.suggest_type(argument, type);

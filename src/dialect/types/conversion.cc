@@ -107,7 +107,7 @@ void convert_to_numeric(Value& value, const DeclaredType& type) {
                                      format_type_name(type)));
     }
   }
-  value = decimal.convert_to_value();
+  value = type.is_exact ? decimal.format_text() : decimal.convert_to_value();
 }
 
 void convert_to_text(Value& value, const DeclaredType& type) {

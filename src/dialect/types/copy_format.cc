@@ -5,6 +5,7 @@
 #include "base/sqlstate.h"
 #include "dialect/functions/text.h"
 #include "dialect/syntax/ascii.h"
+#include "dialect/types/conversion.h"
 #include "dialect/types/wire_format.h"
 
 namespace quorate::sql {
@@ -79,7 +80,7 @@ bool CopyReader::read_row(std::vector<Value>& row) {
   check_field_count(row);
   for (size_t index = 0; index < row.size(); ++index) {
     try {
-      convert_input_value(row[index], {columns_[index].type});
+      convert_parameter_value(row[index], columns_[index].type);
     } catch (const SqlException& exception) {
       Error error = exception.get_error();
       error.column = columns_[index].name;

@@ -75,6 +75,7 @@ Type find_type_by_name(std::string_view name) {
       {"timestamptz", Type::kTimestampTz},
       {"timestamp with time zone", Type::kTimestampTz},
       {"numeric", Type::kNumeric},
+      {"numeric text", Type::kNumeric},
       {"decimal", Type::kNumeric},
       {"uuid", Type::kUuid},
       {"interval", Type::kUnknown},
@@ -126,6 +127,7 @@ DeclaredType parse_type_name(std::string_view name, Type (*find_type)(std::strin
       find_type(absl::StrJoin(absl::StrSplit(words, absl::ByAnyChar(" \t\r\n\""), absl::SkipEmpty()), " "))};
   if (is_array) return {get_array_type(declared.type)};
   apply_modifiers(declared, modifiers);
+  declared.is_exact = declared.type == Type::kNumeric && words.find("text") != std::string::npos;
   declared.resolves_as_int4 = declared.type == Type::kInt8 && words.find("big") == std::string::npos &&
                               !contains_character(words, '8');
   return declared;

@@ -3,6 +3,7 @@
 //   integers, BOOLEAN        int64_t; a boolean is 0 or 1
 //   floats                   double, never NaN
 //   NUMERIC                  int64_t if integral, else the double nearest to a decimal of up to 15 digits
+//   NUMERIC with is_exact    "1.50": all digits, without an exponent
 //   TEXT, VARCHAR, JSON      valid UTF-8 without NUL, unchanged
 //   CHAR                     likewise; it is padded only in a result
 //   JSONB                    any JSON text: see jsonb.h
@@ -34,6 +35,9 @@ struct DeclaredType {
   // PostgreSQL's
   // integer: its sum is a bigint, and not a numeric.
   bool resolves_as_int4 = false;
+
+  // A NUMERIC column that holds the exact form. The schema declares it as NUMERIC TEXT.
+  bool is_exact = false;
 
   // Whether both types have the same values.
   bool operator==(const DeclaredType& other) const {

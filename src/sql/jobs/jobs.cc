@@ -86,6 +86,7 @@ Value enqueue_job(TransactionContext& context, std::span<Value> arguments, bool 
                procedure.name,
                {std::make_move_iterator(arguments.begin() + 1), std::make_move_iterator(arguments.end())}};
   convert_call_arguments(procedure, call.arguments);
+  remove_numeric_scales(procedure, call.arguments);
 
   if (is_unique) return enqueue_unique_job(context, std::move(call));
   const int64_t job_id = context.inputs.draw_sequence_value(kJobSequence);

@@ -23,7 +23,8 @@ ColumnTypes get_column_types(Schema& schema, const std::string& relation) {
     const Translation translation = translate_statement(query, parse_statement(query), schema, {});
     for (size_t index = 0; index < translation.columns.size(); ++index)
       types.emplace(to_lower(translation.columns[index].name),
-                    format_type_name(translation.result_types[index]));
+                    format_type_name(translation.result_types[index]) +
+                        (translation.result_types[index].is_exact ? " (stored as text)" : ""));
   } catch (const SqlException& exception) {
     if (!std::string_view(exception.get_error().sqlstate).starts_with("42")) throw;
   }

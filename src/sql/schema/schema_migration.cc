@@ -51,7 +51,11 @@ std::string translate_table_expression(TransactionContext& context, const Table&
                            restore_legacy_source(stored_text)));
   TokenCursor cursor(text);
   while (!cursor.accept_token(expression.keyword)) cursor.read_token();
-  return std::string(cursor.get_text({cursor.get_index(), cursor.get_token_count()}));
+  const std::string_view value = cursor.get_text({cursor.get_index(), cursor.get_token_count()});
+  // A new column of this type would hold the exact form, which the existing one does not.
+  if (has_type && column->type == DeclaredType{Type::kNumeric})
+    return fmt::format("(quorate_cast({0}, {1}, {1}, -1, -1))", value, get_type_oid(Type::kNumeric));
+  return std::string(value);
 }
 
 // Keeps the object's row, whose position orders triggers. Throws if SQLite refuses `sql`.
