@@ -271,7 +271,7 @@ class Importer {
   void copy_table(const std::string& table) {
     const std::vector<std::string> failing_columns = source_.list_failing_columns(table);
     if (failing_columns.empty()) return copy_rows(table);
-    const std::string definition = replace_definition(
+    std::string definition = replace_definition(
         table, [&](std::string_view text) { return clear_generated_expressions(text, failing_columns); });
     copy_rows(table);
     replace_definition(table, [&](std::string_view) { return definition; });
