@@ -16,3 +16,5 @@ SQLite used to be a system library without instrumentation. Building it from sou
   crashes at three different indexes. So ordinary replay is probably slow enough to be taken for the long command.
 - `storage_test` was stopped after about 9 minutes, in the record store's tests.
 - Most end-to-end tests did not run, among them those of overload, backups and the history checker.
+- `KeyFilterReportsADamagedFirstBlockOfALaterTable` failed after 379 s. Not diagnosed.
+- Two reports name SQLite's `unixOpen`. Their stacks were not read. The server's SQLite is no longer instrumented, so it will not report them again.
