@@ -51,7 +51,8 @@ def test_every_node_lists_statements_without_their_literals(cluster, connection,
 def test_conflicts_are_counted_for_the_statement_that_is_executed_again(cluster, connection, table):
     master = cluster.wait_for_master()
     connection.execute(f"INSERT INTO {table} VALUES (1, '0')")
-    slow_update = f"UPDATE {table} SET value = (SELECT max(i)::text || random() FROM ({make_series(200_000)}))"
+    series = make_series(200_000)
+    slow_update = f"UPDATE {table} SET value = (SELECT max(i)::text || random() FROM ({series}))"
 
     def count_conflicts():
         with ThreadPoolExecutor() as executor:

@@ -36,8 +36,9 @@ class NumericSum final : public Aggregate {
     const Decimal term = Decimal::convert_from_value(argument);
     total_ = direction > 0 ? total_ + term : total_ - term;
     row_count_ += direction;
-    if ((row_counts_by_scale_[term.get_scale()] += direction) == 0)
-      row_counts_by_scale_.erase(term.get_scale());
+    int64_t& scale_row_count = row_counts_by_scale_[term.get_scale()];
+    scale_row_count += direction;
+    if (scale_row_count == 0) row_counts_by_scale_.erase(term.get_scale());
   }
 
   Decimal total_;

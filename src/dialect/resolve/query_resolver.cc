@@ -156,6 +156,7 @@ std::vector<OutputColumn> Resolver::resolve_values(QueryBlock& block, const Scop
   std::vector<OutputColumn> first_outputs;
   for (std::vector<Expression>& row : block.rows) {
     std::vector<OutputColumn> outputs;
+    outputs.reserve(row.size());
     for (Expression& value : row) {
       outputs.push_back({.name = first_outputs.empty() ? fmt::format("column{}", outputs.size() + 1) : "",
                          .expression = &value,
