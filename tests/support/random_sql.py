@@ -5,6 +5,7 @@ Values come from small domains, so that keys collide and references match. Many 
 
 import random
 from dataclasses import dataclass, field
+from typing import Callable
 
 import psycopg
 
@@ -95,7 +96,7 @@ class ScriptGenerator:
     def _make_definition(self) -> str:
         table = self._choose_table()
         earlier_name = f"{self.prefix}{self._random.randint(1, self._object_count)}"
-        return self._random.choice([
+        makers: list[Callable[[], str]] = [
             self._make_index, self._make_trigger, self._make_trigger,
             lambda: f"CREATE VIEW {self._make_name()} AS SELECT name, amount * 2 AS twice FROM {table}",
             lambda: f"DROP {self._choose('INDEX', 'TRIGGER', 'VIEW')} IF EXISTS {earlier_name}",
@@ -103,7 +104,8 @@ class ScriptGenerator:
                 f"ALTER TABLE {table} ADD COLUMN added INT DEFAULT 2 CHECK (added <> id)",
                 f"ALTER TABLE {table} ADD COLUMN added REAL DEFAULT 2",
                 f"ALTER TABLE {table} DROP COLUMN added",
-                f"REINDEX {table}", f"ANALYZE {table}", f"TRUNCATE {table}")])()
+                f"REINDEX {table}", f"ANALYZE {table}", f"TRUNCATE {table}")]
+        return self._random.choice(makers)()
 
     def _make_value(self, column: str, row: str) -> str:
         """`row` qualifies the columns that the value may read. It reads none if `row` is empty."""

@@ -105,15 +105,15 @@ class SchemaMigration {
   }
 
   std::vector<std::string> migrate_objects() {
-    std::vector<SchemaObject> objects = list_affected_objects();
+    const std::vector<SchemaObject> objects = list_affected_objects();
     // Recomputing a column needs indexes that can be built. Otherwise, an object follows those that it reads.
-    std::ranges::stable_partition(objects, [](const SchemaObject& object) { return object.type == "index"; });
+    for (const SchemaObject& object : objects) {
+      if (object.type == "index") migrate_index(object);
+    }
     for (const SchemaObject& object : objects) {
       if (object.type == "table") {
         migrate_table(object);
-      } else if (object.type == "index") {
-        migrate_index(object);
-      } else {
+      } else if (object.type != "index") {
         try_migration(object, "its definition", [&](TransactionContext& context) {
           store_definition(context, object, translate_definition(context, restore_legacy_source(object.sql)));
         });
