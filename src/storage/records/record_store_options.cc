@@ -10,6 +10,7 @@
 #include <algorithm>
 #include <array>
 #include <cstdio>
+#include <limits>
 #include <random>
 
 #include "base/descriptor_shares.h"
@@ -110,9 +111,9 @@ RecordStoreOptions make_record_store_options(size_t memory_bytes) {
   common.memtable_whole_key_filtering = true;
   common.memtable_prefix_bloom_size_ratio = 0.02;
   common.compression = rocksdb::kLZ4Compression;
-  // Delaying apply would delay every command; more sorted runs only slow lookups a little.
-  common.level0_slowdown_writes_trigger = 64;
-  common.level0_stop_writes_trigger = 96;
+  // Delaying apply would delay every command; more sorted runs only slow lookups a little. A damaged table
+  // prevents compaction, so a limit on their number would stop a node without a peer.
+  common.level0_slowdown_writes_trigger = common.level0_stop_writes_trigger = std::numeric_limits<int>::max();
 
   RecordStoreOptions options{make_database_options(), common, common};
   options.transient.level0_file_num_compaction_trigger = 2;  // Scans step over every tombstone.

@@ -268,6 +268,24 @@ TEST_F(RecordStoreTest, KeyFilterReportsADamagedFirstBlockOfALaterTable) {
   EXPECT_EXIT(check_and_exit(), testing::ExitedWithCode(EXIT_SUCCESS), "");
 }
 
+TEST_F(RecordStoreTest, AcceptsWritesWhileDamagePreventsCompaction) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  const auto write_tables_and_exit = [&] {
+    alarm(30);  // Ends a stalled write.
+    write_damaged_tables(get_path(), 'j');
+    RecordStore store(get_path(), kMemoryBytes);
+    const std::vector<RecordWrite> writes{{"j100", "first"}, {"j199", "last"}};
+    for (uint64_t index = 1; index <= 120; ++index) {
+      store.apply(Index{index}, writes);
+      store.flush();
+    }
+    std::error_code ignored;  // A compaction may be creating a file.
+    std::filesystem::remove_all(directory_.get_path(), ignored);
+    std::_Exit(EXIT_SUCCESS);
+  };
+  EXPECT_EXIT(write_tables_and_exit(), testing::ExitedWithCode(EXIT_SUCCESS), "");
+}
+
 TEST_F(RecordStoreTest, RefusesADirectoryThatIsInUse) {
   const RecordStore store(get_path(), kMemoryBytes);
   EXPECT_THROW(RecordStore(get_path(), kMemoryBytes), StorageError);
