@@ -74,6 +74,12 @@ groups:
         annotations:
           summary: The oldest pending job has waited {{ $value | humanizeDuration }}.
 
+      - alert: QuorateDataDamaged
+        expr: max_over_time(quorate_damaged_reads_total[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has read data that fails its checksum."
+
       - alert: QuorateDiskFilling
         expr: |
           quorate_disk_available_bytes < 0.1 * quorate_disk_capacity_bytes

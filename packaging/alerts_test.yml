@@ -29,6 +29,7 @@ tests:
       - {series: 'quorate_phase_seconds_bucket{cluster="bad", phase="client_write", le="+Inf"}', values: 0+10x20}
       - {series: 'quorate_client_errors_total{cluster="bad", sqlstate="53000"}', values: 0+600x20}
       - {series: 'quorate_oldest_job_age_seconds{cluster="bad", instance="a1"}', values: 0+60x20}
+      - {series: 'quorate_damaged_reads_total{cluster="bad", instance="a1"}', values: 0 3 0x18}
       - {series: 'quorate_disk_available_bytes{cluster="bad", instance="a1"}', values: 900-10x20}
       - {series: 'quorate_disk_capacity_bytes{cluster="bad", instance="a1"}', values: 1000x20}
       - {series: 'quorate_certificate_expiry_timestamp_seconds{cluster="bad", instance="a1"}', values: 86400x20}
@@ -46,5 +47,6 @@ tests:
           - {labels: '{alertname="QuorateSlowWrites", cluster="bad"}', value: 1}
           - {labels: '{alertname="QuorateBusy", cluster="bad"}', value: 1}
           - {labels: '{alertname="QuorateJobsDelayed", cluster="bad"}', value: 1}
+          - {labels: '{alertname="QuorateDataDamaged", cluster="bad"}', value: 1}
           - {labels: '{alertname="QuorateDiskFilling", cluster="bad"}', value: 1}
           - {labels: '{alertname="QuorateCertificateExpiring", cluster="bad"}', value: 1}

@@ -13,12 +13,15 @@ std::atomic<bool> is_damaged = false;
 std::atomic<bool> is_repair_possible = false;
 std::atomic<size_t> last_message_hash = 0;
 
+prometheus::Counter& get_damaged_read_counter() {
+  static auto& counter = metrics::get_counter("quorate_damaged_reads_total", "Reads that failed a checksum");
+  return counter;
+}
+
 }  // namespace
 
 void report_damage(const CorruptionError& error) {
-  static auto& read_total =
-      metrics::get_counter("quorate_damaged_reads_total", "Reads that failed a checksum");
-  read_total.Increment();
+  get_damaged_read_counter().Increment();
   is_damaged = true;
   const size_t message_hash = std::hash<std::string_view>()(error.what());
   if (last_message_hash.exchange(message_hash) != message_hash) {
@@ -39,6 +42,7 @@ void run_tolerating_damage(absl::FunctionRef<void()> work) {
 }
 
 void set_is_repair_possible(bool is_possible) {
+  get_damaged_read_counter();  // A node exports the series from its start.
   is_repair_possible = is_possible;
 }
 
