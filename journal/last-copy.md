@@ -59,8 +59,7 @@ clients hold their share, of which 64 are kept for logins, so that each gets 533
 - Nothing scans for damage. Pages that no statement, backup or snapshot reads can decay on several nodes unnoticed.
 - A single node whose replay needs a damaged page does not serve. Skipping the entry would silently undo an acknowledged write.
 - Nodes with different damaged pages are not merged into one intact copy.
-- A record table whose compaction keeps failing is never merged, so without a peer RocksDB's limit of 96 tables will stall writes in the end (by reading).
-- A single node cannot tell that its whole log directory was deleted, or its last frame zeroed.
+- A single node cannot tell that its newest log segment was deleted, or its last frame zeroed. See also [the review](last-copy-review.md).
 
 ## A wrong guess in the tests
 

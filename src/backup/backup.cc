@@ -42,6 +42,8 @@ Index copy_stopped_node(const ClusterConfig& config, const CopyOptions& options,
                                            options.node_name);
   const storage::Log log(data_directory.get_file_system(), data_directory.get_log_path());
   if (log.has_lost_batches()) report_step("warning: the log is damaged after index {}", log.get_end().index);
+  if (data_directory.has_lost_commits() || log.get_end() == LogPosition())
+    report_step("warning: the node has lost data or has no log, so the copy may lack acknowledged writes");
   report_step("copying {}", data_directory.get_state_path().string());
   node::copy_state(data_directory.get_state_path(), directory);
   const std::string differences = node::describe_library_change(data_directory.get_state_path());

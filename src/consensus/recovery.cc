@@ -8,9 +8,6 @@ namespace {
 // A peer that stops replying cannot supply its log, so its reply expires.
 constexpr Duration kReplyLifetime = 1s;
 constexpr Duration kWaitReportInterval = 60s;
-// If a trusted disk was an old copy after all, the absent voters hold commits of terms that nobody here
-// knows. Skipping those terms keeps positions unique, so that the absent voters can detect the conflict.
-constexpr uint64_t kTrustTermGap = 1000;
 
 size_t count_voters(const Membership& membership, absl::FunctionRef<bool(const Member&)> predicate) {
   return std::ranges::count_if(membership.members,

@@ -29,6 +29,9 @@ constexpr Duration kRemoteNonVoterPingInterval = 2s;
 constexpr Duration kRequestInterval = 100ms;  // Between repeats of a vote or recovery request.
 constexpr Duration kResendTimeout = 300ms;
 constexpr Duration kDiskTrustDelay = 3s;  // How long recovery waits for a missing site.
+// If a trusted disk was an old copy after all, the absent voters hold commits of terms that nobody here
+// knows. Skipping those terms keeps positions unique, so that the absent voters can detect the conflict.
+constexpr uint64_t kTrustTermGap = 1000;
 
 // Replication.
 constexpr Duration kCommitAnnouncementDelay = 1ms;

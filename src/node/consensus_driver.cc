@@ -6,6 +6,7 @@
 #include <random>
 
 #include "base/memory/memory_shares.h"
+#include "consensus/timing.h"
 #include "node/restart_state.h"
 #include "storage/damage_state.h"
 
@@ -173,7 +174,15 @@ void ConsensusDriver::discard_executed_after(Index index) {
   if (executed_.index > index) executed_ = {index, Term{}};
 }
 
+// If the cluster has resumed from trusted disks since this node's last batch, and one was an old copy, the
+// batches after `index` may have committed. This node may have reached some of the skipped terms.
+void ConsensusDriver::keep_tail_from_before_resumption(Index index) const {
+  if (core_.get_term() > parts_.log.get_end().term + consensus::kTrustTermGap / 2)
+    parts_.directory.keep_log_tail(parts_.log, index);
+}
+
 void ConsensusDriver::perform_action(const consensus::TruncateLog& action) {
+  keep_tail_from_before_resumption(action.index);
   log_writer_.truncate_after(action.index);
   discard_executed_after(action.index);
 }
@@ -233,6 +242,7 @@ void ConsensusDriver::perform_action(const consensus::SetPeers& action) {
 }
 
 void ConsensusDriver::perform_action(const consensus::FetchSnapshot& action) {
+  keep_tail_from_before_resumption(core_.get_commit_index());
   needs_snapshot_ = true;
   parts_.fetch_snapshot(action);
 }

@@ -73,6 +73,7 @@ class ConsensusDriver {
   void perform_action(const consensus::CommandDropped& action);
   void perform_action(const consensus::Alarm& action);
   void discard_executed_after(Index index);
+  void keep_tail_from_before_resumption(Index index) const;
 
   const Parts parts_;
   const NodeId self_id_;

@@ -163,6 +163,22 @@ void DataDirectory::record_log_damage(const storage::Log& log) const {
   quarantine_.copy_files(paths, name);
 }
 
+void DataDirectory::record_empty_log() const {
+  const std::optional<consensus::DurableState> state = read_consensus_state();
+  const bool is_first_log =
+      state && (!state->has_held_commits || consensus::is_provisional(state->cluster_id));
+  if (is_first_log || has_lost_commits()) return;
+  spdlog::error("{} has lost its segments, and any commits after the checkpoint", get_log_path().string());
+  mark_commit_loss();
+}
+
+void DataDirectory::keep_log_tail(const storage::Log& log, Index index) const {
+  const std::vector<fs::path> paths = log.list_files_after(index);
+  const LogPosition end = log.get_end();
+  const std::string name = fmt::format("tail-{}-{}-term-{}", index + 1, end.index, end.term);
+  if (!paths.empty() && !quarantine_.has_incident(name)) quarantine_.copy_files(paths, name);
+}
+
 // Returns nullopt if the damage hides it.
 std::optional<Quarantine::HistoryEnd> DataDirectory::find_history_end() const {
   const std::optional<consensus::DurableState> state = read_consensus_state();

@@ -52,6 +52,11 @@ class DataDirectory {
   // Marks both kinds of loss and keeps the damaged segments, once for each damage. Call it before `log`
   // changes.
   void record_log_damage(const storage::Log& log) const;
+  // Marks both kinds of loss, unless this node's log has never held a commit. Call it before an empty log is
+  // reset to the checkpoint.
+  void record_empty_log() const;
+  // Copies the batches after `index`, if any, into quarantine.
+  void keep_log_tail(const storage::Log& log, Index index) const;
 
   // These take effect at the next start.
   void mark_damaged() const;

@@ -30,7 +30,10 @@ LogReplay::LogReplay(storage::Log& log, execution::Engine& engine, const DataDir
     throw CorruptionError(fmt::format("log starts at index {}, after the checkpoint at index {}",
                                       log.get_start().index, checkpoint.position.index));
   }
-  if (!has_position(log, checkpoint.position)) log.reset(checkpoint.position);
+  if (!has_position(log, checkpoint.position)) {
+    if (log.get_end() == LogPosition()) directory.record_empty_log();
+    log.reset(checkpoint.position);
+  }
   fed_index_ = state_.commit_index = checkpoint.position.index;
   state_.log = {log.get_start(), log.get_term_starts(), log.get_end()};
   if (!checkpoint.membership.empty())

@@ -16,6 +16,7 @@ constexpr uint32_t kHistoryEndVersion = 1;
 }  // namespace
 
 void Quarantine::move_files(std::span<const fs::path> paths, const std::optional<HistoryEnd>& end) const {
+  const std::lock_guard lock(mutex_);
   const fs::path incident = directory_ / "moving";
   file_system_.create_directory(incident);
   if (end && fs::is_empty(incident)) {
@@ -33,6 +34,7 @@ void Quarantine::move_files(std::span<const fs::path> paths, const std::optional
 }
 
 void Quarantine::copy_files(std::span<const fs::path> paths, const std::string& name) const {
+  const std::lock_guard lock(mutex_);
   const fs::path incident = directory_ / "copying";
   file_system_.create_directory(incident);
   for (const fs::path& path : paths) {
@@ -55,6 +57,7 @@ void Quarantine::complete_incident(const fs::path& source, const std::string& na
 
 bool Quarantine::remove_recovered_incidents(consensus::ClusterId cluster_id, const storage::Log& log,
                                             Index commit_index) const {
+  const std::lock_guard lock(mutex_);
   if (!file_system_.has_file(directory_)) return false;
   bool has_pending_incident = false;
   std::error_code ignored;  // An operator may be deleting the same files.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <mutex>
 #include <span>
 
 #include "consensus/cluster_id.h"
@@ -9,8 +10,7 @@
 namespace quorate::node {
 
 // Files that a node no longer uses, but that may hold the last copy of some data. Each incident has its own
-// subdirectory, which is deleted only on proof that the node holds all of its contents again. One thread at a
-// time calls the methods.
+// subdirectory, which is deleted only on proof that the node holds all of its contents again. Thread-safe.
 class Quarantine {
  public:
   // The last entry that an incident's files can hold.
@@ -41,6 +41,7 @@ class Quarantine {
 
   FileSystem& file_system_;
   const std::filesystem::path directory_;
+  mutable std::mutex mutex_;  // Held while `directory_` changes.
 };
 
 }  // namespace quorate::node

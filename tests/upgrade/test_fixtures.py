@@ -86,6 +86,7 @@ def test_cluster_stopped_at_different_indexes_opens_whole(fixture_cluster):
     deployment.start_nodes()
     assert "receiving a snapshot" in deployment.nodes[0].read_log()
     assert "which never committed" in deployment.nodes[-1].read_log()
+    assert list(deployment.nodes[-1].data_directory.glob("damaged/tail-*/*.log"))
     check_upgrade_database(deployment.nodes[0], has_pending_job=True)
 
     emptied_node = deployment.nodes[-1]  # Its neighbor's log begins with the earlier release's commands.

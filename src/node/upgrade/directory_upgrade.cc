@@ -162,6 +162,8 @@ class DirectoryUpgrade {
     if (const auto tail_start = make_report(checkpoint).tail_start) {
       spdlog::warn("dropping the indexes {} to {} of the log, which never committed", tail_start->index,
                    log_.get_end().index);
+      // An undetectably rolled-back disk would have denied a tail that it had voted for.
+      directory_.keep_log_tail(log_, tail_start->index - 1);
       log_.truncate_after(tail_start->index - 1);
     }
   }

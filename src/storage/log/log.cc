@@ -103,6 +103,18 @@ std::vector<std::filesystem::path> Log::list_damaged_files() const {
   return paths;
 }
 
+std::vector<std::filesystem::path> Log::list_files_after(Index index) const {
+  const std::lock_guard lock(mutex_);
+  std::vector<std::filesystem::path> paths;
+  Index end_index = layout_.end.index;
+  for (auto segment = layout_.segments.rbegin(); segment != layout_.segments.rend() && end_index > index;
+       ++segment) {
+    paths.push_back(pool_.get_path(segment->id));
+    end_index = segment->start.index;
+  }
+  return paths;
+}
+
 void Log::append(std::span<const Batch> batches) {
   run_modification([&] {
     while (!batches.empty()) {

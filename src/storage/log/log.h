@@ -33,6 +33,8 @@ class Log {
   bool has_lost_batches() const { return has_lost_batches_; }
   // The files that may hold those batches. Requires that the log has not been modified.
   std::vector<std::filesystem::path> list_damaged_files() const;
+  // The files that hold the batches after `index`.
+  std::vector<std::filesystem::path> list_files_after(Index index) const;
 
   // Writes and flushes `batches`, which continue the log. A crash may leave a prefix of them.
   void append(std::span<const Batch> batches);
