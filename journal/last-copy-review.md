@@ -21,6 +21,9 @@ peers have already upgraded could then never decide.
 
 An offline backup of a directory that has lost its log now warns, and `QuorateDataDamaged` alerts on failed checksums.
 
+One repair test hung, with its client's socket open in the node and never read. A thread had accepted it between `close_range` and `execv`, so the new run
+inherited it. The restarting thread now takes a private descriptor table.
+
 ## Tried, and sound
 
 - One or three nodes all fail to replay their last entry on a damaged page. None serves or drops the entry, and it is there once the page is repaired.

@@ -53,7 +53,8 @@ class Restarter {
       if (is_stopping_ || signals.is_pending()) exit_on_signal();
       spdlog::warn("restarting the process");
       flush_log();
-      close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
+      // With a shared descriptor table, a socket that another thread accepts next would stay open, unread.
+      close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_UNSHARE | CLOSE_RANGE_CLOEXEC);
       execv("/proc/self/exe", arguments);
       spdlog::critical("cannot restart the process: {}", std::generic_category().message(errno));
       exit_process(EXIT_FAILURE);

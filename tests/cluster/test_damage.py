@@ -2,6 +2,10 @@
 
 import contextlib
 import re
+import socket
+import struct
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
@@ -141,6 +145,30 @@ def test_damaged_nodes_take_the_intact_copy_of_a_peer(deploy, damaged_count):
     for node in deployment.nodes:
         assert query_until_available(node, "SELECT note FROM items") == [("item-note",)]
     assert sum("received a snapshot" in node.read_log() for node in deployment.nodes) == damaged_count
+
+
+def test_connections_during_the_restart_on_a_snapshot_are_answered_or_closed(deploy):
+    deployment = create_stopped_deployment(deploy, THREE_NODES)
+    node = deployment.nodes[0]
+    flip_stored_bit(find_database_file(node), "item-note")
+    deployment.start_nodes()
+    is_repaired = threading.Event()
+
+    def send_ssl_requests():
+        while not is_repaired.is_set():
+            with contextlib.suppress(ConnectionError):
+                with socket.create_connection(("127.0.0.1", node.sql_port), timeout=20) as client:
+                    client.sendall(struct.pack("!ii", 8, 80877103))
+                    assert client.recv(1) in (b"N", b"")
+
+    with ThreadPoolExecutor(4) as executor:
+        futures = [executor.submit(send_ssl_requests) for _ in range(4)]
+        try:
+            assert query_until_available(node, "SELECT note FROM items") == [("item-note",)]
+        finally:
+            is_repaired.set()
+    for future in futures:
+        future.result()
 
 
 def test_node_that_needs_a_snapshot_when_all_peers_are_damaged_keeps_its_own_state_too(deploy):
