@@ -58,6 +58,8 @@ constexpr MessagePattern kMessagePatterns[] = {
     {"foreign key mismatch", "", sqlstate::kInvalidForeignKey},
     {"integer overflow", "", sqlstate::kNumericValueOutOfRange},
     {"malformed JSON", "", sqlstate::kInvalidTextRepresentation},
+    {"bad JSON path", "", sqlstate::kDataException},
+    {"non-deterministic functions prohibited", "", sqlstate::kInvalidObjectDefinition},
     {"JSON ", "", sqlstate::kDataException},
     {"too many ", "", sqlstate::kProgramLimitExceeded},
     {"triggers nested too deep", "", sqlstate::kProgramLimitExceeded},

@@ -33,16 +33,10 @@ def test_null_request_id_is_refused(connection):
         connection.execute("SELECT set_config('quorate.request_id', %s, true)", [None])
 
 
-def test_other_time_zone_is_refused(connection):
-    with pytest.raises(psycopg.errors.InvalidTextRepresentation, match="America/New_York"):
-        connection.execute("SET TIME ZONE 'America/New_York'")
-
-
-@pytest.mark.parametrize("zone, has_warning", [("America/New_York", True), ("Etc/UTC", False)])
-def test_other_time_zone_at_startup_gets_a_warning(run_client, zone, has_warning):
-    process = run_client("psql", "-XAtc", "SHOW TimeZone", extra_variables={"PGTZ": zone})
-    assert process.stdout == "UTC\n"
-    assert ("TimeZone stays UTC" in process.stderr) == has_warning
+def test_time_zone_of_the_startup_packet_is_applied(run_client):
+    process = run_client("psql", "-XAtc", "SELECT TIMESTAMPTZ '2025-01-01'",
+                         extra_variables={"PGTZ": "America/New_York"})
+    assert (process.stdout, process.stderr) == ("2025-01-01 00:00:00-05\n", "")
 
 
 @pytest.mark.parametrize("columns", ["a INTEGER PRIMRY KEY", "a TEXT UNIQE", "a INTEGER b TEXT",

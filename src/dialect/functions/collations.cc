@@ -3,7 +3,9 @@
 #include <array>
 #include <tuple>
 
+#include "base/error.h"
 #include "dialect/syntax/ascii.h"
+#include "dialect/types/jsonb.h"
 
 namespace quorate::sql {
 namespace {
@@ -21,8 +23,22 @@ int compare_exact_numerics(std::string_view left, std::string_view right) {
   return std::is_eq(order) ? 0 : std::is_lt(order) == is_negative ? 1 : -1;
 }
 
+// A collation cannot fail, so text that is not JSONB sorts last.
+std::string make_total_jsonb_key(std::string_view text) {
+  try {
+    return make_jsonb_sort_key(text);
+  } catch (const SqlException&) {
+    return std::string("\xff").append(text);
+  }
+}
+
+int compare_jsonb(std::string_view left, std::string_view right) {
+  return left == right ? 0 : make_total_jsonb_key(left).compare(make_total_jsonb_key(right));
+}
+
 constexpr auto kCollations = std::to_array<Collation>({
     {"quorate_numeric", Type::kNumeric, compare_exact_numerics},
+    {"quorate_jsonb", Type::kJsonb, compare_jsonb},
 });
 
 }  // namespace

@@ -1,9 +1,12 @@
 // Functions on dates and timestamps. Those named quorate_local_... use the session's time zone, and the
 // others UTC.
+#include <fmt/format.h>
+
+#include "base/error.h"
+#include "base/sqlstate.h"
 #include "dialect/functions/arguments.h"
+#include "dialect/syntax/ascii.h"
 #include "dialect/types/calendar.h"
-#include "dialect/types/conversion.h"
-#include "dialect/types/decimal.h"
 
 namespace quorate::sql {
 namespace {
@@ -47,13 +50,45 @@ Value truncate_timestamp(Arguments arguments) {
       truncate_time(get_time_argument(arguments[1]), get_text_argument(arguments[0]), get_zone()));
 }
 
-// extract gives a NUMERIC, and date_part a double.
-template <ZoneGetter get_zone, bool is_numeric>
-Value extract_field(Arguments arguments) {
-  const int64_t millionths =
-      extract_field_millionths(get_time_argument(arguments[1]), get_text_argument(arguments[0]), get_zone());
-  if (!is_numeric) return static_cast<double>(millionths) / 1e6;
-  return Decimal::convert_from_value(std::to_string(millionths) + "e-6").convert_to_value();
+int64_t get_field_millionths(Arguments arguments, TimeZone zone) {
+  return extract_field_millionths(get_time_argument(arguments[1]), get_text_argument(arguments[0]), zone);
+}
+
+template <ZoneGetter get_zone>
+Value extract_double(Arguments arguments) {
+  return static_cast<double>(get_field_millionths(arguments, get_zone())) / 1e6;
+}
+
+// Returns the exact form of a NUMERIC.
+template <ZoneGetter get_zone>
+Value extract_numeric(Arguments arguments) {
+  const int64_t millionths = get_field_millionths(arguments, get_zone());
+  const std::string field = to_lower(get_text_argument(arguments[0]));
+  if (field != "epoch" && field != "second") return std::to_string(millionths / 1'000'000);
+  const auto [whole, fraction] = std::div(std::abs(millionths), int64_t{1'000'000});
+  return fmt::format("{}{}.{:06}", millionths < 0 ? "-" : "", whole, fraction);
+}
+
+Value extract_date_field(Arguments arguments) {
+  const std::string field = to_lower(get_text_argument(arguments[0]));
+  if (field == "hour" || field == "minute" || field == "second")
+    throw SqlException(sqlstate::kFeatureNotSupported,
+                       fmt::format("unit \"{}\" not supported for type date", field));
+  return std::to_string(get_field_millionths(arguments, get_utc()) / 1'000'000);
+}
+
+// Takes a TIMESTAMPTZ, and 1 for an upper bound of the local times that are not after it, or 0 for a lower
+// bound of those that are not before it.
+Value get_local_bound(Arguments arguments) {
+  const int64_t time_us = get_time_argument(arguments[0]);
+  const auto apply_offset_of = [&](int64_t day_count) {
+    const int64_t shift_us = day_count * kMicrosecondsPerDay;
+    return convert_to_local(time_us + shift_us, get_session_time_zone()) - shift_us;
+  };
+  const auto [lower_us, upper_us] =
+      std::minmax({apply_offset_of(-2), apply_offset_of(0), apply_offset_of(2)});
+  std::string bound = format_timestamp(get_integer_argument(arguments[1]) != 0 ? upper_us : lower_us);
+  return bound.starts_with("10000") ? "9999-12-31 24:00:00" : std::move(bound);
 }
 
 constexpr bool kUsesTimeZone = true;
@@ -64,12 +99,14 @@ constexpr auto kFunctions = std::to_array<ScalarFunction>({
     {"quorate_subtract_dates", 2, call_strict<subtract_dates>},
     {"quorate_add_interval", 3, call_strict<shift_time<get_utc>>},
     {"date_trunc", 2, call_strict<truncate_timestamp<get_utc>>},
-    {"date_part", 2, call_strict<extract_field<get_utc, false>>},
-    {"quorate_extract", 2, call_strict<extract_field<get_utc, true>>},
+    {"date_part", 2, call_strict<extract_double<get_utc>>},
+    {"quorate_extract", 2, call_strict<extract_numeric<get_utc>>},
+    {"quorate_extract_date", 2, call_strict<extract_date_field>},
     {"quorate_local_add_interval", 3, call_strict<shift_time<get_session_time_zone>>, kUsesTimeZone},
+    {"quorate_local_bound", 2, call_strict<get_local_bound>, kUsesTimeZone},
     {"quorate_local_date_trunc", 2, call_strict<truncate_timestamp<get_session_time_zone>>, kUsesTimeZone},
-    {"quorate_local_date_part", 2, call_strict<extract_field<get_session_time_zone, false>>, kUsesTimeZone},
-    {"quorate_local_extract", 2, call_strict<extract_field<get_session_time_zone, true>>, kUsesTimeZone},
+    {"quorate_local_date_part", 2, call_strict<extract_double<get_session_time_zone>>, kUsesTimeZone},
+    {"quorate_local_extract", 2, call_strict<extract_numeric<get_session_time_zone>>, kUsesTimeZone},
 });
 
 }  // namespace

@@ -66,10 +66,6 @@ Value get_array_length(Arguments arguments) {
   return count_elements(json);
 }
 
-Value get_sort_key(Arguments arguments) {
-  return Blob{make_jsonb_sort_key(get_text_argument(arguments[0]))};
-}
-
 // Takes a value that has been cast to text, and the OID of its type before that.
 Value convert_to_json(Arguments arguments) {
   std::string text = get_text_argument(arguments[0]);
@@ -95,7 +91,6 @@ constexpr auto kFunctions = std::to_array<ScalarFunction>({
     {"quorate_json_get_text", 2, call_strict<get_child<false, true>>},
     {"quorate_jsonb_get", 2, call_strict<get_child<true, false>>},
     {"quorate_jsonb_get_text", 2, call_strict<get_child<true, true>>},
-    {"quorate_jsonb_key", 1, call_strict<get_sort_key>},
     {"quorate_json_array", -1, build_array},
     {"quorate_json_array_length", 1, call_strict<get_array_length>},
     {"quorate_to_json", 2, call_strict<convert_to_json>},

@@ -35,6 +35,12 @@ std::string describe_call(const Expression& call, std::string_view name) {
   return fmt::format("operator {}", fmt::join(types, " "));
 }
 
+bool is_computed_json(const Expression& argument) {
+  const ExpressionKind kind = skip_parentheses(argument).kind;
+  return is_json_type(argument.get_type()) &&
+         (kind == ExpressionKind::kOperator || kind == ExpressionKind::kFunction);
+}
+
 // SQLite's lag cannot look ahead, and both functions take the default for a NULL offset.
 std::string format_offset_call(const Expression& call, std::string_view name) {
   if (call.operands.size() < 2 || get_integer_constant(call.operands[1]).value_or(-1) >= 0) return "";
@@ -75,7 +81,10 @@ void Resolver::resolve_call(Expression& call, const Scope& scope) {
 }
 
 const Signature& Resolver::choose_signature(const Expression& call, const std::string& name) const {
-  const Signatures& overloads = find_signatures(name);
+  Signatures overloads = find_signatures(name);
+  if (const std::optional<bool> is_sqlite = has_sqlite_meaning(call, name))
+    std::erase_if(overloads,
+                  [&](const Signature* signature) { return signature->has_trait(kSqlite) != *is_sqlite; });
   const bool is_operator = call.kind != ExpressionKind::kFunction;
   Signatures best = choose_signatures(overloads, list_argument_types(call, false), is_operator);
   if (best.empty() || best.front()->has_trait(kUndefined))
@@ -113,7 +122,11 @@ ValueType Resolver::convert_arguments(Expression& call, const std::string& name,
       common_arguments.push_back(&argument);
     } else if (parameter == kAsText) {
       coercer_.cast_to(argument, {kText});
-    } else if (parameter == kAny || parameter == kUntyped) {
+    } else if (parameter == kAsOutput) {
+      coercer_.convert_to_output(argument);
+    } else if (parameter == kEmbedded && is_computed_json(argument)) {
+      coercer_.wrap_value(argument, "json(", ")", argument.type);
+    } else if (parameter == kAny || parameter == kUntyped || parameter == kEmbedded) {
       coercer_.expose_to_sqlite(argument);
     } else {
       coercer_.convert_to(argument, declare_type(parameter), CastContext::kImplicit);
@@ -146,7 +159,8 @@ void Resolver::apply_signature(Expression& call, const std::string& name, const 
     for (Expression& argument : call.operands) coercer_.make_comparable(argument);
   }
   if (signature.has_trait(kVolatile)) ++volatile_call_count_;
-  std::string sql(signature.sql);
+  std::string sql(signature.local_sql.empty() || coercer_.runs_in_utc() ? signature.sql
+                                                                        : signature.local_sql);
   if (call.window != nullptr && signature.has_trait(kHasWindowVariant)) sql += "_window";
   if (name == "lag" || name == "lead") sql = format_offset_call(call, name);
   // SQLite passes collations only to its own functions.
@@ -166,6 +180,8 @@ void Resolver::apply_signature(Expression& call, const std::string& name, const 
 bool Resolver::type_special_call(Expression& call, const std::string& name) {
   if (name == "nullif" && call.operands.size() == 2) {
     type_nullif(call);
+  } else if (name == "json_array" && has_sqlite_meaning(call, name) != true) {
+    type_json_array(call);
   } else if ((name == "enqueue" || name == "enqueue_unique") && !call.operands.empty()) {
     type_enqueue(call);
   } else if (context_.typing == Typing::kStrict || (name != "random" && !name.starts_with("quorate_"))) {

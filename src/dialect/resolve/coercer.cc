@@ -19,7 +19,8 @@ bool needs_conversion(const ValueType& source, const DeclaredType& target, CastC
   const Type type = source.declared.type;
   if (is_integer_type(type) && is_integer_type(target.type))
     return target.type != kInt8 && context != CastContext::kImplicit;
-  if (is_text_type(target.type)) return !is_text_type(type) && !is_json_type(type);
+  if (source.declared == kPaddedCharType || (target.type == kChar && type != kChar)) return true;
+  if (is_text_type(target.type)) return !is_text_type(type) && type != kJson;
   if (type == kTimestamp && target.type == kTimestampTz) return false;
   return type != target.type;
 }
@@ -97,6 +98,17 @@ void Coercer::check_cast(const Expression& expression, const DeclaredType& targe
                       "Rewrite or cast the expression.");
 }
 
+bool Coercer::runs_in_utc() const {
+  return get_session_time_zone().is_utc() && !is_definition();
+}
+
+bool Coercer::needs_session_zone(const Expression& expression, Type target) const {
+  // SQLite's own text, such as datetime('now'), is in UTC.
+  const bool is_sqlite_text = !expression.type.is_strict() && is_text_type(expression.get_type());
+  return !expression.is_flexible && !is_sqlite_text && is_zone_dependent(expression.get_type(), target) &&
+         !runs_in_utc();
+}
+
 void Coercer::convert_to(Expression& expression, const DeclaredType& target, CastContext context) {
   if (target.type == kUnknown) return expose_to_sqlite(expression);
   check_cast(expression, target, context);
@@ -104,11 +116,14 @@ void Coercer::convert_to(Expression& expression, const DeclaredType& target, Cas
     cast_to(expression, {kNumeric, target.length, target.scale});
     return widen_numeric(expression);
   }
-  if (expression.constant) return fold_constant(expression, target, context);
+  // As in PostgreSQL, a definition fixes the zone of a string, but not that of a cast.
+  if (expression.constant && !(is_definition() && needs_session_zone(expression, target.type)))
+    return fold_constant(expression, target, context);
   if (expression.is_flexible) infer_parameter(expression, target);
   if (target == DeclaredType{kNumeric} && context != CastContext::kAssignment) {
     convert_to_numeric(expression);
-  } else if (needs_conversion(expression.type, target, context)) {
+  } else if (needs_conversion(expression.type, target, context) ||
+             needs_session_zone(expression, target.type)) {
     wrap_conversion(expression, target, context);
   } else {
     expression.type.declared = target;
@@ -120,6 +135,7 @@ void Coercer::convert_to_numeric(Expression& expression) {
   if (!expression.type.is_untyped() && is_integer_type(expression.get_type())) {
     expression.type.declared = {kNumeric, -1, 0};
   } else {
+    if (expression.get_type() == kJsonb) wrap_value(expression, "nullif(", ", 'null')", expression.type);
     wrap_value(expression, "quorate_numeric(", ", 0)", change_type(expression.type, {kNumeric}, false));
   }
 }
@@ -133,7 +149,9 @@ void Coercer::wrap_conversion(Expression& expression, const DeclaredType& target
   // A cast also rounds a quotient to the digits that a NUMERIC column holds.
   const bool is_cast =
       context == CastContext::kExplicit || (expression.type.is_inexact && target.type == kNumeric);
-  wrap_value(expression, is_cast ? "quorate_cast(" : "quorate_assign(",
+  wrap_value(expression,
+             fmt::format("quorate_{}{}(", needs_session_zone(expression, target.type) ? "local_" : "",
+                         is_cast ? "cast" : "assign"),
              fmt::format(", {}, {}, {}, {})", static_cast<uint32_t>(source),
                          static_cast<uint32_t>(target.type), target.length, target.scale),
              result);
@@ -169,6 +187,21 @@ void Coercer::widen_numeric(Expression& expression) {
   if (const auto* text = std::get_if<std::string>(&*expression.constant))
     rewriter_.replace_range(expression.range, quote_literal(*text));
   expression.type = exact;
+}
+
+void Coercer::restore_padding(Expression& expression) {
+  const int32_t length = expression.type.declared.length;
+  if (expression.get_type() != kChar) return;
+  if (length > 0) wrap_value(expression, "quorate_pad(", fmt::format(", {})", length), expression.type);
+  expression.type.declared = {kText};
+}
+
+void Coercer::convert_to_output(Expression& expression) {
+  const bool is_boolean = expression.get_type() == kBoolean;
+  refuse_untyped_parameter(expression);
+  restore_padding(expression);
+  cast_to(expression, {kText});
+  if (is_boolean) wrap_value(expression, "substr(", ", 1, 1)", expression.type);
 }
 
 void Coercer::expose_to_sqlite(Expression& expression) {

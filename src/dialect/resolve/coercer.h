@@ -8,11 +8,18 @@ namespace quorate::sql {
 // The types of a statement's parameters, by number minus one. kUnknown until the context decides.
 using ParameterTypes = std::vector<DeclaredType>;
 
+// The type of a choice between CHAR values of different lengths. Its values include their trailing spaces.
+inline constexpr DeclaredType kPaddedCharType{Type::kChar, 0};
+
 // Converts resolved expressions to the types that their contexts need. Errors are SqlException.
 class Coercer {
  public:
   Coercer(const TokenCursor& cursor, Rewriter& rewriter, ParameterTypes& parameters)
       : cursor_(cursor), rewriter_(rewriter), parameters_(parameters) {}
+
+  // Whether the statement defines an object, whose translation other sessions will run.
+  bool is_definition() const { return cursor_.get_token(0).is_any({"CREATE", "ALTER"}); }
+  bool runs_in_utc() const;
 
   // constants.cc
   void type_literal(Expression& expression);
@@ -40,6 +47,10 @@ class Coercer {
   void widen_numeric(Expression& expression);
   // Gives a value the form in which SQLite's own functions and untyped columns take it.
   void expose_to_sqlite(Expression& expression);
+  // Gives a CHAR(n) the trailing spaces that its stored form lacks.
+  void restore_padding(Expression& expression);
+  // Converts a value to the text that a client would get for it.
+  void convert_to_output(Expression& expression);
   // Surrounds `expression` with text that makes a value of `type` from it.
   void wrap_value(Expression& expression, std::string prefix, std::string suffix, const ValueType& type);
 
@@ -59,10 +70,12 @@ class Coercer {
   // coercer.cc
   void infer_parameter(Expression& expression, const DeclaredType& type);
   void check_cast(const Expression& expression, const DeclaredType& target, CastContext context) const;
+  bool needs_session_zone(const Expression& expression, Type target) const;
   void convert_to_numeric(Expression& expression);
   void wrap_conversion(Expression& expression, const DeclaredType& target, CastContext context);
 
   // unification.cc
+  ValueType unify_padded_values(std::span<Expression* const> values);
   void align_numeric_forms(std::span<Expression* const> operands);
   void expose_all(std::span<Expression* const> values, const DeclaredType& type);
 

@@ -217,6 +217,12 @@ void Resolver::avoid_numeric_affinity(ColumnDefinition& column) {
   if (column.type.type == Type::kTime) {
     rewriter_.replace_range(
         range, column.type.scale < 0 ? "TIME TEXT" : fmt::format("TIME TEXT({})", column.type.scale));
+  } else if (first_word.is_any({"CHAR", "CHARACTER"}) && range.end == range.begin + 1) {
+    // A stored CHAR without a length has no limit, as in SQLite.
+    if (context_.typing == Typing::kStrict) {
+      column.type.length = 1;
+      rewriter_.replace_range(range, "CHAR(1)");
+    }
   } else if (first_word.is("NAME")) {
     rewriter_.replace_range(range, "TEXT");
   } else if (column.type.type == Type::kUnknown || first_word.is("CITEXT") ||

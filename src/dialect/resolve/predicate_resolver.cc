@@ -71,6 +71,8 @@ void Resolver::compare_rows(Expression& comparison, const Scope& scope) {
     std::ranges::transform(rows, fields.begin(), [&](const auto& row) { return row[index]; });
     // Each row of a list is compared on its own, so all must give a parameter the same type.
     if (has_rows) coercer_.infer_consistent_parameter(fields);
+    if (const std::string range = format_local_time_range(comparison); !range.empty())
+      rewriter_.wrap_range(comparison.range, "(", range + ")");
     coercer_.unify_operands(fields, comparison.token_index);
     if (comparison.query == nullptr) order_untyped_parameters(comparison, fields);
   }

@@ -90,6 +90,15 @@ class Resolver {
   // text_resolver.cc
   void type_pattern(Expression& expression);
 
+  // local_time_range.cc
+  // Returns conditions, each preceded by AND, that `comparison` implies and an index can serve.
+  std::string format_local_time_range(const Expression& comparison);
+
+  // shared_names.cc
+  // Returns nothing if the signatures decide. Throws for a call that could be meant either way.
+  std::optional<bool> has_sqlite_meaning(const Expression& call, std::string_view name) const;
+  void type_json_array(Expression& call);
+
   // untyped_comparison.cc
   void compare_untyped_parameters(Expression& comparison);
   void order_untyped_parameters(const Expression& comparison, std::span<Expression* const> operands);

@@ -1,27 +1,75 @@
 // Resolves pattern matching.
 #include <fmt/format.h>
 
+#include "base/sqlstate.h"
 #include "dialect/resolve/resolver.h"
+#include "dialect/types/conversion.h"
 
 namespace quorate::sql {
+namespace {
+
+using enum Type;
+
+// Whether `like` tests a text column against a pattern that is fixed for the statement and may have a prefix.
+bool may_use_index(const Expression& like) {
+  const Expression& subject = like.operands.front();
+  const auto is_fixed = [](const Expression& operand) {
+    return operand.constant || operand.parameter_number != 0;
+  };
+  const bool is_concatenation = like.operands[1].kind == ExpressionKind::kOperator;
+  const auto parts =
+      is_concatenation ? std::span(like.operands[1].operands) : std::span(&like.operands[1], 1);
+  const auto* text = parts.front().constant ? std::get_if<std::string>(&*parts.front().constant) : nullptr;
+  const Expression& column = subject.kind == ExpressionKind::kCast ? subject.operands.front() : subject;
+  return column.kind == ExpressionKind::kColumn && subject.type.is_strict() &&
+         (subject.get_type() == kText || subject.get_type() == kVarchar) &&
+         std::ranges::all_of(parts, is_fixed) && (text == nullptr || text->find_first_of("%_") != 0) &&
+         (like.operands.size() == 2 || is_fixed(like.operands[2]));
+}
+
+// Adds the range of the pattern's prefix, which an index can serve. No UTF-8 text has the byte 0xff.
+void add_prefix_range(const Expression& like, Rewriter& rewriter) {
+  const auto render_operand = [&](size_t index) { return rewriter.render_range(like.operands[index].range); };
+  const std::string prefix = fmt::format("quorate_like_prefix({}{})", render_operand(1),
+                                         like.operands.size() == 3 ? ", " + render_operand(2) : "");
+  rewriter.wrap_range(like.range, "(",
+                      fmt::format(" AND {0} >= {1} AND {0} < {1} || x'ff')", render_operand(0), prefix));
+}
+
+}  // namespace
 
 void Resolver::type_pattern(Expression& expression) {
   const Token& symbol = cursor_.get_token(expression.token_index);
-  for (Expression& operand : expression.operands) {
-    coercer_.suggest_type(operand, {Type::kText});
-    if (operand.type.is_strict() && !symbol.is("GLOB"))
-      coercer_.convert_to(operand, {Type::kText}, CastContext::kImplicit);
+  std::vector<Expression>& operands = expression.operands;
+  const bool is_negated = symbol.text.starts_with('!') != cursor_.get_token(operands[0].range.end).is("NOT");
+  // A stored condition stays as it is written, so that queries imply it and plain SQLite can read it.
+  const bool has_range =
+      symbol.is("LIKE") && !is_negated && !coercer_.is_definition() && may_use_index(expression);
+  const bool is_binary =
+      symbol.is("LIKE") && std::ranges::count(operands, kBytea, &Expression::get_type) != 0;
+  const Type type = is_binary ? kBytea : kText;
+  for (Expression& operand : operands) {
+    coercer_.suggest_type(operand, {type});
+    if (!operand.type.is_strict() || symbol.is("GLOB") ||
+        has_cast(operand.get_type(), type, CastContext::kImplicit))
+      continue;
+    cursor_.throw_error(expression.token_index, sqlstate::kUndefinedFunction,
+                        fmt::format("operator does not exist: {} {} {}", describe_type(operands[0]),
+                                    symbol.text, describe_type(operands[1])),
+                        "Cast the operands to text.");
   }
-  if (symbol.is("ILIKE")) {
-    rewriter_.replace_token(expression.token_index, "LIKE");
-    for (const Expression& operand : expression.operands)
-      rewriter_.wrap_range(operand.range, "quorate_fold_case(", ")");
-    // ILIKE is PostgreSQL's operator, so it has PostgreSQL's default escape character.
-    if (expression.operands.size() == 2)
-      rewriter_.wrap_range(expression.operands.back().range, "", R"( ESCAPE '\')");
+  coercer_.restore_padding(operands[0]);
+  const std::string_view negation = is_negated ? "NOT " : "";
+  if (has_range) {
+    add_prefix_range(expression, rewriter_);
+  } else if (symbol.is("ILIKE")) {
+    rewrite_call(expression,
+                 fmt::format("({}lower({{0}}) LIKE lower({}))", negation,
+                             operands.size() == 3 ? "quorate_like_escape({1}, {2})" : "{1}"),
+                 rewriter_);
   } else if (symbol.kind == TokenKind::kOperator) {
     rewrite_call(expression,
-                 fmt::format("({}quorate_match{}({{0}}, {{1}}))", symbol.text.starts_with('!') ? "NOT " : "",
+                 fmt::format("({}quorate_match{}({{0}}, {{1}}))", negation,
                              symbol.text.ends_with('*') ? "_any_case" : ""),
                  rewriter_);
   }

@@ -59,6 +59,15 @@ CommonType choose_common_type(Values values) {
   return common;
 }
 
+// A CHAR is compared with VARCHAR as CHAR, which ignores trailing spaces, and with TEXT as TEXT.
+Type choose_text_comparison(Values operands) {
+  const auto has_type = [&](Type type) {
+    return std::ranges::any_of(
+        operands, [&](const Expression* value) { return !value->is_flexible && value->get_type() == type; });
+  };
+  return has_type(kChar) && !has_type(kText) ? kChar : kText;
+}
+
 // The type with its modifiers, if all values but NULLs have the same.
 std::optional<DeclaredType> find_identical_type(Values values) {
   std::optional<DeclaredType> type;
@@ -114,6 +123,7 @@ ValueType Coercer::unify_values(Values values, std::string_view construct) {
         fmt::format("{} types {} and {} cannot be matched", construct,
                     format_type_name({get_signature_type(common.type)}), describe_type(*common.mismatch)));
   }
+  if (common.type.type == kChar && !find_identical_type(values)) return unify_padded_values(values);
   ValueType result{.declared = common.type, .is_not_null = true};
   if (const std::optional<DeclaredType> identical = find_identical_type(values);
       identical && identical->type != kNumeric) {
@@ -136,6 +146,17 @@ ValueType Coercer::unify_values(Values values, std::string_view construct) {
   return result;
 }
 
+ValueType Coercer::unify_padded_values(Values values) {
+  ValueType result{.declared = kPaddedCharType};
+  for (Expression* value : values) {
+    restore_padding(*value);
+    suggest_type(*value, {kText});
+    result.typing = std::max(result.typing, value->type.typing);
+    value->type.declared = kPaddedCharType;
+  }
+  return result;
+}
+
 void Coercer::unify_operands(Values operands, uint32_t token_index) {
   CommonType common = choose_common_type(operands);
   if (common.is_dynamic) return expose_all(operands, common.type);
@@ -147,7 +168,7 @@ void Coercer::unify_operands(Values operands, uint32_t token_index) {
                     symbol.kind == TokenKind::kOperator ? symbol.text : "=", describe_type(*common.mismatch)),
         "Cast one of the operands.");
   }
-  if (common.type.type == kVarchar) common.type = {kText};
+  if (is_text_type(common.type.type)) common.type = {choose_text_comparison(operands)};
   for (Expression* operand : operands) {
     // SQLite compares an integer with a double by value, and a conversion would hide the column's indexes.
     const bool is_number_column =
@@ -207,6 +228,8 @@ void Coercer::make_comparable(Expression& expression) {
   }
   if (get_element_type(type) != kUnknown)
     cursor_.throw_unsupported(expression.range.begin, "a comparison of arrays");
+  if (expression.type.declared == kPaddedCharType && !std::exchange(expression.is_collated, true))
+    rewriter_.wrap_range(expression.range, "", " COLLATE RTRIM");
   const Collation* collation = find_collation(expression.type);
   if (collation != nullptr && !std::exchange(expression.is_collated, true))
     rewriter_.wrap_range(expression.range, "", fmt::format(" COLLATE {}", collation->name));

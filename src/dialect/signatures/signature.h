@@ -18,11 +18,15 @@ inline constexpr Type kAny{1};
 inline constexpr Type kAsText{2};
 // Parameters whose arguments are converted to their common type, or a result of that type.
 inline constexpr Type kCommon{3};
+// Like kAsText, but gives the text that a client would get: a boolean is t or f, and a CHAR(n) is padded.
+inline constexpr Type kAsOutput{4};
+// Like kAny, but a computed JSON value is marked, so that SQLite embeds it instead of quoting it.
+inline constexpr Type kEmbedded{5};
 // Like kAny, but the signature applies only if such a parameter gets an untyped argument. Or an untyped
 // result.
-inline constexpr Type kUntyped{4};
+inline constexpr Type kUntyped{6};
 // A result that is an integer or a double, and is described as a double.
-inline constexpr Type kUntypedNumber{5};
+inline constexpr Type kUntypedNumber{7};
 
 enum SignatureTrait : uint32_t {
   kVariadic = 1 << 0,  // The last parameter takes one or more arguments.
@@ -49,6 +53,8 @@ struct Signature {
   // the first argument and {b} the width of an integer result in bits. An aggregate takes no template.
   std::string_view sql;
   uint32_t traits = 0;
+  // If the result depends on the session's time zone: replaces `sql` unless that zone is known to be UTC.
+  std::string_view local_sql;
 
   bool has_trait(SignatureTrait trait) const { return (traits & trait) != 0; }
   Type get_parameter(size_t index) const { return parameters[std::min(index, parameters.size() - 1)]; }

@@ -167,9 +167,11 @@ int64_t extract_field_millionths(int64_t time_us, std::string_view field, TimeZo
   if (name == "second") return get_time_remainder(local_us, kMicrosecondsPerMinute);
   const absl::CivilSecond time = get_civil_time(local_us);
   const int iso_weekday = static_cast<int>(absl::GetWeekday(time)) + 1;
+  const absl::CivilDay thursday = absl::CivilDay(time) + (4 - iso_weekday);  // It decides the ISO week.
   const std::pair<std::string_view, int64_t> fields[] = {{"year", time.year() > 0 ? time.year() : -1},
                                                          {"quarter", (time.month() + 2) / 3},
                                                          {"month", time.month()},
+                                                         {"week", (absl::GetYearDay(thursday) + 6) / 7},
                                                          {"day", time.day()},
                                                          {"hour", time.hour()},
                                                          {"minute", time.minute()},

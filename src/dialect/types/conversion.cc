@@ -168,7 +168,12 @@ void check_integer_overflow(const Value& value, Type type) {
   }
 }
 
-void prepare_text_source(std::string& text, Type source, Type target, TimeZone zone) {
+void prepare_text_source(std::string& text, Type source, const DeclaredType& declared_target, TimeZone zone) {
+  const Type target = declared_target.type;
+  // As the standard requires, the spaces that do not fit a VARCHAR(n) are dropped.
+  if (target == Type::kVarchar && declared_target.length >= 0 && text.ends_with(' '))
+    text.resize(
+        std::max(text.find_last_not_of(' ') + 1, get_text_prefix(text, declared_target.length).size()));
   if (source == Type::kChar || target == Type::kChar) text.resize(text.find_last_not_of(' ') + 1);
   if (source == Type::kJsonb || target == Type::kJsonb) {
     text = normalize_jsonb(text);
@@ -201,7 +206,7 @@ void prepare_source(Value& value, Type source, const DeclaredType& target, TimeZ
   check_integer_overflow(value, source);
   if (std::holds_alternative<Null>(value)) return;
   if (is_number_type(source) && is_integer_type(target.type)) round_to_integer(value, source);
-  if (auto* text = std::get_if<std::string>(&value)) prepare_text_source(*text, source, target.type, zone);
+  if (auto* text = std::get_if<std::string>(&value)) prepare_text_source(*text, source, target, zone);
   if (!is_text_type(target.type) && !is_json_type(target.type)) return;
   if (source == Type::kBoolean) {
     value = value == Value(int64_t{0}) ? "false" : "true";
@@ -277,7 +282,7 @@ void convert_value(Value& value, const DeclaredType& type) {
 
 void convert_input_value(Value& value, const DeclaredType& type) {
   if (auto* text = std::get_if<std::string>(&value))
-    prepare_text_source(*text, Type::kText, type.type, get_session_time_zone());
+    prepare_text_source(*text, Type::kText, type, get_session_time_zone());
   convert_value(value, type);
 }
 
@@ -351,15 +356,6 @@ bool is_zone_dependent(Type source, Type target) {
     return type == Type::kTimestampTz || type == Type::kTimestampTzArray;
   };
   return (has_zone(source) && is_local(target)) || (is_local(source) && has_zone(target));
-}
-
-bool is_valid_json(std::string_view text) {
-  try {
-    check_json(text);
-    return true;
-  } catch (const SqlException&) {
-    return false;
-  }
 }
 
 std::string parse_uuid(std::string_view text) {

@@ -51,8 +51,6 @@ void cast_value(Value& value, Type source, const DeclaredType& target, TimeZone 
 // Whether the result of assign_value or cast_value may depend on `zone`.
 bool is_zone_dependent(Type source, Type target);
 
-bool is_valid_json(std::string_view text);
-
 // The 16 bytes of a UUID, and its stored form.
 std::string parse_uuid(std::string_view text);
 std::string format_uuid(std::string_view bytes);

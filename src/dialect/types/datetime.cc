@@ -72,11 +72,11 @@ class DatetimeParser {
   int64_t read_date() {
     const int year = read_number(4, 4, 9999);
     const std::string_view separator = rest_.starts_with('/') ? "/" : "-";
-    if (!accept_text(separator)) throw_syntax_error();
-    const int month = read_number(1, 2, 12);
-    if (!accept_text(separator)) throw_syntax_error();
-    const int day = read_number(1, 2, 31);
-    if (is_at_digit()) throw_syntax_error();
+    const bool is_compact = !accept_text(separator);
+    const int month = read_number(is_compact ? 2 : 1, 2, 12);
+    if (!is_compact && !accept_text(separator)) throw_syntax_error();
+    const int day = read_number(is_compact ? 2 : 1, 2, 31);
+    if (is_at_digit() || rest_.starts_with(separator)) throw_syntax_error();
     const absl::CivilDay date(year, month, day);
     if (date.month() != month || date.day() != day) throw_field_overflow();
     return get_time_us(date);

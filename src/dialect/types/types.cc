@@ -144,6 +144,8 @@ DeclaredType parse_declared_type(std::string_view name) {
 }
 
 DeclaredType parse_written_type(std::string_view name) {
+  const std::string lower_name = to_lower(name);
+  if (lower_name == "char" || lower_name == "character") return {Type::kChar, 1};
   return parse_type_name(name, [](std::string_view words) {
     return words == "time" || words == "time without time zone" ? Type::kTime : find_type_by_name(words);
   });

@@ -118,9 +118,8 @@ TEST_F(SessionTest, RefusesBadSettings) {
   EXPECT_EQ(query("SET quorate.prority = 'low'"), "E(42704) Z(I)");
   EXPECT_EQ(query("SET quorate.commit_index = 1"), "E(55P02) Z(I)");
   EXPECT_EQ(query("SET quorate.request_id = 'r'"), "E(0A000) Z(I)");
-  EXPECT_EQ(query("SET TIME ZONE 'America/New_York'"), "E(22P02) Z(I)");
-  EXPECT_EQ(query("SET TIME ZONE '+10:00'"), "E(22P02) Z(I)");
-  EXPECT_EQ(query("SET TIME ZONE '+00:00'; SET TIME ZONE 'Etc/UTC'"), "C(SET) C(SET) Z(I)");
+  EXPECT_EQ(query("SET TIME ZONE 'Mars/Olympus'"), "E(22P02) Z(I)");
+  EXPECT_EQ(query("SET TIME ZONE 'America/New_York'; SET TIME ZONE 'UTC'"), "C(SET) C(SET) Z(I)");
   EXPECT_EQ(query("SET client_encoding = 'latin1'"), "E(22P02) Z(I)");
   EXPECT_EQ(query(fmt::format("SET my.value = '{}'", std::string(limits::kMaxSettingsBytes, 'x'))),
             "E(54000) Z(I)");

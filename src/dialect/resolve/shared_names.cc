@@ -1,0 +1,70 @@
+// Resolves the operators and functions that PostgreSQL and SQLite both have, with different meanings. They
+// have SQLite's meaning only for SQLite's values: those that are untyped or come from its own functions.
+#include <fmt/format.h>
+
+#include "dialect/resolve/resolver.h"
+#include "dialect/types/conversion.h"
+
+namespace quorate::sql {
+namespace {
+
+using enum Type;
+
+bool has_constant_prefix(const Expression& expression, char prefix) {
+  const auto* text = expression.constant ? std::get_if<std::string>(&*expression.constant) : nullptr;
+  return text != nullptr && text->starts_with(prefix);
+}
+
+bool is_json_path(const Expression& key) {
+  if (!has_constant_prefix(key, '$')) return false;
+  const auto& text = std::get<std::string>(*key.constant);
+  return text.size() == 1 || text[1] == '.' || text[1] == '[';
+}
+
+bool is_strict_value(const Expression& expression) {
+  return expression.type.is_strict();
+}
+
+}  // namespace
+
+std::optional<bool> Resolver::has_sqlite_meaning(const Expression& call, std::string_view name) const {
+  if (call.operands.empty()) return std::nullopt;
+  const Expression& first = call.operands.front();
+  if (name == "->" || name == "->>") {
+    const bool has_path = is_json_path(call.operands.back());
+    if (has_path && is_strict_value(first) && is_json_type(first.get_type())) {
+      cursor_.throw_unsupported(call.token_index, fmt::format("a path as the key of {}", name),
+                                "Apply -> once for each key, or use json_extract(value, path).");
+    }
+    return has_path || !is_strict_value(first);
+  }
+  if (name == "json_object" && call.operands.size() <= 2 &&
+      (has_constant_prefix(first, '{') || get_element_type(first.get_type()) != kUnknown)) {
+    cursor_.throw_unsupported(call.token_index, "json_object of arrays");
+  }
+  if (name == "json_array") return !std::ranges::all_of(call.operands, is_strict_value);
+  if (name == "format") return !is_strict_value(first);
+  if (call.operands.size() > 1) return std::nullopt;
+  if (name == "json_array_length") return !is_strict_value(first);
+  if (name != "date" || is_datetime_type(first.get_type())) return std::nullopt;
+  return !is_strict_value(first) || !(first.is_flexible || is_text_type(first.get_type())) ||
+         first.constant == Value("now");
+}
+
+void Resolver::type_json_array(Expression& call) {
+  const bool is_jsonb = std::ranges::count(call.operands, kJsonb, &Expression::get_type) != 0;
+  for (Expression& element : call.operands) {
+    const Type type = element.get_type();
+    if (type == kInterval || get_element_type(type) != kUnknown)
+      cursor_.throw_unsupported(element.range.begin, "json_array of type " + describe_type(element));
+    coercer_.refuse_untyped_parameter(element);
+    coercer_.restore_padding(element);
+    coercer_.cast_to(element, {kText});
+    coercer_.wrap_value(element, "quorate_to_json(", fmt::format(", {})", get_type_oid(type)), {{kJson}});
+  }
+  rewrite_call(call, "quorate_json_array", rewriter_);
+  call.type = {{kJson}};
+  if (is_jsonb) coercer_.cast_to(call, {kJsonb});
+}
+
+}  // namespace quorate::sql
