@@ -68,6 +68,14 @@ def test_pattern_that_would_backtrack_exponentially_is_answered(connection, oper
     assert connection.execute(f"SELECT %s {operator} %s", ["a" * 100_000, pattern]).fetchone() == (False,)
 
 
+def test_sqlite_json_functions_keep_their_meaning(connection):
+    row = connection.execute("""
+        SELECT json_object('a', json_array(1, 2), 'b', document -> 'b')::text, json_extract(document, '$.b[0]'),
+               (json_set(document, '$.c', 1) ->> '$.c') + 1, (SELECT count(*) FROM json_each(document, '$.b'))
+        FROM (SELECT '{"b": [true]}'::jsonb AS document)""").fetchone()
+    assert row == ('{"a":[1,2],"b":[true]}', "1", 2, 1)
+
+
 def test_jsonb_numbers_cannot_expand_without_limit(connection):
     with pytest.raises(psycopg.errors.ProgramLimitExceeded):
         connection.execute("SELECT %s::jsonb", ["[" + "1e131000," * 100_000 + "1]"])

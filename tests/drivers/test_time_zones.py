@@ -38,7 +38,7 @@ def test_each_form_of_set_is_applied_and_reported(compare_servers):
                 "SELECT 1", "SET TIME ZONE 'america/new_york'", "SET TIME ZONE -7", "SET TIME ZONE 5.5",
                 "SET timezone = '+05:30'", "SET timezone TO 'gmt-03:00'", "SET TIME ZONE 'Etc/UTC'",
                 "SET TIME ZONE INTERVAL '-08:20' HOUR TO MINUTE", "SET TIME ZONE LOCAL", "SET TIME ZONE UTC",
-                "RESET timezone", "SELECT set_config('TimeZone', 'EST5EDT', false)",
+                "RESET timezone", "SELECT set_config('TimeZone', 'Etc/GMT+3', false)",
                 "BEGIN", "SET LOCAL TIME ZONE 'Europe/Berlin'", "COMMIT",
                 "BEGIN", "SET TIME ZONE 'Asia/Kathmandu'", "ROLLBACK", "RESET ALL"]:
             connection.execute(statement)
@@ -70,6 +70,22 @@ def test_arithmetic_follows_daylight_saving_time(compare_servers):
                          "2018-11-04 12:00", "2024-04-07 01:45", "1880-01-31 23:59:59.5", "2300-07-01"]:
                 yield zone, text, fetch_texts(
                     connection, f"SELECT {', '.join(items)} FROM (SELECT %s::timestamptz AS z) AS p", [text])
+
+    compare_servers(read_results)
+
+
+def test_local_times_compare_exactly_near_a_transition(compare_servers):
+    def read_results(connection):
+        connection.execute("SET TIME ZONE 'America/New_York'; CREATE TABLE shifts (ts TIMESTAMP)")
+        for day in ["2024-03-10", "2024-11-03"]:
+            times = [f"{day} {hour}:{minute}" for hour in range(9) for minute in ("00", "30")]
+            connection.cursor().executemany("INSERT INTO shifts VALUES (%s)", [[time] for time in times])
+            for condition in ["ts < {0}", "ts >= {0}", "{0} >= ts", "{0} = ts", "ts <> {0}",
+                              "ts BETWEEN {0} AND now()", "ts NOT BETWEEN {0} AND now()", "ts IN ({0}, now())",
+                              "ts = ANY (ARRAY[now(), {0}])", "NOT ts > {0}"]:
+                for time in times[10:]:
+                    clause = condition.format(f"TIMESTAMPTZ '{time}Z'")
+                    yield clause, fetch_texts(connection, f"SELECT ts FROM shifts WHERE {clause} ORDER BY ts")
 
     compare_servers(read_results)
 

@@ -66,6 +66,23 @@ Value get_array_length(Arguments arguments) {
   return count_elements(json);
 }
 
+// Replaces the value of each member of an object with a string of its source text.
+Value quote_members(Arguments arguments) {
+  JsonReader reader(get_text_argument(arguments[0]));
+  if (reader.peek_kind() != JsonKind::kObject) {
+    throw SqlException(Error{.sqlstate = sqlstate::kDataException,
+                             .message = "cannot call json_each on a non-object",
+                             .hint = "For an array, use SQLite's json_each(value, '$')."});
+  }
+  std::string object = "{";
+  reader.read_container([&] {
+    if (object.size() > 1) object += ',';
+    append_json_string(object, reader.read_key());
+    append_json_string(object += ':', reader.read_value());
+  });
+  return object + "}";
+}
+
 // Takes a value that has been cast to text, and the OID of its type before that.
 Value convert_to_json(Arguments arguments) {
   std::string text = get_text_argument(arguments[0]);
@@ -93,6 +110,7 @@ constexpr auto kFunctions = std::to_array<ScalarFunction>({
     {"quorate_jsonb_get_text", 2, call_strict<get_child<true, true>>},
     {"quorate_json_array", -1, build_array},
     {"quorate_json_array_length", 1, call_strict<get_array_length>},
+    {"quorate_json_members", 1, call_strict<quote_members>},
     {"quorate_to_json", 2, call_strict<convert_to_json>},
 });
 

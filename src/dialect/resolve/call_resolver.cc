@@ -205,7 +205,8 @@ void Resolver::type_nullif(Expression& call) {
     coercer_.cast_to(call, keeps_type ? own_type : DeclaredType{kText});
 }
 
-// The executor converts the arguments; this only gives parameters and literals their types.
+// The executor converts the arguments, but in UTC. This gives parameters and literals their types, and
+// applies the session's time zone.
 void Resolver::type_enqueue(Expression& call) {
   call.type = {{kInt8}};
   ++volatile_call_count_;
@@ -213,8 +214,12 @@ void Resolver::type_enqueue(Expression& call) {
   const auto* name = constant ? std::get_if<std::string>(&*constant) : nullptr;
   const ProcedureDetails* procedure = name != nullptr ? context_.schema.find_procedure(*name) : nullptr;
   if (procedure == nullptr || procedure->parameters.size() + 1 != call.operands.size()) return;
-  for (size_t index = 1; index < call.operands.size(); ++index)
-    coercer_.suggest_type(call.operands[index], procedure->parameters[index - 1].type);
+  for (size_t index = 1; index < call.operands.size(); ++index) {
+    Expression& argument = call.operands[index];
+    const DeclaredType& type = procedure->parameters[index - 1].type;
+    coercer_.suggest_type(argument, type);
+    if (is_zone_dependent(argument.get_type(), type.type)) coercer_.cast_to(argument, {type.type});
+  }
 }
 
 }  // namespace quorate::sql

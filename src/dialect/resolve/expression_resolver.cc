@@ -161,8 +161,8 @@ void Resolver::resolve_column(Expression& expression, const Scope& scope) {
   // SQLite could take a bare name for a result column's alias, or for a column of a table outside the join.
   const Clause clause = scope.progress.clause;
   const bool may_be_captured =
-      qualifier.empty() &&
-      (match.scope != &scope || clause == Clause::kJoinCondition || clause == Clause::kOrderBy);
+      qualifier.empty() && (has_hidden_json_columns_ || match.scope != &scope ||
+                            clause == Clause::kJoinCondition || clause == Clause::kOrderBy);
   if (!match.scope->returning_alias.empty()) {
     // In RETURNING, SQLite knows the table only by its own name.
     rewriter_.replace_range(expression.range, match.scope->sources.back().format_reference(*match.column));

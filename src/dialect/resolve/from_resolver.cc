@@ -132,6 +132,7 @@ void Resolver::add_sources(TableReference& table, Scope& scope) {
 
 ResolvedColumns Resolver::resolve_table_name(TableReference& table, const Scope& scope) {
   resolve_expressions(table.arguments, scope);
+  if (std::optional<ResolvedColumns> columns = resolve_json_each(table)) return std::move(*columns);
   if (table.schema.empty()) {
     if (std::optional<ResolvedColumns> columns = find_common_table(table, scope)) return std::move(*columns);
   }

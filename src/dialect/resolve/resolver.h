@@ -97,6 +97,7 @@ class Resolver {
   // shared_names.cc
   // Returns nothing if the signatures decide. Throws for a call that could be meant either way.
   std::optional<bool> has_sqlite_meaning(const Expression& call, std::string_view name) const;
+  std::optional<ResolvedColumns> resolve_json_each(TableReference& table);
   void type_json_array(Expression& call);
 
   // untyped_comparison.cc
@@ -192,6 +193,8 @@ class Resolver {
   // The translation will be stored in the schema, so it must not depend on objects that may appear later.
   bool is_stored_ = false;
   bool is_view_ = false;
+  bool has_hidden_json_columns_ =
+      false;  // SQLite's json_each has columns, such as id, that PostgreSQL's lacks.
   ExpansionMeter expansion_;
   size_t volatile_call_count_ = 0;
   std::deque<Expression> placeholders_;

@@ -2,6 +2,7 @@
 // have SQLite's meaning only for SQLite's values: those that are untyped or come from its own functions.
 #include <fmt/format.h>
 
+#include "base/sqlstate.h"
 #include "dialect/resolve/resolver.h"
 #include "dialect/types/conversion.h"
 
@@ -22,7 +23,7 @@ bool is_json_path(const Expression& key) {
 }
 
 bool is_strict_value(const Expression& expression) {
-  return expression.type.is_strict();
+  return expression.is_flexible ? expression.type.typing == Typing::kStrict : expression.type.is_strict();
 }
 
 }  // namespace
@@ -36,7 +37,7 @@ std::optional<bool> Resolver::has_sqlite_meaning(const Expression& call, std::st
       cursor_.throw_unsupported(call.token_index, fmt::format("a path as the key of {}", name),
                                 "Apply -> once for each key, or use json_extract(value, path).");
     }
-    return has_path || !is_strict_value(first);
+    return (has_path && !first.is_flexible) || !is_strict_value(first);
   }
   if (name == "json_object" && call.operands.size() <= 2 &&
       (has_constant_prefix(first, '{') || get_element_type(first.get_type()) != kUnknown)) {
@@ -49,6 +50,24 @@ std::optional<bool> Resolver::has_sqlite_meaning(const Expression& call, std::st
   if (name != "date" || is_datetime_type(first.get_type())) return std::nullopt;
   return !is_strict_value(first) || !(first.is_flexible || is_text_type(first.get_type())) ||
          first.constant == Value("now");
+}
+
+// SQLite's json_each, which also takes arrays and paths, lists the source text of the object's members.
+std::optional<ResolvedColumns> Resolver::resolve_json_each(TableReference& table) {
+  if (!equals_ignoring_case(table.name, "json_each") || table.arguments.size() != 1) return std::nullopt;
+  Expression& object = table.arguments.front();
+  if (!is_strict_value(object) || !(is_json_type(object.get_type()) || has_constant_prefix(object, '{')))
+    return std::nullopt;
+  if (object.get_type() == kJsonb) {
+    cursor_.throw_error(table.name_range.begin, sqlstate::kUndefinedFunction,
+                        "function json_each(jsonb) does not exist",
+                        "Cast the argument to json, or use SQLite's json_each(value, '$').");
+  }
+  has_hidden_json_columns_ = true;
+  coercer_.suggest_type(object, {kJson});
+  rewriter_.wrap_range(object.range, "quorate_json_members(", ")");
+  return ResolvedColumns{{.name = "key", .type = {{kText}}, .sql_name = "key"},
+                         {.name = "value", .type = {{kJson}}, .sql_name = "atom"}};
 }
 
 void Resolver::type_json_array(Expression& call) {

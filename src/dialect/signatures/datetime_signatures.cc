@@ -29,6 +29,8 @@ std::vector<Signature> list_datetime_signatures() {
       {"-", {kTimestamp, kTimestamp}, kInterval, "", kUnsupported},
       {"-", {kTimestampTz, kTimestampTz}, kInterval, "", kUnsupported},
       {"+ -", {kInterval, kInterval}, kInterval, "", kUnsupported},
+      {"+", {kInterval, kDate}, kTimestamp, "", kUnsupported},
+      {"date_trunc date_part extract", {kText, kInterval}, kInterval, "", kUnsupported},
       {"date_trunc", {kText, kTimestamp}, kTimestamp},
       {"date_trunc", {kText, kTimestampTz}, kTimestampTz, "", 0, "quorate_local_date_trunc"},
       {"date_part", {kText, kDate}, kFloat8},

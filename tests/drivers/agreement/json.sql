@@ -10,6 +10,10 @@ SELECT '1.5'::jsonb::int, '2.50'::jsonb::numeric, '1e2'::jsonb::float8, 'true'::
 SELECT (j -> 'a')::numeric, (j -> 'a')::int, (j -> 'a')::float8, (j -> 'a')::numeric(4,1) FROM (VALUES ('{"a":2.50}'::jsonb), ('{}')) AS p (j);
 SELECT json_array_length('[1,[2,3]]'), json_array_length(' []'::json), jsonb_array_length('[1]');
 SELECT '"\u0000"'::json, '1e999'::json, 'x'::text || '[1,2]'::jsonb;
+SELECT json_array(), json_array(1, NULL, 'a"', true, 1.50, json_array(2), '{"a":1}'::json), json_array('{"b":1,"a":2}'::jsonb);
+SELECT json_array(i, n, r, s, b, d, tm, ts, z, u, y) FROM t;
+SELECT * FROM json_each('{"a": "x", "caf\u00e9": [1 , 2.50], "a": null}');
+SELECT id, e.key, e.value::text FROM expenses, json_each(details::json) AS e;
 
 -- expect: error
 SELECT '"\u0000"'::jsonb;
