@@ -178,6 +178,9 @@ void Resolver::apply_signature(Expression& call, const std::string& name, const 
 
 // Types the calls that no signature describes. Returns false for any other.
 bool Resolver::type_special_call(Expression& call, const std::string& name) {
+  // PostgreSQL reads date(text) as a cast, which it does not consider for a parameter.
+  if (name == "date" && call.operands.size() == 1 && call.operands[0].parameter_number != 0)
+    coercer_.suggest_type(call.operands[0], {kTimestampTz});
   if (name == "nullif" && call.operands.size() == 2) {
     type_nullif(call);
   } else if (name == "json_array" && has_sqlite_meaning(call, name) != true) {

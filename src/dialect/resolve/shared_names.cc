@@ -37,7 +37,7 @@ std::optional<bool> Resolver::has_sqlite_meaning(const Expression& call, std::st
       cursor_.throw_unsupported(call.token_index, fmt::format("a path as the key of {}", name),
                                 "Apply -> once for each key, or use json_extract(value, path).");
     }
-    return (has_path && !first.is_flexible) || !is_strict_value(first);
+    return (has_path && !first.is_flexible && is_text_type(first.get_type())) || !is_strict_value(first);
   }
   if (name == "json_object" && call.operands.size() <= 2 &&
       (has_constant_prefix(first, '{') || get_element_type(first.get_type()) != kUnknown)) {
@@ -48,8 +48,7 @@ std::optional<bool> Resolver::has_sqlite_meaning(const Expression& call, std::st
   if (call.operands.size() > 1) return std::nullopt;
   if (name == "json_array_length") return !is_strict_value(first);
   if (name != "date" || is_datetime_type(first.get_type())) return std::nullopt;
-  return !is_strict_value(first) || !(first.is_flexible || is_text_type(first.get_type())) ||
-         first.constant == Value("now");
+  return !is_strict_value(first) || is_number_type(first.get_type()) || first.constant == Value("now");
 }
 
 // SQLite's json_each, which also takes arrays and paths, lists the source text of the object's members.

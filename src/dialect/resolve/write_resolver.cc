@@ -232,8 +232,11 @@ std::optional<std::vector<Operand>> Resolver::translate_call(const std::string& 
       coercer_.wrap_value(argument, "", "", {});
     }
     coercer_.assign_to(argument, type);
-    if (argument.constant && type.type != Type::kUnknown)
-      operands.push_back({0, std::move(*argument.constant)});
+    if (!argument.constant || type.type == Type::kUnknown) continue;
+    // An operand is converted as input, which would take the stored form for a local time.
+    auto* text = std::get_if<std::string>(&*argument.constant);
+    if (text != nullptr && type.type == Type::kTimestampTz) *text += "+00";
+    operands.push_back({0, std::move(*argument.constant)});
   }
   if (operands.size() == arguments.size()) return operands;
   rewriter_.replace_range({0, list_begin + 1}, "SELECT ");

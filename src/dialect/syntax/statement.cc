@@ -184,13 +184,7 @@ std::optional<Operand> read_operand(TokenCursor& cursor) {
     return std::nullopt;
   }
   cursor.read_token();
-  if (!cursor.accept_token("::")) return operand;
-  const DeclaredType type = cursor.read_type();
-  convert_input_value(operand.literal, type);
-  // The operand is converted as input again, which would take the stored form for a local time.
-  if (auto* text = std::get_if<std::string>(&operand.literal);
-      text != nullptr && type.type == Type::kTimestampTz)
-    *text += "+00";
+  if (cursor.accept_token("::")) convert_value(operand.literal, cursor.read_type());
   return operand;
 }
 
