@@ -81,8 +81,8 @@ TEST_F(TranslationTest, RefusesWhatWouldGiveAWrongValue) {
   expect_results({
       {"SELECT sum(d) FROM t", "42883"},
       {"SELECT avg(tz) FROM t", "42883"},
-      {"SELECT sum('[9007199254740993]' ->> 0)", "22003"},
-      {"SELECT sum(('[9007199254740993]' ->> 0)::bigint)", "9007199254740993"},
+      {"SELECT sum(json_extract('[9007199254740993]', '$[0]'))", "22003"},
+      {"SELECT sum(('[9007199254740993]'::json ->> 0)::bigint)", "9007199254740993"},
       {"SELECT 1 FROM t JOIN (SELECT i AS d FROM t) USING (d)", "42804"},
       {"SELECT count(*) FROM t JOIN (SELECT ts AS tz FROM t) USING (tz)", "0"},
   });

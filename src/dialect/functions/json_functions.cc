@@ -46,12 +46,22 @@ std::string_view find_child(std::string_view json, Value& selector, bool is_json
   return child;
 }
 
+// A JSON value may hold an unpaired surrogate, but PostgreSQL refuses to extract anything from it.
+void check_surrogate_pairs(std::string_view json) {
+  if (json.find("\\u") == std::string_view::npos) return;
+  for (size_t offset = json.find('"'); offset != std::string_view::npos; offset = json.find('"', offset)) {
+    JsonReader(json.substr(offset)).read_string();
+    offset += JsonReader(json.substr(offset)).read_value().size();
+  }
+}
+
 // The operators -> and, with `returns_text`, ->>.
 template <bool is_jsonb, bool returns_text>
 Value get_child(Arguments arguments) {
   const std::string& json = get_text_argument(arguments[0]);
   const std::string_view child = find_child(json, arguments[1], is_jsonb);
   check_no_escaped_nul(is_jsonb ? child : json);
+  if (!is_jsonb) check_surrogate_pairs(json);
   if (child.empty()) return {};
   JsonReader reader(child);
   if (returns_text && reader.peek_kind() == JsonKind::kNull) return {};

@@ -106,6 +106,9 @@ void Resolver::resolve_in_array(Expression& expression, const Scope& scope) {
     return resolve_array_constructor(expression, scope);
   }
   resolve_expression(array, scope);
+  // These types have no array type, so their elements arrive as text.
+  const bool takes_left_type =
+      array.is_flexible && (is_json_type(left.get_type()) || left.get_type() == Type::kChar);
   if (array.is_flexible) {
     if (!left.is_flexible && left.get_type() == Type::kUnknown) {
       cursor_.throw_error(array.range.begin, sqlstate::kIndeterminateDatatype,
@@ -120,7 +123,7 @@ void Resolver::resolve_in_array(Expression& expression, const Scope& scope) {
     cursor_.throw_error(array.range.begin, sqlstate::kWrongObjectType,
                         "ANY and ALL require an array or a subquery");
   Expression& element = make_placeholder({}, "value");
-  coercer_.cast_to(element, {element_type});
+  coercer_.cast_to(element, {takes_left_type ? left.get_type() : element_type});
   element.type.typing = context_.typing;
   coercer_.unify_operands(std::array{&left, &element}, expression.token_index);
   // A NULL array compares as one NULL element. The inner SELECT keeps json_each's columns out of its scope.

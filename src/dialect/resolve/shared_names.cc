@@ -75,7 +75,6 @@ void Resolver::type_json_array(Expression& call) {
     const Type type = element.get_type();
     if (type == kInterval || get_element_type(type) != kUnknown)
       cursor_.throw_unsupported(element.range.begin, "json_array of type " + describe_type(element));
-    coercer_.refuse_untyped_parameter(element);
     coercer_.restore_padding(element);
     coercer_.cast_to(element, {kText});
     coercer_.wrap_value(element, "quorate_to_json(", fmt::format(", {})", get_type_oid(type)), {{kJson}});

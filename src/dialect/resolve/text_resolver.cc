@@ -47,6 +47,8 @@ void Resolver::type_pattern(Expression& expression) {
       symbol.is("LIKE") && !is_negated && !coercer_.is_definition() && may_use_index(expression);
   const bool is_binary =
       symbol.is("LIKE") && std::ranges::count(operands, kBytea, &Expression::get_type) != 0;
+  // PostgreSQL types a pattern and its escape character without regard to the subject.
+  if (operands.size() == 3 && operands[2].is_flexible) coercer_.suggest_type(operands[1], {kText});
   const Type type = is_binary ? kBytea : kText;
   for (Expression& operand : operands) {
     coercer_.suggest_type(operand, {type});
