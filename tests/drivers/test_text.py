@@ -31,7 +31,8 @@ def test_error_message_has_no_invalid_text(connection, table):
     with pytest.raises(psycopg.DataError, match=r"JSON path: 'x\?'"):
         connection.execute(f"CALL {table}()")
     job = connection.execute(f"SELECT enqueue('{table}')").fetchone()
-    wait_until(lambda: connection.execute("SELECT job_state(%s)", job).fetchone() == ("failed",), "the job to fail")
+    wait_until(lambda: connection.execute("SELECT job_state(%s)", job).fetchone() == ("failed",),
+               "the job to fail")
     assert "'x?'" in connection.execute("SELECT error FROM quorate_jobs WHERE id = %s", job).fetchone()[0]
 
 
@@ -70,7 +71,8 @@ def test_pattern_that_would_backtrack_exponentially_is_answered(connection, oper
 
 def test_sqlite_json_functions_keep_their_meaning(connection):
     row = connection.execute("""
-        SELECT json_object('a', json_array(1, 2), 'b', document -> 'b')::text, json_extract(document, '$.b[0]'),
+        SELECT json_object('a', json_array(1, 2), 'b', document -> 'b')::text,
+               json_extract(document, '$.b[0]'),
                (json_set(document, '$.c', 1) ->> '$.c') + 1, (SELECT count(*) FROM json_each(document, '$.b'))
         FROM (SELECT '{"b": [true]}'::jsonb AS document)""").fetchone()
     assert row == ('{"a":[1,2],"b":[true]}', "1", 2, 1)

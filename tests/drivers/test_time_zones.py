@@ -44,7 +44,8 @@ def test_each_form_of_set_is_applied_and_reported(compare_servers):
             connection.execute(statement)
             yield (statement, connection.info.parameter_status("TimeZone"),
                    fetch_texts(connection, "SHOW TIME ZONE"),
-                   fetch_texts(connection, "SELECT TIMESTAMPTZ '2025-07-01', TIMESTAMPTZ '0001-01-01 00:00Z'"))
+                   fetch_texts(connection,
+                               "SELECT TIMESTAMPTZ '2025-07-01', TIMESTAMPTZ '0001-01-01 00:00Z'"))
 
     compare_servers(read_results)
 
@@ -61,13 +62,15 @@ def test_arithmetic_follows_daylight_saving_time(compare_servers):
              *(f"z {sign} INTERVAL '{interval}'" for sign in "+-" for interval in intervals),
              *(f"date_trunc('{unit}', z)" for unit in ("hour", "day", "week", "quarter")),
              *(f"extract({field} FROM z)" for field in ("epoch", "second", "hour", "dow", "doy")),
-             "date_trunc('month', z::date)", "date_part('epoch', z::timestamp)", "date_part('epoch', z::date)"]
+             "date_trunc('month', z::date)", "date_part('epoch', z::timestamp)",
+             "date_part('epoch', z::date)"]
 
     def read_results(connection):
         for zone in ZONES:
             connection.execute(f"SET TIME ZONE '{zone}'")
-            for text in ["2024-03-10 02:30", "2024-03-09 02:30", "2024-11-03 01:30", "2024-11-03 05:30:00.25Z",
-                         "2018-11-04 12:00", "2024-04-07 01:45", "1880-01-31 23:59:59.5", "2300-07-01"]:
+            for text in ["2024-03-10 02:30", "2024-03-09 02:30", "2024-11-03 01:30",
+                         "2024-11-03 05:30:00.25Z", "2018-11-04 12:00", "2024-04-07 01:45",
+                         "1880-01-31 23:59:59.5", "2300-07-01"]:
                 yield zone, text, fetch_texts(
                     connection, f"SELECT {', '.join(items)} FROM (SELECT %s::timestamptz AS z) AS p", [text])
 
@@ -81,8 +84,8 @@ def test_local_times_compare_exactly_near_a_transition(compare_servers):
             times = [f"{day} {hour}:{minute}" for hour in range(9) for minute in ("00", "30")]
             connection.cursor().executemany("INSERT INTO shifts VALUES (%s)", [[time] for time in times])
             for condition in ["ts < {0}", "ts >= {0}", "{0} >= ts", "{0} = ts", "ts <> {0}",
-                              "ts BETWEEN {0} AND now()", "ts NOT BETWEEN {0} AND now()", "ts IN ({0}, now())",
-                              "ts = ANY (ARRAY[now(), {0}])", "NOT ts > {0}"]:
+                              "ts BETWEEN {0} AND now()", "ts NOT BETWEEN {0} AND now()",
+                              "ts IN ({0}, now())", "ts = ANY (ARRAY[now(), {0}])", "NOT ts > {0}"]:
                 for time in times[10:]:
                     clause = condition.format(f"TIMESTAMPTZ '{time}Z'")
                     yield clause, fetch_texts(connection, f"SELECT ts FROM shifts WHERE {clause} ORDER BY ts")
@@ -122,7 +125,8 @@ def test_views_and_defaults_use_the_zone_of_their_caller(compare_servers):
                                  midnight TIMESTAMPTZ DEFAULT DATE '2025-01-01',
                                  day DATE DEFAULT CURRENT_DATE);
             CREATE VIEW local_events AS SELECT z::date AS day, date_trunc('day', z) AS start, fixed, midnight,
-                extract(hour FROM z) AS hour, z >= DATE '2025-01-01' AS is_new, 'at ' || z AS label FROM events""")
+                extract(hour FROM z) AS hour, z >= DATE '2025-01-01' AS is_new, 'at ' || z AS label
+              FROM events""")
         for zone in ZONES + ["Etc/GMT+12", "Etc/GMT-14"]:
             connection.execute(f"SET TIME ZONE '{zone}'")
             yield fetch_texts(connection, "INSERT INTO events (z) VALUES (%s) RETURNING day = now()::date",
@@ -143,13 +147,15 @@ def test_procedures_and_triggers_use_the_session_zone_and_jobs_utc(cluster):
               INSERT INTO visits (id, z, noon) VALUES (:id, :z, '2025-01-01 12:00') $$""")
         connection.execute("CALL add_visit(1, '2025-01-01')")
         connection.execute("SET TIME ZONE 'America/New_York'")
-        job_id, = connection.execute("SELECT enqueue('add_visit', 2, TIMESTAMP '2024-12-31 19:00')").fetchone()
+        job_id, = connection.execute(
+            "SELECT enqueue('add_visit', 2, TIMESTAMP '2024-12-31 19:00')").fetchone()
         connection.execute("CALL add_visit(3, '2024-12-31 19:00')")
         connection.execute("CALL add_visit(4, '2024-12-31 19:00'::timestamptz)")
         connection.execute("CALL add_visit(4 + 1, TIMESTAMP '2024-12-31 19:00')")
         for row in enumerate(["2024-12-31 19:00", datetime(2024, 12, 31, 19), NEW_YEAR_UTC], start=6):
             connection.execute("CALL add_visit(%s, %s)", row)
-        wait_until(lambda: connection.execute("SELECT job_state(%s)", [job_id]).fetchone() == ("committed",), "the job to commit")
+        wait_until(lambda: connection.execute("SELECT job_state(%s)", [job_id]).fetchone() == ("committed",),
+                   "the job to commit")
 
     utc_row = (NEW_YEAR_UTC, NEW_YEAR_UTC.replace(hour=12), date(2025, 1, 1))
     new_york_row = (NEW_YEAR_UTC, NEW_YEAR_UTC.replace(hour=17), date(2024, 12, 31))
