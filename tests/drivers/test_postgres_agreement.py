@@ -1,13 +1,11 @@
 """Sends the same statements and parameters to PostgreSQL and to a cluster, and compares what a client gets.
 
-The differences that docs/sql.md lists are left out.
+Each line of the files in agreement/ is a case: statements that run in one transaction, which is rolled back.
+As in psql, `\\bind` precedes a statement's parameters. A line `-- expect: ...` applies to the cases below it.
 """
 
 import asyncio
-import os
-import shutil
-import subprocess
-import tempfile
+import re
 from datetime import date, datetime, time, timedelta, timezone
 from decimal import Decimal
 from pathlib import Path
@@ -18,10 +16,19 @@ import psycopg
 import psycopg2
 import psycopg2.extras
 import pytest
+from psycopg.conninfo import conninfo_to_dict
 
-POSTGRES_DIRECTORY = Path("/usr/lib/postgresql/15/bin")
-SCHEMA, STATEMENT_LINES = (Path(__file__).parent / "postgres_agreement.sql").read_text().split("-- Cases")
-STATEMENTS = STATEMENT_LINES.splitlines()[1:]
+from differential.oracle import Outcome, connect_oracle
+from differential.syntax import Case, parse_statement
+
+CORPUS_DIRECTORY = Path(__file__).parent / "agreement"
+SUBJECTS = sorted({path.stem for path in CORPUS_DIRECTORY.glob("*.sql")} - {"schema"})
+EXPECTED_OUTCOMES = {
+    "answer": {Outcome.AGREE},
+    "error": {Outcome.BOTH_REFUSE},
+    "answer or refusal": {Outcome.AGREE, Outcome.QUORATE_REFUSES, Outcome.BOTH_REFUSE,
+                          Outcome.OTHER_SQLSTATE},
+}
 EASTERN_TIME = datetime(2026, 4, 15, 23, 30, tzinfo=timezone(timedelta(hours=-4)))
 
 # By column. The first list has values of the column's type, and the second values that are converted to it.
@@ -44,26 +51,72 @@ VALUES = {
 
 
 @pytest.fixture(scope="module")
-def logins(login):
-    """The connection parameters of a new PostgreSQL server and of the cluster. Both hold SCHEMA."""
-    user = "postgres" if os.geteuid() == 0 else None
-    with tempfile.TemporaryDirectory() as directory:
-        shutil.chown(directory, user or os.geteuid())
+def connection_strings(postgres_database, cluster):
+    """The connection strings of PostgreSQL and of the cluster. Both hold schema.sql."""
+    both_strings = [postgres_database, cluster.nodes[-1].connection_string]
+    for connection_string in both_strings:
+        with psycopg.connect(connection_string) as connection:
+            connection.execute((CORPUS_DIRECTORY / "schema.sql").read_text())
+    return both_strings
 
-        def run_program(name, *arguments):
-            subprocess.run([POSTGRES_DIRECTORY / name, "-D", directory, *arguments], user=user, cwd=directory,
-                           check=True, stdout=subprocess.DEVNULL)
 
-        run_program("initdb", "--username=admin", "--auth=trust", "--locale=C.UTF-8", "--no-sync")
-        run_program("pg_ctl", "start", "-o", f"-h '' -k {directory} -p 5432 -F -c timezone=UTC")
-        try:
-            both_logins = [{"host": directory, "port": 5432, "user": "admin", "database": "postgres"}, login]
-            for parameters in both_logins:
-                with psycopg2.connect(**parameters) as connection:
-                    connection.cursor().execute(SCHEMA)
-            yield both_logins
-        finally:
-            run_program("pg_ctl", "stop", "--mode=immediate")
+def read_cases(path):
+    """Yields each case with its expectation."""
+    for section in path.read_text().split("-- expect: ")[1:]:
+        expectation, *lines = filter(None, section.splitlines())
+        for line in lines:
+            time_zone, script = re.fullmatch(r"(?:SET TIME ZONE '(.*?)'; )?(.*);", line).groups("UTC")
+            statements = tuple(map(parse_statement, script.split("; ")))
+            yield Case(statements, is_write=not script.startswith("SELECT"), time_zone=time_zone), expectation
+
+
+@pytest.mark.parametrize("subject", SUBJECTS)
+def test_statements_get_the_same_replies(connection_strings, subject):
+    failures = []
+    with connect_oracle(*connection_strings) as oracle:
+        for case, expectation in read_cases(CORPUS_DIRECTORY / f"{subject}.sql"):
+            assert len(oracle.postgres.run_case(case)) == len(case.statements), f"{case} fails before its end"
+            verdict = oracle.judge_case(case)
+            if verdict.outcome not in EXPECTED_OUTCOMES[expectation]:
+                failures.append(f"{case} -- {verdict}")
+    assert not failures, "\n".join(failures)
+
+
+@pytest.mark.parametrize("script", [
+    "COMMIT; UPDATE rates SET rate = rate",
+    "ROLLBACK; SELECT 1; INSERT INTO w (id) VALUES (1)",
+    "INSERT INTO w (id) VALUES (1); COMMIT; SELEC",
+    "INSERT INTO w (id) VALUES (1); COMMIT; INSERT INTO w (id) VALUES (2); SELECT 1 / 0",
+    "INSERT INTO w (id) VALUES (1); ROLLBACK; INSERT INTO w (id) VALUES (2)",
+    "INSERT INTO w (id) VALUES (1); BEGIN; INSERT INTO w (id) VALUES (2); ROLLBACK",
+])
+def test_scripts_have_the_same_results_and_effects(connection_strings, script):
+    def run_script(connection_string):
+        with psycopg.connect(connection_string, autocommit=True) as connection:
+            connection.pgconn.send_query(script.encode())
+            results = [(result.command_status, result.error_field(psycopg.pq.DiagnosticField.SQLSTATE))
+                       for result in iter(connection.pgconn.get_result, None)]
+            return results, sorted(connection.execute("DELETE FROM w RETURNING id"))
+
+    expected, actual = map(run_script, connection_strings)
+    assert actual == expected
+
+
+@pytest.mark.parametrize("options, data", [
+    ("(FORMAT csv, HEADER)", "\n5,a,\n6,b,\n"),
+    ("(FORMAT csv)", "5,a,6\n6,b,\n"),
+    ("(FORMAT csv)", '5,"",\r\n6," a,""b""\n",1\r\n'),
+    ("(FORMAT text)", "5\ta\\tb\\x41\\101\t\\N\n"),
+])
+def test_copy_loads_the_same_rows(connection_strings, options, data):
+    def load_rows(connection_string):
+        with psycopg.connect(connection_string, autocommit=True) as connection:
+            with connection.cursor().copy(f"COPY users (id, email, manager_id) FROM STDIN {options}") as copy:
+                copy.write(data)
+            return sorted(connection.execute("DELETE FROM users WHERE id > 4 RETURNING *"))
+
+    expected, actual = map(load_rows, connection_strings)
+    assert actual == expected
 
 
 def normalize_value(value):
@@ -74,7 +127,7 @@ def normalize_value(value):
     return str(value) if isinstance(value, bool) else value
 
 
-def fetch_rows(connection, statement, parameters=None):
+def fetch_rows(connection, statement, parameters):
     """Returns the rows, or "error". Rolls the statement back."""
     try:
         cursor = connection.cursor()
@@ -86,15 +139,6 @@ def fetch_rows(connection, statement, parameters=None):
         connection.rollback()
 
 
-def connect_psycopg2(parameters):
-    psycopg2.extras.register_uuid()
-    return psycopg2.connect(**parameters)
-
-
-def connect_psycopg3(parameters):
-    return psycopg.connect(**{key.replace("database", "dbname"): value for key, value in parameters.items()})
-
-
 def list_parameter_cases(has_conversions):
     for column, (values, converted_values) in VALUES.items():
         for value in values + (converted_values if has_conversions else []):
@@ -103,10 +147,11 @@ def list_parameter_cases(has_conversions):
                 yield f"SELECT id FROM t WHERE {column} >= %s ORDER BY id", [value]
 
 
-@pytest.mark.parametrize("connect", [connect_psycopg2, connect_psycopg3])
-def test_psycopg_gets_the_same_values(logins, connect):
-    connections = [connect(parameters) for parameters in logins]
-    cases = [(statement, None) for statement in STATEMENTS] + list(list_parameter_cases(has_conversions=True))
+@pytest.mark.parametrize("connect", [psycopg2.connect, psycopg.connect], ids=["psycopg2", "psycopg3"])
+def test_psycopg_gets_the_same_values(connection_strings, connect):
+    psycopg2.extras.register_uuid()
+    connections = list(map(connect, connection_strings))
+    cases = list_parameter_cases(has_conversions=True)
     results = [(case, *(fetch_rows(connection, *case) for connection in connections)) for case in cases]
     for connection in connections:
         connection.close()
@@ -114,9 +159,11 @@ def test_psycopg_gets_the_same_values(logins, connect):
     assert sum(result[1] == "error" for result in results) < len(results) / 10
 
 
-def test_asyncpg_gets_the_same_values_in_binary(logins):
-    async def fetch_results(parameters):
-        connection = await asyncpg.connect(**parameters)
+def test_asyncpg_gets_the_same_values_in_binary(connection_strings):
+    async def fetch_results(connection_string):
+        parameters = conninfo_to_dict(connection_string)
+        connection = await asyncpg.connect(database=parameters["dbname"], **{
+            name: parameters.get(name) for name in ("host", "port", "user", "password")})
         results = []
         for statement, values in list_parameter_cases(has_conversions=False):
             try:
@@ -127,4 +174,5 @@ def test_asyncpg_gets_the_same_values_in_binary(logins):
         await connection.close()
         return results
 
-    assert asyncio.run(fetch_results(logins[1])) == asyncio.run(fetch_results(logins[0]))
+    expected, actual = map(asyncio.run, map(fetch_results, connection_strings))
+    assert actual == expected

@@ -1,23 +1,30 @@
-"""Runs files of SQLite's sqllogictest corpus through psycopg2, and compares each record with plain SQLite.
+"""Runs files of SQLite's sqllogictest corpus, and compares each reply with PostgreSQL's.
+
+Plain SQLite is the reference only for syntax and functions that PostgreSQL does not have, and once an
+INTEGER column holds a 64-bit value.
 
 The corpus is not part of the project. Name its directory in QUORATE_SQLLOGICTEST_DIRECTORY, which
 `make test` sets if it finds the corpus.
 """
 
-import contextlib
 import itertools
 import os
+import re
 import sqlite3
 from pathlib import Path
 
-import psycopg2
+import psycopg
 import pytest
+
+from differential.oracle import Outcome, connect_oracle, judge_replies
+from differential.syntax import parse_statement
+from support.postgres import create_database
 
 DIRECTORY = os.environ.get("QUORATE_SQLLOGICTEST_DIRECTORY")
 PATHS = sorted(Path(DIRECTORY).glob("*.test")) if DIRECTORY else []
 
-# docs/sql.md lists these differences: temporary objects are refused, and so is too long a VARCHAR(n).
-INTENDED_REFUSALS = {"slt_lang_createview.test": ["0A000"] * 2, "slt_lang_replace.test": ["22001"] * 2}
+SQLITE_SYNTAX = re.compile(r" IN (\(\)|t\d)|\b(total|group_concat)\(|NOT INDEXED|x NOT NULL|"
+                           r" TRIGGER |^REINDEX")
 
 
 def read_statements(path):
@@ -37,36 +44,45 @@ def read_statements(path):
                 itertools.takewhile(lambda line: line != "----", lines[1:])).split(";\n"))
 
 
-def fetch_rows(cursor, statement):
-    """Returns the statement's rows, or None if it fails, and the SQLSTATE of a failure."""
+def fetch_rows(connection, sql):
+    """Returns None if the statement fails."""
     try:
-        cursor.execute(statement)
-        return cursor.fetchall() if cursor.description else [], None
-    except (sqlite3.Error, psycopg2.Error) as error:
-        return None, getattr(error, "pgcode", None)
+        cursor = connection.execute(sql)
+        return cursor.fetchall() if cursor.description else []
+    except (sqlite3.Error, psycopg.Error):
+        return None
 
 
-@pytest.fixture
-def cursor(login):
-    """A cursor in autocommit mode. The tables and views that a test adds are dropped after it."""
-    with contextlib.closing(psycopg2.connect(**login)) as connection:
-        connection.autocommit = True
-        cursor = connection.cursor()
-        query = "SELECT type, name FROM sqlite_schema WHERE type IN ('table', 'view')"
-        existing_objects = set(fetch_rows(cursor, query)[0])
-        yield cursor
-        for kind, name in set(fetch_rows(cursor, query)[0]) - existing_objects:
-            cursor.execute(f'DROP {kind} "{name}"')
+def translate_replace(sql):
+    """Turns the corpus's REPLACE statements into upserts, so that PostgreSQL keeps the same rows."""
+    return re.sub(r"^(?:INSERT OR )?REPLACE (.*)",
+                  r"INSERT \1 ON CONFLICT (x) DO UPDATE SET y = excluded.y", sql)
 
 
 @pytest.mark.parametrize("path", PATHS, ids=[path.stem for path in PATHS])
-def test_results_equal_those_of_sqlite(cursor, path):
-    reference = sqlite3.connect(":memory:", isolation_level=None).cursor()
-    refusals = []
-    for statement in read_statements(path):
-        rows, sqlstate = fetch_rows(cursor, statement)
-        if sqlstate in INTENDED_REFUSALS.get(path.name, []):
-            refusals.append(sqlstate)
-        else:
-            assert rows == fetch_rows(reference, statement)[0], f"{statement} gave SQLSTATE {sqlstate}"
-    assert refusals == INTENDED_REFUSALS.get(path.name, [])
+def test_replies_equal_those_of_postgres(postgres_database, deploy, path):
+    deployment = deploy()
+    deployment.start_nodes()
+    node, = deployment.nodes
+    sqlite = sqlite3.connect(":memory:", isolation_level=None)
+    failures, has_wide_integers = [], False
+    with (connect_oracle(create_database(postgres_database), node.connection_string) as oracle,
+          node.connect() as connection):
+        for sql in read_statements(path):
+            if sql.startswith("CREATE TEMP"):
+                assert oracle.quorate.run_statement(sql, []).sqlstate == "0A000"
+                continue
+            sqlite_rows = fetch_rows(sqlite, sql)
+            has_wide_integers |= "<<63" in sql
+            if has_wide_integers or SQLITE_SYNTAX.search(sql):
+                if (rows := fetch_rows(connection, sql)) != sqlite_rows:
+                    failures.append(f"{sql} -- SQLite: {sqlite_rows}; Quorate: {rows}")
+                continue
+            permitted_outcomes = {Outcome.AGREE, Outcome.BOTH_REFUSE, Outcome.OTHER_SQLSTATE}
+            if sqlite_rows is None:
+                permitted_outcomes.add(Outcome.QUORATE_REFUSES)
+            verdict = judge_replies(oracle.postgres.run_statement(translate_replace(sql), []),
+                                    oracle.quorate.run_statement(sql, []), parse_statement(sql))
+            if verdict.outcome not in permitted_outcomes:
+                failures.append(f"{sql} -- {verdict}")
+    assert not failures, "\n".join(failures[:20])
