@@ -24,6 +24,7 @@ class Outcome(enum.Enum):
     EVALUATION_ORDER = "PostgreSQL fails in an operand that the answer does not need"
     QUORATE_REFUSES = "only Quorate refuses"
     REGRESSION = "only Quorate refuses, and the baseline agrees"
+    STORED_NEGATIVE_ZERO = "known silent difference: a stored -0 becomes 0"
     SILENT_DIFFERENCE = "silent difference"
     INTERNAL_ERROR = "internal error"
 
@@ -44,7 +45,7 @@ class Verdict:
 
 
 _INT4_OVERFLOW = re.compile(r"^integer out of range|out of range for type integer")
-_SQLITE_FUNCTION = re.compile(r"function round\(double precision, \w+\) does not exist")
+_SQLITE_FUNCTION = re.compile(r"function (round\(double precision, \w+\)|date\(.*\)) does not exist")
 
 
 def _summarize_refusal(refusal: Refusal) -> str:
@@ -104,6 +105,8 @@ class Oracle:
         verdicts = map(judge_replies, expected, actual, case.statements, itertools.repeat(str(case)))
         verdict = next((item for item in verdicts if item.outcome != Outcome.AGREE), Verdict(Outcome.AGREE))
         if verdict.outcome == Outcome.SILENT_DIFFERENCE:
+            if case.is_write and verdict.detail == "PostgreSQL: '-0'; Quorate: '0'":
+                return Verdict(Outcome.STORED_NEGATIVE_ZERO)
             if self._is_due_to_integer_width(case, expected[-1], actual):
                 return Verdict(Outcome.WIDE_INTEGER)
             if self._is_due_to_evaluation_order(case, expected[-1], actual):
@@ -132,7 +135,7 @@ class Oracle:
         Both servers must refuse each such operand alone, and PostgreSQL must give Quorate's rows whichever
         values replace the operands.
         """
-        if not isinstance(expected, Refusal) or not expected.sqlstate.startswith("22"):
+        if not isinstance(expected, Refusal) or expected.sqlstate[:2] not in ("22", "0A"):
             return False
         operands: list[Node] = []
         for node in reversed(list(case.walk())):

@@ -199,6 +199,7 @@ void Resolver::type_nullif(Expression& call) {
   const DeclaredType own_type = value.type.declared;
   call.type = coercer_.unify_values(operands, "NULLIF");
   call.type.is_not_null = false;
+  if (!call.type.is_stored_form) return coercer_.make_comparable(value);
   coercer_.unify_operands(operands, call.token_index);
   if (call.type.is_untyped()) return;
   // PostgreSQL compares two types of integers, or of dates, without converting either.

@@ -25,6 +25,11 @@ bool needs_conversion(const ValueType& source, const DeclaredType& target, CastC
   return type != target.type;
 }
 
+bool is_mutable_cast(Type source, Type target) {
+  return (is_datetime_type(source) && is_text_type(target)) ||
+         (is_text_type(source) && (is_datetime_type(target) || target == kTime));
+}
+
 ValueType change_type(ValueType type, const DeclaredType& declared, bool is_stored_form = true) {
   type.typing = type.is_strict() ? Typing::kStrict : Typing::kLoose;
   type.is_inexact &= !is_stored_form;
@@ -116,6 +121,9 @@ void Coercer::convert_to(Expression& expression, const DeclaredType& target, Cas
     cast_to(expression, {kNumeric, target.length, target.scale});
     return widen_numeric(expression);
   }
+  if (!expression.is_flexible && expression.type.is_strict() &&
+      is_mutable_cast(expression.get_type(), target.type))
+    ++mutable_conversion_count_;
   // As in PostgreSQL, a definition fixes the zone of a string, but not that of a cast.
   if (expression.constant && !(is_definition() && needs_session_zone(expression, target.type)))
     return fold_constant(expression, target, context);
@@ -197,6 +205,7 @@ void Coercer::restore_padding(Expression& expression) {
 }
 
 void Coercer::convert_to_output(Expression& expression) {
+  ++mutable_conversion_count_;
   const bool is_boolean = expression.get_type() == kBoolean;
   refuse_untyped_parameter(expression);
   restore_padding(expression);

@@ -20,6 +20,8 @@ class Coercer {
   // Whether the statement defines an object, whose translation other sessions will run.
   bool is_definition() const { return cursor_.get_token(0).is_any({"CREATE", "ALTER"}); }
   bool runs_in_utc() const;
+  // Counts the conversions that PostgreSQL does not take for immutable, because they depend on its settings.
+  size_t get_mutable_conversion_count() const { return mutable_conversion_count_; }
 
   // constants.cc
   void type_literal(Expression& expression);
@@ -59,6 +61,8 @@ class Coercer {
   ValueType unify_values(std::span<Expression* const> values, std::string_view construct);
   // Prepares the comparison of the first operand with each other one, whose operator is at `token_index`.
   void unify_operands(std::span<Expression* const> operands, uint32_t token_index);
+  // Types the flexible operands of a comparison that PostgreSQL splits into pairs, such as BETWEEN.
+  void infer_in_pairs(std::span<Expression* const> operands);
   // Makes SQLite compare, sort and group the values of `expression` as PostgreSQL does.
   void make_comparable(Expression& expression);
 
@@ -82,6 +86,7 @@ class Coercer {
   const TokenCursor& cursor_;
   Rewriter& rewriter_;
   ParameterTypes& parameters_;
+  size_t mutable_conversion_count_ = 0;
 };
 
 DeclaredType remove_modifiers(const DeclaredType& type);

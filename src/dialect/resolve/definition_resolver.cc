@@ -27,9 +27,9 @@ bool is_in_primary_key(const TableDefinition& table, const ColumnDefinition& col
 
 // The name of the SQLite type that parse_declared_type maps back to `type`, or "" if there is none.
 std::string_view get_affinity_name(Type type) {
-  if (is_integer_type(type)) return "INTEGER";
+  if (is_integer_type(type) && type != Type::kInt2) return "INTEGER";
   if (is_float_type(type)) return "REAL";
-  return is_text_type(type) ? "TEXT" : "";
+  return type == Type::kText ? "TEXT" : "";
 }
 
 // SQLite takes any words for a type, so a misspelled constraint or a missing comma would become part of one.
@@ -140,7 +140,7 @@ void Resolver::translate_create_table_as() {
   for (const ResolvedColumn& column : columns) {
     const Type type = column.type.declared.type;
     const std::string_view affinity = get_affinity_name(type);
-    if (affinity.empty() && type != Type::kUnknown && type != Type::kBytea) {
+    if (affinity.empty() && type != Type::kUnknown) {
       cursor_.throw_unsupported(
           query.range.begin,
           fmt::format("CREATE TABLE AS with a column of type {}", format_type_name({type})),
@@ -192,8 +192,7 @@ void Resolver::translate_columns(TableDefinition& table, Source source) {
     translate_column_type(scope.sources.front().name, column, is_in_primary_key(table, column));
     if (column.default_value) translate_default(column);
     if (column.generated_value) {
-      make_repeatable(*column.generated_value, cursor_, rewriter_);
-      resolve_expression(*column.generated_value, scope);
+      resolve_immutable(*column.generated_value, [&] { resolve_expression(*column.generated_value, scope); });
       if (context_.typing == Typing::kStrict)
         refuse_generated_inputs(*column.generated_value, scope.sources.front(), cursor_);
       coercer_.assign_to(*column.generated_value, column.type);
@@ -304,18 +303,31 @@ void Resolver::translate_create_index() {
   parser_.parse_ordering_terms(expressions);
   cursor_.expect_token(")");
   for (Expression& expression : expressions) {
-    make_repeatable(expression, cursor_, rewriter_);
-    resolve_expression(expression, scope);
+    resolve_immutable(expression, [&] { resolve_expression(expression, scope); });
+    if (expression.is_flexible && context_.typing == Typing::kStrict) {
+      cursor_.throw_error(expression.range.begin, sqlstate::kUndefinedObject,
+                          "cannot index a constant of unknown type",
+                          "Write a column's name without single quotes.");
+    }
     coercer_.make_comparable(expression);
     // SQLite would take a string for a column's name.
     if (expression.constant) rewriter_.wrap_range(expression.range, "ifnull(", ", NULL)");
   }
   if (cursor_.accept_token("WHERE")) {
     Expression condition = parser_.parse_expression();
-    make_repeatable(condition, cursor_, rewriter_);
-    resolve_condition(condition, scope, "WHERE");
+    resolve_immutable(condition, [&] { resolve_condition(condition, scope, "WHERE"); });
   }
   cursor_.expect_end();
+}
+
+void Resolver::resolve_immutable(Expression& expression, const std::function<void()>& resolve) {
+  make_repeatable(expression, cursor_, rewriter_);
+  const size_t previous_count = coercer_.get_mutable_conversion_count();
+  resolve();
+  if (coercer_.get_mutable_conversion_count() == previous_count || context_.typing != Typing::kStrict) return;
+  cursor_.throw_error(expression.range.begin, sqlstate::kInvalidObjectDefinition,
+                      "the expression of an index or a generated column must be immutable",
+                      "concat, format and casts between text and dates are not. Use || on text and numbers.");
 }
 
 void Resolver::translate_create_view() {

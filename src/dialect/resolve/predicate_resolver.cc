@@ -12,6 +12,13 @@ bool is_row(const Expression& expression) {
   return skip_parentheses(expression).kind == ExpressionKind::kRow;
 }
 
+// Whether `comparison` is an IN list with several constants, to which PostgreSQL gives their common type.
+bool has_constant_list(const Expression& comparison, const TokenCursor& cursor) {
+  const auto is_constant = [](const Expression& item) { return item.kind != ExpressionKind::kColumn; };
+  return cursor.get_token(comparison.operands[1].range.end).is(",") &&
+         std::count_if(comparison.operands.begin() + 1, comparison.operands.end(), is_constant) > 1;
+}
+
 }  // namespace
 
 void Resolver::resolve_predicate(Expression& expression, const Scope& scope) {
@@ -71,6 +78,8 @@ void Resolver::compare_rows(Expression& comparison, const Scope& scope) {
     std::ranges::transform(rows, fields.begin(), [&](const auto& row) { return row[index]; });
     // Each row of a list is compared on its own, so all must give a parameter the same type.
     if (has_rows) coercer_.infer_consistent_parameter(fields);
+    if (fields.size() > 2 && (has_rows || !has_constant_list(comparison, cursor_)))
+      coercer_.infer_in_pairs(fields);
     if (const std::string range = format_local_time_range(comparison); !range.empty())
       rewriter_.wrap_range(comparison.range, "(", range + ")");
     coercer_.unify_operands(fields, comparison.token_index);

@@ -176,6 +176,8 @@ class Resolver {
   void translate_create_table_as();
   void translate_alter_table();
   void translate_create_index();
+  // Runs `resolve`, which resolves an expression of an index or a generated column, and checks the result.
+  void resolve_immutable(Expression& expression, const std::function<void()>& resolve);
   void translate_create_view();
   void translate_create_trigger();
   void translate_columns(TableDefinition& table, Source source);

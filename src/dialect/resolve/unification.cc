@@ -200,6 +200,22 @@ void Coercer::infer_consistent_parameter(Values operands) {
   }
 }
 
+void Coercer::infer_in_pairs(Values operands) {
+  Expression& first = *operands.front();
+  const auto can_give_type = [](const Expression& value) {
+    return !value.is_flexible && value.type.is_strict() && !is_text_type(value.get_type());
+  };
+  for (Expression* other : operands.subspan(1)) {
+    if (can_give_type(first)) {
+      suggest_type(*other, first.type.declared);
+    } else if (first.parameter_number != 0 && other->is_flexible) {
+      suggest_type(first, {kText});
+    } else if (can_give_type(*other) && !(first.constant && is_valid_input(first, other->get_type()))) {
+      suggest_type(first, other->type.declared);
+    }
+  }
+}
+
 // A key orders like its exact value against any stored form, so a column stays as it is and keeps its
 // indexes. Two keys may be equal although their values differ.
 void Coercer::align_numeric_forms(Values operands) {

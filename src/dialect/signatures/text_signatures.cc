@@ -23,6 +23,7 @@ std::vector<Signature> list_text_signatures() {
       {"substr substring", {kBytea, kInt4}, kBytea},
       {"substr substring", {kBytea, kInt4, kInt4}, kBytea},
       {"substring", {kText, kText}, kText, "", kUnsupported},
+      {"substring", {kText, kText, kText}, kText, "", kUnsupported},
       {"left", {kText, kInt4}, kText, "quorate_left"},
       {"right", {kText, kInt4}, kText, "quorate_right"},
       {"concat", {kAsOutput}, kText, "quorate_concat", kVariadic},

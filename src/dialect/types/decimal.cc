@@ -104,9 +104,9 @@ Decimal Decimal::operator*(const Decimal& other) const {
 std::pair<int, int64_t> Decimal::get_leading_group() const {
   if (is_zero()) return {0, 0};
   const int exponent = (count_integer_digits() - 1) >> 2;  // Divides by kGroupDigits, and rounds down.
-  return {exponent,
-          (coefficient_ * kPowersOfTen[kGroupDigits] / shift_left(1, scale_ + kGroupDigits * (exponent + 1)))
-              .convert_to<int64_t>()};
+  return {exponent, (abs(coefficient_) * kPowersOfTen[kGroupDigits] /
+                     shift_left(1, scale_ + kGroupDigits * (exponent + 1)))
+                        .convert_to<int64_t>()};
 }
 
 Decimal Decimal::operator/(const Decimal& divisor) const {

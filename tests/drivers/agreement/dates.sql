@@ -51,10 +51,10 @@ SELECT spent_at + 1 FROM expenses;
 SELECT day + day FROM expenses;
 SELECT day + 1.5 FROM expenses;
 SELECT extract(hour FROM day) FROM expenses;
-SELECT date_trunc('fortnight', spent_at) FROM expenses;
 INSERT INTO expenses (id, day, spent_at) VALUES (20, $1, $1) \bind '2026-03-01 10:30';
 
 -- expect: answer or refusal
+SELECT date_trunc('fortnight', spent_at) FROM expenses;
 SELECT approved_at - submitted_at FROM reports;
 SELECT id FROM reports WHERE approved_at - submitted_at > INTERVAL '3 days';
 SELECT extract(day FROM approved_at - submitted_at), age(approved_at, submitted_at) FROM reports;

@@ -51,8 +51,11 @@ SELECT floor(amount / 10) * 10 AS bucket, count(*) FROM expenses GROUP BY 1 ORDE
 SELECT '$' || amount, 'total ' || amount * quantity, cents || ' cents', miles || ' mi' FROM expenses;
 SELECT '$' || round(sum(cents) / 100.0, 2) FROM expenses;
 SELECT count(*) FROM expenses WHERE random() >= 0 AND random() < 1;
+SELECT nullif(0.10, 0::numeric), nullif(amount, 0), (-16 / 2.0)::text, (amount / -3)::text FROM expenses;
 
 -- expect: error
+SELECT id FROM expenses WHERE $1 BETWEEN id AND amount \bind 3.5;
+SELECT id FROM expenses WHERE id IN ('3.5', amount);
 SELECT 1 / 0;
 SELECT 1 % 0;
 SELECT 1.0 / 0;

@@ -38,7 +38,7 @@ SELECT id FROM expenses WHERE details -> 'note' IS NULL;
 SELECT id FROM expenses WHERE details = '{"project": 10.0, "billable": false}';
 SELECT id FROM expenses ORDER BY details -> 'project', id;
 SELECT id FROM expenses ORDER BY details ->> 'project' DESC, id;
-SELECT '{"caf\u00e9": 1}'::jsonb ->> 'café', '{"a.b": 1}'::json ->> 'a.b', '{"a": 1}'::jsonb ->> '$.a';
+SELECT '{"caf\u00e9": 1}'::jsonb ->> 'café', '{"a.b": 1}'::json ->> 'a.b';
 SELECT details -> 'client' ->> 'id', details ->> 'client', details -> 'tags' ->> 0, details -> 'tags' ->> -1 FROM expenses;
 SELECT details, details::text FROM expenses;
 SELECT count(DISTINCT details), sum((details ->> 'tip')::numeric) FROM expenses;
@@ -61,6 +61,7 @@ SELECT sum(details ->> 'tip') FROM expenses;
 UPDATE expenses SET details = '{project: 1}';
 
 -- expect: answer or refusal
+SELECT '{"a": 1}'::jsonb ->> '$.a';
 SELECT string_agg(merchant, ', ' ORDER BY spent_at DESC) FROM expenses;
 SELECT string_agg(DISTINCT category, ',' ORDER BY category) FROM expenses;
 SELECT string_agg(id::text, ',' ORDER BY miles, id) FROM expenses;

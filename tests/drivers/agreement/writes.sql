@@ -71,8 +71,12 @@ INSERT INTO rates (currency, rate, rate) VALUES ('GBP', 1, 2);
 INSERT INTO rates VALUES (NULL, 1);
 INSERT INTO rates VALUES ('GBP', 1), ('GBP', 2) ON CONFLICT (currency) DO UPDATE SET rate = excluded.rate;
 INSERT INTO rates VALUES ('USD', 1) ON CONFLICT (rate) DO NOTHING;
+CREATE INDEX c ON expenses (concat(merchant, category));
+CREATE INDEX c ON expenses (('merchant'));
+CREATE TABLE c (day DATE, label TEXT GENERATED ALWAYS AS (day::text) STORED);
 
 -- expect: answer or refusal
+CREATE TABLE c AS SELECT y FROM t; SELECT y FROM c;
 TRUNCATE reports CASCADE; SELECT count(*) FROM expenses;
 TRUNCATE reports, expenses; SELECT count(*) FROM expenses;
 DELETE FROM expenses USING reports WHERE reports.id = report_id AND status = 'submitted' RETURNING expenses.id;
