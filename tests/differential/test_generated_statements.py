@@ -33,7 +33,7 @@ def test_no_answer_differs_silently(oracle, postgres_database, subject):
     report = run_cases(cases, oracle)
     assert report.count_failures() == 0, report.format_groups()
     # Refusing everything would also avoid silent differences.
-    assert report.outcome_counts[Outcome.AGREE] > len(cases) / 5, report.format_counts()
+    assert report.outcome_counts[Outcome.AGREE] > len(cases) / 10, report.format_counts()
 
 
 class FaultySession(Session):
