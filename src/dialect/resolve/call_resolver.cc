@@ -112,6 +112,7 @@ ValueType Resolver::convert_arguments(Expression& call, const std::string& name,
                    .is_stored_form = signature.result != kNumeric,
                    .is_inexact = signature.has_trait(kInexact)};
   if (signature.has_trait(kSqlite)) result.typing = Typing::kLoose;
+  if (signature.result == kChar) result.declared = call.operands.front().type.declared;  // Keeps the padding.
   std::vector<Expression*> common_arguments;
   for (size_t index = 0; index < call.operands.size(); ++index) {
     Expression& argument = call.operands[index];
@@ -199,7 +200,8 @@ void Resolver::type_nullif(Expression& call) {
   const DeclaredType own_type = value.type.declared;
   call.type = coercer_.unify_values(operands, "NULLIF");
   call.type.is_not_null = false;
-  if (!call.type.is_stored_form) return coercer_.make_comparable(value);
+  if (!call.type.is_stored_form || call.type.declared == kPaddedCharType)
+    return coercer_.make_comparable(value);
   coercer_.unify_operands(operands, call.token_index);
   if (call.type.is_untyped()) return;
   // PostgreSQL compares two types of integers, or of dates, without converting either.

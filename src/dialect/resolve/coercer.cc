@@ -124,6 +124,10 @@ void Coercer::convert_to(Expression& expression, const DeclaredType& target, Cas
   if (!expression.is_flexible && expression.type.is_strict() &&
       is_mutable_cast(expression.get_type(), target.type))
     ++mutable_conversion_count_;
+  if (context == CastContext::kAssignment && expression.type.is_strict() && expression.get_type() == kBytea &&
+      is_text_type(target.type)) {
+    cast_to(expression, {kText});
+  }
   // As in PostgreSQL, a definition fixes the zone of a string, but not that of a cast.
   if (expression.constant && !(is_definition() && needs_session_zone(expression, target.type)))
     return fold_constant(expression, target, context);

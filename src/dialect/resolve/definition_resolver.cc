@@ -140,7 +140,8 @@ void Resolver::translate_create_table_as() {
   for (const ResolvedColumn& column : columns) {
     const Type type = column.type.declared.type;
     const std::string_view affinity = get_affinity_name(type);
-    if (affinity.empty() && type != Type::kUnknown) {
+    const bool is_sqlite_blob = type == Type::kBytea && !column.type.is_strict();
+    if (affinity.empty() && type != Type::kUnknown && !is_sqlite_blob) {
       cursor_.throw_unsupported(
           query.range.begin,
           fmt::format("CREATE TABLE AS with a column of type {}", format_type_name({type})),

@@ -206,7 +206,8 @@ void Resolver::select_subquery_fields(const Query& query, std::span<Expression* 
                                       RowCount row_count) {
   const bool needs_check = row_count == RowCount::kAtMostOne && !query.has_at_most_one_row;
   std::vector<std::string> items;
-  bool is_changed = false;
+  bool is_changed =
+      row_count == RowCount::kAny && !fields.front()->type.is_not_null && may_probe_descending_index(query);
   for (const Expression* field : fields) {
     if (needs_check) rewriter_.wrap_range(field->range, "quorate_single(", ")");
     is_changed |= rewriter_.is_wrapped(field->range);
@@ -214,6 +215,20 @@ void Resolver::select_subquery_fields(const Query& query, std::span<Expression* 
   }
   if (is_changed)
     rewriter_.wrap_range(query.range, fmt::format("SELECT {} FROM (", fmt::join(items, ", ")), ")");
+}
+
+// SQLite answers IN (SELECT column FROM table) from an index, and looks for a NULL only in its first entry. A
+// descending index has its NULLs last. A stored query may meet an index that is created later.
+bool Resolver::may_probe_descending_index(const Query& query) const {
+  const QueryBlock& block = query.blocks.front();
+  if (block.tables.size() != 1 || !block.conditions.empty()) return false;
+  return is_stored_ || std::ranges::any_of(context_.schema.list_objects(), [&](const SchemaObject& object) {
+           if (!equals_ignoring_case(object.table_name, block.tables.front().name)) return false;
+           Tokenizer tokenizer(object.sql);
+           Token token = tokenizer.read_token();
+           while (token.kind != TokenKind::kEnd && !token.is("DESC")) token = tokenizer.read_token();
+           return token.kind != TokenKind::kEnd;
+         });
 }
 
 }  // namespace quorate::sql

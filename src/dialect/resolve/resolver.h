@@ -124,6 +124,7 @@ class Resolver {
   std::vector<Expression*> resolve_subquery_fields(Query& query, const Scope& scope,
                                                    std::vector<DeclaredType> suggested_types = {});
   void select_subquery_fields(const Query& query, std::span<Expression* const> fields, RowCount row_count);
+  bool may_probe_descending_index(const Query& query) const;
 
   // item_resolver.cc
   Expansion resolve_output(Expression& value, const Scope& scope);

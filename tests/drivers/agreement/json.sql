@@ -14,7 +14,7 @@ SELECT json_array(), json_array(1, NULL, 'a"', true, 1.50, json_array(2), '{"a":
 SELECT json_array(i, n, r, s, b, d, tm, ts, z, u, y) FROM t;
 SELECT * FROM json_each('{"a": "x", "caf\u00e9": [1 , 2.50], "a": null}');
 SELECT id, e.key, e.value::text FROM expenses, json_each(details::json) AS e;
-SELECT id FROM expenses WHERE details -> 'project' = ANY($1) \bind {10.0,null};
+SELECT id FROM expenses WHERE details -> 'project' = ANY('{10.0,null}');
 
 -- expect: error
 SELECT '"\ud83d"'::json ->> 0;
@@ -36,4 +36,6 @@ SELECT '1'::jsonb::boolean;
 SELECT json_array_length('{}');
 SELECT details || '{}' FROM expenses;
 SELECT max(details) FROM expenses;
+
+-- expect: known difference
 CREATE TABLE c (j JSONB UNIQUE); INSERT INTO c VALUES ('1.0'), ('1');

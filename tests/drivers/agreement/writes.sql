@@ -41,6 +41,7 @@ CREATE TABLE c (id BIGSERIAL PRIMARY KEY, s TEXT); INSERT INTO c VALUES (70000, 
 ALTER TABLE rates ADD COLUMN fee NUMERIC(4,2) NOT NULL DEFAULT 0.125 CHECK (fee >= 0); SELECT * FROM rates;
 ALTER TABLE expenses RENAME COLUMN amount TO gross; SELECT * FROM report_totals;
 CREATE TABLE c (net NUMERIC(8,2), tax NUMERIC(8,2) GENERATED ALWAYS AS (net * 0.35) STORED); INSERT INTO c (net) VALUES (1.70) RETURNING *;
+CREATE INDEX c ON expenses (cents DESC); SELECT id FROM users WHERE id NOT IN (SELECT cents FROM expenses);
 TRUNCATE expenses; SELECT count(*) FROM expenses;
 
 -- expect: error
