@@ -3,7 +3,6 @@
 import contextlib
 import re
 
-import psycopg
 import pytest
 
 from differential.cases import SUBJECTS, make_case
@@ -15,7 +14,6 @@ from support.postgres import create_database
 
 SEED = 1
 CASE_COUNT = 500  # Of each subject.
-CHANGED_AFTER_POSTGRES_15 = re.compile(r"json_array\(|0x1F|1_000|pow(er)?\(| \^ |(?i:infinity)|GENERATED")
 
 
 @pytest.fixture(scope="module")
@@ -25,12 +23,9 @@ def oracle(postgres_database):
 
 
 @pytest.mark.parametrize("subject", SUBJECTS)
-def test_no_answer_differs_silently(oracle, postgres_database, subject):
+def test_no_answer_differs_silently(oracle, subject):
     cases = [make_case(SEED, index, [subject]) for index in range(CASE_COUNT)]
-    with psycopg.connect(postgres_database) as connection:
-        if connection.info.server_version < 180000:
-            cases = [case for case in cases if not CHANGED_AFTER_POSTGRES_15.search(str(case))]
-    report = run_cases(cases, oracle)
+    report = run_cases(filter(oracle.can_judge, cases), oracle)
     assert report.count_failures() == 0, report.format_groups()
     # Refusing everything would also avoid silent differences.
     assert report.outcome_counts[Outcome.AGREE] > len(cases) / 10, report.format_counts()

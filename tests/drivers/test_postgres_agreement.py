@@ -76,6 +76,8 @@ def test_statements_get_the_same_replies(connection_strings, subject):
     failures = []
     with connect_oracle(*connection_strings) as oracle:
         for case, expectation in read_cases(CORPUS_DIRECTORY / f"{subject}.sql"):
+            if not oracle.can_judge(case):
+                continue
             assert len(oracle.postgres.run_case(case)) == len(case.statements), f"{case} fails before its end"
             verdict = oracle.judge_case(case)
             if verdict.outcome not in EXPECTED_OUTCOMES[expectation]:

@@ -41,7 +41,7 @@ def run_partition(arguments: argparse.Namespace, connection_string: str, process
                    for binary in (arguments.binary, arguments.baseline) if binary]
         indexes = range(process_index, arguments.statements, arguments.processes)
         cases = (make_case(arguments.seed, index, arguments.subjects) for index in indexes)
-        report = run_cases(cases, *oracles)
+        report = run_cases(filter(oracles[0].can_judge, cases), *oracles)
     return report
 
 

@@ -45,6 +45,8 @@ class Verdict:
 
 
 _INT4_OVERFLOW = re.compile(r"^integer out of range|out of range for type integer")
+_CHANGED_AFTER_POSTGRES_15 = re.compile(
+    r"json_array\(|0x1F|1_000|pow(er)?\(| \^ |(?i:infinity)|ALWAYS AS \(|'null'")
 _SQLITE_FUNCTION = re.compile(r"function (round\(double precision, \w+\)|date\(.*\)) does not exist")
 
 
@@ -99,6 +101,11 @@ def _have_equal_rows(case: Case, expected: list[Reply], actual: list[Reply]) -> 
 class Oracle:
     postgres: Session
     quorate: Session
+
+    def can_judge(self, case: Case) -> bool:
+        """Whether the reference server replies to case as PostgreSQL 18 does."""
+        is_current = self.postgres.get_server_version() >= 180000
+        return is_current or not _CHANGED_AFTER_POSTGRES_15.search(str(case))
 
     def judge_case(self, case: Case) -> Verdict:
         expected, actual = self.postgres.run_case(case), self.quorate.run_case(case)

@@ -41,6 +41,9 @@ class Connection:
     def close(self) -> None:
         self._libpq.finish()
 
+    def get_server_version(self) -> int:
+        return self._libpq.server_version
+
     def run_script(self, script: str) -> None:
         """Runs statements that must succeed."""
         if refusal := self._get_refusal(self._libpq.exec_(script.encode())):
