@@ -15,7 +15,7 @@ CREATE TABLE accounts (id INTEGER PRIMARY KEY, balance INTEGER NOT NULL);
 CREATE TABLE reports (balance INTEGER NOT NULL, noise INTEGER NOT NULL);
 INSERT INTO accounts VALUES (1, 0);
 CREATE PROCEDURE write_report() AS $$
-  INSERT INTO reports SELECT balance, (SELECT max(i) FROM ({make_series(3_000_000)})) + random() % 1000
+  INSERT INTO reports SELECT balance, (SELECT max(i) FROM ({make_series(3_000_000)})) + random() * 1000
     FROM accounts;
   SELECT max(balance) FROM reports;
 $$;

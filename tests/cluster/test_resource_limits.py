@@ -12,7 +12,7 @@ from support.sql import expect_sqlstate, make_series, receive_outcomes, send_com
 from support.waiting import wait_until
 
 MIB = 1 << 20
-ENDLESS_SERIES = make_series(-1)  # A negative LIMIT is none.
+ENDLESS_SERIES = make_series(2 ** 62)
 
 
 @pytest.fixture
@@ -32,7 +32,7 @@ def test_huge_result_and_working_memory_are_refused(node):
     large_strings = ", ".join(f"hex(zeroblob({20 * MIB + index} + i))" for index in range(16))
     with node.connect() as connection:
         with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="result exceeds the limit of 64 MiB"):
-            connection.execute(select_mebibytes(-1))
+            connection.execute(select_mebibytes(2 ** 62))
         with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="128 MiB of working memory"):
             connection.execute(ENDLESS_SERIES)
         with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="working memory"):
@@ -54,10 +54,12 @@ def test_small_node_refuses_what_it_has_no_memory_for(start_cluster):
 
 
 def test_allocation_failure_that_sqlite_ignores_fails_the_statement(start_cluster):
-    """json_valid returns 0 if it cannot allocate the parse tree, which is above the limit of 32 MiB here."""
+    """json_valid must not return 0 if the document fits the limit of 32 MiB, but its parse does not."""
     node = start_cluster("--layout", "1", "--no-emulation", "--memory-limit", "256MiB").nodes[0]
     node.query("CREATE TABLE verdicts (is_valid INTEGER)")
-    query = "SELECT json_valid('[' || replace(hex(zeroblob(2500000)), '00', '1,') || '1]')"
+    document = """printf('"%.*c"', 17000000, 'x')"""
+    assert node.query(f"SELECT unicode({document})") == [(ord('"'),)]
+    query = f"SELECT json_valid({document})"
     for prefix in ("", "INSERT INTO verdicts "):
         with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="working memory"):
             node.query(prefix + query)

@@ -28,7 +28,7 @@ struct Region {
 };
 
 // Defines kDataVersion and kRegions; see cmake/time_zones.cmake.
-#include "time_zone_data.inc"
+#include <time_zone_data.inc>
 
 constexpr int32_t kSecondsPerHour = 3600;
 constexpr int32_t kOffsetLimitHours = 168;  // PostgreSQL's.
