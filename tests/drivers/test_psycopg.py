@@ -144,7 +144,7 @@ def test_conversion_error_names_its_parameter(connection, unique_name):
 
 
 def test_text_functions_take_parameters_and_work_in_a_view(connection, unique_name):
-    query = "SELECT concat(%s, %s, %s), left(%s, %s)"
+    query = "SELECT concat(%s::text, %s, %s::text), left(%s, %s)"
     assert connection.execute(query, ["a", 1, None, "abc", "2"]).fetchall() == [("a1", "ab")]
     connection.execute(f"CREATE VIEW {unique_name} AS SELECT concat_ws('-', 1, true), right('abc', 1)")
     assert connection.execute(f"SELECT * FROM {unique_name}").fetchall() == [("1-t", "c")]
@@ -184,3 +184,12 @@ def test_psycopg2_failed_block_needs_a_rollback(legacy_connection, connection, t
     psycopg2.extras.execute_values(cursor, f"INSERT INTO {table} VALUES %s", [(2, "a"), (3, "b")])
     legacy_connection.commit()
     assert list_ids(connection, table) == [2, 3]
+
+
+def test_float_column_keeps_negative_zero_and_converts_integers(connection, unique_name):
+    connection.execute(f"CREATE TABLE {unique_name} (id INTEGER PRIMARY KEY, value FLOAT UNIQUE DEFAULT 3)")
+    connection.execute(f"INSERT INTO {unique_name} VALUES (1, '-0'), (2, 1), (3, DEFAULT)")
+    rows = connection.execute(f"SELECT value::text, typeof(value) FROM {unique_name} ORDER BY value")
+    assert rows.fetchall() == [("-0", "real"), ("1", "real"), ("3", "real")]
+    with pytest.raises(psycopg.errors.UniqueViolation):
+        connection.execute(f"INSERT INTO {unique_name} VALUES (4, 0)")

@@ -24,7 +24,6 @@ class Outcome(enum.Enum):
     EVALUATION_ORDER = "PostgreSQL fails in an operand that the answer does not need"
     QUORATE_REFUSES = "only Quorate refuses"
     REGRESSION = "only Quorate refuses, and the baseline agrees"
-    STORED_NEGATIVE_ZERO = "known silent difference: a stored -0 becomes 0"
     SILENT_DIFFERENCE = "silent difference"
     INTERNAL_ERROR = "internal error"
 
@@ -112,8 +111,6 @@ class Oracle:
         verdicts = map(judge_replies, expected, actual, case.statements, itertools.repeat(str(case)))
         verdict = next((item for item in verdicts if item.outcome != Outcome.AGREE), Verdict(Outcome.AGREE))
         if verdict.outcome == Outcome.SILENT_DIFFERENCE:
-            if case.is_write and verdict.detail == "PostgreSQL: '-0'; Quorate: '0'":
-                return Verdict(Outcome.STORED_NEGATIVE_ZERO)
             if self._is_due_to_integer_width(case, expected[-1], actual):
                 return Verdict(Outcome.WIDE_INTEGER)
             if self._is_due_to_evaluation_order(case, expected[-1], actual):

@@ -77,6 +77,23 @@ Value extract_date_field(Arguments arguments) {
   return std::to_string(get_field_millionths(arguments, get_utc()) / 1'000'000);
 }
 
+// Applies `extract_field`, which takes a timestamp, to a TIME.
+template <Value (*extract_field)(Arguments)>
+Value extract_time_field(Arguments arguments) {
+  const std::string field = to_lower(get_text_argument(arguments[0]));
+  if (field != "hour" && field != "minute" && field != "second" && field != "epoch") {
+    throw SqlException(sqlstate::kFeatureNotSupported,
+                       fmt::format("unit \"{}\" not supported for type time", field));
+  }
+  std::string time(get_text_argument(arguments[1]));
+  if (field == "hour") {  // A timestamp has no hour 24, so the hour is read as a minute.
+    arguments[0] = "minute";
+    time = "00:" + time.substr(0, 2);
+  }
+  arguments[1] = "1970-01-01 " + time;
+  return extract_field(arguments);
+}
+
 // Takes a TIMESTAMPTZ, and 1 for an upper bound of the local times that are not after it, or 0 for a lower
 // bound of those that are not before it.
 Value get_local_bound(Arguments arguments) {
@@ -101,6 +118,8 @@ constexpr auto kFunctions = std::to_array<ScalarFunction>({
     {"date_trunc", 2, call_strict<truncate_timestamp<get_utc>>},
     {"date_part", 2, call_strict<extract_double<get_utc>>},
     {"quorate_extract", 2, call_strict<extract_numeric<get_utc>>},
+    {"quorate_extract_time", 2, call_strict<extract_time_field<extract_numeric<get_utc>>>},
+    {"quorate_time_part", 2, call_strict<extract_time_field<extract_double<get_utc>>>},
     {"quorate_extract_date", 2, call_strict<extract_date_field>},
     {"quorate_local_add_interval", 3, call_strict<shift_time<get_session_time_zone>>, kUsesTimeZone},
     {"quorate_local_bound", 2, call_strict<get_local_bound>, kUsesTimeZone},

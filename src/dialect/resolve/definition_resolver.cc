@@ -9,6 +9,7 @@
 #include "dialect/resolve/stored_expression.h"
 #include "dialect/resolve/view_summary.h"
 #include "dialect/types/conversion.h"
+#include "dialect/types/stored_float_type.h"
 
 namespace quorate::sql {
 namespace {
@@ -223,6 +224,9 @@ void Resolver::avoid_numeric_affinity(ColumnDefinition& column) {
       column.type.length = 1;
       rewriter_.replace_range(range, "CHAR(1)");
     }
+  } else if (is_float_type(column.type.type)) {
+    if (context_.typing == Typing::kStrict && !is_strict_table)
+      rewriter_.replace_range(range, kStoredFloatType);
   } else if (first_word.is("NAME")) {
     rewriter_.replace_range(range, "TEXT");
   } else if (column.type.type == Type::kUnknown || first_word.is("CITEXT") ||

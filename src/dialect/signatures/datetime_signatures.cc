@@ -36,6 +36,8 @@ std::vector<Signature> list_datetime_signatures() {
       {"date_part", {kText, kDate}, kFloat8},
       {"date_part", {kText, kTimestamp}, kFloat8},
       {"date_part", {kText, kTimestampTz}, kFloat8, "", 0, "quorate_local_date_part"},
+      {"date_part", {kText, kTime}, kFloat8, "quorate_time_part"},
+      {"extract", {kText, kTime}, kNumeric, "quorate_extract_time"},
       {"extract", {kText, kDate}, kNumeric, "quorate_extract_date"},
       {"extract", {kText, kTimestamp}, kNumeric, "quorate_extract"},
       {"extract", {kText, kTimestampTz}, kNumeric, "quorate_extract", 0, "quorate_local_extract"},

@@ -12,6 +12,7 @@ SELECT date_trunc('month', spent_at) AS month, sum(amount) FROM expenses GROUP B
 SELECT date_trunc('week', day)::date AS week, count(*) FROM expenses GROUP BY week ORDER BY week DESC;
 SELECT extract(year FROM day) AS y, extract(month FROM day) AS m, sum(cents) FROM expenses GROUP BY 1, 2 ORDER BY 1, 2;
 SELECT extract(year FROM day) * 100 + extract(month FROM day), extract(month FROM day) / 2 FROM expenses;
+SELECT extract(hour FROM t), extract(minute FROM t), extract(second FROM t), extract(epoch FROM t), date_part('hour', t) FROM (VALUES (TIME '09:30:01.25'), (TIME '24:00')) AS v (t);
 SELECT id FROM expenses WHERE extract(dow FROM day) IN (0, 6);
 SELECT extract(week FROM day), extract(quarter FROM day), extract(doy FROM day) FROM expenses;
 SELECT extract(epoch FROM spent_at)::bigint, extract(second FROM spent_at), date_part('hour', spent_at) FROM expenses;
