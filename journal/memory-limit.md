@@ -93,11 +93,22 @@ and jemalloc takes those holes for clean, so it never purges them again. The gua
 After a load that caused purges, an idle node of 279b3df grew from 435 to 440 MiB in 20 s, and one with the change stayed at 434. Forcing the merge with `MADV_COLLAPSE`
 did not leave the older node above its limit: the next purge freed enough. So this is a real leak, but it is not proved to be the cause of the 569 MiB.
 
-### Still open: very large jobs on a small node
+### Very large jobs on a small node
 
-85 jobs of 4 MiB took a follower with a limit of 256 MiB to 265 MiB, on an overloaded machine. It had 89 table files, because compactions run at a low priority. An iterator holds one
-block of each file of level 0, and a block is at least one record. With 300 such jobs and 1 GiB, the peak was 899 MiB. RocksDB's blob files should cure it, but snapshots and backups
-resume and verify only table files. The test scales the jobs with the limit: 300 of 1/256 of it.
+85 jobs of 4 MiB took a follower with a limit of 256 MiB to 265 MiB, on an overloaded machine. It had 89 table files, because compactions run at a low priority. A scan or a compaction holds one
+block of each file of level 0, and a block is at least one record. 150 such jobs did not reproduce it while compactions kept up, so the test suspends the compaction threads.
+
+| 30 failed jobs, limit of 256 MiB | peaks of the three nodes, MiB |
+| --- | --- |
+| values in table blocks | 354, 321 and 309 in one of the two cases; both also stalled, presumably at the limit on level 0 files of that time |
+| blob files, jobs of 4 MiB and of 7 MiB | at most 221 |
+
+Values of 32 KiB or more now go to RocksDB's blob files. Two other designs were not built. Making `apply` wait for compactions would tie commits to a thread of low priority.
+Splitting values into chunks would make each delete look up the chunk count.
+
+- RocksDB 7.8 has no public check of a blob file, so snapshots and backups verify its checksums themselves. A test flips and truncates at every byte.
+- Garbage collection is off, except when expired request IDs are removed. So one surviving job can keep a file of about 8 MiB on disk.
+- Large values that 279b3df stored stay in blocks until their next compaction.
 
 ## A million tracked commands
 

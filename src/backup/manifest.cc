@@ -12,6 +12,7 @@
 #include "execution/replica.h"
 #include "node/snapshot/snapshot_protocol.h"
 #include "node/upgrade/state_upgrade.h"
+#include "storage/records/record_data_file.h"
 
 namespace quorate::backup {
 namespace {
@@ -87,7 +88,8 @@ Manifest seal_backup(const fs::path& directory) {
   verify_pages(directory / execution::kPagesDirectoryName);
   for (const fs::path subdirectory : {execution::kPagesDirectoryName, execution::kRecordsDirectoryName}) {
     for (const std::string& name : file_system.list_directory(directory / subdirectory)) {
-      if (name.ends_with(".sst")) storage::verify_record_table(directory / subdirectory / name);
+      if (storage::is_record_data_file(name))
+        storage::verify_record_data_file(directory / subdirectory / name);
       file_system.open_file(directory / subdirectory / name, Caching::kBuffered)->flush();
       manifest.files.push_back(read_backup_file(directory, subdirectory / name, nullptr));
     }

@@ -11,13 +11,13 @@ from pathlib import Path
 import pytest
 
 from support.load import FailoverClient, Load
+from support.processes import has_sanitizer
 from support.sql import ENDLESS_QUERY, expect_sqlstate, make_series
 from support.waiting import wait_until
 
 SCHEMA = f"""
 CREATE TABLE results (value INTEGER);
 CREATE PROCEDURE run_endless() AS $$ INSERT INTO results {ENDLESS_QUERY}; $$;
-CREATE PROCEDURE run_long() AS $$ INSERT INTO results SELECT max(i) FROM ({make_series(8_000_000)}); $$;
 """
 POLL_INTERVAL_S = 0.02
 CRASH_AFTER_CPU_S = 0.3
@@ -72,7 +72,11 @@ def wait_for_job(cluster, job_id):
 @pytest.fixture
 def cluster(start_cluster):
     cluster = start_cluster("--layout", "1,1,1", "--preferred-master-site", "a")
-    cluster.wait_for_master_in("a").query(SCHEMA)
+    master = cluster.wait_for_master_in("a")
+    # run_long must outlast CRASH_AFTER_CPU_S, and end within a job's time limit.
+    row_count = 1_500_000 if has_sanitizer(cluster.get_process_id(master)) else 8_000_000
+    master.query(f"{SCHEMA} CREATE PROCEDURE run_long() AS $$"
+                 f" INSERT INTO results SELECT max(i) FROM ({make_series(row_count)}) $$")
     return cluster
 
 

@@ -15,7 +15,7 @@ import psycopg
 import pytest
 
 from support.cluster import Cluster
-from support.processes import get_peak_memory_bytes, has_sanitizer
+from support.processes import get_peak_memory_bytes, has_sanitizer, suspend_thread
 from support.protocol import make_query, open_session_socket, read_messages
 from support.sql import expect_sqlstate, make_series, send_commands
 from support.waiting import wait_until
@@ -48,6 +48,7 @@ def read_endless_result(connection):
 
 
 def sort_rows(connection):
+    connection.execute("SET statement_timeout = '4min'")  # Under ThreadSanitizer it exceeds the default.
     rows = f"SELECT printf('%0100000d', -i) AS digits FROM ({make_series(LIMIT_MIB * 2)})"
     query = f"SELECT count(*) FROM (SELECT digits FROM ({rows}) ORDER BY 1 OFFSET 1)"
     assert connection.execute(query).fetchall() == [(LIMIT_MIB * 2 - 1,)]
@@ -202,13 +203,16 @@ def test_clients_send_many_short_statements(cluster):
         run_concurrently(cluster.nodes[-1:], [run_short_statements] * 8)
 
 
-def test_large_failed_jobs_are_listed(cluster):
-    node, job_count = cluster.wait_for_master(), 300
-    enqueue = f"SELECT enqueue('refuse_blob', zeroblob({LIMIT_MIB * MIB // 256}))"
+@pytest.mark.parametrize("job_count, argument_mib", [(300, 1), (150, 4)])
+def test_large_failed_jobs_are_listed(cluster, job_count, argument_mib):
+    node = cluster.wait_for_master()
+    enqueue = f"SELECT enqueue('refuse_blob', zeroblob({argument_mib * MIB}))"
     node.query("CREATE PROCEDURE refuse_blob(contents BLOB) AS $$ SELECT fail('refused') $$")
+    job_ids = []
     for _ in range(job_count):
-        run_request(node, lambda client: client.execute(enqueue))
-    wait_until(lambda: node.get_status().get("pending_job_count") == 0, "all jobs have failed")
+        run_request(node, lambda client: job_ids.extend(client.execute(enqueue).fetchone()))
+    for job_id in job_ids:
+        wait_until(lambda: node.query("SELECT job_state(%s)", job_id) == [("failed",)], "the job has failed")
 
     def check_value(query, expected):
         def read_value(connection):
@@ -223,6 +227,22 @@ def test_large_failed_jobs_are_listed(cluster):
     with expect_sqlstate("54000", "53000"):
         node.query(f"SELECT 1 FROM {joined_views} LIMIT 1")
     run_concurrently([node], [lambda client: client.execute("SELECT id FROM quorate_jobs")] * CLIENT_COUNT)
+
+
+@pytest.mark.parametrize("argument_mib", [4, min(COMMAND_MIB, 15)])
+def test_large_jobs_fail_while_compactions_lag(cluster, argument_mib):
+    master, job_count = cluster.wait_for_master(), 30
+    master.query("CREATE PROCEDURE refuse_blob(contents BLOB) AS $$ SELECT fail('refused') $$")
+    with contextlib.ExitStack() as stack:
+        for node in cluster.nodes:
+            stack.enter_context(suspend_thread(cluster.get_process_id(node), "rocksdb:low"))
+        for _ in range(job_count):
+            run_request(master, lambda client: client.execute(
+                f"SELECT enqueue('refuse_blob', zeroblob({argument_mib * MIB}))"))
+            wait_until(lambda: master.get_status().get("pending_job_count") == 0, "the job has failed")
+        for node in cluster.nodes:
+            run_request(node, lambda client: client.execute("SELECT id FROM quorate_jobs"))
+    assert cluster.query_replicas("SELECT count(*) FROM quorate_jobs") == [(job_count,)]
 
 
 @pytest.mark.parametrize("job_count, argument_bytes", [(1, 2 * MIB), (100, MIB), (2_000_000, 1)])

@@ -41,13 +41,14 @@ def _call_ptrace(request: int, thread_id: int) -> None:
 
 @contextlib.contextmanager
 def suspend_thread(process_id: int, thread_name: str) -> Iterator[None]:
-    """Stops the one thread named thread_name while the others run, as a hung system call would."""
-    (thread_id,) = (int(task.name) for task in Path(f"/proc/{process_id}/task").iterdir()
-                    if (task / "comm").read_text().strip() == thread_name)
-    _call_ptrace(_PTRACE_SEIZE, thread_id)
-    _call_ptrace(_PTRACE_INTERRUPT, thread_id)
-    os.waitpid(thread_id, _WAIT_FOR_THREADS)
-    try:
+    """Stops each thread named thread_name while the others run, as a hung system call would."""
+    thread_ids = [int(task.name) for task in Path(f"/proc/{process_id}/task").iterdir()
+                  if (task / "comm").read_text().strip() == thread_name]
+    assert thread_ids, f"process {process_id} has no thread named {thread_name}"
+    with contextlib.ExitStack() as stack:
+        for thread_id in thread_ids:
+            _call_ptrace(_PTRACE_SEIZE, thread_id)
+            _call_ptrace(_PTRACE_INTERRUPT, thread_id)
+            os.waitpid(thread_id, _WAIT_FOR_THREADS)
+            stack.callback(_call_ptrace, _PTRACE_DETACH, thread_id)
         yield
-    finally:
-        _call_ptrace(_PTRACE_DETACH, thread_id)

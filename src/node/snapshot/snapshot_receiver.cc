@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "execution/replica.h"
+#include "storage/records/record_data_file.h"
 
 namespace quorate::node {
 namespace {
@@ -68,10 +69,10 @@ storage::DatabaseChunk SnapshotReceiver::receive_pages(storage::DatabaseCopyTarg
 
 void SnapshotReceiver::receive_records() {
   const std::vector<protocol::RecordFile> files = client_.call_source(protocol::ExportRecords{});
-  // RocksDB's table files never change. All others are small, and are received again.
+  // RocksDB's data files never change. All others are small, and are received again.
   for (const std::string& name : file_system_.list_directory(get_records_path())) {
-    const bool is_current =
-        name.ends_with(".sst") && std::ranges::count(files, name, &protocol::RecordFile::name) > 0;
+    const bool is_current = storage::is_record_data_file(name) &&
+                            std::ranges::count(files, name, &protocol::RecordFile::name) > 0;
     if (!is_current) fs::remove(get_records_path() / name);
   }
   for (const protocol::RecordFile& file : files) {

@@ -5,6 +5,7 @@
 #include "base/compression.h"
 #include "node/format_versions.h"
 #include "storage/damage_state.h"
+#include "storage/records/record_data_file.h"
 
 namespace quorate::node {
 namespace {
@@ -152,14 +153,14 @@ std::optional<std::string> SnapshotSource::handle_operation(Session& session,
   const fs::path path = session.export_path / request.name;
   if (!protocol::is_plain_file_name(request.name) || !file_system.has_file(path)) return std::nullopt;
   // RocksDB checks a block only when it reads it, so corruption would spread to the receiver unnoticed.
-  if (request.name.ends_with(".sst") && !session.verified_table_names.contains(request.name)) {
+  if (storage::is_record_data_file(request.name) && !session.verified_file_names.contains(request.name)) {
     try {
-      storage::verify_record_table(path);
+      storage::verify_record_data_file(path);
     } catch (const CorruptionError& error) {
       storage::report_damage(error);
       return std::nullopt;
     }
-    session.verified_table_names.insert(request.name);
+    session.verified_file_names.insert(request.name);
   }
   std::string bytes(protocol::kChunkBytes, '\0');
   bytes.resize(file_system.open_file(path, Caching::kBuffered)->read_at(request.offset, bytes));

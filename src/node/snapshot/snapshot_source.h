@@ -40,7 +40,7 @@ class SnapshotSource {
 
     storage::DatabaseCopySource pages;
     const std::filesystem::path export_path;
-    std::set<std::string> verified_table_names;
+    std::set<std::string> verified_file_names;
     TimePoint last_used_at;
   };
 

@@ -145,14 +145,18 @@ class RecordStore::Database {
     filter_factory_->set_predicate(std::move(should_remove));
     rocksdb::CompactRangeOptions options;
     options.exclusive_manual_compaction = false;
+    options.blob_garbage_collection_policy = rocksdb::BlobGarbageCollectionPolicy::kForce;
+    options.blob_garbage_collection_age_cutoff = 1;
     options.allow_write_stall = true;
     check_status(rocksdb_->CompactRange(options, permanent_.get(), nullptr, nullptr));
   }
 
   uint64_t get_permanent_bytes() const {
-    uint64_t byte_count = 0;
-    rocksdb_->GetIntProperty(permanent_.get(), rocksdb::DB::Properties::kTotalSstFilesSize, &byte_count);
-    return byte_count;
+    uint64_t table_bytes = 0;
+    uint64_t blob_bytes = 0;
+    rocksdb_->GetIntProperty(permanent_.get(), rocksdb::DB::Properties::kTotalSstFilesSize, &table_bytes);
+    rocksdb_->GetIntProperty(permanent_.get(), rocksdb::DB::Properties::kTotalBlobFileSize, &blob_bytes);
+    return table_bytes + blob_bytes;
   }
 
   void export_to(const std::filesystem::path& directory) {

@@ -111,6 +111,12 @@ RecordStoreOptions make_record_store_options(size_t memory_bytes) {
   common.memtable_whole_key_filtering = true;
   common.memtable_prefix_bloom_size_ratio = 0.02;
   common.compression = rocksdb::kLZ4Compression;
+  // A scan or compaction holds one block of each file of level 0, so large values must stay out of blocks.
+  // A blob file is deleted with its last value. Garbage collection would rewrite failed jobs at every flush.
+  common.enable_blob_files = true;
+  common.min_blob_size = 32 * kKiB;
+  common.blob_file_size = 8 * kMiB;
+  common.blob_compression_type = rocksdb::kLZ4Compression;  // verify_record_data_file expects it.
   // Delaying apply would delay every command; more sorted runs only slow lookups a little. A damaged table
   // prevents compaction, so a limit on their number would stop a node without a peer.
   common.level0_slowdown_writes_trigger = common.level0_stop_writes_trigger = std::numeric_limits<int>::max();

@@ -14,6 +14,7 @@
 #include "base/temporary_directory.h"
 #include "base/thread.h"
 #include "storage/damage_state.h"
+#include "storage/records/record_data_file.h"
 #include "storage/records/record_store_options.h"
 #include "storage/records/scan_page.h"
 
@@ -284,6 +285,47 @@ TEST_F(RecordStoreTest, AcceptsWritesWhileDamagePreventsCompaction) {
     std::_Exit(EXIT_SUCCESS);
   };
   EXPECT_EXIT(write_tables_and_exit(), testing::ExitedWithCode(EXIT_SUCCESS), "");
+}
+
+TEST_F(RecordStoreTest, ExportHasLargeValuesInBlobFilesWhoseEveryByteIsVerified) {
+  const std::string value(64 * kKiB, 'x');
+  RecordStore store(get_path(), 16 * kMemoryBytes);
+  store.apply({1}, std::vector<RecordWrite>{{"j1", value}, {"j2", value}, {"r1", value}});
+  store.export_to(get_path("export"));
+  size_t blob_file_count = 0;
+  for (const auto& entry : std::filesystem::directory_iterator(get_path("export"))) {
+    if (entry.path().extension() != ".blob") continue;
+    ++blob_file_count;
+    EXPECT_TRUE(is_record_data_file(entry));
+    const auto file = get_posix_file_system().open_file(entry, Caching::kBuffered);
+    std::string contents(file->get_size(), '\0');
+    file->read_at(0, contents);
+    for (size_t offset = 0; offset < contents.size(); ++offset) {
+      file->write_at(offset, std::string(1, static_cast<char>(contents[offset] ^ 1)));
+      EXPECT_THROW(verify_record_data_file(entry), CorruptionError) << "flipped at " << offset;
+      file->resize(offset);
+      EXPECT_THROW(verify_record_data_file(entry), CorruptionError) << "truncated at " << offset;
+      file->write_at(0, contents);
+    }
+    verify_record_data_file(entry);
+  }
+  EXPECT_EQ(blob_file_count, 2);
+  const RecordStore exported(get_path("export"), kMemoryBytes);
+  EXPECT_EQ(exported.read_record("r1"), value);
+  EXPECT_EQ(exported.scan_records("j", "k", 10).at(1).value, value);
+}
+
+TEST_F(RecordStoreTest, RemovalFreesTheSpaceOfLargeValues) {
+  std::string value(kMiB, '\0');
+  std::ranges::generate(value, [random = std::mt19937(1)]() mutable { return static_cast<char>(random()); });
+  RecordStore store(get_path(), 16 * kMemoryBytes);
+  store.apply({1}, std::vector<RecordWrite>{{"r1", value}, {"r2", value}, {"r3", value}});
+  store.flush();
+  EXPECT_GT(store.get_permanent_bytes(), 3 * kMiB);
+  store.remove_permanent_records([](std::string_view key) { return key == "r1" || key == "r3"; });
+  EXPECT_LT(store.get_permanent_bytes(), 2 * kMiB);
+  EXPECT_EQ(store.read_record("r1"), std::nullopt);
+  EXPECT_EQ(store.read_record("r2"), value);
 }
 
 TEST_F(RecordStoreTest, RefusesADirectoryThatIsInUse) {
