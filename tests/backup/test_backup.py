@@ -288,3 +288,15 @@ def test_interrupted_copy_leaves_no_file(deploy, tmp_path, command):
 @pytest.mark.parametrize("command", ["backup", "restore", "archive", "import", "export", "verify"])
 def test_help_has_an_example(command):
     assert f"Example:\n  quorate {command} " in run_quorate(command, "--help")
+
+
+def test_backup_holds_a_large_recorded_result(deploy, tmp_path):
+    """The record store keeps it in a blob file."""
+    source, backup = deploy(), tmp_path / "backup"
+    source.start_nodes()
+    source.nodes[0].query("CREATE TABLE blobs (contents BLOB)")
+    statement = "INSERT INTO blobs VALUES (randomblob(100000)) RETURNING contents WITH (request_id = 'large')"
+    rows = source.nodes[0].query(statement)
+    source.run_command("backup", "--output", backup)
+    assert list(backup.rglob("*.blob"))
+    assert deploy().start_from_backup(backup).query(statement) == rows
