@@ -216,12 +216,6 @@ void Resolver::resolve_collation(Expression& expression, const Scope& scope) {
     cursor_.throw_error(expression.token_index, sqlstate::kDatatypeMismatch,
                         "collations are not supported by type " + describe_type(operand));
   }
-  // SQLite looks a collation up only where it compares values.
-  const std::string name = unquote_token(cursor_.get_token(expression.range.end - 1));
-  if (!Token{.text = name}.is_any({"BINARY", "NOCASE", "RTRIM"}) && !name.starts_with("quorate_")) {
-    cursor_.throw_error(expression.range.end - 1, sqlstate::kUndefinedObject,
-                        fmt::format("collation {} does not exist", quote_for_message(name)));
-  }
   expression.type = operand.type;
 }
 

@@ -4,6 +4,7 @@
 
 #include "base/limits.h"
 #include "base/sqlstate.h"
+#include "dialect/functions/text.h"
 #include "dialect/syntax/parser.h"
 
 namespace quorate::sql {
@@ -96,8 +97,15 @@ void Parser::parse_collation() {
   cursor_.expect_token("COLLATE");
   cursor_.accept_sequence({"pg_catalog", "."});
   const std::string name = to_lower(cursor_.read_name());
-  if (name == "default") rewriter_.erase_range(cursor_.get_range_from(begin));
-  if (name == "c") rewriter_.replace_range(cursor_.get_range_from(begin), "COLLATE BINARY");
+  if (name == "default") {
+    rewriter_.erase_range(cursor_.get_range_from(begin));
+  } else if (name == "c") {
+    rewriter_.replace_range(cursor_.get_range_from(begin), "COLLATE BINARY");
+  } else if (name != "binary" && name != "nocase" && name != "rtrim" && !name.starts_with("quorate_")) {
+    // SQLite looks a collation up only where it compares values.
+    cursor_.throw_error(cursor_.get_index() - 1, sqlstate::kUndefinedObject,
+                        fmt::format("collation {} does not exist", quote_for_message(name)));
+  }
 }
 
 void Parser::parse_cast_type(Expression& expression) {
