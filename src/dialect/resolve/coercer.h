@@ -63,6 +63,8 @@ class Coercer {
   void unify_operands(std::span<Expression* const> operands, uint32_t token_index);
   // Types the flexible operands of a comparison that PostgreSQL splits into pairs, such as BETWEEN.
   void infer_in_pairs(std::span<Expression* const> operands);
+  // Gives the flexible operands after the first the common type of all, if there is one.
+  void infer_common_type(std::span<Expression* const> operands);
   // Makes SQLite compare, sort and group the values of `expression` as PostgreSQL does.
   void make_comparable(Expression& expression);
 

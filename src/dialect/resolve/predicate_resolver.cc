@@ -12,13 +12,6 @@ bool is_row(const Expression& expression) {
   return skip_parentheses(expression).kind == ExpressionKind::kRow;
 }
 
-// Whether `comparison` is an IN list with several constants, to which PostgreSQL gives their common type.
-bool has_constant_list(const Expression& comparison, const TokenCursor& cursor) {
-  const auto is_constant = [](const Expression& item) { return item.kind != ExpressionKind::kColumn; };
-  return cursor.get_token(comparison.operands[1].range.end).is(",") &&
-         std::count_if(comparison.operands.begin() + 1, comparison.operands.end(), is_constant) > 1;
-}
-
 }  // namespace
 
 void Resolver::resolve_predicate(Expression& expression, const Scope& scope) {
@@ -77,9 +70,17 @@ void Resolver::compare_rows(Expression& comparison, const Scope& scope) {
     std::vector<Expression*> fields(rows.size());
     std::ranges::transform(rows, fields.begin(), [&](const auto& row) { return row[index]; });
     // Each row of a list is compared on its own, so all must give a parameter the same type.
-    if (has_rows) coercer_.infer_consistent_parameter(fields);
-    if (fields.size() > 2 && (has_rows || !has_constant_list(comparison, cursor_)))
-      coercer_.infer_in_pairs(fields);
+    const bool is_list = fields.size() > 2 && cursor_.get_token(comparison.operands[1].range.end).is(",");
+    std::vector<Expression*> constants = {fields.front()};
+    std::copy_if(fields.begin() + 1, fields.end(), std::back_inserter(constants),
+                 [](const Expression* field) { return field->kind != ExpressionKind::kColumn; });
+    if (is_list && !has_rows && constants.size() > 2) {
+      // But PostgreSQL gives the constants of a list of values their common type.
+      if (constants.size() < fields.size()) coercer_.infer_common_type(constants);
+    } else {
+      if (has_rows || is_list) coercer_.infer_consistent_parameter(fields);
+      if (fields.size() > 2) coercer_.infer_in_pairs(fields);
+    }
     if (const std::string range = format_local_time_range(comparison); !range.empty())
       rewriter_.wrap_range(comparison.range, "(", range + ")");
     coercer_.unify_operands(fields, comparison.token_index);
@@ -147,7 +148,7 @@ void Resolver::resolve_array_constructor(Expression& expression, const Scope& sc
   Expression& constructor = has_cast ? array.operands.front() : array;
   resolve_expressions(constructor.operands, scope);
   std::vector<Expression*> operands = get_pointers(constructor.operands);
-  if (!has_cast && std::ranges::all_of(operands, &Expression::is_flexible))
+  if (!has_cast && std::ranges::any_of(operands, &Expression::is_flexible))
     coercer_.unify_values(operands, "ARRAY");
   for (Expression* element : operands) {
     if (has_cast) coercer_.cast_to(*element, {get_element_type(array.get_type())});

@@ -216,6 +216,12 @@ void Coercer::infer_in_pairs(Values operands) {
   }
 }
 
+void Coercer::infer_common_type(Values operands) {
+  const CommonType common = choose_common_type(operands);
+  if (common.is_dynamic || common.mismatch != nullptr || is_text_type(common.type.type)) return;
+  for (Expression* operand : operands.subspan(1)) suggest_type(*operand, common.type);
+}
+
 // A key orders like its exact value against any stored form, so a column stays as it is and keeps its
 // indexes. Two keys may be equal although their values differ.
 void Coercer::align_numeric_forms(Values operands) {

@@ -5,7 +5,7 @@
 
 namespace quorate::sql {
 
-// Adds `sign` (1 or -1) times an interval such as "1 month 2 days". Months and days keep the local time of
+// Adds `sign` (-1 to 1) times an interval such as "1 month 2 days". Months and days keep the local time of
 // day, and the day is clamped to the month's length.
 int64_t add_interval(int64_t time_us, std::string_view interval, int sign, TimeZone zone);
 

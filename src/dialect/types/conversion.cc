@@ -11,6 +11,7 @@
 #include "base/sqlstate.h"
 #include "dialect/functions/text.h"
 #include "dialect/syntax/ascii.h"
+#include "dialect/types/calendar.h"
 #include "dialect/types/datetime.h"
 #include "dialect/types/decimal.h"
 #include "dialect/types/json_reader.h"
@@ -246,8 +247,11 @@ void convert_value(Value& value, const DeclaredType& type) {
     case Type::kText:
     case Type::kVarchar:
     case Type::kChar:
-    case Type::kInterval:
       return convert_to_text(value, type);
+    case Type::kInterval:
+      convert_to_text(value, type);
+      add_interval(0, std::get<std::string>(value), 0, TimeZone());  // Checks the syntax.
+      return;
     case Type::kFloat4:
     case Type::kFloat8:
       return convert_to_float(value, type.type);

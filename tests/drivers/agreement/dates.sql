@@ -55,6 +55,7 @@ SELECT extract(hour FROM day) FROM expenses;
 INSERT INTO expenses (id, day, spent_at) VALUES (20, $1, $1) \bind '2026-03-01 10:30';
 
 -- expect: answer or refusal
+SELECT NULL::timestamp + '1 fortnight';
 SELECT date_trunc('fortnight', spent_at) FROM expenses;
 SELECT approved_at - submitted_at FROM reports;
 SELECT id FROM reports WHERE approved_at - submitted_at > INTERVAL '3 days';

@@ -54,6 +54,9 @@ SELECT count(*) FROM expenses WHERE random() >= 0 AND random() < 1;
 SELECT nullif(0.10, 0::numeric), nullif(amount, 0), (-16 / 2.0)::text, (amount / -3)::text FROM expenses;
 
 -- expect: error
+SELECT id FROM expenses WHERE id IN (0, '3.5', amount);
+SELECT id FROM expenses WHERE amount = ANY (ARRAY['0.10', 1]);
+SELECT id FROM expenses WHERE $1 IN (miles, 9) \bind 100;
 SELECT id FROM expenses WHERE $1 BETWEEN id AND amount \bind 3.5;
 SELECT id FROM expenses WHERE id IN ('3.5', amount);
 SELECT 1 / 0;
