@@ -99,6 +99,7 @@ std::string render_unchecked(TokenCursor& cursor, TokenRange range) {
 bool accept_expression_clause(TokenCursor& cursor) {
   const uint32_t begin = cursor.get_index();
   if (cursor.accept_sequence({"COLLATE", "quorate_numeric"})) return true;
+  if (cursor.accept_sequence({"COLLATE", "quorate_jsonb"})) return true;
   if (cursor.accept_token("CONSTRAINT")) cursor.read_token();
   cursor.accept_sequence({"GENERATED", "ALWAYS"});
   if (!cursor.accept_any({"CHECK", "DEFAULT", "AS"}) || !cursor.peek_token().is("(")) {

@@ -25,7 +25,6 @@ CORPUS_DIRECTORY = Path(__file__).parent / "agreement"
 SUBJECTS = sorted({path.stem for path in CORPUS_DIRECTORY.glob("*.sql")} - {"schema"})
 EXPECTED_OUTCOMES = {
     "answer": {Outcome.AGREE},
-    "known difference": {Outcome.SILENT_DIFFERENCE},
     "error": {Outcome.BOTH_REFUSE},
     "answer or refusal": {Outcome.AGREE, Outcome.QUORATE_REFUSES, Outcome.BOTH_REFUSE,
                           Outcome.OTHER_SQLSTATE},

@@ -253,6 +253,9 @@ void Resolver::translate_column_type(std::string_view table, const ColumnDefinit
   // NUMERIC affinity would turn a JSON number into a double.
   if (is_json_type(type.type))
     rewriter_.replace_range(range, type.type == Type::kJson ? "JSON TEXT" : "JSONB TEXT");
+  // The collation makes keys compare by value. A stored "JSONB TEXT" keeps the order of its indexes.
+  if (type.type == Type::kJsonb && range.end == range.begin + 1 && context_.typing == Typing::kStrict)
+    rewriter_.replace_range(range, "JSONB TEXT COLLATE quorate_jsonb");
   if (is_datetime_type(type.type) && type.scale >= 0) {
     rewriter_.replace_range(
         range, fmt::format("TIMESTAMP{}({})", type.type == Type::kTimestampTz ? "TZ" : "", type.scale));

@@ -17,6 +17,7 @@ SELECT id, e.key, e.value::text FROM expenses, json_each(details::json) AS e;
 SELECT id FROM expenses WHERE details -> 'project' = ANY('{10.0,null}');
 
 -- expect: error
+CREATE TABLE c (j JSONB UNIQUE); INSERT INTO c VALUES ('1.0'), ('1');
 SELECT '"\ud83d"'::json ->> 0;
 SELECT '"\u0000"'::jsonb;
 SELECT '"\ud800"'::jsonb;
@@ -36,6 +37,3 @@ SELECT '1'::jsonb::boolean;
 SELECT json_array_length('{}');
 SELECT details || '{}' FROM expenses;
 SELECT max(details) FROM expenses;
-
--- expect: known difference
-CREATE TABLE c (j JSONB UNIQUE); INSERT INTO c VALUES ('1.0'), ('1');
