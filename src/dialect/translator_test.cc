@@ -92,7 +92,7 @@ TEST(TranslatorTest, MutatedInputGivesOnlySqlErrors) {
   };
   std::mt19937 random(1);
   size_t accepted_count = 0;
-  for (int iteration = 0; iteration < 3000; ++iteration) {
+  for (int iteration = 0; iteration < 4000; ++iteration) {
     std::string input = seeds[random() % seeds.size()];
     const std::string& donor = seeds[random() % seeds.size()];
     const size_t offset = random() % input.size();

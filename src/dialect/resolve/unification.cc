@@ -208,7 +208,7 @@ void Coercer::infer_in_pairs(Values operands) {
   for (Expression* other : operands.subspan(1)) {
     if (can_give_type(first)) {
       suggest_type(*other, first.type.declared);
-    } else if (first.parameter_number != 0 && other->is_flexible) {
+    } else if (other->is_flexible && !is_null_constant(&first) && !is_null_constant(other)) {
       suggest_type(first, {kText});
     } else if (can_give_type(*other) && !(first.constant && is_valid_input(first, other->get_type()))) {
       suggest_type(first, other->type.declared);

@@ -6,7 +6,7 @@ namespace quorate::sql {
 std::vector<Signature> list_number_signatures() {
   using enum Type;
   std::vector<Signature> signatures = {
-      {"+", {kNumeric}, kNumeric},
+      {"+", {kNumeric}, kNumeric, "quorate_numeric_add(0, {0})"},
       {"-", {kNumeric}, kNumeric, "quorate_numeric_subtract(0, {0})"},
       {"+", {kNumeric, kNumeric}, kNumeric, "quorate_numeric_add"},
       {"-", {kNumeric, kNumeric}, kNumeric, "quorate_numeric_subtract"},

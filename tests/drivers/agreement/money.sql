@@ -52,6 +52,10 @@ SELECT '$' || amount, 'total ' || amount * quantity, cents || ' cents', miles ||
 SELECT '$' || round(sum(cents) / 100.0, 2) FROM expenses;
 SELECT count(*) FROM expenses WHERE random() >= 0 AND random() < 1;
 SELECT nullif(0.10, 0::numeric), nullif(amount, 0), (-16 / 2.0)::text, (amount / -3)::text FROM expenses;
+SELECT id FROM expenses WHERE + quantity::numeric(5) NOT BETWEEN 0.00 AND 0.00;
+
+-- expect: answer or refusal
+SELECT '10' NOT BETWEEN 0 AND '7';
 
 -- expect: error
 SELECT id FROM expenses WHERE id IN (0, '3.5', amount);
