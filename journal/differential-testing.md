@@ -1,0 +1,78 @@
+# Differential testing against PostgreSQL
+
+## Problem
+
+A statement must give PostgreSQL 18's answer or an error. Listing differences one by one had not converged: of about 500 report, ORM and mistaken
+statements (model-written, now in `tests/drivers/agreement/`), release 279b3df answered 232 differently without an error.
+
+## Design
+
+`tools/differential` generates typed trees from a seed, sends them through libpq to both servers, and shrinks the failures.
+
+- **Compare text, not decoded values.** The earlier agreement test compared Python values, which takes `1.5` for `1.50` and a `float8` for a `numeric`.
+  PostgreSQL itself converts binary parameters and results, so the tool has no codec of its own.
+- **Do not generate what SQL leaves open,** instead of tolerating it afterwards. To check that, PostgreSQL 18 ran against itself with other planner
+  settings and another physical row order: 0 differences in 20,000 queries and writes.
+- **Tolerances ask PostgreSQL for evidence:** it runs the statement again with 64-bit integers, or with a failing operand replaced.
+- **13 faults injected into a second PostgreSQL** are each detected in CI.
+
+A wrong turn: for a while a trigger made PostgreSQL drop the trailing zeros of an unscaled `NUMERIC` and the sign of -0, as Quorate did, because those two
+filled every report. That hides a difference. The trigger was removed, and both were fixed in the product.
+
+## Runs
+
+Against PostgreSQL 18.6. A write counts once, with the statements that prepare and check it. Fixes were made between the runs.
+
+| | 279b3df, seed 279 | seeds 101-103 | seeds 201-204 | seeds 301-305 | seed 401 |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| statements | 20,000 | 600,000 | 800,000 | 1,000,000 | 200,000 |
+| agree | 5,993 | 426,118 | 568,368 | 711,561 | 141,993 |
+| both refuse | 909 | 65,089 | 86,855 | 110,115 | 22,050 |
+| both refuse, with different SQLSTATEs | 1,474 | 22,426 | 29,679 | 35,474 | 7,178 |
+| only Quorate refuses | 8,571 (42.9%) | 85,404 | 113,712 | 141,281 (14.1%) | 28,464 |
+| `INTEGER` holds 64 bits | 6 | 216 | 288 | 326 | 56 |
+| a function that only SQLite has | 14 | 406 | 610 | 722 | 162 |
+| PostgreSQL finds no collation in a generated column | 3 | 157 | 238 | 306 | 42 |
+| same answer, another inferred parameter type | 21 | 106 | 144 | 165 | 48 |
+| PostgreSQL fails in an unneeded operand | 1 | 40 | 46 | 31 | 5 |
+| a stored -0 becomes 0 | 0 | 21 | 37 | fixed | fixed |
+| **other silent differences** | **3,008** | **17** | **23** | **19** | **2** |
+
+Shorter runs while the resolver was being rewritten had these silent differences: 957 of 3,000 (writes and schema), 732 of 20,000 (expressions),
+687 of 9,000 (queries), 1,374 of 30,000 and 80 of 60,000 (both with the trigger), and 1,740 of 50,000 (without it). 279b3df had 7,948 of 50,000.
+
+The 19 of the million:
+
+| Count | Kind | State |
+| ---: | --- | --- |
+| 2 | a wrong value: `'10' NOT BETWEEN 0 AND '7'`, whose two strings PostgreSQL compares as text | now refused |
+| 7 | 64-bit `INTEGER` results that the tool fails to confirm, such as `653 << -1` | deliberate |
+| 6 | only PostgreSQL refuses the type of an untyped literal or parameter in `CASE x WHEN`, a mixed `IN` list or `$1 IS DISTINCT FROM NULL` | open |
+| 1 | `GROUP BY` the position of an aggregate, in a `WITH` query that nothing reads | open |
+| 1 | `'2025-01-01T10:30Z'` is accepted as a `TIME` | open |
+| 1 | a constant that overflows, in an upsert of no rows | order of evaluation |
+| 1 | `text_column ->> '$.a'` | SQLite's operator |
+
+Seed 401 had `GROUP BY (- (-15))`, which PostgreSQL reads as a position, and an error in a `CASE` branch that is not taken. Seed 204 had
+`VALUES ($1, $1 % 3)`, which PostgreSQL refuses with 42P08. These are open too.
+
+Two wrong answers were too rare for short runs:
+
+- `id NOT IN (SELECT k FROM t)` was true instead of NULL if `k` had a descending index. SQLite 3.53.4 misses that index's NULLs.
+- `+ n NOT BETWEEN 0.00 AND 0.00` was true for a `NUMERIC(5)` of 0, because the result was taken to be in the text form.
+
+## What only Quorate refuses
+
+The generator deliberately includes much that Quorate never had, so 14.1% says little about applications.
+
+| Cause | Of 141,281 |
+| --- | ---: |
+| a missing function, such as `json_build_object`, `to_char` or `lpad` | 59,060 |
+| a missing operator, such as `@>`, `^` or the difference of two timestamps | 43,152 |
+| a key such as `'$.a'` after `->` or `->>` | 7,787 |
+| `position(… IN …)`, `trim(BOTH …)`, `substring(… FROM …)` | 7,133 |
+| `AT TIME ZONE` | 7,112 |
+| the rest: rare date and interval spellings, `CREATE TABLE … AS` of most types, `ADD COLUMN` with a computed default, and others | 17,037 |
+
+Of 20,000 statements (seed 9), 15 got PostgreSQL's answer from 279b3df and are refused now. 14 have a JSON key that looks like a path, and agreed
+by accident; the refusal is intended, because the old manual taught paths. One is an index on a NULL cast to a date.
