@@ -60,6 +60,7 @@ def connect_faulty_oracle(postgres_database):
     ("numbers", r"^SELECT (.* \* \d+\.\d+)$", r'SELECT trim_scale(\1) "?column?"', "text form"),
     ("numbers", r"sqrt\(", "sqrt(1.000000000001 * ", "value"),
     ("numbers", r" ([/%]) (\w+)\b(?![.(])", r" \1 nullif(\2, 0)", "only PostgreSQL refuses, 22012"),
+    ("numbers", r" << ", " >> ", "value"),
     ("datetime", r"\btz\b", "(tz AT TIME ZONE 'UTC')::timestamptz", "value"),
     ("filters", r"ORDER BY 1$", "ORDER BY 1 NULLS FIRST", "row order"),
     ("filters", r"AS c0", "AS other", "column name"),

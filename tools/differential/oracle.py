@@ -46,6 +46,7 @@ class Verdict:
 _INT4_OVERFLOW = re.compile(r"^integer out of range|out of range for type integer")
 _CHANGED_AFTER_POSTGRES_15 = re.compile(
     r"json_array\(|0x1F|1_000|pow(er)?\(| \^ |(?i:infinity)|ALWAYS AS \(|'null'")
+_JSON_OPERATOR = re.compile(r"operator does not exist: (text|character varying) ->>? (unknown|text)")
 _SQLITE_FUNCTION = re.compile(r"function (round\(double precision, \w+\)|date\(.*\)) does not exist")
 
 
@@ -67,7 +68,8 @@ def judge_replies(expected: Reply, actual: Reply, statement: Statement, script: 
     if isinstance(expected, Refusal):
         if expected.sqlstate == "42P22":
             return Verdict(Outcome.POSTGRES_DEFECT)
-        if _SQLITE_FUNCTION.match(expected.message):
+        has_json_path = "> '$" in statement.tree.render([]) and _JSON_OPERATOR.match(expected.message)
+        if has_json_path or _SQLITE_FUNCTION.match(expected.message):
             return Verdict(Outcome.SQLITE_FUNCTION)
         return Verdict(Outcome.SILENT_DIFFERENCE, f"only PostgreSQL refuses, {expected.sqlstate}",
                        f"PostgreSQL: {expected.message}; Quorate: {actual.rows[:1] or actual.command_tag}",
@@ -88,6 +90,17 @@ def _widen_integers(node: Node) -> Node:
                   for part in node.parts)
     node = replace(node, parts=parts)
     return concatenate("CAST(", node, " AS bigint)") if node.type_name == "int" else node
+
+
+def _make_probe(case: Case, expression: Node) -> Case:
+    """Returns a case that evaluates one expression of case alone."""
+    return Case((Statement(concatenate("SELECT ", expression, case.row_source)),), time_zone=case.time_zone)
+
+
+def _make_constant(type_name: str, value_index: int | None) -> Node:
+    sql_type = TYPES[type_name]
+    text = None if value_index is None else sql_type.common_values[value_index]
+    return concatenate(f"CAST({quote_text(text)} AS {sql_type.sql_name})")
 
 
 def _have_equal_rows(case: Case, expected: list[Reply], actual: list[Reply]) -> bool:
@@ -111,55 +124,59 @@ class Oracle:
         verdicts = map(judge_replies, expected, actual, case.statements, itertools.repeat(str(case)))
         verdict = next((item for item in verdicts if item.outcome != Outcome.AGREE), Verdict(Outcome.AGREE))
         if verdict.outcome == Outcome.SILENT_DIFFERENCE:
-            if self._is_due_to_integer_width(case, expected[-1], actual):
+            probes = (_make_probe(case, node) for node in case.walk() if node.type_name == "int")
+            if any(map(self._is_due_to_integer_width, (case, *probes))):
                 return Verdict(Outcome.WIDE_INTEGER)
-            if self._is_due_to_evaluation_order(case, expected[-1], actual):
+            is_data_error = isinstance(error := expected[-1], Refusal) and error.sqlstate[:2] in ("22", "0A")
+            if is_data_error and (self._skips_operands(case, actual) or self._skips_assignment(case, actual)):
                 return Verdict(Outcome.EVALUATION_ORDER)
         return verdict
 
-    def _is_due_to_integer_width(self, case: Case, expected: Reply, actual: list[Reply]) -> bool:
-        """Whether 32 bits overflow or are shifted, and PostgreSQL gives Quorate's rows with 64 bits.
+    def _is_due_to_integer_width(self, case: Case) -> bool:
+        """Whether 32 bits overflow or are shifted out, and PostgreSQL gives Quorate's rows with 64 bits.
 
-        Where PostgreSQL lacks the function or cast for BIGINT, the overflow alone decides.
+        Where PostgreSQL lacks the function or cast for BIGINT, the overflow or the shift alone decides.
         """
-        has_overflow = isinstance(expected, Refusal) and bool(_INT4_OVERFLOW.search(expected.message))
-        has_shift = isinstance(expected, Answer) and bool(re.search(" << | >> ", str(case)))
-        if not has_overflow and not has_shift:
+        expected, actual = self.postgres.run_case(case), self.quorate.run_case(case)
+        if isinstance(error := expected[-1], Refusal):
+            if error.detail in ("integer versus bigint", "bigint versus integer"):
+                return True
+            if not _INT4_OVERFLOW.search(error.message):
+                return False
+        elif not re.search(" << | >> ", str(case)) or _have_equal_rows(case, expected, actual):
             return False
         replies = self.postgres.run_case(case.substitute(
             {statement.tree: _widen_integers(statement.tree) for statement in case.statements}))
         if isinstance(reply := replies[-1], Refusal):
-            return has_overflow and (reply.sqlstate in ("42883", "42846")
-                                     or bool(_INT4_OVERFLOW.search(reply.message)))
+            return reply.sqlstate in ("42883", "42846") or bool(_INT4_OVERFLOW.search(reply.message))
         return _have_equal_rows(case, replies, actual)
 
-    def _is_due_to_evaluation_order(self, case: Case, expected: Reply, actual: list[Reply]) -> bool:
+    def _skips_operands(self, case: Case, actual: list[Reply]) -> bool:
         """Whether Quorate skipped failing operands, as SQL allows in `false AND 1 / 0 = 1`.
 
         Both servers must refuse each such operand alone, and PostgreSQL must give Quorate's rows whichever
         values replace the operands.
         """
-        if not isinstance(expected, Refusal) or expected.sqlstate[:2] not in ("22", "0A"):
-            return False
-        operands: list[Node] = []
-        for node in reversed(list(case.walk())):
-            if node.type_name in TYPES and not any(child in operands for child in node.walk()):
-                probe = Case((Statement(concatenate("SELECT ", node, case.row_source)),),
-                             time_zone=case.time_zone)
-                replies = [session.run_case(probe)[0] for session in (self.postgres, self.quorate)]
-                if all(isinstance(reply, Refusal) and reply.sqlstate[:2] in ("22", "0A")
-                       for reply in replies):
-                    operands.append(node)
+        def fails_alone(node: Node) -> bool:
+            probe = _make_probe(case, node)
+            replies = (session.run_case(probe)[0] for session in (self.postgres, self.quorate))
+            return all(isinstance(reply, Refusal) and reply.sqlstate[:2] in ("22", "0A") for reply in replies)
 
-        def make_constant(type_name: str, index: int | None) -> Node:
-            sql_type = TYPES[type_name]
-            text = None if index is None else sql_type.common_values[index]
-            return concatenate(f"CAST({quote_text(text)} AS {sql_type.sql_name})")
+        def are_unneeded(operands: list[Node]) -> bool:
+            variants = (case.substitute({node: _make_constant(node.type_name, index) for node in operands})
+                        for index in (None, 0, 1, -1))
+            return all(_have_equal_rows(case, self.postgres.run_case(item), actual) for item in variants)
 
-        variants = (case.substitute({node: make_constant(node.type_name, index) for node in operands})
-                    for index in (None, 0, 1, -1))
-        return bool(operands) and all(_have_equal_rows(case, self.postgres.run_case(variant), actual)
-                                      for variant in variants)
+        failing = [node for node in case.walk() if node.type_name in TYPES and fails_alone(node)]
+        innermost = [node for node in failing if sum(child in failing for child in node.walk()) == 1]
+        return are_unneeded(innermost) or are_unneeded(failing)
+
+    def _skips_assignment(self, case: Case, actual: list[Reply]) -> bool:
+        """Whether a SET clause applies to no row. PostgreSQL converts its constants even then."""
+        # This assignment violates NOT NULL in any row that it applies to.
+        replacements = {node: concatenate(" SET id = NULL")
+                        for node in case.walk() if node.parts[:1] == (" SET ",)}
+        return _have_equal_rows(case, self.postgres.run_case(case.substitute(replacements)), actual)
 
 
 @contextlib.contextmanager

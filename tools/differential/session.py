@@ -15,6 +15,7 @@ Row = tuple[str | None, ...]
 class Refusal:
     sqlstate: str
     message: str
+    detail: str
 
 
 @dataclass(frozen=True)
@@ -58,7 +59,8 @@ class Connection:
             return None
         self._check_connection()
         return Refusal(_decode_text(result.error_field(pq.DiagnosticField.SQLSTATE)),
-                       _decode_text(result.error_field(pq.DiagnosticField.MESSAGE_PRIMARY)))
+                       _decode_text(result.error_field(pq.DiagnosticField.MESSAGE_PRIMARY)),
+                       _decode_text(result.error_field(pq.DiagnosticField.MESSAGE_DETAIL)))
 
 
 class Codec(Connection):

@@ -31,6 +31,7 @@ void ProgressSnapshot::record_aggregate_call(const Expression& call, const Token
                        "an aggregate call cannot contain an aggregate or window call");
   }
   ++progress.aggregate_count;
+  progress.aggregate_token_indexes.push_back(call.token_index);
   progress.grouped_uses.resize(level->grouped_use_count);
 }
 

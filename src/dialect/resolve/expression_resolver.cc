@@ -258,6 +258,7 @@ void Resolver::resolve_case(Expression& expression, const Scope& scope) {
   if (expression.kind == ExpressionKind::kSimpleCase) {
     resolve_expressions(expression.clauses, scope);
     coercer_.suggest_type(expression.clauses.front(), {Type::kText});
+    coercer_.infer_in_pairs(get_pointers(expression.clauses));
     coercer_.unify_operands(get_pointers(expression.clauses), expression.token_index);
   } else {
     for (Expression& condition : expression.clauses) resolve_condition(condition, scope, "CASE/WHEN");

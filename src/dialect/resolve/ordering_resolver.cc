@@ -66,6 +66,12 @@ std::optional<size_t> Resolver::find_output(const Expression& term,
     }
     return position - 1;
   }
+  // PostgreSQL folds the signs of -(-1) into the literal.
+  const Expression* operand = &inner;
+  while (operand->operands.size() == 1 && cursor_.get_token(operand->token_index).is("-"))
+    operand = &skip_parentheses(operand->operands.front());
+  if (operand->kind == ExpressionKind::kLiteral)
+    cursor_.throw_unsupported(inner.range.begin, "a negated constant in ORDER BY or GROUP BY");
   if (inner.kind != ExpressionKind::kColumn || !get_qualifier(inner).empty()) return std::nullopt;
   const std::string name = get_name(inner);
   std::optional<size_t> found;

@@ -12,6 +12,16 @@ bool is_row(const Expression& expression) {
   return skip_parentheses(expression).kind == ExpressionKind::kRow;
 }
 
+bool is_untyped_null(const Expression* expression) {
+  return expression->is_flexible && expression->constant == Value();
+}
+
+bool reads_column(const Expression& expression) {
+  return expression.kind == ExpressionKind::kColumn || expression.query != nullptr ||
+         std::ranges::any_of(expression.operands, reads_column) ||
+         std::ranges::any_of(expression.clauses, reads_column);
+}
+
 }  // namespace
 
 void Resolver::resolve_predicate(Expression& expression, const Scope& scope) {
@@ -53,6 +63,28 @@ std::vector<Expression*> Resolver::resolve_fields(Expression& operand, const Sco
   return get_pointers(inner.operands);
 }
 
+// Types the flexible `fields` wherever PostgreSQL does not give them the common type of all.
+void Resolver::infer_field_types(const Expression& comparison, std::span<Expression* const> fields) {
+  const bool has_rows = std::ranges::any_of(comparison.operands, is_row);
+  // IS DISTINCT FROM NULL is a null test.
+  if (!has_rows && cursor_.get_token(comparison.token_index).is("IS") &&
+      std::ranges::any_of(fields, is_untyped_null)) {
+    for (const Expression* field : fields) coercer_.refuse_untyped_parameter(*field);
+  }
+  const bool is_list = fields.size() > 2 && cursor_.get_token(comparison.operands[1].range.end).is(",");
+  if (is_list && !has_rows) {
+    // Several items that read no column form an array.
+    std::vector<Expression*> constants = {fields.front()};
+    std::remove_copy_if(fields.begin() + 1, fields.end(), std::back_inserter(constants),
+                        [](const Expression* field) { return reads_column(*field); });
+    if (constants.size() == fields.size()) return;
+    if (constants.size() > 2) coercer_.infer_common_type(constants);
+  }
+  // Each other item is compared on its own, so all must give a parameter the same type.
+  if (has_rows || is_list) coercer_.infer_consistent_parameter(fields);
+  if (fields.size() > 2) coercer_.infer_in_pairs(fields);
+}
+
 // Compares the operands of `comparison`, and its subquery if it has one, field by field.
 void Resolver::compare_rows(Expression& comparison, const Scope& scope) {
   std::vector<std::vector<Expression*>> rows;
@@ -69,18 +101,7 @@ void Resolver::compare_rows(Expression& comparison, const Scope& scope) {
   for (size_t index = 0; index < field_count; ++index) {
     std::vector<Expression*> fields(rows.size());
     std::ranges::transform(rows, fields.begin(), [&](const auto& row) { return row[index]; });
-    // Each row of a list is compared on its own, so all must give a parameter the same type.
-    const bool is_list = fields.size() > 2 && cursor_.get_token(comparison.operands[1].range.end).is(",");
-    std::vector<Expression*> constants = {fields.front()};
-    std::copy_if(fields.begin() + 1, fields.end(), std::back_inserter(constants),
-                 [](const Expression* field) { return field->kind != ExpressionKind::kColumn; });
-    if (is_list && !has_rows && constants.size() > 2) {
-      // But PostgreSQL gives the constants of a list of values their common type.
-      if (constants.size() < fields.size()) coercer_.infer_common_type(constants);
-    } else {
-      if (has_rows || is_list) coercer_.infer_consistent_parameter(fields);
-      if (fields.size() > 2) coercer_.infer_in_pairs(fields);
-    }
+    infer_field_types(comparison, fields);
     if (const std::string range = format_local_time_range(comparison); !range.empty())
       rewriter_.wrap_range(comparison.range, "(", range + ")");
     coercer_.unify_operands(fields, comparison.token_index);

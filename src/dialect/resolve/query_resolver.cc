@@ -129,6 +129,13 @@ std::vector<OutputColumn> Resolver::resolve_select(Query& query, QueryBlock& blo
   std::vector<Expression*> keys;
   keys.reserve(block.terms.size());
   for (Expression& term : block.terms) keys.push_back(&resolve_key(term, scope));
+  for (const uint32_t index : scope.progress.aggregate_token_indexes) {
+    const auto contains_call = [&](const Expression* key) {
+      return key->range.begin <= index && index < key->range.end;
+    };
+    if (std::ranges::any_of(keys, contains_call))
+      cursor_.throw_error(index, sqlstate::kGroupingError, "aggregate functions are not allowed in GROUP BY");
+  }
 
   const bool is_grouped = !keys.empty() || block.having || scope.progress.aggregate_count != 0;
   if (is_grouped && context_.typing == Typing::kStrict) check_grouping(scope, keys, cursor_);

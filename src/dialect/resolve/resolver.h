@@ -81,6 +81,7 @@ class Resolver {
   // predicate_resolver.cc
   void resolve_predicate(Expression& expression, const Scope& scope);
   std::vector<Expression*> resolve_fields(Expression& operand, const Scope& scope);
+  void infer_field_types(const Expression& comparison, std::span<Expression* const> fields);
   void compare_rows(Expression& comparison, const Scope& scope);
   void resolve_comparison(Expression& expression, const Scope& scope);
   void resolve_in_query(Expression& expression, const Scope& scope);

@@ -80,6 +80,7 @@ struct BlockProgress {
   Clause clause = Clause::kOther;
   size_t reference_count = 0;
   size_t aggregate_count = 0;
+  std::vector<uint32_t> aggregate_token_indexes;
   size_t window_call_count = 0;
   std::vector<ColumnUse> grouped_uses;  // In the clauses that are evaluated after grouping.
 

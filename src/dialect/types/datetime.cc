@@ -43,7 +43,8 @@ class DatetimeParser {
   int64_t parse_time() {
     if (rest_.find_first_of("-/") == 4 && rest_.find(':') > 4 && rest_.size() > 9) {
       read_date();
-      if (!accept_text("T")) skip_spaces();
+      if (accept_text("T")) throw_syntax_error();
+      skip_spaces();
     }
     const int64_t time_us = read_time_of_day();
     skip_spaces();

@@ -41,6 +41,7 @@ SET TIME ZONE 'Europe/Berlin'; SELECT date_trunc('quarter', approved_at), 'at ' 
 SET TIME ZONE 'Pacific/Kiritimati'; SELECT CURRENT_DATE = now()::date, LOCALTIMESTAMP = now()::timestamp;
 
 -- expect: error
+SELECT '2025-01-01T10:30Z'::time;
 SELECT '2026-02-30'::date;
 DELETE FROM expenses WHERE spent_at > 1900000000;
 DELETE FROM expenses WHERE day > 2025-01-01;

@@ -57,6 +57,10 @@ SELECT currency FROM expenses EXCEPT SELECT currency FROM rates;
 SELECT id FROM reports WHERE id = 10 FOR UPDATE;
 
 -- expect: error
+WITH unused AS (SELECT count(*) FROM users GROUP BY 1) SELECT 1;
+SELECT CASE id WHEN '1.5' THEN 1 WHEN amount THEN 2 END FROM expenses;
+SELECT '2.5' IN (1.5, id, 0.5) FROM expenses;
+SELECT $1 IS DISTINCT FROM NULL \bind 9;
 SELECT (SELECT id FROM reports WHERE user_id = 2);
 SELECT id FROM expenses WHERE report_id = (SELECT id FROM reports WHERE user_id = expenses.user_id);
 SELECT merchant, sum(amount) FROM expenses GROUP BY category;
@@ -79,6 +83,7 @@ SELECT count(*) FROM expenses FOR UPDATE;
 SELECT 1 FROM users, users;
 
 -- expect: answer or refusal
+SELECT count(*) FROM users GROUP BY -(-15);
 SELECT 1 UNION SELECT 2 INTERSECT SELECT 2;
 SELECT count(*) FROM rates, reports r RIGHT JOIN users u ON u.id = r.user_id;
 SELECT id FROM expenses LIMIT NULL;
