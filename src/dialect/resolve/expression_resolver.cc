@@ -255,15 +255,27 @@ void Resolver::resolve_cast(Expression& expression, const Scope& scope) {
 }
 
 void Resolver::resolve_case(Expression& expression, const Scope& scope) {
-  if (expression.kind == ExpressionKind::kSimpleCase) {
-    resolve_expressions(expression.clauses, scope);
-    coercer_.suggest_type(expression.clauses.front(), {Type::kText});
-    coercer_.infer_in_pairs(get_pointers(expression.clauses));
-    coercer_.unify_operands(get_pointers(expression.clauses), expression.token_index);
-  } else {
-    for (Expression& condition : expression.clauses) resolve_condition(condition, scope, "CASE/WHEN");
+  const bool is_simple = expression.kind == ExpressionKind::kSimpleCase;
+  Expression& subject = expression.clauses.front();
+  if (is_simple) {
+    resolve_expression(subject, scope);
+    coercer_.suggest_type(subject, {Type::kText});
   }
-  resolve_expressions(expression.operands, scope);
+  // The order of resolution decides the type of a parameter that occurs twice.
+  auto clause = expression.clauses.begin() + (is_simple ? 1 : 0);
+  for (Expression& result : expression.operands) {
+    if (clause != expression.clauses.end()) {
+      Expression& test = *clause++;
+      if (is_simple) {
+        resolve_expression(test, scope);
+        coercer_.infer_in_pairs(std::array{&subject, &test});
+      } else {
+        resolve_condition(test, scope, "CASE/WHEN");
+      }
+    }
+    resolve_expression(result, scope);
+  }
+  if (is_simple) coercer_.unify_operands(get_pointers(expression.clauses), expression.token_index);
   std::vector<Expression*> results = get_pointers(expression.operands);
   // Among types that convert to each other, that of ELSE is preferred.
   if (cursor_.get_token(results.back()->range.begin - 1).is("ELSE"))

@@ -102,8 +102,9 @@ ResolvedColumns Resolver::resolve_query(Query& query, const Scope& outer, const 
   }
   resolve_limits(last, query_scope);
   query.has_at_most_one_row |= last.limit && get_integer_constant(*last.limit).value_or(2) <= 1;
-  // An OFFSET keeps SQLite from copying a volatile call into each reference to its column.
-  if (use.is_table && !is_recursive && volatile_call_count_ != volatile_call_count)
+  // An OFFSET keeps SQLite from copying a volatile call into each reference to its column, and from
+  // flattening VALUES into the right side of a LEFT JOIN, where it loses the matches after an unmatched row.
+  if (use.is_table && !is_recursive && (volatile_call_count_ != volatile_call_count || last.rows.size() > 1))
     rewriter_.wrap_range(query.range, "SELECT * FROM (", ") LIMIT -1 OFFSET 0");
   query.first_column_name = result.columns.front().name;
   return std::move(result.columns);

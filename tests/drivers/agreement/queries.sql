@@ -36,6 +36,7 @@ SELECT id FROM users u WHERE NOT EXISTS (SELECT 1 FROM expenses e WHERE e.user_i
 SELECT id, (SELECT merchant FROM expenses WHERE user_id = users.id ORDER BY miles DESC, id LIMIT 1) FROM users;
 SELECT currency, count(id), max(rate) FROM expenses FULL JOIN rates USING (currency) GROUP BY currency;
 SELECT * FROM expenses JOIN rates USING (currency);
+SELECT e.id, k FROM expenses e LEFT JOIN (SELECT 5 AS k FROM (VALUES (1), (2), (3)) v (x)) s ON e.id = s.k;
 SELECT * FROM expenses NATURAL RIGHT JOIN rates;
 SELECT amount, count(*) FROM expenses GROUP BY amount HAVING count(*) > 1;
 SELECT coalesce(category, 'other'), sum(amount) FROM expenses GROUP BY category ORDER BY sum(amount) DESC;
@@ -57,6 +58,7 @@ SELECT currency FROM expenses EXCEPT SELECT currency FROM rates;
 SELECT id FROM reports WHERE id = 10 FOR UPDATE;
 
 -- expect: error
+SELECT CASE amount WHEN 1 THEN $1 WHEN $1 THEN miles END FROM expenses \bind 2;
 WITH unused AS (SELECT count(*) FROM users GROUP BY 1) SELECT 1;
 SELECT CASE id WHEN '1.5' THEN 1 WHEN amount THEN 2 END FROM expenses;
 SELECT '2.5' IN (1.5, id, 0.5) FROM expenses;
