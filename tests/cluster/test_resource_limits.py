@@ -70,7 +70,8 @@ def test_temporary_files_are_limited(start_cluster):
     node = start_cluster("--layout", "1", "--no-emulation", "--memory-limit", "256MiB").nodes[0]
     node.query("CREATE TABLE totals (total INTEGER)")
     query = f"SELECT count(*) FROM (SELECT DISTINCT printf('%0100000d', i) FROM ({make_series(5000)}))"
-    with node.connect(autocommit=False) as block, node.connect() as single:
+    options = "-c statement_timeout=4min"  # The default time limit must not come first on a slow machine.
+    with node.connect(autocommit=False, options=options) as block, node.connect(options=options) as single:
         statements = [query, f"INSERT INTO totals {query}"]
         for connection, statement in itertools.product([single, block], statements):
             with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="temporary files.*256 MiB"):
