@@ -115,9 +115,13 @@ void check_added_column(TransactionContext& context, const SchemaObject& old_tab
                                          constraint, column.name));
   };
   // SQLite would answer IS NULL from the constraint.
-  if (column.is_generated && column.is_not_null)
-    check_rows(fmt::format("(typeof({}) <> 'null')", quote_identifier(column.name)),
-               sqlstate::kNotNullViolation, "not-null");
+  if (column.is_not_null) {
+    std::string condition = fmt::format("(typeof({}) <> 'null')", quote_identifier(column.name));
+    // A default is the same in all rows.
+    if (!column.is_generated)
+      condition = fmt::format("(SELECT {} FROM {} LIMIT 1)", condition, quote_identifier(old_table.name));
+    check_rows(condition, sqlstate::kNotNullViolation, "not-null");
+  }
   const std::string sql = get_text(context.connection.run_query(
       "SELECT sql FROM sqlite_schema WHERE type = 'table' AND name = ?1", {old_table.name})[0][0]);
   std::set<std::string> earlier_checks;
