@@ -83,13 +83,14 @@ def judge_replies(expected: Reply, actual: Reply, statement: Statement, script: 
     return Verdict(Outcome.AGREE)
 
 
-def _widen_integers(node: Node) -> Node:
-    """Casts every integer expression to BIGINT."""
-    parts = tuple(_widen_integers(part) if isinstance(part, Node) else
+def _widen_integers(node: Node, is_shifted: bool = False) -> Node:
+    """Makes every integer expression a BIGINT. Unlike a cast, the addition keeps a wider type."""
+    is_shift = " << " in node.parts or " >> " in node.parts
+    parts = tuple(_widen_integers(part, is_shift and part is node.parts[0]) if isinstance(part, Node) else
                   re.sub(r"(?i)\b(integer|int)\b", "bigint", part) if isinstance(part, str) else part
                   for part in node.parts)
     node = replace(node, parts=parts)
-    return concatenate("CAST(", node, " AS bigint)") if node.type_name == "int" else node
+    return concatenate("((", node, ") + 0::bigint)") if node.type_name == "int" or is_shifted else node
 
 
 def _make_probe(case: Case, expression: Node) -> Case:

@@ -78,6 +78,11 @@ void Resolver::resolve_call(Expression& call, const Scope& scope) {
     snapshot->record_aggregate_call(call, cursor_);
   }
   if (signature != nullptr) apply_signature(call, name, *signature);
+  // PostgreSQL folds a sign into a literal even across parentheses, which can make it fit a BIGINT.
+  if (name == "-" && call.operands.size() == 1 &&
+      cursor_.get_text(skip_parentheses(call.operands.front()).range) == "9223372036854775808") {
+    coercer_.cast_to(call, {kInt8});
+  }
 }
 
 const Signature& Resolver::choose_signature(const Expression& call, const std::string& name) const {

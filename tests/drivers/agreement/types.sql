@@ -22,7 +22,7 @@ SELECT mod(i,3) FROM t ORDER BY id;
 SELECT mod(9007199254740993,10);
 SELECT power(2,10), sqrt(16), exp(0), ln(1), log(100), log(2,8);
 SELECT 1<<3, 16>>2, 5&3, 5|3, ~5;
-SELECT -9223372036854775808;
+SELECT -9223372036854775808, -(9223372036854775808);
 SELECT count(*), count(i), sum(i), min(i), max(i), sum(n), min(n), max(n), sum(r), avg(r) FROM t;
 SELECT sum(i), sum(n), count(*), max(d) FROM t WHERE false;
 SELECT coalesce(sum(n),0) FROM t WHERE false;
