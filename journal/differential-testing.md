@@ -41,31 +41,41 @@ Against PostgreSQL 18.6. A write counts once, with the statements that prepare a
 Shorter runs while the resolver was being rewritten had these silent differences: 957 of 3,000 (writes and schema), 732 of 20,000 (expressions),
 687 of 9,000 (queries), 1,374 of 30,000 and 80 of 60,000 (both with the trigger), and 1,740 of 50,000 (without it). 279b3df had 7,948 of 50,000.
 
-The 19 of the million:
+Four more runs of a million statements followed, each on new seeds and after fixes for the one before:
 
-| Count | Kind | State |
-| ---: | --- | --- |
-| 2 | a wrong value: `'10' NOT BETWEEN 0 AND '7'`, whose two strings PostgreSQL compares as text | now refused |
-| 7 | 64-bit `INTEGER` results that the tool fails to confirm, such as `653 << -1` | deliberate |
-| 6 | only PostgreSQL refuses the type of an untyped literal or parameter in `CASE x WHEN`, a mixed `IN` list or `$1 IS DISTINCT FROM NULL` | open |
-| 1 | `GROUP BY` the position of an aggregate, in a `WITH` query that nothing reads | open |
-| 1 | `'2025-01-01T10:30Z'` is accepted as a `TIME` | open |
-| 1 | a constant that overflows, in an upsert of no rows | order of evaluation |
-| 1 | `text_column ->> '$.a'` | SQLite's operator |
+| | seeds 501-505 | 601-605 | 701-705 | 801-805 |
+| --- | ---: | ---: | ---: | ---: |
+| agree | 710,574 | 711,857 | 711,006 | 710,720 |
+| both refuse | 110,171 | 110,452 | 110,385 | 110,327 |
+| both refuse, with different SQLSTATEs | 35,582 | 35,406 | 35,608 | 35,742 |
+| only Quorate refuses | 142,101 | 140,709 | 141,378 | 141,600 (14.2%) |
+| `INTEGER` holds 64 bits | 356 | 368 | 343 | 386 |
+| a function that only SQLite has | 735 | 734 | 781 | 756 |
+| PostgreSQL finds no collation in a generated column | 284 | 265 | 269 | 282 |
+| same answer, another inferred parameter type | 171 | 180 | 191 | 167 |
+| PostgreSQL fails in an unneeded operand | 24 | 28 | 36 | 20 |
+| **silent differences** | **2** | **1** | **3** | **0** |
 
-Seed 401 had `GROUP BY (- (-15))`, which PostgreSQL reads as a position, and an error in a `CASE` branch that is not taken. Seed 204 had
-`VALUES ($1, $1 % 3)`, which PostgreSQL refuses with 42P08. These are open too.
+The series stopped at the first clean run, so other seeds may still find about one difference in a million.
 
-Two wrong answers were too rare for short runs:
+Most of the late differences were statements that only PostgreSQL refused, because of the order in which it types untyped literals and parameters
+in `IN`, `BETWEEN`, `CASE` and `ARRAY`. The wrong answers were:
 
 - `id NOT IN (SELECT k FROM t)` was true instead of NULL if `k` had a descending index. SQLite 3.53.4 misses that index's NULLs.
+- `t LEFT JOIN (SELECT 5 AS k FROM (VALUES (1), (2), (3)) v) s ON t.id = s.k` lost its matches, unless SQLite is kept from flattening `VALUES`.
 - `+ n NOT BETWEEN 0.00 AND 0.00` was true for a `NUMERIC(5)` of 0, because the result was taken to be in the text form.
+- `ADD COLUMN r FLOAT NOT NULL DEFAULT (+ NULL::float8)` succeeded on a table with rows.
+- `'10' NOT BETWEEN 0 AND '7'` compared the two strings as numbers, and `-(9223372036854775808)` was a `numeric`.
+
+Some reports were false alarms, and the tool changed instead of the product: 9 of the 19 in seeds 301-305, 1 of the 2 in seed 401, and 2 of the 3 in
+seeds 701-705. Most were 64-bit `INTEGER` results that it had failed to confirm. It now accepts a case as soon as one integer operand is confirmed
+to differ by its width, so it does not check the rest of such a case.
 
 ## What only Quorate refuses
 
 The generator deliberately includes much that Quorate never had, so 14.1% says little about applications.
 
-| Cause | Of 141,281 |
+| Cause | Of 141,281 (seeds 301-305) |
 | --- | ---: |
 | a missing function, such as `json_build_object`, `to_char` or `lpad` | 59,060 |
 | a missing operator, such as `@>`, `^` or the difference of two timestamps | 43,152 |
