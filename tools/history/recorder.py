@@ -113,6 +113,6 @@ def _read_replica(endpoint: Endpoint) -> Optional[Replica]:
             read_column("SELECT total FROM history_counters ORDER BY key"),
             read_column("SELECT length FROM history_summaries ORDER BY key"),
             read_column("SELECT element FROM history_job_runs ORDER BY rowid"),
-            sorted(read_column(f"SELECT arguments ->> 0 FROM {jobs} AND state = 'failed'")),
+            sorted(read_column(f"SELECT arguments::json ->> 0 FROM {jobs} AND state = 'failed'")),
             zlib.crc32(b"".join(row[0] for row in connection.execute(
                 "SELECT substr(padding, 1, 4) FROM history_elements ORDER BY key, position"))))
