@@ -106,7 +106,10 @@ CatalogClass load_index(const SchemaObject& object, const CatalogClass& table) {
 }  // namespace
 
 std::vector<CatalogClass> load_catalog_classes(Schema& schema) {
-  const std::vector<SchemaObject> objects = schema.list_objects();
+  return load_catalog_classes(schema, schema.list_objects());
+}
+
+std::vector<CatalogClass> load_catalog_classes(Schema& schema, std::span<const SchemaObject> objects) {
   std::vector<CatalogClass> classes;
   absl::flat_hash_map<std::string, size_t> table_indexes;  // In `classes`, by lower-case name.
   for (const SchemaObject& object : objects) {

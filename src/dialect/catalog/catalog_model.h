@@ -43,6 +43,8 @@ struct CatalogClass {
 };
 
 std::vector<CatalogClass> load_catalog_classes(Schema& schema);
+// The classes of `objects` only, whose OIDs are not those of the whole catalog.
+std::vector<CatalogClass> load_catalog_classes(Schema& schema, std::span<const SchemaObject> objects);
 
 // Infers the types of a view's computed columns, which load_catalog_classes leaves unknown.
 void resolve_view_columns(CatalogClass& entry, Schema& schema);

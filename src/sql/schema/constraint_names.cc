@@ -1,7 +1,10 @@
 #include "sql/schema/constraint_names.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_join.h>
+
+#include <set>
 
 #include "base/sqlstate.h"
 #include "sqlite/sqlite_error.h"
@@ -35,10 +38,11 @@ void name_unique_constraint(std::span<const CatalogClass> classes, Error& error)
 }
 
 // SQLite gives the constraint's name, or else its expression.
-void name_check_constraint(std::span<const CatalogClass> classes, std::span<const std::string> written_tables,
-                           Error& error) {
-  for (const CatalogClass& table : classes) {
-    if (!contains_table(written_tables, table.name)) continue;
+void name_check_constraint(SchemaCache& schema, std::span<const std::string> written_tables, Error& error) {
+  for (const std::string& name : written_tables) {
+    const std::vector<CatalogClass>& classes = schema.get_table_classes(name);
+    if (classes.empty()) continue;
+    const CatalogClass& table = classes.front();
     for (const CatalogDefinition& check : table.checks) {
       if (check.name == error.constraint || check.text == fmt::format("CHECK ({})", error.constraint)) {
         error.table = table.name;
@@ -51,18 +55,27 @@ void name_check_constraint(std::span<const CatalogClass> classes, std::span<cons
 }
 
 // SQLite only counts violations, so the constraint is known only if the writes can violate just one.
-void name_foreign_key(std::span<const CatalogClass> classes, std::span<const std::string> written_tables,
-                      Error& error) {
+void name_foreign_key(SchemaCache& schema, std::span<const std::string> written_tables, Error& error) {
+  std::set<std::string> table_names;
+  for (const std::string& name : written_tables) {
+    table_names.insert(absl::AsciiStrToLower(name));
+    for (const std::string& child : schema.list_referring_tables(name))
+      table_names.insert(absl::AsciiStrToLower(child));
+  }
   std::vector<std::pair<const CatalogClass*, const CatalogDefinition*>> candidates;
-  for (const CatalogClass& table : classes) {
+  for (const std::string& name : table_names) {
+    const std::vector<CatalogClass>& classes = schema.get_table_classes(name);
+    if (classes.empty()) continue;
+    const CatalogClass& table = classes.front();
     for (const CatalogDefinition& key : table.foreign_keys) {
       if (contains_table(written_tables, table.name) ||
           contains_table(written_tables, key.referenced_table)) {
+        if (!candidates.empty() && candidates.front().first != &table) return;
         candidates.emplace_back(&table, &key);
       }
     }
   }
-  if (candidates.empty() || candidates.front().first != candidates.back().first) return;
+  if (candidates.empty()) return;
   error.table = candidates.front().first->name;
   if (candidates.size() == 1) error.constraint = candidates.front().second->name;
 }
@@ -71,11 +84,12 @@ void name_foreign_key(std::span<const CatalogClass> classes, std::span<const std
 
 void add_constraint_names(SchemaCache& schema, std::span<const std::string> written_tables, Error& error) {
   if (error.sqlstate == sqlstate::kUniqueViolation) {
-    name_unique_constraint(schema.get_catalog_classes(), error);
+    name_unique_constraint(schema.get_table_classes(error.table.empty() ? error.constraint : error.table),
+                           error);
   } else if (error.sqlstate == sqlstate::kCheckViolation) {
-    name_check_constraint(schema.get_catalog_classes(), written_tables, error);
+    name_check_constraint(schema, written_tables, error);
   } else if (error.sqlstate == sqlstate::kForeignKeyViolation || error.sqlstate == kRestrictViolation) {
-    name_foreign_key(schema.get_catalog_classes(), written_tables, error);
+    name_foreign_key(schema, written_tables, error);
   }
 }
 

@@ -15,6 +15,10 @@ std::string to_lower_case(std::string_view name) {
   return absl::AsciiStrToLower({name.data(), name.size()});
 }
 
+SchemaObject make_schema_object(const Row& row) {
+  return {get_text(row[0]), get_text(row[1]), get_text(row[2]), get_text(row[3])};
+}
+
 }  // namespace
 
 const Table* SchemaCache::find_table(std::string_view name) {
@@ -24,9 +28,13 @@ const Table* SchemaCache::find_table(std::string_view name) {
   const std::vector<Row> columns = run_pragma(connection_, "table_xinfo", key);
   if (columns.empty()) return nullptr;
   Table table{.name = key};
-  for (const Row& row : connection_.run_query("SELECT name, iif(type = 'view', sql, '') FROM sqlite_schema "
-                                              "WHERE type IN ('table', 'view') AND name = ?1 COLLATE NOCASE",
-                                              {key})) {
+  const auto listed = schema_rowids_.find(key);
+  const int64_t first_rowid =
+      listed != schema_rowids_.end() && !connection_.is_running_ddl() ? listed->second : 0;
+  for (const Row& row : connection_.run_query(
+           "SELECT name, iif(type = 'view', sql, '') FROM sqlite_schema "
+           "WHERE rowid >= ?2 AND type IN ('table', 'view') AND name = ?1 COLLATE NOCASE LIMIT 1",
+           {key, first_rowid})) {
     table.name = get_text(row[0]);
     table.view_sql = get_text(row[1]);
   }
@@ -63,8 +71,10 @@ const ProcedureDetails* SchemaCache::find_procedure(std::string_view name) {
 
 std::vector<SchemaObject> SchemaCache::list_objects() {
   std::vector<SchemaObject> objects;
-  for (const Row& row : connection_.run_query("SELECT type, name, tbl_name, sql FROM sqlite_schema")) {
-    SchemaObject object{get_text(row[0]), get_text(row[1]), get_text(row[2]), get_text(row[3])};
+  for (const Row& row : connection_.run_query("SELECT type, name, tbl_name, sql, rowid FROM sqlite_schema")) {
+    SchemaObject object = make_schema_object(row);
+    if (object.type == "table" || object.type == "view")
+      schema_rowids_[to_lower_case(object.name)] = std::get<int64_t>(row[4]);
     if (!object.name.starts_with(kInternalPrefix) && !object.table_name.starts_with("sqlite_")) {
       objects.push_back(std::move(object));
     }
@@ -83,6 +93,8 @@ const TableTraits& SchemaCache::get_traits(const std::string& table) {
 }
 
 std::vector<std::string> SchemaCache::list_referring_tables(const std::string& table) {
+  const std::string key = to_lower_case(table);
+  if (const auto found = referring_tables_.find(key); found != referring_tables_.end()) return found->second;
   std::vector<std::string> names;
   for (const Row& row : connection_.run_query(
            R"(SELECT DISTINCT child.name FROM sqlite_schema child, pragma_foreign_key_list(child.name) key
@@ -91,7 +103,7 @@ std::vector<std::string> SchemaCache::list_referring_tables(const std::string& t
            {table})) {
     names.push_back(get_text(row[0]));
   }
-  return names;
+  return referring_tables_[key] = std::move(names);
 }
 
 const ColumnSequence& SchemaCache::get_sequence(const std::string& name) {
@@ -130,13 +142,21 @@ const UserAccount* SchemaCache::find_user(const std::string& name) {
   return &users_.emplace(name, std::move(account)).first->second;
 }
 
-const std::vector<CatalogClass>& SchemaCache::get_catalog_classes() {
+const std::vector<CatalogClass>& SchemaCache::get_table_classes(const std::string& name) {
+  const std::string key = to_lower_case(name);
+  if (const auto found = table_classes_.find(key); found != table_classes_.end()) return found->second;
   try {
-    if (!catalog_classes_) catalog_classes_ = load_catalog_classes(*this);
+    std::vector<SchemaObject> objects;
+    for (const Row& row : connection_.run_query(
+             R"(SELECT type, name, tbl_name, sql FROM sqlite_schema WHERE tbl_name COLLATE NOCASE =
+                  (SELECT tbl_name FROM sqlite_schema WHERE type <> 'trigger' AND name = ?1 COLLATE NOCASE))",
+             {key})) {
+      objects.push_back(make_schema_object(row));
+    }
+    return table_classes_[key] = load_catalog_classes(*this, objects);
   } catch (const SqlException&) {
-    catalog_classes_.emplace();
+    return table_classes_[key];
   }
-  return *catalog_classes_;
 }
 
 bool SchemaCache::may_objects_name_schema_table() {
@@ -149,7 +169,9 @@ bool SchemaCache::may_objects_name_schema_table() {
 
 void SchemaCache::clear() {
   may_objects_name_schema_table_.reset();
-  catalog_classes_.reset();
+  table_classes_.clear();
+  referring_tables_.clear();
+  schema_rowids_.clear();
   tables_.clear();
   traits_.clear();
   sequences_.clear();

@@ -47,8 +47,8 @@ class SchemaCache final : public Schema {
   // Unlike the other names, a user's is case-sensitive.
   const UserAccount* find_user(const std::string& name);
 
-  // Empty if the catalog cannot describe the schema.
-  const std::vector<CatalogClass>& get_catalog_classes();
+  // The table and all its indexes, given the name of one of them. Empty if the catalog cannot describe it.
+  const std::vector<CatalogClass>& get_table_classes(const std::string& name);
 
   // Whether may_name_schema_table holds for the definition of any object, such as a view.
   bool may_objects_name_schema_table();
@@ -69,7 +69,11 @@ class SchemaCache final : public Schema {
   absl::node_hash_map<std::string, SequenceState> sequence_states_;
   absl::node_hash_map<std::string, ProcedureDetails> procedures_;
   absl::node_hash_map<std::string, UserAccount> users_;
-  std::optional<std::vector<CatalogClass>> catalog_classes_;
+  absl::node_hash_map<std::string, std::vector<CatalogClass>> table_classes_;
+  absl::node_hash_map<std::string, std::vector<std::string>> referring_tables_;
+  // The rowids in sqlite_schema of the tables and views that list_objects has seen. That table has no index,
+  // so a find_table for each of them would otherwise take quadratic time.
+  absl::node_hash_map<std::string, int64_t> schema_rowids_;
   std::optional<bool> may_objects_name_schema_table_;
 };
 
