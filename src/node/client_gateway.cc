@@ -41,12 +41,11 @@ void ClientGateway::reserve_sequence_values(execution::ReserveSequence reservati
 
 void ClientGateway::begin_local(SnapshotRequest request, Callback<LocalTransactionOrError> on_ready) {
   Interrupt interrupt = request.interrupt;
-  reads_.wait(std::move(request), [this, interrupt = std::move(interrupt),
+  const SnapshotUse use = request.use;
+  reads_.wait(std::move(request), [this, use, interrupt = std::move(interrupt),
                                    on_ready = std::move(on_ready)](std::optional<Error> error) mutable {
     if (error) return on_ready(std::move(*error));
-    readers_.post([this, interrupt = std::move(interrupt), on_ready = std::move(on_ready)]() mutable {
-      on_ready(readers_.begin_transaction(std::move(interrupt)));
-    });
+    readers_.begin_transaction(use, std::move(interrupt), std::move(on_ready));
   });
 }
 

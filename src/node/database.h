@@ -38,10 +38,18 @@ struct Interrupt {
   std::shared_ptr<const std::atomic<bool>> is_cancelled;  // May be null.
 };
 
+enum class SnapshotUse : uint8_t {
+  kLookup,         // A login or a description.
+  kBlock,          // It stays open between statements.
+  kRead,           // The node may postpone it: see LocalTransaction::is_postponed.
+  kPostponedRead,  // It waits until another slow read may run.
+};
+
 struct SnapshotRequest {
   bool is_linearizable = true;
   Index min_commit_index;
   Interrupt interrupt;
+  SnapshotUse use = SnapshotUse::kLookup;
 };
 
 // A committed snapshot with a private overlay. Its methods block, so they run only on the node's reader
@@ -52,6 +60,8 @@ class LocalTransaction {
 
   virtual Index get_commit_index() const = 0;
   virtual void set_interrupt(Interrupt interrupt) = 0;
+  // Whether a read has failed only because too many slow ones run. Start it again as kPostponedRead.
+  virtual bool is_postponed() const { return false; }
 
   // See the sql::Executor methods of the same names.
   virtual sql::StatementDescription describe(const std::string& user, const std::string& text,

@@ -8,6 +8,9 @@ namespace quorate::sql {
 namespace {
 
 constinit thread_local MemoryBudget* thread_budget = nullptr;
+constinit thread_local bool is_thread_preemptible = false;
+constinit thread_local bool has_thread_precedence = false;
+constinit std::atomic<bool> has_any_precedence = false;
 sqlite3_mem_methods base_allocator;
 
 }  // namespace
@@ -19,6 +22,27 @@ MemoryPool& get_working_memory_pool() {
 
 SqlException make_out_of_memory_error() {
   return {"53200", "this node is out of memory"};
+}
+
+MemoryBudget::Preemptible::Preemptible() {
+  is_thread_preemptible = true;
+}
+
+MemoryBudget::Preemptible::~Preemptible() {
+  is_thread_preemptible = false;
+}
+
+MemoryBudget::Precedence::Precedence() {
+  has_any_precedence = has_thread_precedence = true;
+}
+
+MemoryBudget::Precedence::~Precedence() {
+  has_any_precedence = has_thread_precedence = false;
+}
+
+bool MemoryBudget::is_preempted() {
+  return thread_budget != nullptr && thread_budget->uses_pool_ && is_thread_preemptible &&
+         !has_thread_precedence && has_any_precedence;
 }
 
 MemoryBudget::MemoryBudget(size_t max_bytes)
@@ -54,7 +78,8 @@ bool MemoryBudget::add_bytes(int64_t byte_count) {
   const int64_t used_bytes = budget->used_bytes_ + byte_count;
   if (byte_count > 0 && used_bytes > 0) {
     const bool is_past_own_limit = static_cast<size_t>(used_bytes) > budget->max_bytes_;
-    if (is_past_own_limit || !budget->lease_.try_grow(used_bytes)) {
+    budget->uses_pool_ |= static_cast<size_t>(used_bytes) > MemoryLease::kFreeBytes;
+    if (is_past_own_limit || is_preempted() || !budget->lease_.try_grow(used_bytes)) {
       budget->failure_ = is_past_own_limit ? Failure::kOwnLimit : Failure::kPoolLimit;
       return false;
     }

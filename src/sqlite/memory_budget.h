@@ -28,6 +28,20 @@ class MemoryBudget {
     int64_t byte_count_ = 0;
   };
 
+  // While it exists, this thread's budgets give way to another thread's Precedence: past
+  // MemoryLease::kFreeBytes they fail as if the pool were full.
+  struct Preemptible {
+    Preemptible();
+    Preemptible(const Preemptible&) = delete;
+    ~Preemptible();
+  };
+  // At most one exists at a time.
+  struct Precedence {
+    Precedence();
+    Precedence(const Precedence&) = delete;
+    ~Precedence();
+  };
+
   explicit MemoryBudget(size_t max_bytes);
   MemoryBudget(const MemoryBudget&) = delete;
   ~MemoryBudget();
@@ -37,6 +51,8 @@ class MemoryBudget {
   // Leaves the result's part of the pool, if it has one, with `result`. Ends the budget's use.
   void transfer_lease(StatementResult& result);
 
+  // Whether this thread's budget holds memory that it should give up to a Precedence.
+  static bool is_preempted();
   // Counts the result so far in this thread's budget. Throws bad_alloc past it.
   static void set_result_bytes(size_t byte_count);
   // Counts memory that outlasts this thread's budget. Throws bad_alloc past the budget.
@@ -59,6 +75,7 @@ class MemoryBudget {
   MemoryLease lease_;
   int64_t used_bytes_ = 0;  // Negative after SQLite has freed older memory.
   int64_t result_bytes_ = 0;
+  bool uses_pool_ = false;
   Failure failure_ = Failure::kNone;
 };
 

@@ -1,26 +1,52 @@
 #include "node/read/reader_pool.h"
 
+#include <absl/cleanup/cleanup.h>
+#include <absl/functional/function_ref.h>
+
+#include <future>
+
 #include "base/metrics.h"
 #include "node/interrupt.h"
+#include "sqlite/memory_budget.h"
 
 namespace quorate::node {
 namespace {
 
-constexpr size_t kMaxThreadCount = 64;
+constexpr size_t kMaxSlowReadCount = 64;
+constexpr size_t kMaxSlowBlockStatementCount = 96;
+constexpr size_t kMaxThreadCount = kMaxSlowReadCount + kMaxSlowBlockStatementCount + 16;
 constexpr size_t kTasksPerWorker = 4;
+// Reads and logins may open this many transactions past the limit, so that idle blocks cannot stop them.
+constexpr size_t kReservedTransactionCount = 512;
+
+// A statement is slow once it has passed both. Time alone would count short ones on an overloaded machine.
+constexpr int64_t kSlowCheckCount = 8;
+constexpr Duration kSlowDuration = std::chrono::milliseconds(10);
+// A block's statement cannot start again, so it may run this long without a permit before it is refused.
+constexpr Duration kBlockPermitTimeout = std::chrono::seconds(1);
+
+constexpr Duration kWaiterPollInterval = std::chrono::milliseconds(20);
+// How long the oldest read retries while writes, blocks or unsent results hold the working memory.
+constexpr Duration kMemoryRetryTimeout = std::chrono::seconds(1);
 
 void report_queue_length(size_t task_count) {
   static auto& gauge = metrics::get_gauge("quorate_queued_reads", "Reads that wait for a thread");
   gauge.Set(static_cast<double>(task_count));
 }
 
+bool is_pool_exhausted_error(const SqlException& exception) {
+  return exception.get_error().sqlstate == sqlstate::kBusy &&
+         exception.get_error().message == make_pool_exhausted_error().get_error().message;
+}
+
 }  // namespace
 
 class ReaderPool::Transaction final : public LocalTransaction, private sql::Environment {
  public:
-  Transaction(ReaderPool& pool, std::unique_ptr<sql::Executor> executor,
+  Transaction(ReaderPool& pool, SnapshotUse use, std::unique_ptr<sql::Executor> executor,
               execution::CommittedSnapshot snapshot)
       : pool_(pool),
+        use_(use),
         executor_(std::move(executor)),
         records_(std::move(snapshot.records)),
         pages_(pool.replica_.get_pages(), std::move(snapshot.pages),
@@ -31,29 +57,119 @@ class ReaderPool::Transaction final : public LocalTransaction, private sql::Envi
   ~Transaction() override {
     executor_->end_local();
     pool_.return_executor(std::move(executor_));
+    release_permit();
   }
 
   Index get_commit_index() const override { return pages_.get_snapshot().get_index(); }
   void set_interrupt(Interrupt interrupt) override { interrupt_ = std::move(interrupt); }
+  bool is_postponed() const override { return is_postponed_; }
 
   sql::StatementDescription describe(const std::string& user, const std::string& text,
                                      const std::vector<sql::Type>& parameter_types) override {
+    const absl::Cleanup end = [this] { end_statement(); };
     return start_statement().describe_local(user, text, parameter_types);
   }
   sql::StatementResult read(const std::string& user, const sql::Statement& statement) override {
-    return start_statement().read_local(user, statement);
+    const absl::Cleanup end = [this] { end_statement(); };
+    const auto run = [&] { return start_statement().read_local(user, statement); };
+    return has_block_state_ ? run() : run_repeatable(run);
   }
   sql::StatementResult execute(const std::string& user, sql::Statement& statement) override {
-    return start_statement().execute_local(user, statement);
+    const absl::Cleanup end = [this] { end_statement(); };
+    if (std::exchange(has_block_state_, true)) return start_statement().execute_local(user, statement);
+    bool is_retry = false;
+    return run_repeatable([&] {
+      needs_restart_ = std::exchange(is_retry, true);
+      return start_statement().execute_local(user, statement);
+    });
   }
   std::optional<sql::User> find_user(const std::string& name) override {
     return start_statement().find_user_local(name);
   }
 
  private:
+  using StatementFunction = absl::FunctionRef<sql::StatementResult()>;
+
   sql::Executor& start_statement() {
+    if (needs_restart_) {
+      executor_->end_local();
+      pages_.drop_overlay();
+      executor_->begin_local(pages_, *this);
+      needs_restart_ = false;
+    }
     statement_started_at_ = Clock::now();
+    if (!is_read()) check_count_ = 0;
     return *executor_;
+  }
+
+  // An idle block holds no permit.
+  void end_statement() {
+    if (!is_read()) release_permit();
+  }
+
+  bool is_read() const { return use_ == SnapshotUse::kRead || use_ == SnapshotUse::kPostponedRead; }
+  PermitQueue& get_permits() { return is_read() ? pool_.slow_reads_ : pool_.slow_block_statements_; }
+
+  void release_permit() {
+    if (std::exchange(has_permit_, false)) get_permits().release();
+  }
+
+  // Throws 53000 if the slow statement must give up its thread.
+  void require_permit(TimePoint now) {
+    has_permit_ = has_permit_ || get_permits().try_acquire();
+    if (has_permit_ || (!is_read() && now - statement_started_at_ < kBlockPermitTimeout)) return;
+    is_postponed_ = is_read();
+    throw SqlException(
+        Error{sqlstate::kBusy,
+              fmt::format("this node runs its limit of {} slow statements in transaction blocks",
+                          kMaxSlowBlockStatementCount),
+              "retry_after_ms=1000"});
+  }
+
+  // Returns nullopt if the working memory pool is full.
+  static std::optional<sql::StatementResult> try_statement(StatementFunction run) {
+    const sql::MemoryBudget::Preemptible preemptible;
+    try {
+      return run();
+    } catch (const SqlException& exception) {
+      if (!is_pool_exhausted_error(exception)) throw;
+      return std::nullopt;
+    }
+  }
+
+  // Reads that retried together would each take a part of the pool and fail again, so they retry one at a
+  // time, oldest first. If newer reads still take the memory, they are made to fail and queue up too.
+  sql::StatementResult run_repeatable(StatementFunction run) {
+    if (std::optional<sql::StatementResult> result = try_statement(run)) return std::move(*result);
+
+    require_permit(Clock::now());
+    wait_for_memory_retry();
+    const absl::Cleanup release = [this] { pool_.memory_retries_.release(); };
+    if (std::optional<sql::StatementResult> result = try_statement(run)) return std::move(*result);
+
+    const sql::MemoryBudget::Precedence precedence;
+    const TimePoint deadline = Clock::now() + kMemoryRetryTimeout;
+    for (bool is_last_attempt = false; !is_last_attempt;) {
+      execution::WorkerPool::release_cpu();
+      std::this_thread::sleep_for(kWaiterPollInterval);
+      check_interrupt();
+      is_last_attempt = Clock::now() > deadline;
+      if (std::optional<sql::StatementResult> result = try_statement(run)) return std::move(*result);
+    }
+    throw make_pool_exhausted_error();
+  }
+
+  void wait_for_memory_retry() {
+    std::promise<std::optional<Error>> promise;
+    std::future<std::optional<Error>> outcome = promise.get_future();
+    pool_.memory_retries_.acquire(interrupt_,
+                                  [promise = std::move(promise)](std::optional<Error> error) mutable {
+                                    promise.set_value(std::move(error));
+                                  });
+    execution::WorkerPool::report_blocking(true);
+    std::optional<Error> error = outcome.get();
+    execution::WorkerPool::report_blocking(false);
+    if (error) throw SqlException(std::move(*error));
   }
 
   int64_t get_time_us() override { return get_wall_time_us(); }
@@ -69,19 +185,32 @@ class ReaderPool::Transaction final : public LocalTransaction, private sql::Envi
     const TimePoint now = Clock::now();
     if (std::optional<Error> error = poll_interrupt(interrupt_, now)) throw SqlException(std::move(*error));
     execution::check_default_time_limit(interrupt_.deadline, now - statement_started_at_);
+    if (sql::MemoryBudget::is_preempted()) throw make_pool_exhausted_error();
+    const TimePoint started_at = is_read() ? opened_at_ : statement_started_at_;
+    if (++check_count_ >= kSlowCheckCount && now - started_at > kSlowDuration) require_permit(now);
   }
 
   ReaderPool& pool_;
+  const SnapshotUse use_;
   std::unique_ptr<sql::Executor> executor_;
   std::shared_ptr<const storage::RecordReader> records_;
   storage::PageTransaction pages_;
   Interrupt interrupt_;
+  const TimePoint opened_at_ = Clock::now();
   TimePoint statement_started_at_;
+  int64_t check_count_ = 0;
+  bool has_permit_ = use_ == SnapshotUse::kPostponedRead;
+  bool is_postponed_ = false;
+  bool has_block_state_ =
+      false;  // A failed allocation may roll it back, so no later statement is repeatable.
+  bool needs_restart_ = false;
 };
 
 ReaderPool::ReaderPool(execution::Replica& replica, SequenceCache& sequences)
     : replica_(replica),
       sequences_(sequences),
+      slow_reads_(kMaxSlowReadCount),
+      slow_block_statements_(kMaxSlowBlockStatementCount),
       workers_({.thread_name = "read",
                 .max_thread_count = kMaxThreadCount,
                 .concurrency = execution::get_default_concurrency(),
@@ -96,7 +225,17 @@ void ReaderPool::post(Callback<> task) {
     task_count_ = tasks_.size();
     report_queue_length(tasks_.size());
   }
-  poll();
+  workers_.wake_workers();
+}
+
+void ReaderPool::poll() {
+  static auto& gauge =
+      metrics::get_gauge("quorate_postponed_reads", "Slow or large reads that wait for others to finish");
+  workers_.wake_workers();
+  const TimePoint now = Clock::now();
+  if (now < next_expiry_at_) return;
+  next_expiry_at_ = now + kWaiterPollInterval;
+  gauge.Set(static_cast<double>(slow_reads_.expire_waiters(now) + memory_retries_.expire_waiters(now)));
 }
 
 bool ReaderPool::run_task() {
@@ -111,11 +250,27 @@ bool ReaderPool::run_task() {
   return true;
 }
 
-LocalTransactionOrError ReaderPool::begin_transaction(Interrupt interrupt) {
+void ReaderPool::begin_transaction(SnapshotUse use, Interrupt interrupt,
+                                   Callback<LocalTransactionOrError> on_ready) {
+  auto post_task = [this, use, interrupt,
+                    on_ready = std::move(on_ready)](std::optional<Error> error) mutable {
+    if (error) return on_ready(std::move(*error));
+    post([this, use, interrupt = std::move(interrupt), on_ready = std::move(on_ready)]() mutable {
+      LocalTransactionOrError opened = open_transaction(use, std::move(interrupt));
+      if (use == SnapshotUse::kPostponedRead && std::holds_alternative<Error>(opened)) slow_reads_.release();
+      on_ready(std::move(opened));
+    });
+  };
+  if (use != SnapshotUse::kPostponedRead) return post_task(std::nullopt);
+  slow_reads_.acquire(std::move(interrupt), std::move(post_task));
+}
+
+LocalTransactionOrError ReaderPool::open_transaction(SnapshotUse use, Interrupt interrupt) {
+  const size_t reserved_count = use == SnapshotUse::kBlock ? 0 : kReservedTransactionCount;
   std::unique_ptr<sql::Executor> executor;
   {
     const std::lock_guard lock(mutex_);
-    if (open_transaction_count_ == limits::kMaxOpenTransactionCount) {
+    if (open_transaction_count_ >= limits::kMaxOpenTransactionCount + reserved_count) {
       return Error{
           sqlstate::kBusy,
           fmt::format("this node has its limit of {} transactions open", limits::kMaxOpenTransactionCount),
@@ -130,7 +285,7 @@ LocalTransactionOrError ReaderPool::begin_transaction(Interrupt interrupt) {
   if (!executor) executor = std::make_unique<sql::Executor>();
   try {
     auto transaction =
-        std::make_unique<Transaction>(*this, std::move(executor), replica_.open_committed_snapshot());
+        std::make_unique<Transaction>(*this, use, std::move(executor), replica_.open_committed_snapshot());
     transaction->set_interrupt(std::move(interrupt));
     return transaction;
   } catch (const SqlException& exception) {

@@ -98,12 +98,16 @@ void Pipeline::submit_read(std::string user, std::vector<sql::Statement> stateme
 
 void Pipeline::start_read(Entry& entry, node::SnapshotRequest snapshot) {
   entry.is_running = true;
+  snapshot.use = entry.is_slow_read ? node::SnapshotUse::kPostponedRead : node::SnapshotUse::kRead;
   const bool is_front = &entry == &queue_.front();
   auto run_read = [read = entry.read, result_bytes = read_result_bytes_,
                    is_front](node::LocalTransaction& transaction) {
     ReadOutcome outcome{transaction.get_commit_index()};
     if (!is_front && !can_read_ahead(*result_bytes)) return outcome;
-    outcome.result = read_statements(transaction, read->user, read->statements);
+    sql::CommandResult result = read_statements(transaction, read->user, read->statements);
+    outcome.is_slow = transaction.is_postponed();
+    if (outcome.is_slow) return outcome;
+    outcome.result = std::move(result);
     const size_t byte_count = sql::estimate_memory_bytes(*outcome.result);
     *result_bytes += byte_count;
     outcome.lease = lease_read_result(byte_count);
@@ -116,6 +120,7 @@ void Pipeline::start_read(Entry& entry, node::SnapshotRequest snapshot) {
     } else {
       entry.commit_index = std::get<ReadOutcome>(response).commit_index;
       entry.result = std::move(std::get<ReadOutcome>(response).result);
+      entry.is_slow_read |= std::get<ReadOutcome>(response).is_slow;
       entry.read_lease = std::move(std::get<ReadOutcome>(response).lease);
     }
   };

@@ -61,8 +61,9 @@ class Pipeline {
 
   struct ReadOutcome {
     Index commit_index;
-    std::optional<sql::CommandResult> result;  // Absent if the read was postponed to save memory.
+    std::optional<sql::CommandResult> result;  // Absent if the read was postponed.
     std::unique_ptr<MemoryLease> lease;
+    bool is_slow = false;  // The node postponed it; otherwise the pipeline did, to save memory.
   };
 
   struct Entry {
@@ -70,6 +71,7 @@ class Pipeline {
     bool is_write = false;
     std::shared_ptr<const ReadRequest> read;
     node::Interrupt read_interrupt;
+    bool is_slow_read = false;  // The node has postponed it.
     std::optional<sql::CommandResult> result;
     std::unique_ptr<MemoryLease> read_lease;  // Of a read's result that is not small.
     bool is_running = false;

@@ -188,6 +188,7 @@ Task<LocalRunResult> Transaction::run_locally(LocalRun run, Index min_commit_ind
   };
   node::SnapshotRequest request = context_.make_snapshot_request();
   request.min_commit_index = std::max(request.min_commit_index, min_commit_index);
+  request.use = node::SnapshotUse::kBlock;
   LocalRunResult result;
   try {
     // An open block keeps an SQLite connection, whose cache grows with each statement.
@@ -320,6 +321,7 @@ Task<sql::StatementDescription> Transaction::describe_statement(const PreparedSt
     return transaction.describe(user, text, types);
   };
   node::SnapshotRequest request = context_.make_snapshot_request();
+  request.use = node::SnapshotUse::kBlock;
   co_return co_await context_.client.run_local(state_.local, std::move(request), std::move(describe));
 }
 
