@@ -1,5 +1,7 @@
 #include "execution/replica.h"
 
+#include <pthread.h>
+
 #include "base/check.h"
 #include "base/crash_state.h"
 #include "base/metrics.h"
@@ -112,6 +114,14 @@ void Replica::set_commit_index(Index index) {
     commit_index_ = index;
   }
   apply_wakeup_.notify();
+}
+
+Duration Replica::get_apply_cpu_time() {
+  clockid_t clock_id{};
+  timespec cpu_time{};
+  if (pthread_getcpuclockid(apply_thread_.native_handle(), &clock_id) == 0)
+    clock_gettime(clock_id, &cpu_time);
+  return std::chrono::seconds(cpu_time.tv_sec) + std::chrono::nanoseconds(cpu_time.tv_nsec);
 }
 
 // Only committed entries hold a node back. The uncommitted ones may need its vote to commit, and the

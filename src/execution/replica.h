@@ -61,6 +61,8 @@ class Replica {
   void set_commit_index(Index index);
   Index get_commit_index() const { return commit_index_; }
   Index get_applied_index() const { return applied_index_; }
+  // The CPU time that the apply thread has used. Makes a system call.
+  Duration get_apply_cpu_time();
   // True while installing must wait for an apply or a checkpoint to free memory.
   bool is_backlogged() const;
   bool is_page_cache_full() const { return pages_.get_dirty_bytes() > options_.page_cache_bytes / 8 * 7; }

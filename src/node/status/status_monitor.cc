@@ -52,7 +52,11 @@ void StatusMonitor::sample(const consensus::Core* core, bool has_master, TimePoi
   }
   const bool has_unapplied_commits =
       std::min(sample_.commit_index, replica_.get_installed_index()) > sample_.applied_index;
-  if (sample_.applied_index != status_.applied_index || !has_unapplied_commits) last_progress_at_ = now;
+  if (sample_.applied_index != status_.applied_index || !has_unapplied_commits) {
+    apply_stall_.record_progress(now);
+  } else {
+    apply_stall_.record_unfinished_work(now, [this] { return replica_.get_apply_cpu_time(); });
+  }
   set_gauges();
   publish_sample();
 }
@@ -117,7 +121,7 @@ Status StatusMonitor::get_status() const {
 }
 
 bool StatusMonitor::is_healthy(TimePoint now, Duration disk_wait) const {
-  return std::max(now - last_progress_at_, disk_wait) < kMaxDiskStall;
+  return std::max(apply_stall_.get_stall_duration(now), disk_wait) < kMaxDiskStall;
 }
 
 // To the master, then to the farthest voter, which any commit may have to wait for.

@@ -6,6 +6,7 @@
 
 #include "consensus/core.h"
 #include "execution/replica.h"
+#include "node/status/stall_detector.h"
 #include "node/status/status.h"
 
 namespace quorate::node {
@@ -32,7 +33,7 @@ class StatusMonitor {
 
   execution::Replica& replica_;
   absl::flat_hash_map<NodeId, Duration> min_round_trips_;
-  TimePoint last_progress_at_ = Clock::now();
+  StallDetector apply_stall_{Clock::now()};
   Status sample_;  // Overwritten in place and copied to `status_`, so that sampling allocates nothing.
 
   mutable std::mutex mutex_;
