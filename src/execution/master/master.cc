@@ -199,6 +199,8 @@ Master::Progress Master::run_attempt(Run& run) {
   RecordingEnvironment environment(replica_.get_records(), reusable_inputs, check);
   Attempt attempt = execute_work(task, work, environment);
   run.usage.pending_job_delta = attempt.records.pending_job_delta;
+  if (task.is_job())
+    check_job_backlog(replica_.get_records().get_pending_job_count(), run.usage.pending_job_delta);
   if (queue_.must_throttle(run.lane, run.usage.pending_job_delta)) return Progress::kThrottled;
   environment.add_read_set_to(attempt.read_set);
   if (const std::optional<int64_t> time_ms = environment.get_oldest_request_time_ms()) {
