@@ -44,6 +44,9 @@ struct Translation {
   // Of a CALL whose arguments are all parameters or literals; `text` is then empty. Otherwise `text` is a
   // SELECT of the arguments. Either way, convert each argument to the procedure's parameter type.
   std::vector<Operand> call_arguments;
+  // Of CREATE TABLE AS: an untranslated CREATE TABLE with the query's columns. `text` is then the INSERT of
+  // its rows, which can be prepared only once the table exists.
+  std::string table_definition;
   std::vector<SourceMapping> source_map;
 };
 

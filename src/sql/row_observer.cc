@@ -73,30 +73,14 @@ void RowObserver::end_statement() {
   for (const TableLayout* layout : std::exchange(tables_at_max_rowid_, {})) create_rowid_trigger(*layout);
 }
 
-uint64_t RowObserver::observe_new_table(const std::string& name) {
+void RowObserver::check_new_table(const std::string& name) {
   const TableLayout& layout = get_layout(name.c_str());
-  for (const StoredColumn& column : layout.columns) {
-    if (const std::string_view stem = strip_duplicate_suffix(column.name);
-        stem != column.name && std::ranges::count(layout.columns, stem, &StoredColumn::name) != 0) {
-      throw SqlException(sqlstate::kDuplicateColumn,
-                         fmt::format("column \"{}\" specified more than once", stem));
-    }
-  }
   // The hook would report the key in place of the column behind it.
   if (const auto index = layout.rowid_alias_index;
       index && static_cast<size_t>(layout.columns[*index].table_index) != *index) {
     throw SqlException(sqlstate::kFeatureNotSupported,
                        "a virtual generated column must come after the INTEGER PRIMARY KEY column");
   }
-  const StatementHandle scan =
-      connection_.prepare_statement("SELECT * FROM " + quote_identifier(name)).handle;
-  uint64_t row_count = 0;
-  for (; connection_.step_statement(scan.get()); ++row_count) {
-    for (const StoredColumn& column : layout.columns) {
-      observe_value(layout, column, sqlite3_column_value(scan.get(), column.table_index));
-    }
-  }
-  return row_count;
 }
 
 void RowObserver::on_change(void* observer, sqlite3* handle, int operation, const char* /*database*/,

@@ -24,9 +24,8 @@ class RowObserver {
   void end_statement();
   WrittenKeys take_written_keys() { return tracker_.take_written_keys(); }
 
-  // Checks a table's definition and adds its rows, which CREATE TABLE AS hides from the hook. Returns the row
-  // count.
-  uint64_t observe_new_table(const std::string& name);
+  // Refuses a table whose rows the hook would misreport.
+  void check_new_table(const std::string& name);
 
   // Required after every schema change, and after its rollback.
   void clear_layouts() { layouts_.clear(); }

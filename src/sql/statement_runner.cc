@@ -65,6 +65,9 @@ uint64_t run_compiled(const StatementPlan& plan, CompiledStatement& compiled,
 
 StatementDescription StatementRunner::describe_statement(StatementPlan& plan) {
   const ParsedStatement& parsed = plan.get_parsed();
+  if (parsed.parameter_count != 0 && is_create_table_as(plan))
+    return {translate_statement(plan.get_text(), parsed, context_.schema, plan.get_declared_types())
+                .parameter_types};
   if (!is_query_kind(parsed.kind)) {
     const absl::Span<const Type> declared_types = plan.get_declared_types();
     std::vector<Type> types(declared_types.begin(), declared_types.end());

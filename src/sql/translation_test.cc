@@ -302,10 +302,13 @@ TEST_F(TranslationTest, TranslatesDefinitions) {
   expect_results({{"SELECT * FROM p WHERE c = 'X'", "1|0.10|0.20|t|x|2026-01-02"},
                   {"SELECT * FROM log", "0.3|2026-04-15"},
                   {"UPDATE p SET a = 0.4", "23514"},
-                  {"CREATE TABLE lossy AS SELECT a FROM p", "0A000"},
+                  {"CREATE TABLE repeated AS SELECT a, a FROM p", "42701"},
                   {"CREATE VIEW early AS SELECT * FROM missing", "42P01"},
                   {"ALTER TABLE p ALTER COLUMN a TYPE TEXT", "0A000"}});
   EXPECT_THAT(get_column_types("SELECT * FROM copied"), ElementsAre(kInt8, kText));
+  database_.run_all({"CREATE TABLE untyped (a)", "INSERT INTO untyped VALUES (1), ('01'), (x'00')",
+                     "CREATE TABLE untyped_copy AS SELECT * FROM untyped"});
+  expect_results({{"SELECT group_concat(typeof(a)) FROM untyped_copy", "integer,text,blob"}});
 }
 
 TEST_F(TranslationTest, AcceptsCommonPostgresSyntax) {

@@ -26,11 +26,26 @@ bool is_in_primary_key(const TableDefinition& table, const ColumnDefinition& col
   });
 }
 
-// The name of the SQLite type that parse_declared_type maps back to `type`, or "" if there is none.
-std::string_view get_affinity_name(Type type) {
-  if (is_integer_type(type) && type != Type::kInt2) return "INTEGER";
-  if (is_float_type(type)) return "REAL";
-  return type == Type::kText ? "TEXT" : "";
+// How CREATE TABLE declares a column of `type`. Empty for an untyped column.
+std::string format_column_type(const DeclaredType& type) {
+  if (type.type == Type::kUnknown) return "";
+  if (type.type == Type::kInt8 && type.resolves_as_int4) return "integer";
+  if (type.type == Type::kChar && type.length < 0) return "bpchar";
+  return format_type_name(type);
+}
+
+// The modifiers of a ValueType describe its values. PostgreSQL instead gives a new column those of a cast,
+// and none for a function's result. Returns those of the unresolved `item`, or nothing if the ValueType's
+// apply.
+std::optional<DeclaredType> find_column_modifiers(const ResultItem& item, const TokenCursor& cursor) {
+  if (!item.expression) return std::nullopt;
+  const Expression& expression = skip_parentheses(*item.expression);
+  if (expression.kind == ExpressionKind::kCast) return expression.type.declared;
+  if (expression.kind != ExpressionKind::kFunction ||
+      cursor.get_token(expression.token_index).is_any({"COALESCE", "NULLIF", "GREATEST", "LEAST"})) {
+    return std::nullopt;
+  }
+  return DeclaredType();
 }
 
 // SQLite takes any words for a type, so a misspelled constraint or a missing comma would become part of one.
@@ -126,39 +141,49 @@ Source Resolver::get_source(const TableReference& table) {
 
 void Resolver::translate_create_table() {
   const TableReference name = parse_new_name();
-  if (cursor_.accept_token("AS")) return translate_create_table_as();
+  if (cursor_.accept_token("AS")) return translate_create_table_as(name.name);
   TableDefinition table = parser_.parse_table_definition();
   translate_columns(table, {name.name});
 }
 
-// SQLite declares the new columns by their affinity alone.
-void Resolver::translate_create_table_as() {
+// SQLite would declare the new columns by their affinity alone, so the statement becomes a CREATE TABLE and
+// an INSERT.
+void Resolver::translate_create_table_as(const std::string& table_name) {
+  const uint32_t query_begin = cursor_.get_index();
   Query query = parser_.parse_query();
   cursor_.expect_end();
+  std::vector<std::optional<DeclaredType>> modifiers;
+  std::ranges::transform(query.blocks.front().items, std::back_inserter(modifiers),
+                         [&](const ResultItem& item) { return find_column_modifiers(item, cursor_); });
   const ResolvedColumns columns = resolve_query(query, {}, {});
+  if (query.blocks.size() != 1 || modifiers.size() != columns.size())
+    modifiers.assign(columns.size(), std::nullopt);
   std::vector<std::string> names;
+  std::vector<std::string> definitions;
   std::vector<std::string> values;
   for (const ResolvedColumn& column : columns) {
-    const Type type = column.type.declared.type;
-    const std::string_view affinity = get_affinity_name(type);
-    const bool is_sqlite_blob = type == Type::kBytea && !column.type.is_strict();
-    if (affinity.empty() && type != Type::kUnknown && !is_sqlite_blob) {
-      cursor_.throw_unsupported(
-          query.range.begin,
-          fmt::format("CREATE TABLE AS with a column of type {}", format_type_name({type})),
-          "Create the table with its column types, then use INSERT ... SELECT.");
-    }
     if (find_by_name(columns, column.name) != &column) {
-      cursor_.throw_error(query.range.begin, sqlstate::kDuplicateColumn,
+      cursor_.throw_error(query_begin, sqlstate::kDuplicateColumn,
                           fmt::format("column {} specified more than once", quote_for_message(column.name)));
     }
+    DeclaredType type = column.type.declared;
+    // A CHAR needs its length for the padding.
+    if (const std::optional<DeclaredType>& written = modifiers[names.size()];
+        written && type.type != Type::kChar) {
+      type.length = written->length;
+      type.scale = written->scale;
+    }
+    if (type.type == Type::kNumeric && type.length < 0) type.scale = -1;
+    type.is_exact = needs_exact_form(type, context_.typing);
     const std::string& name = names.emplace_back(quote_identifier(column.name));
+    definitions.push_back(fmt::format("{} {}", name, format_column_type(type)));
     Expression& value = make_placeholder(column.type, name);
-    coercer_.assign_to(value, {type});
-    values.push_back(affinity.empty() ? name
-                                      : fmt::format("CAST({} AS {}) AS {}",
-                                                    rewriter_.render_range(value.range), affinity, name));
+    coercer_.assign_to(value, type);
+    values.push_back(rewriter_.render_range(value.range));
   }
+  context_.table_definition =
+      fmt::format("{} ({})", cursor_.get_text({0, query_begin - 1}), fmt::join(definitions, ", "));
+  rewriter_.overwrite_range({0, query_begin}, fmt::format("INSERT INTO {} ", quote_identifier(table_name)));
   rewriter_.wrap_range(query.range, fmt::format("WITH {}({}) AS (", kSourceTableName, fmt::join(names, ", ")),
                        fmt::format(") SELECT {} FROM {}", fmt::join(values, ", "), kSourceTableName));
 }

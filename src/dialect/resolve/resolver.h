@@ -19,6 +19,7 @@ struct ResolverContext {
   Typing typing = Typing::kStrict;  // No expression is typed more strictly than this.
   std::vector<ParameterColumn> parameter_columns;
   std::vector<ParameterAssignment> parameter_assignments;
+  std::string table_definition;  // See Translation.
 };
 
 // Parses one statement, resolves its names and types, and rewrites it for SQLite. Errors are SqlException.
@@ -175,7 +176,7 @@ class Resolver {
 
   // definition_resolver.cc
   void translate_create_table();
-  void translate_create_table_as();
+  void translate_create_table_as(const std::string& table_name);
   void translate_alter_table();
   void translate_create_index();
   // Runs `resolve`, which resolves an expression of an index or a generated column, and checks the result.

@@ -9,7 +9,10 @@ namespace {
 
 using sql::StatementKind;
 
-bool needs_schema(StatementKind kind) {
+bool needs_schema(const sql::ParsedStatement& parsed) {
+  const StatementKind kind = parsed.kind;
+  // The query of CREATE TABLE AS may have parameters.
+  if (kind == StatementKind::kDdl) return parsed.parameter_count != 0 && parsed.verb == "CREATE TABLE";
   return kind == StatementKind::kRead || kind == StatementKind::kWrite || kind == StatementKind::kCall;
 }
 
@@ -84,7 +87,7 @@ Task<std::shared_ptr<const PreparedStatement>> StatementTable::get_validated(std
   const PreparedStatement& statement = *entry->statement;
   check_transaction_accepts(transaction_, statement.parsed.kind);
   const SchemaState schema = get_schema_state();
-  if (entry->schema != schema && needs_schema(statement.parsed.kind)) {
+  if (entry->schema != schema && needs_schema(statement.parsed)) {
     // The parameter types stay as the client knows them.
     const auto current = co_await describe(statement.text, statement.declared_types);
     if (name.empty() && !entry->is_used) {
@@ -140,7 +143,7 @@ Task<std::shared_ptr<const PreparedStatement>> StatementTable::describe(
   check_transaction_accepts(transaction_, statement->parsed.kind);
 
   std::optional<Index> snapshot_index;
-  if (!needs_schema(statement->parsed.kind)) {
+  if (!needs_schema(statement->parsed)) {
     statement->description = describe_session_statement(context_, statement->parsed);
   } else if (transaction_.has_ddl()) {
     statement->description = co_await transaction_.describe_statement(*statement);

@@ -2,6 +2,7 @@
 
 #include "base/sqlstate.h"
 #include "dialect/syntax/token_cursor.h"
+#include "dialect/types/conversion.h"
 #include "sql/procedure.h"
 #include "sql/schema/definition_checks.h"
 #include "sql/schema/dropped_columns.h"
@@ -55,14 +56,8 @@ void alter_table(TransactionContext& context, CompiledStatement& statement, cons
   check_foreign_keys(context, table.name, earlier_keys);
 }
 
-bool is_create_table_as(std::string_view statement_text) {
-  TokenCursor cursor(statement_text);
-  while (!cursor.peek_token().is_any({"(", "AS"})) cursor.read_token();
-  return cursor.peek_token().is("AS");
-}
-
-// Returns the command tag.
-std::string run_ddl(TransactionContext& context, StatementPlan& plan, std::span<const Value> parameters) {
+// Returns whether the statement created an object.
+bool run_ddl(TransactionContext& context, StatementPlan& plan, std::span<const Value> parameters) {
   const std::vector<SchemaObject> old_objects = context.schema.list_objects();
   CompiledStatement& statement = plan.compile(context);
   const std::string& verb = plan.get_parsed().verb;
@@ -77,18 +72,38 @@ std::string run_ddl(TransactionContext& context, StatementPlan& plan, std::span<
   context.rows.begin_statement();
   const std::vector<SchemaObject> objects = context.schema.list_objects();
   for (const SchemaObject& object : objects) context.effects.add_values(object);
-  std::string tag = verb;
-  if (verb.starts_with("CREATE") && objects.size() > old_objects.size()) {
+  const bool has_created = verb.starts_with("CREATE") && objects.size() > old_objects.size();
+  if (has_created) {
     const SchemaObject& created = objects[old_objects.size()];
     check_new_object(context, created);
     if (created.type == "table") {
       if (!context.inputs.is_import()) check_foreign_keys(context, created.name);
-      const uint64_t row_count = context.rows.observe_new_table(created.name);
-      if (is_create_table_as(plan.get_text())) tag = format_command_tag("SELECT", row_count);
+      context.rows.check_new_table(created.name);
     }
   }
   context.rows.end_statement();
-  return tag;
+  return has_created;
+}
+
+// Returns the command tag.
+std::string run_create_table_as(TransactionContext& context, const StatementPlan& plan,
+                                std::span<const Value> parameters) {
+  const ParsedStatement& parsed = plan.get_parsed();
+  Translation translation =
+      translate_statement(plan.get_text(), parsed, context.schema, plan.get_declared_types());
+  std::vector<Value> arguments(parameters.begin(), parameters.end());
+  for (size_t index = 0; index < parsed.parameter_count; ++index)
+    convert_parameter_value(arguments[index], translation.parameter_types[index]);
+  StatementPlan definition(std::exchange(translation.table_definition, {}), {});
+  try {
+    if (!run_ddl(context, definition, {})) return "CREATE TABLE AS";
+  } catch (const SqlException& exception) {
+    Error error = exception.get_error();
+    error.position = 0;  // The client did not write `definition`.
+    throw SqlException(std::move(error));
+  }
+  CompiledStatement insertion(context, plan.get_text(), parsed.verb, std::move(translation));
+  return format_command_tag("SELECT", insertion.run(arguments, nullptr));
 }
 
 UserAccount get_account(TransactionContext& context, const std::string& name) {
@@ -147,6 +162,14 @@ Role get_required_role(const TransactionContext& context, const ParsedStatement&
 
 }  // namespace
 
+bool is_create_table_as(const StatementPlan& plan) {
+  if (plan.get_parsed().verb != "CREATE TABLE") return false;
+  Tokenizer tokenizer(plan.get_text());
+  Token token = tokenizer.read_token();
+  while (token.kind != TokenKind::kEnd && !token.is_any({"(", "AS"})) token = tokenizer.read_token();
+  return token.is("AS");
+}
+
 std::string change_schema(TransactionContext& context, StatementPlan& plan,
                           std::span<const Value> parameters) {
   const ParsedStatement& parsed = plan.get_parsed();
@@ -167,7 +190,11 @@ std::string change_schema(TransactionContext& context, StatementPlan& plan,
       case StatementKind::kDropUser:
         return drop_user(context, *user);
       default:
-        tag = run_ddl(context, plan, parameters);
+        if (is_create_table_as(plan)) {
+          tag = run_create_table_as(context, plan, parameters);
+        } else {
+          run_ddl(context, plan, parameters);
+        }
     }
   });
   return tag;

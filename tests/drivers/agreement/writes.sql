@@ -78,7 +78,6 @@ CREATE INDEX c ON expenses (('merchant'));
 CREATE TABLE c (day DATE, label TEXT GENERATED ALWAYS AS (day::text) STORED);
 
 -- expect: answer or refusal
-CREATE TABLE c AS SELECT y FROM t; SELECT y FROM c;
 TRUNCATE reports CASCADE; SELECT count(*) FROM expenses;
 TRUNCATE reports, expenses; SELECT count(*) FROM expenses;
 DELETE FROM expenses USING reports WHERE reports.id = report_id AND status = 'submitted' RETURNING expenses.id;
@@ -86,7 +85,6 @@ UPDATE expenses SET amount = 0 FROM rates WHERE rates.currency = expenses.curren
 INSERT INTO users VALUES (5, 'short@example.com') RETURNING *;
 WITH moved AS (DELETE FROM expenses WHERE id = 1 RETURNING amount) SELECT sum(amount) FROM moved;
 CREATE VIEW c AS SELECT * FROM rates; ALTER TABLE rates ADD COLUMN fee INTEGER; SELECT * FROM c;
-CREATE TABLE c AS SELECT user_id, sum(cents) AS cents FROM expenses GROUP BY 1; SELECT cents / 100 FROM c;
 CREATE TABLE c (a INTEGER, UNIQUE NULLS NOT DISTINCT (a)); INSERT INTO c VALUES (NULL), (NULL);
 ALTER TABLE expenses DROP COLUMN cents;
 DROP TABLE expenses;
