@@ -5,12 +5,16 @@ import ctypes
 import os
 import re
 import resource
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Iterator
 
 _PTRACE_DETACH = 17
+_PTRACE_SYSCALL = 24
 _PTRACE_SEIZE = 0x4206
 _PTRACE_INTERRUPT = 0x4207
+_OPENAT_NUMBERS = {"x86_64": 257, "aarch64": 56}
 _WAIT_FOR_THREADS = 0x40000000  # __WALL
 
 
@@ -39,14 +43,50 @@ def _call_ptrace(request: int, thread_id: int) -> None:
         raise OSError(ctypes.get_errno(), f"ptrace request {request:#x} on thread {thread_id} failed")
 
 
-@contextlib.contextmanager
-def suspend_thread(process_id: int, thread_name: str) -> Iterator[None]:
-    """Stops each thread named thread_name while the others run, as a hung system call would."""
+def _find_thread_ids(process_id: int, thread_name: str) -> list[int]:
     thread_ids = [int(task.name) for task in Path(f"/proc/{process_id}/task").iterdir()
                   if (task / "comm").read_text().strip() == thread_name]
     assert thread_ids, f"process {process_id} has no thread named {thread_name}"
+    return thread_ids
+
+
+@contextlib.contextmanager
+def suspend_thread_at_file_open(process_id: int, thread_name: str) -> Iterator[None]:
+    """Stops each thread named thread_name when it next opens a file.
+
+    Use this for a thread pool. If an idle thread stops inside pthread_cond_wait, glibc can block the threads
+    that signal the condition variable too.
+    """
+    thread_ids = _find_thread_ids(process_id, thread_name)
+    attachment_barrier = threading.Barrier(len(thread_ids) + 1, timeout=60)
+    is_resuming = threading.Event()
+
+    def trace_thread(thread_id: int) -> None:
+        """The kernel resumes thread_id when the calling thread exits."""
+        _call_ptrace(_PTRACE_SEIZE, thread_id)
+        _call_ptrace(_PTRACE_INTERRUPT, thread_id)
+        attachment_barrier.wait()
+        while not is_resuming.wait(0.001):
+            if os.waitpid(thread_id, _WAIT_FOR_THREADS | os.WNOHANG)[0]:
+                call_number = Path(f"/proc/{thread_id}/syscall").read_text().split()[0]
+                if int(call_number) != _OPENAT_NUMBERS[os.uname().machine]:
+                    _call_ptrace(_PTRACE_SYSCALL, thread_id)
+
+    with ThreadPoolExecutor(len(thread_ids)) as executor:
+        results = executor.map(trace_thread, thread_ids)
+        try:
+            attachment_barrier.wait()
+            yield
+        finally:
+            is_resuming.set()
+            list(results)
+
+
+@contextlib.contextmanager
+def suspend_thread(process_id: int, thread_name: str) -> Iterator[None]:
+    """Stops each thread named thread_name while the others run, as a hung system call would."""
     with contextlib.ExitStack() as stack:
-        for thread_id in thread_ids:
+        for thread_id in _find_thread_ids(process_id, thread_name):
             _call_ptrace(_PTRACE_SEIZE, thread_id)
             _call_ptrace(_PTRACE_INTERRUPT, thread_id)
             os.waitpid(thread_id, _WAIT_FOR_THREADS)
