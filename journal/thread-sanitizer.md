@@ -26,7 +26,7 @@ Both ran at once, at a load average of up to 150 on 32 cores. Neither sanitizer 
 | address and undefined behavior | 29 of 29 passed | 814 passed, 9 failed, 8 skipped | 25 min |
 | thread | 16 of 16 passed | 808 passed, 16 failed, 7 skipped | 40 min |
 
-The last column below is one further run, at a load average of about 40 to 50.
+The last column below is one further run, while the load average fell from about 45 to 7.
 
 | test | sanitizer | failure | further run |
 | --- | --- | --- | --- |
@@ -34,24 +34,24 @@ The last column below is one further run, at a load average of about 40 to 50.
 | `test_large_jobs_fail_while_compactions_lag`, both | both | A fault of the test; see below. | `[4]` failed again (address) |
 | `test_large_failed_jobs_are_listed[150-4]` | thread | timeout of 300 s | not run |
 | `test_temporary_files_are_limited` | thread | the default limit of 30 s, which the test now raises | passed |
-| `test_random_transaction_control[9]` | thread | One `UPDATE` was refused with 57P03. | passed |
+| `test_random_transaction_control[9]` | thread | One `UPDATE` was refused with 57P03. The logs show no change of master, and the cause is unknown. | passed |
 | `test_master_fails_between_announcement_and_entry` | address | The nodes were not all ready 60 s after the old master's restart. It was probably still replaying the long command. | passed, 48 s |
 | `test_retry_joins_the_attempt_in_flight` | address | the default limit of 30 s | passed, 21 s |
 | `test_goodput_returns_unaided_after_a_retry_storm` | both | Thread: nothing acknowledged late in the storm, at both rates. Address: 91 writes abandoned after it, at 1200/s. | passed |
-| `test_many_clients_make_the_same_large_request[write_large_parameter]` | thread | The request after the concurrent ones did not succeed within 60 s. | passed, 14 s |
+| `test_many_clients_make_the_same_large_request[write_large_parameter]` | thread | The request after the concurrent ones did not succeed within 60 s. The cluster went through about 15 terms in 65 s, for an unknown reason. | passed, 14 s |
 | `test_node_takes_a_snapshot_when_the_log_would_take_much_longer_to_replay` | both | timeout of 300 s in the initial writes | passed, 209 s (address) and 142 s |
 | `test_writes_resume_when_a_site_installs_snapshots_after_the_masters_site_is_lost` | thread | timeout of 300 s | passed, 211 s |
 | `test_node_behind_the_retained_log_gets_a_snapshot` | thread | timeout of 300 s | passed, 133 s |
-| `test_follower_that_receives_faster_than_it_executes_stays_within_its_memory_limit` | thread | timeout of 300 s | interrupted, no result |
-| `test_one_transfer_suffices_when_it_outlasts_the_retained_log` | thread | timeout of 300 s | interrupted, no result |
+| `test_follower_that_receives_faster_than_it_executes_stays_within_its_memory_limit` | thread | timeout of 300 s | passed in 214 s up to its memory check, which sanitizers skip |
+| `test_one_transfer_suffices_when_it_outlasts_the_retained_log` | thread | timeout of 300 s | interrupted after 189 s, no result |
 
 The compaction test suspended RocksDB's idle compaction threads inside `pthread_cond_wait`. The flush thread then blocked in `ThreadPoolImpl::Submit`, where glibc waits for signalled threads
 to wake, and the apply and execute threads waited for RocksDB's mutex. The first guesses were wrong: a planned handover, then a leaked memory lease.
-The test now stops each compaction thread when it next opens a file. Both cases pass under the address sanitizer.
+The test now stops each compaction thread when it next opens a file. Both cases pass under the address sanitizer, and still fail on 279b3df's peak memory.
 
 ## Open
 
-- The rows above without a result have not passed under the thread sanitizer, and the corrected compaction test has not run under it.
+- The rows above without a result have not passed under the thread sanitizer, nor have both cases of the corrected compaction test.
 - A pass at a lower load does not prove that load caused the failure. That matters most for the 57P03 and for `write_large_parameter`. Nothing has run on an idle machine.
 - Compaction threads have a low CPU priority. One that is starved may delay the flush thread, and so all writes, as the suspended ones did. This has not been measured.
 - Two reports of the first attempt name SQLite's `unixOpen`. Their stacks were not read. The server's SQLite is no longer instrumented, so it will not report them again.
