@@ -10,6 +10,7 @@
 namespace quorate::sql {
 
 class Session;
+class SqlitePageCache;
 
 // The outcome of a command or job. Given the same rows and Environment answers, every node computes
 // the same one, page numbers aside.
@@ -34,7 +35,8 @@ struct User {
 // StorageError.
 class Executor {
  public:
-  Executor();
+  // `page_cache`, if given, serves jobs and the commands that are not blocks. It must outlive the executor.
+  explicit Executor(SqlitePageCache* page_cache = nullptr);
   ~Executor();
 
   Execution execute_command(storage::PageTransaction& pages, Environment& environment,
@@ -61,6 +63,7 @@ class Executor {
   std::optional<User> find_user_local(const std::string& name);
 
  private:
+  SqlitePageCache* const page_cache_;
   // A rollback journal costs a copy of each written page, and only savepoints need it. Switching it off
   // would expire every prepared statement, so each mode has its own connection, opened on first use.
   std::unique_ptr<Session> unjournaled_session_;
