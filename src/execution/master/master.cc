@@ -15,6 +15,8 @@ namespace quorate::execution {
 namespace {
 
 constexpr size_t kTasksPerWorker = 12;
+// A second worker has no lane, and its writes invalidate the lane's cache.
+constexpr Duration kBacklogPerWorker = std::chrono::milliseconds(2);
 // An entry holds about four page versions until it commits.
 constexpr size_t kCacheBytesPerUnappliedEntry = 64 * kKiB;
 
@@ -63,6 +65,7 @@ Master::Master(Replica& replica, const CrashHistory& crashes, Options options)
                 .max_thread_count = CommandQueue::kMaxRunningCount,
                 .concurrency = max_concurrency_,
                 .tasks_per_worker = kTasksPerWorker,
+                .backlog_per_worker = kBacklogPerWorker,
                 .is_paused = true,
                 .run_task = [this] { return run_task(); },
                 .get_ready_count = [this] { return get_ready_count(); }}),
