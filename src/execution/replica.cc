@@ -96,6 +96,7 @@ void Replica::discard_after(Index index) {
     const std::lock_guard lock(commit_mutex_);
     QUORATE_CHECK(index >= commit_index_.load());
     while (!batch_ends_.empty() && batch_ends_.back().position.index > index) batch_ends_.pop_back();
+    last_batch_end_index_ = index;
   }
   pages_.discard_after(index);
   lane_.discard_pages();
@@ -111,6 +112,7 @@ void Replica::end_batch(LogPosition position) {
 void Replica::push_batch_end(BatchEnd batch_end) {
   std::unique_lock lock(commit_mutex_);
   const bool is_committed = batch_end.position.index <= commit_index_.load();
+  last_batch_end_index_ = batch_end.position.index;
   batch_ends_.push_back(std::move(batch_end));
   lock.unlock();
   if (is_committed) apply_wakeup_.notify();
@@ -138,6 +140,10 @@ Duration Replica::get_apply_cpu_time() {
 bool Replica::is_backlogged() const {
   const Index committed_index = std::min(commit_index_.load(), get_installed_index());
   if (committed_index > get_applied_index() + kMaxUnappliedEntryCount) return true;
+  if (records_.get_unapplied_bytes() > get_max_unapplied_record_bytes() &&
+      std::min(committed_index, last_batch_end_index_.load()) > get_applied_index()) {
+    return true;
+  }
   // A checkpoint can cover only what is applied, which never ends inside a batch.
   return get_applied_index() > checkpointer_.get_checkpoint_index() && is_page_cache_full();
 }

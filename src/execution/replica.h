@@ -99,6 +99,7 @@ class Replica {
   std::mutex commit_mutex_;
   std::atomic<Index> commit_index_;
   std::deque<BatchEnd> batch_ends_;
+  std::atomic<Index> last_batch_end_index_;
 
   AdaptiveMutex snapshot_mutex_;  // Makes the pages and the records move together.
   std::shared_ptr<const storage::RecordReader> committed_records_;
