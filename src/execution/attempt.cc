@@ -7,8 +7,9 @@
 namespace quorate::execution {
 namespace {
 
-sql::Execution execute_work(sql::Executor& executor, const Work& work, storage::PageTransaction& pages,
+sql::Execution execute_work(const Work& work, storage::PageTransaction& pages,
                             EntryEnvironment& environment) {
+  thread_local sql::Executor executor;
   return std::visit(
       Overloaded{
           [&](const sql::Command& command) { return executor.execute_command(pages, environment, command); },
@@ -28,12 +29,6 @@ sql::Execution execute_work(sql::Executor& executor, const Work& work, storage::
       work);
 }
 
-// The other kinds of work need a rollback journal, or read no pages.
-bool can_use_lane(const Work& work) {
-  const auto* command = std::get_if<sql::Command>(&work);
-  return command != nullptr ? !command->is_block : std::holds_alternative<RunJob>(work);
-}
-
 // Commands with the same first argument, which tends to name a user or an account, tend to read the same
 // pages. See journal/memory-stalls.md.
 std::optional<uint64_t> make_locality_key(const Work& work) {
@@ -51,31 +46,20 @@ std::optional<uint64_t> make_locality_key(const Work& work) {
 
 }  // namespace
 
-Attempt::Attempt(storage::PageStore& page_store, Lane& lane, const Work& work, EntryEnvironment& environment,
+Attempt::Attempt(storage::PageStore& page_store, const Work& work, EntryEnvironment& environment,
                  size_t max_overlay_bytes)
     : store(page_store) {
   const std::optional<uint64_t> locality_key = make_locality_key(work);
   if (locality_key) store.prefetch_pages(*locality_key);
-  const Lane::Lock lane_lock = can_use_lane(work) ? lane.try_lock() : Lane::Lock();
   storage::PageTransaction transaction(store, store.open_installed_snapshot(),
                                        storage::PageTransaction::Purpose::kInstall, max_overlay_bytes);
   environment.set_transaction(transaction);
-  if (lane_lock) lane_attempt_number = lane.begin_attempt(transaction);
-  thread_local sql::Executor thread_executor;
-  sql::Execution execution =
-      execute_work(lane_lock ? lane.get_executor() : thread_executor, work, transaction, environment);
-  if (lane_lock && !execution.result.error) lane.mark_attempt_successful();
+  sql::Execution execution = execute_work(work, transaction, environment);
 
   snapshot_index = transaction.get_snapshot().get_index();
   const std::span<const storage::PageNumber> pages_read = transaction.get_read_set();
   read_set.assign(pages_read.begin(), pages_read.end());
-  if (locality_key && lane_lock) {  // On the lane, only installation looks pages up in the store.
-    storage::ReadSetPredictor::Prediction pages_written;
-    for (const storage::PageWrite& write : execution.pages.written) pages_written.push_back(write.number);
-    store.record_read_set(*locality_key, pages_written);
-  } else if (locality_key) {
-    store.record_read_set(*locality_key, pages_read.subspan(1));
-  }
+  if (locality_key) store.record_read_set(*locality_key, pages_read.subspan(1));
   pages = std::move(execution.pages);
   page_lease.emplace(transaction.take_lease());
   records = {std::move(execution.records), environment.take_drawn_values(), execution.pending_job_delta};

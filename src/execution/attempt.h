@@ -3,7 +3,6 @@
 #include "base/memory/memory_pool.h"
 #include "execution/conflict_table.h"
 #include "execution/entry.h"
-#include "execution/lanes/lane.h"
 #include "execution/recorded_inputs.h"
 #include "storage/pages/page_store.h"
 
@@ -15,15 +14,13 @@ struct AttemptAbandoned : std::exception {};
 // One execution of some work on the newest installed snapshot. It may be installed only if nothing in
 // its read set was written after that snapshot. Otherwise its destructor returns its pages.
 struct Attempt {
-  // Executes `work` on `lane`, or on the calling thread's SQLite connection if `lane` is busy. Throws what
-  // sql::Executor throws.
-  Attempt(storage::PageStore& page_store, Lane& lane, const Work& work, EntryEnvironment& environment,
+  // Executes `work` on the calling thread's SQLite connection. Throws what sql::Executor throws.
+  Attempt(storage::PageStore& page_store, const Work& work, EntryEnvironment& environment,
           size_t max_overlay_bytes);
   Attempt(const Attempt&) = delete;
   ~Attempt();
 
   storage::PageStore& store;
-  Lane::AttemptNumber lane_attempt_number = 0;
   Index snapshot_index;
   ResourceSet read_set;  // Pages. The master adds the records.
   ResourceSet write_set;

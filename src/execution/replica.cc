@@ -15,20 +15,13 @@ constexpr uint64_t kMaxUnappliedEntryCount = 50'000;
 constexpr size_t kCacheBytesPerHistoryByte = 8;
 constexpr Duration kCheckpointPollInterval = std::chrono::milliseconds(50);
 
-// The lane's part of the page cache's share of memory.
-size_t get_lane_cache_bytes(size_t page_cache_bytes) {
-  return std::min(page_cache_bytes / 32, 64 * kMiB);
-}
-
 }  // namespace
 
 Replica::Replica(FileSystem& file_system, Options options)
     : options_(std::move(options)),
-      pages_(file_system,
-             {.directory = options_.directory / kPagesDirectoryName,
-              .cache_bytes = options_.page_cache_bytes - get_lane_cache_bytes(options_.page_cache_bytes),
-              .on_disk_read = WorkerPool::report_blocking}),
-      lane_(get_lane_cache_bytes(options_.page_cache_bytes)),
+      pages_(file_system, {.directory = options_.directory / kPagesDirectoryName,
+                           .cache_bytes = options_.page_cache_bytes,
+                           .on_disk_read = WorkerPool::report_blocking}),
       record_store_(options_.directory / kRecordsDirectoryName, options_.record_cache_bytes),
       records_(record_store_),
       conflicts_(options_.page_cache_bytes / kCacheBytesPerHistoryByte),
@@ -76,7 +69,6 @@ Index Replica::install(Attempt& attempt) {
   conflicts_.record_writes(attempt.write_set, attempt.pages.allocated, index);
   // Records first: an execution whose page snapshot has `index` must see its records too.
   records_.install(index, std::move(attempt.records));
-  lane_.record_installation(index, attempt.lane_attempt_number, attempt.pages);
   pages_.install(index, std::exchange(attempt.pages, {}));
   attempt.page_lease.reset();
   installed_index_.store(index, std::memory_order_release);
@@ -99,7 +91,6 @@ void Replica::discard_after(Index index) {
     last_batch_end_index_ = index;
   }
   pages_.discard_after(index);
-  lane_.discard_pages();
   records_.discard_after(index);
   conflicts_.discard_after(index);
   installed_index_ = index;

@@ -36,7 +36,6 @@ class Replica {
   ~Replica();
 
   storage::PageStore& get_pages() { return pages_; }
-  Lane& get_lane() { return lane_; }
   storage::RecordStore& get_record_store() { return record_store_; }
   RecordState& get_records() { return records_; }
   ConflictTable& get_conflicts() { return conflicts_; }
@@ -84,7 +83,6 @@ class Replica {
 
   const Options options_;
   storage::PageStore pages_;
-  Lane lane_;
   storage::RecordStore record_store_;
   RecordState records_;
   ConflictTable conflicts_;

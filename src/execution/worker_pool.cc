@@ -14,8 +14,7 @@ namespace {
 // more threads would only add to a shortage of cores, so the pool waits much longer.
 constexpr Duration kLongTaskDuration = std::chrono::microseconds(200);
 constexpr Duration kSilentTaskDuration = std::chrono::milliseconds(10);
-constexpr int kTasksBetweenAdjustments = 16;
-constexpr int kAveragedSampleCount = 16;
+constexpr size_t kTasksBetweenAdjustments = 16;
 // About as long as a sleep and a wake-up take.
 constexpr Duration kMaxSpinDuration = std::chrono::microseconds(80);
 // A worker that makes a task ready takes it within this time, and has its pages in cache.
@@ -73,8 +72,10 @@ WorkerPool::~WorkerPool() {
 
 void WorkerPool::wake_workers() {
   if (is_paused() || has_spinner_) return;
-  const size_t target_count = count_needed_workers();
-  if (target_count == 0) return;
+  const size_t ready_count = options_.get_ready_count();
+  if (ready_count == 0) return;
+  const size_t target_count =
+      std::min((ready_count - 1) / options_.tasks_per_worker + 1, concurrency_.load());
   std::unique_lock lock(mutex_);
   if (is_paused() || count_busy_workers() >= target_count) return;
   // One at a time: the woken worker wakes the next, which spreads the cost.
@@ -131,15 +132,6 @@ Duration WorkerPool::get_longest_wait() const {
   return now - earliest;
 }
 
-size_t WorkerPool::count_needed_workers() const {
-  const size_t ready_count = options_.get_ready_count();
-  if (ready_count == 0) return 0;
-  const Duration task_time = mean_task_time_.load(std::memory_order_relaxed);
-  const size_t backlog_count = task_time > Duration{} ? options_.backlog_per_worker / task_time : 0;
-  return std::min((ready_count - 1) / std::max(options_.tasks_per_worker, backlog_count) + 1,
-                  concurrency_.load());
-}
-
 size_t WorkerPool::count_busy_workers() const {
   const TimePoint threshold = Clock::now() - kSilentTaskDuration;
   return std::ranges::count_if(workers_, [&](const auto& worker) {
@@ -173,7 +165,8 @@ void WorkerPool::run_worker(Worker& worker) {
       lock.lock();
       // Counting under the lock closes the race with a wake_workers that saw this worker as busy.
       worker.is_active = false;  // It does not count itself.
-      worker.is_active = !is_paused() && count_busy_workers() < count_needed_workers();
+      worker.is_active =
+          !is_paused() && options_.get_ready_count() > 0 && count_busy_workers() < concurrency_.load();
       worker.task_started_at.store(Clock::now(), std::memory_order_relaxed);
       if (worker.is_active) continue;
       --active_count_;
@@ -185,19 +178,12 @@ void WorkerPool::run_worker(Worker& worker) {
 
 void WorkerPool::run_tasks(Worker& worker) {
   wake_workers();
-  const TimePoint started_at = Clock::now();
-  for (int task_count = 0; task_count < kTasksBetweenAdjustments; ++task_count) {
-    if (is_paused()) return;
+  for (size_t task_count = 0; task_count < kTasksBetweenAdjustments && !is_paused(); ++task_count) {
     worker.task_started_at.store(Clock::now(), std::memory_order_relaxed);
     const bool has_run_task = options_.run_task();
     worker.release_permit();
     if (!has_run_task && !spin_until_ready()) return;
   }
-  const Duration task_time =
-      std::min((Clock::now() - started_at) / kTasksBetweenAdjustments, kLongTaskDuration);
-  const Duration mean_time = mean_task_time_.load(std::memory_order_relaxed);
-  mean_task_time_.store(mean_time + (task_time - mean_time) / kAveragedSampleCount,
-                        std::memory_order_relaxed);
 }
 
 // Another worker's task may be about to make tasks ready, so one worker waits for that without sleeping.

@@ -24,8 +24,6 @@ class WorkerPool {
     size_t max_thread_count = 1;
     size_t concurrency = 1;       // Most workers in short tasks at once.
     size_t tasks_per_worker = 1;  // Ready tasks that justify one more worker.
-    // Those tasks must also take one worker this long, at the recent mean time of a task.
-    Duration backlog_per_worker{};
     bool is_paused = false;
     // Runs one task, or returns false if none is ready.
     std::function<bool()> run_task;
@@ -61,7 +59,6 @@ class WorkerPool {
   void run_worker(Worker& worker);
   void run_tasks(Worker& worker);
   bool spin_until_ready();
-  size_t count_needed_workers() const;
   size_t count_busy_workers() const;
   Worker* activate_worker();
 
@@ -72,7 +69,6 @@ class WorkerPool {
   std::atomic<bool> is_paused_;
   std::atomic<size_t> active_count_ = 0;
   std::atomic<bool> has_spinner_ = false;
-  std::atomic<Duration> mean_task_time_{};
 
   mutable AdaptiveMutex mutex_;
   std::condition_variable_any all_idle_;

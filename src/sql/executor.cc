@@ -7,7 +7,6 @@
 #include "sql/session.h"
 #include "sqlite/memory_budget.h"
 #include "sqlite/nondeterministic_error.h"
-#include "sqlite/sqlite_page_cache.h"
 #include "sqlite/temporary_file.h"
 
 namespace quorate::sql {
@@ -39,12 +38,9 @@ auto call_session(Session& session, Method method, Arguments&... arguments) {
 }
 
 Session& begin_transaction(std::unique_ptr<Session>& session, JournalMode journal_mode,
-                           storage::PageTransaction& pages, Environment& environment,
-                           SqlitePageCache* page_cache = nullptr) {
+                           storage::PageTransaction& pages, Environment& environment) {
   if (session == nullptr || !session->can_serve(pages)) {
     session.reset();
-    set_next_page_cache(page_cache);
-    const absl::Cleanup forget_cache = [] { set_next_page_cache(nullptr); };
     try {
       session = std::make_unique<Session>(pages, journal_mode);
     } catch (...) {
@@ -57,23 +53,21 @@ Session& begin_transaction(std::unique_ptr<Session>& session, JournalMode journa
 
 }  // namespace
 
-Executor::Executor(SqlitePageCache* page_cache) : page_cache_(page_cache) {}
+Executor::Executor() = default;
 Executor::~Executor() = default;
 
 Execution Executor::execute_command(storage::PageTransaction& pages, Environment& environment,
                                     const Command& command) {
-  Session& session =
-      command.is_block
-          ? begin_transaction(journaled_session_, JournalMode::kMemory, pages, environment)
-          : begin_transaction(unjournaled_session_, JournalMode::kOff, pages, environment, page_cache_);
+  Session& session = command.is_block
+                         ? begin_transaction(journaled_session_, JournalMode::kMemory, pages, environment)
+                         : begin_transaction(unjournaled_session_, JournalMode::kOff, pages, environment);
   const absl::Cleanup end = [&] { session.end_transaction(); };
   return call_session(session, &Session::execute_command, command);
 }
 
 Execution Executor::execute_job(storage::PageTransaction& pages, Environment& environment, int64_t job_id,
                                 const std::optional<Error>& failure) {
-  Session& session =
-      begin_transaction(unjournaled_session_, JournalMode::kOff, pages, environment, page_cache_);
+  Session& session = begin_transaction(unjournaled_session_, JournalMode::kOff, pages, environment);
   const absl::Cleanup end = [&] { session.end_transaction(); };
   return call_session(session, &Session::execute_job, job_id, failure);
 }

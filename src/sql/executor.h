@@ -10,7 +10,6 @@
 namespace quorate::sql {
 
 class Session;
-class SqlitePageCache;
 
 // The outcome of a command or job. Given the same rows and Environment answers, every node computes
 // the same one, page numbers aside.
@@ -35,8 +34,7 @@ struct User {
 // StorageError.
 class Executor {
  public:
-  // `page_cache`, if given, serves jobs and the commands that are not blocks. It must outlive the executor.
-  explicit Executor(SqlitePageCache* page_cache = nullptr);
+  Executor();
   ~Executor();
 
   Execution execute_command(storage::PageTransaction& pages, Environment& environment,
@@ -63,7 +61,6 @@ class Executor {
   std::optional<User> find_user_local(const std::string& name);
 
  private:
-  SqlitePageCache* const page_cache_;
   // A rollback journal costs a copy of each written page, and only savepoints need it. Switching it off
   // would expire every prepared statement, so each mode has its own connection, opened on first use.
   std::unique_ptr<Session> unjournaled_session_;

@@ -3,10 +3,7 @@
 #include <boost/intrusive/list.hpp>
 #include <cstring>
 #include <new>
-#include <utility>
 #include <vector>
-
-#include "base/check.h"
 
 namespace quorate::sql {
 namespace {
@@ -22,23 +19,22 @@ struct alignas(64) CachedPage : sqlite3_pcache_page {
 };
 
 // Every page is either in `pages_` and in a bucket, or in `free_pages_`.
-class ConnectionPageCache final : public SqlitePageCache {
+class ConnectionPageCache {
  public:
   ConnectionPageCache(int page_bytes, int extra_bytes, bool is_purgeable)
       : page_bytes_(page_bytes), extra_bytes_(extra_bytes), is_purgeable_(is_purgeable) {}
   ConnectionPageCache(const ConnectionPageCache&) = delete;
 
-  ~ConnectionPageCache() override {
+  ~ConnectionPageCache() {
     discard_from(0);
     free_pages_.clear_and_dispose(delete_page);
   }
 
-  void set_capacity(size_t page_count) override { capacity_ = page_count; }
-  size_t get_page_count() const override { return pages_.size(); }
+  void set_capacity(size_t page_count) { capacity_ = page_count; }
+  size_t get_page_count() const { return pages_.size(); }
 
-  void close() override { delete this; }
-
-  CachedPage* fetch_page(unsigned key, int create_mode) override {
+  // `create_mode` is 0 for never, 1 if the capacity allows it, and 2 for always.
+  CachedPage* fetch_page(unsigned key, int create_mode) {
     if (CachedPage* page = find_link(key)) {
       remove_from_unpinned(*page);
       return page;
@@ -57,14 +53,12 @@ class ConnectionPageCache final : public SqlitePageCache {
     free_pages_.pop_back();
     pages_.push_back(page);
     add_to_bucket(page, key);
-    mark_page_new(page);
+    // SQLite recognizes a new page by a null pointer at the start of the extra bytes.
+    std::memset(page.pExtra, 0, sizeof(void*));
     return &page;
   }
 
-  void unpin_page(sqlite3_pcache_page& base, bool should_discard) override {
-    auto& page = static_cast<CachedPage&>(base);
-    should_discard ? discard_page(page) : unpinned_pages_.push_back(page);
-  }
+  void unpin_page(CachedPage& page) { unpinned_pages_.push_back(page); }
 
   void discard_page(CachedPage& page) {
     find_link(page.key) = page.next_in_bucket;
@@ -73,15 +67,14 @@ class ConnectionPageCache final : public SqlitePageCache {
     free_pages_.size() < capacity_ ? free_pages_.push_back(page) : delete_page(&page);
   }
 
-  void change_key(sqlite3_pcache_page& base, unsigned key) override {
-    auto& page = static_cast<CachedPage&>(base);
+  void change_key(CachedPage& page, unsigned key) {
     find_link(page.key) = page.next_in_bucket;
     if (CachedPage* other = find_link(key)) discard_page(*other);
     add_to_bucket(page, key);
   }
 
   // Newest first, so that the next transaction gets the buffers in the same order.
-  void discard_from(unsigned first_key) override {
+  void discard_from(unsigned first_key) {
     for (auto end = pages_.end(); end != pages_.begin();) {
       CachedPage& page = *std::prev(end);
       page.key >= first_key ? discard_page(page) : void(--end);
@@ -137,16 +130,8 @@ class ConnectionPageCache final : public SqlitePageCache {
   PageList<&CachedPage::owner_hook> free_pages_;
 };
 
-constinit thread_local SqlitePageCache* next_cache = nullptr;
-
-SqlitePageCache* create_cache(int page_bytes, int extra_bytes, bool is_purgeable) {
-  QUORATE_CHECK(static_cast<size_t>(extra_bytes) <= kMaxPageExtraBytes);
-  if (next_cache != nullptr) return std::exchange(next_cache, nullptr);
-  return new (std::nothrow) ConnectionPageCache(page_bytes, extra_bytes, is_purgeable);
-}
-
-SqlitePageCache& get_cache(sqlite3_pcache* cache) {
-  return *reinterpret_cast<SqlitePageCache*>(cache);
+ConnectionPageCache& get_cache(sqlite3_pcache* cache) {
+  return *reinterpret_cast<ConnectionPageCache*>(cache);
 }
 
 constexpr sqlite3_pcache_methods2 kMethods = {
@@ -154,7 +139,8 @@ constexpr sqlite3_pcache_methods2 kMethods = {
     .xInit = [](void*) { return SQLITE_OK; },
     .xCreate =
         [](int page_bytes, int extra_bytes, int is_purgeable) {
-          return reinterpret_cast<sqlite3_pcache*>(create_cache(page_bytes, extra_bytes, is_purgeable != 0));
+          return reinterpret_cast<sqlite3_pcache*>(
+              new (std::nothrow) ConnectionPageCache(page_bytes, extra_bytes, is_purgeable != 0));
         },
     .xCachesize = [](sqlite3_pcache* cache, int page_count) { get_cache(cache).set_capacity(page_count); },
     .xPagecount = [](sqlite3_pcache* cache) { return static_cast<int>(get_cache(cache).get_page_count()); },
@@ -165,13 +151,18 @@ constexpr sqlite3_pcache_methods2 kMethods = {
         return nullptr;
       }
     },
-    .xUnpin = [](sqlite3_pcache* cache, sqlite3_pcache_page* page,
-                 int should_discard) { get_cache(cache).unpin_page(*page, should_discard != 0); },
+    .xUnpin =
+        [](sqlite3_pcache* cache, sqlite3_pcache_page* base, int should_discard) {
+          auto& page = *static_cast<CachedPage*>(base);
+          should_discard != 0 ? get_cache(cache).discard_page(page) : get_cache(cache).unpin_page(page);
+        },
     // SQLite has no way to hear of a failure here, so a failed allocation terminates the process.
-    .xRekey = [](sqlite3_pcache* cache, sqlite3_pcache_page* page, unsigned /*old_key*/,
-                 unsigned key) noexcept { get_cache(cache).change_key(*page, key); },
+    .xRekey =
+        [](sqlite3_pcache* cache, sqlite3_pcache_page* page, unsigned /*old_key*/, unsigned key) noexcept {
+          get_cache(cache).change_key(*static_cast<CachedPage*>(page), key);
+        },
     .xTruncate = [](sqlite3_pcache* cache, unsigned first_key) { get_cache(cache).discard_from(first_key); },
-    .xDestroy = [](sqlite3_pcache* cache) { get_cache(cache).close(); },
+    .xDestroy = [](sqlite3_pcache* cache) { delete &get_cache(cache); },
     .xShrink = [](sqlite3_pcache*) {},
 };
 
@@ -179,10 +170,6 @@ constexpr sqlite3_pcache_methods2 kMethods = {
 
 const sqlite3_pcache_methods2& get_page_cache_methods() {
   return kMethods;
-}
-
-void set_next_page_cache(SqlitePageCache* cache) {
-  next_cache = cache;
 }
 
 }  // namespace quorate::sql

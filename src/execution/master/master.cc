@@ -15,8 +15,6 @@ namespace quorate::execution {
 namespace {
 
 constexpr size_t kTasksPerWorker = 12;
-// A second worker has no lane, and its writes invalidate the lane's cache.
-constexpr Duration kBacklogPerWorker = std::chrono::milliseconds(2);
 // An entry holds about four page versions until it commits.
 constexpr size_t kCacheBytesPerUnappliedEntry = 64 * kKiB;
 
@@ -65,7 +63,6 @@ Master::Master(Replica& replica, const CrashHistory& crashes, Options options)
                 .max_thread_count = CommandQueue::kMaxRunningCount,
                 .concurrency = max_concurrency_,
                 .tasks_per_worker = kTasksPerWorker,
-                .backlog_per_worker = kBacklogPerWorker,
                 .is_paused = true,
                 .run_task = [this] { return run_task(); },
                 .get_ready_count = [this] { return get_ready_count(); }}),
@@ -226,7 +223,7 @@ Attempt Master::execute_work(const Task& task, const Work& work, RecordingEnviro
   const auto on_crash = [&](const Error& error) { fail_crashed_task(task, error); };
   const CrashGuard guard(on_crash);
   try {
-    return {replica_.get_pages(), replica_.get_lane(), work, environment, replica_.get_max_overlay_bytes()};
+    return {replica_.get_pages(), work, environment, replica_.get_max_overlay_bytes()};
   } catch (const SqlException&) {
     throw;
   } catch (const std::exception& exception) {
@@ -247,7 +244,7 @@ void Master::fail_crashed_task(const Task& task, const Error& error) {
   for (bool is_sequenced = false; !is_sequenced;) {
     ReusableInputs reusable_inputs;
     RecordingEnvironment environment(replica_.get_records(), reusable_inputs, ignore_interrupts);
-    Attempt attempt(replica_.get_pages(), replica_.get_lane(), decode<Work>(failure.work), environment,
+    Attempt attempt(replica_.get_pages(), decode<Work>(failure.work), environment,
                     replica_.get_max_overlay_bytes());
     environment.add_read_set_to(attempt.read_set);
     is_sequenced = sequencer_.sequence(failure, environment.get_inputs(), attempt) ==

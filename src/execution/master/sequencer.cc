@@ -87,7 +87,7 @@ void Sequencer::sequence_internal_work(Task task, const Work& work, std::string_
   task.work = encode(work);
   const auto ignore_interrupts = [] {};
   ReplayingEnvironment environment({}, 0, ignore_interrupts);
-  Attempt attempt(replica_.get_pages(), replica_.get_lane(), work, environment, 0);
+  Attempt attempt(replica_.get_pages(), work, environment, 0);
   attempt.read_set.clear();  // Not even a schema change invalidates it.
   sequence(task, inputs, attempt);
 }

@@ -8,13 +8,11 @@ namespace quorate::execution {
 namespace {
 
 // The next batch is decoded once fewer entries than this await installation.
-constexpr size_t kLookaheadCount = 512;
+constexpr size_t kLookaheadCount = 256;
 constexpr size_t kMaxFinishedBytes = 16 * kMiB;
 constexpr size_t kMaxDecodedBytes = 4 * kMiB;
 constexpr size_t kMaxThreadCount = 48;
 constexpr size_t kEntriesPerWorker = 64;
-// A second worker has no lane, and its writes invalidate the lane's cache.
-constexpr Duration kBacklogPerWorker = std::chrono::milliseconds(4);
 constexpr size_t kStartableEntriesPerWorker = 2;
 // One crash may be an accident, and a refusal can cost a snapshot.
 constexpr int kCrashesBeforeRefusal = 2;
@@ -34,7 +32,6 @@ Replayer::Replayer(Replica& replica, const CrashHistory& crashes, OriginId origi
                 .max_thread_count = kMaxThreadCount,
                 .concurrency = get_default_concurrency(),
                 .tasks_per_worker = kEntriesPerWorker,
-                .backlog_per_worker = kBacklogPerWorker,
                 .run_task = [this] { return run_task(); },
                 .get_ready_count = [this] { return get_ready_count(); }}) {}
 

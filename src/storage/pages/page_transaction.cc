@@ -1,9 +1,5 @@
 #include "storage/pages/page_transaction.h"
 
-#ifdef __SSE2__
-#include <emmintrin.h>
-#endif
-
 #include <algorithm>
 
 #include "base/check.h"
@@ -22,25 +18,6 @@ constexpr size_t kEvictionIntervalPageCount = 256;
 MemoryPool& get_overlay_pool() {
   static MemoryPool pool("overlay");
   return pool;
-}
-
-// Copies with non-temporal stores, which neither read the destination nor evict anything. They are weakly
-// ordered: finish_streaming must precede another thread's use of `destination`.
-void stream_page(ConstPageSpan source, PageSpan destination) {
-#ifdef __SSE2__
-  for (size_t offset = 0; offset < kPageBytes; offset += sizeof(__m128i)) {
-    _mm_stream_si128(reinterpret_cast<__m128i*>(&destination[offset]),
-                     _mm_loadu_si128(reinterpret_cast<const __m128i*>(&source[offset])));
-  }
-#else
-  copy_page(source, destination);
-#endif
-}
-
-void finish_streaming() {
-#ifdef __SSE2__
-  _mm_sfence();
-#endif
 }
 
 }  // namespace
@@ -99,22 +76,13 @@ void PageTransaction::write_page(PageNumber number, ConstPageSpan contents) {
     }
     written = overlay_.emplace(number, allocate_page_buffer()).first;
   }
-  // take_changes reads the header page again.
-  if (bypasses_cpu_caches_ && number != kHeaderPage) return stream_page(contents, *written->second);
   copy_page(contents, *written->second);
-}
-
-bool PageTransaction::try_reuse_page(PageNumber number) {
-  if (number == kHeaderPage || next_trunks_.contains(number)) return false;
-  record_read(number);
-  return true;
 }
 
 PageChanges PageTransaction::take_changes() {
   QUORATE_CHECK(purpose_ == Purpose::kInstall);
   PageChanges changes;
   if (overlay_.empty()) return changes;
-  finish_streaming();
 
   PageNumber first_trunk = first_trunk_;
   if (const auto header = overlay_.find(kHeaderPage); header != overlay_.end()) {

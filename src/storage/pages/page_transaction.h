@@ -33,12 +33,6 @@ class PageTransaction {
   void read_page(PageNumber number, PageSpan output);
   void write_page(PageNumber number, ConstPageSpan contents);
 
-  // For a caller that has cached the snapshot's page. Adds it to the read set, or returns false if this
-  // transaction has private contents for it, which only read_page gives.
-  bool try_reuse_page(PageNumber number);
-  // Keeps later writes out of the CPU's caches, for a caller that retains its own copies.
-  void bypass_cpu_caches() { bypasses_cpu_caches_ = true; }
-
   // Drops the overlay and keeps the read set. SQLite must have no transaction open.
   void drop_overlay() { overlay_.clear(); }
   // Ends the transaction, after SQLite's COMMIT. Sets `changes_schema` if page 1 changed, which covers
@@ -64,7 +58,6 @@ class PageTransaction {
   // Maps each reserved page to the next in the initial chain, or to 0 until SQLite has read it.
   absl::flat_hash_map<PageNumber, PageNumber> next_trunks_;
   PageNumber first_trunk_ = 0;
-  bool bypasses_cpu_caches_ = false;
   std::vector<PageNumber> read_set_;
 };
 
