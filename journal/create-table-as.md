@@ -10,5 +10,5 @@
 
 **Wrong guesses**, found by the cases in `tests/drivers/agreement/create_table_as.sql`:
 
-- The resolver's length and scale are not PostgreSQL's type modifier: they describe the values. `max(n)` kept the scale of `n`, so a later insert was rounded, and `1::numeric(3,2)` lost its precision. The outermost cast or function call of an item now decides. Through a subquery, a set operation or a list with `*`, the resolver's modifiers still apply. That affects later writes, not the copied rows.
+- The resolver's length and scale are not PostgreSQL's type modifier: they describe the values. `max(n)` kept the scale of `n`, so a later insert was rounded, and `1::numeric(3,2)` lost its precision. The outermost cast or function call of an item now decides. Through a subquery, a set operation or a list with `*`, such a cast or call makes the statement fail with 0A000. One inside a view or a scalar subquery is not looked for.
 - Parameters of DDL were neither described nor converted. They now are, for this statement.

@@ -48,6 +48,32 @@ std::optional<DeclaredType> find_column_modifiers(const ResultItem& item, const 
   return DeclaredType();
 }
 
+// Whether `range` has a cast with modifiers, or a call whose ValueType takes those of its argument.
+bool may_change_modifiers(const TokenCursor& cursor, TokenRange range) {
+  for (uint32_t index = range.begin; index < range.end; ++index) {
+    if (cursor.get_token(index + 1).is("(") &&
+        cursor.get_token(index).is_any({"NUMERIC", "DECIMAL", "VARCHAR", "VARYING", "TIME", "TIMESTAMP",
+                                        "TIMESTAMPTZ", "MIN", "MAX", "LAG", "LEAD", "FIRST_VALUE",
+                                        "LAST_VALUE", "NTH_VALUE"})) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// Whether such an expression may supply a column of `query`, which has `column_count` of them, without being
+// seen by find_column_modifiers.
+bool may_hide_modifiers(const TokenCursor& cursor, const Query& query, size_t column_count) {
+  const QueryBlock& block = query.blocks.front();
+  if (query.blocks.size() != 1 || block.items.size() != column_count)
+    return may_change_modifiers(cursor, query.range);
+  const auto has_such_query = [&](const auto& table) {
+    return table.query && may_change_modifiers(cursor, table.query->range);
+  };
+  return std::ranges::any_of(block.tables, has_such_query) ||
+         std::ranges::any_of(query.common_tables, has_such_query);
+}
+
 // SQLite takes any words for a type, so a misspelled constraint or a missing comma would become part of one.
 void check_type_words(const TokenCursor& cursor, TokenRange type_range) {
   for (uint32_t index = type_range.begin + 1; index < type_range.end; ++index) {
@@ -172,6 +198,11 @@ void Resolver::translate_create_table_as(const std::string& table_name) {
         written && type.type != Type::kChar) {
       type.length = written->length;
       type.scale = written->scale;
+    } else if ((type.type == Type::kNumeric || type.type == Type::kVarchar || type.scale >= 0) &&
+               may_hide_modifiers(cursor_, query, columns.size())) {
+      cursor_.throw_unsupported(
+          query_begin, "deriving the length or precision of column " + quote_for_message(column.name),
+          "Cast it in the outermost SELECT, or create the table first.");
     }
     if (type.type == Type::kNumeric && type.length < 0) type.scale = -1;
     type.is_exact = needs_exact_form(type, context_.typing);
