@@ -49,9 +49,13 @@ The compaction test suspended RocksDB's idle compaction threads inside `pthread_
 to wake, and the apply and execute threads waited for RocksDB's mutex. The first guesses were wrong: a planned handover, then a leaked memory lease.
 The test now stops each compaction thread when it next opens a file. Both cases pass under the address sanitizer, and still fail on 279b3df's peak memory.
 
+## Fourth attempt
+
+At c01ceb3, on an otherwise nearly idle machine, the address suite passed its 29 unit programs and 818 of 840 end-to-end tests, with 0 failures and no report, before I stopped it for lack of time.
+
 ## Open
 
 - The rows above without a result have not passed under the thread sanitizer, nor have both cases of the corrected compaction test.
-- A pass at a lower load does not prove that load caused the failure. That matters most for the 57P03 and for `write_large_parameter`. Nothing has run on an idle machine.
+- A pass at a lower load does not prove that load caused the failure. That matters most for the 57P03 and for `write_large_parameter`.
 - Compaction threads have a low CPU priority. One that is starved may delay the flush thread, and so all writes, as the suspended ones did. This has not been measured.
 - Two reports of the first attempt name SQLite's `unixOpen`. Their stacks were not read. The server's SQLite is no longer instrumented, so it will not report them again.
