@@ -85,4 +85,4 @@ The generator deliberately includes much that Quorate never had, so 14.1% says l
 | the rest: rare date and interval spellings, `CREATE TABLE … AS` of most types, `ADD COLUMN` with a computed default, and others | 17,037 |
 
 Of 20,000 statements (seed 9), 15 got PostgreSQL's answer from 279b3df and are refused now. 14 have a JSON key that looks like a path, and agreed
-by accident; the refusal is intended, because the old manual taught paths. One is an index on a NULL cast to a date.
+by accident; the refusal is intended, because the old manual taught paths. One was an index on a NULL cast to a date, which is now accepted.

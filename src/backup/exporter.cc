@@ -1,7 +1,6 @@
 #include "backup/exporter.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/str_replace.h>
 
 #include <set>
 
@@ -12,7 +11,6 @@
 #include "backup/table_scan.h"
 #include "dialect/resolve/view_summary.h"
 #include "dialect/syntax/statement.h"
-#include "dialect/types/stored_float_type.h"
 #include "sqlite/authorizer.h"
 
 namespace quorate::backup {
@@ -100,8 +98,8 @@ class Exporter {
       report_step("note: table {} has NULL in the virtual columns {}, whose expressions fail", name,
                   sql::quote_identifiers(failing_columns));
     }
-    const std::string evaluable_definition = absl::StrReplaceAll(
-        clear_generated_expressions(table.sql, failing_columns), {{sql::kStoredFloatType, "REAL"}});
+    const std::string evaluable_definition =
+        restore_float_types(clear_generated_expressions(table.sql, failing_columns));
     const std::string definition = make_plain_table_definition(evaluable_definition);
     if (definition != evaluable_definition) {
       report_step(

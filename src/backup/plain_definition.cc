@@ -8,6 +8,7 @@
 #include "dialect/functions/aggregates.h"
 #include "dialect/functions/functions.h"
 #include "dialect/syntax/token_cursor.h"
+#include "dialect/types/types.h"
 #include "sqlite/authorizer.h"
 
 namespace quorate::backup {
@@ -143,6 +144,19 @@ std::string make_plain_table_definition(std::string_view text) {
     if (definition.ends_with(',') && cursor.peek_token().is_any({",", ")"})) definition.pop_back();
   }
   return definition.append(text.substr(copied_bytes));
+}
+
+std::string restore_float_types(std::string_view text) {
+  const TokenCursor cursor(text);
+  std::string definition;
+  for (uint32_t index = 2; index + 2 <= cursor.get_token_count(); ++index) {
+    const std::string_view type_name = cursor.get_text({index, index + 2});
+    const bool follows_column_name = cursor.get_token(index - 2).is_any({"(", ","});
+    if (!follows_column_name || type_name != sql::kStoredFloatType) continue;
+    definition.append(text.begin(), type_name.begin()).append("REAL");
+    text = {type_name.end(), text.end()};
+  }
+  return definition.append(text);
 }
 
 }  // namespace quorate::backup

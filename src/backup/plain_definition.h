@@ -16,4 +16,7 @@ bool is_plain_sql(std::string_view text);
 // plain.
 std::string make_plain_table_definition(std::string_view text);
 
+// Declares as REAL each column of a CREATE TABLE that has sql::kStoredFloatType.
+std::string restore_float_types(std::string_view text);
+
 }  // namespace quorate::backup

@@ -6,6 +6,7 @@
 #include <random>
 
 #include "backup/sqlite_database.h"
+#include "dialect/types/types.h"
 
 namespace quorate::backup {
 namespace {
@@ -28,6 +29,12 @@ TEST(PlainDefinitionTest, RemovesOnlyTheClausesThatNeedANode) {
                 "CREATE TABLE t (a INT DEFAULT (now()) NOT NULL CHECK (a > 0), b INT GENERATED ALWAYS AS "
                 "(quorate_add(a, 1)) STORED, CONSTRAINT c CHECK (greatest(a, b)))"),
             "CREATE TABLE t (a INT NOT NULL CHECK (a > 0), b INT)");
+}
+
+TEST(PlainDefinitionTest, RestoresFloatTypesOnlyWhereTheyDeclareAColumn) {
+  constexpr std::string_view kFormat = "CREATE TABLE t (a {0}, \"{1}\" TEXT DEFAULT '{1}', c {0} NOT NULL)";
+  EXPECT_EQ(restore_float_types(fmt::format(kFormat, sql::kStoredFloatType, sql::kStoredFloatType)),
+            fmt::format(kFormat, "REAL", sql::kStoredFloatType));
 }
 
 TEST(PlainDefinitionTest, SqliteAcceptsEveryResult) {

@@ -28,6 +28,12 @@ struct Table {
   std::string view_sql;  // Of a view: its CREATE VIEW text in sqlite_schema.
 };
 
+// A column of an index's key. An expression has an empty name.
+struct IndexColumn {
+  std::string name;
+  bool is_descending = false;
+};
+
 // A row of sqlite_schema.
 struct SchemaObject {
   std::string type;
@@ -44,6 +50,9 @@ class Schema {
 
   virtual const Table* find_table(std::string_view name) = 0;
   virtual const ProcedureDetails* find_procedure(std::string_view name) = 0;
+
+  // The key of each index of `table`, those of its constraints included.
+  virtual std::vector<std::vector<IndexColumn>> list_index_keys(const std::string& /*table*/) { return {}; }
 
   // The users' objects in rowid order, without internal ones. It reads the whole schema.
   virtual std::vector<SchemaObject> list_objects() = 0;

@@ -69,6 +69,7 @@ class LocalTransaction {
   virtual sql::StatementResult read(const std::string& user, const sql::Statement& statement) = 0;
   virtual sql::StatementResult execute(const std::string& user, sql::Statement& statement) = 0;
   virtual std::optional<sql::User> find_user(const std::string& name) = 0;
+  virtual std::vector<sql::Statement> list_sequence_updates() const { return {}; }
 };
 
 using LocalTransactionOrError = std::variant<std::unique_ptr<LocalTransaction>, Error>;

@@ -4,6 +4,7 @@
 
 #include "base/crash_state.h"
 #include "sql/local_failure.h"
+#include "sql/sequence_functions.h"
 #include "sql/session.h"
 #include "sqlite/memory_budget.h"
 #include "sqlite/nondeterministic_error.h"
@@ -95,6 +96,11 @@ StatementResult Executor::execute_local(const std::string& user, Statement& stat
 
 std::optional<User> Executor::find_user_local(const std::string& name) {
   return call_session(*journaled_session_, &Session::find_user_local, name);
+}
+
+std::vector<Statement> Executor::list_sequence_updates() const {
+  if (journaled_session_ == nullptr) return {};
+  return sql::list_sequence_updates(journaled_session_->get_context());
 }
 
 }  // namespace quorate::sql

@@ -59,6 +59,8 @@ class Executor {
   // fails with 22023 if the ID has committed.
   StatementResult execute_local(const std::string& user, Statement& statement);
   std::optional<User> find_user_local(const std::string& name);
+  // See sequence_functions.h. Does not throw.
+  std::vector<Statement> list_sequence_updates() const;
 
  private:
   // A rollback journal costs a copy of each written page, and only savepoints need it. Switching it off

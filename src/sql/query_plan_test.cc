@@ -1,5 +1,8 @@
 // Translation must not hide an index from SQLite's planner.
+#include <fmt/ranges.h>
 #include <gmock/gmock.h>
+
+#include <random>
 
 #include "testing/test_database.h"
 
@@ -65,6 +68,55 @@ TEST_F(QueryPlanTest, IndexesServeTheirOrders) {
     for (const char* query : {"SELECT * FROM t ", "SELECT * FROM v "})
       EXPECT_THAT(explain_query(query + clauses), AllOf(HasSubstr(" t"), Not(HasSubstr("TEMP B-TREE"))))
           << clauses;
+  }
+}
+
+TEST_F(QueryPlanTest, IndexBoundsTheRowsThatALimitSorts) {
+  for (const std::string clauses : {"ORDER BY a, b", "WHERE owner <> 1 ORDER BY a DESC, b DESC, id DESC"}) {
+    const std::string plan = explain_query("SELECT * FROM t " + clauses + " LIMIT 10");
+    EXPECT_THAT(plan, AllOf(HasSubstr("(rowid=?)"), HasSubstr("by_pair (a=?)"), Not(HasSubstr("TERM"))))
+        << clauses;
+  }
+}
+
+// An explicit order of NULLs keeps a query from being rewritten, so it gives the expected rows.
+TEST_F(QueryPlanTest, ProbesOfAnIndexFindTheFirstRows) {
+  std::mt19937 random(1);
+  const auto choose = [&](std::initializer_list<std::string> choices) {
+    return choices.begin()[random() % choices.size()];
+  };
+  const auto choose_key = [&] { return choose({"NULL", "1", "2", "10"}); };
+  const std::string columns = "id INTEGER NOT NULL, a NUMERIC, b INTEGER, c TEXT, d INTEGER NOT NULL";
+  database_.run_all({fmt::format("CREATE TABLE r ({})", columns),
+                     fmt::format("CREATE TABLE k ({}, PRIMARY KEY (d, id)) WITHOUT ROWID", columns),
+                     "CREATE INDEX r_by_key ON r (a, b, c)", "CREATE INDEX r_by_d ON r (a, d, b)",
+                     "CREATE INDEX k_by_key ON k (a, b, c)", "CREATE INDEX k_by_d ON k (a, d, b)"});
+  for (int id = 0; id < 150; ++id) {
+    database_.run_all({fmt::format("INSERT INTO r VALUES ({}, {}, {}, {}, {})", id, choose_key(),
+                                   choose_key(), choose_key(), id % 3)});
+  }
+  database_.run_all({"INSERT INTO k SELECT * FROM r"});
+  for (int trial = 0; trial < 150; ++trial) {
+    const bool is_descending = random() % 2 == 0;
+    std::vector<std::string> terms;
+    for (const char key : choose({"ab", "abc", "bc", "adb", "adbc"}))
+      terms.push_back(fmt::format("{}{}", key, is_descending != (terms.size() > 2) ? " DESC" : ""));
+    const std::string head = fmt::format(
+        "SELECT id, a FROM {} x {} ORDER BY {}, id", choose({"r", "k"}),
+        choose({"", "WHERE id % 4 = 0 OR id < 9", "WHERE a = 2", "WHERE (a, b) > (1, 2)",
+                "WHERE c IS NOT NULL", "WHERE x.d <> (SELECT min(d) FROM r WHERE r.b = x.b)", "WHERE false"}),
+        fmt::join(terms, ", "));
+    const std::string limit =
+        choose({" LIMIT 1", " LIMIT 7", " LIMIT 45", " LIMIT NULL", " LIMIT 9223372036854775807"}) +
+        choose({"", " OFFSET 3", " OFFSET 38"});
+    const auto read_rows = [&](std::string_view null_order) {
+      return database_.read(fmt::format("{}{}{}", head, null_order, limit)) +
+             database_.read(fmt::format(
+                 "SELECT (SELECT group_concat(id) FROM (SELECT id FROM r x WHERE x.id % 5 <> o.id "
+                 "ORDER BY {}, id{}{})) FROM r o WHERE id < 4",
+                 fmt::join(terms, ", "), null_order, limit));
+    };
+    EXPECT_EQ(read_rows(""), read_rows(" NULLS LAST")) << head << limit;
   }
 }
 

@@ -18,13 +18,17 @@ int64_t draw_value(TransactionContext& context, const std::string& first_counter
   context.has_drawn_serial_key = true;
   const auto changed = context.changed_sequences.find(first_counter);
   const SequenceState& state = changed != context.changed_sequences.end()
-                                   ? changed->second
+                                   ? changed->second.state
                                    : context.schema.get_sequence_state(first_counter);
   int64_t value = 0;
   if (__builtin_add_overflow(state.offset, context.inputs.draw_sequence_value(state.counter), &value)) {
     throw SqlException(sqlstate::kSequenceGeneratorLimitExceeded,
                        "nextval: reached maximum value of the sequence");
   }
+  SequenceChanges& changes =
+      changed != context.changed_sequences.end() ? context.changed_sequences : context.stored_sequences;
+  if (const auto change = changes.find(first_counter); change != changes.end())
+    change->second.last_value = value;
   return value;
 }
 
@@ -44,8 +48,9 @@ Value set_value(TransactionContext& context, std::span<Value> arguments) {
   }
   if (arguments.size() == 3) convert_value(arguments[2], Type::kBoolean);
   const bool is_called = arguments.size() == 2 || std::get<int64_t>(arguments[2]) != 0;
-  context.changed_sequences[sequence.counter] = {context.schema.make_sequence_name(),
-                                                 is_called ? value : value - 1};
+  const int64_t last_value = is_called ? value : value - 1;
+  context.changed_sequences[sequence.counter] = {{context.schema.make_sequence_name(), last_value},
+                                                 last_value};
   return value;
 }
 
@@ -93,12 +98,28 @@ void store_changed_sequences(TransactionContext& context) {
         fmt::format("CREATE TABLE IF NOT EXISTS {} (name TEXT PRIMARY KEY, counter TEXT NOT NULL, "
                     "value_offset INTEGER NOT NULL) WITHOUT ROWID",
                     kSequenceTable));
-    for (const auto& [first_counter, state] : std::exchange(context.changed_sequences, {})) {
+    for (const auto& [first_counter, change] : std::exchange(context.changed_sequences, {})) {
       context.connection.run_query(fmt::format("REPLACE INTO {} VALUES (?1, ?2, ?3)", kSequenceTable),
-                                   {first_counter, state.counter, state.offset});
+                                   {first_counter, change.state.counter, change.state.offset});
+      context.stored_sequences[first_counter] = change;
     }
   });
   context.schema.clear();
+}
+
+void restore_changed_sequences(TransactionContext& context) {
+  context.changed_sequences = context.stored_sequences;
+  if (!context.changed_sequences.empty()) store_changed_sequences(context);
+}
+
+std::vector<Statement> list_sequence_updates(const TransactionContext& context) {
+  std::vector<Statement> statements;
+  for (const auto& [first_counter, change] : context.stored_sequences) {
+    statements.push_back({.text = "SELECT setval($1, $2, $3)",
+                          .parameters = {first_counter, std::max<int64_t>(change.last_value, 1),
+                                         int64_t{change.last_value != 0}}});
+  }
+  return statements;
 }
 
 }  // namespace quorate::sql

@@ -14,4 +14,10 @@ void register_sequence_functions(TransactionContext& context);
 // Stores `context.changed_sequences`. Call it when the statement that called setval has ended.
 void store_changed_sequences(TransactionContext& context);
 
+// As in PostgreSQL, a rollback keeps the effect of setval. Call the first function after ROLLBACK TO. The
+// second returns a statement for each changed sequence, to run after ROLLBACK. It fails with 42P01 if the
+// rollback has removed the sequence.
+void restore_changed_sequences(TransactionContext& context);
+std::vector<Statement> list_sequence_updates(const TransactionContext& context);
+
 }  // namespace quorate::sql

@@ -9,6 +9,7 @@
 #include "base/sqlstate.h"
 #include "dialect/memory_size.h"
 #include "sql/jobs/jobs.h"
+#include "sql/sequence_functions.h"
 #include "sql/sql_functions.h"
 #include "sql/statement_statistics.h"
 #include "sqlite/memory_budget.h"
@@ -67,6 +68,7 @@ void Session::begin_transaction(storage::PageTransaction& pages, Environment& en
   context_.effects.clear();
   context_.is_read_only = false;
   context_.result_bytes = 0;
+  context_.stored_sequences.clear();
   reset_function_state(context_);
   runner_.forget_request();
   retry_guard_.reset();
@@ -241,6 +243,7 @@ void Session::run_savepoint_statement(const ParsedStatement& parsed) {
   // A statement that the master skips must leave no trace.
   reset_function_state(context_);
   if (connection.has_run_ddl()) runner_.clear_caches();
+  restore_changed_sequences(context_);
 }
 
 Execution Session::execute_job(int64_t job_id, const std::optional<Error>& failure) {

@@ -28,6 +28,7 @@ class Session {
   StatementResult read_local(const std::string& user, const Statement& statement);
   StatementResult execute_local(const std::string& user, Statement& statement);
   std::optional<User> find_user_local(const std::string& name);
+  const TransactionContext& get_context() const { return context_; }
 
  private:
   struct Savepoint {

@@ -31,8 +31,9 @@ struct TransactionContext {
   bool has_change_count = false;
   // A SERIAL key is not the rowid, so last_insert_rowid() would then mislead.
   bool has_drawn_serial_key = false;
-  // What the running statement has passed to setval, by the counter in the column's default.
-  std::map<std::string, SequenceState> changed_sequences;
+  // What the running statement has passed to setval, and what the transaction's earlier ones have.
+  SequenceChanges changed_sequences;
+  SequenceChanges stored_sequences;
   // Set while one statement loads all rows of a COPY. Both numbers start at 1.
   std::function<Value(int64_t row_number, int64_t column_number)> read_copy_field;
 };

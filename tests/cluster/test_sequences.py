@@ -37,3 +37,37 @@ def test_setval_invalidates_cached_blocks_and_survives_failover(start_cluster):
     master.query("CREATE USER reader PASSWORD 'secret' ROLE read_only")
     with master.connect(user="reader", password="secret") as connection, expect_sqlstate("42501"):
         connection.execute("SELECT setval('t_id_seq', 7)")
+
+
+def test_rollback_keeps_the_effect_of_setval(start_cluster):
+    cluster = start_cluster("--layout", "1,1,1")
+    master = cluster.wait_for_master()
+    follower = next(node for node in cluster.nodes if node != master)
+    master.query("CREATE TABLE t (id SERIAL PRIMARY KEY)")
+
+    def draw_value():
+        return master.query("SELECT nextval('t_id_seq')")[0][0]
+
+    with follower.connect() as connection:
+        connection.execute("BEGIN; SELECT setval('t_id_seq', 100)")
+        assert connection.execute("INSERT INTO t DEFAULT VALUES RETURNING id").fetchall() == [(101,)]
+        connection.execute("ROLLBACK")
+        assert draw_value() == 102
+
+        connection.execute("BEGIN; SELECT setval('t_id_seq', 1, false); ROLLBACK")
+        assert draw_value() == 1
+
+        for end_statement, value in [("ROLLBACK", 200), ("COMMIT", 300)]:
+            with expect_sqlstate("22012"):
+                connection.execute(f"BEGIN; SELECT setval('t_id_seq', {value}); SELECT 1 / 0")
+            connection.execute(end_statement)
+            assert draw_value() == value + 1
+
+        connection.execute("BEGIN; SAVEPOINT s; SELECT setval('t_id_seq', 400); ROLLBACK TO s; COMMIT")
+        assert draw_value() == 401
+
+        # The rollback removes the sequence that setval changed, and restores another of the same name.
+        connection.execute("BEGIN; DROP TABLE t; CREATE TABLE t (id SERIAL)")
+        connection.execute("SELECT setval('t_id_seq', 7); ROLLBACK")
+        assert draw_value() == 402
+    assert cluster.query_replicas("SELECT id FROM t") == []

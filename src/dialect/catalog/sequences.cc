@@ -37,7 +37,7 @@ std::optional<ColumnSequence> find_sequence(Schema& schema, const std::string& n
     }
     for (const TableColumn& column : schema.find_table(object.name)->columns) {
       std::optional<ColumnSequence> sequence = find_column_sequence(object.name, column);
-      if (sequence && sequence->name == name) return sequence;
+      if (sequence && (sequence->name == name || sequence->counter == name)) return sequence;
     }
   }
   return std::nullopt;

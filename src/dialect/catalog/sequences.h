@@ -13,7 +13,7 @@ struct ColumnSequence {
 };
 
 std::optional<ColumnSequence> find_column_sequence(std::string_view table, const TableColumn& column);
-// `name` is in lower case. Reads the whole schema.
+// `name` is the sequence's, in lower case, or its counter's. Reads the whole schema.
 std::optional<ColumnSequence> find_sequence(Schema& schema, const std::string& name);
 
 // Creates the sequence of a new column, and returns the call that draws from it.

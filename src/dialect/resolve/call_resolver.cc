@@ -161,6 +161,8 @@ ValueType Resolver::convert_arguments(Expression& call, const std::string& name,
 
 void Resolver::apply_signature(Expression& call, const std::string& name, const Signature& signature) {
   call.type = convert_arguments(call, name, signature);
+  // These three are syntax in PostgreSQL. No function's result has a type modifier.
+  if (name != "coalesce" && name != "greatest" && name != "least") call.type.modifier = {};
   if (call.is_distinct || signature.has_trait(kComparing)) {
     for (Expression& argument : call.operands) coercer_.make_comparable(argument);
   }
@@ -188,7 +190,9 @@ bool Resolver::type_special_call(Expression& call, const std::string& name) {
   if (name == "date" && call.operands.size() == 1 && call.operands[0].parameter_number != 0)
     coercer_.suggest_type(call.operands[0], {kTimestampTz});
   if (name == "nullif" && call.operands.size() == 2) {
+    const ValueType first = call.operands[0].type;
     type_nullif(call);
+    call.type.modifier = call.get_type() == first.declared.type ? first.modifier : TypeModifier();
   } else if (name == "json_array" && has_sqlite_meaning(call, name) != true) {
     type_json_array(call);
   } else if ((name == "enqueue" || name == "enqueue_unique") && !call.operands.empty()) {

@@ -121,7 +121,8 @@ void Coercer::convert_to(Expression& expression, const DeclaredType& target, Cas
     cast_to(expression, {kNumeric, target.length, target.scale});
     return widen_numeric(expression);
   }
-  if (!expression.is_flexible && expression.type.is_strict() &&
+  // PostgreSQL folds the cast of a NULL before it checks for immutability.
+  if (!expression.is_flexible && expression.type.is_strict() && expression.constant != Value() &&
       is_mutable_cast(expression.get_type(), target.type))
     ++mutable_conversion_count_;
   if (context == CastContext::kAssignment && expression.type.is_strict() && expression.get_type() == kBytea &&

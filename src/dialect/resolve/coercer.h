@@ -81,6 +81,7 @@ class Coercer {
   void wrap_conversion(Expression& expression, const DeclaredType& target, CastContext context);
 
   // unification.cc
+  ValueType convert_to_common_type(std::span<Expression* const> values, std::string_view construct);
   ValueType unify_padded_values(std::span<Expression* const> values);
   void align_numeric_forms(std::span<Expression* const> operands);
   void expose_all(std::span<Expression* const> values, const DeclaredType& type);

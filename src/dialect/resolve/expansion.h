@@ -28,6 +28,8 @@ class ExpansionMeter {
     size_t depth_;
   };
 
+  size_t get_node_count() const { return total_.node_count; }
+
   // Counts a copy of a definition below the current level.
   void add_copy(const Expansion& definition);
 

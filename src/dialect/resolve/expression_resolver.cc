@@ -250,6 +250,7 @@ void Resolver::resolve_cast(Expression& expression, const Scope& scope) {
   rewriter_.erase_range({expression.range.begin, operand.range.begin - kept_count});
   rewriter_.erase_range({operand.range.end, expression.range.end - kept_count});
   adopt_operand(expression);
+  expression.type.modifier = TypeModifier::extract_from(target);
   // A JSON null becomes NULL.
   expression.type.is_not_null &= expression.identity == identity;
 }
@@ -278,9 +279,10 @@ void Resolver::resolve_case(Expression& expression, const Scope& scope) {
   if (is_simple) coercer_.unify_operands(get_pointers(expression.clauses), expression.token_index);
   std::vector<Expression*> results = get_pointers(expression.operands);
   // Among types that convert to each other, that of ELSE is preferred.
-  if (cursor_.get_token(results.back()->range.begin - 1).is("ELSE"))
-    std::ranges::rotate(results, results.end() - 1);
+  const bool has_else = cursor_.get_token(results.back()->range.begin - 1).is("ELSE");
+  if (has_else) std::ranges::rotate(results, results.end() - 1);
   expression.type = coercer_.unify_values(results, "CASE");
+  if (!has_else) expression.type.modifier = {};
   expression.type.is_not_null = false;
 }
 

@@ -168,7 +168,8 @@ ResolvedColumns Resolver::get_columns(const Table& table) {
     if (index >= summary.columns.size()) {
       columns[index] = {.type = {.declared = column.type,
                                  .is_stored_form = !column.type.is_exact,
-                                 .is_not_null = column.is_not_null},
+                                 .is_not_null = column.is_not_null,
+                                 .modifier = TypeModifier::extract_from(column.type)},
                         .is_hidden = column.is_hidden,
                         .is_key = column.is_key,
                         .is_generated = column.is_generated};

@@ -44,7 +44,7 @@ const Window* find_base_window(const Window& window, const Scope& scope) {
 }  // namespace
 
 // PostgreSQL sorts NULL above all values, and SQLite below. An index serves NULLS LAST for only one column,
-// so it is left out where it has no effect.
+// so it is left out where it has no effect. See also ordered_scan.h.
 void Resolver::order_nulls(const OrderingTerm& term, bool is_not_null) {
   if (!term.has_null_order && !is_not_null)
     rewriter_.wrap_range(term.range, "", term.is_descending ? " NULLS FIRST" : " NULLS LAST");
@@ -130,7 +130,9 @@ void Resolver::resolve_ordering(QueryBlock& block, const Scope& scope) {
     const auto rejects_null_key = [&](Expression& condition) {
       return rejects_null(condition, identity, cursor_);
     };
-    order_nulls(term, key.type.is_not_null || std::ranges::any_of(block.conditions, rejects_null_key));
+    term.is_nullable = !key.type.is_not_null && std::ranges::none_of(block.conditions, rejects_null_key);
+    if (key.kind == ExpressionKind::kColumn) term.column_identity = identity;
+    order_nulls(term, !term.is_nullable);
   }
 }
 

@@ -74,6 +74,7 @@ ResolvedColumns Resolver::resolve_query(Query& query, const Scope& outer, const 
   const Scope query_scope{.parent = &outer};
   resolve_common_tables(query.common_tables, query_scope);
   const size_t volatile_call_count = volatile_call_count_;
+  const size_t earlier_node_count = expansion_.get_node_count();
   QueryResult result;
   std::vector<std::vector<OutputColumn>> block_outputs;
   for (QueryBlock& block : query.blocks) {
@@ -101,6 +102,9 @@ ResolvedColumns Resolver::resolve_query(Query& query, const Scope& outer, const 
     write_outputs(block_outputs[index], use.is_table && index == 0 ? &result.columns : nullptr);
   }
   resolve_limits(last, query_scope);
+  if (result.ordered_scan && volatile_call_count_ == volatile_call_count)
+    apply_ordered_scan(last, std::move(*result.ordered_scan),
+                       expansion_.get_node_count() - earlier_node_count);
   query.has_at_most_one_row |= last.limit && get_integer_constant(*last.limit).value_or(2) <= 1;
   // An OFFSET keeps SQLite from copying a volatile call into each reference to its column, and from
   // flattening VALUES into the right side of a LEFT JOIN, where it loses the matches after an unmatched row.
@@ -146,8 +150,10 @@ std::vector<OutputColumn> Resolver::resolve_select(Query& query, QueryBlock& blo
     if (value.constant != Value()) coercer_.suggest_type(value, {Type::kText});
     rewriter_.wrap_range(value.range, "iif(count(*) >= 0,", ", NULL)");
   }
-  if (query.has_locking_clause &&
-      (is_grouped || block.is_distinct || query.blocks.size() > 1 || scope.progress.window_call_count != 0)) {
+  if (!is_grouped && !block.is_distinct && query.blocks.size() == 1 &&
+      scope.progress.window_call_count == 0) {
+    result.ordered_scan = find_ordered_scan(block, scope);
+  } else if (query.has_locking_clause) {
     cursor_.throw_unsupported(
         block.range.begin,
         "FOR UPDATE or FOR SHARE with grouping, DISTINCT, a window function or a set operation");

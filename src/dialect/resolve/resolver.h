@@ -5,6 +5,7 @@
 #include "dialect/resolve/aggregate_placement.h"
 #include "dialect/resolve/call_template.h"
 #include "dialect/resolve/coercer.h"
+#include "dialect/resolve/ordered_scan.h"
 #include "dialect/resolve/scope.h"
 #include "dialect/signatures/signature.h"
 #include "dialect/syntax/parser.h"
@@ -48,6 +49,7 @@ class Resolver {
   struct QueryResult {
     ResolvedColumns columns;
     std::vector<std::vector<Expression*>> values;  // By column.
+    std::optional<OrderedScan> ordered_scan;
 
     void add_row(const std::vector<OutputColumn>& outputs);
   };
@@ -163,6 +165,10 @@ class Resolver {
   void scale_numeric_range(Window& window);
   void resolve_limits(QueryBlock& block, const Scope& scope);
 
+  // ordered_scan_resolver.cc
+  std::optional<OrderedScan> find_ordered_scan(const QueryBlock& block, const Scope& scope);
+  void apply_ordered_scan(const QueryBlock& block, OrderedScan scan, size_t node_count);
+
   // write_resolver.cc
   ResolvedColumns resolve_data_statement(const Scope& outer);
   ResolvedColumns resolve_write(Write& write, const Scope& outer);
@@ -175,20 +181,22 @@ class Resolver {
                     RowCount row_count);
 
   // definition_resolver.cc
-  void translate_create_table();
-  void translate_create_table_as(const std::string& table_name);
-  void translate_alter_table();
+  TableReference parse_new_name();
+  Source get_source(const TableReference& table);
   void translate_create_index();
   // Runs `resolve`, which resolves an expression of an index or a generated column, and checks the result.
   void resolve_immutable(Expression& expression, const std::function<void()>& resolve);
   void translate_create_view();
   void translate_create_trigger();
+
+  // table_resolver.cc
+  void translate_create_table();
+  void translate_create_table_as(const std::string& table_name);
+  void translate_alter_table();
   void translate_columns(TableDefinition& table, Source source);
   void avoid_numeric_affinity(ColumnDefinition& column);
   void translate_column_type(std::string_view table, const ColumnDefinition& column, bool is_in_primary_key);
   void translate_default(ColumnDefinition& column);
-  TableReference parse_new_name();
-  Source get_source(const TableReference& table);
 
   ResolverContext& context_;
   TokenCursor cursor_;

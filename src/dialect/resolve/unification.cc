@@ -79,6 +79,23 @@ std::optional<DeclaredType> find_identical_type(Values values) {
   return type;
 }
 
+// PostgreSQL creates a table from the planned query, whose COALESCE has lost the arguments that cannot be
+// its result.
+TypeModifier find_common_modifier(Values all_values, bool is_coalesce) {
+  const Type type = choose_common_type(all_values).type.type;
+  std::vector<const Expression*> values;
+  for (const Expression* value : all_values) {
+    if (is_coalesce && is_null_constant(value)) continue;
+    values.push_back(value);
+    if (is_coalesce && value->constant) break;
+  }
+  if (values.empty()) return {};
+  const auto matches_first = [&](const Expression* value) {
+    return value->get_type() == type && value->type.modifier == values.front()->type.modifier;
+  };
+  return std::ranges::all_of(values, matches_first) ? values.front()->type.modifier : TypeModifier();
+}
+
 // The scale with which the stored forms of all NUMERIC values but NULLs are shown, if there is one.
 std::optional<int32_t> find_stored_scale(Values values) {
   std::optional<int32_t> scale;
@@ -111,6 +128,15 @@ void Coercer::expose_all(Values values, const DeclaredType& type) {
 
 ValueType Coercer::unify_values(Values values, std::string_view construct) {
   if (values.size() == 1 && !values.front()->is_flexible) return values.front()->type;
+  const TypeModifier modifier = find_common_modifier(values, construct == "COALESCE");
+  ValueType result = convert_to_common_type(values, construct);
+  result.modifier = modifier;
+  // The rows of VALUES are unified again with the other operands of a set operation.
+  for (Expression* value : values) value->type.modifier = modifier;
+  return result;
+}
+
+ValueType Coercer::convert_to_common_type(Values values, std::string_view construct) {
   const CommonType common = choose_common_type(values);
   if (common.is_dynamic) {
     const bool is_number = std::ranges::all_of(values, is_number_type, &Expression::get_type);

@@ -24,11 +24,12 @@ std::string format_view_summary(const ViewSummary& summary) {
   std::string text =
       fmt::format("{}{} {}", kSummaryPrefix, summary.expansion.node_count, summary.expansion.depth);
   for (const ResolvedColumn& column : summary.columns) {
-    const auto& [declared, is_stored_form, typing, is_inexact, is_not_null] = column.type;
-    text += fmt::format(" , {} {} {} {:d} {:d} {} {:d} {:d} {} {}", static_cast<uint32_t>(declared.type),
-                        declared.length, declared.scale, declared.resolves_as_int4, is_stored_form,
-                        static_cast<int>(typing), is_inexact, is_not_null, column.expansion.node_count,
-                        column.expansion.depth);
+    const auto& [declared, is_stored_form, typing, is_inexact, is_not_null, modifier] = column.type;
+    text +=
+        fmt::format(" , {} {} {} {:d} {:d} {} {:d} {:d} {} {} {} {}", static_cast<uint32_t>(declared.type),
+                    declared.length, declared.scale, declared.resolves_as_int4, is_stored_form,
+                    static_cast<int>(typing), is_inexact, is_not_null, modifier.length, modifier.scale,
+                    column.expansion.node_count, column.expansion.depth);
   }
   return text + " */";
 }
@@ -48,11 +49,12 @@ std::optional<ViewSummary> parse_view_summary(std::string_view view_sql) {
   if (!(input >> summary.expansion.node_count >> summary.expansion.depth)) return std::nullopt;
   for (char separator = 0; input >> separator;) {
     ResolvedColumn& column = summary.columns.emplace_back();
-    auto& [declared, is_stored_form, typing, is_inexact, is_not_null] = column.type;
+    auto& [declared, is_stored_form, typing, is_inexact, is_not_null, modifier] = column.type;
     uint32_t oid = 0;
     int typing_number = 0;
     input >> oid >> declared.length >> declared.scale >> declared.resolves_as_int4 >> is_stored_form >>
-        typing_number >> is_inexact >> is_not_null >> column.expansion.node_count >> column.expansion.depth;
+        typing_number >> is_inexact >> is_not_null >> modifier.length >> modifier.scale >>
+        column.expansion.node_count >> column.expansion.depth;
     if (!input) return std::nullopt;
     declared.type = static_cast<Type>(oid);
     typing = static_cast<Typing>(typing_number);

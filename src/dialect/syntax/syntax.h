@@ -79,6 +79,9 @@ struct OrderingTerm {
   TokenRange range;  // With ASC or DESC.
   bool is_descending = false;
   bool has_null_order = false;  // NULLS FIRST or NULLS LAST.
+  // The resolver sets these for a query block's term.
+  bool is_nullable = true;
+  size_t column_identity = 0;  // If the key is a column.
 };
 
 struct Window {

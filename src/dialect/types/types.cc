@@ -74,7 +74,7 @@ Type find_type_by_name(std::string_view name) {
       {"timestamp without time zone", Type::kTimestamp},
       {"timestamptz", Type::kTimestampTz},
       {"timestamp with time zone", Type::kTimestampTz},
-      {"quorate_float blob", Type::kFloat8},
+      {kStoredFloatType, Type::kFloat8},
       {"numeric", Type::kNumeric},
       {"numeric text", Type::kNumeric},
       {"decimal", Type::kNumeric},

@@ -47,6 +47,9 @@ struct DeclaredType {
 
 inline constexpr DeclaredType kIntegerType{.type = Type::kInt8, .resolves_as_int4 = true};
 
+// How the schema declares a floating-point column. It has no affinity, because REAL affinity stores -0 as 0.
+inline constexpr std::string_view kStoredFloatType = "quorate_float blob";
+
 struct TypeProperties {
   Type type;
   Type array_type;

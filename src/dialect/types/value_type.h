@@ -13,6 +13,15 @@ enum class Typing : uint8_t {
   kDynamic,  // Like kLoose, and its storage class is unknown: it is computed from an untyped value.
 };
 
+// PostgreSQL's type modifier, as in DeclaredType. CREATE TABLE AS gives it to the new column.
+struct TypeModifier {
+  int32_t length = -1;
+  int32_t scale = -1;
+
+  static TypeModifier extract_from(const DeclaredType& type) { return {type.length, type.scale}; }
+  bool operator==(const TypeModifier&) const = default;
+};
+
 // What resolution has found out about the values of an expression or a column.
 struct ValueType {
   DeclaredType declared;
@@ -22,6 +31,8 @@ struct ValueType {
   Typing typing = Typing::kStrict;
   bool is_inexact = false;  // A NUMERIC that has been rounded, as by a division.
   bool is_not_null = false;
+  // The modifiers of `declared` describe the values, so max(n) keeps those of n. It has no type modifier.
+  TypeModifier modifier;
 
   bool is_untyped() const { return declared.type == Type::kUnknown || typing == Typing::kDynamic; }
   bool is_strict() const { return declared.type != Type::kUnknown && typing == Typing::kStrict; }

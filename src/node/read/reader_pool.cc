@@ -86,6 +86,9 @@ class ReaderPool::Transaction final : public LocalTransaction, private sql::Envi
   std::optional<sql::User> find_user(const std::string& name) override {
     return start_statement().find_user_local(name);
   }
+  std::vector<sql::Statement> list_sequence_updates() const override {
+    return executor_->list_sequence_updates();
+  }
 
  private:
   using StatementFunction = absl::FunctionRef<sql::StatementResult()>;

@@ -17,6 +17,7 @@ struct LocalRunResult {
   Index commit_index;
   // With their expectations. A failed one is included, for ROLLBACK TO may resume the block.
   std::vector<sql::Statement> executed_statements;
+  std::vector<sql::Statement> sequence_updates;  // For all of the transaction's calls of setval so far.
 };
 
 // Runs the statements up to the first error.

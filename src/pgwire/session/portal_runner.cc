@@ -48,8 +48,11 @@ Task<> PortalRunner::execute(std::shared_ptr<Portal> portal, size_t max_row_coun
     if (must_confirm_login(kind)) co_await confirm_login();
     co_await run_cluster_function(context_, *portal);
   } else {
-    if (kind == StatementKind::kRollback && transaction_.has_deferred_work())
-      co_await transaction_.finish_deferred_work();
+    if (kind == StatementKind::kRollback ||
+        (kind == StatementKind::kCommit && transaction_.get_status() == TransactionStatus::kFailed)) {
+      if (transaction_.has_deferred_work()) co_await transaction_.finish_deferred_work();
+      co_await transaction_.commit_sequence_updates();
+    }
     statement_index = run_session_statement(*portal);
   }
   context_.pipeline.get_open_reply().add_execution(std::move(portal), max_row_count, statement_index);

@@ -88,9 +88,31 @@ void Transaction::roll_back() {
   end_transaction(/*is_committed=*/false);
 }
 
+Task<> Transaction::commit_sequence_updates() {
+  std::vector<sql::Statement> updates = std::move(state_.sequence_updates);
+  for (sql::Statement& update : updates) {
+    node::WriteRequest request{.command = {.user = context_.user}, .deadline = context_.make_deadline()};
+    request.command.statements.push_back(std::move(update));
+    const node::WriteOutcome written = co_await context_.client.execute_write(std::move(request));
+    if (const std::optional<Error>& error = written.result.error;
+        error && error->sqlstate != sqlstate::kUndefinedTable) {
+      roll_back();
+      throw SqlException(Error{
+          error->sqlstate,
+          "the transaction was rolled back, but keeping the effect of its setval failed: " + error->message,
+          error->detail});
+    }
+    context_.pipeline.resolve_open_reply({}, written.commit_index);
+  }
+}
+
 void Transaction::record_error() {
   if (state_.status == TransactionStatus::kIdle || state_.is_commit_requested) return roll_back();
-  if (state_.savepoints.empty()) roll_back();  // Nothing can resume it, so its snapshot is released now.
+  if (state_.savepoints.empty()) {  // Nothing can resume it, so its snapshot is released now.
+    std::vector<sql::Statement> sequence_updates = std::move(state_.sequence_updates);
+    roll_back();
+    state_.sequence_updates = std::move(sequence_updates);
+  }
   state_.status = TransactionStatus::kFailed;
 }
 
@@ -203,6 +225,7 @@ Task<LocalRunResult> Transaction::run_locally(LocalRun run, Index min_commit_ind
 void Transaction::resolve_local_run(LocalRunResult result) {
   Outcome outcome{std::move(result.command), state_.executed.size()};
   skip_begin_after_failure(outcome);
+  if (!result.sequence_updates.empty()) state_.sequence_updates = std::move(result.sequence_updates);
   if (state_.is_read_only) {
     state_.bytes = 0;
   } else {

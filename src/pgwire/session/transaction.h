@@ -30,6 +30,8 @@ class Transaction {
   // Defers the commit, and returns the index for the slot of COMMIT, unless there is nothing to execute.
   std::optional<size_t> request_commit();
   void roll_back();
+  // Call before the client's own rollback, which as in PostgreSQL does not undo setval.
+  Task<> commit_sequence_updates();
   // Records an error that the client is told of.
   void record_error();
 
@@ -68,6 +70,7 @@ class Transaction {
     LocalTransactionPointer local;
     std::vector<sql::Statement> executed;
     std::vector<sql::Statement> deferred;
+    std::vector<sql::Statement> sequence_updates;  // They repeat the calls of setval after a rollback.
     std::vector<Savepoint> savepoints;
     size_t bytes = 0;
     size_t begin_index = 0;  // The statements before this index precede BEGIN, and some are still deferred.

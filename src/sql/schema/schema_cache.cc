@@ -69,6 +69,18 @@ const ProcedureDetails* SchemaCache::find_procedure(std::string_view name) {
               .first->second;
 }
 
+std::vector<std::vector<IndexColumn>> SchemaCache::list_index_keys(const std::string& table) {
+  std::vector<std::vector<IndexColumn>> keys;
+  for (const Row& row : connection_.run_query(
+           R"(SELECT part.seqno, part.name, part."desc"
+              FROM pragma_index_list(?1) list, pragma_index_xinfo(list.name) part ORDER BY list.seq, part.seqno)",
+           {table})) {
+    if (std::get<int64_t>(row[0]) == 0) keys.emplace_back();
+    keys.back().push_back({get_text(row[1]), std::get<int64_t>(row[2]) != 0});
+  }
+  return keys;
+}
+
 std::vector<SchemaObject> SchemaCache::list_objects() {
   std::vector<SchemaObject> objects;
   for (const Row& row : connection_.run_query("SELECT type, name, tbl_name, sql, rowid FROM sqlite_schema")) {

@@ -2,6 +2,8 @@
 
 #include <absl/container/node_hash_map.h>
 
+#include <map>
+
 #include "dialect/catalog/catalog_model.h"
 #include "dialect/catalog/sequences.h"
 #include "dialect/schema.h"
@@ -23,6 +25,14 @@ struct SequenceState {
   int64_t offset = 0;
 };
 
+struct SequenceChange {
+  SequenceState state;
+  int64_t last_value = 0;  // The highest value that is used, or 0.
+};
+
+// By the counter in the column's default.
+using SequenceChanges = std::map<std::string, SequenceChange>;
+
 // Reads tables, procedures and users through a connection, and keeps those that exist. Returned pointers
 // stay valid until clear.
 class SchemaCache final : public Schema {
@@ -31,6 +41,7 @@ class SchemaCache final : public Schema {
 
   const Table* find_table(std::string_view name) override;
   const ProcedureDetails* find_procedure(std::string_view name) override;
+  std::vector<std::vector<IndexColumn>> list_index_keys(const std::string& table) override;
   std::vector<SchemaObject> list_objects() override;
   std::string make_sequence_name() override;
 

@@ -1,4 +1,6 @@
 -- expect: answer
+CREATE INDEX by_null ON t ((NULL::text::date), (NULL::date)); SELECT count(*) FROM t;
+CREATE INDEX by_null ON t (id) WHERE d > CAST(NULL::varchar AS date); SELECT count(*) FROM t;
 CREATE TABLE c (id SERIAL PRIMARY KEY, s TEXT); SELECT nextval('c_id_seq'), setval('c_id_seq', 10), nextval('"c_id_seq"'), setval('c_id_seq', 3, false); INSERT INTO c (s) VALUES ('a') RETURNING id;
 CREATE TABLE c (id SERIAL PRIMARY KEY, s TEXT); SELECT setval('c_id_seq', max(id)), pg_get_serial_sequence('public.c', 'id'), pg_get_serial_sequence('c', 's') FROM c;
 CREATE TABLE c (id SERIAL PRIMARY KEY, s TEXT); ALTER TABLE c RENAME TO d; CREATE TABLE c (id SERIAL PRIMARY KEY, s TEXT); SELECT pg_get_serial_sequence('c', 'id'), pg_get_serial_sequence('d', 'id');

@@ -1,0 +1,267 @@
+// Translates CREATE TABLE and ALTER TABLE.
+#include <fmt/format.h>
+
+#include "base/limits.h"
+#include "base/sqlstate.h"
+#include "dialect/catalog/sequences.h"
+#include "dialect/functions/text.h"
+#include "dialect/resolve/resolver.h"
+#include "dialect/resolve/stored_expression.h"
+#include "dialect/types/conversion.h"
+
+namespace quorate::sql {
+namespace {
+
+// The common table through which the columns of CREATE TABLE AS are converted.
+constexpr std::string_view kSourceTableName = "quorate_source";
+
+bool is_in_primary_key(const TableDefinition& table, const ColumnDefinition& column) {
+  return std::ranges::any_of(table.constraints, [&](const Constraint& constraint) {
+    return constraint.kind == ConstraintKind::kPrimaryKey &&
+           std::ranges::any_of(constraint.columns, [&](const std::string& name) {
+             return equals_ignoring_case(name, column.name);
+           });
+  });
+}
+
+// SQLite takes any words for a type, so a misspelled constraint or a missing comma would become part of one.
+void check_type_words(const TokenCursor& cursor, TokenRange type_range) {
+  for (uint32_t index = type_range.begin + 1; index < type_range.end; ++index) {
+    const Token& word = cursor.get_token(index);
+    if (!word.is_identifier() || parse_declared_type(word.text).type != Type::kUnknown ||
+        word.is_any({"BIG", "SIGNED", "UNSIGNED", "VARYING", "PRECISION", "LARGE", "OBJECT", "WITH",
+                     "WITHOUT", "TIME", "ZONE"})) {
+      continue;
+    }
+    cursor.throw_error(
+        index, sqlstate::kSyntaxError,
+        fmt::format("{} is neither part of a type nor a constraint", quote_for_message(word.text)),
+        "Check its spelling, and the comma before it.");
+  }
+}
+
+// SQLite accepts MATCH FULL, but enforces MATCH SIMPLE. They differ only for a key of several columns.
+void check_match_type(const TokenCursor& cursor, const Constraint& constraint) {
+  if (constraint.columns.size() < 2) return;
+  for (uint32_t index = constraint.references_range.begin; index < constraint.references_range.end; ++index) {
+    if (cursor.get_token(index).is("MATCH") && cursor.get_token(index + 1).is_any({"FULL", "PARTIAL"})) {
+      cursor.throw_unsupported(index, "MATCH FULL or PARTIAL on several columns",
+                               "Add a CHECK that the columns are all NULL or all not NULL.");
+    }
+  }
+}
+
+// As in PostgreSQL. SQLite would copy the one expression into the other, without a limit on size or depth.
+void refuse_generated_inputs(const Expression& expression, const Source& table, const TokenCursor& cursor) {
+  if (expression.kind == ExpressionKind::kColumn) {
+    const ResolvedColumn* column =
+        find_by_name(table.columns, unquote_token(cursor.get_token(expression.token_index)));
+    if (column == nullptr || !column->is_generated) return;
+    cursor.throw_error(expression.token_index, sqlstate::kInvalidObjectDefinition,
+                       fmt::format("cannot use generated column {} in a generation expression",
+                                   quote_for_message(column->name)));
+  }
+  for (const auto* children : {&expression.operands, &expression.clauses}) {
+    for (const Expression& child : *children) refuse_generated_inputs(child, table, cursor);
+  }
+}
+
+// A double holds neither more digits nor each value's own scale. An imported column has no such scales to
+// keep.
+bool needs_exact_form(const DeclaredType& type, Typing typing) {
+  return type.type == Type::kNumeric &&
+         (type.length > limits::kMaxNumericDigits || (type.length < 0 && typing == Typing::kStrict));
+}
+
+// The type of the column that CREATE TABLE AS makes for a result column.
+DeclaredType choose_column_type(const ValueType& result, Typing typing) {
+  DeclaredType type = result.declared;
+  // A CHAR needs its length for the padding.
+  if (type.type != Type::kChar) {
+    type.length = result.modifier.length;
+    type.scale = result.modifier.scale;
+  }
+  type.is_exact = needs_exact_form(type, typing);
+  return type;
+}
+
+// How CREATE TABLE declares a column of `type`. Empty for an untyped column.
+std::string format_column_type(const DeclaredType& type) {
+  if (type.type == Type::kUnknown) return "";
+  if (type.type == Type::kInt8 && type.resolves_as_int4) return "integer";
+  if (type.type == Type::kChar && type.length < 0) return "bpchar";
+  return format_type_name(type);
+}
+
+}  // namespace
+
+void Resolver::translate_create_table() {
+  const TableReference name = parse_new_name();
+  if (cursor_.accept_token("AS")) return translate_create_table_as(name.name);
+  TableDefinition table = parser_.parse_table_definition();
+  translate_columns(table, {name.name});
+}
+
+// SQLite would declare the new columns by their affinity alone, so the statement becomes a CREATE TABLE and
+// an INSERT.
+void Resolver::translate_create_table_as(const std::string& table_name) {
+  const uint32_t query_begin = cursor_.get_index();
+  Query query = parser_.parse_query();
+  cursor_.expect_end();
+  const ResolvedColumns columns = resolve_query(query, {}, {});
+  std::vector<std::string> names;
+  std::vector<std::string> definitions;
+  std::vector<std::string> values;
+  for (const ResolvedColumn& column : columns) {
+    if (find_by_name(columns, column.name) != &column) {
+      cursor_.throw_error(query_begin, sqlstate::kDuplicateColumn,
+                          fmt::format("column {} specified more than once", quote_for_message(column.name)));
+    }
+    const DeclaredType type = choose_column_type(column.type, context_.typing);
+    const std::string& name = names.emplace_back(quote_identifier(column.name));
+    definitions.push_back(fmt::format("{} {}", name, format_column_type(type)));
+    Expression& value = make_placeholder(column.type, name);
+    coercer_.assign_to(value, type);
+    values.push_back(rewriter_.render_range(value.range));
+  }
+  context_.table_definition =
+      fmt::format("{} ({})", cursor_.get_text({0, query_begin - 1}), fmt::join(definitions, ", "));
+  rewriter_.overwrite_range({0, query_begin}, fmt::format("INSERT INTO {} ", quote_identifier(table_name)));
+  rewriter_.wrap_range(query.range, fmt::format("WITH {}({}) AS (", kSourceTableName, fmt::join(names, ", ")),
+                       fmt::format(") SELECT {} FROM {}", fmt::join(values, ", "), kSourceTableName));
+}
+
+void Resolver::translate_alter_table() {
+  const TableReference name = parser_.parse_table_name();
+  if (cursor_.peek_token().is("ALTER") ||
+      cursor_.peek_token(1).is_any({"CONSTRAINT", "PRIMARY", "UNIQUE", "CHECK", "FOREIGN"})) {
+    cursor_.throw_unsupported(
+        cursor_.get_index(), "changing a constraint or a column's definition",
+        "Create a new table, copy the rows, drop the old table and rename the new one.");
+  }
+  if (!cursor_.accept_token("ADD")) return;
+  cursor_.accept_token("COLUMN");
+  TableDefinition table;
+  parser_.parse_column_definition(table);
+  cursor_.expect_end();
+  translate_columns(table, get_source(name));
+}
+
+// `source` holds the columns that the table already has.
+void Resolver::translate_columns(TableDefinition& table, Source source) {
+  for (ColumnDefinition& column : table.columns) {
+    avoid_numeric_affinity(column);
+    check_type_words(cursor_, column.type_range);
+    column.type.is_exact |= needs_exact_form(column.type, context_.typing);
+    source.columns.push_back({.name = column.name,
+                              .type = {column.type, !column.type.is_exact},
+                              .is_generated = column.generated_value.has_value()});
+  }
+  const Scope scope{.sources = {std::move(source)}};
+  for (ColumnDefinition& column : table.columns) {
+    translate_column_type(scope.sources.front().name, column, is_in_primary_key(table, column));
+    if (column.default_value) translate_default(column);
+    if (column.generated_value) {
+      resolve_immutable(*column.generated_value, [&] { resolve_expression(*column.generated_value, scope); });
+      if (context_.typing == Typing::kStrict)
+        refuse_generated_inputs(*column.generated_value, scope.sources.front(), cursor_);
+      coercer_.assign_to(*column.generated_value, column.type);
+    }
+  }
+  for (Constraint& constraint : table.constraints) {
+    check_match_type(cursor_, constraint);
+    if (constraint.condition) make_repeatable(*constraint.condition, cursor_, rewriter_);
+    if (constraint.condition) resolve_condition(*constraint.condition, scope, "CHECK");
+  }
+}
+
+// SQLite gives NUMERIC affinity to a type name that it does not know, and then stores '0930' as 930.
+void Resolver::avoid_numeric_affinity(ColumnDefinition& column) {
+  const TokenRange range = column.type_range;
+  if (range.is_empty()) return;
+  const Token& first_word = cursor_.get_token(range.begin);
+  const bool is_strict_table = cursor_.peek_token().is("STRICT") || cursor_.peek_token(3).is("STRICT");
+  if (first_word.is("ANY") && is_strict_table) return;
+  if (first_word.is("TIME")) column.type = parse_written_type(cursor_.get_text(range));
+  if (column.type.type == Type::kTime) {
+    rewriter_.replace_range(
+        range, column.type.scale < 0 ? "TIME TEXT" : fmt::format("TIME TEXT({})", column.type.scale));
+  } else if (first_word.is_any({"CHAR", "CHARACTER"}) && range.end == range.begin + 1) {
+    // A stored CHAR without a length has no limit, as in SQLite.
+    if (context_.typing == Typing::kStrict) {
+      column.type.length = 1;
+      rewriter_.replace_range(range, "CHAR(1)");
+    }
+  } else if (is_float_type(column.type.type)) {
+    if (context_.typing == Typing::kStrict && !is_strict_table)
+      rewriter_.replace_range(range, std::string(kStoredFloatType));
+  } else if (first_word.is("NAME")) {
+    rewriter_.replace_range(range, "TEXT");
+  } else if (column.type.type == Type::kUnknown || first_word.is("CITEXT") ||
+             cursor_.get_token(range.end - 1).is("ARRAY")) {
+    cursor_.throw_unsupported(
+        range.begin, "a column of type " + quote_for_message(cursor_.get_text(range)),
+        "Use a supported type such as TEXT, or no type for a column that takes any value.");
+  }
+}
+
+void Resolver::translate_column_type(std::string_view table, const ColumnDefinition& column,
+                                     bool is_in_primary_key) {
+  const TokenRange range = column.type_range;
+  const Token first_word = range.is_empty() ? Token() : cursor_.get_token(range.begin);
+  const DeclaredType& type = column.type;
+  if (first_word.is_any({"INTERVAL", "MONEY"}) ||
+      (!range.is_empty() && cursor_.get_token(range.end - 1).is("]"))) {
+    cursor_.throw_unsupported(range.begin, "a column of type " + quote_for_message(cursor_.get_text(range)));
+  }
+  if (type.is_exact) {
+    const std::string modifiers = type.length < 0 ? "" : fmt::format("({},{})", type.length, type.scale);
+    rewriter_.replace_range(range, fmt::format("NUMERIC TEXT{} COLLATE quorate_numeric", modifiers));
+  }
+  // NUMERIC affinity would turn a JSON number into a double.
+  if (is_json_type(type.type))
+    rewriter_.replace_range(range, type.type == Type::kJson ? "JSON TEXT" : "JSONB TEXT");
+  // The collation makes keys compare by value. A stored "JSONB TEXT" keeps the order of its indexes.
+  if (type.type == Type::kJsonb && range.end == range.begin + 1 && context_.typing == Typing::kStrict)
+    rewriter_.replace_range(range, "JSONB TEXT COLLATE quorate_jsonb");
+  if (is_datetime_type(type.type) && type.scale >= 0) {
+    rewriter_.replace_range(
+        range, fmt::format("TIMESTAMP{}({})", type.type == Type::kTimestampTz ? "TZ" : "", type.scale));
+  }
+  const bool has_sequence =
+      !column.identity_range.is_empty() ||
+      first_word.is_any({"SERIAL", "BIGSERIAL", "SMALLSERIAL", "SERIAL2", "SERIAL4", "SERIAL8"});
+  std::string constraints = (is_in_primary_key || has_sequence) && !column.is_not_null ? " NOT NULL" : "";
+  if (has_sequence) {
+    if (!is_integer_type(type.type) || column.default_value) {
+      cursor_.throw_error(range.begin - 1, sqlstate::kDatatypeMismatch,
+                          "a serial or identity column must have an integer type and no DEFAULT");
+    }
+    // An INTEGER PRIMARY KEY is the rowid, which ignores its DEFAULT.
+    if (type.type == Type::kInt8)
+      rewriter_.replace_range(
+          range, first_word.is_any({"BIGSERIAL", "SERIAL8", "BIGINT", "INT8"}) ? "BIGINT" : "INT");
+    rewriter_.erase_range(column.identity_range);
+    const bool is_always =
+        !column.identity_range.is_empty() && cursor_.get_token(column.identity_range.begin + 1).is("ALWAYS");
+    Expression& key =
+        make_placeholder({{Type::kInt8}}, make_sequence_call(context_.schema, table, column.name, is_always));
+    coercer_.assign_to(key, type);
+    constraints += fmt::format(" DEFAULT ({})", rewriter_.render_range(key.range));
+  }
+  rewriter_.wrap_range({range.begin - 1, range.end}, "", std::move(constraints));
+}
+
+void Resolver::translate_default(ColumnDefinition& column) {
+  Expression& value = *column.default_value;
+  if (value.kind == ExpressionKind::kColumn) {
+    cursor_.throw_error(value.range.begin, sqlstate::kFeatureNotSupported,
+                        "cannot use a column reference in a DEFAULT expression",
+                        "Put a string in single quotes.");
+  }
+  resolve_expression(value, {});
+  coercer_.assign_to(value, column.type);
+  rewriter_.wrap_range(value.range, " (", ")");
+}
+
+}  // namespace quorate::sql
