@@ -37,6 +37,14 @@ def test_every_answer_is_right_after_faults(scenario: str, tmp_path: Path) -> No
     assert report["phases"][-1]["acknowledged_count"] > 0
 
 
+def test_blocks_commit_each_receipt_once(tmp_path: Path) -> None:
+    report_file = tmp_path / "report.json"
+    process = start_bench(report_file, "blocks", "--no-emulation", "--memory-limit", "512MiB")
+    answers = read_report(process, report_file)["answers"]
+    assert answers["violations"] == []
+    assert answers["committed_count"] > 1000 and answers["duplicate_count"] > 0
+
+
 def test_a_lost_receipt_fails_the_run(start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
     cluster = start_cluster()
     report_file = tmp_path / "report.json"

@@ -20,7 +20,8 @@ struct Totals {
 
   bool operator==(const Totals&) const = default;
 };
-using TotalsByKey = absl::flat_hash_map<std::pair<int64_t, std::string>, Totals>;  // By user and category.
+// By user and category.
+using TotalsByKey = absl::flat_hash_map<std::pair<int64_t, std::string_view>, Totals>;
 
 // `rows` has a user ID, a category, a receipt count and a total.
 void compare_totals(std::string_view table, TotalsByKey expected, const SqlResult& rows,
@@ -69,18 +70,15 @@ Checker::Checker(uint64_t seed, const std::deque<History>& histories, bool has_o
     first_index = index;
   }
   ranges_.push_back({first_user_id, INT64_MAX, std::span(receipts_).subspan(first_index)});
+  verdicts_.resize(ranges_.size());
 }
 
 size_t Checker::count_receipts(Presence presence) const {
   return std::ranges::count(receipts_, presence, &ExpectedReceipt::presence);
 }
 
-uint64_t Checker::check_range(size_t range_index, QueryFunction run_query, ReportFunction report) const {
-  const Range& range = ranges_[range_index];
-  TotalsByKey accounts;
-  TotalsByKey summaries;
-  uint64_t digest = 0;
-
+Checker::RangeRows Checker::fetch_range(const Range& range, QueryFunction run_query) const {
+  RangeRows rows;
   // A range with a very busy user takes several pages.
   ReceiptKey first_key(range.first_user_id, -INT64_MAX);
   std::span<const ExpectedReceipt> remaining = range.receipts;
@@ -90,21 +88,13 @@ uint64_t Checker::check_range(size_t range_index, QueryFunction run_query, Repor
     remaining = remaining.subspan(page.size());
     const ReceiptKey end_key =
         is_last ? ReceiptKey(range.end_user_id, -INT64_MAX) : remaining.front().get_key();
-    const SqlResult rows = run_query(fmt::format(
-        "SELECT user_id, receipt_id, spent_on, merchant, category, amount_cents, note FROM receipts "
-        "WHERE (user_id, receipt_id) >= ({}, {}) AND (user_id, receipt_id) < ({}, {}) ORDER BY user_id, "
-        "receipt_id",
-        first_key.first, first_key.second, end_key.first, end_key.second));
-    check_page(page, rows, report);
-    for (int row = 0; row < rows.get_row_count(); ++row) {
-      const int64_t user_id = rows.get_integer(row, 0);
-      for (Totals* totals :
-           {&accounts[{user_id, ""}], &summaries[{user_id, std::string(rows.get_text(row, 4))}]}) {
-        ++totals->receipt_count;
-        totals->total_cents += rows.get_integer(row, 5);
-      }
-      digest = Random(digest, rows.get_integer(row, 1)).draw_bits();
-    }
+    rows.pages.emplace_back(
+        page,
+        run_query(fmt::format(
+            "SELECT user_id, receipt_id, spent_on, merchant, category, amount_cents, note FROM receipts "
+            "WHERE (user_id, receipt_id) >= ({}, {}) AND (user_id, receipt_id) < ({}, {}) ORDER BY user_id, "
+            "receipt_id",
+            first_key.first, first_key.second, end_key.first, end_key.second)));
     first_key = end_key;
   } while (!remaining.empty());
 
@@ -113,8 +103,44 @@ uint64_t Checker::check_range(size_t range_index, QueryFunction run_query, Repor
         "SELECT user_id, {}, receipt_count, total_cents FROM {} WHERE user_id >= {} AND user_id < {}",
         category, table, range.first_user_id, range.end_user_id));
   };
-  compare_totals("accounts", std::move(accounts), select_totals("accounts", "''"), report);
-  compare_totals("summary_cache", std::move(summaries), select_totals("summary_cache", "category"), report);
+  rows.accounts = select_totals("accounts", "''");
+  rows.summaries = select_totals("summary_cache", "category");
+  return rows;
+}
+
+uint64_t Checker::check_range(size_t range_index, QueryFunction run_query, ReportFunction report) const {
+  const RangeRows rows = fetch_range(ranges_[range_index], run_query);
+  uint64_t row_hash = rows.summaries.hash_rows(rows.accounts.hash_rows(0));
+  for (const auto& [expected, page] : rows.pages) row_hash = page.hash_rows(row_hash);
+
+  Verdict& verdict = verdicts_[range_index];
+  const std::lock_guard lock(verdict.mutex);
+  if (verdict.correct_row_hash == row_hash) return verdict.digest;
+  verdict.correct_row_hash = row_hash;
+  verdict.digest = check_rows(rows, [&](const std::string& violation) {
+    verdict.correct_row_hash.reset();
+    report(violation);
+  });
+  return verdict.digest;
+}
+
+uint64_t Checker::check_rows(const RangeRows& rows, ReportFunction report) const {
+  TotalsByKey accounts;
+  TotalsByKey summaries;
+  uint64_t digest = 0;
+  for (const auto& [expected, page] : rows.pages) {
+    check_page(expected, page, report);
+    for (int row = 0; row < page.get_row_count(); ++row) {
+      const int64_t user_id = page.get_integer(row, 0);
+      for (Totals* totals : {&accounts[{user_id, ""}], &summaries[{user_id, page.get_text(row, 4)}]}) {
+        ++totals->receipt_count;
+        totals->total_cents += page.get_integer(row, 5);
+      }
+      digest = Random(digest, page.get_integer(row, 1)).draw_bits();
+    }
+  }
+  compare_totals("accounts", std::move(accounts), rows.accounts, report);
+  compare_totals("summary_cache", std::move(summaries), rows.summaries, report);
   return digest;
 }
 

@@ -4,6 +4,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <deque>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -30,7 +31,8 @@ class Checker {
   size_t get_refused_count() const { return count_receipts(Presence::kForbidden); }
 
   // Checks `receipts` against the histories, and `accounts` and `summary_cache` against `receipts`. Returns
-  // a digest of the receipt IDs found, which must be the same on all nodes.
+  // a digest of the receipt IDs found, which must be the same on all nodes. Rows that equal, byte for byte,
+  // those that an earlier call has found correct are only hashed.
   uint64_t check_range(size_t range_index, QueryFunction run_query, ReportFunction report) const;
 
  private:
@@ -48,8 +50,21 @@ class Checker {
     int64_t end_user_id;
     std::span<const ExpectedReceipt> receipts;
   };
+  struct RangeRows {
+    std::vector<std::pair<std::span<const ExpectedReceipt>, SqlResult>> pages;
+    SqlResult accounts;
+    SqlResult summaries;
+  };
+  // Of the last rows of a range that were checked.
+  struct Verdict {
+    std::mutex mutex;
+    std::optional<uint64_t> correct_row_hash;
+    uint64_t digest = 0;
+  };
 
   size_t count_receipts(Presence presence) const;
+  RangeRows fetch_range(const Range& range, QueryFunction run_query) const;
+  uint64_t check_rows(const RangeRows& rows, ReportFunction report) const;
   void check_page(std::span<const ExpectedReceipt> expected, const SqlResult& rows,
                   ReportFunction report) const;
   bool is_from_other_client(int64_t receipt_id) const;
@@ -60,6 +75,7 @@ class Checker {
   std::vector<uint64_t> first_receipt_ids_;
   std::vector<ExpectedReceipt> receipts_;  // In key order.
   std::vector<Range> ranges_;              // They cover all user IDs.
+  mutable std::deque<Verdict> verdicts_;   // By range.
 };
 
 }  // namespace quorate::bench

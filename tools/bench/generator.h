@@ -59,11 +59,13 @@ class Generator : private NodeClient::Handler {
   void retry_request(Request request, Micros delay);
   void finish_request(const Request& request, Micros added_latency);
   void handle_failure(const Request& request, const SqlResult& reply);
-  void acknowledge_write(const Request& request, int64_t job_id, uint64_t commit_index);
+  // `job_id` is absent if the reply says only that another attempt has committed.
+  void acknowledge_write(const Request& request, std::optional<int64_t> job_id, uint64_t commit_index);
   void report_violation(const Request& request, std::string_view description);
 
   void send_setup(Pipeline& pipeline, Channel channel) override;
   bool send_request(Pipeline& pipeline, const Request& request) override;
+  Request continue_block(Pipeline& pipeline, Request request, const SqlResult& reply) override;
   void handle_reply(const Request& request, const SqlResult& reply, uint64_t commit_index) override;
   void handle_unsent(const Request& request) override { timers_.push({now_, request}); }
 

@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <charconv>
 
+#include "base/sqlstate.h"
 #include "tools/bench/generator.h"
 #include "tools/bench/job_sampler.h"
 #include "tools/bench/read_check.h"
@@ -41,7 +42,12 @@ bool Generator::send_request(Pipeline& pipeline, const Request& request) {
   if (request.is_write()) {
     WriteRecord& write = history_.writes[request.record_index];
     ++write.unrefused_attempt_count;
-    send_write(pipeline, state_, write.user_id, history_.get_receipt_id(request.record_index));
+    const uint64_t receipt_id = history_.get_receipt_id(request.record_index);
+    if (state_.schema.writes_in_blocks) {
+      send_block_step(pipeline, state_, BlockStep::kBegin, write.user_id, receipt_id);
+    } else {
+      send_write(pipeline, state_, write.user_id, receipt_id);
+    }
     if (request.is_duplicate) return true;
     if (request.attempt == 0) write.send_delay_us = static_cast<uint32_t>(now_ - request.due_time);
     if (options_.attempt_timeout) timers_.push({now_ + *options_.attempt_timeout, request, true});
@@ -57,14 +63,34 @@ bool Generator::send_request(Pipeline& pipeline, const Request& request) {
   return true;
 }
 
+Request Generator::continue_block(Pipeline& pipeline, Request request, const SqlResult& reply) {
+  if (reply.is_error() || request.block_step >= BlockStep::kCommit) {
+    handle_reply(request, reply, pipeline.get_commit_index());
+    request.block_step = BlockStep::kRollback;
+  } else {
+    if (request.block_step == BlockStep::kEnqueue) request.job_id = reply.get_integer(0, 0);
+    request.block_step = static_cast<BlockStep>(static_cast<int>(request.block_step) + 1);
+  }
+  send_block_step(pipeline, state_, request.block_step, history_.writes[request.record_index].user_id,
+                  history_.get_receipt_id(request.record_index));
+  return request;
+}
+
 void Generator::handle_reply(const Request& request, const SqlResult& reply, uint64_t commit_index) {
+  if (request.block_step == BlockStep::kRollback) return;  // The failure before it has been handled.
   now_ = state_.get_time();
+  const bool is_block = request.is_write() && state_.schema.writes_in_blocks;
+  // A block gets no first result. The error is right only if another attempt may have committed.
+  if (is_block && reply.get_sqlstate() == sqlstate::kRequestIdReused &&
+      history_.writes[request.record_index].unrefused_attempt_count > 1) {
+    return acknowledge_write(request, std::nullopt, commit_index);
+  }
   if (reply.is_error()) return handle_failure(request, reply);
   router_.record_commit_index(request.node_index, commit_index);
 
   if (request.is_write()) {
     router_.record_progress(request.node_index);
-    const int64_t job_id = reply.get_row_count() == 1 ? reply.get_integer(0, 0) : 0;
+    const int64_t job_id = reply.get_row_count() == 1 ? reply.get_integer(0, 0) : request.job_id;
     if (state_.schema.barrier_statement) {
       unconfirmed_.push_back({request, job_id});
     } else {
@@ -86,18 +112,24 @@ void Generator::handle_reply(const Request& request, const SqlResult& reply, uin
   finish_request(request, router_.get_added_latency(request.node_index));
 }
 
-void Generator::acknowledge_write(const Request& request, int64_t job_id, uint64_t commit_index) {
+void Generator::acknowledge_write(const Request& request, std::optional<int64_t> job_id,
+                                  uint64_t commit_index) {
   WriteRecord& write = history_.writes[request.record_index];
-  const auto result_hash = static_cast<uint32_t>(Random(0, job_id).draw_bits());
-  if (job_id == 0) report_violation(request, "the reply has no job ID");
-  if (!write.is_committed) {
-    write.is_committed = true;
-    write.result_hash = result_hash;
+  if (!std::exchange(write.is_committed, true)) {
     state_.acknowledged_writes.add_write(thread_index_, write.user_id,
                                          history_.get_receipt_id(request.record_index), commit_index);
-    state_.job_sampler.offer_job(write.user_id, job_id, request.due_time + write.send_delay_us);
-  } else if (write.result_hash != result_hash) {
-    report_violation(request, "two attempts with one request ID returned different results");
+  }
+  if (job_id) {
+    const uint32_t result_hash = static_cast<uint32_t>(Random(0, *job_id).draw_bits()) | 1;
+    if (*job_id == 0) report_violation(request, "the reply has no job ID");
+    if (write.result_hash == 0) {
+      write.result_hash = result_hash;
+      state_.job_sampler.offer_job(write.user_id, *job_id, request.due_time + write.send_delay_us);
+    } else if (state_.schema.writes_in_blocks) {
+      report_violation(request, "two blocks with one request ID committed");
+    } else if (write.result_hash != result_hash) {
+      report_violation(request, "two attempts with one request ID returned different results");
+    }
   }
   if (now_ - state_.last_acknowledgement_time > kMillisecond) state_.last_acknowledgement_time = now_;
 
@@ -120,6 +152,8 @@ void Generator::handle_failure(const Request& request, const SqlResult& reply) {
     --history_.writes[request.record_index].unrefused_attempt_count;
   }
   Micros delay = std::min(kMaxRetryDelay, kMinRetryDelay * request.attempt);
+  Request retry = request;
+  retry.block_step = BlockStep::kBegin;
   switch (failure) {
     case Failure::kBusy: {
       ++progress_.counters.busy_count;
@@ -129,6 +163,12 @@ void Generator::handle_failure(const Request& request, const SqlResult& reply) {
       delay = ignores_delay ? 0 : parse_retry_after(reply.get_error_detail());
       break;
     }
+    case Failure::kConflict:
+      ++progress_.counters.conflict_count;
+      router_.record_progress(request.node_index);
+      delay = 0;
+      retry.node_index = Request::kNoNode;  // The same node will do.
+      break;
     case Failure::kUnavailable:
       ++progress_.counters.unavailable_count;
       if (request.is_write()) router_.record_refusal(request.node_index);
@@ -142,7 +182,7 @@ void Generator::handle_failure(const Request& request, const SqlResult& reply) {
       if (!is_superseded(request)) finish_request(request, 0);
       return;
   }
-  if (!is_superseded(request)) retry_request(request, delay + router_.get_added_latency(request.node_index));
+  if (!is_superseded(request)) retry_request(retry, delay + router_.get_added_latency(request.node_index));
 }
 
 // With an attempt timeout a write can have several attempts in flight. Only the latest leads to a retry.

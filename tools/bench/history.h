@@ -27,7 +27,7 @@ struct WriteRecord {
   uint32_t lag_us = 0;         // From the due time until the generator created the command.
   uint32_t send_delay_us = 0;  // From the due time until the first attempt was sent.
   uint32_t latency_us = 0;     // From the due time until it was acknowledged or abandoned.
-  uint32_t result_hash = 0;    // Of the first successful reply.
+  uint32_t result_hash = 0;    // Of the first successful reply, or 0.
   uint16_t latest_attempt = 0;
   uint16_t unrefused_attempt_count = 0;  // While 0, the receipt must not exist.
   bool is_committed = false;             // Some copy reported success, so the receipt must exist.

@@ -14,7 +14,7 @@ constexpr uint64_t kLowMask = (uint64_t{1} << kLowBitCount) - 1;
 void Counters::accumulate(const Counters& other, int sign) {
   for (const auto member :
        {&Counters::acknowledged_count, &Counters::low_priority_acknowledged_count, &Counters::late_count,
-        &Counters::duplicate_count, &Counters::read_count, &Counters::busy_count,
+        &Counters::duplicate_count, &Counters::read_count, &Counters::busy_count, &Counters::conflict_count,
         &Counters::unavailable_count, &Counters::unknown_count, &Counters::timeout_count}) {
     this->*member += sign * other.*member;
   }

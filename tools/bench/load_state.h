@@ -41,6 +41,7 @@ struct Counters {
   uint64_t duplicate_count = 0;  // Second copies that reported success.
   uint64_t read_count = 0;
   uint64_t busy_count = 0;
+  uint64_t conflict_count = 0;
   uint64_t unavailable_count = 0;
   uint64_t unknown_count = 0;
   uint64_t timeout_count = 0;

@@ -84,7 +84,9 @@ void NodeClient::handle_event(uint32_t connection_id) {
   bool has_failed = false;
   pipeline.receive_replies([&](const Request& request, const SqlResult& reply) {
     connection.silent_time = 0;
-    if (connection.is_set_up) {
+    if (pipeline.is_in_block()) {
+      pipeline.end_request(handler_.continue_block(pipeline, request, reply));
+    } else if (connection.is_set_up) {
       if (request.is_write()) --write_in_flight_count_;
       if (pipeline.get_requests_in_flight().size() + 1 == pool.options.max_depth) {
         pool.available.push_back(&connection);

@@ -28,6 +28,8 @@ class NodeClient {
     virtual void send_setup(Pipeline& pipeline, Channel channel) = 0;
     // Sends the statements of `request`, or returns false to drop it.
     virtual bool send_request(Pipeline& pipeline, const Request& request) = 0;
+    // Sends the next step of a request that has left a transaction block open, and returns it.
+    virtual Request continue_block(Pipeline& pipeline, Request request, const SqlResult& reply) = 0;
     // An error without a SQLSTATE stands for a broken connection.
     virtual void handle_reply(const Request& request, const SqlResult& reply, uint64_t commit_index) = 0;
     // `request` was not sent, and its pool has lost all connections.

@@ -54,6 +54,7 @@ void Pipeline::receive_replies(absl::FunctionRef<void(const Request&, const SqlR
       if (message->type == ReplyType::kParameterStatus) read_parameter_status(message->body);
       if (message->type != ReplyType::kReadyForQuery) continue;
       if (in_flight_.empty()) throw SqlError("", "a reply has no request");
+      is_in_block_ = message->body != "I";
       const Request request = in_flight_.front();
       in_flight_.pop_front();
       on_reply(request, reply_);

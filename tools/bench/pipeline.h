@@ -30,6 +30,7 @@ class Pipeline {
   void receive_replies(absl::FunctionRef<void(const Request&, const SqlResult&)> on_reply);
 
   bool is_broken() const { return is_broken_; }
+  bool is_in_block() const { return is_in_block_; }  // After the last reply.
   int get_socket() const { return connection_.get_socket(); }
   const std::deque<Request>& get_requests_in_flight() const { return in_flight_; }
   // The last quorate.commit_index that the server reported, or 0.
@@ -40,6 +41,7 @@ class Pipeline {
 
   ServerConnection connection_;
   bool is_broken_ = false;
+  bool is_in_block_ = false;
   std::deque<Request> in_flight_;
   SqlResult reply_;  // Of in_flight_.front(), so far.
   uint64_t commit_index_ = 0;

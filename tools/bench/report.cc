@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "consensus/timing.h"
+
 namespace quorate::bench {
 namespace {
 
@@ -43,6 +45,16 @@ void locate_master(Phase& phase, const Topology& topology) {
 }
 
 }  // namespace
+
+double Phase::get_stalled_percent() const {
+  return 100.0 * static_cast<double>(statistics.stalled_count) /
+         static_cast<double>(std::max<size_t>(statistics.offered_count, 1));
+}
+
+// Each election takes a term, and a resumption from trusted disks skips kTrustTermGap more.
+uint64_t Phase::count_elections() const {
+  return (end.status.max_term - begin.status.max_term) % consensus::kTrustTermGap;
+}
 
 double Phase::divide_by_commands(double total) const {
   return counters.acknowledged_count == 0 ? 0 : total / static_cast<double>(counters.acknowledged_count);

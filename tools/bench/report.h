@@ -32,8 +32,9 @@ struct Phase {
   double to_rate(double count) const { return count / get_window().get_seconds(); }
   double get_offered_rate() const { return to_rate(static_cast<double>(statistics.offered_count)); }
   double get_goodput() const { return to_rate(static_cast<double>(statistics.timely_count)); }
+  double get_stalled_percent() const;
   const Distribution& get_headline_latency() const { return statistics.sites.at(master_site).commit; }
-  uint64_t count_elections() const { return end.status.max_term - begin.status.max_term; }
+  uint64_t count_elections() const;  // Failed ones too.
   // Commands and jobs.
   uint64_t count_log_entries() const { return end.status.max_commit_index - begin.status.max_commit_index; }
 

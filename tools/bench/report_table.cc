@@ -53,13 +53,21 @@ std::string format_phase(const Phase& phase) {
       "  replies: {} busy, {} unavailable, {} unknown; {} timeouts, {} writes abandoned; {} elections\n",
       counters.busy_count, counters.unavailable_count, counters.unknown_count, counters.timeout_count,
       phase.statistics.abandoned_count, phase.count_elections());
+  if (counters.conflict_count != 0) {
+    text +=
+        fmt::format("  conflicts: {} retries after 40001, {:.2f}% of the commands\n", counters.conflict_count,
+                    100 * phase.divide_by_commands(static_cast<double>(counters.conflict_count)));
+  }
   text += fmt::format("  job age: p50 {:.0f} ms, p99 {:.0f} ms, max {:.0f} ms in {} samples\n",
                       phase.job_age.p50_ms, phase.job_age.p99_ms, phase.job_age.max_ms, phase.job_age.count);
   text += format_nodes(phase);
+  text += fmt::format("  cores: {:.1f} busy, {:.1f} stolen, {:.1f} emulator, {:.1f} generator\n",
+                      phase.get_busy_cores(), phase.get_stolen_cores(), phase.get_emulator_cores(),
+                      phase.get_generator_cores());
+  const Distribution& lag = phase.statistics.generator_lag;
   text += fmt::format(
-      "  cores: {:.1f} busy, {:.1f} stolen, {:.1f} emulator, {:.1f} generator; generator lag p99 {:.2f} ms\n",
-      phase.get_busy_cores(), phase.get_stolen_cores(), phase.get_emulator_cores(),
-      phase.get_generator_cores(), phase.statistics.generator_lag.p99_ms);
+      "  generator lag: p99 {:.2f} ms, p99.9 {:.2f} ms, max {:.1f} ms; {:.2f}% of the commands over {} ms\n",
+      lag.p99_ms, lag.p999_ms, lag.max_ms, phase.get_stalled_percent(), to_milliseconds(kStallThreshold));
   return text;
 }
 

@@ -26,12 +26,14 @@ struct Request {
   Channel channel = Channel::kWrite;
   bool is_duplicate = false;
   ReadQuery query = ReadQuery::kAccount;
+  BlockStep block_step = BlockStep::kBegin;  // With Schema::writes_in_blocks.
   uint16_t attempt = 0;
   uint16_t node_index = kNoNode;  // Where it, or the attempt before it, was routed.
   // Index in History::writes or History::reads. For a barrier, the number of writes that it covers.
   uint32_t record_index = 0;
   Micros due_time = 0;
   ReadExpectation expectation;
+  int64_t job_id = 0;  // What BlockStep::kEnqueue has returned.
 
   bool is_write() const { return channel == Channel::kWrite || channel == Channel::kLowPriorityWrite; }
   bool is_read() const { return channel == Channel::kLinearizableRead || channel == Channel::kSessionRead; }

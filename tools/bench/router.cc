@@ -42,6 +42,7 @@ PoolOptionsByChannel size_pools(const LoadState& state, size_t pool_count, bool 
   if (is_own_site && options.write_connection_count) {
     writes = {(*options.write_connection_count + pool_count - 1) / pool_count, options.max_write_depth};
   }
+  if (state.schema.writes_in_blocks) writes.max_depth = 1;
   if (!takes_writes) writes = {};
   return {writes, options.low_priority_fraction > 0 ? writes : PoolOptions{},
           PoolOptions{size_read_pool(kLinearizableReadSeconds)},

@@ -166,12 +166,15 @@ void Run::finish() {
     }
   }
   fmt::print(stderr, "Waiting for the jobs, and checking every receipt on every node\n");
+  const TimePoint check_start_time = Clock::now();
   if (preloaded_) histories.push_back(std::move(*preloaded_));
   const Checker checker(options_.load.seed, histories, options_.load.only_site.has_value());
   if (preloaded_) histories.pop_back();
   if (checker.get_unknown_count() > 0) sleep_for_seconds(kInFlightSeconds);
   synchronize_processes("stopped");
   check_all_nodes(get_topology(), checker, "drained " + options_.load.only_site.value_or(""), violations_);
+  fmt::print(stderr, "Checked in {:.1f} s\n",
+             std::chrono::duration<double>(Clock::now() - check_start_time).count());
 
   report_.committed_count = checker.get_committed_count();
   report_.unknown_count = checker.get_unknown_count();

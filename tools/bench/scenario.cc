@@ -45,6 +45,9 @@ void expect_headline_p99(Run& run, const Phase& phase, double limit_ms) {
 }
 
 void expect_full_goodput(Run& run, const Phase& phase) {
+  // Past this share, the p99 measures the generator.
+  run.expect_at_most(phase.name + ": commands that the generator delayed by over 1 ms",
+                     phase.get_stalled_percent(), 0.5, "%");
   run.expect_at_most(phase.name + ": commands not acknowledged within 1 s",
                      static_cast<double>(phase.statistics.offered_count - phase.statistics.timely_count), 0,
                      "");

@@ -49,7 +49,8 @@ Schema make_quorate_schema(const SchemaOptions& options) {
   Schema schema{
       .create_statements = make_table_statements(options, "id INTEGER PRIMARY KEY"),
       .drop_statements = {"DROP PROCEDURE IF EXISTS add_receipt", "DROP PROCEDURE IF EXISTS rebuild_summary"},
-      .write_statement = "CALL add_receipt($1, $2, $3, $4, $5, $6, $7) WITH (request_id = $8)"};
+      .write_statement = "CALL add_receipt($1, $2, $3, $4, $5, $6, $7) WITH (request_id = $8)",
+      .writes_in_blocks = options.writes_in_blocks};
   schema.create_statements.emplace_back(kRebuildSummary);
   schema.create_statements.push_back(
       fmt::format(fmt::runtime(kAddReceipt), options.coalesces_jobs ? "enqueue_unique" : "enqueue"));

@@ -1,6 +1,7 @@
 #include <fcntl.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "tools/bench/peak_search.h"
 #include "tools/bench/preload.h"
@@ -29,6 +30,27 @@ void configure_peak(RunOptions& options) {
 
 void configure_append(RunOptions& options) {
   options.schema.has_auto_key = true;
+}
+
+void configure_blocks(RunOptions& options) {
+  // A block has a connection to itself for two round trips to the master, and more if it is retried.
+  constexpr double kConnectionSeconds = 0.15;
+  LoadOptions& load = options.load;
+  options.schema.writes_in_blocks = true;
+  load.write_connection_count =
+      load.write_connection_count.value_or(static_cast<size_t>(std::ceil(options.rate * kConnectionSeconds)));
+  load.threads_per_site = load.threads_per_site.value_or(2);  // A command takes six packets each way.
+}
+
+void play_blocks(Run& run) {
+  const Phase& blocks = run.hold_phase("blocks", run.get_rate(), run.get_seconds(60));
+  run.finish();
+  expect_full_goodput(run, blocks);
+  for (const auto& [site, floor_ms] : blocks.floors_ms) {
+    run.expect_at_most(fmt::format("blocks: commit p99 in site {}", site),
+                       blocks.statistics.sites.at(site).commit.p99_ms, 2 * floor_ms + 10, "ms");
+  }
+  expect_job_targets(run, blocks);
 }
 
 void configure_large(RunOptions& options) {
@@ -187,6 +209,8 @@ std::vector<Scenario> get_speed_scenarios() {
          configure_append(options);
          configure_peak(options);
        }},
+      {"blocks", "burst with each command as a transaction block of six round trips", kQuorate, play_blocks,
+       configure_blocks},
       {"large", "burst on preloaded data of 10 times a node's memory", kAnyEngine, play_large,
        configure_large},
       {"idle", "Hold the cluster and its schema for other clients", kAnyEngine, play_idle},

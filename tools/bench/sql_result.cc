@@ -1,5 +1,7 @@
 #include "tools/bench/sql_result.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 #include <charconv>
 
@@ -10,10 +12,8 @@ namespace quorate::bench {
 
 Failure classify_failure(std::string_view code) {
   if (code == sqlstate::kBusy) return Failure::kBusy;
-  if (code == sqlstate::kCannotConnectNow || code == sqlstate::kQueryCanceled ||
-      code == sqlstate::kSerializationFailure) {
-    return Failure::kUnavailable;
-  }
+  if (code == sqlstate::kSerializationFailure) return Failure::kConflict;
+  if (code == sqlstate::kCannotConnectNow || code == sqlstate::kQueryCanceled) return Failure::kUnavailable;
   if (code.empty() || code == sqlstate::kStatementCompletionUnknown || code == sqlstate::kAdminShutdown) {
     return Failure::kUnknown;
   }
@@ -53,6 +53,10 @@ void SqlResult::clear() {
   fields_.clear();
   first_field_indexes_.clear();
   is_error_ = false;
+}
+
+uint64_t SqlResult::hash_rows(uint64_t seed) const {
+  return XXH3_64bits_withSeed(row_bytes_.data(), row_bytes_.size(), seed);
 }
 
 std::string_view SqlResult::get_text(int row, int column) const {

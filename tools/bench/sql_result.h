@@ -12,6 +12,7 @@ namespace quorate::bench {
 // What a failure says about the attempt.
 enum class Failure {
   kBusy,         // No effect. Retry after the server's delay.
+  kConflict,     // No effect. Retry at once.
   kUnavailable,  // No effect. Retry at another node.
   kUnknown,      // It may have taken effect. Retry with the same request ID.
   kPermanent,    // A retry would fail too.
@@ -45,6 +46,7 @@ class SqlResult {
   const std::string& get_error_message() const { return error_message_; }
   const std::string& get_error_detail() const { return error_detail_; }
 
+  uint64_t hash_rows(uint64_t seed) const;
   int get_row_count() const { return static_cast<int>(first_field_indexes_.size()); }
   std::string_view get_text(int row, int column) const;  // Empty for NULL and for a missing field.
   int64_t get_integer(int row, int column) const;        // 0 unless the value is an integer.

@@ -48,6 +48,7 @@ WindowStatistics compute_statistics(const std::deque<History>& histories, Window
       ++statistics.offered_count;
       statistics.timely_count += is_timely;
       statistics.abandoned_count += !write.is_acknowledged;
+      statistics.stalled_count += write.lag_us > kStallThreshold;
       generator_lag.push_back(write.lag_us);
       if (write.is_low_priority) {
         low_priority_commit.push_back(write.latency_us);

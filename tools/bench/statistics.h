@@ -10,6 +10,8 @@
 
 namespace quorate::bench {
 
+constexpr Micros kStallThreshold = kMillisecond;
+
 struct Distribution {
   size_t count = 0;
   double p50_ms = 0;
@@ -44,6 +46,7 @@ struct WindowStatistics {
   size_t abandoned_count = 0;
   Distribution low_priority_commit;
   Distribution generator_lag;
+  size_t stalled_count = 0;  // Writes that the generator created more than kStallThreshold late.
 };
 
 WindowStatistics compute_statistics(const std::deque<History>& histories, Window window);
