@@ -44,7 +44,7 @@ test: configure
 	@scripts/install_packages.sh Lint
 	ninja -C $(BUILD_DIRECTORY) -j $(JOB_COUNT)
 	ctest --test-dir $(BUILD_DIRECTORY) -j $(CORE_COUNT) --output-on-failure $(CTEST_FLAGS)
-	QUORATE_BINARY=$(abspath $(BUILD_DIRECTORY))/quorate $(PYTHON) -m pytest -n $(TEST_JOB_COUNT)
+	QUORATE_BINARY=$(abspath $(BUILD_DIRECTORY))/quorate $(PYTHON) -m pytest -n $(TEST_JOB_COUNT) --durations 10
 
 sanitize: sanitize-address sanitize-thread
 
@@ -52,6 +52,8 @@ sanitize-address: SANITIZERS := address,undefined
 sanitize-thread: SANITIZERS := thread
 # These have one thread each, and would take most of the time.
 sanitize-thread: export CTEST_FLAGS := --exclude-regex '^(simulation|model_)'
+# The tests that write hundreds of megabytes take several times longer.
+sanitize-address sanitize-thread: export PYTEST_TIMEOUT := 1200
 # The reports go to files, because a cluster test may pass although one of its nodes has crashed.
 # Of undefined behavior only the summary does; its stack is in the node's log.
 # Some tests send SIGSEGV on purpose, which must not count as a report.

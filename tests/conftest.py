@@ -1,6 +1,6 @@
-"""Makes the fixtures of tests/support available to all suites."""
+"""Makes the fixtures and hooks of tests/support available to all suites."""
 
 import pytest
 
 pytest.register_assert_rewrite("support")
-pytest_plugins = ["support.fixtures"]
+pytest_plugins = ["support.fixtures", "support.scheduling"]
