@@ -27,8 +27,9 @@ def test_no_answer_differs_silently(oracle, subject):
     cases = [make_case(SEED, index, [subject]) for index in range(CASE_COUNT)]
     report = run_cases(filter(oracle.can_judge, cases), oracle)
     assert report.count_failures() == 0, report.format_groups()
-    # Refusing everything would also avoid silent differences.
-    assert report.outcome_counts[Outcome.AGREE] > len(cases) / 10, report.format_counts()
+    # Refusing everything would also avoid silent differences. Most generated JSON operations are unsupported.
+    min_agreement_count = len(cases) / (10 if subject == "json" else 5)
+    assert report.outcome_counts[Outcome.AGREE] > min_agreement_count, report.format_counts()
 
 
 class FaultySession(Session):
