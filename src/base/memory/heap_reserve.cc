@@ -5,6 +5,7 @@
 #include <cstdlib>
 #include <vector>
 
+#include "base/memory/mallctl.h"
 #include "base/thread.h"
 
 namespace quorate {
@@ -31,6 +32,7 @@ void refill_reserve(size_t reserve_bytes) {
 
 HeapReserve::HeapReserve(size_t reserve_bytes)
     : thread_(start_thread("heap_reserve", [this, reserve_bytes] {
+        if (mallctl == nullptr) return;  // Other allocators unmap the chunks, and stall all threads for it.
         do {
           if (!is_paused_) refill_reserve(reserve_bytes);
         } while (wakeup_.wait(kRefillInterval));
