@@ -54,6 +54,7 @@ sanitize-thread: SANITIZERS := thread
 sanitize-thread: export CTEST_FLAGS := --exclude-regex '^(simulation|model_)'
 # The tests that write hundreds of megabytes take several times longer.
 sanitize-address sanitize-thread: export PYTEST_TIMEOUT := 1200
+sanitize-address sanitize-thread: export QUORATE_TEST_TIMEOUT_SCALE := 4
 # The reports go to files, because a cluster test may pass although one of its nodes has crashed.
 # Of undefined behavior only the summary does; its stack is in the node's log.
 # Some tests send SIGSEGV on purpose, which must not count as a report.

@@ -9,7 +9,7 @@ import pytest
 from psycopg import pq
 
 from support.sql import ENDLESS_QUERY, Outcome, expect_sqlstate, make_series, receive_outcomes, send_commands
-from support.waiting import wait_until
+from support.waiting import TIMEOUT_SCALE, wait_until
 
 MAX_SLOW_READ_COUNT = 64
 MAX_SLOW_BLOCK_STATEMENT_COUNT = 96
@@ -119,7 +119,8 @@ def test_job_that_would_exceed_the_backlog_bound_fails(start_cluster):
     node = start_node(start_cluster, "1GiB")
     node.query(f"CREATE PROCEDURE multiply() AS $$ SELECT enqueue('multiply') FROM ({make_series(5000)}) $$")
     node.query("SELECT enqueue('multiply')")
-    wait_until(lambda: node.get_status().get("pending_job_count", 0) > 995_000, "the backlog is full", 240)
+    wait_until(lambda: node.get_status().get("pending_job_count", 0) > 995_000, "the backlog is full",
+               timeout_s=240 * TIMEOUT_SCALE)
     query = "SELECT error FROM quorate_jobs WHERE state = 'failed' LIMIT 1"
     [(error,)] = wait_until(lambda: node.query(query), "a job fails")
     assert error.startswith("54000") and "limit of 1000000 pending jobs" in error

@@ -8,6 +8,7 @@ import subprocess
 from typing import Any
 
 from support.cluster import BINARY, Cluster, Node
+from support.waiting import TIMEOUT_SCALE
 
 
 def reserve_port(stack: contextlib.ExitStack) -> int:
@@ -33,7 +34,8 @@ class Administrator(contextlib.ExitStack):
 
     def run_command(self, command: str, expected_exit_code: int = 0) -> str:
         """Returns the subcommand's standard output, followed by its standard error."""
-        result = subprocess.run(self.make_command(command), capture_output=True, text=True, timeout=120)
+        result = subprocess.run(self.make_command(command), capture_output=True, text=True,
+                                timeout=120 * TIMEOUT_SCALE)
         assert result.returncode == expected_exit_code, result.stdout + result.stderr
         return result.stdout + result.stderr
 
@@ -73,7 +75,7 @@ class Administrator(contextlib.ExitStack):
         """The procedure of docs/operations.md."""
         node = self.add_node_table(name, is_voter)
         self.start_node(node)
-        self.run_command(f"add-node --node {name}")
+        self.run_command(f"add-node --node {name} --timeout-seconds {60 * TIMEOUT_SCALE}")
         return node
 
     def remove_node(self, name: str) -> None:

@@ -11,7 +11,7 @@ from typing import Container, Optional
 import psycopg
 
 from support.cluster import Cluster, Connection, Node
-from support.waiting import wait_until
+from support.waiting import TIMEOUT_SCALE, wait_until
 
 # Entries have no unique key, so a command that takes effect twice is visible.
 SCHEMA = """
@@ -93,7 +93,7 @@ class Load:
             if error is None:
                 self._cluster.wait_for_master()
                 for writer in self._writers:
-                    writer.result(timeout=60)
+                    writer.result(timeout=60 * TIMEOUT_SCALE)
                 self._check_nodes()
         finally:
             self._is_abandoned.set()
