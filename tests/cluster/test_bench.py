@@ -34,7 +34,7 @@ def test_every_answer_is_right_after_faults(scenario: str, tmp_path: Path) -> No
     assert answers["violations"] == []
     assert answers["committed_count"] > 1000 and answers["read_count"] > 0 and answers["duplicate_count"] > 0
     assert sum(phase["election_count"] for phase in report["phases"]) >= 1
-    assert report["phases"][-1]["acknowledged_count"] > 0
+    assert [phase for phase in report["phases"] if phase["is_measured"]][-1]["acknowledged_count"] > 0
 
 
 def test_blocks_commit_each_receipt_once(tmp_path: Path) -> None:

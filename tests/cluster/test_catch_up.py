@@ -168,4 +168,6 @@ def test_node_that_is_far_behind_refuses_clients_instead_of_holding_them(start_c
                 client.execute(statement)
         limit_bandwidth(cluster, 0)
         cluster.wait_for_master()
-        assert client.execute("SELECT count(*) FROM items").fetchall() == [(count,)]
+        # If its replay is slow, c1 takes a snapshot. That restarts it, and so closes the connection.
+        with node.connect() if count_snapshots(node) else client as reader:
+            assert reader.execute("SELECT count(*) FROM items").fetchall() == [(count,)]

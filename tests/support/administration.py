@@ -16,7 +16,10 @@ def reserve_port(stack: contextlib.ExitStack) -> int:
     reservation = stack.enter_context(socket.socket())
     reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
     reservation.bind(("127.0.0.1", 0))
-    return int(reservation.getsockname()[1])
+    with socket.socket(type=socket.SOCK_DGRAM) as probe, contextlib.suppress(OSError):
+        probe.bind(reservation.getsockname())  # A peer port must be free for UDP too.
+        return int(reservation.getsockname()[1])
+    return reserve_port(stack)
 
 
 class Administrator(contextlib.ExitStack):
