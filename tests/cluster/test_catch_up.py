@@ -8,7 +8,7 @@ import pytest
 from support.load import Load
 from support.processes import get_peak_memory_bytes, has_sanitizer, limit_file_size, suspend_thread
 from support.sql import ENDLESS_QUERY, expect_sqlstate, make_series, receive_outcomes, send_commands
-from support.waiting import wait_until
+from support.waiting import TIMEOUT_SCALE, wait_until
 
 MEMORY_LIMIT_MIB = 256
 FLAGS = ("--layout", "1,1,1", "--log-retention", "1MiB", "--memory-limit", f"{MEMORY_LIMIT_MIB}MiB")
@@ -76,7 +76,7 @@ def test_one_transfer_suffices_when_it_outlasts_the_retained_log(start_cluster):
     with Load(cluster) as load:
         cluster.control("wipe c1")
         load.write_megabytes(200)
-        limit_bandwidth(cluster, 20)
+        limit_bandwidth(cluster, 20 // TIMEOUT_SCALE)  # The transfer must outlast the writes.
         cluster.control("start c1")
         wait_for_transfer(node)
         load.write_megabytes(200)
