@@ -94,9 +94,12 @@ void Context::merge_incarnation(const NodeIncarnation& entry) {
   const auto known = std::ranges::find(durable.incarnations, entry.node, &NodeIncarnation::node);
   if (known == durable.incarnations.end()) {
     durable.incarnations.push_back(entry);
+  } else if (known->incarnation < entry.incarnation) {
+    known->incarnation = entry.incarnation;
   } else {
-    known->incarnation = std::max(known->incarnation, entry.incarnation);
+    return;
   }
+  ++incarnation_list_version;
 }
 
 void Context::merge_incarnations(const std::vector<NodeIncarnation>& entries) {

@@ -58,7 +58,8 @@ struct Context {
   LogHealth log_health;
 
   Incarnation incarnation;
-  bool is_recovered = false;  // Until then this node counts toward no quorum.
+  uint64_t incarnation_list_version = 0;  // Counts the changes to `durable.incarnations`.
+  bool is_recovered = false;              // Until then this node counts toward no quorum.
   bool is_healthy = true;
   bool is_shutting_down = false;
   std::optional<Index> missing_index;             // An index that no peer's log could supply.

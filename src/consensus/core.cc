@@ -145,13 +145,14 @@ void Core::Components::dispatch_current_term(NodeId from, Message& message) {
           [&](Probe& probe) { get_follower().on_probe(from, probe); },
           [&](ReadIndexRequest& request) { read_client.on_request(from, message.incarnation, request); },
           [&](Append& append) { get_follower().on_append(std::move(append)); },
+          [&](SharedVotes& votes) { get_follower().on_votes(votes); },
           [](auto&) {},
       },
       message.body);
 }
 
 Follower& Core::Components::get_follower() {
-  if (!follower || follower->get_term() != context.durable.term) follower.emplace(context);
+  if (!follower || follower->get_term() != context.durable.term) follower.emplace(context, peers);
   return *follower;
 }
 
@@ -201,6 +202,7 @@ void Core::Components::run_timers() {
     get_follower().run_timers();
     fetch_client.run_timers();
   }
+  read_client.complete_reads();
   fetch_server.run_timers();
   catch_up.run_timers();
   request_snapshot();

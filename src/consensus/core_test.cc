@@ -77,6 +77,22 @@ class CoreTest : public testing::Test {
     receive(from, 2, Acknowledgement{1, {index}, {index}, {index}, is_recovered});
   }
 
+  // The sender refuses index 5 of term 2. It has voted up to `vote_bound`, now or before a restart.
+  void receive_refusal(const std::string& from, uint64_t vote_bound) {
+    receive(from, 2,
+            Acknowledgement{
+                1, {5}, {5}, {4}, true, Refusal{make_position(5, 2), {5}}, make_position(vote_bound, 2)});
+  }
+
+  // Advances the time until a1 resigns, at most by `duration`.
+  std::optional<Resignation> wait_for_resignation(Duration duration) {
+    for (const TimePoint end = now_ + duration; now_ < end && get_sent<Resignation>().empty();) {
+      core_->tick(now_ += kTickInterval);
+      output_ = core_->take_output();
+    }
+    return get_sent<Resignation>().empty() ? std::nullopt : std::optional(get_sent<Resignation>().front());
+  }
+
   void report_done(LogEpoch epoch, LogPosition position) {
     core_->on_executed(position);
     core_->on_flushed(epoch, position);
@@ -195,6 +211,63 @@ TEST_F(CoreTest, MasterCommitsWithThreeRecoveredFollowers) {
   EXPECT_EQ(core_->get_commit_index(), Index{1});
   receive_vote("c1", 4);
   EXPECT_EQ(core_->get_commit_index(), Index{4});
+}
+
+TEST_F(CoreTest, FollowerSharesNoVoteBeforeItHasRecovered) {
+  const std::vector<NodeIncarnation> incarnations{{make_node_id("a1"), incarnation_},
+                                                  {make_node_id("a2"), {1}},
+                                                  {make_node_id("b1"), {1}},
+                                                  {make_node_id("b2"), {1}}};
+  receive("b1", 1, Heartbeat{.round = 1, .incarnations = IncarnationList{1, incarnations}});
+  EXPECT_THAT(get_sent<SharedVotes>(), IsEmpty());
+  recover();
+  EXPECT_THAT(get_sent<SharedVotes>(), SizeIs(1));
+}
+
+TEST_F(CoreTest, FollowerCommitsAnInheritedBatchOnlyWithTheTermsFirst) {
+  recover();
+  receive_append(2, 1, {make_term_start(4, 2)});
+  for (const uint64_t index : {3, 4}) {
+    EXPECT_EQ(core_->get_commit_index(), Index{1});
+    for (const char* name : {"a2", "b1", "b2", "c1"})
+      receive(name, 2, SharedVotes{1, {{make_node_id(name), {index}}}});
+  }
+  EXPECT_EQ(core_->get_commit_index(), Index{4});
+}
+
+TEST_F(CoreTest, BatchIsDroppedOnlyIfTheProofHoldsAtTheResignation) {
+  for (const bool has_restart : {false, true}) {
+    SetUp();
+    win_election();
+    core_->append(make_commands(5, 5, 2));
+    for (const char* name : {"a2", "b1", "b2"}) receive_refusal(name, 4);
+    EXPECT_FALSE(wait_for_resignation(kHandoverTimeout / 2));
+    if (has_restart) receive("b2", 2, Ping{}, /*incarnation=*/2);
+    EXPECT_EQ(wait_for_resignation(kHandoverTimeout).value().dropped.has_value(), !has_restart);
+  }
+}
+
+TEST_F(CoreTest, DelayedRefusalsDoNotDropABatchAfterForcedVotes) {
+  win_election();
+  core_->append(make_commands(5, 5, 2));
+  report_done(LogEpoch{0}, make_position(5, 2));
+  for (Duration elapsed{}; elapsed < 2 * kForcedVoteDelay; elapsed += kRequestInterval) {
+    for (const char* name : {"a2", "b1", "b2"})
+      receive_refusal(name, elapsed > kForcedVoteDelay + kRequestInterval ? 4 : 5);
+    ASSERT_FALSE(wait_for_resignation(kRequestInterval));
+  }
+}
+
+// Indexes 2 and 3 may have committed in term 1.
+TEST_F(CoreTest, ReadIndexIsNotLoweredBeforeTheTermsFirstCommit) {
+  win_election();
+  receive("b1", 2, ReadIndexRequest{1});
+  std::vector<Index> indexes;
+  for (const char* name : {"a2", "b2", "c1"}) {
+    receive(name, 2, Acknowledgement{.round = 9, .is_recovered = true, .vote_bound = make_position(1, 1)});
+    for (const ReadIndexReply& reply : get_sent<ReadIndexReply>()) indexes.push_back(reply.index);
+  }
+  EXPECT_THAT(indexes, testing::ElementsAre(Index{4}));
 }
 
 TEST_F(CoreTest, MasterOfAnEndedTermAppendsNothing) {

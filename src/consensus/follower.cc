@@ -9,10 +9,13 @@ namespace quorate::consensus {
 
 void Follower::on_heartbeat(NodeId from, Heartbeat heartbeat) {
   context_.note_master_contact(from);
-  context_.merge_incarnations(heartbeat.incarnations);
   context_.log.learn_commit(heartbeat.committed);
-  if (heartbeat.incarnations.empty()) heartbeat.incarnations = heartbeat_.incarnations;
-  if (heartbeat.round > heartbeat_.round) heartbeat_ = std::move(heartbeat);
+  round_ = std::max(round_, heartbeat.round);
+  forced_index_ = std::max(forced_index_, heartbeat.forced_index);
+  if (heartbeat.incarnations && heartbeat.incarnations->version > incarnations_.version) {
+    incarnations_ = std::move(*heartbeat.incarnations);
+    context_.merge_incarnations(incarnations_.entries);
+  }
   acknowledgement_deadline_ = context_.now;
 }
 
@@ -24,6 +27,7 @@ void Follower::on_probe(NodeId from, const Probe& probe) {
 void Follower::on_append(Append append) {
   context_.note_master_contact(append.master);
   relay_append(append);
+  tally_.add_votes(append.votes);
   LocalLog& log = context_.log;
   if (append.batches.empty() || append.batches.front().first_index <= log.get_end().index + 1) {
     merge_append(append);
@@ -66,41 +70,74 @@ Index Follower::get_matched_index() const {
 }
 
 void Follower::run_timers() {
-  if (!context_.master || heartbeat_.round == 0) return;
-  Acknowledgement acknowledgement = make_acknowledgement();
+  if (context_.master && round_ > 0) {
+    const Acknowledgement acknowledgement = make_acknowledgement();
+    send_acknowledgement(acknowledgement);
+    if (acknowledgement.is_recovered) share_vote(acknowledgement.voted_index);
+  }
+  context_.log.commit_voted(term_, [&](NodeId id) { return tally_.get_vote(id); });
+}
+
+void Follower::send_acknowledgement(Acknowledgement acknowledgement) {
   const bool has_progress =
       acknowledgement.voted_index > acknowledged_.voted_index ||
       (acknowledgement.refusal &&
        (!acknowledged_.refusal || acknowledgement.flushed_index > acknowledged_.flushed_index));
   if (!has_progress && context_.now < acknowledgement_deadline_.value_or(TimePoint::max())) return;
 
-  for (const NodeIncarnation& entry : context_.durable.incarnations) {
-    const bool is_known = std::ranges::find(heartbeat_.incarnations, entry) != heartbeat_.incarnations.end();
-    if (!is_known) acknowledgement.incarnations.push_back(entry);
-  }
   acknowledged_ = acknowledgement;
   acknowledgement_deadline_.reset();
+  acknowledgement.incarnations = find_unlisted_incarnations();
   context_.send_message(*context_.master, std::move(acknowledgement));
+}
+
+std::vector<NodeIncarnation> Follower::find_unlisted_incarnations() const {
+  std::vector<NodeIncarnation> unlisted;
+  for (const NodeIncarnation& entry : context_.durable.incarnations) {
+    if (std::ranges::count(incarnations_.entries, entry) == 0) unlisted.push_back(entry);
+  }
+  return unlisted;
+}
+
+void Follower::share_vote(Index index) {
+  if (shared_vote_ == std::pair(incarnations_.version, index) ||
+      !context_.get_quorum().has_voter(context_.self))
+    return;
+  // A node that knows of a later incarnation votes through the master alone, until the master lists it.
+  if (!find_unlisted_incarnations().empty()) return;
+  shared_vote_ = {incarnations_.version, index};
+  const SharedVotes vote{incarnations_.version, {{context_.self, index}}};
+  tally_.add_votes(vote);
+  for (const NodeId voter : context_.get_quorum().get_voters()) {
+    if (needs_vote(voter)) context_.send_message(voter, vote);
+  }
+}
+
+// The master's site learns of a commit from the master at once.
+bool Follower::needs_vote(NodeId voter) const {
+  if (voter == context_.self || voter == context_.master) return false;
+  return context_.options.shares_votes_between_sites ||
+         (peers_.is_in_own_site(voter) && !peers_.is_in_own_site(*context_.master));
 }
 
 Acknowledgement Follower::make_acknowledgement() {
   LocalLog& log = context_.log;
   const Index matched_index = get_matched_index();
-  Acknowledgement result{.round = heartbeat_.round,
+  Acknowledgement result{.round = round_,
                          .received_index = matched_index,
                          .flushed_index = std::min(matched_index, log.get_flushed_index()),
                          .voted_index = std::min(matched_index, log.get_voted_index()),
                          .is_recovered = context_.is_recovered,
                          .can_vote = context_.can_vote()};
   const std::optional<Refusal>& refusal = log.get_refusal();
-  if (!refusal || refusal->command.index > matched_index) return result;
-
-  if (refusal->command.index <= heartbeat_.forced_index) {
-    log.assume_voted_through_end();
-    result.voted_index = std::min(result.flushed_index, heartbeat_.forced_index);
+  if (refusal && refusal->command.index <= matched_index) {
+    result.refusal = refusal;
+    if (refusal->command.index <= forced_index_) {
+      log.assume_voted_through_end();
+      result.voted_index = std::min(result.flushed_index, forced_index_);
+    }
   }
-  result.refusal = refusal;
-  result.has_never_voted_for_refused = context_.is_recovered && log.has_never_voted_for(refusal->command);
+  result.vote_bound = log.get_vote_bound();
   return result;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <vector>
 
 #include "consensus/replicator.h"
@@ -8,18 +9,19 @@ namespace quorate::consensus {
 
 // Sends a master's heartbeats, and answers read index requests from their acknowledgements.
 //
-// A read index is the commit index at the request's arrival. It is valid if no later term had a master
-// when the read began, which nodes that intersect every election can confirm: the master, the requester,
-// and those that answer a heartbeat sent after the arrival.
+// A follower may commit a batch before the master does, so a read index is the end of the log at the
+// request's arrival. It is valid if no later term had a master when the read began, which nodes that
+// intersect every election can confirm: the master, the requester, and those that answer a heartbeat sent
+// after the arrival.
 class Heartbeats {
  public:
-  // `term_start_index` is that of the term's first batch.
-  Heartbeats(Context& context, const PeerMonitor& peers, const Replicator& replicator, Index term_start_index)
-      : context_(context), peers_(peers), replicator_(replicator), term_start_index_(term_start_index) {}
+  Heartbeats(Context& context, const PeerMonitor& peers, const Replicator& replicator)
+      : context_(context), peers_(peers), replicator_(replicator) {}
 
   void on_read_request(NodeId from, Incarnation incarnation, const ReadIndexRequest& request);
   // See Heartbeat::forced_index.
   void set_forced_index(Index index) { forced_index_ = index; }
+  Index get_forced_index() const { return forced_index_; }
   void run_timers();
 
  private:
@@ -32,18 +34,19 @@ class Heartbeats {
   };
 
   bool try_answer(const Read& read);
+  void lower_read_indexes();
   std::vector<NodeId> choose_confirmers() const;
-  void send_round(const std::vector<NodeId>& receivers, const std::vector<NodeIncarnation>& incarnations);
+  void send_round(const std::vector<NodeId>& receivers, std::optional<IncarnationList> incarnations);
 
   Context& context_;
   const PeerMonitor& peers_;
   const Replicator& replicator_;
-  Index term_start_index_;
   Index forced_index_;
   uint64_t round_ = 0;
   TimePoint round_time_;
   TimePoint broadcast_time_;
   std::vector<Read> reads_;
+  std::deque<Read> answered_reads_;  // With an index that has not committed, oldest first.
 };
 
 }  // namespace quorate::consensus

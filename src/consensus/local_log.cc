@@ -69,6 +69,14 @@ void LocalLog::commit_through(Index index) {
   actions_.emplace_back(Commit{index});
 }
 
+void LocalLog::commit_voted(Term term, absl::FunctionRef<Index(NodeId)> get_vote) {
+  if (commit_index_ == shape_.end.index) return;
+  // Beyond the end of this log, the membership may have changed.
+  const Index index = std::min(memberships_.get_quorum().get_voted_index(get_vote), shape_.end.index);
+  // Votes for an inherited batch do not commit it: a more recent log without it could still win.
+  if (index > commit_index_ && get_term_at(index) == term) commit_through(index);
+}
+
 void LocalLog::learn_commit(LogPosition position) {
   if (position.index <= commit_index_) return;
   reported_commit_index_ = std::max(reported_commit_index_, position.index);
@@ -79,13 +87,14 @@ void LocalLog::on_flushed(LogEpoch epoch, LogPosition position) {
   if (epoch != epoch_ || !contains_position(shape_, position)) return;
   flushed_index_ = std::max(flushed_index_, position.index);
   unflushed_.release_through(flushed_index_);
+  raise_vote_bound(get_voted_index());
 }
 
 void LocalLog::on_executed(LogPosition position) {
   if (refusal_ || !contains_position(shape_, position)) return;
   executed_index_ = std::max(executed_index_, position.index);
   unexecuted_.release_through(executed_index_);
-  if (has_never_voted_for(position)) vote_bound_ = position;
+  raise_vote_bound(get_voted_index());
 }
 
 void LocalLog::on_execution_refused(const Refusal& refusal) {
@@ -110,8 +119,9 @@ size_t LocalLog::get_queued_bytes() const {
   return std::max(unflushed_.get_byte_count(), refusal_ ? 0 : unexecuted_.get_byte_count());
 }
 
-void LocalLog::assume_voted_through_end() {
-  if (has_never_voted_for(shape_.end)) vote_bound_ = shape_.end;
+void LocalLog::raise_vote_bound(Index index) {
+  if (const LogPosition position = get_position(shape_, index); is_more_recent(position, vote_bound_))
+    vote_bound_ = position;
 }
 
 }  // namespace quorate::consensus

@@ -24,6 +24,9 @@ class LocalLog {
 
   // Does nothing unless `index` is above the commit index.
   void commit_through(Index index);
+  // The commit rule, for the master and its followers alike: commits as much of the log as a quorum has voted
+  // for in `term`, if that ends with a batch of `term`.
+  void commit_voted(Term term, absl::FunctionRef<Index(NodeId)> get_vote);
   // Commits as much as the log provably shares with a log that is committed up to `position`.
   void learn_commit(LogPosition position);
 
@@ -55,10 +58,13 @@ class LocalLog {
   const std::optional<Refusal>& get_refusal() const { return refusal_; }
   bool has_diverged() const { return refusal_ && refusal_->batch_first_index <= commit_index_; }
   // Records that this node may have voted for anything now in its log, whether or not it executes it.
-  void assume_voted_through_end();
-  bool has_never_voted_for(LogPosition position) const { return is_more_recent(position, vote_bound_); }
+  void assume_voted_through_end() { raise_vote_bound(shape_.end.index); }
+  // After recovery, no vote of this node that any node can count was for a more recent position.
+  LogPosition get_vote_bound() const { return vote_bound_; }
 
  private:
+  void raise_vote_bound(Index index);
+
   std::vector<Action>& actions_;
   LogShape shape_;
   LogCache cache_;
@@ -71,7 +77,7 @@ class LocalLog {
   ByteWindow unflushed_;
   ByteWindow unexecuted_;
   std::optional<Refusal> refusal_;
-  LogPosition vote_bound_;  // No vote of this node was for a more recent position.
+  LogPosition vote_bound_;
 };
 
 }  // namespace quorate::consensus

@@ -13,7 +13,7 @@ Master::Master(Context& context, const PeerMonitor& peers, const std::optional<R
       start_time_(context.now),
       term_start_index_(open_term(dropped)),
       replicator_(context, peers),
-      heartbeats_(context, peers, replicator_, term_start_index_),
+      heartbeats_(context, peers, replicator_),
       placement_(context, peers, replicator_,
                  context.now + (was_handed_over ? kPlacementCooldown : Duration())) {
   announce_term();
@@ -96,7 +96,7 @@ void Master::stop_sequencer() {
 void Master::run_timers() {
   context_.note_master_contact(context_.self);
   replicator_.update_followers();
-  advance_commit_index();
+  context_.log.commit_voted(context_.durable.term, [&](NodeId id) { return replicator_.get_vote(id); });
   replicator_.update_followers();  // The commit may have removed one.
   heartbeats_.run_timers();
   replicator_.run_timers();
@@ -112,15 +112,6 @@ void Master::run_timers() {
   }
   check_master_eligibility();
   if (handover_) advance_handover();
-}
-
-void Master::advance_commit_index() {
-  LocalLog& log = context_.log;
-  const Index index = context_.get_quorum().get_voted_index([&](NodeId id) {
-    return id == context_.self ? log.get_voted_index() : replicator_.find_follower(id)->get_vote();
-  });
-  // Votes for an inherited batch do not commit it: a more recent log without it could still win.
-  if (index >= term_start_index_) log.commit_through(index);
 }
 
 bool Master::is_active(NodeId id) const {
@@ -162,7 +153,7 @@ void Master::promote_learner() {
 
 void Master::resolve_refusals() {
   if (handover_ && handover_->dropped) return;
-  if (const auto dropped = find_droppable_batch(context_, replicator_)) {
+  if (const auto dropped = find_droppable_batch(context_, replicator_, heartbeats_.get_forced_index())) {
     stop_sequencer();
     return start_handover({.is_required = true, .dropped = dropped});
   }
@@ -242,10 +233,10 @@ bool Master::is_ready_to_succeed(NodeId id) const {
 void Master::resign(NodeId successor) {
   stop_sequencer();
   has_resigned_ = true;
-  Resignation resignation{successor, handover_ ? handover_->dropped : std::nullopt};
-  if (resignation.dropped && resignation.dropped->batch_first_index <= context_.log.get_commit_index()) {
-    resignation.dropped.reset();
-  }
+  Resignation resignation{successor};
+  // A node that has restarted during the handover may have voted for the batch, so the proof must hold now.
+  if (handover_ && handover_->dropped)
+    resignation.dropped = find_droppable_batch(context_, replicator_, heartbeats_.get_forced_index());
   for (const Progress& follower : replicator_.get_followers())
     context_.send_message(follower.id, resignation);
   context_.send_message(context_.self, resignation);

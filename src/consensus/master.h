@@ -25,7 +25,7 @@ class Master {
   void run_timers();
   // Tells the driver that the mastership is over, unless it has been told.
   void stop_sequencer();
-  // If so, this object must do nothing more: a successor may rely on its last commit index.
+  // If so, this object must do nothing more: a successor may rely on its last proof for a drop.
   bool has_resigned() const { return has_resigned_; }
 
   Replicator& get_replicator() { return replicator_; }
@@ -46,7 +46,6 @@ class Master {
   void append_membership(Membership membership, std::optional<LogPosition> dropped_command);
   void start_sequencer();
   void pause_sequencer();
-  void advance_commit_index();
   bool is_active(NodeId id) const;
   bool can_change_membership() const;
   void promote_learner();

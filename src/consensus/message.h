@@ -94,12 +94,31 @@ struct Resignation {
 
 // ---- Replication from the master to voters and learners.
 
+// The latest incarnations that a master knows. Within its term, each change gives a higher version.
+struct IncarnationList {
+  uint64_t version = 0;
+  std::vector<NodeIncarnation> entries;
+};
+
+struct Vote {
+  NodeId voter;
+  Index index;
+};
+
+// Votes for a follower to count. Each is from the incarnation in the list of `list_version`, and its voter
+// knew of no incarnation beyond that list. So no voter among those of one version knew that another had
+// restarted.
+struct SharedVotes {
+  uint64_t list_version = 0;
+  std::vector<Vote> votes;
+};
+
 struct Heartbeat {
   uint64_t round = 0;
   LogPosition committed;
   // A follower that has refused a batch up to this index votes for it all the same, once it is flushed.
   Index forced_index;
-  std::vector<NodeIncarnation> incarnations;  // Empty in the frequent rounds that only confirm reads.
+  std::optional<IncarnationList> incarnations;  // Unset in the frequent rounds that only confirm reads.
 };
 
 // Follows all earlier appends on the replication channel, so its reply shows which were lost.
@@ -112,13 +131,14 @@ struct ProbeReply {
   LogShape log;  // From the commit index on.
 };
 
-// Without batches, it only announces `committed`.
+// Without batches, it only announces `committed` and `votes`.
 struct Append {
   NodeId master;
   Term previous_term;  // Of the index before the first batch.
   std::vector<Batch> batches;
   LogPosition committed;
   std::vector<NodeId> relay_to;  // Nodes of the receiver's site that it forwards this message to.
+  SharedVotes votes;             // Those beyond `committed` that the master holds, its own included.
 };
 
 // The indexes are those of the master's log.
@@ -129,7 +149,7 @@ struct Acknowledgement {
   Index voted_index;  // Flushed and executed.
   bool is_recovered = false;
   std::optional<Refusal> refusal;
-  bool has_never_voted_for_refused = false;
+  LogPosition vote_bound;                     // See LocalLog::get_vote_bound.
   std::vector<NodeIncarnation> incarnations;  // Those that the master's heartbeats have not listed.
   bool can_vote = true;                       // See Context::can_vote.
 };
@@ -162,16 +182,18 @@ struct ReadIndexRequest {
   uint64_t id = 0;
 };
 
+// Every batch that had committed when the request was first sent ends at or before `index`. The batch at
+// `index` need not have committed, and may be replaced. A second reply may lower `index`.
 struct ReadIndexReply {
   Incarnation requester;
   uint64_t id = 0;
-  LogPosition committed;
+  Index index;
 };
 
 using MessageBody =
     std::variant<Ping, StaleIncarnation, RecoveryRequest, RecoveryReply, VoteRequest, VoteGrant, Resignation,
                  Heartbeat, Probe, ProbeReply, Append, Acknowledgement, LogUnavailable, FetchRequest,
-                 FetchReply, ReadIndexRequest, ReadIndexReply, CommitConflict>;
+                 FetchReply, ReadIndexRequest, ReadIndexReply, CommitConflict, SharedVotes>;
 
 struct Message {
   ClusterId cluster_id;

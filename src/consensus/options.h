@@ -22,6 +22,12 @@ struct Options {
   // to spare. See journal/replication-fan-out.md.
   bool sends_to_each_voter = false;
 
+  // Followers send their votes to every voter, not only to the master and within their site. While a voter is
+  // down, that saves some sites the detour through the master: 5 ms of 50 in three sites of two voters. It is
+  // off because it more than doubles the messages for each batch. Turn it on for five or more sites.
+  // See journal/shared-votes.md.
+  bool shares_votes_between_sites = false;
+
   size_t max_unvoted_bytes = 8 * kMiB;   // Sent to one follower. One batch may exceed it.
   size_t max_append_bytes = 512 * kKiB;  // In one Append. One batch may exceed it.
   size_t log_tail_bytes = 32 * kMiB;     // Flushed batches kept in memory.

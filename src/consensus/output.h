@@ -56,7 +56,7 @@ struct StopSequencer {
   Index last_index;
 };
 
-// The reads up to `id` are linearizable on any committed snapshot at or above `index`.
+// The reads up to `id` are linearizable on any committed snapshot at or above `index`, which has committed.
 struct ReadIndexReady {
   ReadId id;
   Index index;

@@ -4,7 +4,7 @@
 #include <string>
 
 #include "consensus/byte_window.h"
-#include "consensus/message.h"
+#include "consensus/log_shape.h"
 #include "consensus/timing.h"
 
 namespace quorate::consensus {
@@ -33,6 +33,7 @@ struct Progress {
   Index received_index;
   TimePoint receipt_time;  // When received_index last rose.
   Index announced_commit_index;
+  Index announced_site_index;  // See Replicator::get_site_commit_index.
   ByteWindow unreceived;
   ByteWindow unvoted;
   Duration queue_delay{};               // How much longer than a round trip its last receipt took.
@@ -45,6 +46,10 @@ struct Progress {
   TimePoint marker_time;
 
   Index get_vote() const { return acknowledgement.is_recovered ? acknowledgement.voted_index : Index(); }
+  // Whether no node can have counted a vote of this follower for `position`, as of `acknowledgement`.
+  bool has_never_voted_for(LogPosition position) const {
+    return acknowledgement.is_recovered && is_more_recent(position, acknowledgement.vote_bound);
+  }
   // Whether it answers, and commits can count on it. One that reports a hang counts while it keeps up.
   bool is_active(TimePoint now) const {
     return now - acknowledgement_time < kQuorumTimeout && (acknowledgement.can_vote || is_caught_up(now));

@@ -17,15 +17,26 @@ void ReadClient::on_request(NodeId from, Incarnation incarnation, const ReadInde
 void ReadClient::on_reply(const ReadIndexReply& reply) {
   const ReadId id{reply.id};
   if (reply.requester != context_.incarnation || id <= completed_ || id > requested_) return;
-  completed_ = id;
+  answered_ = std::max(answered_, id);
   progress_time_ = context_.now;
-  context_.log.learn_commit(reply.committed);
-  context_.output.actions.emplace_back(ReadIndexReady{id, reply.committed.index});
-  for (; !proxied_requests_.empty() && proxied_requests_.front().read_id <= id;
-       proxied_requests_.pop_front()) {
-    const ProxiedRequest& request = proxied_requests_.front();
-    context_.send_message(request.requester,
-                          ReadIndexReply{request.incarnation, request.request_id, reply.committed});
+  ReadId& latest_id = uncommitted_replies_[reply.index];
+  latest_id = std::max(latest_id, id);
+}
+
+void ReadClient::complete_reads() {
+  const Index commit_index = context_.log.get_commit_index();
+  while (!uncommitted_replies_.empty() && uncommitted_replies_.begin()->first <= commit_index) {
+    const auto [index, id] = *uncommitted_replies_.begin();
+    uncommitted_replies_.erase(uncommitted_replies_.begin());
+    if (id <= completed_) continue;
+    completed_ = id;
+    context_.output.actions.emplace_back(ReadIndexReady{id, index});
+    for (; !proxied_requests_.empty() && proxied_requests_.front().read_id <= id;
+         proxied_requests_.pop_front()) {
+      const ProxiedRequest& request = proxied_requests_.front();
+      context_.send_message(request.requester,
+                            ReadIndexReply{request.incarnation, request.request_id, index});
+    }
   }
 }
 
@@ -39,7 +50,7 @@ void ReadClient::run_timers() {
     context_.request_wakeup(due_time);
     return;
   }
-  if (requested_ == completed_) progress_time_ = context_.now;
+  if (requested_ == answered_) progress_time_ = context_.now;
   requested_ = latest_;
   request_term_ = context_.durable.term;
   request_time_ = context_.now;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "consensus/context.h"
 #include "consensus/fetch_client.h"
@@ -8,7 +9,8 @@
 namespace quorate::consensus {
 
 // Asks the master for read indexes. A request names the latest read, and its reply serves all reads up
-// to that one: they all began before the request was first sent.
+// to that one: they all began before the request was first sent. They complete once this node's commit index
+// has reached the reply's. If a later master has a shorter log, its own reply brings a lower index.
 // A non-voter asks through a proxy, a voter of its site that treats the request as a read of its own. So
 // non-voters add no requests to the master or between sites.
 class ReadClient {
@@ -19,7 +21,10 @@ class ReadClient {
   ReadId add_read() { return ++latest_; }
   void on_request(NodeId from, Incarnation incarnation, const ReadIndexRequest& request);
   void on_reply(const ReadIndexReply& reply);
+  // Sends a request if one is due.
   void run_timers();
+  // Call after the commit index has risen.
+  void complete_reads();
 
  private:
   struct ProxiedRequest {
@@ -35,7 +40,9 @@ class ReadClient {
   const FetchClient& fetch_client_;
   ReadId latest_;
   ReadId requested_;
+  ReadId answered_;
   ReadId completed_;
+  std::map<Index, ReadId> uncommitted_replies_;
   Term request_term_;
   TimePoint request_time_;
   TimePoint progress_time_;  // Of the last reply, or of the first request after all were answered.

@@ -1,6 +1,7 @@
 #include "consensus/replicator.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace quorate::consensus {
 
@@ -11,6 +12,16 @@ Replicator::Replicator(Context& context, const PeerMonitor& peers) : context_(co
 const Progress* Replicator::find_follower(NodeId id) const {
   const auto follower = std::ranges::find(followers_, id, &Progress::id);
   return follower == followers_.end() ? nullptr : &*follower;
+}
+
+Index Replicator::get_vote(NodeId id) const {
+  return id == context_.self ? context_.log.get_voted_index() : find_follower(id)->get_vote();
+}
+
+bool Replicator::has_never_voted_for(NodeId id, LogPosition position) const {
+  if (id == context_.self) return is_more_recent(position, context_.log.get_vote_bound());
+  const Progress* follower = find_follower(id);
+  return follower != nullptr && follower->has_never_voted_for(position);
 }
 
 Progress* Replicator::find_mutable_follower(NodeId id) {
@@ -103,6 +114,7 @@ void Replicator::start_probe(Progress& follower) {
 void Replicator::rewind_follower(Progress& follower) {
   follower.next_index = follower.received_index + 1;
   follower.announced_commit_index = {};
+  follower.announced_site_index = {};
   follower.relayed.reset();
   follower.unreceived = {};
   follower.unvoted.truncate_after(follower.received_index);
@@ -117,7 +129,7 @@ void Replicator::run_timers() {
     }
   }
   for (Progress& follower : followers_) send_batches(follower);
-  announce_commit();
+  send_announcements();
 }
 
 // Returns how far overdue the report is that `follower` has received more. A link with a queue gets
@@ -208,7 +220,9 @@ void Replicator::send_append(Progress& follower, std::vector<Batch> batches) {
   const Index first_index = follower.next_index;
   const ByteWindow::Range range{batches.empty() ? first_index - 1 : batches.back().last_index,
                                 get_byte_count(batches), context_.now};
+  const Index site_index = std::min(get_site_commit_index(follower), range.last_index);
   const auto record_send = [&](Progress& receiver) {
+    receiver.announced_site_index = site_index;
     receiver.announced_commit_index = std::min(context_.log.get_commit_index(), range.last_index);
     if (range.byte_count == 0) return;
     receiver.next_index = range.last_index + 1;
@@ -216,8 +230,10 @@ void Replicator::send_append(Progress& follower, std::vector<Batch> batches) {
     receiver.unvoted.add_range(range);
   };
 
-  Append append{
-      .master = context_.self, .batches = std::move(batches), .committed = context_.log.get_committed()};
+  Append append{.master = context_.self,
+                .batches = std::move(batches),
+                .committed = context_.log.get_committed(),
+                .votes = get_uncommitted_votes()};
   if (!append.batches.empty()) append.previous_term = context_.log.get_term_at(first_index - 1);
   for (Progress& other : followers_) {
     if (context_.options.sends_to_each_voter && is_in_same_remote_site(follower, other)) {
@@ -239,28 +255,43 @@ void Replicator::send_append(Progress& follower, std::vector<Batch> batches) {
   context_.send_message(follower.id, std::move(append));
 }
 
-// Sends the commit index alone: at once within this site, where a wait would be a large part of the clients'
-// latency over the floor, and elsewhere to the followers that no append has brought it to for a short while.
-void Replicator::announce_commit() {
-  const auto needs_announcement = [&](const Progress& follower) {
-    return !follower.probe_id && follower.announced_commit_index <
-                                     std::min(context_.log.get_commit_index(), follower.next_index - 1);
-  };
+SharedVotes Replicator::get_uncommitted_votes() const {
+  SharedVotes shared{context_.incarnation_list_version};
+  for (const NodeId voter : context_.get_quorum().get_voters()) {
+    if (const Index index = get_vote(voter); index > context_.log.get_commit_index())
+      shared.votes.push_back({voter, index});
+  }
+  return shared;
+}
+
+// Returns the index that the site of `follower` can commit once it adds its own votes to those held here.
+Index Replicator::get_site_commit_index(const Progress& follower) const {
+  if (peers_.is_in_own_site(follower.id)) return {};
+  return context_.get_quorum().get_voted_index([&](NodeId id) {
+    const Progress* other = find_follower(id);
+    return other != nullptr && other->site == follower.site ? context_.log.get_end().index : get_vote(id);
+  });
+}
+
+bool Replicator::needs_announcement(const Progress& follower) const {
+  const Index sent_index = follower.next_index - 1;
+  if (follower.probe_id || follower.announced_commit_index >= sent_index) return false;
+  return follower.announced_commit_index < context_.log.get_commit_index() ||
+         follower.announced_site_index < std::min(get_site_commit_index(follower), sent_index);
+}
+
+// Sends the commit index and the votes without a batch. Under load the next batch takes them to the other
+// sites. Within this site, that wait would be a large part of the clients' latency over the floor.
+void Replicator::send_announcements() {
+  const TimePoint now = context_.now;
+  if (std::exchange(end_index_, context_.log.get_end().index) != end_index_) {
+    const bool is_loaded = now - std::exchange(batch_time_, now) < kMaxAnnouncementDelay;
+    announcement_time_ = is_loaded ? now + kMaxAnnouncementDelay : now;
+  }
+  if (now < announcement_time_) context_.request_wakeup(announcement_time_);
   for (Progress& follower : followers_) {
-    if (needs_announcement(follower) && peers_.is_in_own_site(follower.id)) send_append(follower, {});
-  }
-  if (std::ranges::none_of(followers_, needs_announcement)) {
-    announcement_time_.reset();
-    return;
-  }
-  if (!announcement_time_) announcement_time_ = context_.now + kCommitAnnouncementDelay;
-  if (context_.now < *announcement_time_) {
-    context_.request_wakeup(*announcement_time_);
-    return;
-  }
-  announcement_time_.reset();
-  for (Progress& follower : followers_) {
-    if (needs_announcement(follower)) send_append(follower, {});
+    const bool is_due = now >= announcement_time_ || peers_.is_in_own_site(follower.id);
+    if (is_due && needs_announcement(follower)) send_append(follower, {});
   }
 }
 

@@ -21,12 +21,15 @@ class Replicator {
 
   // Follows the membership, and forgets the votes of followers that have restarted.
   void update_followers();
-  // Sends batches, probes and the commit index as they are due.
+  // Sends batches, probes, votes and the commit index as they are due.
   void run_timers();
 
   const std::vector<Progress>& get_followers() const { return followers_; }
   // Returns nullptr if `id` is not a follower.
   const Progress* find_follower(NodeId id) const;
+  // These take a follower or the master itself.
+  Index get_vote(NodeId id) const;
+  bool has_never_voted_for(NodeId id, LogPosition position) const;
 
  private:
   Progress* find_mutable_follower(NodeId id);
@@ -43,14 +46,19 @@ class Replicator {
   bool should_wait_for_site(const Progress& follower) const;
   void send_batches(Progress& follower);
   void send_append(Progress& follower, std::vector<Batch> batches);
-  void announce_commit();
+  SharedVotes get_uncommitted_votes() const;
+  Index get_site_commit_index(const Progress& follower) const;
+  bool needs_announcement(const Progress& follower) const;
+  void send_announcements();
 
   Context& context_;
   const PeerMonitor& peers_;
   std::vector<Progress> followers_;
   uint64_t membership_version_ = 0;
   uint64_t probe_count_ = 0;
-  std::optional<TimePoint> announcement_time_;
+  Index end_index_;
+  TimePoint batch_time_;         // When the log reached `end_index_`.
+  TimePoint announcement_time_;  // Until then, announcements to other sites wait for the next batch.
 };
 
 }  // namespace quorate::consensus

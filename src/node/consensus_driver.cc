@@ -18,8 +18,8 @@ using transport::Channel;
 // poll covers wake times further away than this.
 constexpr Duration kPollInterval = std::chrono::milliseconds(1);
 
-// A node whose vote commits do not wait for shares a flush among the batches of this long.
-constexpr Duration kMaxFlushInterval = std::chrono::milliseconds(3);
+// A node that does not vote shares a flush among the batches of this long.
+constexpr Duration kNonVoterFlushInterval = std::chrono::milliseconds(3);
 
 consensus::Options make_core_options(const ClusterConfig& config, const NodeConfig& self) {
   std::random_device random;
@@ -48,6 +48,7 @@ ConsensusDriver::ConsensusDriver(Parts parts, const consensus::InitialState& sta
                   }),
       wake_timer_(parts_.network) {
   if (parts_.engine.get_replica().get_installed_index() == state.log.end.index) executed_ = state.log.end;
+  if (!parts_.self.is_voter) log_writer_.set_flush_interval(kNonVoterFlushInterval);
   use_core();
 }
 
@@ -192,7 +193,6 @@ void ConsensusDriver::perform_action(const consensus::WriteBatch& action) {
       consensus::decode_membership_record(*action.batch.payload).dropped_command) {
     term_after_drop_ = action.batch.term;
   }
-  log_writer_.set_flush_interval(std::min(core_.get_vote_slack() / 2, kMaxFlushInterval));
   log_writer_.append(action.batch, action.epoch);
   if (action.needs_execution) parts_.engine.replay(action.batch);
 }

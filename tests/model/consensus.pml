@@ -1,16 +1,21 @@
 /*
- * Election, commit, recovery from an old disk or an outage, restarts for snapshots, and the dropping of a
- * refused batch.
+ * Election, commit by the master or by a follower, recovery from an old disk or an outage, restarts for
+ * snapshots, the dropping of a refused batch, and read indexes.
  *
  * Abstractions:
  * - Each master appends one batch, so a log is a set of terms, held as a bit mask.
- * - A message takes effect in one step. Its delay shows in what the receiver remembers: votes, grants and
+ * - A message takes effect in one step. Its delay shows in what the receiver remembers: grants and
  *   recovery replies are counted after their senders have moved on or restarted.
+ * - Votes for batches are kept for good, by list of incarnations. Any node, master or not, may count those of
+ *   one list at any later time, whichever way they travel.
  * - Any node may time out or refuse a batch at any moment, which covers pre-vote, handover and every clock.
  * - A node restarts at most once, so the incarnations that a node knows are a set of nodes.
+ *   The version of a master's list of incarnations is the size of that set.
  * - Site 0 may be rolled back, undetectably. An empty disk is the extreme case.
  * - Progress is checked as a safety property, with CHECK_PROGRESS: from any state, all faults may freeze
  *   around a connected, healthy quorum, and neither recovery nor a master outside it may then block it.
+ * - Reads are checked as an invariant, with CHECK_READS: a read may begin in any state, and the nodes that
+ *   confirm it later could have confirmed it then.
  *
  * Each BUG_ macro removes one safeguard, and must make the check fail.
  */
@@ -24,7 +29,7 @@
 #define MAX_TERM 3
 #endif
 #ifndef MAX_RESTART_COUNT
-#define MAX_RESTART_COUNT 2
+#define MAX_RESTART_COUNT 2 /* At most 4. */
 #endif
 /* Sets of nodes. Smaller ones bound the search for six voters. */
 #ifndef CANDIDATES
@@ -48,6 +53,9 @@
 #define IS_BLOCKING(set) (2 * COUNT(set) >= VOTER_COUNT)
 #define BEFORE(log, first_term) ((log) & (BIT(first_term) - 1))
 #define LAST_TERM(log) ((log) >= 16 -> 4 : ((log) >= 8 -> 3 : ((log) >= 4 -> 2 : ((log) >= 2 -> 1 : 0))))
+#define VERSION_COUNT (MAX_RESTART_COUNT + 1)
+#define LIST(list_term, version) (((list_term) - 1) * VERSION_COUNT + (version))
+#define OWN_LIST(node) LIST(term[node], COUNT(known_restarts[node]))
 #define CONTAINS(log, prefix) (BEFORE(log, LAST_TERM(prefix) + 1) == (prefix))
 
 mtype = { FOLLOWER, CANDIDATE, MASTER, RECOVERING }
@@ -60,25 +68,33 @@ byte known_restarts[VOTER_COUNT];
 
 /* Volatile. */
 mtype role[VOTER_COUNT] = FOLLOWER;
-byte supporters[VOTER_COUNT]; /* A candidate's grants, a master's votes, or replies of recovered peers. */
+byte supporters[VOTER_COUNT]; /* A candidate's grants, or replies of recovered peers. */
 byte unconfirmed[VOTER_COUNT]; /* Replies of peers that were recovering too. */
-byte refusers[VOTER_COUNT];   /* Of a master: those that testify against REFUSED_TERM. */
-bool may_have_voted[VOTER_COUNT]; /* For the refused batch. */
-bool has_committed[VOTER_COUNT];
+byte refusers[VOTER_COUNT];   /* Of a master: those that refuse REFUSED_TERM and have never voted for it. */
+bool is_refusing[VOTER_COUNT];
+byte vote_bound[VOTER_COUNT]; /* No vote of this node was for the batch of a later term. */
+bool has_committed[VOTER_COUNT]; /* Of a master. Only BUG_READ_AT_COMMIT_INDEX needs it. */
 byte outage_peers[VOTER_COUNT]; /* Of a recovered node: those that may still take it for one that restarted. */
 
+/* Messages. */
 byte dropping_terms; /* The terms whose master must drop the refused batch. */
+byte forcing_terms;  /* The terms whose master has forced votes for it. */
+byte list_versions[MAX_TERM + 1]; /* The set of versions that the master of each term has sent. */
+byte listed_restarts[MAX_TERM * VERSION_COUNT];
+byte shared_votes[MAX_TERM * VERSION_COUNT];
 
 /* History, for the assertions. */
 byte restarted;
 byte faulted;   /* Recovering after a fault, which a restart for a snapshot is not. */
 byte in_outage; /* Recovering since a moment at which a quorum was. */
 byte bad_disks;
-byte master_terms;
-byte committed[MAX_TERM + 1]; /* The log that the master of each term committed. */
+byte proposed[MAX_TERM + 1];  /* The log of the master of each term. */
+byte committed[MAX_TERM + 1]; /* The same, once any node has taken it for committed. */
 
 hidden byte counter;
 hidden byte holders;
+hidden byte new_restarts;
+hidden byte kept_votes;
 hidden byte healthy;
 hidden byte linked;
 
@@ -103,13 +119,39 @@ inline adopt_term(node, new_term) {
   fi
 }
 
+/* A master sends its list of incarnations, and passes on `votes` under it. */
+inline publish_list(node, votes) {
+  list_versions[term[node]] = list_versions[term[node]] | BIT(COUNT(known_restarts[node]));
+  listed_restarts[OWN_LIST(node)] = known_restarts[node];
+  shared_votes[OWN_LIST(node)] = votes
+}
+
 /* What earlier incarnations said no longer counts. */
 inline learn_restarts(node, restarts) {
+  new_restarts = (restarts) & ~known_restarts[node];
+  kept_votes = (role[node] == MASTER -> shared_votes[OWN_LIST(node)] : 0);
 #ifndef BUG_KEEP_OLD_VOTES
-  supporters[node] = supporters[node] & ~((restarts) & ~known_restarts[node]);
-  unconfirmed[node] = unconfirmed[node] & ~((restarts) & ~known_restarts[node]);
+  supporters[node] = supporters[node] & ~new_restarts;
+  unconfirmed[node] = unconfirmed[node] & ~new_restarts;
+  kept_votes = kept_votes & ~new_restarts;
 #endif
-  known_restarts[node] = known_restarts[node] | (restarts)
+#ifndef BUG_KEEP_OLD_REFUSALS
+  refusers[node] = refusers[node] & ~new_restarts;
+#endif
+  known_restarts[node] = known_restarts[node] | new_restarts;
+  if
+  :: role[node] == MASTER && committed[term[node]] == 0 -> publish_list(node, kept_votes)
+  :: else
+  fi
+}
+
+/* Keeps only as much of the bound as the checks need, which saves states. */
+inline set_vote_bound(bound) {
+#ifdef CHECK_READS
+  vote_bound[self] = bound
+#else
+  vote_bound[self] = ((bound) >= REFUSED_TERM -> REFUSED_TERM : 0)
+#endif
 }
 
 inline note_master() {
@@ -139,8 +181,7 @@ inline grant_vote(peer) {
 
 inline open_term() {
   note_master();
-  assert(!HAS(master_terms, term[self]));
-  master_terms = master_terms | BIT(term[self]);
+  assert(proposed[term[self]] == 0);
   if
   :: HAS(dropping_terms, term[self]) && HAS(log[self], REFUSED_TERM) ->
      log[self] = BEFORE(log[self], REFUSED_TERM)
@@ -150,7 +191,10 @@ inline open_term() {
     assert(CONTAINS(log[self], committed[counter]))
   }
   log[self] = log[self] | BIT(term[self]);
-  become(self, MASTER)
+  proposed[term[self]] = log[self];
+  is_refusing[self] = is_refusing[self] && HAS(log[self], REFUSED_TERM);
+  become(self, MASTER);
+  publish_list(self, 0)
 }
 
 /* Takes the master's log up to last_term, truncating only on a conflict. */
@@ -164,28 +208,86 @@ inline receive_batches(peer, last_term) {
   if
   :: !CONTAINS(log[self], BEFORE(log[peer], last_term + 1)) -> log[self] = BEFORE(log[peer], last_term + 1)
   :: else
-  fi
+  fi;
+  is_refusing[self] = is_refusing[self] && HAS(log[self], REFUSED_TERM)
+}
+
+#define MAY_VOTE (role[self] != RECOVERING && (!is_refusing[self] || HAS(forcing_terms, term[self])))
+#ifdef BUG_SHARE_UNLISTED_VOTE
+#define IS_LIST_COMPLETE(version) true
+#else
+#define IS_LIST_COMPLETE(version) ((known_restarts[self] & ~listed_restarts[LIST(term[self], version)]) == 0)
+#endif
+
+/* Votes under every list that this node might hold. The master may be gone. */
+inline share_vote() {
+  set_vote_bound(term[self]);
+  for (counter : 0 .. VERSION_COUNT - 1) {
+    if
+    :: HAS(list_versions[term[self]], counter) && IS_LIST_COMPLETE(counter) ->
+       shared_votes[LIST(term[self], counter)] = shared_votes[LIST(term[self], counter)] | BIT(self)
+    :: else
+    fi
+  }
+}
+
+/* A vote that changes no bound only adds behaviours, so casting it at once loses none, and saves states. */
+inline share_vote_early() {
+#ifndef CHECK_READS
+  if
+  :: MAY_VOTE && HAS(log[self], term[self]) && vote_bound[self] >= REFUSED_TERM -> share_vote()
+  :: else
+  fi;
+#endif
+  skip
 }
 
 inline vote(peer) {
-  may_have_voted[self] = REFUSED_TERM != 0 && term[self] >= REFUSED_TERM;
   learn_restarts(peer, known_restarts[self]);
-  supporters[peer] = supporters[peer] | BIT(self)
+  share_vote()
 }
 
-inline commit() {
-  become(self, MASTER);
-  has_committed[self] = true;
-  committed[term[self]] = log[self];
+#define VOTES(vote_term, version) shared_votes[LIST(vote_term, (version) % VERSION_COUNT)]
+#ifdef BUG_MIX_LIST_VERSIONS
+#define HAS_SHARED_QUORUM(vote_term) IS_QUORUM(VOTES(vote_term, 0) | VOTES(vote_term, 1) | VOTES(vote_term, 2))
+#else
+#define HAS_SHARED_QUORUM(vote_term) \
+  (IS_QUORUM(VOTES(vote_term, 0)) || IS_QUORUM(VOTES(vote_term, 1)) || IS_QUORUM(VOTES(vote_term, 2)) || \
+   IS_QUORUM(VOTES(vote_term, 3)) || IS_QUORUM(VOTES(vote_term, 4)))
+#endif
+
+/* Some node takes the batch of commit_term for committed. */
+inline commit(commit_term) {
+  committed[commit_term] = proposed[commit_term];
+#ifdef BUG_READ_AT_COMMIT_INDEX
+  has_committed[self] = role[self] == MASTER;
+#endif
+  list_versions[commit_term] = 0;
+  for (counter : LIST(commit_term, 0) .. LIST(commit_term, VERSION_COUNT - 1)) {
+    listed_restarts[counter] = 0;
+    shared_votes[counter] = 0
+  }
   holders = bad_disks;
   for (counter : 0 .. VOTER_COUNT - 1) {
-    holders = holders | (CONTAINS(log[counter], log[self]) -> BIT(counter) : 0)
+    holders = holders | (CONTAINS(log[counter], proposed[commit_term]) -> BIT(counter) : 0)
   }
   assert(IS_QUORUM(holders));
   for (counter : 1 .. MAX_TERM) {
-    assert(CONTAINS(log[self], committed[counter]) || CONTAINS(committed[counter], log[self]))
+    assert(CONTAINS(proposed[commit_term], committed[counter]) || counter > commit_term);
+    assert(CONTAINS(proposed[counter], proposed[commit_term]) || counter < commit_term || proposed[counter] == 0)
   }
 }
+
+#ifdef BUG_DROP_FORCED_BATCH
+#define HAS_FORCED_VOTES false
+#else
+#define HAS_FORCED_VOTES HAS(forcing_terms, term[self])
+#endif
+#ifdef BUG_DROP_OWN_BATCH
+#define MAY_DROP ((REFUSED_TERM == term[self] && committed[term[self]] == 0) || (IS_BLOCKING(refusers[self]) && !HAS_FORCED_VOTES))
+#else
+#define MAY_DROP (IS_BLOCKING(refusers[self]) && !HAS_FORCED_VOTES)
+#endif
 
 inline resign_to_drop() {
   for (counter : 1 .. term[self]) {
@@ -199,7 +301,8 @@ inline restart() {
   restarted = restarted | BIT(self);
   known_restarts[self] = known_restarts[self] | BIT(self);
   become(self, RECOVERING);
-  may_have_voted[self] = false
+  is_refusing[self] = false;
+  vote_bound[self] = 0
 }
 
 inline note_fault() {
@@ -284,7 +387,9 @@ inline complete_recovery() {
 #ifndef BUG_VOTE_IN_RECOVERY_TERM
   has_voted[self] = true;
 #endif
-  may_have_voted[self] = REFUSED_TERM != 0 && LAST_TERM(log[self]) >= REFUSED_TERM
+#ifndef BUG_FORGET_VOTE_BOUND
+  set_vote_bound(LAST_TERM(log[self]))
+#endif
 }
 
 inline note_commits_at_restart() {
@@ -333,12 +438,32 @@ inline check_progress() {
   }
 }
 
+#ifdef BUG_READ_AT_COMMIT_INDEX
+#define READ_INDEX (has_committed[self] -> log[self] : BEFORE(log[self], term[self]))
+#else
+#define READ_INDEX log[self]
+#endif
+
+/* Heartbeats::answer_reads, and Heartbeats::lower_read_indexes. */
+inline check_reads() {
+  linked = 0;  /* The nodes that would confirm the term. */
+  holders = 0; /* Those of them that may have voted for its batch. */
+  for (counter : 0 .. VOTER_COUNT - 1) {
+    linked = linked | (role[counter] != RECOVERING && term[counter] <= term[self] -> BIT(counter) : 0);
+    holders = holders | (vote_bound[counter] >= term[self] -> BIT(counter) : 0)
+  }
+  for (counter : 1 .. MAX_TERM) {
+    assert(!IS_BLOCKING(linked) || CONTAINS(READ_INDEX, committed[counter]))
+  }
+  assert(!IS_BLOCKING(linked & ~holders) || committed[term[self]] == 0)
+}
+
 #define IS_LED_BY_PEER (role[peer] == MASTER && term[self] <= term[peer])
 #define IS_COUNTED_BY_PEER (role[peer] == MASTER && term[self] == term[peer] && role[self] != RECOVERING)
 #ifdef BUG_DROP_VOTED_BATCH
-#define MAY_TESTIFY true
+#define HAS_NEVER_VOTED true
 #else
-#define MAY_TESTIFY (!may_have_voted[self])
+#define HAS_NEVER_VOTED (vote_bound[self] < REFUSED_TERM)
 #endif
 
 /* The steps that `self` takes with one peer. A master is also its own peer. */
@@ -346,13 +471,15 @@ inline interact(peer) {
   if
   :: d_step { peer != self && role[peer] == CANDIDATE && term[self] <= term[peer] && role[self] != RECOVERING ->
               grant_vote(peer) }
-  :: d_step { peer != self && IS_LED_BY_PEER -> receive_batches(peer, term[peer]) }
+  :: d_step { peer != self && IS_LED_BY_PEER -> receive_batches(peer, term[peer]); share_vote_early() }
   :: d_step { peer != self && IS_LED_BY_PEER && term[peer] > 1 -> receive_batches(peer, term[peer] - 1) }
   :: d_step { peer != self && IS_LED_BY_PEER && term[peer] > 2 -> receive_batches(peer, term[peer] - 2) }
-  :: d_step { IS_COUNTED_BY_PEER && log[self] == log[peer] && !has_committed[peer] -> vote(peer) }
-  :: d_step { IS_COUNTED_BY_PEER && HAS(log[self] & log[peer], REFUSED_TERM) && !has_committed[peer] &&
-              REFUSED_TERM < term[peer] && term[peer] < MAX_TERM &&
-              MAY_TESTIFY -> refusers[peer] = refusers[peer] | BIT(self) }
+  :: d_step { IS_COUNTED_BY_PEER && MAY_VOTE && log[self] == log[peer] -> vote(peer); skip }
+  :: d_step { IS_COUNTED_BY_PEER && HAS(log[self] & log[peer], REFUSED_TERM) &&
+              term[peer] < MAX_TERM && HAS_NEVER_VOTED ->
+              is_refusing[self] = true;
+              learn_restarts(peer, known_restarts[self]);
+              refusers[peer] = refusers[peer] | BIT(self) }
   :: d_step { peer != self && role[self] == RECOVERING -> hear_from_peer(peer) }
   fi
 }
@@ -372,21 +499,26 @@ proctype Node(byte self) {
   :: interact(5)
 #endif
   :: d_step { HAS(CANDIDATES, self) && role[self] != RECOVERING && term[self] < MAX_TERM -> start_election() }
-  :: d_step { role[self] == CANDIDATE && IS_QUORUM(supporters[self]) -> open_term(); skip }
-  :: d_step { role[self] == MASTER && !has_committed[self] && IS_QUORUM(supporters[self]) -> commit(); skip }
-  :: d_step { role[self] == MASTER && !has_committed[self] && term[self] < MAX_TERM &&
-              (REFUSED_TERM == term[self] || IS_BLOCKING(refusers[self])) -> resign_to_drop() }
+  :: d_step { role[self] == CANDIDATE && IS_QUORUM(supporters[self]) -> open_term(); share_vote_early() }
+  :: d_step { MAY_VOTE && HAS(log[self], term[self]) -> share_vote(); skip }
+  :: d_step { term[self] > 0 && HAS_SHARED_QUORUM(term[self]) -> commit(term[self]); skip }
+  :: d_step { role[self] == MASTER && refusers[self] != 0 -> forcing_terms = forcing_terms | BIT(term[self]) }
+  :: d_step { role[self] == MASTER && term[self] < MAX_TERM && MAY_DROP ->
+              resign_to_drop() }
   :: atomic { HAS(RESTARTING_NODES & ~restarted, self) && COUNT(restarted) < MAX_RESTART_COUNT ->
               if
               :: HAS(SITE_OF(0), self) -> roll_back()
               :: true
               fi;
               d_step { note_commits_at_restart(); restart(); note_fault() } }
-  :: d_step { role[self] == RECOVERING && HAS_ENOUGH_REPLIES -> complete_recovery() }
+  :: d_step { role[self] == RECOVERING && HAS_ENOUGH_REPLIES -> complete_recovery(); share_vote_early() }
   :: d_step { role[self] == RECOVERING && !HAS_ENOUGH_REPLIES && MAY_TRUST_DISKS && !EXCEEDS_FAULT_MODEL ->
-              outage_peers[self] = unconfirmed[self]; complete_recovery() }
+              outage_peers[self] = unconfirmed[self]; complete_recovery(); share_vote_early() }
   :: d_step { HAS(RESTARTING_NODES & ~restarted, self) && COUNT(restarted) < MAX_RESTART_COUNT &&
               role[self] != MASTER -> install_snapshot() }
+#ifdef CHECK_READS
+  :: d_step { role[self] == MASTER -> check_reads(); skip }
+#endif
 #ifdef CHECK_PROGRESS
   :: d_step { check_progress(); skip }
 #endif

@@ -66,8 +66,9 @@ TEST_F(DivergenceTest, InheritedBatchIsDroppedIfAMajorityNeverVotedForIt) {
 TEST_F(DivergenceTest, InheritedBatchThatMayHaveCommittedIsKept) {
   cluster_->kill_processes("c2");
   const LogPosition write = *get_node("a1").submit_write(0);
-  get_network().should_drop = [&](NodeId from, NodeId, const consensus::Message&) {
-    return from == make_node_id("a1") && cluster_->get_commit_index() >= write.index;
+  get_network().should_drop = [&](NodeId from, NodeId, const consensus::Message& message) {
+    return has_body<consensus::SharedVotes>(message) ||
+           (from == make_node_id("a1") && cluster_->get_commit_index() >= write.index);
   };
   cluster_->run_for(30ms);
   ASSERT_EQ(cluster_->get_commit_index(), write.index);

@@ -36,11 +36,9 @@ void locate_master(Phase& phase, const Topology& topology) {
 
   const std::string& master_site = topology.config.get_node(phase.master).site;
   if (phase.statistics.sites.contains(master_site)) phase.master_site = master_site;
-  const std::optional<Micros> quorum_round_trip =
-      topology.compute_quorum_round_trip(phase.master, reachable_nodes);
-  if (!quorum_round_trip) return;
   for (const auto& [site, statistics] : phase.statistics.sites) {
-    phase.floors_ms[site] = to_milliseconds(topology.get_round_trip(site, master_site) + *quorum_round_trip);
+    if (const std::optional<Micros> floor = topology.compute_floor(site, phase.master, reachable_nodes))
+      phase.floors_ms[site] = to_milliseconds(*floor);
   }
 }
 

@@ -6,12 +6,8 @@ namespace {
 void expect_read_targets(Run& run, const Phase& phase, const std::string& site) {
   const SiteStatistics& statistics = phase.statistics.sites.at(site);
   if (statistics.linearizable_read.count == 0) return;
-  // The round trip is to the master, or for the master's own site to its majority.
-  const double quorum_round_trip_ms = phase.floors_ms.at(phase.master_site);
-  const double round_trip_ms =
-      std::max(phase.floors_ms.at(site) - quorum_round_trip_ms, quorum_round_trip_ms);
   run.expect_at_most(fmt::format("{}: linearizable read p99 in site {}", phase.name, site),
-                     statistics.linearizable_read.p99_ms, round_trip_ms + 5, "ms");
+                     statistics.linearizable_read.p99_ms, phase.floors_ms.at(site) + 5, "ms");
   run.expect_at_most(fmt::format("{}: session read p99 in site {}", phase.name, site),
                      statistics.session_read.p99_ms, 1, "ms");
 }

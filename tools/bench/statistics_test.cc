@@ -48,14 +48,24 @@ TEST(Statistics, AGapCountsWholeInEachWindowThatItOverlaps) {
   EXPECT_EQ(find_gap_ms(740, 2745), 2000);
 }
 
-TEST(Topology, QuorumRoundTripFollowsTheReachableVoters) {
-  Topology topology{.round_trips = {{{"a", "b"}, 10}, {{"a", "c"}, 40}}};
+TEST(Topology, FloorFollowsTheReachableVoters) {
+  Topology topology{.round_trips = {{{"a", "b"}, 10}, {{"a", "c"}, 40}, {{"b", "c"}, 40}}};
+  for (const auto& [sites, round_trip] : std::map(topology.round_trips))
+    topology.round_trips[{sites.second, sites.first}] = round_trip;
   for (const std::string name : {"a1", "a2", "a3", "b1", "b2", "c1", "c2"}) {
     topology.config.nodes.push_back({.name = name, .site = name.substr(0, 1), .is_voter = name != "a3"});
   }
-  EXPECT_EQ(topology.compute_quorum_round_trip("a1", {"a1", "a2", "b1", "b2", "c1", "c2"}), 10);
-  EXPECT_EQ(topology.compute_quorum_round_trip("a1", {"a1", "a2", "a3", "b1", "c1"}), 40);
-  EXPECT_EQ(topology.compute_quorum_round_trip("a1", {"a1", "a2", "a3", "b1"}), std::nullopt);
+  const auto compute_floors = [&](const std::string& master,
+                                  const std::vector<std::string>& reachable_nodes) {
+    std::vector<Micros> floors;
+    for (const char* site : {"a", "b", "c"})
+      floors.push_back(topology.compute_floor(site, master, reachable_nodes).value_or(-1));
+    return floors;
+  };
+  EXPECT_EQ(compute_floors("a1", {"a1", "a2", "b1", "b2", "c1", "c2"}), (std::vector<Micros>{10, 10, 40}));
+  EXPECT_EQ(compute_floors("a1", {"a1", "a2", "a3", "b1", "c1"}), (std::vector<Micros>{40, 45, 45}));
+  EXPECT_EQ(compute_floors("b1", {"b1", "b2", "c1", "c2"}), (std::vector<Micros>{45, 40, 40}));
+  EXPECT_EQ(compute_floors("a1", {"a1", "a2", "a3", "b1"}), (std::vector<Micros>{-1, -1, -1}));
 }
 
 }  // namespace

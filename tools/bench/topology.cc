@@ -21,20 +21,23 @@ Micros Topology::get_round_trip(const std::string& first_site, const std::string
   return found == round_trips.end() ? 0 : found->second;
 }
 
-std::optional<Micros> Topology::compute_quorum_round_trip(
-    const std::string& master, const std::vector<std::string>& reachable_nodes) const {
+std::optional<Micros> Topology::compute_floor(const std::string& site, const std::string& master,
+                                              const std::vector<std::string>& reachable_nodes) const {
   const std::string& master_site = config.get_node(master).site;
-  std::vector<std::pair<Micros, bool>> voters;  // Round trip, and whether it is in another site.
+  std::vector<std::pair<Micros, std::string>> votes;  // The time of arrival, and the voter's site.
   for (const std::string& name : reachable_nodes) {
     const NodeConfig& node = config.get_node(name);
-    if (node.is_voter) voters.emplace_back(get_round_trip(master_site, node.site), node.site != master_site);
+    const Micros round_trips_sum = get_round_trip(site, master_site) +
+                                   get_round_trip(master_site, node.site) + get_round_trip(node.site, site);
+    if (node.is_voter) votes.emplace_back(round_trips_sum / 2, node.site);
   }
-  std::ranges::sort(voters);
+  std::ranges::sort(votes);
   const auto majority =
       static_cast<size_t>(std::ranges::count(config.nodes, true, &NodeConfig::is_voter) / 2 + 1);
-  const bool has_one_site = get_site_names().size() == 1;
-  for (size_t index = majority - 1; index < voters.size(); ++index) {
-    if (voters[index].second || has_one_site) return voters[index].first;
+  bool has_enough_sites = get_site_names().size() == 1;
+  for (size_t index = 0; index < votes.size(); ++index) {
+    has_enough_sites |= votes[index].second != votes.front().second;
+    if (index + 1 >= majority && has_enough_sites) return votes[index].first;
   }
   return std::nullopt;
 }

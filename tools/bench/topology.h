@@ -26,10 +26,10 @@ struct Topology {
   std::vector<NodeConfig> get_writable_nodes() const;
   Micros get_round_trip(const std::string& first_site, const std::string& second_site) const;  // Or 0.
 
-  // The round trip from `master` to the nearest majority of voters that spans two sites, if one exists
-  // among `reachable_nodes`.
-  std::optional<Micros> compute_quorum_round_trip(const std::string& master,
-                                                  const std::vector<std::string>& reachable_nodes) const;
+  // The shortest time from `site` to `master`, on to a majority of voters that spans two sites, and back to
+  // `site`, if there is such a majority among `reachable_nodes`.
+  std::optional<Micros> compute_floor(const std::string& site, const std::string& master,
+                                      const std::vector<std::string>& reachable_nodes) const;
 };
 
 }  // namespace quorate::bench
