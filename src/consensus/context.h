@@ -7,6 +7,7 @@
 
 #include "consensus/local_log.h"
 #include "consensus/log_health.h"
+#include "consensus/piggyback_timer.h"
 #include "consensus/timing.h"
 
 namespace quorate::consensus {
@@ -72,6 +73,7 @@ struct Context {
   std::optional<NodeId> master;
   bool has_master_resigned = false;  // In the current term.
   TimePoint master_contact_time;     // Of any term.
+  PiggybackTimer vote_timer;         // Of the acknowledgements that carry a new vote.
 };
 
 }  // namespace quorate::consensus

@@ -144,7 +144,12 @@ void Core::Components::dispatch_current_term(NodeId from, Message& message) {
           [&](Heartbeat& heartbeat) { get_follower().on_heartbeat(from, std::move(heartbeat)); },
           [&](Probe& probe) { get_follower().on_probe(from, probe); },
           [&](ReadIndexRequest& request) { read_client.on_request(from, message.incarnation, request); },
-          [&](Append& append) { get_follower().on_append(std::move(append)); },
+          [&](Append& append) {
+            for (const auto& [requester, reply] : append.read_replies) {
+              if (requester == context.self) read_client.on_reply(reply);
+            }
+            get_follower().on_append(std::move(append));
+          },
           [&](SharedVotes& votes) { get_follower().on_votes(votes); },
           [](auto&) {},
       },
@@ -186,7 +191,6 @@ void Core::Components::run_timers() {
   recovery.run_timers();
   update_membership();
   peers.run_timers();
-  read_client.run_timers();
 
   if (!master) {
     election.run_timers();
@@ -202,7 +206,7 @@ void Core::Components::run_timers() {
     get_follower().run_timers();
     fetch_client.run_timers();
   }
-  read_client.complete_reads();
+  read_client.run_timers();
   fetch_server.run_timers();
   catch_up.run_timers();
   request_snapshot();
@@ -417,9 +421,16 @@ std::optional<Duration> Core::get_round_trip(NodeId peer) const {
   return components_->peers.get_round_trip(peer);
 }
 
-Duration Core::get_vote_slack() const {
-  const std::optional<NodeId> master = get_master();
-  return master ? components_->peers.get_vote_slack(*master) : Duration();
+bool Core::has_just_voted() const {
+  return components_->context.vote_timer.get_send_time() == components_->context.now;
+}
+
+bool Core::expects_batch() const {
+  return components_->master && components_->master->get_replicator().expects_batch();
+}
+
+Duration Core::get_piggyback_delay() const {
+  return components_->peers.get_piggyback_delay();
 }
 
 std::optional<Index> Core::get_voted_index(NodeId member) const {

@@ -89,7 +89,11 @@ class Core {
   const Membership& get_membership() const;  // The latest, committed or not.
   const Membership& get_committed_membership() const;
   std::optional<Duration> get_round_trip(NodeId peer) const;  // nullopt while unreachable.
-  Duration get_vote_slack() const;  // How much later this node could vote without delaying a commit.
+  // Under load, what is sent to the master just after a vote shares its wake-up.
+  bool has_just_voted() const;  // In the last Output.
+  bool expects_batch()
+      const;  // Whether this is a master under load, whose own vote can wait for its next batch.
+  Duration get_piggyback_delay() const;  // How long a message may wait to share a wake-up with another.
   std::optional<Index> get_voted_index(NodeId member) const;  // As last heard.
   // The nearest reachable node with intact state that has applied `min_index`. A near tie spares the master.
   // Returns `preferred` instead if it is such a node.

@@ -85,6 +85,7 @@ void Follower::send_acknowledgement(Acknowledgement acknowledgement) {
        (!acknowledged_.refusal || acknowledgement.flushed_index > acknowledged_.flushed_index));
   if (!has_progress && context_.now < acknowledgement_deadline_.value_or(TimePoint::max())) return;
 
+  if (has_progress) context_.vote_timer.record_send(context_.now, peers_.get_piggyback_delay());
   acknowledged_ = acknowledgement;
   acknowledgement_deadline_.reset();
   acknowledgement.incarnations = find_unlisted_incarnations();

@@ -23,7 +23,7 @@ void Heartbeats::run_timers() {
     std::vector<NodeId> receivers;
     for (const Progress& follower : replicator_.get_followers()) receivers.push_back(follower.id);
     send_round(receivers, IncarnationList{context_.incarnation_list_version, context_.durable.incarnations});
-  } else if (!reads_.empty() && reads_.back().round > round_) {
+  } else if (needs_round()) {
     if (now - round_time_ >= kReadRequestSpacing) {
       send_round(choose_confirmers(), std::nullopt);
     } else {
@@ -32,14 +32,21 @@ void Heartbeats::run_timers() {
   }
 }
 
+// A batch that follows the latest read, or is about to, confirms the term as well as a heartbeat does.
+bool Heartbeats::needs_round() const {
+  return !reads_.empty() && reads_.back().round > round_ &&
+         reads_.back().index == context_.log.get_end().index && !replicator_.expects_batch();
+}
+
 bool Heartbeats::try_answer(const Read& read) {
   const auto has_confirmed = [&](NodeId id) {
     if (id == context_.self || id == read.requester) return true;
     const Progress* follower = replicator_.find_follower(id);
-    return follower != nullptr && follower->confirmed_round >= read.round;
+    return follower != nullptr &&
+           (follower->confirmed_round >= read.round || follower->confirmed_index > read.index);
   };
   if (!context_.get_quorum().is_blocked(has_confirmed)) return false;
-  context_.send_message(read.requester, ReadIndexReply{read.incarnation, read.id, read.index});
+  replicator_.send_read_reply(read.requester, {read.incarnation, read.id, read.index});
   if (answered_reads_.size() == kMaxAnsweredReadCount) answered_reads_.pop_front();
   answered_reads_.push_back(read);
   return true;

@@ -11,11 +11,11 @@ namespace quorate::consensus {
 //
 // A follower may commit a batch before the master does, so a read index is the end of the log at the
 // request's arrival. It is valid if no later term had a master when the read began, which nodes that
-// intersect every election can confirm: the master, the requester, and those that answer a heartbeat sent
-// after the arrival.
+// intersect every election can confirm: the master, the requester, and those that acknowledge a heartbeat or
+// a batch sent after the arrival.
 class Heartbeats {
  public:
-  Heartbeats(Context& context, const PeerMonitor& peers, const Replicator& replicator)
+  Heartbeats(Context& context, const PeerMonitor& peers, Replicator& replicator)
       : context_(context), peers_(peers), replicator_(replicator) {}
 
   void on_read_request(NodeId from, Incarnation incarnation, const ReadIndexRequest& request);
@@ -33,6 +33,7 @@ class Heartbeats {
     uint64_t round = 0;  // The first one sent after its arrival.
   };
 
+  bool needs_round() const;
   bool try_answer(const Read& read);
   void lower_read_indexes();
   std::vector<NodeId> choose_confirmers() const;
@@ -40,7 +41,7 @@ class Heartbeats {
 
   Context& context_;
   const PeerMonitor& peers_;
-  const Replicator& replicator_;
+  Replicator& replicator_;
   Index forced_index_;
   uint64_t round_ = 0;
   TimePoint round_time_;

@@ -92,6 +92,25 @@ struct Resignation {
   std::optional<Refusal> dropped;
 };
 
+// ---- Linearizable reads.
+
+struct ReadIndexRequest {
+  uint64_t id = 0;
+};
+
+// Every batch that had committed when the request was first sent ends at or before `index`. The batch at
+// `index` need not have committed, and may be replaced. A second reply may lower `index`.
+struct ReadIndexReply {
+  Incarnation requester;
+  uint64_t id = 0;
+  Index index;
+};
+
+struct AddressedReadReply {
+  NodeId requester;
+  ReadIndexReply reply;
+};
+
 // ---- Replication from the master to voters and learners.
 
 // The latest incarnations that a master knows. Within its term, each change gives a higher version.
@@ -139,6 +158,7 @@ struct Append {
   LogPosition committed;
   std::vector<NodeId> relay_to;  // Nodes of the receiver's site that it forwards this message to.
   SharedVotes votes;             // Those beyond `committed` that the master holds, its own included.
+  std::vector<AddressedReadReply> read_replies;
 };
 
 // The indexes are those of the master's log.
@@ -174,20 +194,6 @@ struct FetchReply {
   std::vector<Batch> batches;
   LogPosition committed;
   LogPosition log_end;
-};
-
-// ---- Linearizable reads.
-
-struct ReadIndexRequest {
-  uint64_t id = 0;
-};
-
-// Every batch that had committed when the request was first sent ends at or before `index`. The batch at
-// `index` need not have committed, and may be replaced. A second reply may lower `index`.
-struct ReadIndexReply {
-  Incarnation requester;
-  uint64_t id = 0;
-  Index index;
 };
 
 using MessageBody =

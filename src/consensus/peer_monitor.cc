@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration kRoundTripPeriod = 20s;
 constexpr int kMissedPingLimit = 3;
+constexpr int kPiggybackDelaysPerRoundTrip = 6;
 // Above the noise in round trips, and below the gain that moves a master.
 constexpr Duration kMaxReturnDiscount = 2ms;
 // Each outweighs any round trip.
@@ -78,6 +79,8 @@ void PeerMonitor::run_timers() {
   if (now - timer_time_ < kTickInterval) return;
   timer_time_ = now;
   placement_cost_us_ = compute_placement_cost_us();
+  const Duration round_trip = find_quorum_round_trip(/*includes_unreachable=*/true).value_or(Duration());
+  piggyback_delay_ = std::min(round_trip / kPiggybackDelaysPerRoundTrip, kMaxPiggybackDelay);
   for (auto& [id, peer] : peers_) {
     if (now - peer.ping_time < peer.ping_interval) continue;
     peer.ping_time = now;
@@ -114,15 +117,6 @@ std::optional<Duration> PeerMonitor::find_quorum_round_trip(bool includes_unreac
     if (round_trip < best && is_reached_within(round_trip)) best = round_trip;
   }
   return best == Duration::max() ? std::nullopt : std::optional(best);
-}
-
-Duration PeerMonitor::get_vote_slack(NodeId master) const {
-  const std::optional<Duration> round_trip = master == context_.self ? Duration() : get_round_trip(master);
-  const std::optional<uint64_t> cost_us = get_placement_cost_us(master);
-  if (!round_trip || !cost_us) return {};
-  const Duration cost = std::chrono::microseconds(*cost_us);
-  if (cost >= std::min({kUnpreferredSitePenalty, kSlowDiskPenalty, kRefusalPenalty})) return {};
-  return std::max(std::chrono::abs(cost - *round_trip) - kMaxReturnDiscount, Duration());
 }
 
 std::optional<uint64_t> PeerMonitor::compute_placement_cost_us() const {

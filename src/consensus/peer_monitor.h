@@ -36,9 +36,8 @@ class PeerMonitor {
   // Nodes ping only members, so this shows that some peer takes this node for one.
   bool was_pinged_recently() const;
 
-  // How far this node's round trip to `master` is from the master's to its nearest quorum. A nearer node's
-  // vote is that much early for a commit, and a farther node's that much late. Zero if unknown.
-  Duration get_vote_slack(NodeId master) const;
+  // How long a message may wait for another: little, compared with the round trip to a quorum.
+  Duration get_piggyback_delay() const { return piggyback_delay_; }
 
   // The round trip to the nearest quorum, plus penalties. nullopt if the node cannot be master.
   std::optional<uint64_t> get_placement_cost_us(NodeId id) const;
@@ -73,6 +72,7 @@ class PeerMonitor {
   TimePoint pinged_time_;
   TimePoint timer_time_;
   std::optional<uint64_t> placement_cost_us_;
+  Duration piggyback_delay_{};
 };
 
 }  // namespace quorate::consensus

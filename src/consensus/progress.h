@@ -24,6 +24,7 @@ struct Progress {
   Acknowledgement acknowledgement;  // The latest.
   TimePoint acknowledgement_time;
   uint64_t confirmed_round = 0;  // The latest heartbeat that it answered after its recovery.
+  Index confirmed_index;         // The same for batches.
 
   // While this is set, where its log ends is unknown, and it is sent no batches.
   std::optional<uint64_t> probe_id;
@@ -33,7 +34,8 @@ struct Progress {
   Index received_index;
   TimePoint receipt_time;  // When received_index last rose.
   Index announced_commit_index;
-  Index announced_site_index;  // See Replicator::get_site_commit_index.
+  Index announced_site_index;                // See Replicator::get_site_commit_index.
+  std::optional<ReadIndexReply> read_reply;  // Waits for the next append.
   ByteWindow unreceived;
   ByteWindow unvoted;
   Duration queue_delay{};               // How much longer than a round trip its last receipt took.

@@ -40,13 +40,18 @@ void ReadClient::complete_reads() {
   }
 }
 
+TimePoint ReadClient::get_next_request_time() const {
+  if (requested_ == latest_ && request_term_ == context_.durable.term) return request_time_ + kResendTimeout;
+  const PiggybackTimer& votes = context_.vote_timer;
+  if (context_.master == context_.self || votes.get_send_time() == context_.now) return context_.now;
+  return std::max(request_time_ + kReadRequestSpacing, votes.get_deadline());
+}
+
 void ReadClient::run_timers() {
+  complete_reads();
   // A request also confirms the term, which only a recovered node may do.
   if (completed_ == latest_ || !context_.master || !context_.is_recovered) return;
-  const bool is_new = requested_ < latest_ || request_term_ != context_.durable.term;
-  const Duration spacing = context_.master == context_.self ? Duration() : kReadRequestSpacing;
-  const TimePoint due_time = request_time_ + (is_new ? spacing : kResendTimeout);
-  if (context_.now < due_time) {
+  if (const TimePoint due_time = get_next_request_time(); context_.now < due_time) {
     context_.request_wakeup(due_time);
     return;
   }

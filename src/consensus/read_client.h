@@ -21,10 +21,8 @@ class ReadClient {
   ReadId add_read() { return ++latest_; }
   void on_request(NodeId from, Incarnation incarnation, const ReadIndexRequest& request);
   void on_reply(const ReadIndexReply& reply);
-  // Sends a request if one is due.
+  // Call after the commit index has been updated and any acknowledgement sent.
   void run_timers();
-  // Call after the commit index has risen.
-  void complete_reads();
 
  private:
   struct ProxiedRequest {
@@ -34,6 +32,8 @@ class ReadClient {
     uint64_t request_id = 0;
   };
 
+  void complete_reads();
+  TimePoint get_next_request_time() const;
   NodeId choose_receiver();
 
   Context& context_;

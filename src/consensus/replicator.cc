@@ -67,6 +67,7 @@ void Replicator::on_acknowledgement(NodeId from, Acknowledgement acknowledgement
   follower->acknowledgement_time = now;
   if (acknowledgement.is_recovered) {
     follower->confirmed_round = std::max(follower->confirmed_round, acknowledgement.round);
+    follower->confirmed_index = std::max(follower->confirmed_index, acknowledgement.received_index);
   }
   if (acknowledgement.received_index > follower->received_index) {
     follower->received_index = acknowledgement.received_index;
@@ -128,8 +129,17 @@ void Replicator::run_timers() {
       context_.send_message(follower.id, Probe{*follower.probe_id});
     }
   }
+  const bool has_new_batch = std::exchange(end_index_, context_.log.get_end().index) != end_index_;
+  if (has_new_batch) batch_timer_.record_send(context_.now, peers_.get_piggyback_delay());
+  if (expects_batch()) context_.request_wakeup(batch_timer_.get_deadline());
   for (Progress& follower : followers_) send_batches(follower);
-  send_announcements();
+  for (Progress& follower : followers_) send_announcement(follower, has_new_batch);
+}
+
+void Replicator::send_read_reply(NodeId requester, const ReadIndexReply& reply) {
+  Progress* follower = expects_batch() ? find_mutable_follower(requester) : nullptr;
+  if (follower == nullptr) return context_.send_message(requester, reply);
+  if (!follower->read_reply || follower->read_reply->id < reply.id) follower->read_reply = reply;
 }
 
 // Returns how far overdue the report is that `follower` has received more. A link with a queue gets
@@ -220,8 +230,14 @@ void Replicator::send_append(Progress& follower, std::vector<Batch> batches) {
   const Index first_index = follower.next_index;
   const ByteWindow::Range range{batches.empty() ? first_index - 1 : batches.back().last_index,
                                 get_byte_count(batches), context_.now};
+  Append append{.master = context_.self,
+                .batches = std::move(batches),
+                .committed = context_.log.get_committed(),
+                .votes = get_uncommitted_votes()};
   const Index site_index = std::min(get_site_commit_index(follower), range.last_index);
   const auto record_send = [&](Progress& receiver) {
+    if (const auto reply = std::exchange(receiver.read_reply, std::nullopt))
+      append.read_replies.push_back({receiver.id, *reply});
     receiver.announced_site_index = site_index;
     receiver.announced_commit_index = std::min(context_.log.get_commit_index(), range.last_index);
     if (range.byte_count == 0) return;
@@ -230,10 +246,6 @@ void Replicator::send_append(Progress& follower, std::vector<Batch> batches) {
     receiver.unvoted.add_range(range);
   };
 
-  Append append{.master = context_.self,
-                .batches = std::move(batches),
-                .committed = context_.log.get_committed(),
-                .votes = get_uncommitted_votes()};
   if (!append.batches.empty()) append.previous_term = context_.log.get_term_at(first_index - 1);
   for (Progress& other : followers_) {
     if (context_.options.sends_to_each_voter && is_in_same_remote_site(follower, other)) {
@@ -280,19 +292,13 @@ bool Replicator::needs_announcement(const Progress& follower) const {
          follower.announced_site_index < std::min(get_site_commit_index(follower), sent_index);
 }
 
-// Sends the commit index and the votes without a batch. Under load the next batch takes them to the other
-// sites. Within this site, that wait would be a large part of the clients' latency over the floor.
-void Replicator::send_announcements() {
-  const TimePoint now = context_.now;
-  if (std::exchange(end_index_, context_.log.get_end().index) != end_index_) {
-    const bool is_loaded = now - std::exchange(batch_time_, now) < kMaxAnnouncementDelay;
-    announcement_time_ = is_loaded ? now + kMaxAnnouncementDelay : now;
-  }
-  if (now < announcement_time_) context_.request_wakeup(announcement_time_);
-  for (Progress& follower : followers_) {
-    const bool is_due = now >= announcement_time_ || peers_.is_in_own_site(follower.id);
-    if (is_due && needs_announcement(follower)) send_append(follower, {});
-  }
+// Sends what no batch has carried. Under load the commit index and the votes wait for the next batch, except
+// within this site, where that wait would be a large part of the clients' latency over the floor.
+void Replicator::send_announcement(Progress& follower, bool has_new_batch) {
+  if ((!expects_batch() || peers_.is_in_own_site(follower.id)) && needs_announcement(follower))
+    send_append(follower, {});
+  if (follower.read_reply && (has_new_batch || !expects_batch()))
+    context_.send_message(follower.id, *std::exchange(follower.read_reply, std::nullopt));
 }
 
 }  // namespace quorate::consensus

@@ -24,6 +24,10 @@ class Replicator {
   // Sends batches, probes, votes and the commit index as they are due.
   void run_timers();
 
+  // Under load the reply travels with the next batch.
+  void send_read_reply(NodeId requester, const ReadIndexReply& reply);
+  bool expects_batch() const { return context_.now < batch_timer_.get_deadline(); }
+
   const std::vector<Progress>& get_followers() const { return followers_; }
   // Returns nullptr if `id` is not a follower.
   const Progress* find_follower(NodeId id) const;
@@ -49,7 +53,7 @@ class Replicator {
   SharedVotes get_uncommitted_votes() const;
   Index get_site_commit_index(const Progress& follower) const;
   bool needs_announcement(const Progress& follower) const;
-  void send_announcements();
+  void send_announcement(Progress& follower, bool has_new_batch);
 
   Context& context_;
   const PeerMonitor& peers_;
@@ -57,8 +61,7 @@ class Replicator {
   uint64_t membership_version_ = 0;
   uint64_t probe_count_ = 0;
   Index end_index_;
-  TimePoint batch_time_;         // When the log reached `end_index_`.
-  TimePoint announcement_time_;  // Until then, announcements to other sites wait for the next batch.
+  PiggybackTimer batch_timer_;
 };
 
 }  // namespace quorate::consensus

@@ -34,8 +34,9 @@ constexpr Duration kDiskTrustDelay = 3s;  // How long recovery waits for a missi
 constexpr uint64_t kTrustTermGap = 1000;
 
 // Replication.
-// While batches are less than this apart, commits and votes travel between sites with the next one.
-constexpr Duration kMaxAnnouncementDelay = 1500us;
+// While batches are less than this apart, commits, votes and reads travel with them and their
+// acknowledgements.
+constexpr Duration kMaxPiggybackDelay = 1500us;
 constexpr Duration kReceiptDelay = 10ms;  // A follower that cannot vote yet reports receipt after this.
 constexpr Duration kRelayTimeout = 25ms;  // Beyond the round trip.
 constexpr Duration kRelayBypassPeriod = 1s;

@@ -15,9 +15,6 @@ namespace {
 
 using transport::Channel;
 
-// poll covers wake times further away than this.
-constexpr Duration kPollInterval = std::chrono::milliseconds(1);
-
 // A node that does not vote shares a flush among the batches of this long.
 constexpr Duration kNonVoterFlushInterval = std::chrono::milliseconds(3);
 
@@ -42,11 +39,10 @@ ConsensusDriver::ConsensusDriver(Parts parts, const consensus::InitialState& sta
     : parts_(std::move(parts)),
       self_id_(make_node_id(parts_.self.name)),
       core_(make_core_options(parts_.config, parts_.self), add_restart_state(state), Clock::now()),
-      log_writer_(parts_.log,
-                  [this](consensus::LogEpoch epoch, LogPosition position) {
-                    boost::asio::post(parts_.network, [=, this] { use_core().on_flushed(epoch, position); });
-                  }),
-      wake_timer_(parts_.network) {
+      log_writer_(parts_.log, [this](consensus::LogEpoch epoch, LogPosition position) {
+        flushes_.push({epoch, position});
+        if (parts_.vote_gate.record_flush(position.index)) parts_.turns.request_turn();
+      }) {
   if (parts_.engine.get_replica().get_installed_index() == state.log.end.index) executed_ = state.log.end;
   if (!parts_.self.is_voter) log_writer_.set_flush_interval(kNonVoterFlushInterval);
   use_core();
@@ -54,13 +50,21 @@ ConsensusDriver::ConsensusDriver(Parts parts, const consensus::InitialState& sta
 
 consensus::Core& ConsensusDriver::use_core() {
   core_.tick(Clock::now());
-  if (!std::exchange(is_output_scheduled_, true))
-    boost::asio::post(parts_.network, [this] { process_output(); });
+  has_input_ = true;
+  parts_.turns.request_turn_unless_running();
   return core_;
 }
 
-void ConsensusDriver::poll() {
-  if (core_.get_wake_time() <= Clock::now() + kPollInterval) use_core();
+TimePoint ConsensusDriver::process_output_if_due(TimePoint now) {
+  for (const auto& [epoch, position] : flushes_.take_all()) use_core().on_flushed(epoch, position);
+  if (!has_input_ && now < core_.get_wake_time()) return core_.get_wake_time();
+  has_input_ = false;
+  core_.tick(Clock::now());
+  process_output();
+  return has_input_ ? now : core_.get_wake_time();
+}
+
+void ConsensusDriver::trim_log() {
   const Index checkpoint_index = parts_.engine.get_replica().get_checkpointer().get_checkpoint_index();
   // The log must still reach back to a snapshot that is about to be installed.
   if (!needs_snapshot_ && !storage::is_awaiting_repair() &&
@@ -84,7 +88,6 @@ void ConsensusDriver::prepare_restart() const {
 }
 
 void ConsensusDriver::process_output() {
-  is_output_scheduled_ = false;
   const consensus::Output output = core_.take_output();
   if (output.durable_state) {
     parts_.directory.write_consensus_state(*output.durable_state);
@@ -95,23 +98,19 @@ void ConsensusDriver::process_output() {
         consensus::uses_replication_channel(message) ? Channel::kReplication : Channel::kControl;
     parts_.transport.send(peer, channel, consensus::encode_message(message));
   }
+  update_vote_gate();
   for (const consensus::Action& action : output.actions) {
     std::visit([this](const auto& alternative) { perform_action(alternative); }, action);
   }
   resume_master_if_ready();
   update_clients();
-  schedule_wake();
 }
 
-void ConsensusDriver::schedule_wake() {
-  const TimePoint wake_time = core_.get_wake_time();
-  const TimePoint now = Clock::now();
-  const bool is_armed_earlier = wake_timer_.expiry() > now && wake_timer_.expiry() <= wake_time;
-  if (is_armed_earlier || wake_time > now + kPollInterval) return;
-  wake_timer_.expires_at(wake_time);
-  wake_timer_.async_wait([this](const boost::system::error_code& error) {
-    if (!error) use_core();
-  });
+void ConsensusDriver::update_vote_gate() {
+  const VoteGate::Role role = core_.get_master() != self_id_ ? VoteGate::Role::kFollower
+                              : core_.expects_batch()        ? VoteGate::Role::kLoadedMaster
+                                                             : VoteGate::Role::kMaster;
+  parts_.vote_gate.update(role, *core_.get_voted_index(self_id_));
 }
 
 void ConsensusDriver::update_clients() {

@@ -1,10 +1,13 @@
 #pragma once
 
+#include "base/mailbox.h"
 #include "consensus/core.h"
 #include "node/data_directory.h"
 #include "node/log_writer.h"
 #include "node/read/read_barrier.h"
 #include "node/snapshot/lag_detector.h"
+#include "node/turn_scheduler.h"
+#include "node/vote_gate.h"
 #include "node/write/write_router.h"
 
 namespace quorate::node {
@@ -26,6 +29,8 @@ class ConsensusDriver {
     WriteRouter& writes;
     ReadBarrier& reads;
     const LagDetector& lag;
+    VoteGate& vote_gate;
+    TurnScheduler& turns;  // Each turn calls process_output_if_due.
     std::function<void(const consensus::FetchSnapshot&)> fetch_snapshot;
     std::function<void(bool)> set_can_serve_reads;
   };
@@ -47,12 +52,14 @@ class ConsensusDriver {
   bool accept_snapshot(Index index);
   // Lets the run that installs a snapshot continue this run's recovery.
   void prepare_restart() const;
-  // Call about every millisecond.
-  void poll();
+  // Call in every turn of the network thread. Returns the time by which it needs the next.
+  TimePoint process_output_if_due(TimePoint now);
+  // Call every few milliseconds.
+  void trim_log();
 
  private:
   void process_output();
-  void schedule_wake();
+  void update_vote_gate();
   void update_clients();
   void resume_master_if_ready();
 
@@ -78,9 +85,9 @@ class ConsensusDriver {
   const Parts parts_;
   const NodeId self_id_;
   consensus::Core core_;
+  Mailbox<std::pair<consensus::LogEpoch, LogPosition>> flushes_;
   LogWriter log_writer_;
-  boost::asio::steady_timer wake_timer_;
-  bool is_output_scheduled_ = false;
+  bool has_input_ = false;
 
   LogPosition executed_;               // Its term is 0 from a truncation until the next batch has executed.
   Term master_term_;                   // Of the engine's Master, if it has one.

@@ -19,9 +19,11 @@ namespace {
 using std::chrono::milliseconds;
 using transport::Channel;
 
+// The engine and the readers are polled this often while they have work, and for kWorkMemory after it.
 constexpr Duration kPollInterval = milliseconds(1);
+constexpr Duration kWorkMemory = milliseconds(100);
 constexpr Duration kSampleInterval = milliseconds(10);
-constexpr Duration kMinReadIndexInterval = milliseconds(2);
+constexpr Duration kMaxReadRequestDelay = milliseconds(1);
 constexpr Duration kSnapshotSessionPollInterval = std::chrono::seconds(10);
 constexpr Duration kQuarantinePollInterval = std::chrono::seconds(1);
 constexpr Duration kHandOverStepTimeout = milliseconds(1000);
@@ -45,15 +47,15 @@ Runtime::Runtime(ClusterConfig config, const std::string& node_name, DataDirecto
       self_(config_.get_node(node_name)),
       directory_(directory),
       restart_process_(std::move(restart_process)),
-      read_index_pacer_(network_, kMinReadIndexInterval, [this] { request_read_index(); }),
-      reads_([this] { boost::asio::post(network_, [this] { read_index_pacer_.request_run(); }); }),
+      read_index_pacer_(request_turn_, [this] { request_read_index(); }),
+      reads_([this] { read_index_pacer_.request_run(); }),
       log_(directory.get_file_system(), directory.get_log_path()),
       engine_(directory.get_file_system(), make_engine_options()),
       memory_guard_(get_memory_shares(), engine_.get_replica().get_pages()),
       transport_(network_, config_, self_, get_format_versions(),
                  {std::bind_front(&Runtime::receive_message, this),
                   std::bind_front(&Runtime::report_connected, this)}),
-      writes_(network_, transport_, make_node_id(self_.name), engine_.get_origin(),
+      writes_(request_turn_, transport_, make_node_id(self_.name), engine_.get_origin(),
               [this](Term term) { return consensus_->find_master(term); }),
       gateway_(engine_.get_replica(), writes_, reads_),
       monitor_(self_, engine_.get_replica()),
@@ -67,7 +69,7 @@ Runtime::Runtime(ClusterConfig config, const std::string& node_name, DataDirecto
   sql::get_working_memory_pool().set_limit(get_memory_shares().working_bytes);
   sql::TemporaryFileBudget::set_limit(config_.memory_limit_bytes);
   reads_.set_applied_index(engine_.get_replica().get_applied_index());
-  boost::asio::post(network_, [this] { poll(); });
+  turns_.request_turn();
   close_idle_snapshot_sessions();
   snapshot_source_thread_ = start_io_thread("snapshot_source", snapshots_);
   disk_thread_ = start_io_thread("disk", disk_);
@@ -78,28 +80,43 @@ execution::Engine::Options Runtime::make_engine_options() {
   return {.directory = directory_.get_state_path(),
           .page_cache_bytes = get_memory_shares().page_cache_bytes,
           .record_cache_bytes = get_memory_shares().record_cache_bytes,
-          .on_event = [this] { boost::asio::post(network_, [this] { process_engine_events(); }); },
+          .on_event =
+              [this] {
+                if (vote_gate_.record_execution(engine_.get_replica().get_installed_index()))
+                  turns_.request_turn();
+              },
           .on_applied = [this](Index index) { reads_.set_applied_index(index); },
           .request_id_retention = config_.request_id_retention};
 }
 
-void Runtime::poll() {
+TimePoint Runtime::run_turn(TimePoint now) {
+  if (now - polled_at_ >= kPollInterval || now >= next_sample_at_) poll(now);
+  process_engine_events();
+  const TimePoint read_time = read_index_pacer_.run_if_due(now, Duration(), kMaxReadRequestDelay);
+  const TimePoint core_time = consensus_ ? consensus_->process_output_if_due(now) : TimePoint::max();
+  const consensus::Core* core = consensus_ ? &consensus_->get_core() : nullptr;
+  const TimePoint write_time =
+      core == nullptr ? writes_.escalate_if_due(now, Duration(), false)
+                      : writes_.escalate_if_due(now, core->get_piggyback_delay(), core->has_just_voted());
+  if (!consensus_ || std::min(write_time, read_time) != TimePoint::max()) worked_at_ = now;
+  // Under load some turn falls into the last third, and the timer need not fire.
+  const TimePoint poll_time =
+      now - worked_at_ < kWorkMemory ? polled_at_ + kPollInterval * 3 / 2 : next_sample_at_;
+  return std::min({write_time, read_time, core_time, poll_time});
+}
+
+void Runtime::poll(TimePoint now) {
+  polled_at_ = now;
   engine_.poll();
   gateway_.poll();
-  if (consensus_) {
-    consensus_->poll();
-  } else {
-    continue_replay();
-  }
-  const TimePoint now = Clock::now();
-  if (now >= next_sample_at_) {
-    next_sample_at_ = now + kSampleInterval;
-    expire_requests(now);
-    sample_status(now);
-    if (self_.is_voter) writes_.report_preparations(engine_.list_slow_preparations());
-  }
-  poll_timer_.expires_after(kPollInterval);
-  poll_timer_.async_wait([this](const boost::system::error_code&) { poll(); });
+  if (engine_.get_queued_bytes() > 0) worked_at_ = now;
+  if (!consensus_) continue_replay();
+  if (now < next_sample_at_) return;
+  next_sample_at_ = now + kSampleInterval;
+  if (consensus_) consensus_->trim_log();
+  expire_requests(now);
+  sample_status(now);
+  if (self_.is_voter) writes_.report_preparations(engine_.list_slow_preparations());
 }
 
 void Runtime::continue_replay() {
@@ -113,7 +130,7 @@ void Runtime::continue_replay() {
   spdlog::info("replayed the log to index {}", engine_.get_replica().get_installed_index());
   consensus_.emplace(
       ConsensusDriver::Parts{config_, self_, network_, disk_, directory_, log_, engine_, transport_, writes_,
-                             reads_, lag_,
+                             reads_, lag_, vote_gate_, turns_,
                              [this](const auto& request) { snapshot_fetcher_->require_snapshot(request); },
                              std::bind_front(&Runtime::set_can_serve_reads, this)},
       state);
@@ -125,6 +142,8 @@ void Runtime::continue_replay() {
 
 void Runtime::process_engine_events() {
   std::vector<execution::Engine::Event> events = engine_.take_events();
+  if (events.empty()) return;
+  worked_at_ = polled_at_;
   if (consensus_) return consensus_->process_engine_events(std::move(events));
   for (execution::Engine::Event& event : events) {
     if (std::holds_alternative<execution::Replayer::Refusal>(event))
@@ -191,6 +210,7 @@ void Runtime::receive_message(NodeId peer, Channel channel, std::string_view mes
     case Channel::kReplication:
       return consensus_->use_core().step(peer, consensus::decode_message(message));
     case Channel::kEscalation:
+      worked_at_ = polled_at_;
       if (consensus_->is_member(peer)) writes_.receive_escalation(message);
       return;
     case Channel::kSnapshot:

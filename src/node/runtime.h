@@ -10,6 +10,7 @@
 #include "node/snapshot/snapshot_fetcher.h"
 #include "node/snapshot/snapshot_source.h"
 #include "node/status/status_monitor.h"
+#include "node/turn_scheduler.h"
 
 namespace quorate::node {
 
@@ -26,7 +27,8 @@ class Runtime {
 
  private:
   execution::Engine::Options make_engine_options();
-  void poll();
+  TimePoint run_turn(TimePoint now);
+  void poll(TimePoint now);
   void continue_replay();
   void process_engine_events();
   void expire_requests(TimePoint now);
@@ -51,12 +53,14 @@ class Runtime {
   boost::asio::io_context network_{1};
   boost::asio::io_context disk_{1};
   boost::asio::io_context snapshots_{1};
-  boost::asio::steady_timer poll_timer_{network_};
+  TurnScheduler turns_{network_, std::bind_front(&Runtime::run_turn, this)};
+  const std::function<void()> request_turn_ = [this] { turns_.request_turn(); };
   boost::asio::steady_timer snapshot_session_timer_{snapshots_};
   boost::asio::steady_timer quarantine_timer_{disk_};
   Pacer read_index_pacer_;
   ReadBarrier reads_;
   LagDetector lag_;
+  VoteGate vote_gate_;
 
   storage::Log log_;
   execution::Engine engine_;
@@ -75,7 +79,9 @@ class Runtime {
   std::optional<SnapshotFetcher> snapshot_fetcher_;
   bool can_serve_reads_ = false;
   std::atomic<bool> is_stopping_ = false;
+  TimePoint polled_at_;
   TimePoint next_sample_at_;
+  TimePoint worked_at_;  // When a write, a read or a batch last passed this thread.
 
   std::jthread snapshot_source_thread_;
   std::jthread disk_thread_;

@@ -43,11 +43,23 @@ void draw_options(Cluster& cluster) {
   if (scheduler.draw_chance(0.2)) options.preferred_master_site = options.nodes.back().site;
 }
 
+// Leaves batches, votes and reads in flight for the next fault, and close enough together to share messages.
+void run_dense_load(Cluster& cluster) {
+  Scheduler& scheduler = cluster.environment.scheduler;
+  const std::vector<Node*> nodes = cluster.get_all_nodes();
+  cluster.set_write_load(800us);
+  for (size_t count = 1 + scheduler.draw_index(8); count > 0; --count) {
+    cluster.run_for(2ms);
+    nodes[scheduler.draw_index(nodes.size())]->submit_read();
+  }
+}
+
 void run_with_faults(Cluster& cluster, FaultInjector& injector) {
   Scheduler& scheduler = cluster.environment.scheduler;
   const std::vector<Node*> nodes = cluster.get_all_nodes();
   const auto mean_fault_gap = draw_one<Duration>(scheduler, {100ms, 250ms, 600ms});
-  cluster.set_write_load(draw_one<Duration>(scheduler, {30ms, 60ms, 300ms}));
+  const auto write_interval = draw_one<Duration>(scheduler, {30ms, 60ms, 300ms});
+  cluster.set_write_load(write_interval);
   if (scheduler.draw_chance(0.8)) cluster.commit_write(2s);
 
   const TimePoint end = cluster.get_time() + kFaultPeriod;
@@ -55,9 +67,14 @@ void run_with_faults(Cluster& cluster, FaultInjector& injector) {
     cluster.run_for(std::min(scheduler.draw_duration(0ms, 60ms), fault_time - cluster.get_time()));
     nodes[scheduler.draw_index(nodes.size())]->submit_read();
     if (cluster.get_time() < fault_time) continue;
+    if (scheduler.draw_chance(0.2)) {
+      run_dense_load(cluster);
+      cluster.set_write_load(write_interval);
+    }
     injector.inject_fault();
     // Faults come in bursts, so that one strikes while the cluster reacts to another.
-    fault_time += scheduler.draw_duration(0ms, scheduler.draw_chance(0.4) ? 50ms : 3 * mean_fault_gap);
+    fault_time = cluster.get_time() +
+                 scheduler.draw_duration(0ms, scheduler.draw_chance(0.4) ? 50ms : 3 * mean_fault_gap);
   }
   cluster.set_write_load(0ms);
   cluster.run_for(300ms);  // Completes any shutdown.

@@ -171,6 +171,33 @@ TEST_F(ReplicationTest, ReadTakesOneRoundTrip) {
   EXPECT_LE(measure_read("c1"), 42ms);
 }
 
+TEST_F(ReplicationTest, UnderLoadBatchesConfirmAndAnswerReads) {
+  form_with_master_a1();
+  cluster_->set_write_load(800us);
+  cluster_->run_for(50ms);
+  int message_count = 0;
+  get_network().should_drop = [&](NodeId, NodeId, const Message& message) {
+    const auto* heartbeat = std::get_if<consensus::Heartbeat>(&message.body);
+    if (has_body<consensus::ReadIndexReply>(message) || (heartbeat != nullptr && !heartbeat->incarnations))
+      ++message_count;
+    return false;
+  };
+  for (const char* name : {"a1", "a2", "b1", "b2"}) EXPECT_LE(measure_read(name), 15ms) << name;
+  EXPECT_LE(measure_read("c2"), 45ms);
+  get_network().should_drop = nullptr;
+  EXPECT_EQ(message_count, 0);
+}
+
+// The acknowledgements from site b left before the read began, and site c hears nothing.
+TEST_F(ReplicationTest, AcknowledgementOfAnEarlierBatchConfirmsNoRead) {
+  form_with_master_a1();
+  get_node("a1").submit_write(0);
+  cluster_->isolate_nodes("c1 c2");
+  cluster_->run_for(8ms);
+  cluster_->cut_links("a1", "b1 b2");
+  EXPECT_EQ(measure_read("a1", 100ms), 100ms);
+}
+
 TEST_F(ReplicationTest, NonVotersSendTheMasterOnlyPings) {
   form_with_master_a1("a1 a2 an1 an2 b1 b2 bn1 c1 c2");
   cluster_->set_write_load(1ms);

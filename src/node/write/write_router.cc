@@ -1,22 +1,22 @@
 #include "node/write/write_router.h"
 
-#include <boost/asio/post.hpp>
+#include <algorithm>
 
 namespace quorate::node {
 namespace {
 
-// Under load, the writes of this long share a message and a worker's wake-up.
-constexpr Duration kMinEscalationInterval = std::chrono::microseconds(500);
+// Under load, the writes of about this long share a message and a worker's wake-up. A follower waits longer
+// if they can then go with a vote.
+constexpr Duration kEscalationInterval = std::chrono::microseconds(500);
 
 }  // namespace
 
-WriteRouter::WriteRouter(boost::asio::io_context& network, transport::Transport& transport, NodeId self,
+WriteRouter::WriteRouter(std::function<void()> request_turn, transport::Transport& transport, NodeId self,
                          execution::OriginId origin, std::function<execution::Master*(Term)> find_master)
-    : network_(network),
-      transport_(transport),
+    : transport_(transport),
       self_(self),
       find_master_(std::move(find_master)),
-      pacer_(network, kMinEscalationInterval, [this] { process_requests(); }),
+      pacer_(std::move(request_turn), [this] { process_requests(); }),
       tracker_(origin, [this](const Escalation& escalation) { send_escalation(escalation); }, Clock::now()) {}
 
 void WriteRouter::submit(SubmittedWrite write, size_t connection_write_count) {
@@ -26,7 +26,14 @@ void WriteRouter::submit(SubmittedWrite write, size_t connection_write_count) {
 }
 
 void WriteRouter::push_request(Request request) {
-  if (requests_.push(std::move(request))) boost::asio::post(network_, [this] { pacer_.request_run(); });
+  if (requests_.push(std::move(request))) pacer_.request_run();
+}
+
+TimePoint WriteRouter::escalate_if_due(TimePoint now, Duration piggyback_delay, bool has_just_voted) {
+  if (target_ && target_->master == self_)
+    return pacer_.run_if_due(now, kEscalationInterval / 2, kEscalationInterval);
+  const Duration max_delay = std::max(piggyback_delay, kEscalationInterval);
+  return pacer_.run_if_due(now, has_just_voted ? kEscalationInterval / 2 : max_delay, max_delay);
 }
 
 void WriteRouter::process_requests() {

@@ -20,12 +20,15 @@ class WriteRouter {
   };
 
   // `find_master` returns this node's Master if it is the master of that term.
-  WriteRouter(boost::asio::io_context& network, transport::Transport& transport, NodeId self,
+  WriteRouter(std::function<void()> request_turn, transport::Transport& transport, NodeId self,
               execution::OriginId origin, std::function<execution::Master*(Term)> find_master);
 
   // `connection_write_count` is the number of writes that the connection has outstanding.
   void submit(SubmittedWrite write, size_t connection_write_count);
   void cancel(ConnectionId connection_id) { push_request(connection_id); }
+
+  // See Pacer::run_if_due, and Core::get_piggyback_delay.
+  TimePoint escalate_if_due(TimePoint now, Duration piggyback_delay, bool has_just_voted);
 
   // See WriteTracker::connect_master for when a target may be set.
   void set_target(std::optional<Target> target);
@@ -44,7 +47,6 @@ class WriteRouter {
   void send_escalation(const Escalation& escalation);
   void accept_escalation(const Escalation& escalation);
 
-  boost::asio::io_context& network_;
   transport::Transport& transport_;
   const NodeId self_;
   const std::function<execution::Master*(Term)> find_master_;
