@@ -42,10 +42,11 @@ void ClientGateway::reserve_sequence_values(execution::ReserveSequence reservati
 void ClientGateway::begin_local(SnapshotRequest request, Callback<LocalTransactionOrError> on_ready) {
   Interrupt interrupt = request.interrupt;
   const SnapshotUse use = request.use;
-  reads_.wait(std::move(request), [this, use, interrupt = std::move(interrupt),
+  std::shared_ptr<TaskQueue> queue = std::move(request.reader_queue);
+  reads_.wait(std::move(request), [this, use, queue = std::move(queue), interrupt = std::move(interrupt),
                                    on_ready = std::move(on_ready)](std::optional<Error> error) mutable {
     if (error) return on_ready(std::move(*error));
-    readers_.begin_transaction(use, std::move(interrupt), std::move(on_ready));
+    readers_.begin_transaction(use, std::move(interrupt), queue.get(), std::move(on_ready));
   });
 }
 

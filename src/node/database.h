@@ -45,15 +45,24 @@ enum class SnapshotUse : uint8_t {
   kPostponedRead,  // It waits until another slow read may run.
 };
 
+// Thread-safe.
+class TaskQueue {
+ public:
+  virtual ~TaskQueue() = default;
+  virtual void post(Callback<> task) = 0;
+};
+
 struct SnapshotRequest {
   bool is_linearizable = true;
   Index min_commit_index;
   Interrupt interrupt;
   SnapshotUse use = SnapshotUse::kLookup;
+  // If set, it gets the task that opens the snapshot, in place of the reader threads. The task may block.
+  std::shared_ptr<TaskQueue> reader_queue;
 };
 
-// A committed snapshot with a private overlay. Its methods block, so they run only on the node's reader
-// threads, one at a time. They throw SqlException. It may be destroyed on any thread.
+// A committed snapshot with a private overlay. Its methods block, so they run only in reader
+// tasks, one at a time. They throw SqlException. It may be destroyed on any thread.
 class LocalTransaction {
  public:
   virtual ~LocalTransaction() = default;
@@ -85,7 +94,7 @@ class Database {
   // Tries to stop the connection's unfinished writes, after a cancel request or a disconnection.
   virtual void cancel_writes(ConnectionId connection_id) = 0;
 
-  // Waits for a snapshot that satisfies `request`, then calls `on_ready` on a reader thread. An Error
+  // Waits for a snapshot that satisfies `request`, then calls `on_ready` in a reader task. An Error
   // may be delivered on any thread.
   virtual void begin_local(SnapshotRequest request, Callback<LocalTransactionOrError> on_ready) = 0;
   // Runs `task` on a reader thread, to continue an open LocalTransaction.

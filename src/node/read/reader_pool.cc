@@ -253,12 +253,13 @@ bool ReaderPool::run_task() {
   return true;
 }
 
-void ReaderPool::begin_transaction(SnapshotUse use, Interrupt interrupt,
+void ReaderPool::begin_transaction(SnapshotUse use, Interrupt interrupt, TaskQueue* queue,
                                    Callback<LocalTransactionOrError> on_ready) {
-  auto post_task = [this, use, interrupt,
+  if (queue == nullptr || use == SnapshotUse::kPostponedRead) queue = this;
+  auto post_task = [this, use, interrupt, queue,
                     on_ready = std::move(on_ready)](std::optional<Error> error) mutable {
     if (error) return on_ready(std::move(*error));
-    post([this, use, interrupt = std::move(interrupt), on_ready = std::move(on_ready)]() mutable {
+    queue->post([this, use, interrupt = std::move(interrupt), on_ready = std::move(on_ready)]() mutable {
       LocalTransactionOrError opened = open_transaction(use, std::move(interrupt));
       if (use == SnapshotUse::kPostponedRead && std::holds_alternative<Error>(opened)) slow_reads_.release();
       on_ready(std::move(opened));

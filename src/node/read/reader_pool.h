@@ -12,17 +12,19 @@ namespace quorate::node {
 
 // The threads and SQLite connections that serve reads and interactive blocks. A slow statement needs a
 // permit, and there are more threads than permits, so short ones always find a thread. Thread-safe.
-class ReaderPool {
+class ReaderPool final : public TaskQueue {
  public:
   ReaderPool(execution::Replica& replica, SequenceCache& sequences);
 
   // A connection has one task at a time, which bounds the queue.
-  void post(Callback<> task);
+  void post(Callback<> task) override;
   // Call about every millisecond, on one thread.
   void poll();
 
-  // Opens the committed snapshot on a reader thread. See Database::begin_local.
-  void begin_transaction(SnapshotUse use, Interrupt interrupt, Callback<LocalTransactionOrError> on_ready);
+  // Opens the committed snapshot in a task of `queue`, or of the pool if it is null. See
+  // Database::begin_local.
+  void begin_transaction(SnapshotUse use, Interrupt interrupt, TaskQueue* queue,
+                         Callback<LocalTransactionOrError> on_ready);
 
  private:
   class Transaction;

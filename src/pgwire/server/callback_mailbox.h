@@ -1,20 +1,21 @@
 #pragma once
 
+#include <deque>
 #include <mutex>
 #include <vector>
 
-#include "base/types.h"
+#include "node/database.h"
 
 namespace quorate::pgwire {
 
 // Carries tasks from any thread to one consumer thread. A burst of tasks costs one wake-up. Unlike a Mailbox,
 // it may outlive its consumer, which closes it first.
-class CallbackMailbox {
+class CallbackMailbox final : public node::TaskQueue {
  public:
   // `wake_consumer` is called under a lock. It must make the consumer call run_tasks later.
   explicit CallbackMailbox(Callback<> wake_consumer) : wake_consumer_(std::move(wake_consumer)) {}
 
-  void post(Callback<> task) {
+  void post(Callback<> task) override {
     const std::lock_guard lock(mutex_);
     if (!wake_consumer_) return;
     if (tasks_.empty()) wake_consumer_();
@@ -30,6 +31,13 @@ class CallbackMailbox {
 
     for (Callback<>& task : running_tasks_) task();
     running_tasks_.clear();
+  }
+
+  // Appends them to `destination` instead.
+  void move_tasks(std::deque<Callback<>>& destination) {
+    const std::lock_guard lock(mutex_);
+    std::ranges::move(tasks_, std::back_inserter(destination));
+    tasks_.clear();
   }
 
   // Drops the queued tasks and all later ones.

@@ -1,6 +1,6 @@
 #include "pgwire/server/connection.h"
 
-#include "pgwire/server/io_thread.h"
+#include "pgwire/server/io_loop.h"
 
 namespace quorate::pgwire {
 namespace {
@@ -11,16 +11,16 @@ constexpr std::chrono::milliseconds kLingerTimeout{500};
 
 }  // namespace
 
-Connection::Connection(IoThread& thread, AdmittedClient client)
-    : thread_(thread),
+Connection::Connection(IoLoop& loop, AdmittedClient client)
+    : loop_(loop),
       process_id_(client.identity.cancel_key.process_id),
       count_reference_(std::move(client.count_reference)),
       descriptor_(std::move(client.descriptor)),
       socket_(std::move(client.socket)),
-      session_(thread.get_resources(), std::move(client.identity), [this] { schedule_update(); }) {}
+      session_(loop.get_resources(), std::move(client.identity), [this] { schedule_update(); }) {}
 
 void Connection::schedule_update() {
-  if (!std::exchange(is_update_scheduled_, true)) thread_.schedule_update(process_id_);
+  if (!std::exchange(is_update_scheduled_, true)) loop_.schedule_update(process_id_);
 }
 
 void Connection::run_scheduled_update() {
@@ -64,9 +64,9 @@ bool Connection::send_output() {
   return true;
 }
 
-// Reads once, so that a deep pipeline does not keep the thread from its other connections.
+// Reads once, so that a deep pipeline does not keep the loop from its other connections.
 void Connection::read_input() {
-  const std::span<char> buffer = thread_.get_read_buffer();
+  const std::span<char> buffer = loop_.get_read_buffer();
   const std::optional<size_t> byte_count = socket_.read_some(buffer);
   if (!byte_count) return close();
   if (*byte_count != 0 && !close_deadline_) session_.receive_input({buffer.data(), *byte_count});
@@ -83,7 +83,7 @@ void Connection::update_events() {
   if (needs_input()) events |= EPOLLIN;
   if (is_waiting_for_writability_) events |= EPOLLOUT;
   if (std::exchange(watched_events_, events) != events) {
-    thread_.get_poller().set_events(descriptor_.get_number(), process_id_, events);
+    loop_.get_poller().set_events(descriptor_.get_number(), process_id_, events);
   }
 }
 
@@ -92,7 +92,7 @@ TimePoint Connection::get_deadline() const {
 }
 
 void Connection::set_timer(TimePoint expiry) {
-  thread_.move_timer(process_id_, std::exchange(timer_expiry_, expiry), expiry);
+  loop_.move_timer(process_id_, std::exchange(timer_expiry_, expiry), expiry);
 }
 
 void Connection::handle_timer() {

@@ -9,7 +9,7 @@
 
 namespace quorate::pgwire {
 
-class IoThread;
+class IoLoop;
 
 // A client that has logged in.
 struct AdmittedClient {
@@ -19,19 +19,19 @@ struct AdmittedClient {
   ConnectionCount::Reference count_reference;
 };
 
-// Moves bytes between a socket and its Session, and enforces the timeouts. It belongs to one IoThread, which
+// Moves bytes between a socket and its Session, and enforces the timeouts. It belongs to one IoLoop, which
 // destroys it once it is closed.
 class Connection {
  public:
-  // What the thread's Poller must watch for when the connection is constructed.
+  // What the loop's Poller must watch for when the connection is constructed.
   static constexpr uint32_t kInitialEvents = EPOLLIN;
 
-  Connection(IoThread& thread, AdmittedClient client);
+  Connection(IoLoop& loop, AdmittedClient client);
 
   Session& get_session() { return session_; }
   bool is_closed() const { return is_closed_; }
 
-  // Has the thread call run_scheduled_update after the current events, so that their results share one write.
+  // Has the loop call run_scheduled_update after the current events, so that their results share one write.
   void schedule_update();
   void run_scheduled_update();
   void handle_events(uint32_t events);
@@ -49,7 +49,7 @@ class Connection {
   void set_timer(TimePoint expiry);
   void close();
 
-  IoThread& thread_;
+  IoLoop& loop_;
   const uint32_t process_id_;
   ConnectionCount::Reference count_reference_;
   Descriptor descriptor_;

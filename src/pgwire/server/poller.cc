@@ -25,17 +25,27 @@ void Poller::set_events(int descriptor, uint64_t key, uint32_t events) {
 }
 
 void Poller::wake() {
-  QUORATE_CHECK(eventfd_write(wake_event_.get_number(), 1) == 0);
+  if (state_.exchange(State::kWoken) == State::kWaiting)
+    QUORATE_CHECK(eventfd_write(wake_event_.get_number(), 1) == 0);
 }
 
-std::span<const epoll_event> Poller::wait_for_events(TimePoint deadline) {
-  int timeout_ms = -1;
-  if (deadline != TimePoint::max()) {
-    const Duration timeout = std::clamp<Duration>(deadline - Clock::now(), {}, std::chrono::hours(1));
-    timeout_ms = static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(timeout).count());
-  }
+bool Poller::begin_wait() {
+  State expected = State::kRunning;
+  return state_.compare_exchange_strong(expected, State::kWaiting);
+}
+
+void Poller::end_wait() {
+  State expected = State::kWaiting;
+  state_.compare_exchange_strong(expected, State::kRunning);
+}
+
+bool Poller::take_wakeup() {
+  return state_.exchange(State::kRunning) == State::kWoken;
+}
+
+std::span<const epoll_event> Poller::take_events() {
   const int event_count =
-      epoll_wait(epoll_.get_number(), events_.data(), static_cast<int>(events_.size()), timeout_ms);
+      epoll_wait(epoll_.get_number(), events_.data(), static_cast<int>(events_.size()), 0);
   QUORATE_CHECK(event_count >= 0 || errno == EINTR);
   return std::span(events_).first(std::max(event_count, 0));
 }

@@ -3,10 +3,10 @@
 #include <sys/epoll.h>
 
 #include <array>
+#include <atomic>
 #include <span>
 
 #include "base/descriptor.h"
-#include "base/types.h"
 
 namespace quorate::pgwire {
 
@@ -14,8 +14,7 @@ namespace quorate::pgwire {
 // Only wake is thread-safe.
 class Poller {
  public:
-  // The key of the event that wake causes.
-  static constexpr uint64_t kWakeKey = UINT64_MAX;
+  static constexpr uint64_t kWakeKey = UINT64_MAX;  // Of an event that needs no handling.
 
   Poller();
 
@@ -24,13 +23,25 @@ class Poller {
   bool add_descriptor(int descriptor, uint64_t key, uint32_t events);
   void set_events(int descriptor, uint64_t key, uint32_t events);
 
+  // It is readable while there are events.
+  int get_descriptor() const { return epoll_.get_number(); }
+  // Does not wait. The result is valid until the next call.
+  std::span<const epoll_event> take_events();
+
+  // Makes a system call only between begin_wait and end_wait.
   void wake();
-  // The result may be empty before `deadline`, and is valid until the next call.
-  std::span<const epoll_event> wait_for_events(TimePoint deadline);
+  // Returns false if there is a wake-up to take, so that the caller must not wait.
+  bool begin_wait();
+  void end_wait();
+  // Whether wake has been called since the last call.
+  bool take_wakeup();
 
  private:
+  enum class State : uint8_t { kRunning, kWaiting, kWoken };
+
   Descriptor epoll_;
   Descriptor wake_event_;
+  std::atomic<State> state_ = State::kRunning;
   std::array<epoll_event, 128> events_{};
 };
 

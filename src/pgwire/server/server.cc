@@ -9,7 +9,7 @@
 #include "base/descriptor_shares.h"
 #include "base/memory/memory_shares.h"
 #include "pgwire/auth/login.h"
-#include "pgwire/server/io_thread.h"
+#include "pgwire/server/io_threads.h"
 
 namespace quorate::pgwire {
 namespace {
@@ -22,10 +22,8 @@ constexpr std::chrono::milliseconds kFullPollInterval{5};
 // Handshakes have their own threads at a lower priority, so that many logins do not delay commands.
 constexpr int kLoginNiceIncrement = 5;
 
-size_t choose_thread_count() {
-  constexpr size_t kCoresPerThread = 4;
-  constexpr size_t kMaxThreadCount = 2;
-  return std::clamp<size_t>(std::thread::hardware_concurrency() / kCoresPerThread, 1, kMaxThreadCount);
+size_t choose_loop_count(size_t cores_per_loop, size_t max_count) {
+  return std::clamp<size_t>(std::thread::hardware_concurrency() / cores_per_loop, 1, max_count);
 }
 
 tcp::acceptor open_acceptor(asio::io_context& io_context, const ClusterConfig& cluster,
@@ -60,10 +58,10 @@ class Server::Impl {
     std::signal(SIGPIPE, SIG_IGN);  // OpenSSL writes without MSG_NOSIGNAL.
     if (!cluster.tls_certificate_file.empty()) login_resources_.tls_context = make_tls_context(cluster);
     login_resources_.on_login = [this](AdmittedClient client) {
-      IoThread& thread = get_io_thread(client.identity.cancel_key);
-      thread.add_client(std::move(client));
+      IoLoop& loop = get_io_loop(client.identity.cancel_key);
+      loop.add_client(std::move(client));
     };
-    login_resources_.on_cancel_request = [this](CancelKey key) { get_io_thread(key).cancel(key); };
+    login_resources_.on_cancel_request = [this](CancelKey key) { get_io_loop(key).cancel(key); };
     start_threads();
 
     asio::io_context& io_context = get_accept_loop().get_io_context();
@@ -85,18 +83,21 @@ class Server::Impl {
 
   void stop() {
     get_accept_loop().get_mailbox()->post([this] { acceptor_->close(); });
-    for (const auto& thread : io_threads_) thread->stop();
+    for (const auto& loop : io_threads_->get_loops()) loop->stop();
   }
 
   void wait_until_drained(Duration timeout) { login_resources_.session_count.wait_until_zero(timeout); }
 
  private:
   void start_threads() {
-    for (size_t index = 0; index < choose_thread_count(); ++index) {
-      SessionResources resources{login_resources_.database, login_resources_.database_name,
-                                 login_resources_.credentials, memory_budget_};
-      io_threads_.push_back(
-          std::make_unique<IoThread>(fmt::format("pgwire-{}", index), std::move(resources)));
+    std::vector<std::unique_ptr<IoLoop>> io_loops(choose_loop_count(/*cores_per_loop=*/2, /*max_count=*/4));
+    for (auto& loop : io_loops) {
+      loop =
+          std::make_unique<IoLoop>(SessionResources{login_resources_.database, login_resources_.database_name,
+                                                    login_resources_.credentials, memory_budget_});
+    }
+    io_threads_.emplace(std::move(io_loops));
+    for (size_t index = 0; index < choose_loop_count(/*cores_per_loop=*/4, /*max_count=*/2); ++index) {
       login_loops_.push_back(std::make_unique<EventLoop>(fmt::format("login-{}", index)));
       // On Linux, PRIO_PROCESS with ID 0 is the calling thread.
       login_loops_.back()->get_mailbox()->post(
@@ -104,7 +105,10 @@ class Server::Impl {
     }
   }
 
-  IoThread& get_io_thread(const CancelKey& key) { return *io_threads_[key.process_id % io_threads_.size()]; }
+  IoLoop& get_io_loop(const CancelKey& key) {
+    const auto loops = io_threads_->get_loops();
+    return *loops[key.process_id % loops.size()];
+  }
   EventLoop& get_accept_loop() { return *login_loops_.front(); }
 
   void accept_client() {
@@ -142,7 +146,7 @@ class Server::Impl {
 
   ClientMemoryBudget memory_budget_;
   LoginResources login_resources_;
-  std::vector<std::unique_ptr<IoThread>> io_threads_;
+  std::optional<IoThreads> io_threads_;
   std::vector<std::unique_ptr<EventLoop>> login_loops_;
   std::optional<tcp::acceptor> acceptor_;
   std::optional<asio::steady_timer> accept_timer_;

@@ -151,8 +151,14 @@ Task<std::invoke_result_t<Function&, node::LocalTransaction&>> DatabaseClient::r
   };
   if (transaction) {
     transaction->set_interrupt(std::move(request.interrupt));
-    database_.run_on_reader([run_function = std::move(run_function),
-                             opened = std::move(transaction)]() mutable { run_function(std::move(opened)); });
+    auto task = [run_function = std::move(run_function), opened = std::move(transaction)]() mutable {
+      run_function(std::move(opened));
+    };
+    if (request.reader_queue) {
+      request.reader_queue->post(std::move(task));
+    } else {
+      database_.run_on_reader(std::move(task));
+    }
   } else {
     database_.begin_local(std::move(request), std::move(run_function));
   }

@@ -10,13 +10,14 @@
 
 namespace quorate::pgwire {
 
-// What the sessions of one thread share.
+// What the sessions of one IoLoop share.
 struct SessionResources {
   node::Database& database;
   std::string database_name;
   std::shared_ptr<const Credentials> credentials;
   ClientMemoryBudget& memory_budget;
   std::shared_ptr<CallbackMailbox> mailbox;
+  std::shared_ptr<CallbackMailbox> reader_queue;  // For tasks that may be short. May be null.
   StatementCache statement_cache;
 };
 
@@ -58,7 +59,7 @@ struct SessionContext : ClientIdentity {
   node::SnapshotRequest make_snapshot_request() const {
     const SettingValues& values = settings.get_values();
     return {values.is_linearizable, std::max(values.min_commit_index, pipeline.get_commit_index()),
-            client.make_interrupt(make_deadline())};
+            client.make_interrupt(make_deadline()), node::SnapshotUse::kLookup, resources.reader_queue};
   }
 
   // For a snapshot that needs no network wait, and has this connection's schema changes.

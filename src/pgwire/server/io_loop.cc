@@ -1,21 +1,20 @@
-#include "pgwire/server/io_thread.h"
+#include "pgwire/server/io_loop.h"
 
-#include "base/thread.h"
+#include <future>
 
 namespace quorate::pgwire {
 
-IoThread::IoThread(std::string thread_name, SessionResources resources) : resources_(std::move(resources)) {
+IoLoop::IoLoop(SessionResources resources) : resources_(std::move(resources)) {
   resources_.mailbox = std::make_shared<CallbackMailbox>([this] { poller_.wake(); });
-  thread_ = start_thread(std::move(thread_name), [this] { run_event_loop(); });
+  resources_.reader_queue = std::make_shared<CallbackMailbox>([this] { poller_.wake(); });
 }
 
-IoThread::~IoThread() {
-  resources_.mailbox->post([this] { is_exiting_ = true; });
-  thread_.join();
+IoLoop::~IoLoop() {
   resources_.mailbox->close();
+  resources_.reader_queue->close();
 }
 
-void IoThread::add_client(AdmittedClient client) {
+void IoLoop::add_client(AdmittedClient client) {
   resources_.mailbox->post([this, client = std::move(client)]() mutable {
     const uint32_t process_id = client.identity.cancel_key.process_id;
     // Process IDs wrap around after 2^31 logins. A client that meets one still in use has to reconnect.
@@ -29,7 +28,7 @@ void IoThread::add_client(AdmittedClient client) {
   });
 }
 
-void IoThread::cancel(CancelKey key) {
+void IoLoop::cancel(CancelKey key) {
   resources_.mailbox->post([this, key] {
     const auto entry = connections_.find(key.process_id);
     if (entry == connections_.end()) return;
@@ -38,7 +37,7 @@ void IoThread::cancel(CancelKey key) {
   });
 }
 
-void IoThread::stop() {
+void IoLoop::stop() {
   resources_.mailbox->post([this] {
     is_stopping_ = true;
     for (const auto& [process_id, connection] : connections_) {
@@ -48,41 +47,55 @@ void IoThread::stop() {
   });
 }
 
-void IoThread::move_timer(uint32_t process_id, TimePoint old_expiry, TimePoint new_expiry) {
+void IoLoop::close_connections() {
+  std::promise<void> closed;
+  const std::future<void> future = closed.get_future();
+  resources_.mailbox->post([this, closed = std::move(closed)]() mutable {
+    connections_.clear();
+    closed.set_value();
+  });
+  future.wait();
+}
+
+void IoLoop::move_timer(uint32_t process_id, TimePoint old_expiry, TimePoint new_expiry) {
   timers_.erase({old_expiry, process_id});
   if (new_expiry != TimePoint::max()) timers_.emplace(new_expiry, process_id);
 }
 
 template <typename... Arguments>
-void IoThread::call_connection(uint32_t process_id, void (Connection::*method)(Arguments...),
-                               Arguments... arguments) {
+void IoLoop::call_connection(uint32_t process_id, void (Connection::*method)(Arguments...),
+                             Arguments... arguments) {
   const auto entry = connections_.find(process_id);
   if (entry == connections_.end()) return;
   std::invoke(method, entry->second, arguments...);
   if (entry->second->is_closed()) connections_.erase(entry);
 }
 
-void IoThread::run_event_loop() {
-  std::vector<uint32_t> process_ids;
-  while (!is_exiting_) {
-    TimePoint deadline = timers_.empty() ? TimePoint::max() : timers_.begin()->first;
-    if (!scheduled_process_ids_.empty()) deadline = {};
-    for (const epoll_event& event : poller_.wait_for_events(deadline)) {
-      if (event.data.u64 == Poller::kWakeKey) {
-        resources_.mailbox->run_tasks();
-      } else {
-        call_connection(event.data.u64, &Connection::handle_events, uint32_t{event.events});
-      }
-    }
-    process_ids.swap(scheduled_process_ids_);  // An update may schedule another.
-    for (const uint32_t process_id : process_ids)
-      call_connection(process_id, &Connection::run_scheduled_update);
-    process_ids.clear();
-    expire_timers();
+TimePoint IoLoop::begin_wait() {
+  if (!scheduled_process_ids_.empty() || !reader_tasks_.empty() || !poller_.begin_wait()) return {};
+  return timers_.empty() ? TimePoint::max() : timers_.begin()->first;
+}
+
+void IoLoop::handle_events() {
+  for (const epoll_event& event : poller_.take_events()) {
+    if (event.data.u64 != Poller::kWakeKey)
+      call_connection(event.data.u64, &Connection::handle_events, uint32_t{event.events});
   }
 }
 
-void IoThread::expire_timers() {
+void IoLoop::deliver_results() {
+  if (poller_.take_wakeup()) {
+    resources_.mailbox->run_tasks();
+    resources_.reader_queue->move_tasks(reader_tasks_);
+  }
+  updated_process_ids_.swap(scheduled_process_ids_);  // An update may schedule another.
+  for (const uint32_t process_id : updated_process_ids_)
+    call_connection(process_id, &Connection::run_scheduled_update);
+  updated_process_ids_.clear();
+  expire_timers();
+}
+
+void IoLoop::expire_timers() {
   if (timers_.empty()) return;
   for (const TimePoint now = Clock::now(); !timers_.empty() && timers_.begin()->first <= now;) {
     call_connection(timers_.extract(timers_.begin()).value().second, &Connection::handle_timer);
