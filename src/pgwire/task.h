@@ -47,16 +47,23 @@ class [[nodiscard]] Task {
     std::exception_ptr exception;
   };
 
+  // A finished task. It spares a function that seldom waits the allocation of a coroutine.
+  Task()
+    requires std::is_void_v<T>
+  = default;
   Task(Task&& other) noexcept : handle_(std::exchange(other.handle_, nullptr)) {}
   ~Task() {
     if (handle_) handle_.destroy();
   }
 
-  bool is_done() const { return handle_.done(); }
+  bool is_done() const { return !handle_ || handle_.done(); }
 
   bool await_ready() const { return is_done(); }
   void await_suspend(std::coroutine_handle<> continuation) { handle_.promise().continuation = continuation; }
   T await_resume() {
+    if constexpr (std::is_void_v<T>) {
+      if (!handle_) return;
+    }
     if (handle_.promise().exception) std::rethrow_exception(handle_.promise().exception);
     return handle_.promise().take_value();
   }

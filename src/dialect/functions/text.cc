@@ -47,6 +47,17 @@ bool is_ascii_word(const char* data) {
   return ((word | (word - 0x0101010101010101)) & 0x8080808080808080) == 0;
 }
 
+// Likewise for all of `text`.
+bool is_ascii(std::string_view text) {
+  if (text.size() < sizeof(uint64_t))
+    return std::ranges::all_of(text, [](char byte) { return static_cast<int8_t>(byte) > 0; });
+  const char* const last_word = text.data() + text.size() - sizeof(uint64_t);
+  for (const char* word = text.data(); word < last_word; word += sizeof(uint64_t)) {
+    if (!is_ascii_word(word)) return false;
+  }
+  return is_ascii_word(last_word);
+}
+
 // Reads up to `max_digit_count` digits into `number`, and returns how many there were.
 size_t read_digits(std::string_view text, size_t offset, size_t max_digit_count, int base, uint32_t& number) {
   const std::string_view digits = text.substr(offset, max_digit_count);
@@ -63,6 +74,7 @@ int32_t read_code_point(std::string_view text, size_t& offset) {
 }
 
 void check_utf8(std::string_view text) {
+  if (is_ascii(text)) return;
   for (size_t offset = 0; offset < text.size();) {
     if (offset + sizeof(uint64_t) <= text.size() && is_ascii_word(text.data() + offset)) {
       offset += sizeof(uint64_t);
@@ -108,7 +120,7 @@ void check_value_size(size_t size_bytes) {
 }
 
 std::string replace_invalid_utf8(std::string_view text) {
-  return map_code_points(text, std::identity());
+  return is_ascii(text) ? std::string(text) : map_code_points(text, std::identity());
 }
 
 std::string quote_for_message(std::string_view text) {

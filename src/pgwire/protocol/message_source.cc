@@ -35,24 +35,27 @@ bool MessageSource::must_pause(size_t held_bytes) {
                          .detail = "retry_after_ms=1000"});
 }
 
-Task<Message> MessageSource::read_message(size_t held_bytes) {
+std::optional<Message> MessageSource::poll_message(size_t held_bytes) {
+  if (interruption_) throw FatalError(*interruption_);
   Pipeline& pipeline = context_.pipeline;
+  if (pipeline.get_open_reply().estimate_bytes() > limits::kMaxUnsentReplyBytes &&
+      !transaction_.has_deferred_work())
+    pipeline.flush_open_reply();
+  is_paused_ = must_pause(held_bytes);
+  const std::optional<Message> message = is_paused_ ? std::nullopt : stream_.read_message();
+  if (is_paused_ || message) idle_start_.reset();
+  return message;
+}
+
+Task<Message> MessageSource::read_message(size_t held_bytes) {
   for (;;) {
-    if (interruption_) throw FatalError(*interruption_);
-    if (pipeline.get_open_reply().estimate_bytes() > limits::kMaxUnsentReplyBytes &&
-        !transaction_.has_deferred_work()) {
-      pipeline.flush_open_reply();
-    }
-    if (must_pause(held_bytes)) {
-      idle_start_.reset();
-    } else if (const std::optional<Message> message = stream_.read_message()) {
-      idle_start_.reset();
-      co_return *message;
-    } else if (std::exchange(is_flush_requested_, false) && transaction_.has_deferred_work()) {
-      co_await transaction_.handle_flush();
-      continue;
-    } else {
-      if (!transaction_.has_deferred_work()) pipeline.flush_open_reply();
+    if (const std::optional<Message> message = poll_message(held_bytes)) co_return *message;
+    if (!is_paused_) {
+      if (std::exchange(is_flush_requested_, false) && transaction_.has_deferred_work()) {
+        co_await transaction_.handle_flush();
+        continue;
+      }
+      if (!transaction_.has_deferred_work()) context_.pipeline.flush_open_reply();
       if (!idle_start_) idle_start_ = Clock::now();
     }
     co_await context_.event.wait();

@@ -28,6 +28,8 @@ class MessageSource {
   // The body stays valid until the next call. `held_bytes` is what the caller has buffered. Throws
   // FatalError, or the SqlException of a deferred statement.
   Task<Message> read_message(size_t held_bytes);
+  // Likewise, but returns nothing instead of waiting.
+  std::optional<Message> poll_message(size_t held_bytes);
 
  private:
   bool must_pause(size_t held_bytes);
@@ -38,6 +40,7 @@ class MessageSource {
   MessageStream stream_;
   std::optional<FatalError> interruption_;
   std::optional<TimePoint> idle_start_;
+  bool is_paused_ = false;  // At the last poll_message.
   bool is_flush_requested_ = false;
 };
 

@@ -19,8 +19,10 @@ struct PreparedStatement {
   size_t estimate_bytes() const;
 };
 
+using StatementPointer = std::shared_ptr<const PreparedStatement>;
+
 struct Portal {
-  std::shared_ptr<const PreparedStatement> statement;
+  StatementPointer statement;
   std::vector<sql::Value> parameters;  // Moved out by the first Execute.
   Formats result_formats;
   // Of a statement in a simple query: the number of characters before it.

@@ -9,36 +9,49 @@ namespace {
 
 using sql::StatementKind;
 
-sql::Statement take_statement(Portal& portal) {
-  const PreparedStatement& prepared = *portal.statement;
-  sql::Statement statement{prepared.text, prepared.declared_types, std::move(portal.parameters)};
-  portal.estimated_bytes = 0;
-  // Drop the parameters that the client declared and the text does not use.
-  const size_t parameter_count = prepared.parsed.parameter_count;
-  statement.parameters.resize(parameter_count);
-  if (statement.parameter_types.size() > parameter_count) statement.parameter_types.resize(parameter_count);
-  return statement;
+bool has_password(const sql::ParsedStatement& parsed) {
+  const auto* user = std::get_if<sql::UserDetails>(&parsed.details);
+  return user != nullptr && user->password;
 }
 
 }  // namespace
 
 Task<> PortalRunner::execute(std::shared_ptr<Portal> portal, size_t max_row_count) {
-  const PreparedStatement& prepared = *portal->statement;
-  const StatementKind kind = prepared.parsed.kind;
-  check_transaction_accepts(transaction_, kind);
+  const sql::ParsedStatement& parsed = portal->statement->parsed;
+  check_transaction_accepts(transaction_, parsed.kind);
   std::optional<size_t> statement_index;
   if (std::exchange(portal->has_started, true)) {
     // The slot continues from the rows that the first execution returns.
-  } else if (is_savepoint_statement(kind)) {
-    co_return co_await transaction_.run_savepoint_statement(portal);
-  } else if (is_executor_statement(kind)) {
+  } else if (is_savepoint_statement(parsed.kind)) {
+    return transaction_.run_savepoint_statement(std::move(portal));
+  } else if (must_wait(parsed)) {
+    return wait_and_execute(std::move(portal), max_row_count);
+  } else if (is_executor_statement(parsed.kind)) {
+    statement_index = transaction_.defer_statement(take_statement(*portal), parsed);
+  } else {
+    statement_index = run_session_statement(*portal);
+  }
+  context_.pipeline.get_open_reply().add_execution(std::move(portal), max_row_count, statement_index);
+  return {};
+}
+
+bool PortalRunner::must_wait(const sql::ParsedStatement& parsed) {
+  if (is_executor_statement(parsed.kind)) {
+    return must_confirm_login(parsed.kind) || parsed.kind == StatementKind::kCopyFrom || has_password(parsed);
+  }
+  return is_cluster_function(parsed) || parsed.kind == StatementKind::kRollback ||
+         (parsed.kind == StatementKind::kCommit && transaction_.get_status() == TransactionStatus::kFailed);
+}
+
+Task<> PortalRunner::wait_and_execute(std::shared_ptr<Portal> portal, size_t max_row_count) {
+  const PreparedStatement& prepared = *portal->statement;
+  const StatementKind kind = prepared.parsed.kind;
+  std::optional<size_t> statement_index;
+  if (is_executor_statement(kind)) {
     if (must_confirm_login(kind)) co_await confirm_login();
     sql::Statement statement = take_statement(*portal);
-    statement.time_zone = portal->time_zone = context_.settings.get_values().time_zone;
     if (kind == StatementKind::kCopyFrom) statement.copy_data = co_await receive_copy_data(prepared);
-    if (const auto* user = std::get_if<sql::UserDetails>(&prepared.parsed.details); user && user->password) {
-      statement.text = co_await hash_password(prepared);
-    }
+    if (has_password(prepared.parsed)) statement.text = co_await hash_password(prepared);
     statement_index = transaction_.defer_statement(std::move(statement), prepared.parsed);
   } else if (is_cluster_function(prepared.parsed)) {
     if (transaction_.is_open()) {
@@ -47,15 +60,24 @@ Task<> PortalRunner::execute(std::shared_ptr<Portal> portal, size_t max_row_coun
     }
     if (must_confirm_login(kind)) co_await confirm_login();
     co_await run_cluster_function(context_, *portal);
-  } else {
-    if (kind == StatementKind::kRollback ||
-        (kind == StatementKind::kCommit && transaction_.get_status() == TransactionStatus::kFailed)) {
-      if (transaction_.has_deferred_work()) co_await transaction_.finish_deferred_work();
-      co_await transaction_.commit_sequence_updates();
-    }
+  } else {  // It rolls the transaction back.
+    if (transaction_.has_deferred_work()) co_await transaction_.finish_deferred_work();
+    co_await transaction_.commit_sequence_updates();
     statement_index = run_session_statement(*portal);
   }
   context_.pipeline.get_open_reply().add_execution(std::move(portal), max_row_count, statement_index);
+}
+
+sql::Statement PortalRunner::take_statement(Portal& portal) const {
+  const PreparedStatement& prepared = *portal.statement;
+  sql::Statement statement{prepared.text, prepared.declared_types, std::move(portal.parameters)};
+  statement.time_zone = portal.time_zone = context_.settings.get_values().time_zone;
+  portal.estimated_bytes = 0;
+  // Drop the parameters that the client declared and the text does not use.
+  const size_t parameter_count = prepared.parsed.parameter_count;
+  statement.parameters.resize(parameter_count);
+  if (statement.parameter_types.size() > parameter_count) statement.parameter_types.resize(parameter_count);
+  return statement;
 }
 
 bool PortalRunner::must_confirm_login(StatementKind kind) {

@@ -16,6 +16,9 @@ class PortalRunner {
   Task<> execute(std::shared_ptr<Portal> portal, size_t max_row_count);
 
  private:
+  bool must_wait(const sql::ParsedStatement& parsed);
+  Task<> wait_and_execute(std::shared_ptr<Portal> portal, size_t max_row_count);
+  sql::Statement take_statement(Portal& portal) const;
   bool must_confirm_login(sql::StatementKind kind);
   Task<> confirm_login();
   Task<std::string> hash_password(const PreparedStatement& statement);

@@ -64,7 +64,11 @@ Task<> Session::process_messages() {
 
   std::optional<Error> error;
   try {
-    while (!has_received_terminate_) co_await process_next_message();
+    while (!has_received_terminate_) {
+      std::optional<Error> message_error = co_await process_until_error();
+      if (message_error) co_await report_error(std::move(*message_error));
+      if (needs_ready_for_query_) send_ready_for_query();
+    }
   } catch (const FatalError& fatal) {
     error = fatal.error;
   } catch (const std::exception& exception) {
@@ -77,28 +81,35 @@ Task<> Session::process_messages() {
   context_.pipeline.flush_open_reply();
 }
 
-Task<> Session::process_next_message() {
-  bool needs_ready_for_query = false;
-  std::optional<Error> error;
+Task<std::optional<Error>> Session::process_until_error() {
   try {
-    const Message message = co_await messages_.read_message(0);
-    const MessageType type = message.type;
-    has_received_terminate_ = type == MessageType::kTerminate;
-    if (is_skipping_to_sync_ && type != MessageType::kSync) co_return;
-    needs_ready_for_query =
-        type == MessageType::kSync || type == MessageType::kQuery || type == MessageType::kFunctionCall;
-    // If the commit fails, the messages between it and the Sync must have no effect.
-    if (transaction_.is_commit_requested() && type != MessageType::kSync && type != MessageType::kFlush) {
-      co_await commit_block(/*ends_command=*/false);
+    while (!has_received_terminate_) {
+      std::optional<Message> message =
+          messages_.has_unread_input() ? messages_.poll_message(0) : std::nullopt;
+      if (!message) message = co_await messages_.read_message(0);
+      const MessageType type = message->type;
+      has_received_terminate_ = type == MessageType::kTerminate;
+      if (is_skipping_to_sync_ && type != MessageType::kSync) continue;
+      needs_ready_for_query_ =
+          type == MessageType::kSync || type == MessageType::kQuery || type == MessageType::kFunctionCall;
+      // If the commit fails, the messages between it and the Sync must have no effect.
+      if (transaction_.is_commit_requested() && type != MessageType::kSync && type != MessageType::kFlush) {
+        co_await commit_block(/*ends_command=*/false);
+      }
+      if (type != MessageType::kSync) co_await handle_message(*message);
+      if (!needs_ready_for_query_) continue;
+      if (must_await_block()) co_await commit_block(/*ends_command=*/true);
+      co_await transaction_.handle_sync();
+      send_ready_for_query();
     }
-    if (type != MessageType::kSync) co_await handle_message(message);
-    if (needs_ready_for_query && must_await_block()) co_await commit_block(/*ends_command=*/true);
-    if (needs_ready_for_query) co_await transaction_.handle_sync();
   } catch (const SqlException& exception) {
-    error = exception.get_error();
+    co_return exception.get_error();
   }
-  if (error) co_await report_error(std::move(*error));
-  if (!needs_ready_for_query) co_return;
+  co_return std::nullopt;
+}
+
+void Session::send_ready_for_query() {
+  needs_ready_for_query_ = false;
   is_skipping_to_sync_ = false;
   messages_.cancel_flush();
   context_.settings.append_changes(context_.get_output());
@@ -125,23 +136,25 @@ Task<> Session::report_error(Error error) {
 Task<> Session::handle_message(const Message& message) {
   switch (message.type) {
     case MessageType::kQuery:
-      co_return co_await handle_query(message.get_body());
+      return handle_query(message.get_body());
     case MessageType::kParse:
-      co_return co_await handle_parse(message.get_body());
+      return handle_parse(message.get_body());
     case MessageType::kBind:
-      co_return co_await handle_bind(message.get_body());
+      return handle_bind(message.get_body());
     case MessageType::kDescribe:
-      co_return co_await handle_describe(message.get_body());
+      return handle_describe(message.get_body());
     case MessageType::kExecute:
-      co_return co_await handle_execute(message.get_body());
+      return handle_execute(message.get_body());
     case MessageType::kClose:
-      co_return handle_close(message.get_body());
+      handle_close(message.get_body());
+      return {};
     case MessageType::kFlush:
-      co_return messages_.request_flush();
+      messages_.request_flush();
+      return {};
     case MessageType::kFunctionCall:
       throw SqlException(sqlstate::kFeatureNotSupported, "the function call message is not supported");
     default:  // Terminate, or the rest of a COPY that has failed.
-      co_return;
+      return {};
   }
 }
 
@@ -197,20 +210,25 @@ Task<> Session::handle_parse(std::string_view body) {
 Task<> Session::handle_bind(std::string_view body) {
   MessageReader reader(body);
   const std::string_view portal_name = reader.read_string();
-  auto statement = co_await statements_.get_validated(reader.read_string());
-  context_.portals.add(portal_name, read_portal(reader, std::move(statement)));
-  append_empty_message(context_.get_output(), EmptyMessage::kBindComplete);
+  const std::string_view statement_name = reader.read_string();
+  return statements_.use_validated(statement_name,
+                                   [this, portal_name, reader](const StatementPointer& statement) mutable {
+                                     context_.portals.add(portal_name, read_portal(reader, statement));
+                                     append_empty_message(context_.get_output(), EmptyMessage::kBindComplete);
+                                   });
 }
 
 Task<> Session::handle_describe(std::string_view body) {
-  const std::pair<char, std::string_view> target = read_target(body);
-  if (target.first == kPortalTarget) {
-    co_return context_.pipeline.get_open_reply().add_portal_description(context_.portals.get(target.second));
+  const auto [target, name] = read_target(body);
+  if (target == kPortalTarget) {
+    context_.pipeline.get_open_reply().add_portal_description(context_.portals.get(name));
+    return {};
   }
-  const auto statement = co_await statements_.get_validated(target.second);
-  if (statement->description_error) throw SqlException(*statement->description_error);
-  append_parameter_description(context_.get_output(), statement->description.parameter_types);
-  append_row_description(context_.get_output(), statement->description.columns, {});
+  return statements_.use_validated(name, [this](const StatementPointer& statement) {
+    if (statement->description_error) throw SqlException(*statement->description_error);
+    append_parameter_description(context_.get_output(), statement->description.parameter_types);
+    append_row_description(context_.get_output(), statement->description.columns, {});
+  });
 }
 
 Task<> Session::handle_execute(std::string_view body) {

@@ -39,7 +39,9 @@ class Session {
 
  private:
   Task<> process_messages();
-  Task<> process_next_message();
+  // Returns the error of a message, or nothing after Terminate.
+  Task<std::optional<Error>> process_until_error();
+  void send_ready_for_query();
   Task<> handle_message(const Message& message);
   Task<> handle_query(std::string_view body);
   bool must_await_block();
@@ -58,6 +60,7 @@ class Session {
   StatementTable statements_{context_, transaction_};
   MessageSource messages_{context_, transaction_, statements_};
   PortalRunner runner_{context_, transaction_, statements_, messages_};
+  bool needs_ready_for_query_ = false;  // After the current message.
   bool is_skipping_to_sync_ = false;
   bool has_received_terminate_ = false;
   Task<> task_;  // Last, because it starts at once and uses the other members.

@@ -1,5 +1,7 @@
 #include "pgwire/session/settings.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include "dialect/syntax/ascii.h"
 #include "dialect/types/types.h"
 #include "pgwire/errors.h"
@@ -13,13 +15,13 @@ constexpr std::string_view kReadOnlySetting = "transaction_read_only";
 
 const SettingDefinition* find_definition(std::string_view key) {
   static const auto kDefinitionsByKey = [] {
-    std::map<std::string, const SettingDefinition*, std::less<>> definitions;
+    absl::flat_hash_map<std::string, const SettingDefinition*> definitions;
     for (const SettingDefinition& definition : get_setting_definitions()) {
       definitions[sql::to_lower(definition.name)] = &definition;
     }
     return definitions;
   }();
-  const auto entry = kDefinitionsByKey.find(key);
+  const auto entry = kDefinitionsByKey.find(absl::string_view(key.data(), key.size()));
   return entry == kDefinitionsByKey.end() ? nullptr : entry->second;
 }
 
@@ -28,6 +30,16 @@ std::optional<std::string> find_text(const SettingValues& values, const std::str
   if (const auto entry = values.texts.find(key); entry != values.texts.end()) return entry->second;
   if (const SettingDefinition* definition = find_definition(key)) return definition->default_text;
   return std::nullopt;
+}
+
+// Whether `values` has a text for a reported setting that `other` lacks.
+bool has_other_reported_text(const SettingValues& values, const SettingValues& other) {
+  return std::ranges::any_of(values.texts, [&](const auto& entry) {
+    const auto other_entry = other.texts.find(entry.first);
+    if (other_entry != other.texts.end() && other_entry->second == entry.second) return false;
+    const SettingDefinition* definition = find_definition(entry.first);
+    return definition != nullptr && definition->is_reported;
+  });
 }
 
 std::string apply_definition(SettingValues& values, const std::string& key, std::string_view text) {
@@ -138,15 +150,17 @@ void Settings::roll_back() {
 
 void Settings::append_changes(std::string& output) {
   if (reported_ == state_.current) return;
+  const std::shared_ptr<const SettingValues> previous = std::exchange(reported_, state_.current);
+  if (previous && !has_other_reported_text(*previous, get_values()) &&
+      !has_other_reported_text(get_values(), *previous))
+    return;
   for (const SettingDefinition& definition : get_setting_definitions()) {
     if (!definition.is_reported) continue;
     const std::string key = sql::to_lower(definition.name);
     const std::optional<std::string> text = find_text(get_values(), key);
-    if (!reported_ || find_text(*reported_, key) != text) {
+    if (!previous || find_text(*previous, key) != text)
       append_parameter_status(output, definition.name, *text);
-    }
   }
-  reported_ = state_.current;
 }
 
 }  // namespace quorate::pgwire

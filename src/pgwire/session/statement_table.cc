@@ -81,24 +81,31 @@ Task<> StatementTable::prepare(std::string_view name, std::string_view text,
   entries_.emplace(name, std::move(entry));
 }
 
-Task<std::shared_ptr<const PreparedStatement>> StatementTable::get_validated(std::string_view name) {
+StatementTable::Entry& StatementTable::get_entry(std::string_view name) {
   Entry* entry = find(name);
   if (entry == nullptr) throw_missing(name);
-  const PreparedStatement& statement = *entry->statement;
-  check_transaction_accepts(transaction_, statement.parsed.kind);
+  check_transaction_accepts(transaction_, entry->statement->parsed.kind);
+  return *entry;
+}
+
+bool StatementTable::is_outdated(const Entry& entry) const {
+  return entry.schema != get_schema_state() && needs_schema(entry.statement->parsed);
+}
+
+Task<> StatementTable::validate_and_use(Entry& entry, bool is_unnamed,
+                                        Callback<const StatementPointer&> use) {
   const SchemaState schema = get_schema_state();
-  if (entry->schema != schema && needs_schema(statement.parsed)) {
-    // The parameter types stay as the client knows them.
-    const auto current = co_await describe(statement.text, statement.declared_types);
-    if (name.empty() && !entry->is_used) {
-      entry->statement = current;  // The schema has changed between the Parse and the Bind of one execution.
-    } else if (!current->description_error && current->description.columns != statement.description.columns) {
-      throw_result_type_changed();
-    }
-    entry->schema = schema;
+  const PreparedStatement& statement = *entry.statement;
+  // The parameter types stay as the client knows them.
+  const StatementPointer current = co_await describe(statement.text, statement.declared_types);
+  if (is_unnamed && !entry.is_used) {
+    entry.statement = current;  // The schema has changed between the Parse and the Bind of one execution.
+  } else if (!current->description_error && current->description.columns != statement.description.columns) {
+    throw_result_type_changed();
   }
-  entry->is_used = true;
-  co_return entry->statement;
+  entry.schema = schema;
+  entry.is_used = true;
+  use(entry.statement);
 }
 
 Task<size_t> StatementTable::count_copy_columns(PreparedStatement statement) {
@@ -124,8 +131,8 @@ void StatementTable::remove_named() {
   total_bytes_ = entries_.empty() ? 0 : entries_.begin()->second.bytes;
 }
 
-Task<std::shared_ptr<const PreparedStatement>> StatementTable::describe(
-    std::string_view text, std::vector<sql::Type> declared_types) {
+Task<StatementPointer> StatementTable::describe(std::string_view text,
+                                                std::vector<sql::Type> declared_types) {
   StatementCache& cache = context_.resources.statement_cache;
   const uint64_t schema_version = get_schema_state().schema_version;
   const StatementCache::Entry* cached = cache.find(schema_version, context_.user, text, declared_types);

@@ -15,8 +15,16 @@ class StatementTable {
   // Parses and describes a statement.
   Task<> prepare(std::string_view name, std::string_view text, std::vector<sql::Type> declared_types);
 
-  // Describes the statement again if the schema has changed. Throws 0A000 if its columns have.
-  Task<std::shared_ptr<const PreparedStatement>> get_validated(std::string_view name);
+  // Calls `use` with the StatementPointer, after describing the statement again if the schema has changed.
+  // Throws 0A000 if its columns have.
+  template <typename Function>
+  Task<> use_validated(std::string_view name, Function use) {
+    Entry& entry = get_entry(name);
+    if (is_outdated(entry)) return validate_and_use(entry, name.empty(), std::move(use));
+    entry.is_used = true;
+    use(entry.statement);
+    return {};
+  }
 
   // Also checks that the table and the columns of a COPY FROM exist.
   Task<size_t> count_copy_columns(PreparedStatement statement);
@@ -39,7 +47,7 @@ class StatementTable {
   };
 
   struct Entry {
-    std::shared_ptr<const PreparedStatement> statement;
+    StatementPointer statement;
     SchemaState schema;
     // Set if a deferred statement before the Parse failed, so that the client saw the Parse skipped.
     std::shared_ptr<bool> is_skipped;
@@ -49,8 +57,11 @@ class StatementTable {
 
   SchemaState get_schema_state() const;
   Entry* find(std::string_view name);
-  Task<std::shared_ptr<const PreparedStatement>> describe(std::string_view text,
-                                                          std::vector<sql::Type> declared_types);
+  // Throws unless the statement exists, and the transaction accepts it.
+  Entry& get_entry(std::string_view name);
+  bool is_outdated(const Entry& entry) const;
+  Task<> validate_and_use(Entry& entry, bool is_unnamed, Callback<const StatementPointer&> use);
+  Task<StatementPointer> describe(std::string_view text, std::vector<sql::Type> declared_types);
   Task<Index> describe_on_snapshot(PreparedStatement& statement);
 
   SessionContext& context_;

@@ -318,21 +318,35 @@ void Transaction::check_request_id_is_used() const {
 
 Task<> Transaction::handle_sync() {
   Pipeline& pipeline = context_.pipeline;
-  if (state_.status == TransactionStatus::kFailed) co_return;
-  if (state_.status == TransactionStatus::kInBlock && !state_.is_commit_requested) {
-    co_return co_await run_deferred_statements();
-  }
+  if (state_.status == TransactionStatus::kFailed) return {};
+  if (state_.status == TransactionStatus::kInBlock && !state_.is_commit_requested)
+    return run_deferred_statements();
   // After a change of settings or schema, the meaning of later messages depends on the outcome.
   const bool can_pipeline = !state_.has_ddl && !context_.settings.has_session_changes();
-  if (can_pipeline && state_.has_write) {
-    if (pipeline.has_reads()) co_await pipeline.wait_for_reads();
-    pipeline.submit_write(take_write_request(), state_.bytes);
-  } else if (can_pipeline && !state_.deferred.empty() && !state_.local) {
-    if (pipeline.has_writes()) co_await pipeline.wait_for_writes();
-    pipeline.submit_read(context_.user, std::move(state_.deferred), context_.make_snapshot_request());
-  } else {
+  if (!can_pipeline || (!state_.has_write && (state_.deferred.empty() || state_.local))) {
     check_request_id_is_used();
-    co_return co_await commit_and_wait();
+    return commit_and_wait();
+  }
+  if (state_.has_write ? pipeline.has_reads() : pipeline.has_writes()) return wait_and_submit();
+  submit_to_pipeline();
+  return {};
+}
+
+Task<> Transaction::wait_and_submit() {
+  if (state_.has_write) {
+    co_await context_.pipeline.wait_for_reads();
+  } else {
+    co_await context_.pipeline.wait_for_writes();
+  }
+  submit_to_pipeline();
+}
+
+void Transaction::submit_to_pipeline() {
+  if (state_.has_write) {
+    context_.pipeline.submit_write(take_write_request(), state_.bytes);
+  } else {
+    context_.pipeline.submit_read(context_.user, std::move(state_.deferred),
+                                  context_.make_snapshot_request());
   }
   end_transaction(/*is_committed=*/true);
 }

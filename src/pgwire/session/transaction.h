@@ -85,6 +85,8 @@ class Transaction {
   bool is_single_request() const;
   Task<> flush_single_request();
   Task<> commit_and_wait();
+  Task<> wait_and_submit();
+  void submit_to_pipeline();
   node::WriteRequest take_write_request();
   void end_transaction(bool is_committed);
 
