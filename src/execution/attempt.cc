@@ -49,17 +49,15 @@ std::optional<uint64_t> make_locality_key(const Work& work) {
 Attempt::Attempt(storage::PageStore& page_store, const Work& work, EntryEnvironment& environment,
                  size_t max_overlay_bytes)
     : store(page_store) {
-  const std::optional<uint64_t> locality_key = make_locality_key(work);
-  if (locality_key) store.prefetch_pages(*locality_key);
   storage::PageTransaction transaction(store, store.open_installed_snapshot(),
-                                       storage::PageTransaction::Purpose::kInstall, max_overlay_bytes);
+                                       storage::PageTransaction::Purpose::kInstall, max_overlay_bytes,
+                                       make_locality_key(work));
+  snapshot_index = transaction.get_snapshot().get_index();  // The transaction may move to a later one.
   environment.set_transaction(transaction);
   sql::Execution execution = execute_work(work, transaction, environment);
 
-  snapshot_index = transaction.get_snapshot().get_index();
   const std::span<const storage::PageNumber> pages_read = transaction.get_read_set();
   read_set.assign(pages_read.begin(), pages_read.end());
-  if (locality_key) store.record_read_set(*locality_key, pages_read.subspan(1));
   pages = std::move(execution.pages);
   page_lease.emplace(transaction.take_lease());
   records = {std::move(execution.records), environment.take_drawn_values(), execution.pending_job_delta};

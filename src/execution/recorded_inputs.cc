@@ -12,6 +12,7 @@ namespace quorate::execution {
 
 void EntryEnvironment::check_interrupt() {
   WorkerPool::report_progress();
+  is_stale_ = is_stale_ || !transaction_->try_release_checkpoint();
   check_interrupt_();
 }
 

@@ -26,14 +26,17 @@ class EntryEnvironment : public sql::Environment {
 
   // The transaction of the attempt that uses this environment. Valid only during an interrupt check.
   const storage::PageTransaction& get_transaction() const { return *transaction_; }
-  void set_transaction(const storage::PageTransaction& transaction) { transaction_ = &transaction; }
+  void set_transaction(storage::PageTransaction& transaction) { transaction_ = &transaction; }
+  // Whether the transaction delays a checkpoint, and cannot move on because a page that it read has changed.
+  bool is_stale() const { return is_stale_; }
 
  private:
   virtual int64_t get_last_drawn_value(std::string_view name, int64_t count) = 0;
 
   absl::FunctionRef<void()> check_interrupt_;
   std::vector<DrawnValue> drawn_values_;
-  const storage::PageTransaction* transaction_ = nullptr;
+  storage::PageTransaction* transaction_ = nullptr;
+  bool is_stale_ = false;
 };
 
 // The inputs that a later attempt of the same work may use again.

@@ -20,7 +20,7 @@ constexpr int kStepsBetweenInterruptChecks = 4096;
 
 // Runs before main, because sqlite3_config fails once any code has used the library.
 [[gnu::constructor]] void configure_library() {
-  QUORATE_CHECK(sqlite3_config(SQLITE_CONFIG_PCACHE2, &get_page_cache_methods()) == SQLITE_OK);
+  QUORATE_CHECK(sqlite3_config(SQLITE_CONFIG_PCACHE2, &SqlitePageCache::get_methods()) == SQLITE_OK);
   sqlite3_mem_methods allocator{};
   QUORATE_CHECK(sqlite3_config(SQLITE_CONFIG_GETMALLOC, &allocator) == SQLITE_OK);
   allocator = MemoryBudget::wrap_allocator(allocator);
@@ -49,8 +49,12 @@ Connection::Connection(storage::PageTransaction& pages, JournalMode journal_mode
 }
 
 void Connection::configure(JournalMode journal_mode) {
-  // Defensive mode forbids this pragma, so it comes first.
-  if (journal_mode == JournalMode::kOff) run_query("PRAGMA journal_mode = OFF");
+  // Defensive mode forbids the first pragma, so it comes first. The second spares each commit a write of
+  // page 1. With a journal, it would keep the statement journal's file open between transactions.
+  if (journal_mode == JournalMode::kOff) {
+    run_query("PRAGMA journal_mode = OFF");
+    run_query("PRAGMA locking_mode = EXCLUSIVE");
+  }
 
   constexpr std::pair<int, int> kSettings[] = {
       {SQLITE_DBCONFIG_DEFENSIVE, 1},
@@ -136,7 +140,7 @@ std::vector<Row> Connection::run_query(std::string_view text, const Row& paramet
 }
 
 void Connection::begin_transaction() {
-  // A statement left open would keep SQLite's page cache, and so hide reads from the read set.
+  // A statement left open would keep its pages pinned, and so hide reads from the read set.
   QUORATE_CHECK(sqlite3_txn_state(get_handle(), nullptr) == SQLITE_TXN_NONE);
   commit_checks_.clear();
   run_to_completion(begin_.get());

@@ -1,175 +1,196 @@
 #include "sqlite/sqlite_page_cache.h"
 
-#include <boost/intrusive/list.hpp>
 #include <cstring>
 #include <new>
-#include <vector>
+#include <ranges>
 
 namespace quorate::sql {
 namespace {
 
-using ListHook = boost::intrusive::list_member_hook<>;
+using storage::kCacheLineBytes;
 
-// Heads an allocation that goes on with the page's bytes and then SQLite's extra bytes.
-struct alignas(64) CachedPage : sqlite3_pcache_page {
-  unsigned key = 0;
-  CachedPage* next_in_bucket = nullptr;
-  ListHook owner_hook;
-  ListHook unpinned_hook;
-};
+// Most leaves serve one transaction. Recycling their frames soon keeps those frames in the CPU's caches.
+constexpr size_t kMaxProbationaryCount = 32;
+constexpr size_t kMaxReusedCount = 96;
 
-// Every page is either in `pages_` and in a bucket, or in `free_pages_`.
-class ConnectionPageCache {
- public:
-  ConnectionPageCache(int page_bytes, int extra_bytes, bool is_purgeable)
-      : page_bytes_(page_bytes), extra_bytes_(extra_bytes), is_purgeable_(is_purgeable) {}
-  ConnectionPageCache(const ConnectionPageCache&) = delete;
+constinit thread_local SqlitePageCache* last_created_cache = nullptr;
 
-  ~ConnectionPageCache() {
-    discard_from(0);
-    free_pages_.clear_and_dispose(delete_page);
-  }
-
-  void set_capacity(size_t page_count) { capacity_ = page_count; }
-  size_t get_page_count() const { return pages_.size(); }
-
-  // `create_mode` is 0 for never, 1 if the capacity allows it, and 2 for always.
-  CachedPage* fetch_page(unsigned key, int create_mode) {
-    if (CachedPage* page = find_link(key)) {
-      remove_from_unpinned(*page);
-      return page;
-    }
-    if (create_mode == 0) return nullptr;
-    if (is_purgeable_ && pages_.size() >= capacity_) {
-      if (!unpinned_pages_.empty()) {
-        discard_page(unpinned_pages_.front());
-      } else if (create_mode == 1) {
-        return nullptr;
-      }
-    }
-    if (free_pages_.empty()) free_pages_.push_back(allocate_page());
-    CachedPage& page = free_pages_.back();
-    if (pages_.size() >= buckets_.size()) double_buckets();
-    free_pages_.pop_back();
-    pages_.push_back(page);
-    add_to_bucket(page, key);
-    // SQLite recognizes a new page by a null pointer at the start of the extra bytes.
-    std::memset(page.pExtra, 0, sizeof(void*));
-    return &page;
-  }
-
-  void unpin_page(CachedPage& page) { unpinned_pages_.push_back(page); }
-
-  void discard_page(CachedPage& page) {
-    find_link(page.key) = page.next_in_bucket;
-    remove_from_unpinned(page);
-    pages_.erase(pages_.iterator_to(page));
-    free_pages_.size() < capacity_ ? free_pages_.push_back(page) : delete_page(&page);
-  }
-
-  void change_key(CachedPage& page, unsigned key) {
-    find_link(page.key) = page.next_in_bucket;
-    if (CachedPage* other = find_link(key)) discard_page(*other);
-    add_to_bucket(page, key);
-  }
-
-  // Newest first, so that the next transaction gets the buffers in the same order.
-  void discard_from(unsigned first_key) {
-    for (auto end = pages_.end(); end != pages_.begin();) {
-      CachedPage& page = *std::prev(end);
-      page.key >= first_key ? discard_page(page) : void(--end);
-    }
-  }
-
- private:
-  template <ListHook CachedPage::* hook>
-  using PageList =
-      boost::intrusive::list<CachedPage, boost::intrusive::member_hook<CachedPage, ListHook, hook>>;
-
-  // Returns the link to the page, or the null link at the end of its bucket.
-  CachedPage*& find_link(unsigned key) {
-    CachedPage** link = &buckets_[key & (buckets_.size() - 1)];
-    while (*link != nullptr && (*link)->key != key) link = &(*link)->next_in_bucket;
-    return *link;
-  }
-
-  void add_to_bucket(CachedPage& page, unsigned key) {
-    page.key = key;
-    page.next_in_bucket = nullptr;
-    find_link(key) = &page;
-  }
-
-  void double_buckets() {
-    buckets_ = std::vector<CachedPage*>(2 * buckets_.size());
-    for (CachedPage& page : pages_) add_to_bucket(page, page.key);
-  }
-
-  CachedPage& allocate_page() const {
-    auto* page = new (operator new(sizeof(CachedPage) + page_bytes_ + extra_bytes_, kAlignment)) CachedPage();
-    page->pBuf = page + 1;
-    page->pExtra = static_cast<char*>(page->pBuf) + page_bytes_;
-    return *page;
-  }
-
-  static void delete_page(CachedPage* page) { operator delete(page, kAlignment); }
-
-  void remove_from_unpinned(CachedPage& page) {
-    if (page.unpinned_hook.is_linked()) unpinned_pages_.erase(unpinned_pages_.iterator_to(page));
-  }
-
-  static constexpr std::align_val_t kAlignment{alignof(CachedPage)};
-
-  const size_t page_bytes_;
-  const size_t extra_bytes_;
-  const bool is_purgeable_;
-  size_t capacity_ = 0;
-  std::vector<CachedPage*> buckets_ = std::vector<CachedPage*>(64);  // A power of two.
-  PageList<&CachedPage::owner_hook> pages_;
-  PageList<&CachedPage::unpinned_hook> unpinned_pages_;  // Least recently used first.
-  // The last is reused first, because it is likeliest to be in a CPU cache.
-  PageList<&CachedPage::owner_hook> free_pages_;
-};
-
-ConnectionPageCache& get_cache(sqlite3_pcache* cache) {
-  return *reinterpret_cast<ConnectionPageCache*>(cache);
+SqlitePageCache& get_cache(sqlite3_pcache* cache) {
+  return *reinterpret_cast<SqlitePageCache*>(cache);
 }
-
-constexpr sqlite3_pcache_methods2 kMethods = {
-    .iVersion = 1,
-    .xInit = [](void*) { return SQLITE_OK; },
-    .xCreate =
-        [](int page_bytes, int extra_bytes, int is_purgeable) {
-          return reinterpret_cast<sqlite3_pcache*>(
-              new (std::nothrow) ConnectionPageCache(page_bytes, extra_bytes, is_purgeable != 0));
-        },
-    .xCachesize = [](sqlite3_pcache* cache, int page_count) { get_cache(cache).set_capacity(page_count); },
-    .xPagecount = [](sqlite3_pcache* cache) { return static_cast<int>(get_cache(cache).get_page_count()); },
-    .xFetch = [](sqlite3_pcache* cache, unsigned key, int create_mode) -> sqlite3_pcache_page* {
-      try {
-        return get_cache(cache).fetch_page(key, create_mode);
-      } catch (const std::bad_alloc&) {
-        return nullptr;
-      }
-    },
-    .xUnpin =
-        [](sqlite3_pcache* cache, sqlite3_pcache_page* base, int should_discard) {
-          auto& page = *static_cast<CachedPage*>(base);
-          should_discard != 0 ? get_cache(cache).discard_page(page) : get_cache(cache).unpin_page(page);
-        },
-    // SQLite has no way to hear of a failure here, so a failed allocation terminates the process.
-    .xRekey =
-        [](sqlite3_pcache* cache, sqlite3_pcache_page* page, unsigned /*old_key*/, unsigned key) noexcept {
-          get_cache(cache).change_key(*static_cast<CachedPage*>(page), key);
-        },
-    .xTruncate = [](sqlite3_pcache* cache, unsigned first_key) { get_cache(cache).discard_from(first_key); },
-    .xDestroy = [](sqlite3_pcache* cache) { delete &get_cache(cache); },
-    .xShrink = [](sqlite3_pcache*) {},
-};
 
 }  // namespace
 
-const sqlite3_pcache_methods2& get_page_cache_methods() {
+const sqlite3_pcache_methods2& SqlitePageCache::get_methods() {
+  static constexpr sqlite3_pcache_methods2 kMethods = {
+      .iVersion = 1,
+      .xInit = [](void*) { return SQLITE_OK; },
+      .xCreate = [](int page_bytes, int extra_bytes, int is_purgeable) -> sqlite3_pcache* {
+        try {
+          last_created_cache = new SqlitePageCache(page_bytes, extra_bytes, is_purgeable != 0);
+          return reinterpret_cast<sqlite3_pcache*>(last_created_cache);
+        } catch (const std::bad_alloc&) {
+          return nullptr;
+        }
+      },
+      .xCachesize = [](sqlite3_pcache* cache, int page_count) { get_cache(cache).capacity_ = page_count; },
+      .xPagecount = [](sqlite3_pcache* cache) { return static_cast<int>(get_cache(cache).frames_.size()); },
+      .xFetch = [](sqlite3_pcache* cache, unsigned key, int create_mode) -> sqlite3_pcache_page* {
+        try {
+          return get_cache(cache).fetch_page(key, create_mode);
+        } catch (const std::bad_alloc&) {
+          return nullptr;
+        }
+      },
+      .xUnpin =
+          [](sqlite3_pcache* cache, sqlite3_pcache_page* page, int should_discard) {
+            auto& frame = *static_cast<Frame*>(page);
+            should_discard != 0 ? get_cache(cache).discard_page(frame) : get_cache(cache).unpin_page(frame);
+          },
+      .xRekey = [](sqlite3_pcache* cache, sqlite3_pcache_page* page, unsigned /*old_key*/,
+                   unsigned key) { get_cache(cache).change_key(*static_cast<Frame*>(page), key); },
+      .xTruncate = [](sqlite3_pcache* cache,
+                      unsigned first_key) { get_cache(cache).discard_used_pages_from(first_key); },
+      .xDestroy = [](sqlite3_pcache* cache) { delete &get_cache(cache); },
+      .xShrink = [](sqlite3_pcache*) {},
+  };
   return kMethods;
+}
+
+SqlitePageCache& SqlitePageCache::get_last_created() {
+  return *last_created_cache;
+}
+
+SqlitePageCache::SqlitePageCache(int page_bytes, int extra_bytes, bool is_purgeable)
+    : page_bytes_(page_bytes),
+      extra_bytes_((extra_bytes + kCacheLineBytes - 1) / kCacheLineBytes * kCacheLineBytes),
+      is_purgeable_(is_purgeable) {}
+
+SqlitePageCache::~SqlitePageCache() {
+  probationary_.clear();
+  reused_.clear();
+  frames_.clear_and_dispose(delete_frame);
+  free_frames_.clear_and_dispose(delete_frame);
+}
+
+void SqlitePageCache::attach(storage::PageTransaction& pages) {
+  pages_ = &pages;
+  ++transaction_number_;
+}
+
+void SqlitePageCache::set_stamp(storage::PageNumber number, const void* contents, storage::PageStamp stamp) {
+  if (Frame* frame = find_link(number)) frame->stamp = frame->pBuf == contents ? stamp : storage::PageStamp{};
+}
+
+void SqlitePageCache::invalidate_used_pages() {
+  for (Frame& frame : std::views::reverse(frames_)) {
+    if (frame.transaction_number != transaction_number_) return;
+    frame.stamp = {};
+  }
+}
+
+SqlitePageCache::Frame* SqlitePageCache::fetch_page(unsigned key, int create_mode) {
+  if (Frame* frame = find_link(key)) {
+    if (pin_if_valid(*frame)) return frame;
+    discard_page(*frame);
+  }
+  if (create_mode == 0) return nullptr;
+  if (is_purgeable_ && !evict_page() && create_mode == 1) return nullptr;
+
+  if (free_frames_.empty()) free_frames_.push_back(allocate_frame());
+  if (frames_.size() >= buckets_.size()) {
+    buckets_ = std::vector<Frame*>(2 * buckets_.size());
+    for (Frame& frame : frames_) add_to_bucket(frame, frame.key);
+  }
+  Frame& frame = free_frames_.back();
+  free_frames_.pop_back();
+  frames_.push_back(frame);
+  add_to_bucket(frame, key);
+  frame.is_reused = false;
+  frame.transaction_number = transaction_number_;
+  frame.stamp = {};
+  // SQLite recognizes a new page by a null pointer at the start of the extra bytes.
+  std::memset(frame.pExtra, 0, sizeof(void*));
+  return &frame;
+}
+
+bool SqlitePageCache::pin_if_valid(Frame& frame) {
+  if (frame.unpinned_hook.is_linked()) get_unpinned_list(frame).erase(UnpinnedList::s_iterator_to(frame));
+  if (frame.transaction_number == transaction_number_) return true;
+  if (!pages_->reuse_page(frame.key, frame.stamp)) return false;
+  frame.is_reused = true;
+  frame.transaction_number = transaction_number_;
+  frames_.splice(frames_.end(), frames_, frames_.iterator_to(frame));
+  return true;
+}
+
+// Returns whether there is room for another page afterwards.
+bool SqlitePageCache::evict_page() {
+  const auto has_surplus = [&](const UnpinnedList& list, size_t max_count) {
+    return list.size() > max_count && list.front().transaction_number != transaction_number_;
+  };
+  if (has_surplus(reused_, kMaxReusedCount)) {
+    discard_page(reused_.front());
+  } else if (has_surplus(probationary_, kMaxProbationaryCount)) {
+    discard_page(probationary_.front());
+  } else if (frames_.size() >= capacity_) {
+    UnpinnedList& list = probationary_.empty() ? reused_ : probationary_;
+    if (list.empty()) return false;
+    discard_page(list.front());
+  }
+  return true;
+}
+
+void SqlitePageCache::unpin_page(Frame& frame) {
+  get_unpinned_list(frame).push_back(frame);
+}
+
+void SqlitePageCache::discard_page(Frame& frame) {
+  find_link(frame.key) = frame.next_in_bucket;
+  if (frame.unpinned_hook.is_linked()) get_unpinned_list(frame).erase(UnpinnedList::s_iterator_to(frame));
+  frames_.erase(frames_.iterator_to(frame));
+  free_frames_.size() < capacity_ ? free_frames_.push_back(frame) : delete_frame(&frame);
+}
+
+void SqlitePageCache::change_key(Frame& frame, unsigned key) {
+  find_link(frame.key) = frame.next_in_bucket;
+  if (Frame* other = find_link(key)) discard_page(*other);
+  add_to_bucket(frame, key);
+  frame.stamp = {};
+}
+
+// SQLite can have changed only the pages that it has fetched, and the others are validated before their use.
+void SqlitePageCache::discard_used_pages_from(unsigned first_key) {
+  for (auto end = frames_.end(); end != frames_.begin();) {
+    Frame& frame = *std::prev(end);
+    if (frame.transaction_number != transaction_number_) return;
+    frame.key >= first_key ? discard_page(frame) : void(--end);
+  }
+}
+
+SqlitePageCache::Frame*& SqlitePageCache::find_link(unsigned key) {
+  Frame** link = &buckets_[key & (buckets_.size() - 1)];
+  while (*link != nullptr && (*link)->key != key) link = &(*link)->next_in_bucket;
+  return *link;
+}
+
+void SqlitePageCache::add_to_bucket(Frame& frame, unsigned key) {
+  frame.key = key;
+  frame.next_in_bucket = nullptr;
+  find_link(key) = &frame;
+}
+
+// SQLite may read a few bytes past a malformed page, so a cache line follows it.
+SqlitePageCache::Frame& SqlitePageCache::allocate_frame() const {
+  const size_t byte_count = sizeof(Frame) + extra_bytes_ + page_bytes_ + kCacheLineBytes;
+  auto* frame = new (operator new(byte_count, std::align_val_t{alignof(Frame)})) Frame();
+  frame->pExtra = frame + 1;
+  frame->pBuf = static_cast<char*>(frame->pExtra) + extra_bytes_;
+  return *frame;
+}
+
+void SqlitePageCache::delete_frame(Frame* frame) {
+  operator delete(frame, std::align_val_t{alignof(Frame)});
 }
 
 }  // namespace quorate::sql

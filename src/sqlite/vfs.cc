@@ -8,6 +8,7 @@
 #include "base/check.h"
 #include "base/error.h"
 #include "sqlite/sqlite_error.h"
+#include "sqlite/sqlite_page_cache.h"
 #include "sqlite/temporary_file.h"
 
 namespace quorate::sql {
@@ -43,6 +44,7 @@ struct PageVfs : sqlite3_vfs {
   sqlite3_vfs* default_vfs = nullptr;
   std::function<int64_t()> get_time_us;
   storage::PageTransaction* pages = nullptr;
+  SqlitePageCache* cache = nullptr;  // Null until the database is open.
   std::exception_ptr exception;
 };
 
@@ -62,8 +64,8 @@ storage::PageNumber get_page_number(sqlite3_int64 offset) {
 int read_database(sqlite3_file* file, void* buffer, int size, sqlite3_int64 offset) {
   constexpr int kChangeCounterOffset = 24;
   char* const output = static_cast<char*>(buffer);
-  // Each transaction starts by comparing the change counter and the fields after it with its cached
-  // copy. Zeros never match, because the page count is among them, so SQLite drops its cache.
+  // Unless its locking mode is exclusive, SQLite starts each transaction by comparing the change counter and
+  // the fields after it with its copy. Zeros never match, which costs only the pages used since the attach.
   if (offset == kChangeCounterOffset) {
     std::fill_n(output, size, 0);
     return SQLITE_OK;
@@ -71,8 +73,9 @@ int read_database(sqlite3_file* file, void* buffer, int size, sqlite3_int64 offs
   PageVfs& vfs = get_vfs(file);
   return vfs.call_guarded(SQLITE_IOERR_READ, [&] {
     if (size == kPageBytes) {
-      vfs.get_pages().read_page(get_page_number(offset), storage::PageSpan(output, kPageBytes));
-      return;
+      const storage::PageNumber number = get_page_number(offset);
+      return vfs.cache->set_stamp(number, output,
+                                  vfs.get_pages().read_page(number, storage::PageSpan(output, kPageBytes)));
     }
     const size_t start = offset % kPageBytes;
     QUORATE_CHECK(start + size <= kPageBytes);
@@ -86,8 +89,9 @@ int write_database(sqlite3_file* file, const void* buffer, int size, sqlite3_int
   QUORATE_CHECK(size == kPageBytes);
   PageVfs& vfs = get_vfs(file);
   return vfs.call_guarded(SQLITE_IOERR_WRITE, [&] {
-    vfs.get_pages().write_page(get_page_number(offset),
-                               storage::ConstPageSpan(static_cast<const char*>(buffer), kPageBytes));
+    const storage::PageNumber number = get_page_number(offset);
+    const storage::ConstPageSpan contents(static_cast<const char*>(buffer), kPageBytes);
+    vfs.cache->set_stamp(number, buffer, vfs.get_pages().write_page(number, contents));
   });
 }
 
@@ -170,7 +174,11 @@ VfsConnection::VfsConnection(storage::PageTransaction& pages, std::function<int6
       sqlite3_open_v2(state_->zName, &handle,
                       SQLITE_OPEN_READWRITE | SQLITE_OPEN_NOMUTEX | SQLITE_OPEN_EXRESCODE, state_->zName);
   handle_.reset(handle);
-  if (result == SQLITE_OK) result = sqlite3_exec(handle, kSettings, nullptr, nullptr, nullptr);
+  if (result == SQLITE_OK) {
+    state_->cache = &SqlitePageCache::get_last_created();
+    state_->cache->attach(pages);
+    result = sqlite3_exec(handle, kSettings, nullptr, nullptr, nullptr);
+  }
   rethrow_exception();
   if (result != SQLITE_OK) throw_sqlite_error(result, sqlite3_errmsg(handle));
 }
@@ -178,15 +186,17 @@ VfsConnection::VfsConnection(storage::PageTransaction& pages, std::function<int6
 VfsConnection::~VfsConnection() = default;
 
 void VfsConnection::attach(storage::PageTransaction& pages) {
-  detach();
+  QUORATE_CHECK(state_->pages == nullptr);
   state_->pages = &pages;
+  state_->cache->attach(pages);
   state_->exception = nullptr;
 }
 
 void VfsConnection::detach() {
-  // An open transaction would keep SQLite's cache, whose pages would then be missing from the read set.
+  // An open transaction would keep pages pinned, which the next one would then not validate.
   QUORATE_CHECK(sqlite3_txn_state(get_handle(), nullptr) == SQLITE_TXN_NONE);
-  state_->pages = nullptr;
+  const storage::PageTransaction* pages = std::exchange(state_->pages, nullptr);
+  if (pages != nullptr && pages->may_have_unwritten_changes()) state_->cache->invalidate_used_pages();
 }
 
 void VfsConnection::drop_overlay_on_rollback() {

@@ -11,10 +11,10 @@
 
 namespace quorate::sql {
 
-// Every SQLite transaction sees a new change counter, so it reads each page that it uses from the
-// attached PageTransaction, whose read set is therefore complete. Any number of SQLite transactions may
-// run while one PageTransaction is attached; each sees what the earlier ones committed to the overlay.
-// Temporary files go to SQLite's default VFS, within the thread's TemporaryFileBudget.
+// SQLite reads each page that it uses from the attached PageTransaction, or validates its cached copy there,
+// so that transaction's read set is complete. Any number of SQLite transactions may run while one
+// PageTransaction is attached; each sees what the earlier ones committed to the overlay. Temporary files go
+// to SQLite's default VFS, within the thread's TemporaryFileBudget.
 //
 // SQLite's parsed schema and statistics are not refreshed: replace the connection after it has run DDL,
 // and when Snapshot::get_schema_version differs from the one that it was opened with.
@@ -31,8 +31,8 @@ class VfsConnection {
 
   sqlite3* get_handle() const { return handle_.get(); }
 
-  // Both require that SQLite has no transaction open, so every statement must have been reset. SQLite
-  // must not be asked to prepare or step while nothing is attached.
+  // These alternate. SQLite must not be asked to prepare or step while nothing is attached. detach requires
+  // that `pages` still exists, and that SQLite has no transaction open, so every statement has been reset.
   void attach(storage::PageTransaction& pages);
   void detach();
 

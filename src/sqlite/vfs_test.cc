@@ -31,9 +31,10 @@ class VfsTest : public ::testing::Test {
 
   // Starts a transaction, and attaches the connection to it.
   void begin_pages(Purpose purpose = Purpose::kInstall, size_t max_overlay_bytes = kMaxOverlayBytes) {
+    if (connection_) connection_->detach();
     pages_.emplace(store_, store_.open_installed_snapshot(), purpose, max_overlay_bytes);
-    if (!connection_) connection_.emplace(*pages_, [this] { return get_time_us_(); });
-    connection_->attach(*pages_);
+    if (connection_) return connection_->attach(*pages_);
+    connection_.emplace(*pages_, [this] { return get_time_us_(); });
   }
 
   std::string run(const std::string& sql) { return run_sql(connection_->get_handle(), sql); }
@@ -42,6 +43,7 @@ class VfsTest : public ::testing::Test {
     begin_pages();
     EXPECT_EQ(run(sql), "");
     PageChanges changes = pages_->take_changes();
+    connection_->detach();
     pages_.reset();
     storage::test::commit_changes(store_, std::move(changes));
   }

@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 
+#include <atomic>
 #include <cstring>
 #include <deque>
 #include <mutex>
@@ -13,7 +14,6 @@
 namespace quorate::storage {
 namespace {
 
-constexpr size_t kSlabAlignment = 2 * kMiB;  // One huge page.
 // jemalloc pads a large allocation by a page, so slabs as large as their alignment would lie 4 MiB apart.
 constexpr size_t kSlabBytes = kSlabAlignment / 8 * 7;
 constexpr size_t kSlabPageCount = kSlabBytes / kPageBytes;
@@ -97,15 +97,12 @@ void PageBufferDeleter::operator()(PageBytes* page) const {
   if (buffers.size() >= 2 * kTransferCount) get_pool().return_buffers(buffers, kTransferCount);
 }
 
-void* get_page_annotation(PageBytes* buffer) {
-  const size_t offset = reinterpret_cast<uintptr_t>(buffer) % kSlabAlignment;
-  return reinterpret_cast<char*>(buffer) - offset + offset / kPageBytes * kPageAnnotationBytes;
-}
-
-PageBytes* get_annotated_page(const void* annotation) {
-  const size_t offset = reinterpret_cast<uintptr_t>(annotation) % kSlabAlignment;
-  char* const slab = static_cast<char*>(const_cast<void*>(annotation)) - offset;
-  return reinterpret_cast<PageBytes*>(slab) + offset / kPageAnnotationBytes;
+ContentId generate_content_id() {
+  constexpr ContentId kBlockSize = 1 << 16;
+  static constinit std::atomic<ContentId> next_block = kBlockSize;
+  constinit thread_local ContentId next_id = 0;
+  if (next_id % kBlockSize == 0) next_id = next_block.fetch_add(kBlockSize);
+  return next_id++;
 }
 
 // With a constant size, GCC would inline a copy that is slower than the C library's on uncached memory.

@@ -35,14 +35,30 @@ bool trim_spare_page_buffers(size_t max_spare_count);
 // Each buffer comes with kPageAnnotationBytes of uninitialized memory for its owner's bookkeeping. Either
 // address is computed from the other, so the CPU can load both at once.
 constexpr size_t kPageAnnotationBytes = 64;
-void* get_page_annotation(PageBytes* buffer);
-PageBytes* get_annotated_page(const void* annotation);
+constexpr size_t kSlabAlignment = size_t{2} << 20;  // One huge page.
+
+inline void* get_page_annotation(const PageBytes* buffer) {
+  const size_t offset = reinterpret_cast<uintptr_t>(buffer) % kSlabAlignment;
+  char* const slab = reinterpret_cast<char*>(const_cast<PageBytes*>(buffer)) - offset;
+  return slab + offset / kPageBytes * kPageAnnotationBytes;
+}
+
+inline PageBytes* get_annotated_page(const void* annotation) {
+  const size_t offset = reinterpret_cast<uintptr_t>(annotation) % kSlabAlignment;
+  char* const slab = static_cast<char*>(const_cast<void*>(annotation)) - offset;
+  return reinterpret_cast<PageBytes*>(slab) + offset / kPageAnnotationBytes;
+}
 
 void copy_page(std::span<const char> source, PageSpan destination);
+
+// Names the contents of a buffer. It is never 0, and never repeats in a process.
+using ContentId = uint64_t;
+ContentId generate_content_id();
 
 struct PageWrite {
   PageNumber number = 0;
   PageBuffer contents;
+  ContentId content_id = generate_content_id();
 };
 
 // What one transaction did to the pages. Its holder owns the `allocated` page numbers until it passes

@@ -59,8 +59,7 @@ PageCache::~PageCache() {
   }
 }
 
-bool PageCache::visit_page(PageNumber number, Index index, SearchFrom start,
-                           absl::FunctionRef<void(ConstPageSpan)> visitor) {
+bool PageCache::visit_page(PageNumber number, Index index, SearchFrom start, PageVisitor visitor) {
   const Reclaimer::ReadGuard guard(reclaimer_);
   CachedPage* page = find_page(number);
   const PageVersion* version = page != nullptr ? find_version(*page, index, start) : nullptr;
@@ -69,21 +68,15 @@ bool PageCache::visit_page(PageNumber number, Index index, SearchFrom start,
   if (page->clock_count != kClockCountAfterHit) {
     page->clock_count.store(kClockCountAfterHit, std::memory_order_relaxed);
   }
-  visitor(*get_annotated_page(version));
+  visitor(*get_annotated_page(version), version->content_id);
   return true;
 }
 
-void PageCache::prefetch_pages(std::span<const PageNumber> numbers) {
+Index PageCache::find_version_index(PageNumber number, Index index) {
   const Reclaimer::ReadGuard guard(reclaimer_);
-  for (const PageNumber number : numbers) __builtin_prefetch(&get_bucket(number));
-  for (const PageNumber number : numbers) __builtin_prefetch(get_bucket(number).load());
-  for (const PageNumber number : numbers) {
-    const CachedPage* page = find_page(number);
-    const PageVersion* version = page != nullptr ? page->newest.load() : nullptr;
-    if (version == nullptr) continue;
-    __builtin_prefetch(version);
-    __builtin_prefetch(get_annotated_page(version));
-  }
+  const CachedPage* page = find_page(number);
+  const PageVersion* version = page != nullptr ? find_version(*page, index, SearchFrom::kNewest) : nullptr;
+  return version != nullptr ? version->index : Index{};
 }
 
 void PageCache::add_loaded_page(PageWrite page, absl::FunctionRef<bool()> is_current) {
@@ -175,8 +168,8 @@ PageVersion* PageCache::link_version(PageWrite write, Index index) {
     publish(bucket, page);
   }
   PageVersion* older = page->newest;
-  auto* version =
-      new (get_page_annotation(write.contents.release())) PageVersion{index, write.number, page, older};
+  auto* version = new (get_page_annotation(write.contents.release()))
+      PageVersion{index, write.number, write.content_id, page, older};
   if (older != nullptr) publish(older->newer, version);
   publish(page->newest, version);
   ++version_count_;

@@ -19,10 +19,14 @@ struct CachedPage;
 struct PageVersion {
   Index index;  // 0 for contents loaded from the database file.
   PageNumber number = 0;
+  ContentId content_id = 0;
   CachedPage* page = nullptr;
   std::atomic<PageVersion*> older = nullptr;
   std::atomic<PageVersion*> newer = nullptr;
 };
+
+// Sees a version and its contents, which stay valid only during the call.
+using PageVisitor = absl::FunctionRef<void(const PageBytes&, ContentId)>;
 
 static_assert(sizeof(PageVersion) <= kPageAnnotationBytes && std::is_trivially_destructible_v<PageVersion>);
 
@@ -56,11 +60,16 @@ class PageCache {
   ~PageCache();
 
   // Calls `visitor` with the newest version at or below `index`. Returns false if there is none.
-  bool visit_page(PageNumber number, Index index, SearchFrom start,
-                  absl::FunctionRef<void(ConstPageSpan)> visitor);
+  bool visit_page(PageNumber number, Index index, SearchFrom start, PageVisitor visitor);
 
-  // Overlaps the CPU cache misses that visiting these pages one by one would take in turn.
-  void prefetch_pages(std::span<const PageNumber> numbers);
+  // The index of that version, or 0.
+  Index find_version_index(PageNumber number, Index index);
+
+  // The two cache misses of finding a page, in order.
+  void prefetch_bucket(PageNumber number) const { __builtin_prefetch(&buckets_[get_bucket_index(number)]); }
+  void prefetch_entry(PageNumber number) const {
+    __builtin_prefetch(buckets_[get_bucket_index(number)].load(std::memory_order_relaxed));
+  }
 
   // Keeps contents read from the database file, if the cache has room and no version of the page, and
   // `is_current` confirms, under the page's lock, that no checkpoint has replaced them.
@@ -94,7 +103,8 @@ class PageCache {
   };
   static constexpr size_t kStripeCount = 256;
 
-  std::atomic<CachedPage*>& get_bucket(size_t number) { return buckets_[number & (buckets_.size() - 1)]; }
+  size_t get_bucket_index(size_t number) const { return number & (buckets_.size() - 1); }
+  std::atomic<CachedPage*>& get_bucket(size_t number) { return buckets_[get_bucket_index(number)]; }
   AdaptiveMutex& get_mutex(PageNumber number) { return stripes_[number % kStripeCount].mutex; }
   CachedPage* find_page(PageNumber number);
   size_t get_used_count() const { return version_count_ + external_count_ + withheld_count_; }

@@ -101,7 +101,8 @@ void PageStore::write_checkpoint(const PaceFunction& pace) {
   std::ranges::sort(written);
   const CheckpointPlan plan =
       plan_checkpoint(file_.get_checkpoint()->layout, written, delta.freed, [&](PageNumber number) {
-        return cache_.visit_page(number, index, PageCache::SearchFrom::kCommitted, [](ConstPageSpan) {});
+        return cache_.visit_page(number, index, PageCache::SearchFrom::kCommitted,
+                                 [](const PageBytes&, ContentId) {});
       });
 
   wait_for_readers(index, pace);
@@ -120,46 +121,54 @@ void PageStore::write_checkpoint(const PaceFunction& pace) {
   begun_checkpoint_.reset();
 }
 
-void PageStore::visit_page(const Snapshot& snapshot, PageNumber number,
-                           absl::FunctionRef<void(ConstPageSpan)> visitor) {
-  const auto start = snapshot.get_kind() == SnapshotKind::kWriter ? PageCache::SearchFrom::kNewest
-                                                                  : PageCache::SearchFrom::kCommitted;
-  if (!cache_.visit_page(number, snapshot.get_index(), start, visitor)) load_page(snapshot, number, visitor);
+void PageStore::visit_page(const Snapshot& snapshot, PageNumber number, PageVisitor visitor) {
+  if (!visit_cached_page(snapshot, number, visitor)) load_page(snapshot, number, visitor);
   check_not_cancelled(snapshot);
 }
 
 void PageStore::read_page(const Snapshot& snapshot, PageNumber number, PageSpan output) {
-  visit_page(snapshot, number, [&](ConstPageSpan page) { copy_page(page, output); });
+  visit_page(snapshot, number, [&](const PageBytes& page, ContentId) { copy_page(page, output); });
 }
 
-void PageStore::load_page(const Snapshot& snapshot, PageNumber number,
-                          absl::FunctionRef<void(ConstPageSpan)> visitor) {
+bool PageStore::has_contents(const Snapshot& snapshot, PageNumber number, ContentId content_id) {
+  ContentId found_id = 0;
+  return visit_cached_page(snapshot, number, [&](const PageBytes&, ContentId id) { found_id = id; }) &&
+         found_id == content_id && !snapshot.is_cancelled();
+}
+
+bool PageStore::visit_cached_page(const Snapshot& snapshot, PageNumber number, PageVisitor visitor) {
+  const auto start = snapshot.get_kind() == SnapshotKind::kWriter ? PageCache::SearchFrom::kNewest
+                                                                  : PageCache::SearchFrom::kCommitted;
+  return cache_.visit_page(number, snapshot.get_index(), start, visitor);
+}
+
+void PageStore::load_page(const Snapshot& snapshot, PageNumber number, PageVisitor visitor) {
   check_not_cancelled(snapshot);
-  PageBuffer contents = allocate_page_buffer();
+  PageWrite page{number, allocate_page_buffer()};
   try {
     if (options_.on_disk_read) options_.on_disk_read(true);
     const absl::Cleanup end_read = [this] {
       if (options_.on_disk_read) options_.on_disk_read(false);
     };
-    file_.read_pages(number, *contents);
+    file_.read_pages(number, *page.contents);
   } catch (const CorruptionError&) {
     // A cancelled snapshot may ask for a page that the file no longer has.
     check_not_cancelled(snapshot);
     if (file_.get_checkpoint()->layout.has_contents(number)) throw;
     throw InvalidPageReference(fmt::format("page {} is not in use", number));
   }
-  visitor(*contents);
-  cache_.add_loaded_page({number, std::move(contents)}, [&] { return !snapshot.is_cancelled(); });
+  visitor(*page.contents, page.content_id);
+  cache_.add_loaded_page(std::move(page), [&] { return !snapshot.is_cancelled(); });
 }
 
 // An older snapshot reads the file for every page that it does not find in the cache.
 void PageStore::wait_for_readers(Index index, const PaceFunction& pace) {
+  waiting_checkpoint_index_ = index;
   const TimePoint start_time = Clock::now();
   while (true) {
     const Duration wait = Clock::now() - start_time;
-    const bool is_memory_short = get_dirty_bytes() > options_.cache_bytes / 2;
     const bool is_overdue =
-        wait >= options_.max_checkpoint_wait || (is_memory_short && wait >= kMinCheckpointWait);
+        wait >= options_.max_checkpoint_wait || (is_memory_short() && wait >= kMinCheckpointWait);
     if (is_overdue) snapshots_.cancel_readers([&](Index snapshot_index) { return snapshot_index < index; });
     const bool waits_for_copy = is_overdue
                                     ? copies_.has_starving_copy(options_.max_checkpoint_wait / 2 - wait)

@@ -14,7 +14,7 @@
 #include "storage/checkpoint/copy_tracker.h"
 #include "storage/checkpoint/database_file.h"
 #include "storage/pages/page.h"
-#include "storage/pages/read_set_predictor.h"
+#include "storage/pages/page_prefetcher.h"
 #include "storage/pages/snapshot.h"
 #include "storage/pages/version_collector.h"
 
@@ -69,6 +69,7 @@ class PageStore {
   // Memory that only a commit or a checkpoint can free. The caller checkpoints as it grows, and stops
   // installing when it nears `cache_bytes`.
   size_t get_dirty_bytes() const { return cache_.get_unevictable_bytes(); }
+  bool is_memory_short() const { return get_dirty_bytes() > options_.cache_bytes / 2; }
   // All memory that counts against `cache_bytes`.
   size_t get_used_bytes() const { return cache_.get_used_bytes(); }
   uint64_t get_file_bytes() const { return uint64_t{file_.get_checkpoint()->layout.page_count} * kPageBytes; }
@@ -85,16 +86,22 @@ class PageStore {
 
   // Calls `visitor` with the page. Throws StorageError, InvalidPageReference, or SqlException 40001 if the
   // snapshot was cancelled, and then what `visitor` saw is not valid.
-  void visit_page(const Snapshot& snapshot, PageNumber number,
-                  absl::FunctionRef<void(ConstPageSpan)> visitor);
+  void visit_page(const Snapshot& snapshot, PageNumber number, PageVisitor visitor);
   void read_page(const Snapshot& snapshot, PageNumber number, PageSpan output);
   PageAllocator& get_allocator() { return allocator_; }
-  // Starts loading into the CPU's caches the pages that were last recorded for `locality_key`.
-  void prefetch_pages(uint64_t locality_key) {
-    cache_.prefetch_pages(predictor_.predict_read_set(locality_key));
+  // Never reads the disk, and so may return false for the right contents.
+  bool has_contents(const Snapshot& snapshot, PageNumber number, ContentId content_id);
+
+  bool is_delaying_checkpoint(const Snapshot& snapshot) const {
+    return snapshot.get_index() < waiting_checkpoint_index_.load();
   }
-  void record_read_set(uint64_t locality_key, std::span<const PageNumber> read_set) {
-    predictor_.record_read_set(locality_key, read_set);
+  // Both snapshots are installed ones.
+  bool has_changed(PageNumber number, const Snapshot& older, const Snapshot& newer) {
+    return cache_.find_version_index(number, newer.get_index()) > older.get_index();
+  }
+
+  PagePrefetcher make_prefetcher(std::optional<uint64_t> locality_key) {
+    return {predictions_, cache_, locality_key};
   }
   // Evicts ahead of an install, which keeps that work out of the sequencer.
   void make_room(size_t page_count) { cache_.make_room(page_count); }
@@ -108,7 +115,8 @@ class PageStore {
     std::optional<Snapshot> snapshot;
   };
 
-  void load_page(const Snapshot& snapshot, PageNumber number, absl::FunctionRef<void(ConstPageSpan)> visitor);
+  bool visit_cached_page(const Snapshot& snapshot, PageNumber number, PageVisitor visitor);
+  void load_page(const Snapshot& snapshot, PageNumber number, PageVisitor visitor);
   void wait_for_readers(Index index, const PaceFunction& pace);
   void collect_all_garbage();
   size_t get_unused_page_count() const;
@@ -121,8 +129,9 @@ class PageStore {
   PageAllocator allocator_;
   VersionCollector collector_;
   CopyTracker copies_;
-  ReadSetPredictor predictor_;
+  PagePredictions predictions_;
   std::optional<BegunCheckpoint> begun_checkpoint_;
+  std::atomic<Index> waiting_checkpoint_index_;  // Of the last checkpoint that has waited for snapshots.
 };
 
 }  // namespace quorate::storage

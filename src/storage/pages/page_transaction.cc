@@ -9,8 +9,6 @@
 namespace quorate::storage {
 namespace {
 
-constexpr size_t kTypicalReadCount = 32;
-constexpr size_t kTypicalWriteCount = 14;
 constexpr size_t kMinDeduplicatedReadCount = 1024;
 constexpr size_t kEvictionIntervalPageCount = 256;
 
@@ -23,85 +21,127 @@ MemoryPool& get_overlay_pool() {
 }  // namespace
 
 PageTransaction::PageTransaction(PageStore& store, Snapshot snapshot, Purpose purpose,
-                                 size_t max_overlay_bytes)
+                                 size_t max_overlay_bytes, std::optional<uint64_t> locality_key)
     : store_(store),
       snapshot_(std::move(snapshot)),
       purpose_(purpose),
       max_overlay_page_count_(std::min<size_t>(max_overlay_bytes / kPageBytes, kMaxOverlayPageCount / 2)),
-      overlay_lease_(get_overlay_pool(), max_overlay_bytes) {
-  if (purpose_ == Purpose::kInstall) {
-    QUORATE_CHECK(snapshot_.get_kind() == SnapshotKind::kWriter);
-    read_set_.reserve(kTypicalReadCount);
-    overlay_.reserve(kTypicalWriteCount);
-  }
-  read_set_.push_back(kHeaderPage);
-  first_trunk_ = reserve_page();
+      overlay_lease_(get_overlay_pool(), max_overlay_bytes),
+      prefetcher_(store.make_prefetcher(locality_key)),
+      first_trunk_(purpose == Purpose::kInstall ? store.get_allocator().allocate_page() : kMaxPageCount + 1),
+      read_set_{kHeaderPage} {
+  QUORATE_CHECK(purpose_ == Purpose::kLocal || snapshot_.get_kind() == SnapshotKind::kWriter);
+  prefetcher_.start();
 }
 
 PageTransaction::~PageTransaction() {
-  if (purpose_ == Purpose::kLocal) return;
+  if (purpose_ == Purpose::kLocal || first_trunk_ == 0) return;
+  if (next_trunks_.empty()) store_.get_allocator().release_pages({&first_trunk_, 1});
   for (const auto& [number, next_trunk] : next_trunks_) store_.get_allocator().release_pages({&number, 1});
 }
 
-void PageTransaction::read_page(PageNumber number, PageSpan output) {
-  if (const auto written = overlay_.find(number); written != overlay_.end()) {
-    copy_page(*written->second, output);
-  } else if (const auto reserved = next_trunks_.find(number); reserved != next_trunks_.end()) {
-    const PageNumber next_trunk = reserved->second != 0 ? reserved->second : reserve_page();
-    next_trunks_[number] = next_trunk;
-    format_trunk_page(output, next_trunk, {});
-  } else if (number == kHeaderPage) {
-    store_.read_page(snapshot_, number, output);
-    set_header_fields(output, {.page_count = kClaimedPageCount,
-                               .first_trunk = first_trunk_,
-                               .free_page_count = kMaxOverlayPageCount});
-  } else {
-    record_read(number);
-    store_.read_page(snapshot_, number, output);
+PageStamp PageTransaction::read_page(PageNumber number, PageSpan output) {
+  prefetcher_.advance();
+  if (const PageWrite* write = overlay_.find_page(number)) {
+    copy_page(*write->contents, output);
+    return {write->content_id};
   }
+  if (is_reserved(number)) {
+    if (next_trunks_[number] == 0) {
+      const PageNumber next_trunk = reserve_page();
+      next_trunks_[number] = next_trunk;
+    }
+    format_trunk_page(output, next_trunks_[number], {});
+    return {};
+  }
+  PageStamp stamp;
+  record_read(number);
+  store_.visit_page(snapshot_, number, [&](const PageBytes& page, ContentId content_id) {
+    copy_page(page, output);
+    stamp.content_id = content_id;
+    if (number != kHeaderPage) prefetcher_.record_copy(number, &page);
+  });
+  if (number != kHeaderPage) return stamp;
+  set_header_fields(output, {.page_count = kClaimedPageCount,
+                             .first_trunk = first_trunk_,
+                             .free_page_count = kMaxOverlayPageCount});
+  return {stamp.content_id, first_trunk_};
 }
 
-void PageTransaction::write_page(PageNumber number, ConstPageSpan contents) {
-  auto written = overlay_.find(number);
-  if (written == overlay_.end()) {
-    if (overlay_.size() >= max_overlay_page_count_) {
+bool PageTransaction::reuse_page(PageNumber number, PageStamp stamp) {
+  prefetcher_.advance();
+  if (const PageWrite* write = overlay_.find_page(number)) return write->content_id == stamp.content_id;
+  if (stamp.first_trunk != (number == kHeaderPage ? first_trunk_ : 0) || is_reserved(number) ||
+      !store_.has_contents(snapshot_, number, stamp.content_id)) {
+    return false;
+  }
+  record_read(number);
+  return true;
+}
+
+PageStamp PageTransaction::write_page(PageNumber number, ConstPageSpan contents) {
+  PageWrite* write = overlay_.find_page(number);
+  if (write == nullptr) {
+    const size_t page_count = overlay_.get_size() + 1;
+    if (page_count > max_overlay_page_count_) {
       throw SqlException(sqlstate::kProgramLimitExceeded,
                          fmt::format("transaction changes more than the limit of {} bytes of pages",
                                      max_overlay_page_count_ * kPageBytes));
     }
-    if (!overlay_lease_.try_grow((overlay_.size() + 1) * kPageBytes)) throw make_pool_exhausted_error();
+    if (!overlay_lease_.try_grow(page_count * kPageBytes)) throw make_pool_exhausted_error();
     // Large overlays take their buffers from clean pages, so that they add nothing to the cache's share.
-    if ((overlay_.size() + 1) % kEvictionIntervalPageCount == 0) {
+    if (page_count % kEvictionIntervalPageCount == 0) {
       store_.make_room(get_overlay_pool().get_used_bytes() / kPageBytes);
     }
-    written = overlay_.emplace(number, allocate_page_buffer()).first;
+    write = &overlay_.add_page(number);
+    __builtin_prefetch(get_page_annotation(write->contents.get()), /*rw=*/1);
+    if (number != kHeaderPage) prefetcher_.record_copy(number, write->contents.get());
+  } else {
+    write->content_id = generate_content_id();
   }
-  copy_page(contents, *written->second);
+  copy_page(contents, *write->contents);
+  return {write->content_id};
+}
+
+bool PageTransaction::try_release_checkpoint() {
+  if (!store_.is_delaying_checkpoint(snapshot_)) return true;
+  Snapshot newest = store_.open_installed_snapshot();
+  if (newest.get_schema_version() != snapshot_.get_schema_version() ||
+      std::ranges::any_of(read_set_,
+                          [&](PageNumber number) { return store_.has_changed(number, snapshot_, newest); })) {
+    return false;
+  }
+  snapshot_ = std::move(newest);
+  return true;
+}
+
+void PageTransaction::drop_overlay() {
+  overlay_.take_pages();
+  has_unwritten_changes_ = true;
 }
 
 PageChanges PageTransaction::take_changes() {
   QUORATE_CHECK(purpose_ == Purpose::kInstall);
+  prefetcher_.store_prediction();
   PageChanges changes;
-  if (overlay_.empty()) return changes;
-
-  PageNumber first_trunk = first_trunk_;
-  if (const auto header = overlay_.find(kHeaderPage); header != overlay_.end()) {
-    first_trunk = get_first_trunk(*header->second);
-    store_.visit_page(snapshot_, kHeaderPage, [&](ConstPageSpan original) {
-      changes.changes_schema = !are_header_pages_equivalent(original, *header->second);
+  // SQLite counts the free pages in page 1, so without it the freelist is unchanged.
+  if (const PageWrite* header = overlay_.find_page(kHeaderPage)) {
+    const PageNumber first_trunk = get_first_trunk(*header->contents);
+    store_.visit_page(snapshot_, kHeaderPage, [&](const PageBytes& original, ContentId) {
+      changes.changes_schema = !are_header_pages_equivalent(original, *header->contents);
     });
-    if (!changes.changes_schema) overlay_.erase(header);
+    if (!changes.changes_schema) overlay_.erase_page(kHeaderPage);
+    next_trunks_.try_emplace(first_trunk_);
+    drain_freelist(first_trunk, changes);
+    for (const auto& [number, next_trunk] : next_trunks_) {
+      QUORATE_CHECK(overlay_.find_page(number) != nullptr);
+      changes.allocated.push_back(number);
+    }
+    next_trunks_.clear();
+    first_trunk_ = 0;
   }
-  drain_freelist(first_trunk, changes);
-  for (const auto& [number, next_trunk] : next_trunks_) {
-    QUORATE_CHECK(overlay_.contains(number));
-    changes.allocated.push_back(number);
-  }
-  next_trunks_.clear();
-
-  changes.written.reserve(overlay_.size());
-  for (auto& [number, contents] : overlay_) changes.written.push_back({number, std::move(contents)});
-  overlay_.clear();
+  has_unwritten_changes_ |= !changes.freed.empty();
+  changes.written = overlay_.take_pages();
   store_.make_room(changes.written.size());
   return changes;
 }
@@ -115,7 +155,7 @@ PageNumber PageTransaction::reserve_page() {
 }
 
 void PageTransaction::record_read(PageNumber number) {
-  if (purpose_ == Purpose::kLocal) return;
+  if (purpose_ == Purpose::kLocal || number == kHeaderPage) return;
   // SQLite's cache is small, so a long command reads the same pages many times.
   if (read_set_.size() == read_set_.capacity() && read_set_.size() >= kMinDeduplicatedReadCount) {
     std::ranges::sort(read_set_);
@@ -127,7 +167,7 @@ void PageTransaction::record_read(PageNumber number) {
 
 void PageTransaction::drain_freelist(PageNumber first_trunk, PageChanges& changes) {
   const auto drain_page = [&](PageNumber number) {
-    overlay_.erase(number);
+    overlay_.erase_page(number);
     if (next_trunks_.erase(number) > 0) {
       store_.get_allocator().release_pages({&number, 1});
     } else {
@@ -136,9 +176,9 @@ void PageTransaction::drain_freelist(PageNumber first_trunk, PageChanges& change
   };
   std::vector<PageNumber> leaves;
   for (PageNumber trunk = first_trunk; trunk != 0;) {
-    const auto written = overlay_.find(trunk);
+    const PageWrite* write = overlay_.find_page(trunk);
     const PageNumber next_trunk =
-        written != overlay_.end() ? parse_trunk_page(*written->second, leaves) : next_trunks_.at(trunk);
+        write != nullptr ? parse_trunk_page(*write->contents, leaves) : next_trunks_.at(trunk);
     drain_page(std::exchange(trunk, next_trunk));
     for (const PageNumber leaf : leaves) drain_page(leaf);
     leaves.clear();

@@ -3,11 +3,20 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include "base/memory/memory_pool.h"
+#include "storage/pages/page_overlay.h"
 #include "storage/pages/page_store.h"
 
 namespace quorate::storage {
+
+// Two reads or writes of a page with equal stamps have equal contents, in any transactions of a store. The
+// default value matches none.
+struct PageStamp {
+  ContentId content_id = 0;
+  PageNumber first_trunk = 0;  // Set in the snapshot's page 1, whose header is private.
+};
 
 // The header claims kClaimedPageCount pages and a freelist that never runs out, so SQLite takes every
 // new page from that list. The list is a chain of empty trunk pages, which grows as SQLite reads it.
@@ -21,8 +30,9 @@ class PageTransaction {
   };
 
   // A write that takes the overlay past `max_overlay_bytes` throws SqlException 54000, and one that takes
-  // the overlay pool past its limit throws 53000.
-  PageTransaction(PageStore& store, Snapshot snapshot, Purpose purpose, size_t max_overlay_bytes);
+  // the overlay pool past its limit throws 53000. See page_prefetcher.h for `locality_key`.
+  PageTransaction(PageStore& store, Snapshot snapshot, Purpose purpose, size_t max_overlay_bytes,
+                  std::optional<uint64_t> locality_key = std::nullopt);
   PageTransaction(const PageTransaction&) = delete;
   // Returns the allocated pages that take_changes did not hand over.
   ~PageTransaction();
@@ -30,11 +40,22 @@ class PageTransaction {
   const Snapshot& get_snapshot() const { return snapshot_; }
 
   // Throws StorageError, or SqlException 40001 if the snapshot was cancelled.
-  void read_page(PageNumber number, PageSpan output);
-  void write_page(PageNumber number, ConstPageSpan contents);
+  PageStamp read_page(PageNumber number, PageSpan output);
+  PageStamp write_page(PageNumber number, ConstPageSpan contents);
+
+  // Stands for read_page if it returns true: the caller's copy with that `stamp` is current.
+  bool reuse_page(PageNumber number, PageStamp stamp);
+
+  // SQLite does not write the pages that it frees, nor those of a transaction that it rolls back. This is
+  // false only if neither can have happened.
+  bool may_have_unwritten_changes() const { return has_unwritten_changes_ || overlay_.get_size() != 0; }
+
+  // If a checkpoint waits for the snapshot, moves to the newest installed one. Returns false if it cannot,
+  // because the read set differs there. Requires Purpose::kInstall.
+  bool try_release_checkpoint();
 
   // Drops the overlay and keeps the read set. SQLite must have no transaction open.
-  void drop_overlay() { overlay_.clear(); }
+  void drop_overlay();
   // Ends the transaction, after SQLite's COMMIT. Sets `changes_schema` if page 1 changed, which covers
   // DDL but not ANALYZE.
   PageChanges take_changes();
@@ -44,6 +65,9 @@ class PageTransaction {
   std::span<const PageNumber> get_read_set() const { return read_set_; }
 
  private:
+  bool is_reserved(PageNumber number) const {
+    return number == first_trunk_ || next_trunks_.contains(number);
+  }
   PageNumber reserve_page();
   void record_read(PageNumber number);
   // Removes the pages of the private freelist from the overlay and from the reserved pages.
@@ -54,11 +78,14 @@ class PageTransaction {
   const Purpose purpose_;
   const size_t max_overlay_page_count_;
   MemoryLease overlay_lease_;
-  absl::flat_hash_map<PageNumber, PageBuffer> overlay_;
-  // Maps each reserved page to the next in the initial chain, or to 0 until SQLite has read it.
+  PagePrefetcher prefetcher_;
+  PageOverlay overlay_;
+  bool has_unwritten_changes_ = false;
+  // Maps each reserved page to the next in the initial chain, or to 0 until SQLite has read it. Most
+  // transactions allocate nothing, so the first is added only when SQLite uses it.
   absl::flat_hash_map<PageNumber, PageNumber> next_trunks_;
-  PageNumber first_trunk_ = 0;
-  std::vector<PageNumber> read_set_;
+  PageNumber first_trunk_ = 0;  // 0 after take_changes has drained the freelist.
+  absl::InlinedVector<PageNumber, 32> read_set_;
 };
 
 }  // namespace quorate::storage
