@@ -44,9 +44,9 @@ template <size_t size>
 constexpr bool kIsRaw<std::array<uint8_t, size>> = true;
 }  // namespace codec_detail
 
-// Appends the encoding of `value` to `output`.
-template <typename T>
-void encode_to(std::string& output, const T& value) {
+// Appends the encoding of `value` to `output`, which has std::string's push_back and append.
+template <typename Output, typename T>
+void encode_to(Output& output, const T& value) {
   using codec_detail::kIsInstance;
   if constexpr (std::is_unsigned_v<T> || std::is_enum_v<T>) {
     auto bits = static_cast<uint64_t>(value);
@@ -58,7 +58,7 @@ void encode_to(std::string& output, const T& value) {
     output.append(reinterpret_cast<const char*>(&value), sizeof value);
   } else if constexpr (std::is_same_v<T, std::string> || std::is_same_v<T, std::string_view>) {
     encode_to(output, value.size());
-    output.append(value);
+    output.append(value.data(), value.size());
   } else if constexpr (std::is_same_v<T, SharedBytes>) {
     encode_to(output, value ? std::string_view(*value) : std::string_view());
   } else if constexpr (kIsInstance<T, std::vector>) {
@@ -97,6 +97,7 @@ class Decoder {
     return value;
   }
 
+  // Reuses the memory of the strings and vectors in `value`, and leaves its Unencoded fields as they are.
   template <typename T>
   void read_into(T& value) {
     using codec_detail::kIsInstance;
@@ -116,16 +117,18 @@ class Decoder {
     } else if constexpr (kIsInstance<T, std::vector>) {
       // Every element takes a byte or more, which bounds the size by the input.
       const size_t size = read_varint(input_.size());
-      value.clear();
+      if (size < value.size()) value.erase(value.begin() + size, value.end());
       value.reserve(std::min<size_t>(size, kMaxReservedElementCount));
+      for (auto& element : value) read_into(element);
       while (value.size() < size) read_into(value.emplace_back());
     } else if constexpr (kIsInstance<T, std::optional>) {
       value.reset();
       if (read<bool>()) read_into(value.emplace());
     } else if constexpr (kIsInstance<T, std::variant>) {
       constexpr size_t kCount = std::variant_size_v<T>;
-      boost::mp11::mp_with_index<kCount>(
-          read_varint(kCount - 1), [&](auto index) { this->read_into(value.template emplace<index>()); });
+      boost::mp11::mp_with_index<kCount>(read_varint(kCount - 1), [&](auto index) {
+        this->read_into(value.index() == index ? std::get<index>(value) : value.template emplace<index>());
+      });
     } else if constexpr (!std::is_empty_v<T> && !kIsInstance<T, Unencoded>) {
       boost::pfr::for_each_field(value, [&](auto& field) { this->read_into(field); });
     }
@@ -142,6 +145,12 @@ class Decoder {
   }
 
   uint64_t read_varint(uint64_t max_value) {
+    if (input_.empty() || static_cast<uint8_t>(input_[0]) > std::min<uint64_t>(max_value, 0x7f))
+      return read_long_varint(max_value);
+    return static_cast<uint8_t>(read_bytes(1)[0]);
+  }
+
+  [[gnu::noinline]] uint64_t read_long_varint(uint64_t max_value) {
     uint64_t value = 0;
     for (int shift = 0; shift < 64; shift += 7) {
       const auto byte = static_cast<uint8_t>(read_bytes(1)[0]);
@@ -158,10 +167,16 @@ class Decoder {
 
 // Decodes a value that spans all of `input`.
 template <typename T>
-T decode(std::string_view input) {
+void decode_into(std::string_view input, T& value) {
   Decoder decoder(input);
-  T value = decoder.read<T>();
+  decoder.read_into(value);
   if (!decoder.is_at_end()) throw DecodeError("encoded value has trailing bytes");
+}
+
+template <typename T>
+T decode(std::string_view input) {
+  T value{};
+  decode_into(input, value);
   return value;
 }
 

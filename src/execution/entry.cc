@@ -6,6 +6,23 @@
 
 namespace quorate::execution {
 
+namespace {
+
+constexpr size_t kMaxReusedWorkBytes = 2 * kKiB;
+
+thread_local Work spare_work;
+
+}  // namespace
+
+DecodedWork::DecodedWork(std::string_view encoded_work)
+    : work_(std::move(spare_work)), is_reusable_(encoded_work.size() <= kMaxReusedWorkBytes) {
+  decode_into(encoded_work, work_);
+}
+
+DecodedWork::~DecodedWork() {
+  if (is_reusable_) spare_work = std::move(work_);
+}
+
 SharedBytes make_payload(std::string_view encoded_entries) {
   return std::make_shared<const std::string>(kPayloadVersion + compress(encoded_entries));
 }
@@ -20,6 +37,7 @@ DecodedPayload decode_payload(const Batch& batch) {
   DecodedPayload decoded;
   decoded.buffer =
       std::make_shared<const std::string>(decompress(payload.substr(1), limits::kMaxPeerMessageBytes));
+  decoded.entries.reserve(std::min(batch.last_index - batch.first_index + 1, decoded.buffer->size()));
   for (Decoder decoder(*decoded.buffer); !decoder.is_at_end();)
     decoder.read_into(decoded.entries.emplace_back());
   if (decoded.entries.size() != batch.last_index - batch.first_index + 1) {

@@ -57,6 +57,20 @@ constexpr CommandId kRequestHorizonId{{}, std::numeric_limits<uint64_t>::max()};
 
 using Work = std::variant<sql::Command, RunJob, ReserveSequence, Reject, Announce, AdvanceRequestHorizon>;
 
+// The decoding of a Work, in memory that the thread's previous one has left. Throws DecodeError.
+class DecodedWork {
+ public:
+  explicit DecodedWork(std::string_view encoded_work);
+  DecodedWork(const DecodedWork&) = delete;
+  ~DecodedWork();
+
+  const Work& get_work() const { return work_; }
+
+ private:
+  Work work_;
+  const bool is_reusable_;
+};
+
 // Enough to detect an accidental divergence. Digests do not compress, so the log carries no more.
 using ShortDigest = std::array<uint8_t, 8>;
 
@@ -65,7 +79,7 @@ constexpr uint64_t kMaxDependencyDistance = 1024;
 struct Entry {
   CommandId id;
   std::string_view work;    // An encoded Work.
-  std::string_view inputs;  // See input_tape.h.
+  std::string_view inputs;  // See recorded_inputs.h.
   // How many indexes back lies the last write to a page that the work read, or 0 if that exceeds
   // kMaxDependencyDistance. Followers validate on their own pages, but must not start earlier: they apply no
   // limits, and on an older snapshot the work may never finish.

@@ -1,6 +1,8 @@
 #include "sql/executor.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 
 #include "base/crash_state.h"
 #include "sql/local_failure.h"
@@ -52,6 +54,13 @@ Session& begin_transaction(std::unique_ptr<Session>& session, JournalMode journa
   return *session;
 }
 
+// May be true of a statement that is none, such as one that starts with a comment.
+bool may_be_savepoint_statement(const Statement& statement) {
+  const absl::string_view text = absl::StripLeadingAsciiWhitespace(statement.text);
+  return std::ranges::none_of(std::array{"INSERT", "UPDATE", "SELECT", "DELETE", "CALL", "SET", "WITH"},
+                              [&](const char* verb) { return absl::StartsWithIgnoreCase(text, verb); });
+}
+
 }  // namespace
 
 Executor::Executor() = default;
@@ -59,7 +68,7 @@ Executor::~Executor() = default;
 
 Execution Executor::execute_command(storage::PageTransaction& pages, Environment& environment,
                                     const Command& command) {
-  Session& session = command.is_block
+  Session& session = command.is_block && std::ranges::any_of(command.statements, may_be_savepoint_statement)
                          ? begin_transaction(journaled_session_, JournalMode::kMemory, pages, environment)
                          : begin_transaction(unjournaled_session_, JournalMode::kOff, pages, environment);
   const absl::Cleanup end = [&] { session.end_transaction(); };

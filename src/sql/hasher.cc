@@ -1,5 +1,6 @@
 #include "sql/hasher.h"
 
+#define XXH_INLINE_ALL
 #include <xxhash.h>
 
 #include <bit>
@@ -13,10 +14,14 @@ void Hasher::add_result(const StatementResult& result) {
 
 Digest Hasher::take_digest() {
   XXH128_canonical_t canonical;
-  XXH128_canonicalFromHash(&canonical, XXH3_128bits(buffer_.data(), buffer_.size()));
-  buffer_.clear();
-  if (buffer_.capacity() > 4 * kChunkBytes) buffer_.shrink_to_fit();
+  XXH128_canonicalFromHash(&canonical, XXH3_128bits(buffer_.bytes.data(), buffer_.size));
+  clear();
+  if (buffer_.bytes.size() > 4 * kChunkBytes) buffer_ = {};
   return std::bit_cast<Digest>(canonical);
+}
+
+void Hasher::Buffer::grow(size_t byte_count) {
+  bytes.resize(std::max(size + byte_count, std::min(2 * bytes.size(), 2 * kChunkBytes)));
 }
 
 void Hasher::fold_buffer() {

@@ -13,22 +13,37 @@ class Hasher {
   template <typename... Values>
   void add_values(const Values&... values) {
     (encode_to(buffer_, values), ...);
-    if (buffer_.size() >= kChunkBytes) fold_buffer();
+    if (buffer_.size >= kChunkBytes) fold_buffer();
   }
 
   void add_result(const StatementResult& result);
 
   // Returns the digest and starts a new sequence.
   Digest take_digest();
-  void clear() { buffer_.clear(); }
+  void clear() { buffer_.size = 0; }
 
  private:
   static constexpr size_t kChunkBytes = 16 * kKiB;
 
+  // An output for encode_to that, unlike std::string, writes no terminator and is always inlined.
+  struct Buffer {
+    void push_back(char byte) { *extend(1) = byte; }
+    void append(const char* data, size_t byte_count) { std::copy_n(data, byte_count, extend(byte_count)); }
+
+    char* extend(size_t byte_count) {
+      if (bytes.size() - size < byte_count) grow(byte_count);
+      return bytes.data() + std::exchange(size, size + byte_count);
+    }
+    void grow(size_t byte_count);
+
+    std::vector<char> bytes;
+    size_t size = 0;
+  };
+
   // Replaces the buffer by its digest.
   void fold_buffer();
 
-  std::string buffer_;
+  Buffer buffer_;
 };
 
 }  // namespace quorate::sql

@@ -31,7 +31,8 @@ std::unique_ptr<Attempt> replay_work(Replica& replica, const CrashHistory& crash
   };
   const CrashGuard guard(on_crash);
   try {
-    return std::make_unique<Attempt>(replica.get_pages(), decode<Work>(work), environment, max_overlay_bytes);
+    return std::make_unique<Attempt>(replica.get_pages(), DecodedWork(work).get_work(), environment,
+                                     max_overlay_bytes);
   } catch (const SqlException& exception) {
     if (!sql::is_resource_failure(exception.get_error())) return nullptr;
     wait_before_retry(position, exception.get_error());
