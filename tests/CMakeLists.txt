@@ -1,4 +1,5 @@
 add_subdirectory(simulation)
+add_subdirectory(execution_simulation)
 add_subdirectory(model)
 
 # Each src/<module>/**/*_fuzzer.cc is a libFuzzer program for that module. `make fuzz` builds and runs them.

@@ -22,6 +22,12 @@ class AdaptiveMutex {
     is_locked_.store(true, std::memory_order_relaxed);
   }
 
+  bool try_lock() {
+    if (!mutex_.try_lock()) return false;
+    is_locked_.store(true, std::memory_order_relaxed);
+    return true;
+  }
+
   void unlock() {
     is_locked_.store(false, std::memory_order_relaxed);
     mutex_.unlock();

@@ -67,10 +67,10 @@ class EngineTest : public testing::Test {
                   TimePoint deadline = TimePoint::max()) {
     sql::Command command{.user = "admin"};
     for (const std::string& text : texts) command.statements.push_back({.text = text});
-    master_->find_master()->submit({.id = {master_->get_origin(), ++last_number_},
-                                    .connection_id = connection_id,
-                                    .deadline = deadline,
-                                    .work = encode(Work(command))});
+    master_->find_master()->submit({{.id = {master_->get_origin(), ++last_number_},
+                                     .connection_id = connection_id,
+                                     .deadline = deadline,
+                                     .work = encode(Work(command))}});
     return last_number_;
   }
 

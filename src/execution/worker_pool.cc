@@ -14,7 +14,8 @@ namespace {
 // more threads would only add to a shortage of cores, so the pool waits much longer.
 constexpr Duration kLongTaskDuration = std::chrono::microseconds(200);
 constexpr Duration kSilentTaskDuration = std::chrono::milliseconds(10);
-constexpr size_t kTasksBetweenAdjustments = 16;
+constexpr int kTasksBetweenAdjustments = 16;
+constexpr int kAveragedSampleCount = 16;
 // About as long as a sleep and a wake-up take.
 constexpr Duration kMaxSpinDuration = std::chrono::microseconds(80);
 // A worker that makes a task ready takes it within this time, and has its pages in cache.
@@ -60,7 +61,10 @@ struct WorkerPool::Worker {
 thread_local WorkerPool::Worker* WorkerPool::current_worker = nullptr;
 
 WorkerPool::WorkerPool(Options options)
-    : options_(std::move(options)), concurrency_(options_.concurrency), is_paused_(options_.is_paused) {}
+    : options_(std::move(options)),
+      concurrency_(options_.concurrency),
+      is_paused_(options_.is_paused),
+      tasks_per_worker_(options_.tasks_per_worker) {}
 
 WorkerPool::~WorkerPool() {
   pause();
@@ -74,8 +78,7 @@ void WorkerPool::wake_workers() {
   if (is_paused() || has_spinner_) return;
   const size_t ready_count = options_.get_ready_count();
   if (ready_count == 0) return;
-  const size_t target_count =
-      std::min((ready_count - 1) / options_.tasks_per_worker + 1, concurrency_.load());
+  const size_t target_count = std::min((ready_count - 1) / get_tasks_per_worker() + 1, concurrency_.load());
   std::unique_lock lock(mutex_);
   if (is_paused() || count_busy_workers() >= target_count) return;
   // One at a time: the woken worker wakes the next, which spreads the cost.
@@ -178,17 +181,33 @@ void WorkerPool::run_worker(Worker& worker) {
 
 void WorkerPool::run_tasks(Worker& worker) {
   wake_workers();
-  for (size_t task_count = 0; task_count < kTasksBetweenAdjustments && !is_paused(); ++task_count) {
+  const TimePoint started_at = Clock::now();
+  for (int task_count = 0; task_count < kTasksBetweenAdjustments; ++task_count) {
+    if (is_paused()) return;
     worker.task_started_at.store(Clock::now(), std::memory_order_relaxed);
     const bool has_run_task = options_.run_task();
     worker.release_permit();
-    if (!has_run_task && !spin_until_ready()) return;
+    if (has_run_task) continue;
+    if (!options_.on_idle || !options_.on_idle()) spin_until_ready();
+    return;
   }
+  record_task_time((Clock::now() - started_at) / kTasksBetweenAdjustments);
+}
+
+// A sample that a preemption has prolonged must not dominate the mean.
+void WorkerPool::record_task_time(Duration task_time) {
+  Duration mean_time = mean_task_time_.load(std::memory_order_relaxed);
+  mean_time = mean_time == Duration{}
+                  ? task_time
+                  : mean_time + (std::min(task_time, 4 * mean_time) - mean_time) / kAveragedSampleCount;
+  mean_task_time_.store(mean_time, std::memory_order_relaxed);
+  const size_t backlog_count = options_.backlog_per_worker / std::max(mean_time, Duration{1});
+  tasks_per_worker_.store(std::max(options_.tasks_per_worker, backlog_count), std::memory_order_relaxed);
 }
 
 // Another worker's task may be about to make tasks ready, so one worker waits for that without sleeping.
-bool WorkerPool::spin_until_ready() {
-  if (active_count_ < 2 || concurrency_ < 2 || has_spinner_.exchange(true)) return false;
+void WorkerPool::spin_until_ready() {
+  if (active_count_ < 2 || concurrency_ < 2 || has_spinner_.exchange(true)) return;
   TimePoint now = Clock::now();
   const TimePoint deadline = now + kMaxSpinDuration;
   bool was_ready = false;
@@ -199,7 +218,6 @@ bool WorkerPool::spin_until_ready() {
     was_ready = std::exchange(is_ready, options_.get_ready_count() > 0);
   }
   has_spinner_ = false;
-  return is_ready;
 }
 
 size_t get_default_concurrency() {

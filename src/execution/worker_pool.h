@@ -24,11 +24,16 @@ class WorkerPool {
     size_t max_thread_count = 1;
     size_t concurrency = 1;       // Most workers in short tasks at once.
     size_t tasks_per_worker = 1;  // Ready tasks that justify one more worker.
+    // Those tasks must also take one worker this long, at the recent mean time of a task.
+    Duration backlog_per_worker{};
     bool is_paused = false;
     // Runs one task, or returns false if none is ready.
     std::function<bool()> run_task;
     // Called often, on any thread, so it takes no lock.
     std::function<size_t()> get_ready_count;
+    // Optional. Called when run_task has returned false, and returns whether it has done anything. The worker
+    // counts as busy meanwhile.
+    std::function<bool()> on_idle;
   };
 
   explicit WorkerPool(Options options);
@@ -37,6 +42,9 @@ class WorkerPool {
   // Call after tasks become ready, and about every millisecond so that long tasks are noticed.
   void wake_workers();
   void set_concurrency(size_t concurrency) { concurrency_.store(concurrency, std::memory_order_relaxed); }
+
+  // The ready tasks that now justify one more worker.
+  size_t get_tasks_per_worker() const { return tasks_per_worker_.load(std::memory_order_relaxed); }
 
   // The longest that a worker has now been waiting, or zero.
   Duration get_longest_wait() const;
@@ -58,7 +66,8 @@ class WorkerPool {
 
   void run_worker(Worker& worker);
   void run_tasks(Worker& worker);
-  bool spin_until_ready();
+  void record_task_time(Duration task_time);
+  void spin_until_ready();
   size_t count_busy_workers() const;
   Worker* activate_worker();
 
@@ -67,6 +76,8 @@ class WorkerPool {
   const Options options_;
   std::atomic<size_t> concurrency_;
   std::atomic<bool> is_paused_;
+  std::atomic<size_t> tasks_per_worker_;
+  std::atomic<Duration> mean_task_time_{};
   std::atomic<size_t> active_count_ = 0;
   std::atomic<bool> has_spinner_ = false;
 

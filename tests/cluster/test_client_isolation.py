@@ -83,6 +83,57 @@ def test_slow_blocks_leave_threads_for_logins_and_short_statements(start_cluster
             assert connection.execute("SELECT 1").fetchall() == [(1,)]
 
 
+def test_slow_writes_leave_threads_for_short_writes(start_cluster):
+    node = start_node(start_cluster, "1GiB")
+    node.query("CREATE TABLE results (value INTEGER); CREATE TABLE items (id INTEGER)")
+    with open_connections(node, 42) as (short, finite, *endless):
+        for connection in endless:
+            connection.execute("SET statement_timeout = '10min'")
+            connection.pgconn.send_query(f"INSERT INTO results SELECT * FROM ({ENDLESS_QUERY})".encode())
+        wait_until(lambda: node.get_metric("quorate_master_queued_tasks") == 40, "the master has the writes")
+        assert short.execute("INSERT INTO items VALUES (1)").rowcount == 1
+        short.execute("SET statement_timeout = '1s'")
+        with expect_sqlstate("57014"):
+            short.execute(f"INSERT INTO results SELECT * FROM ({ENDLESS_QUERY})")
+
+        send_commands(finite, [f"INSERT INTO items SELECT max(i) FROM ({make_series(500_000)}) RETURNING id"])
+        for connection in endless:
+            connection.cancel()
+        assert receive_outcomes(finite, 1) == [Outcome(None, b"500000")]
+
+
+@pytest.mark.parametrize("reads_changed_rows", [False, True])
+def test_slow_write_does_not_keep_checkpoints_from_freeing_memory(start_cluster, reads_changed_rows):
+    node = start_node(start_cluster, "512MiB")
+    node.query("CREATE TABLE results (value INTEGER); CREATE TABLE blobs (contents BLOB);"
+               "CREATE TABLE settings (value INTEGER); INSERT INTO settings VALUES (1)")
+    with open_connections(node, 2) as (slow, other):
+        slow.execute("SET statement_timeout = '10min'")
+        slow.pgconn.send_query(b"INSERT INTO results WITH RECURSIVE n(i) AS (SELECT value FROM settings"
+                               b" UNION ALL SELECT i + 1 FROM n) SELECT max(i) FROM n")
+        wait_until(lambda: node.get_metric("quorate_master_queued_tasks") == 1, "the master has the write")
+        if reads_changed_rows:
+            other.execute("UPDATE settings SET value = 2")
+        for _ in range(400):  # Twice the page cache.
+            other.execute("INSERT INTO blobs VALUES (zeroblob(1000000))")
+        assert node.get_metric("quorate_master_queued_tasks") >= 1
+        slow.cancel()
+
+
+def test_slow_function_call_does_not_commit_after_its_timeout(start_cluster):
+    node = start_node(start_cluster, "1GiB")
+    node.query("CREATE TABLE results (value INTEGER)")
+    with node.connect() as connection:
+        connection.execute("SET statement_timeout = '50ms'")
+        with pytest.raises(psycopg.Error) as raised:
+            connection.execute("INSERT INTO results VALUES"
+                               " (instr(hex(zeroblob(150000)), hex(zeroblob(75000)) || '1'))")
+        assert raised.value.sqlstate in ("57014", "40003")
+    wait_until(lambda: node.get_metric("quorate_master_queued_tasks") == 0, "the master has finished it")
+    node.query("INSERT INTO results VALUES (-1)")
+    assert node.query("SELECT value FROM results") == [(-1,)]
+
+
 def test_idle_blocks_do_not_stop_logins_and_reads(start_cluster):
     _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))

@@ -13,8 +13,8 @@ namespace {
 constexpr size_t kMaxWindowJobCount = 32'768;
 // Of those, the jobs that are due. More would only take the master's queue out of the CPU's caches.
 constexpr size_t kMaxStartedJobCount = 2048;
-constexpr size_t kScanJobCount = 512;
-constexpr Duration kPollInterval = std::chrono::milliseconds(2);
+constexpr size_t kScanJobCount = 1024;
+constexpr Duration kPollInterval = std::chrono::milliseconds(4);
 
 prometheus::Gauge& get_job_age_gauge() {
   static auto& gauge = metrics::get_gauge("quorate_oldest_job_age_seconds",
@@ -53,15 +53,21 @@ void JobScheduler::process_events() {
       window_.erase(released->job_id);
     } else if (const auto& job = std::get<sql::PendingJobHeader>(event); job.id < cursor_) {
       schedule_job(job);  // IDs commit out of order, and a failed job can be retried.
+    } else if (!has_unscanned_jobs_ && has_room()) {
+      schedule_job(job);
+      cursor_ = job.id + 1;
     } else {
       has_unscanned_jobs_ = true;
     }
   }
 }
 
+bool JobScheduler::has_room() const {
+  return window_.size() < std::min(kMaxWindowJobCount, waiting_.size() + kMaxStartedJobCount);
+}
+
 void JobScheduler::scan_store() {
-  if (!has_unscanned_jobs_ || window_.size() >= kMaxWindowJobCount) return;
-  if (window_.size() >= waiting_.size() + kMaxStartedJobCount) return;
+  if (!has_unscanned_jobs_ || !has_room()) return;
   const std::vector<sql::PendingJobHeader> jobs = records_.load_pending_jobs(cursor_, kScanJobCount);
   for (const sql::PendingJobHeader& job : jobs) {
     schedule_job(job);

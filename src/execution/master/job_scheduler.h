@@ -36,6 +36,7 @@ class JobScheduler {
   using DueJob = std::pair<TimePoint, int64_t>;
 
   void process_events();
+  bool has_room() const;
   void scan_store();
   void schedule_job(const sql::PendingJobHeader& job);
   void start_due_jobs();

@@ -1,24 +1,25 @@
 #pragma once
 
-#include <set>
+#include <absl/cleanup/cleanup.h>
 
+#include "base/mailbox.h"
 #include "execution/crash_history.h"
-#include "execution/master/follower_reports.h"
 #include "execution/master/job_scheduler.h"
-#include "execution/master/parked_tasks.h"
+#include "execution/master/round_pacer.h"
 #include "execution/master/sequencer.h"
+#include "execution/scheduler/task_scheduler.h"
 #include "execution/worker_pool.h"
 
 namespace quorate::execution {
 
-// Executes commands and jobs in parallel for one term of mastership. Every submitted task gets exactly one
-// log entry, unless the mastership ends first. It starts paused. Thread-safe.
+// Executes commands and jobs for one term of mastership, as its TaskScheduler decides. Every submitted task
+// gets exactly one log entry, unless the mastership ends first. It starts paused. Thread-safe.
 class Master {
  public:
   struct Options {
     Term term;
     OriginId origin;
-    // Commands that followers could not reproduce in an earlier term. They fail without running.
+    // See TaskScheduler.
     std::set<CommandId> irreproducible_commands;
     std::optional<std::chrono::seconds> request_id_retention;
     // See Sequencer.
@@ -28,14 +29,13 @@ class Master {
   Master(Replica& replica, const CrashHistory& crashes, Options options);
   ~Master();
 
-  // Call poll after a group of submissions, and about every millisecond.
-  void submit(Task task);
-  void poll();
-  void cancel(OriginId origin, uint64_t connection_id) { queue_.cancel(origin, connection_id); }
+  // These never wait for a worker. Call poll after a group of them, and about every millisecond.
+  void submit(std::vector<Task> tasks);
+  void cancel(OriginId origin, uint64_t connection_id) { push_input(Cancellation{origin, connection_id}, 1); }
   // A follower is still executing these announced tasks.
-  void record_preparations(std::span<const CommandId> ids) {
-    follower_reports_.record_reports(ids, Clock::now());
-  }
+  void record_preparations(std::vector<CommandId> ids) { push_input(std::move(ids), 1); }
+  void poll();
+
   void add_pending_jobs(const std::vector<sql::PendingJobHeader>& jobs) { jobs_.add_pending_jobs(jobs); }
 
   // When pause returns, every installed entry has gone to `on_sealed`, and nothing more is installed
@@ -46,54 +46,60 @@ class Master {
   Duration get_longest_disk_wait() const { return workers_.get_longest_wait(); }
 
  private:
-  enum class Progress { kSequenced, kConflict, kReserved, kDeferred, kThrottled, kAbandoned };
-  // The state of a task between its pop and its return to the queue.
-  struct Run {
-    CommandQueue::Lane& lane;
-    Task& task;
-    CommandQueue::Usage usage;
-    int conflict_count = 0;
-    Duration follower_wait{};
-    ResourceSet blocked_write_set;  // Set with kReserved.
-    Duration deferral{};            // Set with kDeferred.
-  };
+  using Run = TaskScheduler::Run;
+  using Action = TaskScheduler::Action;
 
+  struct Cancellation {
+    OriginId origin;
+    uint64_t connection_id = 0;
+  };
+  using Input = std::variant<std::vector<Task>, Cancellation, std::vector<CommandId>>;
+
+  // Calls `function` under `mutex_`.
+  template <typename Function>
+  auto use_scheduler(Function function) {
+    const std::lock_guard lock(mutex_);
+    const absl::Cleanup publish = [this] { publish_scheduler_state(); };
+    return function();
+  }
+
+  void push_input(Input input, size_t task_count);
+  // These require `mutex_`.
+  void update_scheduler(TimePoint now);
+  void publish_scheduler_state();
+
+  bool is_full() const;
   size_t get_ready_count() const;
   bool run_task();
-  Progress execute_until_sequenced(Run& run);
-  Progress run_attempt(Run& run);
-  Attempt execute_work(const Task& task, const Work& work, RecordingEnvironment& environment);
-  void fail_crashed_task(const Task& task, const Error& error);
-  Progress sequence_attempt(Run& run, Attempt& attempt, std::string_view inputs, TimePoint started_at);
-  static Progress block_task(Run& run, const Attempt& attempt);
-  void reserve_after_conflict(Run& run, const Attempt& attempt, Duration execution_time);
-
-  // In master_long_tasks.cc.
-  void start_long_task(Task& task);
-  bool should_announce(const Task& task, const Attempt& attempt, Duration execution_time) const;
-  // Returns nothing once the attempt may be sequenced.
-  std::optional<Progress> prepare_followers(Run& run, const Attempt& attempt, const std::string& inputs,
-                                            Duration execution_time);
-  void announce_task(const Task& task);
-  void wait_for_followers(Run& run);
-
-  static void check_limits(const CommandQueue::Lane& lane, TimePoint started_at);
-  void adapt_concurrency(bool has_conflicted);
   void start_jobs(std::span<const int64_t> job_ids);
+
+  // In master_attempts.cc. After kInstall, these have installed the attempt and finished the task.
+  Action run_attempt(Run& run, TimePoint started_at);
+  Action execute_and_sequence(Run& run, TimePoint started_at);
+  Attempt execute_work(const Task& task, const Work& work, RecordingEnvironment& environment);
+  void check_long_attempt(Run& run, const EntryEnvironment& environment);
+  Action sequence_attempt(Run& run, Attempt& attempt, TaskScheduler::AttemptOutcome outcome, TimePoint now);
+  void announce_if_needed(Run& run);
+  void wait_for_followers(const Run& run);
+  void sequence_internal_work(CommandId id, const Work& work, std::string_view inputs);
+  void fail_crashed_task(const Task& task, const Error& error);
 
   Replica& replica_;
   const CrashHistory& crashes_;
-  const std::set<CommandId> irreproducible_commands_;
   const std::optional<std::chrono::seconds> request_id_retention_;
-  const size_t max_concurrency_ = get_default_concurrency();
-  std::atomic<size_t> concurrency_ = max_concurrency_;
-  std::atomic<uint64_t> attempt_count_ = 0;
-  std::atomic<uint64_t> conflict_count_ = 0;
 
-  FollowerReports follower_reports_;
-  CommandQueue queue_;
+  alignas(storage::kCacheLineBytes) Mailbox<Input> inputs_;
+  std::atomic<size_t> input_task_count_ = 0;  // Any other input counts as one.
+
+  alignas(storage::kCacheLineBytes) AdaptiveMutex mutex_;  // Guards `scheduler_`, and installation.
+  TaskScheduler scheduler_;
+  // Written under `mutex_`, and read without it.
+  std::atomic<TimePoint> ticked_at_;
+  std::atomic<size_t> queued_task_count_ = 0;
+  std::atomic<size_t> ready_lane_count_ = 0;
+
   Sequencer sequencer_;
-  ParkedTasks parked_tasks_{queue_, sequencer_};
+  RoundPacer rounds_{sequencer_};
   WorkerPool workers_;
   JobScheduler jobs_;
 };

@@ -19,19 +19,21 @@ constexpr uint64_t kReclaimedBytesPerSecond = 2 * kMiB;
 
 }  // namespace
 
+std::optional<int64_t> find_next_request_horizon(const RecordState& records,
+                                                 std::optional<std::chrono::seconds> retention,
+                                                 int64_t request_time_ms) {
+  if (!retention) return std::nullopt;
+  // It also takes an ID of that time to advance the horizon. Otherwise one clock that jumps ahead would
+  // refuse all new IDs for good.
+  const int64_t expired_before_ms = get_wall_time_us() / 1000 - milliseconds(*retention).count();
+  const int64_t target_ms = std::min(expired_before_ms, request_time_ms + 1);
+  const int64_t min_step_ms = request_time_ms < target_ms ? 1 : kMinHorizonStepMs;
+  if (target_ms < records.get_request_horizon_ms() + min_step_ms) return std::nullopt;
+  return target_ms;
+}
+
 // The horizon is read after the record, so a record that was removed in between is not taken for a new ID.
-void check_request_time(Replica& replica, Sequencer& sequencer, std::optional<std::chrono::seconds> retention,
-                        int64_t request_time_ms) {
-  const RecordState& records = replica.get_records();
-  if (retention) {
-    // It also takes an ID of that time to advance the horizon. Otherwise one clock that jumps ahead would
-    // refuse all new IDs for good.
-    const int64_t expired_before_ms = get_wall_time_us() / 1000 - milliseconds(*retention).count();
-    const int64_t target_ms = std::min(expired_before_ms, request_time_ms + 1);
-    const int64_t min_step_ms = request_time_ms < target_ms ? 1 : kMinHorizonStepMs;
-    if (target_ms >= records.get_request_horizon_ms() + min_step_ms)
-      sequencer.advance_request_horizon(target_ms);
-  }
+void check_request_time(const RecordState& records, int64_t request_time_ms) {
   if (request_time_ms >= records.get_request_horizon_ms()) return;
   throw SqlException(
       Error{.sqlstate = sqlstate::kObjectNotInPrerequisiteState,

@@ -4,14 +4,17 @@
 #pragma once
 
 #include "base/wakeup.h"
-#include "execution/master/sequencer.h"
+#include "execution/replica.h"
 
 namespace quorate::execution {
 
-// Call on the master after an attempt has looked up a request ID with time `request_time_ms`. Advances the
-// horizon if `retention` allows it. Throws SqlException if the ID is before the horizon. Thread-safe.
-void check_request_time(Replica& replica, Sequencer& sequencer, std::optional<std::chrono::seconds> retention,
-                        int64_t request_time_ms);
+// The master calls both after an attempt has looked up a request ID with time `request_time_ms`. The first
+// returns the horizon to sequence, if `retention` allows a later one.
+std::optional<int64_t> find_next_request_horizon(const RecordState& records,
+                                                 std::optional<std::chrono::seconds> retention,
+                                                 int64_t request_time_ms);
+// Throws SqlException if the ID is before the horizon.
+void check_request_time(const RecordState& records, int64_t request_time_ms);
 
 // Removes the records before the horizon from this node's store, on a thread of its own.
 class RequestReclaimer {

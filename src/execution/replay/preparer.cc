@@ -3,8 +3,8 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/metrics.h"
-#include "execution/master/command_queue.h"
 #include "execution/replay/replay_work.h"
+#include "execution/scheduler/command_queue.h"
 
 namespace quorate::execution {
 namespace {

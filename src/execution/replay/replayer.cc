@@ -8,11 +8,13 @@ namespace quorate::execution {
 namespace {
 
 // The next batch is decoded once fewer entries than this await installation.
-constexpr size_t kLookaheadCount = 256;
+constexpr size_t kLookaheadCount = 768;
 constexpr size_t kMaxFinishedBytes = 16 * kMiB;
 constexpr size_t kMaxDecodedBytes = 4 * kMiB;
 constexpr size_t kMaxThreadCount = 48;
 constexpr size_t kEntriesPerWorker = 64;
+// Two workers take more CPU time for an entry than one, so a second starts only if votes would be this late.
+constexpr Duration kBacklogPerWorker = std::chrono::microseconds(1500);
 constexpr size_t kStartableEntriesPerWorker = 2;
 // One crash may be an accident, and a refusal can cost a snapshot.
 constexpr int kCrashesBeforeRefusal = 2;
@@ -32,6 +34,7 @@ Replayer::Replayer(Replica& replica, const CrashHistory& crashes, OriginId origi
                 .max_thread_count = kMaxThreadCount,
                 .concurrency = get_default_concurrency(),
                 .tasks_per_worker = kEntriesPerWorker,
+                .backlog_per_worker = kBacklogPerWorker,
                 .run_task = [this] { return run_task(); },
                 .get_ready_count = [this] { return get_ready_count(); }}) {}
 
@@ -110,7 +113,7 @@ void Replayer::update_ready_count() {
   // Behind each entry that can start, others may wait for it, so a backlog of chains needs workers too.
   const size_t ready_count =
       size_t{can_decode()} + size_t{can_install()} +
-      std::min(slots_.size(), startable_count * kEntriesPerWorker / kStartableEntriesPerWorker);
+      std::min(slots_.size(), startable_count * workers_.get_tasks_per_worker() / kStartableEntriesPerWorker);
   ready_count_ = is_refusing_ ? 0 : ready_count;
 }
 

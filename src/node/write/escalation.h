@@ -7,7 +7,7 @@
 #include <optional>
 #include <vector>
 
-#include "execution/master/command_queue.h"
+#include "execution/scheduler/command_queue.h"
 
 namespace quorate::node {
 

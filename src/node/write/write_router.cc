@@ -83,8 +83,7 @@ void WriteRouter::accept_escalation(const Escalation& escalation) {
   }
   if (!escalation.preparing_command_ids.empty())
     master->record_preparations(escalation.preparing_command_ids);
-  for (execution::Task& task : filter_.accept_writes(escalation, Clock::now()))
-    master->submit(std::move(task));
+  master->submit(filter_.accept_writes(escalation, Clock::now()));
   master->poll();
 }
 

@@ -1,4 +1,4 @@
-#include "execution/master/command_queue.h"
+#include "execution/scheduler/command_queue.h"
 
 #include <gtest/gtest.h>
 

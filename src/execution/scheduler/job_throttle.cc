@@ -1,4 +1,4 @@
-#include "execution/master/job_throttle.h"
+#include "execution/scheduler/job_throttle.h"
 
 #include <fmt/format.h>
 

@@ -6,47 +6,28 @@
 #include <array>
 #include <atomic>
 #include <list>
-#include <memory>
+#include <numeric>
 
-#include "base/adaptive_mutex.h"
-#include "base/priority.h"
-#include "execution/conflict_table.h"
-#include "execution/entry.h"
-#include "execution/master/job_throttle.h"
-#include "execution/master/lane_rotation.h"
+#include "execution/scheduler/job_throttle.h"
+#include "execution/scheduler/lane_rotation.h"
+#include "execution/scheduler/task.h"
 
 namespace quorate::execution {
-
-struct LongTask;
-
-struct Task {
-  CommandId id;
-  uint64_t connection_id = 0;  // Unique within the origin. For a job, its ID.
-  Priority priority = Priority::kNormal;
-  TimePoint received_at;
-  TimePoint deadline = TimePoint::max();
-  std::string work;  // An encoded Work.
-  // Orders tasks that need a reservation; 0 until this one does.
-  uint64_t reservation_ticket = 0;
-  // What it read before it was parked. It reserves that when it runs again.
-  std::vector<Resource> parked_read_set;
-  Index parked_snapshot_index;
-  std::shared_ptr<LongTask> long_task;  // Null until an attempt runs long.
-  bool was_deferred = false;
-
-  bool is_job() const { return id.origin == OriginId{}; }
-};
 
 // The master's waiting commands and jobs. A connection's tasks form a lane and run one at a time, in
 // order. The priorities and the jobs are classes of lanes, which share the execution time by weight. Within a
 // class, origins take turns, and so do an origin's lanes. Lanes that add to an excessive job backlog also
-// wait for JobThrottle. Every operation takes constant time. Thread-safe.
+// wait for JobThrottle. Every operation takes constant time. Not thread-safe, except that the worker of a
+// lane may read its current task and is_cancelled.
 class CommandQueue {
  public:
   class Lane;
 
-  // More tasks than this never run at once.
-  static constexpr size_t kMaxRunningCount = 72;
+  static constexpr size_t kClassCount = kPriorityCount + 1;
+  // The most tasks that run at once, by class: the priorities, then jobs. So each class has threads of its
+  // own, however long the tasks of the others are.
+  static constexpr std::array<size_t, kClassCount> kMaxRunningCounts = {16, 32, 8, 16};
+  static constexpr size_t kMaxRunningCount = std::reduce(kMaxRunningCounts.begin(), kMaxRunningCounts.end());
 
   // What a finished task used.
   struct Usage {
@@ -61,7 +42,7 @@ class CommandQueue {
   void finish(Lane& lane, Usage usage);
   void requeue(Lane& lane);
   // Whether the lane's command has turned out to queue jobs, and so should have waited for JobThrottle.
-  bool must_throttle(const Lane& lane, int64_t pending_job_delta);
+  bool must_throttle(const Lane& lane, int64_t pending_job_delta) const;
   // Requeues such a command.
   void throttle(Lane& lane, int64_t pending_job_delta);
   // Sets the lane aside until unpark.
@@ -83,13 +64,14 @@ class CommandQueue {
   class Lane {
    public:
     Task& get_current_task() const { return *current_task_; }
+    size_t get_class_index() const { return class_index_; }
     bool is_cancelled() const { return current_task_->id.number <= cancelled_through_; }
 
    private:
     friend CommandQueue;
 
     std::list<Task> tasks_;
-    Task* current_task_ = nullptr;  // The front of `tasks_`, readable without the lock.
+    Task* current_task_ = nullptr;  // The front of `tasks_`.
     size_t current_task_bytes_ = 0;
     size_t class_index_ = 0;
     ProducerKind producer_kind_ = ProducerKind::kNone;
@@ -117,9 +99,8 @@ class CommandQueue {
   size_t count_runnable_lanes(size_t class_index, size_t kind_index) const;
   void update_ready_count();
 
-  AdaptiveMutex mutex_;
   absl::node_hash_map<std::pair<OriginId, uint64_t>, Lane> lanes_;
-  std::array<Class, kJobClassIndex + 1> classes_;
+  std::array<Class, kClassCount> classes_;
   Duration virtual_time_{};  // Of the class served last.
   JobThrottle job_throttle_;
 
@@ -127,10 +108,9 @@ class CommandQueue {
   // waits before it runs, and need not run twice.
   absl::flat_hash_map<std::pair<OriginId, uint64_t>, ProducerKind> job_producers_;
 
-  std::atomic<bool> has_job_debt_ = false;
-  std::atomic<size_t> ready_count_ = 0;
-  std::atomic<size_t> task_count_ = 0;
-  std::atomic<size_t> queued_bytes_ = 0;
+  size_t ready_count_ = 0;
+  size_t task_count_ = 0;
+  size_t queued_bytes_ = 0;
 };
 
 }  // namespace quorate::execution

@@ -1,10 +1,6 @@
-#include "execution/master/command_queue.h"
+#include "execution/scheduler/command_queue.h"
 
 #include <algorithm>
-#include <mutex>
-#include <numeric>
-
-#include "base/metrics.h"
 
 namespace quorate::execution {
 namespace {
@@ -12,10 +8,6 @@ namespace {
 // By class: the priorities, then jobs.
 constexpr std::array kWeights = {get_weight(Priority::kHigh), get_weight(Priority::kNormal),
                                  get_weight(Priority::kLow), 2};
-// Each class has threads of its own, however long the tasks of the others are.
-constexpr std::array<size_t, kWeights.size()> kMaxRunningCounts = {16, 32, 8, 16};
-static_assert(std::reduce(kMaxRunningCounts.begin(), kMaxRunningCounts.end()) ==
-              CommandQueue::kMaxRunningCount);
 // One long command must not stop its whole class while the others catch up with it.
 constexpr Duration kMaxPriorityDebt = std::chrono::milliseconds(2);
 constexpr Duration kMaxCredit = std::chrono::milliseconds(2);
@@ -35,17 +27,13 @@ std::pair<OriginId, uint64_t> get_lane_key(const Task& task) {
 void CommandQueue::push(Task task) {
   queued_bytes_ += get_task_bytes(task);
   ++task_count_;
-  std::list<Task> node;
-  node.push_back(std::move(task));
-  const std::lock_guard lock(mutex_);
-  Lane& lane = lanes_[get_lane_key(node.front())];
-  lane.tasks_.splice(lane.tasks_.end(), node);
+  Lane& lane = lanes_[get_lane_key(task)];
+  lane.tasks_.push_back(std::move(task));
   if (lane.tasks_.size() == 1) start_current_task(lane);
   update_ready_count();
 }
 
 CommandQueue::Lane* CommandQueue::pop() {
-  const std::lock_guard lock(mutex_);
   Class* next = nullptr;
   for (Class& candidate : classes_) {
     if (candidate.runnable_count > 0 && (next == nullptr || candidate.virtual_time < next->virtual_time)) {
@@ -71,10 +59,8 @@ CommandQueue::Lane* CommandQueue::pop() {
 void CommandQueue::finish(Lane& lane, Usage usage) {
   queued_bytes_ -= lane.current_task_bytes_;
   --task_count_;
-  std::list<Task> finished;  // Freed after the lock is released.
-  const std::lock_guard lock(mutex_);
-  finished.splice(finished.end(), lane.tasks_, lane.tasks_.begin());
-  const auto key = get_lane_key(finished.front());
+  const auto key = get_lane_key(lane.tasks_.front());
+  lane.tasks_.pop_front();
   --classes_[lane.class_index_].running_count;
 
   if (lane.class_index_ == kJobClassIndex) {
@@ -103,15 +89,13 @@ void CommandQueue::finish(Lane& lane, Usage usage) {
 }
 
 void CommandQueue::requeue(Lane& lane) {
-  const std::lock_guard lock(mutex_);
   --classes_[lane.class_index_].running_count;
   make_ready(lane);
   update_ready_count();
 }
 
-bool CommandQueue::must_throttle(const Lane& lane, int64_t pending_job_delta) {
-  if (!has_job_debt_ || lane.class_index_ == kJobClassIndex) return false;
-  const std::lock_guard lock(mutex_);
+bool CommandQueue::must_throttle(const Lane& lane, int64_t pending_job_delta) const {
+  if (!job_throttle_.has_debt() || lane.class_index_ == kJobClassIndex) return false;
   const ProducerKind kind = job_throttle_.classify_command(pending_job_delta);
   // A lane's kind only rises, so a command is throttled at most twice.
   return kind > lane.producer_kind_ &&
@@ -119,39 +103,26 @@ bool CommandQueue::must_throttle(const Lane& lane, int64_t pending_job_delta) {
 }
 
 void CommandQueue::throttle(Lane& lane, int64_t pending_job_delta) {
-  {
-    const std::lock_guard lock(mutex_);
-    lane.producer_kind_ = job_throttle_.classify_command(pending_job_delta);
-  }
+  lane.producer_kind_ = job_throttle_.classify_command(pending_job_delta);
   requeue(lane);
 }
 
 void CommandQueue::park(Lane& lane) {
-  const std::lock_guard lock(mutex_);
   --classes_[lane.class_index_].running_count;
   update_ready_count();
 }
 
 void CommandQueue::unpark(Lane& lane) {
-  const std::lock_guard lock(mutex_);
   make_ready(lane, Turn::kFirst);
   update_ready_count();
 }
 
 void CommandQueue::set_backlog(uint64_t unapplied_entry_count, int64_t pending_job_count) {
-  static auto& task_gauge =
-      metrics::get_gauge("quorate_master_queued_tasks", "Commands and jobs in the master's queue");
-  static auto& unapplied_gauge =
-      metrics::get_gauge("quorate_master_unapplied_entries", "Entries that the master has not applied");
-  task_gauge.Set(static_cast<double>(task_count_));
-  unapplied_gauge.Set(static_cast<double>(unapplied_entry_count));
-  const std::lock_guard lock(mutex_);
   job_throttle_.set_backlog(unapplied_entry_count, pending_job_count);
   update_ready_count();
 }
 
 void CommandQueue::cancel(OriginId origin, uint64_t connection_id) {
-  const std::lock_guard lock(mutex_);
   const auto found = lanes_.find({origin, connection_id});
   if (found != lanes_.end()) found->second.cancelled_through_ = found->second.tasks_.back().id.number;
 }
@@ -203,8 +174,7 @@ void CommandQueue::update_ready_count() {
     }
     ready_count += target.runnable_count;
   }
-  ready_count_.store(ready_count);
-  has_job_debt_.store(job_throttle_.has_debt(), std::memory_order_relaxed);
+  ready_count_ = ready_count;
 }
 
 }  // namespace quorate::execution

@@ -1,0 +1,222 @@
+// What a master's worker does with the task that it has started.
+#include <spdlog/spdlog.h>
+
+#include "base/metrics.h"
+#include "base/thread_cpu_timer.h"
+#include "execution/crash_guard.h"
+#include "execution/interrupt_errors.h"
+#include "execution/master/master.h"
+#include "execution/master/request_retention.h"
+#include "sql/statement_statistics.h"
+
+namespace quorate::execution {
+namespace {
+
+using std::chrono::milliseconds;
+
+// An attempt is long once it has made this many interrupt checks, or has used this much CPU time. Elapsed
+// time would also count the short tasks of an overloaded machine.
+constexpr int kLongTaskCheckCount = 8;
+constexpr Duration kLongTaskCpuTime = milliseconds(20);
+
+constexpr Duration kFollowerPollInterval = milliseconds(1);
+constexpr uint64_t kSampledTaskInterval = 16;
+
+// Before a crashed master restarts: for the failure to commit, and for the reply to a client of this node.
+constexpr Duration kCrashCommitTimeout = milliseconds(1000);
+constexpr Duration kCrashPollInterval = milliseconds(20);
+
+struct AttemptPostponed : AttemptAbandoned {};
+struct AttemptStale : AttemptAbandoned {};
+
+void check_limits(const CommandQueue::Lane& lane, TimePoint started_at, TimePoint now) {
+  const TimePoint deadline = lane.get_current_task().deadline;
+  if (lane.is_cancelled()) throw SqlException(make_cancellation_error());
+  if (now > deadline) throw SqlException(make_timeout_error());
+  check_default_time_limit(deadline, now - started_at);
+}
+
+void count_conflict() {
+  static auto& conflict_total =
+      metrics::get_counter("quorate_conflicts_total", "Attempts that failed validation");
+  conflict_total.Increment();
+  sql::count_statement_conflict();
+}
+
+}  // namespace
+
+Master::Action Master::run_attempt(Run& run, TimePoint started_at) {
+  try {
+    announce_if_needed(run);
+    return execute_and_sequence(run, started_at);
+  } catch (const SqlException& exception) {
+    return use_scheduler([&] { return scheduler_.fail_attempt(run, exception.get_error(), Clock::now()); });
+  } catch (const AttemptStale&) {
+    return Action::kExecute;
+  } catch (const AttemptPostponed&) {
+    use_scheduler([&] { scheduler_.postpone_task(run); });
+  } catch (const AttemptAbandoned&) {
+    use_scheduler([&] { scheduler_.abandon_task(run); });
+  }
+  return Action::kStop;
+}
+
+Master::Action Master::execute_and_sequence(Run& run, TimePoint started_at) {
+  const Task& task = run.task;
+  const DecodedWork decoded(task.work);
+  const bool has_limits = !is_failure(decoded.get_work());
+  if (workers_.is_paused()) throw AttemptAbandoned();
+  if (has_limits) check_limits(run.lane, started_at, started_at);
+
+  const ThreadCpuTimer cpu_timer(started_at);
+  std::optional<RecordingEnvironment> environment;
+  int check_count = 0;
+  const auto check_interrupt = [&] {
+    if (workers_.is_paused()) throw AttemptAbandoned();
+    if (!has_limits) return;
+    check_limits(run.lane, started_at, Clock::now());
+    if (++check_count >= kLongTaskCheckCount) check_long_attempt(run, *environment);
+  };
+  ReusableInputs reusable_inputs = task.long_task ? task.long_task->reusable_inputs : ReusableInputs{};
+  environment.emplace(replica_.get_records(), reusable_inputs, check_interrupt);
+  Attempt attempt = execute_work(task, decoded.get_work(), *environment);
+  environment->add_read_set_to(attempt.read_set);
+
+  const TimePoint finished_at = Clock::now();
+  // One call of a function, or a compilation, can take long without an interrupt check.
+  const bool has_used_long_cpu_time = has_limits && cpu_timer.has_exceeded(kLongTaskCpuTime, finished_at);
+  if (has_used_long_cpu_time) check_limits(run.lane, started_at, finished_at);
+  const RecordState& records = replica_.get_records();
+  if (task.is_job()) check_job_backlog(records.get_pending_job_count(), attempt.records.pending_job_delta);
+  if (const std::optional<int64_t> time_ms = environment->get_oldest_request_time_ms()) {
+    if (const std::optional<int64_t> horizon_ms =
+            find_next_request_horizon(records, request_id_retention_, *time_ms))
+      sequence_internal_work(kRequestHorizonId, AdvanceRequestHorizon{*horizon_ms}, {});
+    check_request_time(records, *time_ms);
+  }
+
+  const TaskScheduler::AttemptOutcome outcome{.snapshot_index = attempt.snapshot_index,
+                                              .read_set = attempt.read_set,
+                                              .write_set = attempt.write_set,
+                                              .pending_job_delta = attempt.records.pending_job_delta,
+                                              .execution_time = finished_at - started_at,
+                                              .has_used_long_cpu_time = has_used_long_cpu_time,
+                                              .inputs = environment->get_inputs(),
+                                              .reusable_inputs = &reusable_inputs};
+  const Action action = sequence_attempt(run, attempt, outcome, finished_at);
+  if (action != Action::kWaitForFollowers) return action;
+  announce_if_needed(run);
+  wait_for_followers(run);
+  return sequence_attempt(run, attempt, outcome, Clock::now());
+}
+
+Attempt Master::execute_work(const Task& task, const Work& work, RecordingEnvironment& environment) {
+  const auto on_crash = [&](const Error& error) { fail_crashed_task(task, error); };
+  const CrashGuard guard(on_crash);
+  try {
+    return {replica_.get_pages(), work, environment, replica_.get_max_overlay_bytes()};
+  } catch (const SqlException&) {
+    throw;
+  } catch (const std::exception& exception) {
+    if (is_failure(work) || !is_failure_of_work(exception)) throw;
+    spdlog::error("{} {} fails: {}", task.is_job() ? "job" : "command", task.id.number, exception.what());
+    throw SqlException(make_crash_error(exception.what()));
+  }
+}
+
+void Master::check_long_attempt(Run& run, const EntryEnvironment& environment) {
+  if (!(run.task.has_long_permit && run.task.long_task) &&
+      !use_scheduler([&] { return scheduler_.try_continue_long_attempt(run); })) {
+    throw AttemptPostponed();
+  }
+  // It would conflict in the end, and until then its snapshot would keep a checkpoint from freeing memory.
+  if (!environment.is_stale() || !replica_.get_pages().is_memory_short()) return;
+  const storage::PageTransaction& pages = environment.get_transaction();
+  const ResourceSet read_set(pages.get_read_set().begin(), pages.get_read_set().end());
+  use_scheduler([&] { scheduler_.fail_stale_attempt(run, read_set, pages.get_snapshot().get_index()); });
+  throw AttemptStale();
+}
+
+Master::Action Master::sequence_attempt(Run& run, Attempt& attempt, TaskScheduler::AttemptOutcome outcome,
+                                        TimePoint now) {
+  static const metrics::Phase queue_phase("queue");
+  static const metrics::Phase execute_phase("execute");
+  static const metrics::Phase job_phase("execute_job");
+  const CommandId id = run.task.id;
+  const bool is_job = run.task.is_job();
+  const Duration queue_time = run.started_at - run.task.received_at;
+  Duration execution_time{};
+  const Action action = use_scheduler([&] {
+    outcome.is_valid = replica_.is_valid(attempt);
+    const Action next_action = scheduler_.finish_attempt(run, outcome, now);
+    if (next_action != Action::kInstall) return next_action;
+    const Index index = sequencer_.sequence(id, run.task.work, outcome.inputs, attempt);
+    execution_time = scheduler_.finish_task(run, index, now);
+    return next_action;
+  });
+  if (!outcome.is_valid) count_conflict();
+  if (action == Action::kInstall && id.number % kSampledTaskInterval == 0) {
+    if (!is_job) queue_phase.observe(queue_time);
+    (is_job ? job_phase : execute_phase).observe(execution_time);
+  }
+  return action;
+}
+
+void Master::announce_if_needed(Run& run) {
+  if (!std::exchange(run.must_announce, false)) return;
+  static auto& announcement_count =
+      metrics::get_counter("quorate_announcements_total", "Announcements of long commands and jobs");
+  announcement_count.Increment();
+  sequence_internal_work(kAnnouncementId, Announce{run.task.id, run.task.work},
+                         run.task.long_task->inputs.value_or(""));
+}
+
+void Master::wait_for_followers(const Run& run) {
+  WorkerPool::report_progress();
+  WorkerPool::release_cpu();
+  while (!workers_.is_paused()) {
+    const Duration remaining = use_scheduler([&] { return scheduler_.get_wait_end(run); }) - Clock::now();
+    if (remaining <= Duration{}) return;
+    std::this_thread::sleep_for(std::min(remaining, kFollowerPollInterval));
+  }
+}
+
+// Such work reads nothing, so not even a schema change invalidates it.
+void Master::sequence_internal_work(CommandId id, const Work& work, std::string_view inputs) {
+  const auto ignore_interrupts = [] {};
+  ReplayingEnvironment environment({}, 0, ignore_interrupts);
+  Attempt attempt(replica_.get_pages(), work, environment, 0);
+  attempt.read_set.clear();
+  const std::string encoded_work = encode(work);
+  use_scheduler([&] { sequencer_.sequence(id, encoded_work, inputs, attempt); });
+  sequencer_.seal_batches();  // The calling worker may now wait, or execute for long.
+}
+
+// With the failure in the followers' logs, no later master executes the task. This node no longer flushes its
+// own log, so without followers only the crash history keeps a job from running again.
+void Master::fail_crashed_task(const Task& task, const Error& error) {
+  spdlog::critical("{} {} fails: {}", task.is_job() ? "job" : "command", task.id.number, error.message);
+  if (task.is_job()) crashes_.record_job_crash(task.id.number);
+  Task failure{.id = task.id};
+  failure.replace_with_failure(error);
+  const auto ignore_interrupts = [] {};
+  std::optional<Index> index;
+  while (!index) {
+    ReusableInputs reusable_inputs;
+    RecordingEnvironment environment(replica_.get_records(), reusable_inputs, ignore_interrupts);
+    Attempt attempt(replica_.get_pages(), decode<Work>(failure.work), environment,
+                    replica_.get_max_overlay_bytes());
+    environment.add_read_set_to(attempt.read_set);
+    const std::lock_guard lock(mutex_);
+    if (replica_.is_valid(attempt))
+      index = sequencer_.sequence(task.id, failure.work, environment.get_inputs(), attempt);
+  }
+  sequencer_.seal_batches();
+  const TimePoint deadline = Clock::now() + kCrashCommitTimeout;
+  for (bool is_committed = false; !is_committed && Clock::now() < deadline;) {
+    is_committed = replica_.get_commit_index() >= *index;
+    std::this_thread::sleep_for(kCrashPollInterval);
+  }
+}
+
+}  // namespace quorate::execution

@@ -1,0 +1,58 @@
+#include "execution/scheduler/reservations.h"
+
+#include <ranges>
+
+namespace quorate::execution {
+
+uint64_t Reservations::assign_ticket(Task& task) {
+  if (task.reservation_ticket == 0) task.reservation_ticket = ++last_ticket_;
+  return task.reservation_ticket;
+}
+
+void Reservations::reserve(Task& task, std::span<const Resource> resources, Index snapshot_index) {
+  absl::flat_hash_set<Resource>& reserved = reservations_[assign_ticket(task)].resources;
+  reserved.insert(resources.begin(), resources.end());
+  if (!task.long_task) return;
+  const std::vector<Resource> split_pages = conflicts_.find_split_pages(resources, snapshot_index);
+  reserved.insert(split_pages.begin(), split_pages.end());
+}
+
+void Reservations::reserve_everything(Task& task) {
+  reservations_[assign_ticket(task)].has_everything = true;
+}
+
+void Reservations::release(const Task& task) {
+  if (task.reservation_ticket == 0) return;
+  reservations_.erase(task.reservation_ticket);
+  auto node = waiters_.extract(task.reservation_ticket);
+  if (!node) return;
+  auto& [short_tasks, long_tasks] = node.mapped();
+
+  // Long waiters tend to conflict with each other, and a conflict is expensive, so they resume one at a time.
+  if (!long_tasks.empty()) {
+    const auto oldest = long_tasks.extract(long_tasks.begin());
+    if (!long_tasks.empty()) waiters_[oldest.key()].long_tasks.merge(long_tasks);
+    queue_.unpark(*oldest.mapped());
+  }
+  // Each goes to the front of its queue, so the oldest runs first.
+  for (const auto& [ticket, lane] : std::views::reverse(short_tasks)) queue_.unpark(*lane);
+}
+
+uint64_t Reservations::find_blocking_ticket(const Task& task, std::span<const Resource> write_set) const {
+  for (const auto& [ticket, reservation] : reservations_) {
+    if (task.reservation_ticket != 0 && ticket >= task.reservation_ticket) break;
+    for (const Resource resource : write_set) {
+      if (reservation.has_everything || reservation.resources.contains(resource)) return ticket;
+    }
+  }
+  return 0;
+}
+
+void Reservations::park(CommandQueue::Lane& lane, uint64_t blocking_ticket) {
+  Task& task = lane.get_current_task();
+  queue_.park(lane);
+  Waiters& waiters = waiters_[blocking_ticket];
+  (task.long_task ? waiters.long_tasks : waiters.short_tasks).emplace(assign_ticket(task), &lane);
+}
+
+}  // namespace quorate::execution

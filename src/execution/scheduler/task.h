@@ -1,0 +1,54 @@
+#pragma once
+
+#include "base/priority.h"
+#include "execution/conflict_table.h"
+#include "execution/entry.h"
+#include "execution/recorded_inputs.h"
+
+namespace quorate::execution {
+
+// What the master keeps between the attempts of a long task.
+struct LongTask {
+  explicit LongTask(ConflictTable& conflicts) : watch(conflicts) {}
+
+  ConflictTable::Watch watch;
+  // The rest is set once the task is to be announced, and is that of its last attempt.
+  ReusableInputs reusable_inputs;
+  std::optional<std::string> inputs;
+  Duration execution_time{};
+  TimePoint announced_at;
+};
+
+// A command or a job on the master.
+struct Task {
+  CommandId id;
+  uint64_t connection_id = 0;  // Unique within the origin. For a job, its ID.
+  Priority priority = Priority::kNormal;
+  TimePoint received_at;
+  TimePoint deadline = TimePoint::max();
+  std::string work;  // An encoded Work.
+
+  // The rest belongs to the TaskScheduler.
+  uint64_t reservation_ticket = 0;  // Orders tasks that need a reservation; 0 until this one does.
+  // What it read before it was parked. It reserves that when it runs again.
+  std::vector<Resource> parked_read_set;
+  Index parked_snapshot_index;
+  std::shared_ptr<LongTask> long_task;  // Null until an attempt runs long.
+  bool was_deferred = false;
+  bool has_long_permit = false;
+
+  bool is_job() const { return id.origin == OriginId{}; }
+
+  // Turns it into a task that only records `error`.
+  void replace_with_failure(const Error& error) {
+    work = encode(is_job() ? Work(RunJob{static_cast<int64_t>(id.number), error}) : Work(Reject{error}));
+    long_task.reset();
+  }
+};
+
+inline bool is_failure(const Work& work) {
+  const auto* job = std::get_if<RunJob>(&work);
+  return std::holds_alternative<Reject>(work) || (job != nullptr && job->failure);
+}
+
+}  // namespace quorate::execution

@@ -1,0 +1,239 @@
+#include "execution/scheduler/task_scheduler.h"
+
+#include "base/sqlstate.h"
+#include "sql/local_failure.h"
+
+namespace quorate::execution {
+namespace {
+
+using std::chrono::milliseconds;
+
+// After this many conflicts a task reserves what it read, and after the second count, everything.
+constexpr int kConflictsBeforeReservation = 4;
+constexpr int kConflictsBeforeExclusion = 8;
+// A task this long reserves after its first conflict.
+constexpr Duration kExpensiveAttemptTime = milliseconds(2);
+// A task that has read and written this many resources is long.
+constexpr size_t kLongTaskResourceCount = 512;
+constexpr uint64_t kAttemptsPerAdaptation = 256;
+
+constexpr Duration kMinAnnouncedExecutionTime = milliseconds(3);
+// Of the master's execution time, what followers get: without a report, and while one of them keeps
+// reporting.
+constexpr int kMinFollowerTimePercent = 125;
+constexpr int kMaxFollowerTimePercent = 600;
+// How long a report holds. Longer work can afford to bridge longer gaps between reports.
+constexpr int kReportValidityPercent = 10;
+constexpr Duration kMinReportValidity = milliseconds(25);
+constexpr Duration kMaxReportAge = milliseconds(1000);
+
+// A job that needs a reservation stops the writers of its pages. It first waits this multiple of its
+// execution time, so that a chain of such jobs stops them for a small share of the time.
+constexpr int kJobDeferralFactor = 20;
+constexpr Duration kMinJobDeferral = milliseconds(1000);  // Unique jobs are this far apart anyway.
+constexpr Duration kMaxJobDeferral = milliseconds(10'000);
+
+// No client retries a job, so it outlasts this node's own trouble. It also waits if even its failure cannot
+// be recorded.
+bool must_defer_job(const Task& task, const Error& error) {
+  return error.sqlstate == sqlstate::kBusy || error.sqlstate == sqlstate::kCannotConnectNow ||
+         sql::is_resource_failure(error) || is_failure(decode<Work>(task.work));
+}
+
+}  // namespace
+
+TaskScheduler::TaskScheduler(ConflictTable& conflicts, Options options)
+    : conflicts_(conflicts), options_(std::move(options)) {}
+
+void TaskScheduler::submit(Task task) {
+  if (options_.irreproducible_commands.contains(task.id)) {
+    task.replace_with_failure({sqlstate::kInternalError, "the other nodes could not reproduce the command"});
+  } else if (!task.is_job() && queue_.get_queued_bytes() > options_.max_queued_bytes) {
+    task.replace_with_failure({sqlstate::kBusy, "the master's queue is full", "retry_after_ms=500"});
+  }
+  queue_.push(std::move(task));
+}
+
+void TaskScheduler::record_preparations(std::span<const CommandId> ids, TimePoint now) {
+  std::erase_if(report_times_, [&](const auto& report) { return now - report.second > kMaxReportAge; });
+  for (const CommandId id : ids) report_times_[id] = now;
+}
+
+void TaskScheduler::tick(TimePoint now, uint64_t unapplied_entry_count, int64_t pending_job_count) {
+  queue_.set_backlog(unapplied_entry_count, pending_job_count);
+  while (!deferred_lanes_.empty() && deferred_lanes_.begin()->first <= now)
+    queue_.unpark(*deferred_lanes_.extract(deferred_lanes_.begin()).mapped());
+  long_tasks_.resume_interrupted_tasks(now);
+}
+
+std::optional<TaskScheduler::Run> TaskScheduler::start_task(TimePoint now) {
+  CommandQueue::Lane* lane = queue_.pop();
+  if (lane == nullptr) return std::nullopt;
+  Task& task = lane->get_current_task();
+  Run run{*lane, task, now};
+  if (!task.parked_read_set.empty()) {
+    reservations_.reserve(task, std::exchange(task.parked_read_set, {}), task.parked_snapshot_index);
+    if (task.long_task && task.long_task->inputs) request_announcement(run, now);
+  }
+  return run;
+}
+
+TaskScheduler::Action TaskScheduler::finish_attempt(Run& run, const AttemptOutcome& outcome, TimePoint now) {
+  if (const std::optional<TimePoint> wait_started_at = std::exchange(run.wait_started_at, std::nullopt)) {
+    run.follower_wait += now - *wait_started_at;
+  } else {
+    run.pending_job_delta = outcome.pending_job_delta;
+    if (queue_.must_throttle(run.lane, run.pending_job_delta)) {
+      end_run(run);
+      run.task.long_task.reset();
+      queue_.throttle(run.lane, run.pending_job_delta);
+      return Action::kStop;
+    }
+    if (outcome.has_used_long_cpu_time ||
+        outcome.read_set.size() + outcome.write_set.size() >= kLongTaskResourceCount)
+      make_long(run.task);
+    if (should_announce(run.task, outcome)) return prepare_followers(run, outcome, now);
+  }
+  const Action action = validate_attempt(run, outcome);
+  adapt_concurrency(action != Action::kInstall);
+  return action;
+}
+
+TaskScheduler::Action TaskScheduler::validate_attempt(Run& run, const AttemptOutcome& outcome) {
+  if (const uint64_t ticket = reservations_.find_blocking_ticket(run.task, outcome.write_set); ticket != 0) {
+    run.task.parked_read_set.assign(outcome.read_set.begin(), outcome.read_set.end());
+    run.task.parked_snapshot_index = outcome.snapshot_index;
+    end_run(run);
+    reservations_.park(run.lane, ticket);
+    return Action::kStop;
+  }
+  if (outcome.is_valid) return Action::kInstall;
+  reserve_after_conflict(run, outcome.read_set, outcome.snapshot_index,
+                         outcome.execution_time > kExpensiveAttemptTime);
+  return Action::kExecute;
+}
+
+void TaskScheduler::reserve_after_conflict(Run& run, std::span<const Resource> read_set, Index snapshot_index,
+                                           bool is_expensive) {
+  if (++run.conflict_count < kConflictsBeforeReservation && !is_expensive) return;
+  reservations_.reserve(run.task, read_set, snapshot_index);
+  if (run.conflict_count >= kConflictsBeforeExclusion) reservations_.reserve_everything(run.task);
+}
+
+// An announcement doubles a task's latency, which only pays if there are short tasks to protect.
+bool TaskScheduler::should_announce(const Task& task, const AttemptOutcome& outcome) const {
+  return task.long_task && (task.long_task->inputs || (outcome.execution_time >= kMinAnnouncedExecutionTime &&
+                                                       last_short_index_ > outcome.snapshot_index));
+}
+
+// Followers install in log order, so work that they first saw in its own entry would delay every later vote
+// by its execution time. The master therefore reserves what a long task read, announces it, and sequences it
+// only once followers have had the time to execute it.
+TaskScheduler::Action TaskScheduler::prepare_followers(Run& run, const AttemptOutcome& outcome,
+                                                       TimePoint now) {
+  Task& task = run.task;
+  const Duration deferral = std::min(outcome.execution_time * kJobDeferralFactor, kMaxJobDeferral);
+  if (task.is_job() && !task.was_deferred && deferral > kMinJobDeferral && !outcome.is_valid) {
+    task.was_deferred = true;
+    return defer_task(run, now + deferral);
+  }
+
+  const bool is_announced = std::exchange(task.long_task->inputs, outcome.inputs) == outcome.inputs;
+  task.long_task->reusable_inputs = *outcome.reusable_inputs;
+  task.long_task->execution_time = outcome.execution_time;
+  const Action action = validate_attempt(run, outcome);
+  if (action == Action::kStop) return action;
+  reservations_.reserve(task, outcome.read_set, outcome.snapshot_index);
+  // After a conflict, followers execute it beside the next attempt.
+  if (!is_announced || action == Action::kExecute) request_announcement(run, now);
+  if (action == Action::kExecute) return action;
+  run.wait_started_at = now;
+  return Action::kWaitForFollowers;
+}
+
+void TaskScheduler::request_announcement(Run& run, TimePoint now) {
+  run.must_announce = true;
+  run.task.long_task->announced_at = now;
+}
+
+// A deadline or a cancellation only ends the wait, since the attempt is finished.
+TimePoint TaskScheduler::get_wait_end(const Run& run) const {
+  if (run.lane.is_cancelled()) return run.started_at;
+  const LongTask& long_task = *run.task.long_task;
+  const auto scale_execution_time = [&](int percent) { return long_task.execution_time * percent / 100; };
+  TimePoint end = long_task.announced_at + scale_execution_time(kMinFollowerTimePercent);
+  if (const auto report = report_times_.find(run.task.id); report != report_times_.end())
+    end = std::max(
+        end, report->second + std::max(kMinReportValidity, scale_execution_time(kReportValidityPercent)));
+  return std::min(
+      {end, run.task.deadline, long_task.announced_at + scale_execution_time(kMaxFollowerTimePercent)});
+}
+
+Duration TaskScheduler::finish_task(Run& run, Index index, TimePoint now) {
+  if (!run.task.long_task) last_short_index_ = index;
+  end_run(run);
+  const Duration execution_time = now - run.started_at - run.follower_wait;
+  queue_.finish(run.lane, {execution_time, run.pending_job_delta});
+  return execution_time;
+}
+
+bool TaskScheduler::try_continue_long_attempt(Run& run) {
+  if (!long_tasks_.try_acquire(run.lane)) return false;
+  make_long(run.task);
+  return true;
+}
+
+void TaskScheduler::make_long(Task& task) {
+  if (!task.long_task) task.long_task = std::make_shared<LongTask>(conflicts_);
+}
+
+void TaskScheduler::postpone_task(Run& run) {
+  end_run(run);
+  run.task.long_task.reset();
+  long_tasks_.postpone(run.lane);
+}
+
+void TaskScheduler::fail_stale_attempt(Run& run, std::span<const Resource> read_set, Index snapshot_index) {
+  reserve_after_conflict(run, read_set, snapshot_index, /*is_expensive=*/true);
+}
+
+TaskScheduler::Action TaskScheduler::fail_attempt(Run& run, const Error& error, TimePoint now) {
+  if (run.task.is_job() && must_defer_job(run.task, error)) return defer_task(run, now + kMinJobDeferral);
+  run.task.replace_with_failure(error);
+  return Action::kExecute;
+}
+
+void TaskScheduler::abandon_task(Run& run) {
+  end_run(run);
+  run.task.long_task.reset();
+  queue_.requeue(run.lane);
+}
+
+TaskScheduler::Action TaskScheduler::defer_task(Run& run, TimePoint resume_at) {
+  end_run(run);
+  run.task.long_task.reset();
+  queue_.park(run.lane);
+  deferred_lanes_.emplace(resume_at, &run.lane);
+  return Action::kStop;
+}
+
+void TaskScheduler::end_run(Run& run) {
+  reservations_.release(run.task);
+  long_tasks_.release(run.lane);
+}
+
+// On hot pages parallel attempts only invalidate each other, so the master falls back to one worker,
+// which never conflicts, and probes for more from there.
+void TaskScheduler::adapt_concurrency(bool has_conflicted) {
+  recent_conflict_count_ += has_conflicted;
+  if (++attempt_count_ % kAttemptsPerAdaptation != 0) return;
+  const uint64_t conflict_count = std::exchange(recent_conflict_count_, 0);
+  if (conflict_count > kAttemptsPerAdaptation * 2 / 5) {
+    concurrency_ = std::max<size_t>(concurrency_ / 2, 1);
+  } else if (conflict_count < kAttemptsPerAdaptation / 4 &&
+             attempt_count_ / kAttemptsPerAdaptation % 4 == 0) {
+    concurrency_ = std::min(concurrency_ + 1, options_.max_concurrency);
+  }
+}
+
+}  // namespace quorate::execution

@@ -1,0 +1,114 @@
+#pragma once
+
+#include <set>
+
+#include "execution/scheduler/long_task_limit.h"
+#include "execution/scheduler/reservations.h"
+
+namespace quorate::execution {
+
+// All decisions of a master's execution: which task runs next, and what follows each of its attempts. It has
+// no threads, clock or I/O, so tests/execution_simulation runs it as the master's workers do. Not
+// thread-safe.
+//
+// A worker gets a Run from start_task, and executes attempts as the returned actions say. The Run ends with
+// Action::kStop, finish_task, postpone_task or abandon_task, and the worker must not touch its task
+// afterwards.
+class TaskScheduler {
+ public:
+  struct Options {
+    size_t max_queued_bytes = 0;
+    size_t max_concurrency = 1;
+    // Commands that followers could not reproduce in an earlier term. They fail without running.
+    std::set<CommandId> irreproducible_commands;
+  };
+
+  struct Run {
+    CommandQueue::Lane& lane;
+    Task& task;
+    TimePoint started_at;
+    // If it is set, the worker clears it and sequences an Announce of the task before its next step.
+    bool must_announce = false;
+
+    // The rest belongs to the scheduler.
+    int conflict_count = 0;
+    int64_t pending_job_delta = 0;
+    std::optional<TimePoint> wait_started_at;
+    Duration follower_wait{};
+  };
+
+  struct AttemptOutcome {
+    Index snapshot_index;
+    std::span<const Resource> read_set;
+    std::span<const Resource> write_set;
+    bool is_valid = false;  // Nothing in `read_set` has been written after `snapshot_index`.
+    int64_t pending_job_delta = 0;
+    Duration execution_time{};
+    bool has_used_long_cpu_time = false;
+    std::string_view inputs;
+    const ReusableInputs* reusable_inputs = nullptr;
+  };
+
+  enum class Action {
+    kInstall,           // Install the attempt before any other call, then call finish_task.
+    kExecute,           // Execute another attempt.
+    kWaitForFollowers,  // Keep the attempt until get_wait_end, then call finish_attempt again.
+    kStop,              // The task will start again later.
+  };
+
+  TaskScheduler(ConflictTable& conflicts, Options options);
+
+  void submit(Task task);
+  void cancel(OriginId origin, uint64_t connection_id) { queue_.cancel(origin, connection_id); }
+  // A follower is still executing these announced tasks.
+  void record_preparations(std::span<const CommandId> ids, TimePoint now);
+  // Call about every millisecond.
+  void tick(TimePoint now, uint64_t unapplied_entry_count, int64_t pending_job_count);
+
+  std::optional<Run> start_task(TimePoint now);
+  Action finish_attempt(Run& run, const AttemptOutcome& outcome, TimePoint now);
+  TimePoint get_wait_end(const Run& run) const;
+  // Returns the task's execution time.
+  Duration finish_task(Run& run, Index index, TimePoint now);
+
+  // Call when a running attempt has become long. If it returns false, end the attempt and call postpone_task.
+  bool try_continue_long_attempt(Run& run);
+  void postpone_task(Run& run);
+  // Call after ending an attempt early because part of `read_set` has changed. Another attempt follows.
+  void fail_stale_attempt(Run& run, std::span<const Resource> read_set, Index snapshot_index);
+  // Call after an attempt has ended with an error that other nodes would not get.
+  Action fail_attempt(Run& run, const Error& error, TimePoint now);
+  void abandon_task(Run& run);
+
+  const CommandQueue& get_queue() const { return queue_; }
+  // How many short tasks should run at once.
+  size_t get_concurrency() const { return concurrency_; }
+
+ private:
+  void make_long(Task& task);
+  bool should_announce(const Task& task, const AttemptOutcome& outcome) const;
+  Action prepare_followers(Run& run, const AttemptOutcome& outcome, TimePoint now);
+  static void request_announcement(Run& run, TimePoint now);
+  // Returns kInstall if the attempt is valid and no older task's reservation stops it.
+  Action validate_attempt(Run& run, const AttemptOutcome& outcome);
+  void reserve_after_conflict(Run& run, std::span<const Resource> read_set, Index snapshot_index,
+                              bool is_expensive);
+  Action defer_task(Run& run, TimePoint resume_at);
+  void end_run(Run& run);
+  void adapt_concurrency(bool has_conflicted);
+
+  ConflictTable& conflicts_;
+  const Options options_;
+  CommandQueue queue_;
+  Reservations reservations_{queue_, conflicts_};
+  LongTaskLimit long_tasks_{queue_};
+  std::multimap<TimePoint, CommandQueue::Lane*> deferred_lanes_;
+  std::map<CommandId, TimePoint> report_times_;  // Of record_preparations.
+  Index last_short_index_;
+
+  size_t concurrency_ = options_.max_concurrency;
+  uint64_t attempt_count_ = 0;
+  uint64_t recent_conflict_count_ = 0;
+};
+
+}  // namespace quorate::execution

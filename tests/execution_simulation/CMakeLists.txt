@@ -1,0 +1,3 @@
+add_executable(execution_simulation_test scheduler_test.cc)
+target_link_libraries(execution_simulation_test PRIVATE quorate_execution GTest::gtest_main)
+add_test(NAME execution_simulation COMMAND execution_simulation_test)
