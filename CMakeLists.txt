@@ -34,6 +34,6 @@ include(cmake/time_zones.cmake)
 # Each directory may include only those before it; tests/test_include_order.py checks that.
 foreach(directory src/base src/storage src/dialect src/sqlite src/sql src/execution src/consensus src/transport
                   src/node src/backup src/pgwire src/http src/setup tools/emulator tools/link_delay tools/dev tools/bench
-                  src/cli src/testing packaging tests)
+                  tools/engine_benchmark src/cli src/testing packaging tests)
   add_subdirectory(${directory})
 endforeach()

@@ -5,15 +5,11 @@
 
 #include <csignal>
 
+#include "base/memory/allocator_options.h"
 #include "cli/commands.h"
 #include "tools/bench/command.h"
 
-// jemalloc's options. Huge pages save TLB misses, which are slow in a virtual machine. With the others, any
-// allocation can use the memory that HeapReserve keeps resident, and only node::MemoryGuard returns memory to
-// the kernel. See journal/memory-stalls.md.
-const char* malloc_conf =
-    "thp:always,metadata_thp:auto,narenas:1,bin_shards:1-4096:4,"
-    "oversize_threshold:0,lg_extent_max_active_fit:64,dirty_decay_ms:-1";
+const char* malloc_conf = quorate::kAllocatorOptions;
 
 namespace {
 
