@@ -1,8 +1,11 @@
 #include "transport/connection.h"
 
-#include <boost/asio/post.hpp>
-#include <boost/asio/write.hpp>
+#include <openssl/err.h>
 
+#include <boost/asio/post.hpp>
+#include <boost/asio/ssl/error.hpp>
+
+#include "base/check.h"
 #include "base/codec.h"
 #include "transport/tcp_tuning.h"
 
@@ -13,26 +16,41 @@ namespace asio = boost::asio;
 using boost::system::error_code;
 
 constexpr auto kStallDuration = std::chrono::milliseconds(200);
+// Then other handlers run.
+constexpr int kMaxRecordsPerStep = 4;
+
+// SSL_get_error needs the thread's error queue to be empty before the call. Clearing an empty one is slow.
+void clear_tls_errors() {
+  if (ERR_peek_error() != 0) ERR_clear_error();
+}
 
 }  // namespace
 
 Connection::Connection(Socket socket, const Endpoint& remote_endpoint, asio::ssl::context& tls_context,
                        ConnectionObserver& observer)
-    : stream_(std::move(socket), tls_context), remote_endpoint_(remote_endpoint), observer_(&observer) {
-  // Asio asks OpenSSL to free its buffers after each record.
-  SSL_clear_mode(stream_.native_handle(), SSL_MODE_RELEASE_BUFFERS);
+    : socket_(std::move(socket)),
+      tls_(SSL_new(tls_context.native_handle()), SSL_free),
+      remote_endpoint_(remote_endpoint),
+      observer_(&observer) {
+  QUORATE_CHECK(tls_ != nullptr);
+  SSL_set_mode(tls_.get(), SSL_MODE_ENABLE_PARTIAL_WRITE);
+  SSL_set_read_ahead(tls_.get(), 1);
+  // Messages are framed, so a truncated stream is like any other broken connection.
+  SSL_set_options(tls_.get(), SSL_OP_IGNORE_UNEXPECTED_EOF);
 }
 
 void Connection::start_as_client() {
   // No certificate is trusted, so this refuses a server that offers one instead of proving the key.
-  stream_.set_verify_mode(asio::ssl::verify_peer);
-  stream_.next_layer().async_connect(remote_endpoint_, [self = shared_from_this()](const error_code& error) {
-    if (self->check_result(error)) self->start_handshake(asio::ssl::stream_base::client);
+  SSL_set_verify(tls_.get(), SSL_VERIFY_PEER, nullptr);
+  SSL_set_connect_state(tls_.get());
+  socket_.async_connect(remote_endpoint_, [self = shared_from_this()](const error_code& error) {
+    if (self->check_result(error)) self->start_handshake();
   });
 }
 
 void Connection::start_as_server() {
-  start_handshake(asio::ssl::stream_base::server);
+  SSL_set_accept_state(tls_.get());
+  post_step(&Connection::start_handshake);
 }
 
 void Connection::close() {
@@ -41,13 +59,13 @@ void Connection::close() {
   // A reset discards what the kernel has queued, which would compete with the replacement connection.
   error_code error;
   if (last_progress_time_ + kStallDuration < Clock::now()) {
-    std::ignore = stream_.next_layer().set_option(Socket::linger(true, 0), error);
+    std::ignore = socket_.set_option(Socket::linger(true, 0), error);
   }
-  std::ignore = stream_.next_layer().close(error);
+  std::ignore = socket_.close(error);
 }
 
 void Connection::open_redundant_path(std::shared_ptr<DatagramSocket> socket) {
-  redundant_path_.emplace(std::move(socket), *stream_.native_handle(), [this](const Datagram& datagram) {
+  redundant_path_.emplace(std::move(socket), *tls_, [this](const Datagram& datagram) {
     shared_from_this()->receive_datagram(datagram);
   });
 }
@@ -56,7 +74,7 @@ bool Connection::poll_stall(TimePoint now) {
   // Most connections are idle, and need no system call.
   is_sample_current_ =
       std::exchange(has_written_since_sample_, false) || !sample_.is_idle || !is_authenticated_;
-  if (is_sample_current_) sample_ = sample_connection(stream_.next_layer().native_handle());
+  if (is_sample_current_) sample_ = sample_connection(socket_.native_handle());
   // One sample could fall within the repair of a single lost packet on an idle connection.
   if (sample_.silence < kStallDuration / 4) last_progress_time_ = now;
   return now - last_progress_time_ >= kStallDuration;
@@ -69,7 +87,7 @@ void Connection::tune_for_latency(TimePoint now, uint16_t peer_port) {
       sample_.has_queue() ? kCongestionControlRestartInterval : kUnqueuedRestartInterval;
   if (now - congestion_control_start_time_ < interval) return;
   congestion_control_start_time_ = now;
-  restart_congestion_control(stream_.next_layer().native_handle());
+  restart_congestion_control(socket_.native_handle());
 }
 
 void Connection::prime_window(size_t bytes_per_second) {
@@ -79,27 +97,40 @@ void Connection::prime_window(size_t bytes_per_second) {
   schedule_write();
 }
 
-void Connection::start_handshake(asio::ssl::stream_base::handshake_type role) {
+void Connection::start_handshake() {
   is_connected_ = true;
-  tune_socket(stream_.next_layer().native_handle());
-  stream_.async_handshake(role, [self = shared_from_this()](const error_code& error) {
-    if (!self->check_result(error)) return;
-    self->is_authenticated_ = true;
-    self->read_messages();
-    self->observer_->handle_authentication(*self);
-  });
+  tune_socket(socket_.native_handle());
+  error_code error;
+  if (!check_result(socket_.native_non_blocking(true, error))) return;
+  QUORATE_CHECK(SSL_set_fd(tls_.get(), socket_.native_handle()) == 1);
+  continue_handshake();
+}
+
+void Connection::continue_handshake() {
+  clear_tls_errors();
+  if (const int result = SSL_do_handshake(tls_.get()); result != 1)
+    return retry_or_fail(result, &Connection::continue_handshake);
+  is_authenticated_ = true;
+  post_step(&Connection::read_messages);
+  observer_->handle_authentication(*this);
 }
 
 void Connection::read_messages() {
-  stream_.async_read_some(
-      asio::buffer(record_), [self = shared_from_this()](const error_code& error, size_t byte_count) {
-        if (!self->check_result(error)) return;
-        const size_t known_bytes = std::min(self->delivered_offset_ - self->read_offset_, byte_count);
-        self->read_offset_ += byte_count;
-        self->deliver_bytes(std::string_view(self->record_.data(), byte_count).substr(known_bytes));
-        self->deliver_copied_bytes();
-        if (self->observer_ != nullptr) self->read_messages();
-      });
+  for (int record_count = 0; record_count < kMaxRecordsPerStep; ++record_count) {
+    size_t byte_count = 0;
+    clear_tls_errors();
+    if (SSL_read_ex(tls_.get(), record_.data(), record_.size(), &byte_count) != 1)
+      return retry_or_fail(0, &Connection::read_messages);
+    const size_t known_bytes = std::min(delivered_offset_ - read_offset_, byte_count);
+    read_offset_ += byte_count;
+    deliver_bytes(std::string_view(record_.data(), byte_count).substr(known_bytes));
+    deliver_copied_bytes();
+    if (observer_ == nullptr) return;
+    // The wait ends at once if the socket holds more.
+    if (SSL_has_pending(tls_.get()) == 0)
+      return wait_for_socket(Socket::wait_read, &Connection::read_messages);
+  }
+  post_step(&Connection::read_messages);
 }
 
 void Connection::receive_datagram(const Datagram& datagram) {
@@ -129,31 +160,65 @@ void Connection::deliver_bytes(std::string_view bytes) {
 }
 
 void Connection::schedule_write() {
-  if (std::exchange(is_writing_, true)) return;
-  asio::post(stream_.get_executor(), [self = shared_from_this()] {
-    if (self->observer_ != nullptr) self->write_next_chunk();
+  if (!std::exchange(is_writing_, true)) post_step(&Connection::write_chunks);
+}
+
+void Connection::write_chunks() {
+  for (int record_count = 0; record_count < kMaxRecordsPerStep; ++record_count) {
+    is_writing_ = !unwritten_.empty() || start_next_chunk();
+    if (!is_writing_) return;
+    size_t byte_count = 0;
+    clear_tls_errors();
+    if (SSL_write_ex(tls_.get(), unwritten_.data(), unwritten_.size(), &byte_count) != 1)
+      return retry_or_fail(0, &Connection::write_chunks);
+    unwritten_.remove_prefix(byte_count);
+    has_written_since_sample_ = true;
+  }
+  post_step(&Connection::write_chunks);
+}
+
+bool Connection::start_next_chunk() {
+  unwritten_ = send_queue_.advance_chunk();
+  if (unwritten_.empty()) return false;
+  renew_key_if_due(unwritten_.size());
+  if (redundant_path_) redundant_path_->send_copy(written_offset_, unwritten_);
+  written_offset_ += unwritten_.size();
+  return true;
+}
+
+void Connection::post_step(Step step) {
+  asio::post(socket_.get_executor(), [self = shared_from_this(), step] {
+    if (self->observer_ != nullptr) std::invoke(step, *self);
   });
 }
 
-void Connection::write_next_chunk() {
-  const std::string_view chunk = send_queue_.advance_chunk();
-  is_writing_ = !chunk.empty();
-  if (!is_writing_) return;
-  renew_key_if_due(chunk.size());
-  // Other handlers run between the TLS records of a large chunk.
-  asio::async_write(stream_, asio::buffer(chunk),
-                    [self = shared_from_this()](const error_code& error, size_t) {
-                      if (self->check_result(error)) self->write_next_chunk();
-                    });
-  if (redundant_path_) redundant_path_->send_copy(written_offset_, chunk);
-  written_offset_ += chunk.size();
-  has_written_since_sample_ = true;
+void Connection::wait_for_socket(Socket::wait_type type, Step step) {
+  socket_.async_wait(type, [self = shared_from_this(), step](const error_code& error) {
+    if (self->check_result(error)) std::invoke(step, *self);
+  });
+}
+
+void Connection::retry_or_fail(int result, Step step) {
+  const int system_error = errno;
+  switch (SSL_get_error(tls_.get(), result)) {
+    case SSL_ERROR_WANT_READ:
+      return wait_for_socket(Socket::wait_read, step);
+    case SSL_ERROR_WANT_WRITE:
+      return wait_for_socket(Socket::wait_write, step);
+    case SSL_ERROR_SSL:
+      check_result({static_cast<int>(ERR_get_error()), asio::error::get_ssl_category()});
+      return;
+    case SSL_ERROR_SYSCALL:
+      return report_failure(std::generic_category().message(system_error), false);
+    default:
+      return report_failure("closed by the peer", false);
+  }
 }
 
 void Connection::renew_key_if_due(size_t byte_count) {
   if (key_record_count_ >= kRecordsPerKey) {
     // It fails only on a connection that is already broken, which the write then reports.
-    if (SSL_key_update(stream_.native_handle(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1) key_record_count_ = 0;
+    if (SSL_key_update(tls_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1) key_record_count_ = 0;
   }
   key_record_count_ += 1 + byte_count / SSL3_RT_MAX_PLAIN_LENGTH;
 }

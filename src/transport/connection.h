@@ -2,7 +2,7 @@
 #pragma once
 
 #include <boost/asio/ip/tcp.hpp>
-#include <boost/asio/ssl/stream.hpp>
+#include <boost/asio/ssl/context.hpp>
 #include <memory>
 
 #include "transport/datagram/redundant_path.h"
@@ -31,6 +31,8 @@ class ConnectionObserver {
   ~ConnectionObserver() = default;
 };
 
+// It calls OpenSSL on the socket itself. Asio's TLS stream would copy each record twice more, and call
+// OpenSSL three times for each read.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
   // The sending key is renewed after this many TLS records. RFC 8446, section 5.5 allows about 2^24.5.
@@ -69,20 +71,32 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void prime_window(size_t bytes_per_second);
 
  private:
-  void start_handshake(boost::asio::ssl::stream_base::handshake_type role);
+  using Step = void (Connection::*)();
+
+  void start_handshake();
+  void continue_handshake();
   void read_messages();
   void receive_datagram(const Datagram& datagram);
   void deliver_copied_bytes();
   void deliver_bytes(std::string_view bytes);
   void schedule_write();
-  void write_next_chunk();
+  void write_chunks();
+  // Returns false if nothing is queued.
+  bool start_next_chunk();
   // Call before each write of `byte_count` bytes, while no write is in progress.
   void renew_key_if_due(size_t byte_count);
+  // These run `step` later, unless the connection has closed by then.
+  void post_step(Step step);
+  void wait_for_socket(Socket::wait_type type, Step step);
+  // Call after an OpenSSL function has returned `result`, which is no success. Waits for the socket, or
+  // fails.
+  void retry_or_fail(int result, Step step);
   // Returns whether the connection is still open after an operation that ended with `error`.
   bool check_result(const boost::system::error_code& error);
   void report_failure(const std::string& reason, bool is_misconfigured);
 
-  boost::asio::ssl::stream<Socket> stream_;
+  Socket socket_;
+  const std::unique_ptr<SSL, decltype(&SSL_free)> tls_;
   const Endpoint remote_endpoint_;
   ConnectionObserver* observer_;  // Null once closed.
   const TimePoint creation_time_ = Clock::now();
@@ -97,6 +111,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   size_t key_record_count_ = 0;  // The TLS records that the current sending key has encrypted.
   WindowPrimer primer_;
   SendQueue send_queue_;
+  std::string_view unwritten_;  // Of the current chunk.
   ReceiveBuffer receive_buffer_;
   std::array<char, SSL3_RT_MAX_PLAIN_LENGTH> record_{};
   std::optional<RedundantPath> redundant_path_;

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <boost/asio/steady_timer.hpp>
+#include <csignal>
 
 #include "transport/hello.h"
 #include "transport/link.h"
@@ -45,6 +46,7 @@ class Transport::Implementation final : public std::enable_shared_from_this<Impl
         is_voter_(self.is_voter),
         acceptor_(io_context),
         timer_(io_context) {
+    std::signal(SIGPIPE, SIG_IGN);  // OpenSSL writes without MSG_NOSIGNAL.
     listen_on(self.peer_address);
   }
 
