@@ -83,6 +83,11 @@ bool uses_replication_channel(const Message& message) {
          std::holds_alternative<FetchReply>(message.body);
 }
 
+bool is_upstream(const Message& message) {
+  return std::holds_alternative<Acknowledgement>(message.body) ||
+         std::holds_alternative<ReadIndexRequest>(message.body);
+}
+
 std::string encode_message(const Message& message) {
   std::string bytes = encode(kProtocolVersion);
   encode_to(bytes, message);

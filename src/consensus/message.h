@@ -208,8 +208,10 @@ struct Message {
   MessageBody body;
 };
 
-// Whether `message` goes on the replication channel. All others go on the control channel.
+// Whether `message` goes on the replication channel. No other may wait behind batches.
 bool uses_replication_channel(const Message& message);
+// Whether `message` is of a follower's steady traffic to the master, in which each covers the earlier ones.
+bool is_upstream(const Message& message);
 
 std::string encode_message(const Message& message);
 // Throws DecodeError if `bytes` are malformed, inconsistent or of another protocol version.

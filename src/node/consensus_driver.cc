@@ -8,6 +8,7 @@
 #include "base/memory/memory_shares.h"
 #include "consensus/timing.h"
 #include "node/restart_state.h"
+#include "node/upstream.h"
 #include "storage/damage_state.h"
 
 namespace quorate::node {
@@ -93,17 +94,24 @@ void ConsensusDriver::process_output() {
     parts_.directory.write_consensus_state(*output.durable_state);
     parts_.directory.clear_data_loss();
   }
-  for (const auto& [peer, message] : output.messages) {
-    const Channel channel =
-        consensus::uses_replication_channel(message) ? Channel::kReplication : Channel::kControl;
-    parts_.transport.send(peer, channel, consensus::encode_message(message));
-  }
+  for (const auto& [peer, message] : output.messages) send_message(peer, message);
   update_vote_gate();
   for (const consensus::Action& action : output.actions) {
     std::visit([this](const auto& alternative) { perform_action(alternative); }, action);
   }
   resume_master_if_ready();
   update_clients();
+}
+
+void ConsensusDriver::send_message(NodeId peer, const consensus::Message& message) {
+  transport::Transport& transport = parts_.transport;
+  const std::string bytes = consensus::encode_message(message);
+  if (consensus::uses_replication_channel(message)) return transport.send(peer, Channel::kReplication, bytes);
+  // Should one get stuck behind writes after all, the next supersedes it on the control channel.
+  if (consensus::is_upstream(message) && core_.has_just_voted() &&
+      transport.is_ready(peer, Channel::kEscalation))
+    return transport.send(peer, Channel::kEscalation, encode(UpstreamKind::kConsensus) + bytes);
+  transport.send(peer, Channel::kControl, bytes);
 }
 
 void ConsensusDriver::update_vote_gate() {

@@ -59,6 +59,7 @@ class ConsensusDriver {
 
  private:
   void process_output();
+  void send_message(NodeId peer, const consensus::Message& message);
   void update_vote_gate();
   void update_clients();
   void resume_master_if_ready();

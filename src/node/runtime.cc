@@ -9,6 +9,7 @@
 #include "base/memory/memory_shares.h"
 #include "base/thread.h"
 #include "node/format_versions.h"
+#include "node/upstream.h"
 #include "sqlite/memory_budget.h"
 #include "sqlite/temporary_file.h"
 #include "storage/damage_state.h"
@@ -210,6 +211,8 @@ void Runtime::receive_message(NodeId peer, Channel channel, std::string_view mes
     case Channel::kReplication:
       return consensus_->use_core().step(peer, consensus::decode_message(message));
     case Channel::kEscalation:
+      if (take_upstream_kind(message) == UpstreamKind::kConsensus)
+        return receive_message(peer, Channel::kControl, message);
       worked_at_ = polled_at_;
       if (consensus_->is_member(peer)) writes_.receive_escalation(message);
       return;

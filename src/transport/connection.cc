@@ -16,6 +16,9 @@ namespace asio = boost::asio;
 using boost::system::error_code;
 
 constexpr auto kStallDuration = std::chrono::milliseconds(200);
+// More than either is a backlog. The second is 160 Mbit/s between two samples.
+constexpr size_t kMaxUnsentBytes = 32 * kKiB;
+constexpr size_t kMaxUnsampledBytes = kMiB;
 // Then other handlers run.
 constexpr int kMaxRecordsPerStep = 4;
 
@@ -70,7 +73,13 @@ void Connection::open_redundant_path(std::shared_ptr<DatagramSocket> socket) {
   });
 }
 
+bool Connection::has_backlog() const {
+  return get_queued_bytes() + sample_.unsent_bytes > kMaxUnsentBytes || sample_.silence > Duration() ||
+         written_offset_ - sampled_offset_ > kMaxUnsampledBytes;
+}
+
 bool Connection::poll_stall(TimePoint now) {
+  sampled_offset_ = written_offset_;
   // Most connections are idle, and need no system call.
   is_sample_current_ =
       std::exchange(has_written_since_sample_, false) || !sample_.is_idle || !is_authenticated_;

@@ -59,6 +59,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool is_connected() const { return is_connected_; }
   bool is_authenticated() const { return is_authenticated_; }
   size_t get_queued_bytes() const { return send_queue_.get_byte_count(); }
+  // Whether bytes may be waiting here or in the kernel, for the link or for a retransmission.
+  bool has_backlog() const;
 
   // Requires authentication. Takes the stream's bytes from datagrams too, if those arrive first.
   void open_redundant_path(std::shared_ptr<DatagramSocket> socket);
@@ -118,6 +120,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   // Positions in the streams of plaintext.
   uint64_t written_offset_ = 0;
+  uint64_t sampled_offset_ = 0;  // `written_offset_` at the last sample.
   uint64_t read_offset_ = 0;
   uint64_t delivered_offset_ = 0;  // Past read_offset_ while datagrams are ahead of TCP.
 };

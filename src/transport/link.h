@@ -19,6 +19,7 @@ class Link final : private ConnectionObserver {
   ~Link();
 
   bool is_established() const { return static_cast<bool>(established_); }
+  bool is_ready() const { return established_ && !established_->has_backlog(); }
 
   // Call periodically. Dials `address`, unless it is null, while the connection is missing or stalled.
   void maintain_connection(TimePoint now, PeerAddress* address);

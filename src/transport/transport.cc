@@ -74,6 +74,11 @@ class Transport::Implementation final : public std::enable_shared_from_this<Impl
     if (entry != peers_.end()) entry->second->get_link(channel).send(std::move(message), message_bytes);
   }
 
+  bool is_ready(NodeId peer_id, Channel channel) const {
+    const auto entry = peers_.find(peer_id);
+    return entry != peers_.end() && entry->second->get_link(channel).is_ready();
+  }
+
   void run_maintenance() {
     const TimePoint now = Clock::now();
     if (!is_accepting_) accept_next_connection();
@@ -196,6 +201,10 @@ Transport::~Transport() = default;
 
 void Transport::set_peers(const std::vector<NodeConfig>& peers) {
   implementation_->set_peers(peers);
+}
+
+bool Transport::is_ready(NodeId peer, Channel channel) const {
+  return implementation_->is_ready(peer, channel);
 }
 
 void Transport::send(NodeId peer, Channel channel, std::string_view message) {

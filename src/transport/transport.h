@@ -51,6 +51,9 @@ class Transport {
   // The same, but a large `message` is not copied, which would block the thread.
   void send(NodeId peer, Channel channel, SharedBytes message);
 
+  // Whether a message on `channel` would leave at once, as far as is known.
+  bool is_ready(NodeId peer, Channel channel) const;
+
  private:
   class Implementation;
 

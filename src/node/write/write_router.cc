@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "node/upstream.h"
+
 namespace quorate::node {
 namespace {
 
@@ -66,7 +68,9 @@ void WriteRouter::report_preparations(std::vector<execution::CommandId> ids) {
 
 void WriteRouter::send_escalation(const Escalation& escalation) {
   if (target_->master == self_) return accept_escalation(escalation);
-  transport_.send(target_->master, transport::Channel::kEscalation, encode(escalation));
+  std::string message = encode(UpstreamKind::kEscalation);
+  encode_to(message, escalation);
+  transport_.send(target_->master, transport::Channel::kEscalation, message);
 }
 
 void WriteRouter::receive_escalation(std::string_view message) {
