@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import random
 import re
 import socket
 import subprocess
@@ -10,16 +11,19 @@ from typing import Any
 from support.cluster import BINARY, Cluster, Node
 from support.waiting import TIMEOUT_SCALE
 
+# Below the ephemeral ports, which any TCP or UDP socket may get, and above those of the upgrade fixtures.
+_RESERVABLE_PORTS = range(20_000, 32_768)
+
 
 def reserve_port(stack: contextlib.ExitStack) -> int:
     """A node can bind the port with SO_REUSEADDR, but until stack closes no one else gets it."""
     reservation = stack.enter_context(socket.socket())
-    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-    reservation.bind(("127.0.0.1", 0))
-    with socket.socket(type=socket.SOCK_DGRAM) as probe, contextlib.suppress(OSError):
-        probe.bind(reservation.getsockname())  # A peer port must be free for UDP too.
-        return int(reservation.getsockname()[1])
-    return reserve_port(stack)
+    for port in random.SystemRandom().sample(_RESERVABLE_PORTS, 100):
+        with contextlib.suppress(OSError):
+            reservation.bind(("127.0.0.1", port))  # Without SO_REUSEADDR, it fails on a reserved port.
+            reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            return port
+    raise OSError(f"found no free port in {_RESERVABLE_PORTS}")
 
 
 class Administrator(contextlib.ExitStack):

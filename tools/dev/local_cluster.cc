@@ -7,12 +7,22 @@
 #include <csignal>
 #include <deque>
 #include <fstream>
+#include <random>
 
 #include "http/client.h"
 #include "tools/dev/cluster_files.h"
 
 namespace quorate::dev {
 namespace {
+
+constexpr int kMaxPortAttemptCount = 100;
+
+// Returns a port below the ephemeral ones. A reservation does not keep a UDP socket from getting one of
+// those.
+uint16_t draw_port() {
+  std::random_device device;
+  return std::uniform_int_distribution<uint16_t>(20'000, 32'767)(device);
+}
 
 constexpr size_t kMaxSiteCount = 26;  // Sites are named by one letter.
 constexpr size_t kFirstSqlPort = 5441;
@@ -142,17 +152,23 @@ ClusterConfig LocalCluster::make_config(const LocalClusterOptions& options) {
 Address LocalCluster::reserve_address(const LocalClusterOptions& options, size_t default_port) {
   const int reservation =
       port_reservations_.emplace_back(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket").get_number();
-  const int enabled = 1;
-  check_system_call(setsockopt(reservation, SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled)),
-                    "setsockopt");
-  sockaddr_in address{.sin_family = AF_INET,
-                      .sin_port = htons(options.use_free_ports ? 0 : default_port),
-                      .sin_addr = {htonl(INADDR_LOOPBACK)}};
-  socklen_t size = sizeof(address);
-  check_system_call(bind(reservation, reinterpret_cast<sockaddr*>(&address), size),
-                    fmt::format("cannot use port {} (--free-ports picks others)", ntohs(address.sin_port)));
-  check_system_call(getsockname(reservation, reinterpret_cast<sockaddr*>(&address), &size), "getsockname");
-  return {"127.0.0.1", ntohs(address.sin_port)};
+  const auto allow_reuse = [&] {
+    const int enabled = 1;
+    check_system_call(setsockopt(reservation, SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled)),
+                      "setsockopt");
+  };
+  // Without SO_REUSEADDR, bind fails on a port that another cluster has reserved.
+  if (!options.use_free_ports) allow_reuse();
+  for (int attempt_count = 1;; ++attempt_count) {
+    const uint16_t port = options.use_free_ports ? draw_port() : default_port;
+    const sockaddr_in address{
+        .sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
+    const int result = bind(reservation, reinterpret_cast<const sockaddr*>(&address), sizeof(address));
+    if (result != 0 && options.use_free_ports && attempt_count < kMaxPortAttemptCount) continue;
+    check_system_call(result, fmt::format("cannot use port {} (--free-ports picks others)", port));
+    allow_reuse();
+    return {"127.0.0.1", port};
+  }
 }
 
 void LocalCluster::set_initial_link_conditions(const LocalClusterOptions& options) {
