@@ -68,8 +68,13 @@ void Admission::record_commit(Priority priority, TimePoint submitted_at, Index i
                                         target.outstanding_count, index})) {
     return;
   }
-  target.window_size = target.window.get_size().value_or(kNoWindow);
-  target.retry_delay = target.window.get_retry_delay();
+  target.publish_window();
+}
+
+void Admission::check_backlogs(TimePoint now) {
+  for (PriorityClass& target : classes_) {
+    if (target.window.check_backlog(target.outstanding_count, now)) target.publish_window();
+  }
 }
 
 void Admission::restart_measurement(TimePoint now) {

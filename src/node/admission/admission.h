@@ -30,6 +30,8 @@ class Admission {
   void set_origin_count(size_t count) { origin_count_ = std::max<size_t>(count, 1); }
   // The number of connections that have outstanding writes.
   void set_busy_connection_count(size_t count) { busy_connection_count_ = count; }
+  // Call every few milliseconds while there is a master.
+  void check_backlogs(TimePoint now);
   void restart_measurement(TimePoint now);
   void update_metrics() const;
 
@@ -45,6 +47,11 @@ class Admission {
     std::atomic<uint64_t> refusal_count = 0;
 
     alignas(64) WriteWindow window;
+
+    void publish_window() {
+      window_size = window.get_size().value_or(kNoWindow);
+      retry_delay = window.get_retry_delay();
+    }
   };
 
   PriorityClass& get_class(Priority priority) { return classes_[static_cast<size_t>(priority)]; }

@@ -22,6 +22,13 @@ constexpr int kMinRisingRoundCount = 3;
 // With this many outstanding, it suffices that arrivals keep exceeding completions by half, which shows
 // before the latency does.
 constexpr size_t kFloodWriteCount = 2048;
+// A smaller backlog is a flood too if it keeps growing, and would take this long at the best recent rate.
+// A stall of a second under a load that the cluster has held stays below that.
+constexpr Seconds kMaxBacklogDrainTime{1.5};
+constexpr size_t kMinBacklogWriteCount = 256;
+constexpr Duration kBacklogPeriod = milliseconds(100);
+constexpr int kMinExcessivePeriodCount = 2;
+constexpr double kPeakRateDecay = 0.995;  // In each period.
 // The window is removed after this long without a refusal.
 constexpr Duration kRecoveryDuration = milliseconds(500);
 
@@ -50,6 +57,7 @@ constexpr int kTargetDecayPercent = 99;
 bool WriteWindow::record_completion(const Completion& completion) {
   const TimePoint now = completion.completed_at;
   ++round_.completion_count;
+  ++period_.completion_count;
   if (size_ && completion.submitted_at < round_.start) return false;
   if (round_.sample_count++ == 0) round_.first_sample_at = now;
   round_.total_latency += now - completion.submitted_at;
@@ -71,6 +79,22 @@ bool WriteWindow::record_completion(const Completion& completion) {
   }
   previous_latency_ = latency;
   round_ = {now, completion.index, completion.refusal_count};
+  return true;
+}
+
+bool WriteWindow::check_backlog(size_t outstanding_count, TimePoint now) {
+  if (now - period_.start < kBacklogPeriod) return false;
+  const BacklogPeriod period = std::exchange(period_, {now, outstanding_count});
+  peak_rate_ = std::max(peak_rate_ * kPeakRateDecay,
+                        static_cast<double>(period.completion_count) / Seconds(now - period.start).count());
+  const bool is_excessive =
+      outstanding_count >= kMinBacklogWriteCount &&
+      outstanding_count > period.first_outstanding_count + period.completion_count / 2 &&
+      static_cast<double>(outstanding_count) > peak_rate_ * kMaxBacklogDrainTime.count();
+  excessive_period_count_ = is_excessive && !size_ ? excessive_period_count_ + 1 : 0;
+  if (excessive_period_count_ < kMinExcessivePeriodCount) return false;
+  round_ = {now, round_.start_index, round_.first_refusal_count};
+  start_window(peak_rate_, now);
   return true;
 }
 
@@ -114,7 +138,11 @@ void WriteWindow::detect_overload(Duration latency, size_t outstanding_count, Ti
   const std::optional<double> flood_rate = detect_flood(outstanding_count, now);
   const std::optional<double> rate = rising_rate ? rising_rate : flood_rate;
   if (!rate || Seconds(static_cast<double>(outstanding_count) / *rate) <= kOverloadDrainTime) return;
-  size_ = std::max(kMinSize, *rate * Seconds(target_latency_).count());  // Little's law.
+  start_window(*rate, now);
+}
+
+void WriteWindow::start_window(double completion_rate, TimePoint now) {
+  size_ = std::max(kMinSize, completion_rate * Seconds(target_latency_).count());  // Little's law.
   growing_round_count_ = 0;
   congestion_.reset();
   reduction_count_ = 0;

@@ -26,6 +26,9 @@ class WriteWindow {
 
   // Returns whether the results of the getters may have changed.
   bool record_completion(const Completion& completion);
+  // Starts the window in a flood that leaves too few completions to measure a latency. Call every few
+  // milliseconds while there is a master. Returns whether it has started the window.
+  bool check_backlog(size_t outstanding_count, TimePoint now);
   // Ignores the latency of earlier writes, which a change of master makes meaningless.
   void restart_measurement(TimePoint now);
 
@@ -60,6 +63,13 @@ class WriteWindow {
     int64_t completion_count = 0;  // Since `rising_since`.
   };
 
+  struct BacklogPeriod {
+    TimePoint start;
+    size_t first_outstanding_count = 0;
+    size_t completion_count = 0;
+  };
+
+  void start_window(double completion_rate, TimePoint now);
   // Each returns the completions a second if the queue is growing.
   std::optional<double> detect_rising_latency(Duration latency, TimePoint now);
   std::optional<double> detect_flood(size_t outstanding_count, TimePoint now);
@@ -71,6 +81,9 @@ class WriteWindow {
   int rising_round_count_ = 0;
   size_t previous_outstanding_count_ = 0;
   int growing_round_count_ = 0;
+  BacklogPeriod period_;
+  int excessive_period_count_ = 0;  // Consecutive.
+  double peak_rate_ = 0;            // Completions a second in the best recent period.
   std::optional<Congestion> congestion_;
   std::optional<double> size_;
   Duration target_latency_{};

@@ -62,6 +62,7 @@ class SimulatedCluster {
         for (; !origin.served.empty() && origin.served.front().first <= now_; origin.served.pop_front()) {
           complete_write(origin.served.front().second, totals);
         }
+        origin.window.check_backlog(origin.outstanding_count, now_);
       }
     }
     return totals;
@@ -222,6 +223,14 @@ TEST_P(WriteWindowTest, StartsBeforeAFloodHasQueuedHalfASecondOfWork) {
   SimulatedCluster cluster(GetParam());
   cluster.run(seconds(1), {10, 45});
   EXPECT_LT(cluster.run(seconds(3), {135, 45}).max_latency, milliseconds(500));
+}
+
+TEST_P(WriteWindowTest, StartsInAFloodThatStopsAllCompletions) {
+  SimulatedCluster cluster(GetParam());
+  cluster.run(seconds(2), {1, 2});
+  EXPECT_GT(cluster.run(seconds(2), {10, 0}).refused_count, 15'000);
+  cluster.run(seconds(5), {1, 2});
+  EXPECT_EQ(cluster.run(seconds(1), {1, 2}).refused_count, 0);
 }
 
 TEST_P(WriteWindowTest, FollowsTheCapacity) {

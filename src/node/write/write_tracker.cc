@@ -165,6 +165,7 @@ void WriteTracker::expire_writes(TimePoint now) {
   }
   index_slow_writes(now);
   flush(now);  // The retries of attempts that have failed.
+  if (has_master()) admission_.check_backlogs(now);
   admission_.update_metrics();
 }
 
