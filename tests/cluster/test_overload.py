@@ -49,6 +49,7 @@ def test_overload_gives_busy_errors_that_have_no_effect(start_cluster):
     assert cluster.wait_for_master().get_status()["term"] == term
 
 
+@pytest.mark.exclusive
 @pytest.mark.parametrize("rate", [LINK_COMMANDS_PER_S, 1200])
 def test_goodput_returns_unaided_after_a_retry_storm(start_cluster, tmp_path, rate):
     """The link is the bottleneck, so the storm of 3 * rate is an overload on any machine."""

@@ -14,6 +14,7 @@ using std::chrono::milliseconds;
 
 // So few connections are held back well enough by the depth of their pipelines.
 constexpr size_t kMinContendingConnectionCount = 3;
+constexpr Duration kContentionHoldPeriod = milliseconds(1000);
 constexpr Duration kMinRetryDelay = milliseconds(5);
 constexpr Duration kMaxRetryDelay = milliseconds(1000);
 
@@ -55,8 +56,8 @@ bool Admission::has_room(const PriorityClass& target, size_t connection_write_co
   if (outstanding_count >= get_memory_shares().outstanding_write_count) return false;
   if (outstanding_count < window_size) return true;
   // Deep pipelines may fill the window, but a connection with far less than an equal share is admitted.
-  const size_t connection_count = busy_connection_count_;
-  return connection_count < kMinContendingConnectionCount ||
+  const size_t connection_count = std::max<size_t>(busy_connection_count_, 1);
+  return (connection_count < kMinContendingConnectionCount && !is_contended_) ||
          connection_write_count < window_size / connection_count / 4;
 }
 
@@ -72,6 +73,8 @@ void Admission::record_commit(Priority priority, TimePoint submitted_at, Index i
 }
 
 void Admission::check_backlogs(TimePoint now) {
+  if (busy_connection_count_ >= kMinContendingConnectionCount) contended_until_ = now + kContentionHoldPeriod;
+  is_contended_ = now < contended_until_;
   for (PriorityClass& target : classes_) {
     if (target.window.check_backlog(target.outstanding_count, now)) target.publish_window();
   }

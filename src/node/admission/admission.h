@@ -59,6 +59,10 @@ class Admission {
 
   std::array<PriorityClass, kPriorityCount> classes_;
   std::atomic<size_t> busy_connection_count_ = 0;
+  // Several connections have had outstanding writes recently. In a storm their count can be low for a moment,
+  // while clients reconnect.
+  std::atomic<bool> is_contended_ = false;
+  TimePoint contended_until_;
   Duration latency_floor_{};
   size_t origin_count_ = 1;
 };

@@ -56,6 +56,17 @@ TEST_F(AdmissionTest, FloodOfConnectionsDoesNotPassAsALonePipeline) {
   EXPECT_LT(newcomer_count, admitted_count_);
 }
 
+TEST_F(AdmissionTest, PipelineIsNotLoneWhileOtherClientsReconnect) {
+  const TimePoint start = TimePoint() + std::chrono::hours(2);
+  fill_window(10);
+  admission_.check_backlogs(start);
+  admission_.set_busy_connection_count(1);
+  admission_.check_backlogs(start + milliseconds(100));
+  EXPECT_TRUE(admission_.admit_write(Priority::kNormal, kDeepPipelineCount));
+  admission_.check_backlogs(start + milliseconds(2000));
+  EXPECT_FALSE(admission_.admit_write(Priority::kNormal, kDeepPipelineCount));
+}
+
 TEST_F(AdmissionTest, LonePipelineMeetsOnlyTheFixedLimit) {
   fill_window(1);
   EXPECT_EQ(admitted_count_, get_memory_shares().outstanding_write_count);
