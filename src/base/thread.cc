@@ -21,6 +21,13 @@ std::jthread start_thread(std::string name, Callback<> function) {
   });
 }
 
+Duration get_thread_cpu_time(std::jthread& thread) {
+  clockid_t clock_id{};
+  timespec cpu_time{};
+  if (pthread_getcpuclockid(thread.native_handle(), &clock_id) == 0) clock_gettime(clock_id, &cpu_time);
+  return std::chrono::seconds(cpu_time.tv_sec) + std::chrono::nanoseconds(cpu_time.tv_nsec);
+}
+
 void set_fatal_error_handler(std::function<void(const std::exception&)> handler) {
   fatal_error_handler = std::move(handler);
 }

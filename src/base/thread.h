@@ -13,6 +13,9 @@ namespace quorate {
 // leaves `function` goes to the fatal error handler.
 std::jthread start_thread(std::string name, Callback<> function);
 
+// Makes a system call.
+Duration get_thread_cpu_time(std::jthread& thread);
+
 // Sets the process's fatal error handler, before any thread starts. If it returns, or if none is set,
 // the process terminates.
 void set_fatal_error_handler(std::function<void(const std::exception&)> handler);

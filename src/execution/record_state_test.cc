@@ -8,8 +8,8 @@
 namespace quorate::execution {
 namespace {
 
-// A job that stayed in the cache would run twice.
-TEST(RecordState, JobThatFinishesDuringAScanIsNotCached) {
+// A job that still appeared pending would run twice.
+TEST(RecordState, JobThatFinishesDuringAScanStaysFinished) {
   constexpr int64_t kJobCount = 5000;
   const TemporaryDirectory directory;
   storage::RecordStore store(directory.get_path() / "records", 16 * kMiB);
@@ -21,7 +21,6 @@ TEST(RecordState, JobThatFinishesDuringAScanIsNotCached) {
   Index index{1};
   records.install(index, std::move(queued));
   records.apply_through(index);
-  records.set_has_overlay(true);
   ASSERT_EQ(records.load_pending_jobs(1, kJobCount).size(), kJobCount);
 
   std::jthread scanner = start_thread("scanner", [&] {
@@ -36,6 +35,37 @@ TEST(RecordState, JobThatFinishesDuringAScanIsNotCached) {
   for (int64_t job_id = 1; job_id <= kJobCount; ++job_id) {
     ASSERT_FALSE(records.read_record(sql::make_pending_job_key(job_id))) << job_id;
   }
+}
+
+TEST(RecordState, CountersFollowDiscardsAndSurviveARestart) {
+  const TemporaryDirectory directory;
+  const auto make_changes = [](int64_t value) {
+    return RecordChanges{
+        .drawn_values = {{"ids", value}}, .pending_job_delta = 1, .request_horizon_ms = value};
+  };
+  {
+    storage::RecordStore store(directory.get_path(), 16 * kMiB);
+    RecordState records(store);
+    records.install({1}, make_changes(10));
+    records.install({2}, make_changes(30));
+    records.discard_after({1});
+    EXPECT_EQ(records.get_request_horizon_ms(), 10);
+    records.install({2}, make_changes(20));
+    records.install({3}, make_changes(40));
+    records.apply_through({2});
+    EXPECT_EQ(records.get_pending_job_count(), 2);
+    EXPECT_EQ(records.read_stored_request_horizon_ms(), 20);
+    EXPECT_EQ(records.draw_sequence_values("ids", 1), 41);
+    store.flush();
+  }
+  storage::RecordStore store(directory.get_path(), 16 * kMiB);
+  RecordState records(store);
+  records.install({2}, make_changes(20));
+  records.install({3}, make_changes(15));  // Values are not installed in the order of their draws.
+  records.apply_through({3});
+  EXPECT_EQ(records.get_pending_job_count(), 3);
+  EXPECT_EQ(records.get_request_horizon_ms(), 20);
+  EXPECT_EQ(records.draw_sequence_values("ids", 1), 21);
 }
 
 }  // namespace

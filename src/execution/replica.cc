@@ -1,7 +1,5 @@
 #include "execution/replica.h"
 
-#include <pthread.h>
-
 #include "base/check.h"
 #include "base/crash_state.h"
 #include "base/metrics.h"
@@ -119,11 +117,7 @@ void Replica::set_commit_index(Index index) {
 }
 
 Duration Replica::get_apply_cpu_time() {
-  clockid_t clock_id{};
-  timespec cpu_time{};
-  if (pthread_getcpuclockid(apply_thread_.native_handle(), &clock_id) == 0)
-    clock_gettime(clock_id, &cpu_time);
-  return std::chrono::seconds(cpu_time.tv_sec) + std::chrono::nanoseconds(cpu_time.tv_nsec);
+  return get_thread_cpu_time(apply_thread_) + record_store_.get_flush_cpu_time();
 }
 
 // Only committed entries hold a node back. The uncommitted ones may need its vote to commit, and the

@@ -61,7 +61,7 @@ class Replica {
   void set_commit_index(Index index);
   Index get_commit_index() const { return commit_index_; }
   Index get_applied_index() const { return applied_index_; }
-  // The CPU time that the apply thread has used. Makes a system call.
+  // The CPU time of the apply thread, and of the flushes that it may wait for. Makes system calls.
   Duration get_apply_cpu_time();
   // True while installing must wait for an apply or a checkpoint to free memory.
   bool is_backlogged() const;

@@ -40,14 +40,12 @@ Master::Master(Replica& replica, const CrashHistory& crashes, Options options)
                 .get_ready_count = [this] { return get_ready_count(); },
                 .on_idle = [this] { return rounds_.end_round(); }}),
       jobs_(replica.get_records(), [this](std::span<const int64_t> job_ids) { start_jobs(job_ids); }) {
-  replica_.get_records().set_has_overlay(true);
   replica_.get_record_store().start_key_filter();
 }
 
 // Workers call `jobs_`, which is destroyed first.
 Master::~Master() {
   workers_.pause();
-  replica_.get_records().set_has_overlay(false);
 }
 
 void Master::submit(std::vector<Task> tasks) {

@@ -37,9 +37,19 @@ void KeyFilter::start_build(uint64_t key_count, KeyScan scan_keys) {
 std::unique_lock<std::mutex> KeyFilter::add_keys(const std::vector<std::string_view>& keys) {
   std::unique_lock lock(mutex_);
   if (words_.empty()) return lock;
-  for (const std::string_view key : keys) __builtin_prefetch(&words_[make_probe(key).word_index]);
-  for (const std::string_view key : keys) add_key(key);
+  constexpr size_t kDistance = 8;
+  for (size_t index = 0; index < keys.size(); ++index) {
+    if (index + 2 * kDistance < keys.size()) {
+      __builtin_prefetch(keys[index + 2 * kDistance].data());
+      __builtin_prefetch(&words_[make_probe(keys[index + kDistance]).word_index]);
+    }
+    add_key(keys[index]);
+  }
   return lock;
+}
+
+void KeyFilter::prefetch_key(std::string_view key) const {
+  if (is_complete_) __builtin_prefetch(&words_[make_probe(key).word_index]);
 }
 
 bool KeyFilter::may_contain_key(std::string_view key) const {

@@ -27,6 +27,7 @@ class KeyFilter {
   void start_build(uint64_t key_count, KeyScan scan_keys);
   // The caller holds the returned lock until the store has `keys`, so that the scan cannot miss them.
   [[nodiscard]] std::unique_lock<std::mutex> add_keys(const std::vector<std::string_view>& keys);
+  void prefetch_key(std::string_view key) const;
   // Always true until the build has finished.
   bool may_contain_key(std::string_view key) const;
 

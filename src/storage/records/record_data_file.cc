@@ -9,6 +9,7 @@
 
 #include "base/error.h"
 #include "base/file.h"
+#include "storage/records/record_database.h"
 #include "storage/records/record_store.h"
 
 namespace quorate::storage {

@@ -1,313 +1,222 @@
 #include "storage/records/record_store.h"
 
-#include <rocksdb/db.h>
-#include <rocksdb/snapshot.h>
-#include <rocksdb/sst_file_reader.h>
-#include <rocksdb/utilities/checkpoint.h>
-
-#include <algorithm>
 #include <atomic>
-#include <limits>
+#include <condition_variable>
+#include <map>
+#include <random>
 
-#include "base/codec.h"
-#include "base/error.h"
-#include "base/file.h"
-#include "base/file_system_features.h"
-#include "storage/records/key_filter.h"
-#include "storage/records/record_store_filter.h"
+#include "base/thread.h"
+#include "base/wakeup.h"
+#include "storage/records/record_database.h"
 #include "storage/records/record_store_options.h"
-#include "storage/records/scan_page.h"
+#include "storage/records/write_buffer.h"
 
 namespace quorate::storage {
 namespace {
 
-std::string describe_store_failure(const std::filesystem::path& path, std::string_view reason) {
-  return fmt::format("record store {}: {}", path.string(), reason);
+constexpr Index kMaxIndex{std::numeric_limits<uint64_t>::max()};
+// In segments: commit waits beyond this much that is due for a flush.
+constexpr size_t kMaxStorableSegmentCount = 2;
+
+// All nodes get the same writes, so with equal sizes a whole quorum would flush at once.
+size_t draw_segment_bytes(size_t memory_bytes) {
+  std::random_device random;
+  return get_max_segment_bytes(memory_bytes) / 100 * std::uniform_int_distribution<size_t>(70, 100)(random);
 }
-
-void check_store_status(const rocksdb::Status& status, const std::filesystem::path& path) {
-  if (status.ok()) [[likely]]
-    return;
-  const std::string message = describe_store_failure(path, status.ToString());
-  if (status.IsCorruption() || status.IsPathNotFound()) throw CorruptionError(message);
-  throw StorageError(message);
-}
-
-// Sorts before every record. Each column family has its own copy.
-constexpr std::string_view kStateKey = "\x01";
-constexpr std::string_view kMinRecordKey = "\x02";
-
-constexpr size_t kMemoryBytesPerKeyFilterByte = 8;
-
-struct StoreState {
-  uint32_t version;
-  Index applied_index;
-};
 
 }  // namespace
 
-class RecordStore::Database {
- public:
-  Database(const std::filesystem::path& directory, size_t memory_bytes)
-      : directory_(directory), permanent_keys_(memory_bytes / kMemoryBytesPerKeyFilterByte) {
-    get_posix_file_system().create_directory(directory);
-    RecordStoreOptions options =
-        make_record_store_options(memory_bytes - memory_bytes / kMemoryBytesPerKeyFilterByte);
-    options.database.use_direct_io_for_flush_and_compaction &= supports_direct_io(directory);
-    options.permanent.compaction_filter_factory = filter_factory_;
-    std::vector<rocksdb::ColumnFamilyHandle*> families;
-    rocksdb::DB* database = nullptr;
-    check_status(rocksdb::DB::Open(
-        options.database, directory,
-        {{rocksdb::kDefaultColumnFamilyName, options.transient}, {"permanent", options.permanent}}, &families,
-        &database));
-    rocksdb_.reset(database);
-    transient_.reset(families[0]);
-    permanent_.reset(families[1]);
+// A reader looks in the buffer, and then in its *base*: a snapshot of the database that is not ahead of the
+// reader, and has every earlier write that has left the buffer. So readers pin none of the buffer's memory.
+struct RecordStore::State {
+  using Base = RecordDatabase::Snapshot;
 
-    applied_index_ = read_applied_index(*transient_);
-    if (get_applied_index() != read_applied_index(*permanent_)) {
-      throw CorruptionError(describe_failure("its column families have different applied indexes"));
-    }
+  State(const std::filesystem::path& directory, size_t memory_bytes)
+      : database(directory, memory_bytes), segment_bytes(draw_segment_bytes(memory_bytes)) {}
+  ~State() { flush_wakeup.close(); }
+
+  // `own_base` is an element of `snapshot_bases`, or null.
+  Base get_base(const Base* own_base) {
+    const std::lock_guard lock(mutex);
+    return own_base != nullptr && *own_base ? *own_base : newest_base;
   }
 
-  rocksdb::DB* get_rocksdb() const { return rocksdb_.get(); }
-  Index get_applied_index() const { return applied_index_; }
-
-  std::optional<std::string> read_record(const rocksdb::Snapshot* snapshot, std::string_view key) const {
-    if (key.starts_with(kPermanentRecordKind) && !permanent_keys_.may_contain_key(key)) return std::nullopt;
-    return read_value(snapshot, get_family(key), key);
+  std::optional<std::string> read_record(std::string_view key, Index index, const Base* own_base) {
+    database.prefetch_key(key);
+    if (auto value = buffer.find_record(key, index)) return std::move(*value);
+    if (!database.may_contain_key(key)) return std::nullopt;
+    return database.read_record(get_base(own_base), key);
   }
 
-  void start_key_filter() {
-    uint64_t key_count = 0;
-    rocksdb_->GetIntProperty(permanent_.get(), rocksdb::DB::Properties::kEstimateNumKeys, &key_count);
-    permanent_keys_.start_build(key_count, [this](absl::FunctionRef<bool(std::string_view)> visit_key) {
-      rocksdb::ReadOptions options;
-      options.fill_cache = false;
-      const std::unique_ptr<rocksdb::Iterator> iterator = open_iterator(options, *permanent_);
-      for (iterator->SeekToFirst(); iterator->Valid() && visit_key(iterator->key().ToStringView());)
-        iterator->Next();
-      check_status(iterator->status());
+  std::vector<Record> scan_records(std::string_view begin, std::string_view end, size_t max_count,
+                                   Index index, const Base* own_base) {
+    return buffer.scan_records(begin, end, max_count, index, [&](auto... arguments) {
+      return database.scan_records(get_base(own_base), arguments...);
     });
   }
 
-  std::vector<Record> scan_records(const rocksdb::Snapshot* snapshot, std::string_view begin,
-                                   std::string_view end, size_t max_count) const {
-    static constexpr char kKindBounds[] = {kPermanentRecordKind, kPermanentRecordKind + 1};
-    const std::string_view permanent_begin(&kKindBounds[0], 1);
-    const std::string_view permanent_end(&kKindBounds[1], 1);
+  // Stops at the index of each open snapshot, to give it a base.
+  void flush_commits(size_t retained_bytes) {
+    const std::lock_guard flush_lock(flush_mutex);
+    const Index last_index = applied_index;
+    do {
+      std::unique_lock lock(mutex);
+      const auto next_snapshot = snapshot_bases.upper_bound(stored_index);
+      const Index index =
+          next_snapshot == snapshot_bases.end() ? last_index : std::min(next_snapshot->first, last_index);
+      lock.unlock();
+      store_writes(index);
+    } while (stored_index < last_index);
+    buffer.release_segments(retained_bytes);
+    database.flush();
+  }
 
-    // One iterator has an implicit snapshot; several need a common one.
-    std::optional<rocksdb::ManagedSnapshot> common_snapshot;
-    if (snapshot == nullptr && begin < permanent_end && end > permanent_begin) {
-      snapshot = common_snapshot.emplace(rocksdb_.get()).snapshot();
+  void store_writes(Index index) {
+    const WriteBuffer::WriteList list = buffer.list_unstored_writes(index);
+    if (list.writes.empty() && index == stored_index) return;
+    database.write_records(index, sort_last_writes(list.writes));
+    Base base = database.open_snapshot();
+    const std::lock_guard lock(mutex);
+    for (auto [next, end] = snapshot_bases.equal_range(stored_index); next != end; ++next) {
+      if (!next->second) next->second = newest_base;
     }
-    std::vector<Record> records;
-    scan_family(snapshot, std::max(begin, kMinRecordKey), std::min(end, permanent_begin), max_count, records);
-    scan_family(snapshot, std::max(begin, permanent_begin), std::min(end, permanent_end), max_count, records);
-    scan_family(snapshot, std::max(begin, permanent_end), end, max_count, records);
-    return records;
+    newest_base.swap(base);
+    stored_index = index;
+    buffer.mark_stored(list);
+    writes_stored.notify_all();
   }
 
-  void apply(Index index, std::span<const RecordWrite> writes) {
-    size_t reserved_bytes = kKiB;
-    for (const RecordWrite& write : writes) {
-      reserved_bytes += 8 + write.key.size() + (write.value ? write.value->size() : 0);
+  // The last stored segment stays, since the master looks up recent jobs and request IDs most.
+  void flush_commits() { flush_commits(2 * segment_bytes); }
+
+  RecordDatabase database;
+  const size_t segment_bytes;
+  WriteBuffer buffer{segment_bytes};
+  std::atomic<Index> applied_index = database.get_initial_index();
+
+  std::mutex flush_mutex;
+  std::mutex mutex;                    // Locked after `flush_mutex`. Guards the next three.
+  Index stored_index = applied_index;  // Changes under both mutexes.
+  Base newest_base = database.open_snapshot();
+  // One for each open snapshot, by its index. It is null while `newest_base` is not ahead of the snapshot.
+  std::multimap<Index, Base> snapshot_bases;
+  std::condition_variable writes_stored;
+
+  Wakeup flush_wakeup;
+  std::jthread flush_thread = start_thread("record_flush", [this] {
+    while (flush_wakeup.wait()) {
+      if (buffer.get_storable_bytes(applied_index) > 0) flush_commits();
     }
-    rocksdb::WriteBatch batch(reserved_bytes);
-    std::vector<std::string_view> permanent_keys;
-    for (const RecordWrite& write : writes) {
-      rocksdb::ColumnFamilyHandle* const family = &get_family(write.key);
-      if (family == permanent_.get()) permanent_keys.push_back(write.key);
-      check_status(write.value ? batch.Put(family, write.key, *write.value)
-                               : batch.Delete(family, write.key));
-    }
-    const std::string state = encode(StoreState{kRecordStoreFormatVersion, index});
-    check_status(batch.Put(transient_.get(), kStateKey, state));
-    check_status(batch.Put(permanent_.get(), kStateKey, state));
-
-    rocksdb::WriteOptions options;
-    options.disableWAL = true;
-    const std::unique_lock lock = permanent_keys_.add_keys(permanent_keys);
-    check_status(rocksdb_->Write(options, &batch));
-    applied_index_ = index;
-  }
-
-  void flush() {
-    rocksdb::FlushOptions options;
-    options.allow_write_stall = true;  // Otherwise it waits for compactions.
-    check_status(rocksdb_->Flush(options, {transient_.get(), permanent_.get()}));
-  }
-
-  void remove_permanent_records(RecordFilterFactory::Predicate should_remove) {
-    flush();
-    filter_factory_->set_predicate(std::move(should_remove));
-    rocksdb::CompactRangeOptions options;
-    options.exclusive_manual_compaction = false;
-    options.blob_garbage_collection_policy = rocksdb::BlobGarbageCollectionPolicy::kForce;
-    options.blob_garbage_collection_age_cutoff = 1;
-    options.allow_write_stall = true;
-    check_status(rocksdb_->CompactRange(options, permanent_.get(), nullptr, nullptr));
-  }
-
-  uint64_t get_permanent_bytes() const {
-    uint64_t table_bytes = 0;
-    uint64_t blob_bytes = 0;
-    rocksdb_->GetIntProperty(permanent_.get(), rocksdb::DB::Properties::kTotalSstFilesSize, &table_bytes);
-    rocksdb_->GetIntProperty(permanent_.get(), rocksdb::DB::Properties::kTotalBlobFileSize, &blob_bytes);
-    return table_bytes + blob_bytes;
-  }
-
-  void export_to(const std::filesystem::path& directory) {
-    // The checkpoint's own flush chooses column families while writes go on, so it is not relied on.
-    constexpr uint64_t kNeverFlush = std::numeric_limits<uint64_t>::max();
-    flush();
-    rocksdb::Checkpoint* checkpoint = nullptr;
-    check_status(rocksdb::Checkpoint::Create(rocksdb_.get(), &checkpoint));
-    check_status(std::unique_ptr<rocksdb::Checkpoint>(checkpoint)->CreateCheckpoint(directory, kNeverFlush));
-  }
-
- private:
-  rocksdb::ColumnFamilyHandle& get_family(std::string_view key) const {
-    return key.starts_with(kPermanentRecordKind) ? *permanent_ : *transient_;
-  }
-
-  std::optional<std::string> read_value(const rocksdb::Snapshot* snapshot,
-                                        rocksdb::ColumnFamilyHandle& family, std::string_view key) const {
-    rocksdb::ReadOptions options;
-    options.snapshot = snapshot;
-    std::string value;
-    const rocksdb::Status status = rocksdb_->Get(options, &family, key, &value);
-    if (status.IsNotFound()) return std::nullopt;
-    check_status(status);
-    return value;
-  }
-
-  std::unique_ptr<rocksdb::Iterator> open_iterator(rocksdb::ReadOptions options,
-                                                   rocksdb::ColumnFamilyHandle& family) const {
-    // There are none. While it looks for them, RocksDB 7.8 skips a table whose first block it cannot read,
-    // and reports no error (RocksDB pull request 11782).
-    options.ignore_range_deletions = true;
-    return std::unique_ptr<rocksdb::Iterator>(rocksdb_->NewIterator(options, &family));
-  }
-
-  // Appends from a range within one column family, until `records` has `max_count`.
-  void scan_family(const rocksdb::Snapshot* snapshot, std::string_view begin, std::string_view end,
-                   size_t max_count, std::vector<Record>& records) const {
-    if (begin >= end || is_scan_page_full(records, max_count)) return;
-    size_t value_bytes = count_value_bytes(records);
-    const rocksdb::Slice upper_bound(end);
-    rocksdb::ReadOptions options;
-    options.snapshot = snapshot;
-    options.iterate_upper_bound = &upper_bound;
-    const std::unique_ptr<rocksdb::Iterator> iterator = open_iterator(options, get_family(begin));
-    for (iterator->Seek(begin); iterator->Valid(); iterator->Next()) {
-      records.push_back({iterator->key().ToString(), iterator->value().ToString()});
-      value_bytes += records.back().value.size();
-      // Next could step over many tombstones.
-      if (records.size() == max_count || value_bytes >= kMaxScanPageBytes) break;
-    }
-    check_status(iterator->status());
-  }
-
-  Index read_applied_index(rocksdb::ColumnFamilyHandle& family) const {
-    const std::optional<std::string> state = read_value(nullptr, family, kStateKey);
-    if (!state) return {};
-    if (const auto version = Decoder(*state).read<uint32_t>(); version != kRecordStoreFormatVersion) {
-      throw StorageError(
-          describe_failure(fmt::format("it has format version {}, but this release reads version {}", version,
-                                       kRecordStoreFormatVersion)));
-    }
-    return decode<StoreState>(*state).applied_index;
-  }
-
-  void check_status(const rocksdb::Status& status) const { check_store_status(status, directory_); }
-
-  std::string describe_failure(std::string_view reason) const {
-    return describe_store_failure(directory_, reason);
-  }
-
-  const std::filesystem::path directory_;
-  const std::shared_ptr<RecordFilterFactory> filter_factory_ = std::make_shared<RecordFilterFactory>();
-  std::unique_ptr<rocksdb::DB> rocksdb_;
-  std::unique_ptr<rocksdb::ColumnFamilyHandle> transient_;
-  std::unique_ptr<rocksdb::ColumnFamilyHandle> permanent_;
-  std::atomic<Index> applied_index_;
-  KeyFilter permanent_keys_;  // Its thread reads the members above.
+  });
 };
 
 class RecordStore::Snapshot final : public RecordReader {
  public:
-  explicit Snapshot(const Database& database)
-      : database_(database), owner_(database.get_rocksdb()), snapshot_(owner_.snapshot()) {}
+  explicit Snapshot(State& state) : state_(state) {
+    const std::lock_guard lock(state_.mutex);
+    entry_ = state_.snapshot_bases.emplace(state_.applied_index.load(), nullptr);
+  }
+
+  ~Snapshot() override {
+    State::Base base;  // Released after the unlock.
+    const std::lock_guard lock(state_.mutex);
+    base = std::move(entry_->second);
+    state_.snapshot_bases.erase(entry_);
+  }
 
   std::optional<std::string> read_record(std::string_view key) const override {
-    return database_.read_record(snapshot_, key);
+    return state_.read_record(key, entry_->first, &entry_->second);
   }
 
   std::vector<Record> scan_records(std::string_view begin, std::string_view end,
                                    size_t max_count) const override {
-    return database_.scan_records(snapshot_, begin, end, max_count);
+    return state_.scan_records(begin, end, max_count, entry_->first, &entry_->second);
   }
 
  private:
-  const Database& database_;
-  rocksdb::ManagedSnapshot owner_;
-  const rocksdb::Snapshot* snapshot_;
+  State& state_;
+  std::multimap<Index, State::Base>::iterator entry_;
 };
 
 RecordStore::RecordStore(const std::filesystem::path& directory, size_t memory_bytes)
-    : database_(std::make_unique<Database>(directory, memory_bytes)) {}
+    : state_(std::make_unique<State>(directory, memory_bytes)) {}
 
 RecordStore::~RecordStore() = default;
 
 std::optional<std::string> RecordStore::read_record(std::string_view key) const {
-  return database_->read_record(nullptr, key);
+  return Snapshot(*state_).read_record(key);
 }
 
 std::vector<Record> RecordStore::scan_records(std::string_view begin, std::string_view end,
                                               size_t max_count) const {
-  return database_->scan_records(nullptr, begin, end, max_count);
+  return Snapshot(*state_).scan_records(begin, end, max_count);
 }
 
 void RecordStore::start_key_filter() {
-  database_->start_key_filter();
+  state_->database.start_key_filter();
 }
 
-Index RecordStore::get_applied_index() const {
-  return database_->get_applied_index();
+std::optional<std::string> RecordStore::read_installed_record(std::string_view key) const {
+  return state_->read_record(key, kMaxIndex, nullptr);
+}
+
+std::vector<Record> RecordStore::scan_installed_records(std::string_view begin, std::string_view end,
+                                                        size_t max_count) const {
+  return state_->scan_records(begin, end, max_count, kMaxIndex, nullptr);
+}
+
+void RecordStore::install(Index index, std::span<const RecordWrite> writes) {
+  if (!writes.empty()) state_->buffer.add_writes(index, writes);
+}
+
+void RecordStore::discard_after(Index index) {
+  state_->buffer.discard_after(index);
+}
+
+void RecordStore::commit(Index index) {
+  const Index previous_index = state_->applied_index.exchange(index);
+  if (state_->buffer.get_storable_bytes(index) == 0) return;
+  state_->flush_wakeup.notify();
+  std::unique_lock lock(state_->mutex);
+  state_->writes_stored.wait(lock, [&] {
+    return state_->buffer.get_storable_bytes(previous_index) <=
+           kMaxStorableSegmentCount * state_->segment_bytes;
+  });
 }
 
 void RecordStore::apply(Index index, std::span<const RecordWrite> writes) {
-  database_->apply(index, writes);
+  install(index, writes);
+  commit(index);
+}
+
+Index RecordStore::get_applied_index() const {
+  return state_->applied_index;
 }
 
 std::shared_ptr<const RecordReader> RecordStore::open_snapshot() const {
-  return std::make_shared<Snapshot>(*database_);
+  return std::make_shared<Snapshot>(*state_);
 }
 
 void RecordStore::flush() {
-  database_->flush();
+  state_->flush_commits();
+}
+
+Duration RecordStore::get_flush_cpu_time() {
+  return get_thread_cpu_time(state_->flush_thread);
 }
 
 void RecordStore::remove_permanent_records(std::function<bool(std::string_view key)> should_remove) {
-  database_->remove_permanent_records(std::move(should_remove));
+  state_->flush_commits(/*retained_bytes=*/0);
+  state_->database.remove_permanent_records(std::move(should_remove));
 }
 
 uint64_t RecordStore::get_permanent_bytes() const {
-  return database_->get_permanent_bytes();
+  return state_->database.get_permanent_bytes();
 }
 
 void RecordStore::export_to(const std::filesystem::path& directory) {
-  database_->export_to(directory);
-}
-
-void verify_record_table(const std::filesystem::path& path) {
-  rocksdb::SstFileReader reader{rocksdb::Options()};
-  rocksdb::Status status = reader.Open(path);
-  if (status.ok()) status = reader.VerifyChecksum();
-  check_store_status(status, path);
+  flush();
+  state_->database.export_to(directory);
 }
 
 }  // namespace quorate::storage

@@ -1,6 +1,6 @@
-// Committed key-value records: request IDs, jobs and sequences. The store is derived from the log and
-// has no write-ahead log of its own, so a crash takes it back to some earlier apply, never before the
-// last flush.
+// Key-value records: request IDs, jobs and sequences. As with pages, an entry's writes are first installed,
+// and then committed or discarded. The store is derived from the log and has no write-ahead log of its own,
+// so a crash takes it back to some earlier commit, never before the last flush.
 #pragma once
 
 #include <filesystem>
@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/types.h"
+#include "storage/records/record.h"
 
 namespace quorate::storage {
 
@@ -21,16 +22,6 @@ constexpr uint32_t kRecordStoreFormatVersion = 1;
 // are stored for billions of keys that no write deletes, and for lookups that mostly miss. A scan of
 // them first sorts the recent ones, which is slow.
 constexpr char kPermanentRecordKind = 'r';
-
-struct Record {
-  std::string key;
-  std::string value;
-};
-
-struct RecordWrite {
-  std::string key;
-  std::optional<std::string> value;  // nullopt deletes the record.
-};
 
 // Thread-safe. Methods throw StorageError.
 class RecordReader {
@@ -43,7 +34,7 @@ class RecordReader {
                                            size_t max_count) const = 0;
 };
 
-// As a RecordReader, it sees the latest apply.
+// As a RecordReader, it sees the last commit.
 class RecordStore : public RecordReader {
  public:
   RecordStore(const std::filesystem::path& directory, size_t memory_bytes);
@@ -58,15 +49,29 @@ class RecordStore : public RecordReader {
   // their keys. Only a master needs that.
   void start_key_filter();
 
-  // The `index` of the last apply, or 0.
-  Index get_applied_index() const;
-  // Atomically applies `writes` in order, as the state of `index`. One thread at a time.
+  // These two also see the writes that have not committed.
+  std::optional<std::string> read_installed_record(std::string_view key) const;
+  std::vector<Record> scan_installed_records(std::string_view begin, std::string_view end,
+                                             size_t max_count) const;
+
+  // Atomically adds `writes`, in order. `index` is above all that are installed. Does no I/O.
+  void install(Index index, std::span<const RecordWrite> writes);
+  // `index` is at or above that of any commit.
+  void discard_after(Index index);
+  // Commits the writes up to `index`. Blocks while the flushes are far behind. One thread at a time.
+  void commit(Index index);
+  // Installs and commits, for a store that no log feeds. `index` may be that of the last commit.
   void apply(Index index, std::span<const RecordWrite> writes);
-  // Returns the state of the last apply, unaffected by later ones. Must not outlive the store.
+  // The `index` of the last commit, or 0.
+  Index get_applied_index() const;
+  // Returns the state of the last commit, unaffected by later ones. Must not outlive the store.
   std::shared_ptr<const RecordReader> open_snapshot() const;
-  // Blocks until all earlier applies are durable.
+
+  // Blocks until all earlier commits are durable.
   void flush();
-  // Flushes, so that no crash or export keeps the removal and loses an earlier apply. Then rewrites the
+  // The CPU time that background flushes have used outside RocksDB's threads. Makes a system call.
+  Duration get_flush_cpu_time();
+  // Flushes, so that no crash or export keeps the removal and loses an earlier commit. Then rewrites the
   // records of kPermanentRecordKind without those whose key satisfies `should_remove`, and blocks until it is
   // done. Snapshots lose them too. Background threads go on applying `should_remove` until the next call.
   void remove_permanent_records(std::function<bool(std::string_view key)> should_remove);
@@ -76,13 +81,10 @@ class RecordStore : public RecordReader {
   void export_to(const std::filesystem::path& directory);
 
  private:
-  class Database;
+  struct State;
   class Snapshot;
 
-  std::unique_ptr<Database> database_;
+  const std::unique_ptr<State> state_;
 };
-
-// Reads all of a table file (*.sst) of an export. Throws CorruptionError if a block fails its checksum.
-void verify_record_table(const std::filesystem::path& path);
 
 }  // namespace quorate::storage

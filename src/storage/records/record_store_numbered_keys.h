@@ -2,7 +2,6 @@
 // so the writes fall at a few moving positions, however many records lie between those.
 #pragma once
 
-#include <rocksdb/slice_transform.h>
 #include <rocksdb/sst_partitioner.h>
 
 #include <boost/endian/conversion.hpp>
@@ -12,14 +11,6 @@
 namespace quorate::storage {
 
 constexpr size_t kNumberedKeyBytes = 1 + sizeof(uint64_t);
-
-// Gives each run of 256 numbers its own hint in the memtable, so an insert does not search the skip list.
-class NumberedKeyPrefix final : public rocksdb::SliceTransform {
- public:
-  const char* Name() const override { return "QuorateNumberedKeyPrefix"; }
-  bool InDomain(const rocksdb::Slice& key) const override { return key.size() == kNumberedKeyBytes; }
-  rocksdb::Slice Transform(const rocksdb::Slice& key) const override { return {key.data(), key.size() - 1}; }
-};
 
 // Ends a compaction's output file between kinds and at large gaps in the numbers. Otherwise one file would
 // span the head and the tail of a queue, and its next compaction would rewrite the whole queue.

@@ -11,18 +11,15 @@
 #include <array>
 #include <cstdio>
 #include <limits>
-#include <random>
 
 #include "base/descriptor_shares.h"
 #include "base/types.h"
 #include "storage/damage_state.h"
-#include "storage/records/record_store_memtable.h"
 #include "storage/records/record_store_numbered_keys.h"
 
 namespace quorate::storage {
 namespace {
 
-constexpr int kMemtableCount = 3;  // For each of the two column families.
 constexpr int kCompactionThreadCount = 3;
 constexpr int64_t kMaxWriteBytesPerSecond = 256 * kMiB;
 constexpr int64_t kRateLimiterPeriodUs = 2000;
@@ -100,16 +97,15 @@ rocksdb::BlockBasedTableOptions make_table_options(size_t cache_bytes) {
 
 }  // namespace
 
+// The buffer has two to four segments. A flush copies one into a batch, and that into a memtable.
+size_t get_max_segment_bytes(size_t memory_bytes) {
+  return std::min(memory_bytes / 12, 32 * kMiB);
+}
+
 RecordStoreOptions make_record_store_options(size_t memory_bytes) {
   rocksdb::ColumnFamilyOptions common;
   common.table_factory.reset(rocksdb::NewBlockBasedTableFactory(make_table_options(memory_bytes / 2)));
-  // All nodes get the same writes, so with equal sizes a whole quorum would flush at once.
-  std::random_device random;
-  common.write_buffer_size = std::min(memory_bytes / 2 / (2 * kMemtableCount), 64 * kMiB) / 100 *
-                             std::uniform_int_distribution<size_t>(60, 100)(random);
-  common.max_write_buffer_number = kMemtableCount;
-  common.memtable_whole_key_filtering = true;
-  common.memtable_prefix_bloom_size_ratio = 0.02;
+  common.write_buffer_size = 4 * get_max_segment_bytes(memory_bytes);  // RecordStore flushes before that.
   common.compression = rocksdb::kLZ4Compression;
   // A scan or compaction holds one block of each file of level 0, so large values must stay out of blocks.
   // A blob file is deleted with its last value. Garbage collection would rewrite failed jobs at every flush.
@@ -128,9 +124,6 @@ RecordStoreOptions make_record_store_options(size_t memory_bytes) {
   options.transient.max_bytes_for_level_base = 8 * kMiB;
   options.transient.target_file_size_base = 8 * kMiB;
   options.transient.sst_partitioner_factory = std::make_shared<NumberedKeyPartitionerFactory>();
-  options.transient.memtable_insert_with_hint_prefix_extractor = std::make_shared<NumberedKeyPrefix>();
-  options.permanent.memtable_factory = make_hashed_memtable_factory(common.write_buffer_size);
-  options.permanent.memtable_prefix_bloom_size_ratio = 0;  // The hash table is as fast.
   options.permanent.compaction_style = rocksdb::kCompactionStyleUniversal;
   options.permanent.level0_file_num_compaction_trigger = 8;
   options.permanent.compaction_options_universal.min_merge_width = 4;

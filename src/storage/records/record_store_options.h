@@ -11,7 +11,10 @@ struct RecordStoreOptions {
   rocksdb::ColumnFamilyOptions permanent;  // Keys of kPermanentRecordKind.
 };
 
-// Half of `memory_bytes` goes to memtables, and half to the cache of filters, indexes and data.
+// Of the WriteBuffer, in a store that has `memory_bytes`.
+size_t get_max_segment_bytes(size_t memory_bytes);
+
+// Half of `memory_bytes` goes to the cache of filters, indexes and data. The rest is for recent writes.
 RecordStoreOptions make_record_store_options(size_t memory_bytes);
 
 }  // namespace quorate::storage

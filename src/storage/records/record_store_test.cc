@@ -15,6 +15,7 @@
 #include "base/thread.h"
 #include "storage/damage_state.h"
 #include "storage/records/record_data_file.h"
+#include "storage/records/record_database.h"
 #include "storage/records/record_store_options.h"
 #include "storage/records/scan_page.h"
 
@@ -103,6 +104,71 @@ TEST_F(RecordStoreTest, MatchesAnOrderedMap) {
     }
     ASSERT_EQ(encode(store.scan_records(begin, end, max_count)), encode(expected));
     ASSERT_EQ(store.read_record(end), model.contains(end) ? std::optional(model[end]) : std::nullopt);
+  }
+}
+
+// Segments are a few KiB here, so background flushes, snapshots and discards meet in every order.
+TEST_F(RecordStoreTest, EveryViewMatchesAnOrderedMapThroughDiscardsAndRestarts) {
+  using Model = std::map<std::string, std::string>;
+  constexpr size_t kSmallMemoryBytes = 256 * kKiB;
+  std::mt19937_64 random(2);
+  const auto make_key = [&] {
+    std::string key(random() % 2 == 0 ? 1 : 8, "pqrs"[random() % 4]);
+    for (size_t count = random() % 5; count > 0; --count) key += "\0a\xff"[random() % 3];
+    return key;
+  };
+  const auto expect_view = [&](const Model& model, const auto& read_record, const auto& scan_records) {
+    const std::string begin = random() % 4 == 0 ? "" : make_key();
+    const std::string end = random() % 4 == 0 ? "\xff\xff" : make_key();
+    const size_t max_count = size_t{1} << random() % 11;
+    std::vector<Record> expected;
+    for (const auto& [key, value] : model) {
+      if (begin <= key && key < end && expected.size() < max_count) expected.push_back({key, value});
+    }
+    ASSERT_EQ(encode(scan_records(begin, end, max_count)), encode(expected));
+    ASSERT_EQ(read_record(end), model.contains(end) ? std::optional(model.at(end)) : std::nullopt);
+  };
+
+  std::vector<Model> models(1);  // By index.
+  for (int round = 0; round < 4; ++round) {
+    RecordStore store(get_path(), round % 2 == 0 ? kSmallMemoryBytes : kMemoryBytes);
+    if (round >= 2) store.start_key_filter();
+    ASSERT_LT(store.get_applied_index().value, models.size());
+    models.resize(store.get_applied_index().value + 1);
+    std::array<std::pair<std::shared_ptr<const RecordReader>, Index>, 4> snapshots;
+    for (int step = 0; step < 400; ++step) {
+      Model& model = models.emplace_back(Model(models.back()));
+      std::vector<RecordWrite> writes(random() % 30);
+      for (RecordWrite& write : writes) {
+        write.key = make_key();
+        model.erase(write.key);
+        if (random() % 3 != 0)
+          write.value = model[write.key] = std::string(random() % 3 * 9, "xyz"[step % 3]);
+      }
+      store.install({models.size() - 1}, writes);
+
+      const Index applied_index = store.get_applied_index();
+      const Index index = applied_index + random() % (models.size() - applied_index.value);
+      if (random() % 10 == 0) {
+        store.discard_after(index);
+        models.resize(index.value + 1);
+      } else if (random() % 3 == 0) {
+        store.commit(index);
+      }
+      if (random() % 100 == 0) store.flush();
+
+      auto& [snapshot, snapshot_index] = snapshots.at(random() % snapshots.size());
+      if (!snapshot || random() % 8 == 0) {
+        snapshot = store.open_snapshot();
+        snapshot_index = store.get_applied_index();
+      }
+      ASSERT_NO_FATAL_FAILURE(expect_view(models[snapshot_index.value],
+                                          std::bind_front(&RecordReader::read_record, snapshot),
+                                          std::bind_front(&RecordReader::scan_records, snapshot)));
+      ASSERT_NO_FATAL_FAILURE(expect_view(models.back(),
+                                          std::bind_front(&RecordStore::read_installed_record, &store),
+                                          std::bind_front(&RecordStore::scan_installed_records, &store)));
+    }
   }
 }
 

@@ -1,7 +1,10 @@
 // The byte limit of one scan of records, without which a page of large records could exhaust the memory.
 #pragma once
 
-#include "storage/records/record_store.h"
+#include <span>
+
+#include "base/types.h"
+#include "storage/records/record.h"
 
 namespace quorate::storage {
 

@@ -1,0 +1,201 @@
+#include "storage/records/write_buffer.h"
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "storage/records/scan_page.h"
+#include "storage/records/write_segment.h"
+
+namespace quorate::storage {
+namespace {
+
+// Bounds of the keys that one step of a scan takes from a segment. Many may be deletions.
+constexpr size_t kMinPageKeyCount = 64;
+constexpr size_t kMaxPageKeyCount = 1024;
+
+struct KeyLess {
+  using is_transparent = void;
+
+  static std::string_view get_key(std::string_view key) { return key; }
+  static std::string_view get_key(const BufferedWrite* write) { return write->get_key(); }
+  bool operator()(const auto& left, const auto& right) const { return get_key(left) < get_key(right); }
+};
+
+}  // namespace
+
+struct WriteBuffer::Segment : WriteSegment {
+  using WriteSegment::WriteSegment;
+
+  struct SortedKind {
+    size_t end_position = 0;  // The writes before it are in `last_writes`.
+    absl::btree_set<const BufferedWrite*, KeyLess> last_writes;
+  };
+
+  bool is_stored() const { return stored_count == get_writes().size(); }
+
+  size_t stored_count = 0;
+  absl::btree_map<char, SortedKind> sorted_kinds;  // Guarded by `scan_mutex_`, unlike the rest.
+};
+
+// The last visible write to each key from a scan's position up to `end`.
+struct WriteBuffer::Page {
+  std::vector<std::shared_ptr<Segment>> segments;
+  absl::btree_map<std::string_view, std::optional<std::string_view>> values;  // May go on past `end`.
+  std::string end;
+};
+
+void WriteBuffer::add_writes(Index index, std::span<const RecordWrite> writes) {
+  const std::lock_guard lock(mutex_);
+  if (segments_.empty() || segments_.back()->is_full())
+    segments_.push_back(std::make_shared<Segment>(segment_bytes_));
+  for (const RecordWrite& write : writes) segments_.back()->add_write(index, write);
+}
+
+void WriteBuffer::discard_after(Index index) {
+  const std::lock_guard scan_lock(scan_mutex_);
+  const std::lock_guard lock(mutex_);
+  for (const std::shared_ptr<Segment>& segment : segments_) {
+    if (segment->get_last_index() <= index) continue;
+    segment->discard_after(index);
+    segment->sorted_kinds.clear();
+  }
+}
+
+std::optional<WriteBuffer::RecordValue> WriteBuffer::find_record(std::string_view key,
+                                                                 Index max_index) const {
+  const std::lock_guard lock(mutex_);
+  for (const std::shared_ptr<Segment>& segment : segments_) segment->prefetch_key(key);
+  for (const std::shared_ptr<Segment>& segment : std::views::reverse(segments_)) {
+    if (const BufferedWrite* write = segment->find_write(key, max_index))
+      return std::make_optional<RecordValue>(write->get_value());
+  }
+  return std::nullopt;
+}
+
+std::vector<Record> WriteBuffer::scan_records(std::string_view begin, std::string_view end, size_t max_count,
+                                              Index max_index, Scan scan_stored) const {
+  std::vector<Record> records;
+  size_t value_bytes = 0;
+  for (std::string position(begin); position < end && records.size() < max_count;) {
+    const size_t missing_count = max_count - records.size();
+    Page page =
+        read_page(position, end, std::clamp(missing_count, kMinPageKeyCount, kMaxPageKeyCount), max_index);
+    const size_t stored_count = std::max(missing_count, page.values.size());
+    const std::vector<Record> stored = scan_stored(position, page.end, stored_count);
+    if (is_scan_page_full(stored, stored_count)) page.end = stored.back().key + '\0';
+    for (const Record& record : stored) page.values.try_emplace(record.key, record.value);
+
+    for (const auto& [key, value] : page.values) {
+      if (key >= page.end) break;
+      if (!value) continue;
+      records.push_back({std::string(key), std::string(*value)});
+      value_bytes += value->size();
+      if (records.size() == max_count || value_bytes >= kMaxScanPageBytes) return records;
+    }
+    position = std::move(page.end);
+  }
+  return records;
+}
+
+size_t WriteBuffer::get_storable_bytes(Index max_index) const {
+  const std::lock_guard lock(mutex_);
+  size_t byte_count = 0;
+  for (const std::shared_ptr<Segment>& segment : segments_) {
+    if (segment->is_full() && !segment->is_stored() && segment->get_last_index() <= max_index)
+      byte_count += segment->get_bytes();
+  }
+  return byte_count;
+}
+
+WriteBuffer::WriteList WriteBuffer::list_unstored_writes(Index max_index) const {
+  constexpr size_t kMaxCopiedCount = 4096;  // For each use of the lock.
+  WriteList list;
+  std::unique_lock lock(mutex_);
+  size_t write_count = 0;
+  for (const std::shared_ptr<Segment>& segment : segments_) {
+    const auto unstored = segment->get_writes().subspan(segment->stored_count);
+    const size_t count =
+        std::ranges::upper_bound(unstored, max_index, {}, &BufferedWrite::index) - unstored.begin();
+    if (count != 0) list.segments.emplace_back(segment, segment->stored_count + count);
+    write_count += count;
+  }
+  lock.unlock();
+
+  list.writes.resize(write_count);
+  auto output = list.writes.begin();
+  for (const auto& [segment, end_position] : list.segments) {
+    for (size_t position = segment->stored_count; position < end_position; position += kMaxCopiedCount) {
+      const std::lock_guard copy_lock(mutex_);
+      output = std::copy_n(&segment->get_writes()[position],
+                           std::min(kMaxCopiedCount, end_position - position), output);
+    }
+  }
+  return list;
+}
+
+void WriteBuffer::mark_stored(const WriteList& list) {
+  const std::lock_guard lock(mutex_);
+  for (const auto& [segment, end_position] : list.segments) segment->stored_count = end_position;
+}
+
+void WriteBuffer::release_segments(size_t retained_bytes) {
+  std::vector<std::shared_ptr<Segment>> released;  // Freed after the unlock.
+  const std::lock_guard lock(mutex_);
+  size_t byte_count = 0;
+  for (const std::shared_ptr<Segment>& segment : segments_) byte_count += segment->get_bytes();
+  while (byte_count > retained_bytes && segments_.front()->is_stored()) {
+    byte_count -= released.emplace_back(std::move(segments_.front()))->get_bytes();
+    segments_.erase(segments_.begin());
+  }
+}
+
+// The page ends with the kind of `begin` at the latest.
+WriteBuffer::Page WriteBuffer::read_page(std::string_view begin, std::string_view end, size_t max_count,
+                                         Index max_index) const {
+  const char kind = begin.empty() ? '\0' : begin.front();
+  const std::string next_kind(1, static_cast<char>(kind + 1));
+  Page page{.end = std::string(kind == '\xff' ? end : std::min<std::string_view>(end, next_kind))};
+  const std::lock_guard scan_lock(scan_mutex_);
+  {
+    const std::lock_guard lock(mutex_);
+    page.segments = segments_;
+  }
+  for (const std::shared_ptr<Segment>& segment : std::views::reverse(page.segments)) {
+    sort_new_keys(*segment, kind);
+    const auto& last_writes = segment->sorted_kinds[kind].last_writes;
+    size_t key_count = 0;
+    for (auto next = last_writes.lower_bound(begin); next != last_writes.end(); ++next) {
+      const BufferedWrite* write = *next;
+      if (write->get_key() >= page.end) break;
+      if (key_count++ == max_count) {
+        page.end = write->get_key();
+        break;
+      }
+      while (write != nullptr && write->index > max_index) write = write->previous;
+      if (write != nullptr) page.values.try_emplace(write->get_key(), write->get_value());
+    }
+  }
+  return page;
+}
+
+// Requires `scan_mutex_`.
+void WriteBuffer::sort_new_keys(Segment& segment, char kind) const {
+  auto& [end_position, last_writes] = segment.sorted_kinds[kind];
+  std::vector<const BufferedWrite*> writes;
+  {
+    const std::lock_guard lock(mutex_);
+    const std::string_view kinds = segment.get_kinds();
+    for (size_t position = end_position; (position = kinds.find(kind, position)) != kinds.npos; ++position)
+      writes.push_back(segment.get_writes()[position]);
+    end_position = kinds.size();
+  }
+  for (const BufferedWrite* write : sort_last_writes(writes)) {
+    const auto [position, is_new] = last_writes.insert(write);
+    if (!is_new) last_writes.insert(last_writes.erase(position), write);
+  }
+}
+
+}  // namespace quorate::storage

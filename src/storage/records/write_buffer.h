@@ -1,0 +1,69 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <memory>
+#include <mutex>
+
+#include "base/adaptive_mutex.h"
+#include "storage/records/buffered_write.h"
+#include "storage/records/record.h"
+
+namespace quorate::storage {
+
+// The most recent writes to records, committed or not, each with its log index. They stay until RocksDB has
+// them and their memory is needed, so a reader that looks here first and in RocksDB afterwards misses none.
+// Thread-safe. See journal/record-buffer.md.
+class WriteBuffer {
+ private:
+  struct Segment;
+
+ public:
+  using RecordValue = std::optional<std::string>;  // nullopt for a deleted record.
+  // Has the contract of RecordReader::scan_records.
+  using Scan =
+      absl::FunctionRef<std::vector<Record>(std::string_view begin, std::string_view end, size_t max_count)>;
+
+  struct WriteList {
+    std::vector<const BufferedWrite*> writes;  // Oldest first.
+    // They keep the writes in memory. Each has the position after its last listed write.
+    std::vector<std::pair<std::shared_ptr<Segment>, size_t>> segments;
+  };
+
+  // Memory is allocated and released in segments of about `segment_bytes`.
+  explicit WriteBuffer(size_t segment_bytes) : segment_bytes_(segment_bytes) {}
+
+  // `index` must not be below that of the last writes.
+  void add_writes(Index index, std::span<const RecordWrite> writes);
+  // No later write may have been listed by list_unstored_writes.
+  void discard_after(Index index);
+
+  // Returns nullopt if there is no write to `key` at or below `max_index`.
+  std::optional<RecordValue> find_record(std::string_view key, Index max_index) const;
+  // Returns what `scan_stored` would, had it the writes up to `max_index`. The first scan of a kind of record
+  // sorts its keys, and later ones only the new keys.
+  std::vector<Record> scan_records(std::string_view begin, std::string_view end, size_t max_count,
+                                   Index max_index, Scan scan_stored) const;
+
+  // The size of the full segments that end at or below `max_index`, and are not stored yet.
+  size_t get_storable_bytes(Index max_index) const;
+
+  // These three have one caller at a time.
+  WriteList list_unstored_writes(Index max_index) const;
+  void mark_stored(const WriteList& list);
+  // Frees the oldest segments, while they are stored and more than `retained_bytes` remain.
+  void release_segments(size_t retained_bytes);
+
+ private:
+  struct Page;
+
+  Page read_page(std::string_view begin, std::string_view end, size_t max_count, Index max_index) const;
+  void sort_new_keys(Segment& segment, char kind) const;
+
+  const size_t segment_bytes_;
+  mutable std::mutex scan_mutex_;  // Locked before `mutex_`.
+  mutable AdaptiveMutex mutex_;
+  std::vector<std::shared_ptr<Segment>> segments_;  // Oldest first.
+};
+
+}  // namespace quorate::storage
