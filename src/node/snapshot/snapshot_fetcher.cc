@@ -107,6 +107,9 @@ void SnapshotFetcher::repair_damage() {
 void SnapshotFetcher::try_transfer(NodeId source, Index min_index, bool accepts_damaged_pages) {
   try {
     SnapshotClient client(rpc_, source, {.accepts_damaged_pages = accepts_damaged_pages});
+    // The source's last checkpoint may be older than the master's, up to which that trims its log.
+    const snapshot_protocol::SourceState state = client.call_source(snapshot_protocol::Describe{});
+    if (state.is_current && !accepts_damaged_pages) min_index = std::max(min_index, state.commit_index);
     SnapshotReceiver receiver = prepare_receiver(client, min_index);
     if (accepts_damaged_pages) directory_.mark_incoming_snapshot_partial();
     receiver.receive_snapshot();
