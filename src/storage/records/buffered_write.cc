@@ -54,7 +54,7 @@ class WriteSorter {
   void load_digits(std::span<Item> items, size_t offset) const {
     for (size_t index = 0; index < items.size(); ++index) {
       if (index + 2 * kPrefetchDistance < items.size()) {
-        __builtin_prefetch(&writes_[items[index + 2 * kPrefetchDistance].position]);
+        __builtin_prefetch(static_cast<const void*>(&writes_[items[index + 2 * kPrefetchDistance].position]));
         __builtin_prefetch(writes_[items[index + kPrefetchDistance].position]);
       }
       const std::string_view remainder = writes_[items[index].position]->get_key().substr(offset);
