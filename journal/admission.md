@@ -178,3 +178,14 @@ so the gain is not shown.
 
 Two tests left with the search by the log's rate. `LatencyReturnsToItsTargetAfterTheStalls` passes for all ten seeds. `HoldsGoodputThroughLongStalls` fails all 20 assertions:
 the first seed completes 71% of the capacity with stalls of up to 100 ms, and the test requires 90%. It reports that as a skip, and fails if it starts to pass.
+
+## Two leaks in a storm
+
+Under the thread sanitizer, `retry-storm --rate 1200` on a link of 3 Mbit/s acknowledged nothing for 9 s in one run, and failed its test in three of three further runs.
+
+| leak | evidence | change |
+| --- | --- | --- |
+| Both detectors ran on completions, and the flood detector needed 2,048 writes. A link that carries 450 a second is seconds behind by then, and writes that have timed out are no completions. | In three of four runs, at most 10 refusals in the first second. | A timer starts the window at 256 writes, if they have grown for 200 ms and need 1.5 s at the best recent rate. It then started within 0.3 s. |
+| The generator closes connections that are silent for 300 ms. For a moment a node then had under three busy connections, whose pipelines the window does not limit. | 376 outstanding writes with a window of 16. | The exemption needs a whole second with under three. |
+
+The first change alone did not make the test pass in three copies at once. With both, one copy alone acknowledged 576 to 657 writes a second late in the storm. The second was not measured alone.

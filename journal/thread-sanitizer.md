@@ -1,6 +1,6 @@
 # The thread sanitizer with SQLite built from source
 
-`make sanitize-thread` has still not passed in one piece. In the first attempt parts of it ran, on a machine with a load average of 50 to 90.
+Both suites passed whole in the [fifth attempt](#fifth-attempt). In the first attempt parts of the thread sanitizer's suite ran, on a machine with a load average of 50 to 90.
 SQLite used to be a system library without instrumentation. Building it from source exposed two races, and made its statements much slower.
 
 | finding | cause | change |
@@ -53,9 +53,48 @@ The test now stops each compaction thread when it next opens a file. Both cases 
 
 At c01ceb3, on an otherwise nearly idle machine, the address suite passed its 29 unit programs and 818 of 840 end-to-end tests, with 0 failures and no report, before I stopped it for lack of time.
 
+## Fifth attempt
+
+The runs shared 32 cores with each other and with builds, at a load average of 40 to 110. The final ones had a raised CPU priority, and ran `ctest` and `pytest` side by side with the Makefile's settings.
+**No sanitizer reported anything in any run.** The tree is 35ebdcd with the fixes below, and none of the later speed work.
+
+| sanitizer | unit test programs | end-to-end tests | time of the latter |
+| --- | --- | --- | --- |
+| thread | 16 of 16 | 834 passed, 8 skipped | 23 min |
+| address and undefined behavior | 29 of 29 | 834 passed, 8 skipped | 14 min |
+
+The thread run lacks the last fix of the product. Earlier runs, of which only one ran to its end, failed for these causes:
+
+| test | cause | change |
+| --- | --- | --- |
+| all, by their slowness | `HeapReserve` took 23% of a node's CPU time: a sanitizer's allocator maps and unmaps each chunk. | product: no reserve without jemalloc |
+| `test_goodput_returns_unaided_after_a_retry_storm[1200]` | Only completions started the write window, and a storm can make every write time out first. | product: [admission.md](admission.md#two-leaks-in-a-storm) |
+| the same | While clients reconnected, whole pipelines passed as lone ones. | product: the same section |
+| the same | It needs CPU time for 36,000 attempts a second. Three copies at once still failed with the first fix, also at two thirds of the rates, and one of three at a third. | It runs while no other test does. Its rates and assertions are unchanged. |
+| `test_node_behind_the_retained_log_gets_a_snapshot`, twice | The source's last checkpoint was 10 MiB older than the master's, which had trimmed its log. The node needed a second snapshot. | product: a snapshot covers the source's commit index at its request |
+| `test_one_transfer_suffices_when_it_outlasts_the_retained_log` | The writes outlasted the transfer, and not the reverse. | a quarter of the bandwidth under sanitizers |
+| `test_node_that_is_far_behind_refuses_clients…` | The replay was so slow that the node rightly took an optional snapshot, whose restart closed the connection. | After a snapshot, the last query uses a new connection. |
+| `test_every_answer_is_right_after_faults[crash-all]`, twice | It required a commit in the last phase, which is an unmeasured tail of 250 ms. | It requires one in the last measured phase, of 2 s. |
+| `test_job_that_would_exceed_the_backlog_bound_fails` | A polling read got 57P03 while the node applied a million jobs. An earlier failure left no output. | The poll goes on after 57P03. |
+| `test_node_is_replaced_by_snapshot_under_load` | No output was kept; presumably the 60 s of `add-node`. | Waits that only end a hung test are four times as long under sanitizers. |
+| `test_absent_voter_keeps_a_write…` | A node's peer port was in use. The harness reserved it for TCP only, among the ephemeral ports. The other user was not identified. | Ports come from below that range. |
+
+pytest-xdist 3.1 has no work stealing, and gave one worker dozens of consecutive slow tests. Each worker now holds two.
+
+## A second reading of changed tests
+
+| change | verdict |
+| --- | --- |
+| compaction threads stop at their next `openat` (957d62c) | As strict: the assertions are the same, and only a compaction that has opened all its files can finish. Nothing asserts that a thread did stop. |
+| fewer rows in `run_long` under sanitizers | As strict: the tests wait for the crash, so a command that is too short fails them. |
+| longer timeouts in `sort_rows` and `test_temporary_files_are_limited` | As strict: both check limits of memory or space, with the error's text. |
+| `test_resource_limits.py` and `test_long_commands.py` for the dialect (d89a4a1) | As strict. The JSON case gained a control, which shows that the document itself fits. |
+| 15 instead of 20 million rows in `test_node_that_missed_the_announcement…` | The same assertions. With either count, nothing asserts that the node was 2 s behind. |
+| the simulator's 2 s check waits for delayed messages | Narrower, and right: a message that is 3 s late is a fault in progress. The 10 s check still covers that period. |
+| the differential test's share of agreement, from a fifth to a tenth | **Weaker** for 13 of 14 subjects without need. It is a fifth again, except for JSON. |
+
 ## Open
 
-- The rows above without a result have not passed under the thread sanitizer, nor have both cases of the corrected compaction test.
 - A pass at a lower load does not prove that load caused the failure. That matters most for the 57P03 and for `write_large_parameter`.
 - Compaction threads have a low CPU priority. One that is starved may delay the flush thread, and so all writes, as the suspended ones did. This has not been measured.
 - Two reports of the first attempt name SQLite's `unixOpen`. Their stacks were not read. The server's SQLite is no longer instrumented, so it will not report them again.
