@@ -125,8 +125,10 @@ RecordStoreOptions make_record_store_options(size_t memory_bytes) {
   options.transient.target_file_size_base = 8 * kMiB;
   options.transient.sst_partitioner_factory = std::make_shared<NumberedKeyPartitionerFactory>();
   options.permanent.compaction_style = rocksdb::kCompactionStyleUniversal;
-  options.permanent.level0_file_num_compaction_trigger = 8;
-  options.permanent.compaction_options_universal.min_merge_width = 4;
+  options.permanent.level0_file_num_compaction_trigger = 12;
+  options.permanent.compaction_options_universal.min_merge_width = 6;
+  // No key is written twice, so merging all runs would free nothing.
+  options.permanent.compaction_options_universal.max_size_amplification_percent = 100'000;
   options.permanent.compaction_options_universal.size_ratio = 20;
   options.permanent.num_levels = 20;
   // A compaction holds its output file's filter and index outside the block cache, 2 bytes for each key.

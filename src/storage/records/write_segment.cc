@@ -9,7 +9,7 @@ constexpr size_t kChunkBytes = 64 * kKiB;
 constexpr size_t kMaxSharedChunkWriteBytes = kChunkBytes / 8;  // A larger write has a chunk of its own.
 constexpr size_t kTypicalWriteBytes = 150;
 // Of the hash index, the list of writes and the order for scans.
-constexpr size_t kIndexBytesPerWrite = 32;
+constexpr size_t kIndexBytesPerWrite = 40;
 
 }  // namespace
 
@@ -19,7 +19,7 @@ WriteSegment::WriteSegment(size_t capacity_bytes)
   const size_t reserved_count = capacity_count_ + capacity_count_ / 64;
   writes_.reserve(reserved_count);
   kinds_.reserve(reserved_count);
-  last_writes_.reserve(reserved_count);
+  last_writes_.reserve(2 * capacity_count_);  // In a fuller table, an absent key costs several cache misses.
 }
 
 void WriteSegment::add_write(Index index, const RecordWrite& write) {
