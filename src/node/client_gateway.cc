@@ -2,11 +2,27 @@
 
 #include "base/memory/memory_shares.h"
 #include "base/sqlstate.h"
+#include "dialect/memory_size.h"
 
 namespace quorate::node {
 namespace {
 
 constexpr ConnectionId kInternalConnectionId = 0;
+
+// Allocates once, unless the command has several statements.
+std::string encode_command(sql::Command command) {
+  constexpr size_t kFixedBytes = 64;
+  constexpr size_t kParameterBytes = 4;
+  std::string work;
+  if (command.statements.size() == 1) {
+    const sql::Statement& statement = command.statements.front();
+    work.reserve(kFixedBytes + statement.text.size() + statement.copy_data.size() +
+                 kParameterBytes * statement.parameters.size() +
+                 sql::count_content_bytes(statement.parameters));
+  }
+  encode_to(work, execution::Work(std::move(command)));
+  return work;
+}
 
 }  // namespace
 
@@ -18,7 +34,7 @@ ClientGateway::ClientGateway(execution::Replica& replica, WriteRouter& writes, R
       readers_(replica, sequences_) {}
 
 void ClientGateway::submit_write(WriteRequest request, Callback<WriteOutcome> on_outcome) {
-  std::string work = encode(execution::Work(std::move(request.command)));
+  std::string work = encode_command(std::move(request.command));
   if (is_stopping_) {
     on_outcome({.result = {.error = Error{sqlstate::kCannotConnectNow, "this node is shutting down"}}});
   } else if (work.size() > get_memory_shares().max_command_bytes) {

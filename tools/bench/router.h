@@ -13,7 +13,7 @@ namespace quorate::bench {
 class Router {
  public:
   static constexpr Micros kMaintenanceInterval = 10 * kMillisecond;
-  static constexpr size_t kBarrierConnectionCount = 32;
+  static constexpr size_t kBarrierConnectionCount = 48;
 
   Router(LoadState& state, const std::string& site, size_t threads_per_site, NodeClient::Handler& handler);
   ~Router();

@@ -25,8 +25,8 @@ void configure_clients(const Topology& topology, LoadOptions& load) {
     const bool is_synchronous = topology.engine == Engine::kPostgresSynchronous;
     load.client_sites.resize(1);
     load.reads_per_write = 0;
-    load.write_connection_count = load.write_connection_count.value_or(is_synchronous ? 600 : 24);
-    if (is_synchronous) load.max_write_depth = 1;
+    load.write_connection_count = load.write_connection_count.value_or(is_synchronous ? 600 : 16);
+    load.max_write_depth = is_synchronous ? 1 : 64;
   }
   if (load.only_site && std::ranges::count(load.client_sites, *load.only_site) == 0) {
     throw std::runtime_error(
