@@ -1,6 +1,7 @@
 // The event loop, and the creation of requests. generator_replies.cc has what follows a request.
 #include "tools/bench/generator.h"
 
+#include <sched.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -22,6 +23,16 @@ constexpr double kDuplicateFraction = 0.01;
 // Duplicates arrive both while the original is in flight and after it has committed.
 constexpr Micros kMaxDuplicateDelay = 100 * kMillisecond;
 
+// Real clients do not wait for the servers' or the emulator's CPUs. The kernel moves a preempted real-time
+// thread to an idle CPU at once, and leaves an ordinary one queued for many milliseconds. But a real-time
+// thread could starve nodes that share its CPUs. Both need CAP_SYS_NICE. See journal/load-generator.md.
+void raise_priority(bool has_own_cpus) {
+  prctl(PR_SET_TIMERSLACK, 1);
+  setpriority(PRIO_PROCESS, gettid(), kNiceness);
+  const sched_param parameters{.sched_priority = 1};
+  if (has_own_cpus) sched_setscheduler(0, SCHED_RR, &parameters);
+}
+
 Micros get_thread_cpu_time() {
   timespec time{};
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
@@ -41,9 +52,7 @@ Generator::Generator(LoadState& state, History& history, size_t thread_index, si
       thread_(start_thread("bench-load", [this] { run_event_loop(); })) {}
 
 void Generator::run_event_loop() {
-  prctl(PR_SET_TIMERSLACK, 1);
-  // Real clients do not wait for the servers' cores. This takes effect only with CAP_SYS_NICE.
-  setpriority(PRIO_PROCESS, gettid(), kNiceness);
+  raise_priority(state_.topology.has_client_cpus);
   Micros next_maintenance_time = 0;
   while (!state_.is_stopping) {
     now_ = state_.get_time();

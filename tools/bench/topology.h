@@ -16,6 +16,7 @@ struct Topology {
   Engine engine = Engine::kQuorate;
   ClusterConfig config;  // With PostgreSQL, the first node is the primary.
   std::string user = "admin";
+  bool has_client_cpus = false;  // No node runs on the CPUs of this process, but the emulator may.
   bool has_status_endpoints = false;
   // True if all nodes are on the clients' machine, so a client that uses another site's node does not pay
   // the round trip, and the generator must add it.

@@ -22,7 +22,7 @@ constexpr int kMaxPacketsPerTurn = 16;
 // Without the privilege it keeps the default policy, and delays are less exact on a busy machine.
 void minimize_wakeup_delay() {
   prctl(PR_SET_TIMERSLACK, 1);
-  const sched_param parameters{.sched_priority = 1};
+  const sched_param parameters{.sched_priority = 2};  // Above the load generator's.
   sched_setscheduler(0, SCHED_FIFO, &parameters);
 }
 
