@@ -128,7 +128,7 @@ void Node::restore_disk(const SimulatedFileSystem& copy, bool is_detectable) {
   QUORATE_CHECK(!is_running());
   disk_ = copy.clone();
   is_copy_detected_ = is_detectable;
-  has_bad_disk_ = true;
+  has_bad_disk_ = has_restored_disk_ = true;
   has_undetectable_rollback_ = !is_detectable;
 }
 
@@ -164,6 +164,9 @@ void Node::process_output() {
     if (environment_.nodes.contains(to)) environment_.network.send_message(id_, to, message);
   }
 
+  // A peer that knew a start before the rollback may reveal it late. The node then recovers again.
+  if (has_restored_disk_ && !core.get_alarm() && !core.get_restart_state().is_recovered)
+    has_recovered_ = false;
   if (!has_recovered_ && core.get_role() != consensus::Role::kRecovering) {
     has_recovered_ = has_ever_recovered_ = true;
     has_bad_disk_ = has_undetectable_rollback_ = false;

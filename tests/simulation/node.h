@@ -142,6 +142,7 @@ class Node {
   bool has_recovered_ = false;
   bool has_ever_recovered_ = false;
   bool has_bad_disk_ = true;
+  bool has_restored_disk_ = false;  // Ever.
   bool has_undetectable_rollback_ = false;
   consensus::LogShape flushed_shape_;
   Index checkpoint_index_;

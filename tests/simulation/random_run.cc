@@ -137,6 +137,12 @@ Duration run_phases(Cluster& cluster, FaultInjector& injector, size_t phase_coun
   cluster.run_for(std::max(cluster.environment.network.get_disorder_end() - cluster.get_time(), Duration()));
   if (!cluster.commit_write(kLivenessTimeout)) throw PromiseViolation("no commit without any fault");
   const consensus::Membership membership = cluster.find_master()->get_core().get_membership();
+  // Returns false if the quorum has lost a node that had to recover again.
+  const auto expect_commit = [&](Duration timeout, std::string_view quorum_state) {
+    if (cluster.commit_write(timeout)) return true;
+    if (!has_healthy_quorum(cluster, membership, /*must_be_current=*/false)) return false;
+    throw PromiseViolation(fmt::format("no commit although a connected, healthy quorum {}", quorum_state));
+  };
   Duration longest_wait{};
   cluster.set_write_load(30ms);
   for (size_t phase = 0; phase < phase_count; ++phase) {
@@ -144,12 +150,10 @@ Duration run_phases(Cluster& cluster, FaultInjector& injector, size_t phase_coun
     if (scheduler.draw_chance(0.7)) {
       const TimePoint start = cluster.get_time();
       if (has_healthy_quorum(cluster, membership, /*must_be_current=*/true)) {
-        if (!cluster.commit_write(kResumeTimeout))
-          throw PromiseViolation("no commit although a connected, healthy quorum is current");
-        longest_wait = std::max(longest_wait, cluster.get_time() - start);
+        if (expect_commit(kResumeTimeout, "is current"))
+          longest_wait = std::max(longest_wait, cluster.get_time() - start);
       } else if (has_healthy_quorum(cluster, membership, /*must_be_current=*/false)) {
-        if (!cluster.commit_write(kLivenessTimeout))
-          throw PromiseViolation("no commit although a connected, healthy quorum could catch up");
+        expect_commit(kLivenessTimeout, "could catch up");
       } else {
         cluster.commit_write(kStalledPhaseDuration);
       }
