@@ -22,9 +22,6 @@ struct Options {
   // to spare. See journal/replication-fan-out.md.
   bool sends_to_each_voter = false;
 
-  // Up to this rate, each voter gets its own copy all the same, which saves the relay's hop.
-  size_t max_unrelayed_bytes_per_second = 640 * kKiB;
-
   // Followers send their votes to every voter, not only to the master and within their site. While a voter is
   // down, that saves some sites the detour through the master: 5 ms of 50 in three sites of two voters. It is
   // off because it more than doubles the messages for each batch. Turn it on for five or more sites.

@@ -40,9 +40,7 @@ struct Progress {
   ByteWindow unvoted;
   Duration queue_delay{};               // How much longer than a round trip its last receipt took.
   std::optional<RelayedRange> relayed;  // Until it has received them.
-  // When a link of Options::max_unrelayed_bytes_per_second would have carried all that it was sent.
-  TimePoint drain_time;
-  TimePoint relay_bypass_end;  // Until then it is sent its own copy.
+  TimePoint relay_bypass_end;           // Until then it is sent its own copy.
 
   // It had voted for the whole log as of `caught_up_time`. The marker is the next such sample.
   TimePoint caught_up_time;

@@ -4,12 +4,6 @@
 #include <utility>
 
 namespace quorate::consensus {
-namespace {
-
-// At Options::max_unrelayed_bytes_per_second, a burst of this long still needs no relay.
-constexpr Duration kUnrelayedBurstDuration = 25ms;
-
-}  // namespace
 
 Replicator::Replicator(Context& context, const PeerMonitor& peers) : context_(context), peers_(peers) {
   update_followers();
@@ -211,17 +205,6 @@ bool Replicator::should_wait_for_site(const Progress& follower) const {
   });
 }
 
-// Returns the drain time after `byte_count` more. Its limit lets a light load follow a heavy one soon.
-TimePoint Replicator::get_drain_time(const Progress& follower, size_t byte_count) const {
-  const TimePoint limit = context_.now + 2 * kUnrelayedBurstDuration;
-  const size_t rate = context_.options.max_unrelayed_bytes_per_second;
-  return rate == 0
-             ? limit
-             : std::min(std::max(follower.drain_time, context_.now) +
-                            Duration(1s) * static_cast<int64_t>(byte_count) / static_cast<int64_t>(rate),
-                        limit);
-}
-
 void Replicator::send_batches(Progress& follower) {
   LocalLog& log = context_.log;
   while (follower.next_index <= log.get_end().index && can_send(follower) &&
@@ -258,7 +241,6 @@ void Replicator::send_append(Progress& follower, std::vector<Batch> batches) {
     receiver.announced_site_index = site_index;
     receiver.announced_commit_index = std::min(context_.log.get_commit_index(), range.last_index);
     if (range.byte_count == 0) return;
-    receiver.drain_time = get_drain_time(receiver, range.byte_count);
     receiver.next_index = range.last_index + 1;
     receiver.unreceived.add_range(range);
     receiver.unvoted.add_range(range);
@@ -273,7 +255,6 @@ void Replicator::send_append(Progress& follower, std::vector<Batch> batches) {
         append.relay_to.push_back(other.id);
     }
     if (other.next_index != first_index || !can_share_copy(follower, other)) continue;
-    if (get_drain_time(other, range.byte_count) < context_.now + kUnrelayedBurstDuration) continue;
     if (context_.now < other.relay_bypass_end || !can_send(other) || !can_relay(follower)) continue;
     append.relay_to.push_back(other.id);
     if (range.byte_count > 0) {

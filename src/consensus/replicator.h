@@ -10,7 +10,7 @@
 namespace quorate::consensus {
 
 // Streams a master's log to the voters and learners. Followers of a remote site that need the same
-// batches get one copy, which the first of them relays, unless the load is light.
+// batches get one copy, which the first of them relays.
 class Replicator {
  public:
   Replicator(Context& context, const PeerMonitor& peers);
@@ -48,7 +48,6 @@ class Replicator {
   bool is_in_same_remote_site(const Progress& follower, const Progress& other) const;
   bool can_share_copy(const Progress& follower, const Progress& other) const;
   bool should_wait_for_site(const Progress& follower) const;
-  TimePoint get_drain_time(const Progress& follower, size_t byte_count) const;
   void send_batches(Progress& follower);
   void send_append(Progress& follower, std::vector<Batch> batches);
   SharedVotes get_uncommitted_votes() const;

@@ -33,7 +33,6 @@ void draw_options(Cluster& cluster) {
 
   consensus::Options& options = environment.options;
   options.sends_to_each_voter = scheduler.draw_chance(0.2);
-  options.max_unrelayed_bytes_per_second = draw_one<size_t>(scheduler, {0, 0, 16 * kKiB, kMiB});
   options.shares_votes_between_sites = scheduler.draw_chance(0.4);
   options.max_unvoted_bytes = draw_one(scheduler, {kKiB, 4 * kKiB, kMiB});
   options.max_append_bytes = draw_one<size_t>(scheduler, {1, 256, kMiB});

@@ -13,7 +13,6 @@ class ReplicationTest : public ClusterTest {
     cluster_.emplace(1, names);
     consensus::Options& cluster_options = cluster_->environment.options;
     cluster_options.sends_to_each_voter = options.sends_to_each_voter;
-    cluster_options.max_unrelayed_bytes_per_second = options.max_unrelayed_bytes_per_second;
     cluster_options.max_unvoted_bytes = options.max_unvoted_bytes;
     cluster_options.max_append_bytes = options.max_append_bytes;
     cluster_options.log_tail_bytes = options.log_tail_bytes;
@@ -73,23 +72,8 @@ TEST_F(ReplicationTest, SiteWithoutVotersGetsOneCopy) {
   EXPECT_NEAR(measure_site_traffic() / kStreamBytes, 3.1, 0.15);
 }
 
-TEST_F(ReplicationTest, LightLoadNeedsNoRelay) {
-  form_with_master_a1();
-  measure_site_traffic();
-  cluster_->set_write_load(10ms, kBatchBytes);
-  cluster_->run_for(200ms);
-  get_node("b1").pause_process();
-  for (int count = 0; count < 2; ++count) {
-    const LogPosition write = *get_node("a1").submit_write(0);
-    cluster_->run_for(6ms);
-    EXPECT_TRUE(get_node(count == 0 ? "b2" : "b1").has_received(write));
-    get_node("b1").resume_process();
-    get_node("b2").pause_process();
-  }
-}
-
 TEST_F(ReplicationTest, SilentRelayIsBypassedWithin50Milliseconds) {
-  form_with_master_a1(kSixVoters, {.max_unrelayed_bytes_per_second = 0});
+  form_with_master_a1();
   cluster_->set_write_load(1ms);
   get_node("b1").pause_process();
   const LogPosition write = *get_node("a1").submit_write(0);
@@ -99,7 +83,7 @@ TEST_F(ReplicationTest, SilentRelayIsBypassedWithin50Milliseconds) {
 }
 
 TEST_F(ReplicationTest, RelayThatCannotReachItsSiteIsBypassed) {
-  form_with_master_a1(kSixVoters, {.max_unrelayed_bytes_per_second = 0});
+  form_with_master_a1();
   cluster_->set_write_load(1ms);
   cluster_->kill_processes("c1 c2");
   cluster_->cut_links("b1", "b2");
