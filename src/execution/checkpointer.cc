@@ -15,6 +15,8 @@ constexpr Duration kDueInterval = std::chrono::seconds(30);
 
 constexpr double kBaseBytesPerSecond = 64.0 * kMiB;
 constexpr double kStoppingBytesPerSecond = 512.0 * kMiB;
+// The writer makes up for a delay of up to this much.
+constexpr Duration kMaxPacingLag = std::chrono::milliseconds(4);
 
 double draw_threshold_scale() {
   std::random_device device;
@@ -70,10 +72,13 @@ void Checkpointer::write_checkpoint() {
   TimePoint next_write_at = Clock::now();
   pages_.write_checkpoint([&](size_t byte_count) {
     const std::chrono::duration<double> delay(static_cast<double>(byte_count) / get_bytes_per_second());
-    next_write_at = std::max(next_write_at, Clock::now() - std::chrono::milliseconds(2)) +
-                    std::chrono::duration_cast<Duration>(delay);
+    const TimePoint now = Clock::now();
+    const bool is_on_schedule = next_write_at > now - kMaxPacingLag;
+    next_write_at =
+        std::max(next_write_at, now - kMaxPacingLag) + std::chrono::duration_cast<Duration>(delay);
     std::this_thread::sleep_until(next_write_at);
     step_started_at_ = Clock::now();
+    return is_on_schedule;
   });
   step_started_at_ = TimePoint::max();
   checkpoint_index_ = started_index_.load();

@@ -13,6 +13,9 @@ namespace {
 constexpr Duration kCheckInterval = std::chrono::milliseconds(5);
 // Within twice the margin. A few threads can take several MiB in this time.
 constexpr Duration kShortCheckInterval = std::chrono::milliseconds(1);
+// Far from the limit, the next check is due when the process could have come close at this rate.
+constexpr size_t kMaxGrowthBytesPerMs = 16 * kMiB;
+constexpr Duration kMaxCheckInterval = std::chrono::milliseconds(100);
 // Each check gives this fraction of the memory that has become available back to the page cache.
 constexpr size_t kRestorationDivisor = 256;
 
@@ -61,7 +64,11 @@ Duration MemoryGuard::check_resident_size() {
     const size_t restored_bytes = (target_bytes - resident_bytes) / kRestorationDivisor;
     set_withheld_bytes(withheld_bytes_ - std::min(withheld_bytes_, restored_bytes));
   }
-  return resident_bytes + shares_.margin_bytes > target_bytes ? kShortCheckInterval : kCheckInterval;
+  if (resident_bytes + shares_.margin_bytes > target_bytes) return kShortCheckInterval;
+  if (withheld_bytes_ != 0) return kCheckInterval;
+  const std::chrono::milliseconds safe_time((target_bytes - shares_.margin_bytes - resident_bytes) /
+                                            kMaxGrowthBytesPerMs);
+  return std::clamp<Duration>(safe_time, kCheckInterval, kMaxCheckInterval);
 }
 
 void MemoryGuard::set_withheld_bytes(size_t byte_count) {

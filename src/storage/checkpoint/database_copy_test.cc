@@ -121,6 +121,7 @@ TEST(DatabaseCopyHoldTest, LastPassDelaysTheNextCheckpoint) {
   std::optional<DatabaseChunk> last_chunk;
   store.write_checkpoint([&](size_t /*byte_count*/) {
     if (!last_chunk) last_chunk = source.read_chunk(1);
+    return true;
   });
   ASSERT_TRUE(last_chunk && last_chunk->manifest);
   EXPECT_EQ(last_chunk->manifest->metadata.position.index, Index{0});
@@ -146,6 +147,7 @@ TEST(DatabaseCopyHoldTest, CopyThatCheckpointsKeepOvertakingFinishes) {
         if (chunk && !chunk->manifest) ++sequence_number;
         is_complete = chunk && chunk->manifest && round > 1;
       }
+      return false;
     });
   }
   EXPECT_TRUE(is_complete);

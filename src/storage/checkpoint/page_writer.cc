@@ -7,6 +7,8 @@ namespace quorate::storage {
 namespace {
 
 constexpr size_t kMaxUnflushedBytes = 4 * kMiB;
+// A log flush waits for the batch that the disk is writing, so batches are small while there is time.
+constexpr size_t kSmallBatchBytes = 128 * kKiB;
 
 }  // namespace
 
@@ -15,7 +17,7 @@ PageSpan PageWriter::add_page(PageNumber number) {
   const auto is_adjacent = [&] {
     return !writes_.empty() && writes_.back().offset + writes_.back().data.size() == offset;
   };
-  if (buffered_bytes_ == buffer_.size() || (writes_.size() == File::kMaxBatchWriteCount && !is_adjacent()))
+  if (buffered_bytes_ == batch_bytes_ || (writes_.size() == File::kMaxBatchWriteCount && !is_adjacent()))
     write_batch();
   const PageSpan page(buffer_.data() + buffered_bytes_, kPageBytes);
   buffered_bytes_ += kPageBytes;
@@ -34,7 +36,7 @@ void PageWriter::finish() {
 }
 
 void PageWriter::write_batch() {
-  pace_(buffered_bytes_);
+  batch_bytes_ = pace_(buffered_bytes_) ? kSmallBatchBytes : buffer_.size();
   file_.write_batch(writes_);
   writes_.clear();
   unflushed_bytes_ += std::exchange(buffered_bytes_, 0);

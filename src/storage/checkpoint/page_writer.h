@@ -8,10 +8,12 @@
 namespace quorate::storage {
 
 // Called with the byte count of each batch of writes. It may sleep to slow the writer down, or throw to stop
-// it.
-using PaceFunction = std::function<void(size_t)>;
+// it. Returns whether the writer is on schedule.
+using PaceFunction = std::function<bool(size_t)>;
 
-inline void skip_pacing(size_t /*byte_count*/) {}
+inline bool skip_pacing(size_t /*byte_count*/) {
+  return false;
+}
 
 struct alignas(kDirectIoAlignment) AlignedPage {
   PageBytes bytes;
@@ -43,6 +45,7 @@ class PageWriter {
   File& file_;
   PaceFunction pace_;
   AlignedBuffer buffer_{kMaxBatchPageCount * kPageBytes};
+  size_t batch_bytes_ = buffer_.size();
   size_t buffered_bytes_ = 0;
   std::vector<FileWrite> writes_;  // Consecutive parts of `buffer_`.
   size_t unflushed_bytes_ = 0;

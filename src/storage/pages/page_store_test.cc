@@ -167,10 +167,11 @@ TEST_F(PageStoreTest, CheckpointWaitsForOlderWriter) {
   begin_checkpoint(store_);
   int wait_count = 0;
   store_.write_checkpoint([&](size_t byte_count) {
-    if (!writer) return;
+    if (!writer) return true;
     EXPECT_EQ(byte_count, 0);
     EXPECT_EQ(read_value(store_, *writer, page), 10);
     if (++wait_count == 10) writer.reset();
+    return true;
   });
   EXPECT_EQ(wait_count, 10);
 }

@@ -62,7 +62,7 @@ rocksdb::DBOptions make_database_options() {
 
   // Background writes are small, paced and uncached, so that the log's flushes do not queue behind them.
   options.use_direct_io_for_flush_and_compaction = true;
-  options.writable_file_max_buffer_size = 256 * kKiB;
+  options.writable_file_max_buffer_size = 128 * kKiB;
   options.compaction_readahead_size = 256 * kKiB;
   options.rate_limiter.reset(rocksdb::NewGenericRateLimiter(kMaxWriteBytesPerSecond, kRateLimiterPeriodUs));
   options.max_background_jobs = kCompactionThreadCount + 1;
