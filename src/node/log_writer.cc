@@ -10,6 +10,11 @@ namespace quorate::node {
 namespace {
 
 constexpr Duration kSparePollInterval = std::chrono::milliseconds(20);
+// All nodes start a spare at the same entry, and fast writes of zeros would delay their flushes. So the zeros
+// only stay this many times ahead of the appends, since the spare may be larger than the current segment.
+constexpr uint64_t kZeroFillSpeedFactor = 2;
+constexpr Duration kZeroFillPause = std::chrono::milliseconds(16);
+constexpr Duration kShortZeroFillPause = std::chrono::milliseconds(1);
 constexpr Duration kSpareRetryDelay = std::chrono::seconds(1);
 
 prometheus::Gauge& get_unflushed_gauge() {
@@ -41,8 +46,12 @@ LogWriter::~LogWriter() {
 }
 
 void LogWriter::prepare_spare_segment() {
+  const uint64_t start_bytes = log_.get_appended_bytes();
   try {
-    log_.prepare_spare_segment();
+    log_.prepare_spare_segment([&](size_t filled_bytes) {
+      const bool is_ahead = filled_bytes > kZeroFillSpeedFactor * (log_.get_appended_bytes() - start_bytes);
+      return spare_wakeup_.wait(is_ahead ? kZeroFillPause : kShortZeroFillPause);
+    });
   } catch (const StorageError& error) {
     // Appends can go on while the segment has room, and they report a lasting failure.
     spdlog::error("cannot prepare a log segment: {}", error.what());

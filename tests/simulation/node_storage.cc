@@ -22,8 +22,7 @@ FileSystem& create_data_directory(FileSystem& file_system) {
 
 NodeStorage::NodeStorage(FileSystem& file_system)
     : file_system_(create_data_directory(file_system)),
-      log_(file_system, kLogDirectory,
-           {.min_segment_bytes = 64 * kKiB, .max_segment_bytes = 64 * kKiB, .zero_fill_pause = {}}) {
+      log_(file_system, kLogDirectory, {.min_segment_bytes = 64 * kKiB, .max_segment_bytes = 64 * kKiB}) {
   if (const auto bytes = read_checked_file(file_system_, kCheckpointPath, kCheckpointVersion)) {
     checkpoint_ = decode<Checkpoint>(*bytes);
   }

@@ -160,9 +160,9 @@ std::vector<Batch> Log::read_batches(Index first_index, size_t max_bytes) const 
   return collector.take_batches();
 }
 
-void Log::prepare_spare_segment() {
+void Log::prepare_spare_segment(FillPaceFunction pace) {
   pool_.prepare_spare(
-      std::clamp<size_t>(appended_bytes_, options_.min_segment_bytes, options_.max_segment_bytes));
+      std::clamp<size_t>(appended_bytes_, options_.min_segment_bytes, options_.max_segment_bytes), pace);
 }
 
 void Log::run_modification(absl::FunctionRef<void()> modification) {

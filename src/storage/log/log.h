@@ -52,7 +52,9 @@ class Log {
 
   // Preallocates the next segment if none is ready, so that append need not. Blocks. Costs no I/O if
   // there is nothing to do. One thread at a time.
-  void prepare_spare_segment();
+  void prepare_spare_segment(FillPaceFunction pace = [](size_t) { return true; });
+  // Since the construction.
+  uint64_t get_appended_bytes() const { return appended_bytes_; }
 
  private:
   class BatchCollector;

@@ -10,7 +10,7 @@
 namespace quorate::storage {
 namespace {
 
-constexpr LogOptions kOptions{32 * kKiB, 32 * kKiB, {}};
+constexpr LogOptions kOptions{32 * kKiB, 32 * kKiB};
 constexpr uint64_t kBatchCount = 12;
 
 Batch make_batch(Index index) {

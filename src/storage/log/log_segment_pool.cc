@@ -2,8 +2,6 @@
 
 #include <absl/strings/numbers.h>
 
-#include <thread>
-
 #include "base/error.h"
 
 namespace quorate::storage {
@@ -55,7 +53,7 @@ void SegmentPool::release_segment(SegmentId id) {
   released_ids_.insert(id);
 }
 
-void SegmentPool::prepare_spare(size_t size) {
+void SegmentPool::prepare_spare(size_t size, FillPaceFunction pace) {
   while (true) {
     const std::lock_guard lock(naming_mutex_);
     if (reclaim_oldest_released(size / 2)) continue;
@@ -64,7 +62,7 @@ void SegmentPool::prepare_spare(size_t size) {
   }
   const std::filesystem::path path = directory_ / "spare.tmp";
   try {
-    write_zeros(path, size);
+    if (!write_zeros(path, size, pace)) return file_system_.remove_file(path);
   } catch (const StorageError&) {
     file_system_.remove_file(path);  // On a full disk, the log itself needs the space.
     throw;
@@ -100,7 +98,7 @@ void SegmentPool::add_spare(const std::filesystem::path& source) {
   spare_ids_.push_back(last_id_);
 }
 
-void SegmentPool::write_zeros(const std::filesystem::path& path, size_t size) {
+bool SegmentPool::write_zeros(const std::filesystem::path& path, size_t size, FillPaceFunction pace) {
   const auto file = file_system_.open_file(path, Caching::kDirect);
   file->resize(0);
   const AlignedBuffer zeros(kZeroFillWriteBytes);
@@ -110,8 +108,9 @@ void SegmentPool::write_zeros(const std::filesystem::path& path, size_t size) {
     file->write_at(offset, zeros.get_span(0, byte_count));
     offset += byte_count;
     if (offset == size || offset % kZeroFillFlushBytes == 0) file->flush();
-    std::this_thread::sleep_for(options_.zero_fill_pause);
+    if (offset < size && !pace(offset)) return false;
   }
+  return true;
 }
 
 }  // namespace quorate::storage

@@ -2,6 +2,8 @@
 // needs no file system journal commit. See journal/log-format.md.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <deque>
 #include <mutex>
 #include <set>
@@ -14,9 +16,10 @@ struct LogOptions {
   // Segments grow from the minimum to the maximum with the bytes appended since start-up.
   size_t min_segment_bytes = 1 * kMiB;
   size_t max_segment_bytes = 64 * kMiB;
-  // The pause after each write of zeros, which leaves the disk to the log's own flushes.
-  Duration zero_fill_pause = std::chrono::milliseconds(1);
 };
+
+// Called after each write of zeros, with their total so far. It may wait, and returns false to give up.
+using FillPaceFunction = absl::FunctionRef<bool(size_t filled_bytes)>;
 
 // Thread-safe, except that one thread at a time calls prepare_spare.
 class SegmentPool {
@@ -34,14 +37,14 @@ class SegmentPool {
   // Hands over a file for recycling or removal. Does no I/O.
   void release_segment(SegmentId id);
   // Reclaims the released files, then zero-fills a file of `size` bytes if no spare is left.
-  void prepare_spare(size_t size);
+  void prepare_spare(size_t size, FillPaceFunction pace);
 
  private:
   // Reclaims files in ascending order and one at a time, so that a power loss leaves no gap.
   // Requires naming_mutex_. Returns false if none is left.
   bool reclaim_oldest_released(size_t min_spare_bytes);
   void add_spare(const std::filesystem::path& source);
-  void write_zeros(const std::filesystem::path& path, size_t size);
+  bool write_zeros(const std::filesystem::path& path, size_t size, FillPaceFunction pace);
 
   FileSystem& file_system_;
   const std::filesystem::path directory_;

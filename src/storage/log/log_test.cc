@@ -18,7 +18,7 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 
 constexpr size_t kUnlimitedBytes = std::numeric_limits<size_t>::max();
-constexpr LogOptions kSmallSegments{32 * kKiB, 64 * kKiB, {}};
+constexpr LogOptions kSmallSegments{32 * kKiB, 64 * kKiB};
 const std::filesystem::path kDirectory = "/log";
 
 // The payload is a function of the position, so that a reader can check it alone.
