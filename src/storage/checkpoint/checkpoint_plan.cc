@@ -7,8 +7,8 @@ namespace quorate::storage {
 namespace {
 
 constexpr PageNumber kRegionPageCount = FileLayout::kRegionPageCount;
-// A filler page is transferred three times, and its bytes delay the log's flushes. See journal/checkpoint.md.
-constexpr PageNumber kMaxFilledGapPageCount = 1;
+// A filler page is transferred three times, and one random write costs as much as 15 transfers.
+constexpr PageNumber kMaxFilledGapPageCount = 4;
 
 PageNumber get_region_begin(PageNumber number) {
   return number - number % kRegionPageCount;
