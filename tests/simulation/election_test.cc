@@ -166,6 +166,15 @@ TEST_F(ElectionTest, MasterLeavesASiteWithSlowDisksAndReturnsOnce) {
   EXPECT_EQ(get_master().get_core().get_term(), first_term + 2);
 }
 
+TEST_F(ElectionTest, MasterLeavesASaturatedDiskWhoseFlushesTakeUnder100Ms) {
+  form_with_master_a1();
+  cluster_->set_write_load(20ms);
+  cluster_->run_for(consensus::kPlacementCooldown);
+  for (Node* node : cluster_->get_nodes("a1 a2")) node->conditions.min_flush_time = 70ms;
+  cluster_->run_for(5s);
+  EXPECT_NE(get_master().get_config().site, "a");
+}
+
 TEST_F(ElectionTest, MasterStaysWhenAllDisksAreSlowOrItsOwnStallsBriefly) {
   form_with_master_a1();
   cluster_->set_write_load(20ms);
