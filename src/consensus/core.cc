@@ -277,13 +277,14 @@ void Core::tick(TimePoint now) {
 Output Core::take_output() {
   Context& context = components_->context;
   context.wake_time = context.now + kTickInterval;
-  components_->run_timers();
-  while (!context.messages_to_self.empty()) {
+  // A master's own request for a read index then needs no second pass.
+  if (components_->master) components_->read_client.run_timers();
+  do {
     for (Message& message : std::exchange(context.messages_to_self, {})) {
       components_->receive_message(context.self, std::move(message));
     }
     components_->run_timers();
-  }
+  } while (!context.messages_to_self.empty());
   context.log.evict_batches();
   if (context.durable != components_->stored_state) {
     components_->stored_state = context.durable;

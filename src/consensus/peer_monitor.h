@@ -22,6 +22,7 @@ class PeerMonitor {
   void run_timers();
 
   std::vector<NodeId> get_peer_ids() const;
+  const std::string& get_own_site() const { return own_config_.site; }
   bool is_in_own_site(NodeId id) const;
   // The least of the last 20 to 40 seconds, so that queues do not show. nullopt if unreachable.
   std::optional<Duration> get_round_trip(NodeId id) const;

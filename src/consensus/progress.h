@@ -19,6 +19,7 @@ struct RelayedRange {
 struct Progress {
   NodeId id;
   std::string site;
+  bool is_in_own_site = false;  // That of the master.
   Incarnation incarnation;
 
   Acknowledgement acknowledgement;  // The latest.

@@ -1,5 +1,7 @@
 #include "consensus/quorum.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <map>
 
@@ -21,16 +23,20 @@ Quorum::Quorum(std::vector<Membership> memberships) : memberships_(std::move(mem
   voters_.erase(std::unique(voters_.begin(), voters_.end()), voters_.end());
 }
 
-bool Quorum::VoterSet::has_quorum(NodePredicate nodes) const {
-  size_t count = 0;
-  size_t first_site_index = 0;
-  bool has_second_site = false;
-  for (const Voter& voter : voters) {
-    if (!nodes(voter.id)) continue;
-    if (count++ == 0) first_site_index = voter.site_index;
-    has_second_site |= voter.site_index != first_site_index;
+Index Quorum::VoterSet::get_voted_index(absl::FunctionRef<Index(NodeId)> get_vote) const {
+  absl::InlinedVector<std::pair<Index, size_t>, 8> votes;  // With the voter's site, highest first.
+  for (const Voter& voter : voters) votes.emplace_back(get_vote(voter.id), voter.site_index);
+  std::ranges::sort(votes, std::greater());
+  bool has_enough_sites = !spans_two_sites;
+  for (size_t rank = 0; rank < votes.size(); ++rank) {
+    has_enough_sites |= votes[rank].second != votes.front().second;
+    if (rank >= votes.size() / 2 && has_enough_sites) return votes[rank].first;
   }
-  return count > voters.size() / 2 && (has_second_site || !spans_two_sites);
+  return {};
+}
+
+bool Quorum::VoterSet::has_quorum(NodePredicate nodes) const {
+  return get_voted_index([&](NodeId id) { return Index{nodes(id) ? 1U : 0U}; }) > Index();
 }
 
 bool Quorum::is_reached(NodePredicate nodes) const {
@@ -44,12 +50,9 @@ bool Quorum::is_blocked(NodePredicate nodes) const {
 }
 
 Index Quorum::get_voted_index(absl::FunctionRef<Index(NodeId)> get_vote) const {
-  Index best;
-  for (const NodeId voter : voters_) {
-    const Index vote = get_vote(voter);
-    if (vote > best && is_reached([&](NodeId id) { return get_vote(id) >= vote; })) best = vote;
-  }
-  return best;
+  Index result{UINT64_MAX};
+  for (const VoterSet& set : voter_sets_) result = std::min(result, set.get_voted_index(get_vote));
+  return result;
 }
 
 bool Quorum::has_voter(NodeId id) const {

@@ -39,6 +39,7 @@ class Quorum {
     std::vector<Voter> voters;
     bool spans_two_sites;
 
+    Index get_voted_index(absl::FunctionRef<Index(NodeId)> get_vote) const;
     bool has_quorum(NodePredicate nodes) const;
   };
 

@@ -30,8 +30,10 @@ Progress* Replicator::find_mutable_follower(NodeId id) {
 }
 
 Progress Replicator::make_progress(const Member& member) {
-  Progress follower{
-      .id = member.id, .site = member.config.site, .incarnation = context_.get_incarnation(member.id)};
+  Progress follower{.id = member.id,
+                    .site = member.config.site,
+                    .is_in_own_site = member.config.site == peers_.get_own_site(),
+                    .incarnation = context_.get_incarnation(member.id)};
   start_probe(follower);
   return follower;
 }
@@ -49,6 +51,9 @@ void Replicator::update_followers() {
       }
     }
   }
+  if (std::exchange(incarnation_list_version_, context_.incarnation_list_version) ==
+      context_.incarnation_list_version)
+    return;
   for (Progress& follower : followers_) {
     if (follower.incarnation == context_.get_incarnation(follower.id)) continue;
     follower = make_progress(*quorum.find_member(follower.id));
@@ -185,7 +190,7 @@ bool Replicator::can_send(const Progress& follower) const {
 
 bool Replicator::is_in_same_remote_site(const Progress& follower, const Progress& other) const {
   return other.id != follower.id && other.site == follower.site && !other.probe_id &&
-         !peers_.is_in_own_site(follower.id);
+         !follower.is_in_own_site;
 }
 
 bool Replicator::can_share_copy(const Progress& follower, const Progress& other) const {
@@ -278,7 +283,7 @@ SharedVotes Replicator::get_uncommitted_votes() const {
 
 // Returns the index that the site of `follower` can commit once it adds its own votes to those held here.
 Index Replicator::get_site_commit_index(const Progress& follower) const {
-  if (peers_.is_in_own_site(follower.id)) return {};
+  if (follower.is_in_own_site) return {};
   return context_.get_quorum().get_voted_index([&](NodeId id) {
     const Progress* other = find_follower(id);
     return other != nullptr && other->site == follower.site ? context_.log.get_end().index : get_vote(id);
@@ -295,7 +300,7 @@ bool Replicator::needs_announcement(const Progress& follower) const {
 // Sends what no batch has carried. Under load the commit index and the votes wait for the next batch, except
 // within this site, where that wait would be a large part of the clients' latency over the floor.
 void Replicator::send_announcement(Progress& follower, bool has_new_batch) {
-  if ((!expects_batch() || peers_.is_in_own_site(follower.id)) && needs_announcement(follower))
+  if ((!expects_batch() || follower.is_in_own_site) && needs_announcement(follower))
     send_append(follower, {});
   if (follower.read_reply && (has_new_batch || !expects_batch()))
     context_.send_message(follower.id, *std::exchange(follower.read_reply, std::nullopt));

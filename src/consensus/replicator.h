@@ -59,6 +59,7 @@ class Replicator {
   const PeerMonitor& peers_;
   std::vector<Progress> followers_;
   uint64_t membership_version_ = 0;
+  uint64_t incarnation_list_version_ = 0;
   uint64_t probe_count_ = 0;
   Index end_index_;
   PiggybackTimer batch_timer_;
