@@ -189,3 +189,19 @@ Under the thread sanitizer, `retry-storm --rate 1200` on a link of 3 Mbit/s ackn
 | The generator closes connections that are silent for 300 ms. For a moment a node then had under three busy connections, whose pipelines the window does not limit. | 376 outstanding writes with a window of 16. | The exemption needs a whole second with under three. |
 
 The first change alone did not make the test pass in three copies at once. With both, one copy alone acknowledged 576 to 657 writes a second late in the storm. The second was not measured alone.
+
+## A target that follows the stalls: tried in the model, and not kept
+
+A stall shows as a gap between completions, and a queue does not. So the target latency was at least twice the longest gap that three of the last eight seconds had had. Thirty seeds:
+
+| variant | goodput through stalls | other tests |
+| --- | --- | --- |
+| any gap | not read | Plain overload fails on nearly every seed. A full window's writes complete in clumps, which raises the target, which lengthens the gaps. |
+| less the time of the other origins' entries in the gap | 30 pass | The latency stays at 245 to 535 ms after the stalls, on 30 seeds. |
+| the target falls with the gaps | 30 pass | The same on 21 seeds; goodput without a queue fails on 1. |
+| it is reset then, and not raised for 4 s | 30 pass | The same on 2 seeds; goodput without a queue fails on 28. |
+
+An origin cannot tell the gaps that its own window causes from stalls. The test stays an expected failure.
+
+Credit from the master is still not built. The master's own queue delay would pass the model, whose only queue it is. A real cluster also queues on links and at followers,
+so the master would need their standing queues too: the bytes that a link has not sent, and the entries that a voter has not executed.

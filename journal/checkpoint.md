@@ -40,3 +40,30 @@ Removing the journal, the flushes, or the rewrite of a preceding trunk page each
 The bitmap lives in memory, so a restart of the source starts the copy over. A restart of the target resumes it.
 
 A repeated chunk is read again from the file, and may be newer than a last chunk that is already on its way. The target therefore rejects a manifest that is older than any page it has written.
+
+## What delays the log's flushes
+
+Local figures, with six nodes on one virtual disk. In a burst of 40,000 a second, the p99 of a log flush is 1.5 ms while only logs write, and 4 to 6 ms once checkpoints and compactions overlap.
+
+Six threads that each flush 12 KiB every 1.2 ms, beside four writers of 64 MB/s; one run of 2 s each:
+
+| background batch | flush p99, ms | the writer's CPU, µs a MB |
+| --- | --- | --- |
+| none | 0.8 | |
+| 512 KiB, sequential | 2.6 | 465 |
+| 128 KiB, sequential | 1.4 | 1,067 |
+| 32 scattered writes of 16 KiB | 3.1 | 695 |
+| 8 of them | 1.7 | 1,513 |
+| 4 of them | 1.4 | 2,049 |
+
+So a checkpoint that is on schedule writes 128 KiB at a time, and one that is behind 512 KiB as before.
+
+| change | in a cluster | kept |
+| --- | --- | --- |
+| small batches, and filled gaps of one page instead of four | One run each, with 1 GiB of memory: the p99 of a flush was 3.0 to 6.0 ms a second instead of 2.9 to 7.2 in seconds 7 to 21, and equal over the whole run. A tenth fewer bytes; 0.5 µs more CPU a command. | the batches |
+| zeros for a spare log segment at twice the log's rate, instead of 130 MB/s on all nodes at once | Three alternating runs: a commit p99 of 50, 46 and 25 ms instead of 81, 47 and 21. Those figures follow the steal, 1 to 9 CPUs, so **no gain is shown**. | yes |
+
+## The replay after a restart
+
+It is still bounded by 800,000 entries and the duration of a checkpoint, and not by 3 s. By calculation, 3 s needs a checkpoint every 3 s at 40,000 a second. Each rewrites the
+same hot pages twice, which about doubles the bytes that delay the log's flushes. That was not built or measured.

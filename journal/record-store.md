@@ -1,5 +1,7 @@
 # Tuning the record store
 
+The hashed memtable and the insert hints below have been replaced: see [record-buffer.md](record-buffer.md).
+
 Every node writes up to 160,000 random request IDs a second from one thread, and the master looks each one up first.
 
 The benchmark makes 40,000 applies, each with 80 new 45-byte keys (60-byte values), 10 job puts and 10 job deletes,

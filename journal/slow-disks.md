@@ -14,3 +14,8 @@ A disk is slow once the time in flushes of over 100 ms exceeds all other time by
 
 Against flapping, the penalty lasts until 60 s after the last slow period, and followers take it at 1.5 s already, so nodes on one slow disk do not hand over to each other.
 In the simulator, disks that are slow for 10 s of every 30 cause one transfer, and one more 60 s after the last time. A real cluster was tested with suspended log threads, not with a throttled device.
+
+## A saturated disk
+
+In audit.md, a master stayed because 32 of its 75 flushes took under 100 ms. The threshold is now 50 ms, still more than a far quorum costs. The simulator tests it with flushes of 70 ms; no throttled device was tried.
+Page reads are still not counted, and the other three causes in audit.md are open.
