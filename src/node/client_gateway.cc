@@ -62,7 +62,7 @@ void ClientGateway::begin_local(SnapshotRequest request, Callback<LocalTransacti
   reads_.wait(std::move(request), [this, use, queue = std::move(queue), interrupt = std::move(interrupt),
                                    on_ready = std::move(on_ready)](std::optional<Error> error) mutable {
     if (error) return on_ready(std::move(*error));
-    readers_.begin_transaction(use, std::move(interrupt), queue.get(), std::move(on_ready));
+    readers_.begin_transaction(use, std::move(interrupt), std::move(queue), std::move(on_ready));
   });
 }
 

@@ -39,7 +39,7 @@ struct Interrupt {
 };
 
 enum class SnapshotUse : uint8_t {
-  kLookup,         // A login or a description.
+  kLookup,         // A login, a description, or reads that end their transaction.
   kBlock,          // It stays open between statements.
   kRead,           // The node may postpone it: see LocalTransaction::is_postponed.
   kPostponedRead,  // It waits until another slow read may run.

@@ -31,6 +31,17 @@ void PermitQueue::release() {
   on_acquired(std::nullopt);
 }
 
+void PermitQueue::drop_waiters() {
+  std::list<Waiter> dropped_waiters;
+  const std::lock_guard lock(mutex_);
+  dropped_waiters.swap(waiters_);
+}
+
+ptrdiff_t PermitQueue::get_balance() {
+  const std::lock_guard lock(mutex_);
+  return static_cast<ptrdiff_t>(free_count_) - std::ssize(waiters_);
+}
+
 size_t PermitQueue::expire_waiters(TimePoint now) {
   std::vector<std::pair<OnAcquired, Error>> expired;
   std::unique_lock lock(mutex_);

@@ -18,6 +18,10 @@ class PermitQueue {
   bool try_acquire();
   void acquire(Interrupt interrupt, OnAcquired on_acquired);
   void release();
+  // Destroys them without a call.
+  void drop_waiters();
+  // The free permits, or minus the number of waiters.
+  ptrdiff_t get_balance();
   // Fails the interrupted waiters, and returns how many remain. Scans them, so call it rarely.
   size_t expire_waiters(TimePoint now);
 

@@ -90,6 +90,8 @@ class ReaderPool::Transaction final : public LocalTransaction, private sql::Envi
     return executor_->list_sequence_updates();
   }
 
+  BlockPermit block_permit;
+
  private:
   using StatementFunction = absl::FunctionRef<sql::StatementResult()>;
 
@@ -236,8 +238,12 @@ void ReaderPool::poll() {
       metrics::get_gauge("quorate_postponed_reads", "Slow or large reads that wait for others to finish");
   workers_.wake_workers();
   const TimePoint now = Clock::now();
+  open_blocks_.grow_for_waiters(now);
   if (now < next_expiry_at_) return;
   next_expiry_at_ = now + kWaiterPollInterval;
+  open_blocks_.expire_waiters(now);
+  if (open_blocks_.try_shrink() && open_blocks_.get_count() >= get_memory_shares().idle_executor_count)
+    post([this] { remove_surplus_executor(); });
   gauge.Set(static_cast<double>(slow_reads_.expire_waiters(now) + memory_retries_.expire_waiters(now)));
 }
 
@@ -253,23 +259,31 @@ bool ReaderPool::run_task() {
   return true;
 }
 
-void ReaderPool::begin_transaction(SnapshotUse use, Interrupt interrupt, TaskQueue* queue,
+void ReaderPool::begin_transaction(SnapshotUse use, Interrupt interrupt, std::shared_ptr<TaskQueue> queue,
                                    Callback<LocalTransactionOrError> on_ready) {
-  if (queue == nullptr || use == SnapshotUse::kPostponedRead) queue = this;
-  auto post_task = [this, use, interrupt, queue,
+  if (use == SnapshotUse::kPostponedRead) queue = nullptr;
+  auto post_task = [this, use, interrupt, queue = std::move(queue),
                     on_ready = std::move(on_ready)](std::optional<Error> error) mutable {
     if (error) return on_ready(std::move(*error));
-    queue->post([this, use, interrupt = std::move(interrupt), on_ready = std::move(on_ready)]() mutable {
-      LocalTransactionOrError opened = open_transaction(use, std::move(interrupt));
-      if (use == SnapshotUse::kPostponedRead && std::holds_alternative<Error>(opened)) slow_reads_.release();
-      on_ready(std::move(opened));
-    });
+    BlockPermit permit(use == SnapshotUse::kBlock ? &open_blocks_ : nullptr);
+    (queue ? *queue : *this)
+        .post([this, use, interrupt = std::move(interrupt), permit = std::move(permit),
+               on_ready = std::move(on_ready)]() mutable {
+          LocalTransactionOrError opened = open_transaction(use, std::move(interrupt), std::move(permit));
+          if (use == SnapshotUse::kPostponedRead && std::holds_alternative<Error>(opened))
+            slow_reads_.release();
+          on_ready(std::move(opened));
+        });
   };
-  if (use != SnapshotUse::kPostponedRead) return post_task(std::nullopt);
-  slow_reads_.acquire(std::move(interrupt), std::move(post_task));
+  if (use == SnapshotUse::kPostponedRead)
+    return slow_reads_.acquire(std::move(interrupt), std::move(post_task));
+  if (use == SnapshotUse::kBlock)
+    return open_blocks_.acquire(std::move(interrupt), Clock::now(), std::move(post_task));
+  post_task(std::nullopt);
 }
 
-LocalTransactionOrError ReaderPool::open_transaction(SnapshotUse use, Interrupt interrupt) {
+LocalTransactionOrError ReaderPool::open_transaction(SnapshotUse use, Interrupt interrupt,
+                                                     BlockPermit permit) {
   const size_t reserved_count = use == SnapshotUse::kBlock ? 0 : kReservedTransactionCount;
   std::unique_ptr<sql::Executor> executor;
   {
@@ -290,6 +304,7 @@ LocalTransactionOrError ReaderPool::open_transaction(SnapshotUse use, Interrupt 
   try {
     auto transaction =
         std::make_unique<Transaction>(*this, use, std::move(executor), replica_.open_committed_snapshot());
+    transaction->block_permit = std::move(permit);
     transaction->set_interrupt(std::move(interrupt));
     return transaction;
   } catch (const SqlException& exception) {
@@ -298,10 +313,23 @@ LocalTransactionOrError ReaderPool::open_transaction(SnapshotUse use, Interrupt 
   }
 }
 
+// The connections of a surge of blocks stay until it has passed.
+size_t ReaderPool::get_max_idle_executor_count() const {
+  return std::max(get_memory_shares().idle_executor_count, open_blocks_.get_count());
+}
+
+void ReaderPool::remove_surplus_executor() {
+  std::unique_ptr<sql::Executor> executor;  // It is destroyed outside the lock.
+  const std::lock_guard lock(mutex_);
+  if (idle_executors_.size() <= get_max_idle_executor_count()) return;
+  executor = std::move(idle_executors_.front());
+  idle_executors_.erase(idle_executors_.begin());
+}
+
 void ReaderPool::return_executor(std::unique_ptr<sql::Executor> executor) {
   const std::lock_guard lock(mutex_);
   --open_transaction_count_;
-  if (idle_executors_.size() < get_memory_shares().idle_executor_count && !is_memory_exhausted()) {
+  if (idle_executors_.size() < get_max_idle_executor_count() && !is_memory_exhausted()) {
     idle_executors_.push_back(std::move(executor));
   }
 }

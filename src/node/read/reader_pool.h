@@ -5,7 +5,7 @@
 #include "execution/replica.h"
 #include "execution/worker_pool.h"
 #include "node/database.h"
-#include "node/read/permit_queue.h"
+#include "node/read/block_permits.h"
 #include "node/write/sequence_cache.h"
 
 namespace quorate::node {
@@ -16,6 +16,8 @@ class ReaderPool final : public TaskQueue {
  public:
   ReaderPool(execution::Replica& replica, SequenceCache& sequences);
 
+  ~ReaderPool() override { open_blocks_.drop_waiters(); }  // A queued task would pass its permit on to them.
+
   // A connection has one task at a time, which bounds the queue.
   void post(Callback<> task) override;
   // Call about every millisecond, on one thread.
@@ -23,18 +25,27 @@ class ReaderPool final : public TaskQueue {
 
   // Opens the committed snapshot in a task of `queue`, or of the pool if it is null. See
   // Database::begin_local.
-  void begin_transaction(SnapshotUse use, Interrupt interrupt, TaskQueue* queue,
+  void begin_transaction(SnapshotUse use, Interrupt interrupt, std::shared_ptr<TaskQueue> queue,
                          Callback<LocalTransactionOrError> on_ready);
 
  private:
   class Transaction;
+  struct ReleasePermit {
+    void operator()(BlockPermits* permits) const { permits->release(); }
+  };
+  using BlockPermit = std::unique_ptr<BlockPermits, ReleasePermit>;
 
   bool run_task();
-  LocalTransactionOrError open_transaction(SnapshotUse use, Interrupt interrupt);
+  LocalTransactionOrError open_transaction(SnapshotUse use, Interrupt interrupt, BlockPermit permit);
   void return_executor(std::unique_ptr<sql::Executor> executor);
+  size_t get_max_idle_executor_count() const;
+  void remove_surplus_executor();
 
   execution::Replica& replica_;
   SequenceCache& sequences_;
+
+  // The holder of the last permit gets the error of the limit.
+  BlockPermits open_blocks_{limits::kMaxOpenTransactionCount + 1};
 
   AdaptiveMutex mutex_;
   std::deque<Callback<>> tasks_;

@@ -17,7 +17,7 @@ class CallbackMailbox final : public node::TaskQueue {
 
   void post(Callback<> task) override {
     const std::lock_guard lock(mutex_);
-    if (!wake_consumer_) return;
+    if (!wake_consumer_) return;  // `task` is destroyed after the lock, and may post in its destructor.
     if (tasks_.empty()) wake_consumer_();
     tasks_.push_back(std::move(task));
   }

@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 #include <poll.h>
+#include <sys/resource.h>
 
 #include "base/check.h"
 #include "base/metrics.h"
@@ -19,8 +20,10 @@ constexpr Duration kSplitWindow = 20ms;
 constexpr double kMergeLoad = 0.15;
 constexpr Duration kMergeWindow = 500ms;
 
-// The reader tasks of one round that do not start within this time go to the reader threads.
+// A loop's reader tasks that do not start within this time wait for the next round, or past
+// kMaxDeferredTaskCount go to the reader threads.
 constexpr Duration kRoundReadDuration = 300us;
+constexpr size_t kMaxDeferredTaskCount = 64;
 // Slower tasks may take one part in kSlowTaskFactor of the time, averaged over kSlowTaskWindow.
 constexpr Duration kSlowTaskDuration = 250us;
 constexpr int kSlowTaskFactor = 100;
@@ -29,6 +32,27 @@ constexpr Duration kSlowTaskWindow = 500ms;
 constexpr Duration kTakeoverDelay = 1ms;
 constexpr Duration kWatchInterval = 2ms;
 constexpr Duration kWatchTimeout = 100ms;  // From the last task. An idle node has no periodic wake-up.
+
+struct ThreadUsage {
+  Duration cpu_time;
+  int64_t wait_count;  // Voluntary context switches.
+};
+
+ThreadUsage get_thread_usage() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  rusage usage{};
+  getrusage(RUSAGE_THREAD, &usage);
+  return {time.tv_sec * 1s + time.tv_nsec * 1ns, usage.ru_nvcsw};
+}
+
+// Whether the round's tasks have neither blocked nor computed for long. With too few CPUs, more threads would
+// only add to the shortage.
+bool was_only_preempted(const ThreadUsage& round_start) {
+  const ThreadUsage usage = get_thread_usage();
+  return usage.wait_count == round_start.wait_count &&
+         usage.cpu_time - round_start.cpu_time < kRoundReadDuration + kSlowTaskDuration;
+}
 
 prometheus::Counter& get_task_counter(const char* thread) {
   return metrics::get_counter("quorate_reader_tasks_total",
@@ -65,9 +89,8 @@ void IoThreads::run_worker(Worker& worker) {
     for (bool has_loops = true; has_loops && !is_exiting_;) {
       const TimePoint now = wait_and_handle_events(worker);
       for (IoLoop* loop : worker.loops) loop->deliver_results();
-      const TimePoint deadline = Clock::now() + kRoundReadDuration;
       for (size_t index = 0; has_loops && index < worker.loops.size(); ++index)
-        has_loops = run_reader_tasks(worker, *worker.loops[index], deadline);
+        has_loops = run_reader_tasks(worker, *worker.loops[index]);
       if (!has_loops) break;
       balance_loops(worker, now);
       has_loops = !worker.loops.empty();
@@ -134,22 +157,31 @@ TimePoint IoThreads::wait_and_handle_events(Worker& worker) {
   return now;
 }
 
-bool IoThreads::run_reader_tasks(Worker& worker, IoLoop& loop, TimePoint deadline) {
+bool IoThreads::run_reader_tasks(Worker& worker, IoLoop& loop) {
   static auto& own_task_total = get_task_counter("connection");
   static auto& passed_task_total = get_task_counter("reader");
   std::deque<Callback<>>& tasks = loop.get_reader_tasks();
   if (tasks.empty()) return true;
+  const TimePoint deadline = Clock::now() + kRoundReadDuration;
+  const ThreadUsage usage = get_thread_usage();
   while (!tasks.empty()) {
+    const TimePoint now = Clock::now();
+    const bool may_run = now >= reads_resume_at_.load() && replaced_worker_count_ == 0;
+    if (may_run && now >= deadline && tasks.size() <= kMaxDeferredTaskCount) break;
     Callback<> task = std::move(tasks.front());
     tasks.pop_front();
-    if (const TimePoint now = Clock::now();
-        now < deadline && now >= reads_resume_at_.load() && replaced_worker_count_ == 0) {
-      own_task_total.Increment();
-      if (!run_reader_task(worker, std::move(task), now)) return false;
-    } else {
+    if (!may_run || now >= deadline) {
       passed_task_total.Increment();
       loop.get_resources().database.run_on_reader(std::move(task));
+      continue;
     }
+    own_task_total.Increment();
+    const bool has_loops = run_reader_task(worker, std::move(task), now);
+    if (const TimePoint end = Clock::now(); end - now > kSlowTaskDuration && !was_only_preempted(usage)) {
+      const Duration delay = std::min(end - now, kTakeoverDelay + kWatchInterval);
+      reads_resume_at_ = std::max(reads_resume_at_.load(), end - kSlowTaskWindow) + kSlowTaskFactor * delay;
+    }
+    if (!has_loops) return false;
   }
   loop.deliver_results();
   return true;
@@ -164,12 +196,7 @@ bool IoThreads::run_reader_task(Worker& worker, Callback<> task, TimePoint now) 
     work_available_.notify_one();
   }
   std::exchange(task, nullptr)();
-  const bool has_loops = worker.task_started_at.exchange(TimePoint::max()) != TimePoint::max();
-  if (const TimePoint end = Clock::now(); end - now > kSlowTaskDuration) {
-    const Duration delay = std::min(end - now, kTakeoverDelay + kWatchInterval);
-    reads_resume_at_ = std::max(reads_resume_at_.load(), end - kSlowTaskWindow) + kSlowTaskFactor * delay;
-  }
-  if (has_loops) return true;
+  if (worker.task_started_at.exchange(TimePoint::max()) != TimePoint::max()) return true;
   const std::lock_guard lock(mutex_);  // The takeover is complete once its thread has released it.
   --replaced_worker_count_;
   return false;

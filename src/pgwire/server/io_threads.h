@@ -43,7 +43,7 @@ class IoThreads {
   // Returns the time at which the wait ended.
   TimePoint wait_and_handle_events(Worker& worker);
   // These two return false if another thread has taken the worker's loops.
-  bool run_reader_tasks(Worker& worker, IoLoop& loop, TimePoint deadline);
+  bool run_reader_tasks(Worker& worker, IoLoop& loop);
   bool run_reader_task(Worker& worker, Callback<> task, TimePoint now);
   void balance_loops(Worker& worker, TimePoint now);
   bool has_first_loop(const Worker& worker) const { return worker.loops.front() == loops_.front().get(); }

@@ -210,7 +210,7 @@ Task<LocalRunResult> Transaction::run_locally(LocalRun run, Index min_commit_ind
   };
   node::SnapshotRequest request = context_.make_snapshot_request();
   request.min_commit_index = std::max(request.min_commit_index, min_commit_index);
-  request.use = node::SnapshotUse::kBlock;
+  request.use = state_.is_commit_requested ? node::SnapshotUse::kLookup : node::SnapshotUse::kBlock;
   LocalRunResult result;
   try {
     // An open block keeps an SQLite connection, whose cache grows with each statement.
