@@ -83,6 +83,7 @@ void Generator::handle_reply(const Request& request, const SqlResult& reply, uin
   // A block gets no first result. The error is right only if another attempt may have committed.
   if (is_block && reply.get_sqlstate() == sqlstate::kRequestIdReused &&
       history_.writes[request.record_index].unrefused_attempt_count > 1) {
+    router_.record_progress(request.node_index);
     return acknowledge_write(request, std::nullopt, commit_index);
   }
   if (reply.is_error()) return handle_failure(request, reply);
