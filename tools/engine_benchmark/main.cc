@@ -177,7 +177,16 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
   app.add_option("--rate", options.rate, "Commands offered a second");
   app.add_option("--connections", options.connection_count);
   app.add_flag("--append", options.has_auto_key, "Give receipts an auto-assigned key");
+  std::string log_path;
+  app.add_option("--log", log_path, "Only replay this file, or write it if it does not exist");
   CLI11_PARSE(app, argument_count, arguments);
   const HeapReserve reserve(get_memory_shares().heap_reserve_bytes);
-  bench::run_follower(options, bench::run_master(options));
+  if (log_path.empty() || !std::filesystem::exists(log_path)) {
+    const std::vector<Batch> log = bench::run_master(options);
+    if (!log_path.empty()) std::ofstream(log_path) << encode(log);
+    bench::run_follower(options, log);
+  } else {
+    std::ifstream file(log_path);
+    bench::run_follower(options, decode<std::vector<Batch>>(std::string(std::istreambuf_iterator<char>(file), {})));
+  }
 }
