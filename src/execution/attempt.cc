@@ -1,7 +1,5 @@
 #include "execution/attempt.h"
 
-#include <absl/hash/hash.h>
-
 #include "sql/executor.h"
 
 namespace quorate::execution {
@@ -29,29 +27,13 @@ sql::Execution execute_work(const Work& work, storage::PageTransaction& pages,
       work);
 }
 
-// Commands with the same first argument, which tends to name a user or an account, tend to read the same
-// pages. See journal/memory-stalls.md.
-std::optional<uint64_t> make_locality_key(const Work& work) {
-  const auto* command = std::get_if<sql::Command>(&work);
-  if (command == nullptr || command->statements.empty()) return std::nullopt;
-  const sql::Statement& statement = command->statements.front();
-  if (statement.parameters.empty()) return std::nullopt;
-  const sql::Value& argument = statement.parameters.front();
-  if (const auto* text = std::get_if<std::string>(&argument))
-    return absl::HashOf(statement.text.size(), *text);
-  if (const auto* integer = std::get_if<int64_t>(&argument))
-    return absl::HashOf(statement.text.size(), *integer);
-  return std::nullopt;
-}
-
 }  // namespace
 
 Attempt::Attempt(storage::PageStore& page_store, const Work& work, EntryEnvironment& environment,
                  size_t max_overlay_bytes)
     : store(page_store) {
   storage::PageTransaction transaction(store, store.open_installed_snapshot(),
-                                       storage::PageTransaction::Purpose::kInstall, max_overlay_bytes,
-                                       make_locality_key(work));
+                                       storage::PageTransaction::Purpose::kInstall, max_overlay_bytes);
   snapshot_index = transaction.get_snapshot().get_index();  // The transaction may move to a later one.
   environment.set_transaction(transaction);
   sql::Execution execution = execute_work(work, transaction, environment);

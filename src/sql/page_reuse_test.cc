@@ -48,7 +48,7 @@ class PageReuseTest : public testing::TestWithParam<unsigned> {
 
   Attempt execute(const Command& command) {
     PageTransaction pages(actual_.store, actual_.store.open_installed_snapshot(),
-                          PageTransaction::Purpose::kInstall, TestDatabase::kCacheBytes, random_() % 4);
+                          PageTransaction::Purpose::kInstall, TestDatabase::kCacheBytes);
     Execution execution = executors_[random_() % 2].execute_command(pages, actual_.environment, command);
     return {std::move(execution), {pages.get_read_set().begin(), pages.get_read_set().end()}};
   }

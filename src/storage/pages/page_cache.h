@@ -65,12 +65,6 @@ class PageCache {
   // The index of that version, or 0.
   Index find_version_index(PageNumber number, Index index);
 
-  // The two cache misses of finding a page, in order.
-  void prefetch_bucket(PageNumber number) const { __builtin_prefetch(&buckets_[get_bucket_index(number)]); }
-  void prefetch_entry(PageNumber number) const {
-    __builtin_prefetch(buckets_[get_bucket_index(number)].load(std::memory_order_relaxed));
-  }
-
   // Keeps contents read from the database file, if the cache has room and no version of the page, and
   // `is_current` confirms, under the page's lock, that no checkpoint has replaced them.
   void add_loaded_page(PageWrite page, absl::FunctionRef<bool()> is_current);
@@ -103,8 +97,7 @@ class PageCache {
   };
   static constexpr size_t kStripeCount = 256;
 
-  size_t get_bucket_index(size_t number) const { return number & (buckets_.size() - 1); }
-  std::atomic<CachedPage*>& get_bucket(size_t number) { return buckets_[get_bucket_index(number)]; }
+  std::atomic<CachedPage*>& get_bucket(size_t number) { return buckets_[number & (buckets_.size() - 1)]; }
   AdaptiveMutex& get_mutex(PageNumber number) { return stripes_[number % kStripeCount].mutex; }
   CachedPage* find_page(PageNumber number);
   size_t get_used_count() const { return version_count_ + external_count_ + withheld_count_; }

@@ -14,7 +14,6 @@
 #include "storage/checkpoint/copy_tracker.h"
 #include "storage/checkpoint/database_file.h"
 #include "storage/pages/page.h"
-#include "storage/pages/page_prefetcher.h"
 #include "storage/pages/snapshot.h"
 #include "storage/pages/version_collector.h"
 
@@ -100,9 +99,6 @@ class PageStore {
     return cache_.find_version_index(number, newer.get_index()) > older.get_index();
   }
 
-  PagePrefetcher make_prefetcher(std::optional<uint64_t> locality_key) {
-    return {predictions_, cache_, locality_key};
-  }
   // Evicts ahead of an install, which keeps that work out of the sequencer.
   void make_room(size_t page_count) { cache_.make_room(page_count); }
 
@@ -129,7 +125,6 @@ class PageStore {
   PageAllocator allocator_;
   VersionCollector collector_;
   CopyTracker copies_;
-  PagePredictions predictions_;
   std::optional<BegunCheckpoint> begun_checkpoint_;
   std::atomic<Index> waiting_checkpoint_index_;  // Of the last checkpoint that has waited for snapshots.
 };

@@ -21,17 +21,15 @@ MemoryPool& get_overlay_pool() {
 }  // namespace
 
 PageTransaction::PageTransaction(PageStore& store, Snapshot snapshot, Purpose purpose,
-                                 size_t max_overlay_bytes, std::optional<uint64_t> locality_key)
+                                 size_t max_overlay_bytes)
     : store_(store),
       snapshot_(std::move(snapshot)),
       purpose_(purpose),
       max_overlay_page_count_(std::min<size_t>(max_overlay_bytes / kPageBytes, kMaxOverlayPageCount / 2)),
       overlay_lease_(get_overlay_pool(), max_overlay_bytes),
-      prefetcher_(store.make_prefetcher(locality_key)),
       first_trunk_(purpose == Purpose::kInstall ? store.get_allocator().allocate_page() : kMaxPageCount + 1),
       read_set_{kHeaderPage} {
   QUORATE_CHECK(purpose_ == Purpose::kLocal || snapshot_.get_kind() == SnapshotKind::kWriter);
-  prefetcher_.start();
 }
 
 PageTransaction::~PageTransaction() {
@@ -41,7 +39,6 @@ PageTransaction::~PageTransaction() {
 }
 
 PageStamp PageTransaction::read_page(PageNumber number, PageSpan output) {
-  prefetcher_.advance();
   if (const PageWrite* write = overlay_.find_page(number)) {
     copy_page(*write->contents, output);
     return {write->content_id};
@@ -59,7 +56,6 @@ PageStamp PageTransaction::read_page(PageNumber number, PageSpan output) {
   store_.visit_page(snapshot_, number, [&](const PageBytes& page, ContentId content_id) {
     copy_page(page, output);
     stamp.content_id = content_id;
-    if (number != kHeaderPage) prefetcher_.record_copy(number, &page);
   });
   if (number != kHeaderPage) return stamp;
   set_header_fields(output, {.page_count = kClaimedPageCount,
@@ -69,7 +65,6 @@ PageStamp PageTransaction::read_page(PageNumber number, PageSpan output) {
 }
 
 bool PageTransaction::reuse_page(PageNumber number, PageStamp stamp) {
-  prefetcher_.advance();
   if (const PageWrite* write = overlay_.find_page(number)) return write->content_id == stamp.content_id;
   if (stamp.first_trunk != (number == kHeaderPage ? first_trunk_ : 0) || is_reserved(number) ||
       !store_.has_contents(snapshot_, number, stamp.content_id)) {
@@ -95,7 +90,6 @@ PageStamp PageTransaction::write_page(PageNumber number, ConstPageSpan contents)
     }
     write = &overlay_.add_page(number);
     __builtin_prefetch(get_page_annotation(write->contents.get()), /*rw=*/1);
-    if (number != kHeaderPage) prefetcher_.record_copy(number, write->contents.get());
   } else {
     write->content_id = generate_content_id();
   }
@@ -122,7 +116,6 @@ void PageTransaction::drop_overlay() {
 
 PageChanges PageTransaction::take_changes() {
   QUORATE_CHECK(purpose_ == Purpose::kInstall);
-  prefetcher_.store_prediction();
   PageChanges changes;
   // SQLite counts the free pages in page 1, so without it the freelist is unchanged.
   if (const PageWrite* header = overlay_.find_page(kHeaderPage)) {

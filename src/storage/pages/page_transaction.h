@@ -30,9 +30,8 @@ class PageTransaction {
   };
 
   // A write that takes the overlay past `max_overlay_bytes` throws SqlException 54000, and one that takes
-  // the overlay pool past its limit throws 53000. See page_prefetcher.h for `locality_key`.
-  PageTransaction(PageStore& store, Snapshot snapshot, Purpose purpose, size_t max_overlay_bytes,
-                  std::optional<uint64_t> locality_key = std::nullopt);
+  // the overlay pool past its limit throws 53000.
+  PageTransaction(PageStore& store, Snapshot snapshot, Purpose purpose, size_t max_overlay_bytes);
   PageTransaction(const PageTransaction&) = delete;
   // Returns the allocated pages that take_changes did not hand over.
   ~PageTransaction();
@@ -78,7 +77,6 @@ class PageTransaction {
   const Purpose purpose_;
   const size_t max_overlay_page_count_;
   MemoryLease overlay_lease_;
-  PagePrefetcher prefetcher_;
   PageOverlay overlay_;
   bool has_unwritten_changes_ = false;
   // Maps each reserved page to the next in the initial chain, or to 0 until SQLite has read it. Most
