@@ -97,8 +97,10 @@ PreparedStatement Connection::prepare_statement(std::string_view text) {
   written_tables_.clear();
   sqlite3_stmt* statement = nullptr;
   const char* tail = nullptr;
-  const int code =
-      sqlite3_prepare_v2(get_handle(), text.data(), static_cast<int>(text.size()), &statement, &tail);
+  // Otherwise cached statements would use up the lookaside memory, which saves each execution its
+  // allocations.
+  const int code = sqlite3_prepare_v3(get_handle(), text.data(), static_cast<int>(text.size()),
+                                      SQLITE_PREPARE_PERSISTENT, &statement, &tail);
   PreparedStatement prepared{StatementHandle(statement), std::move(written_tables_)};
   try {
     check_result(code);
