@@ -16,6 +16,11 @@ add_link_options(-fuse-ld=mold)
 if(QUORATE_SANITIZERS)
   add_compile_options(-fsanitize=${QUORATE_SANITIZERS} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${QUORATE_SANITIZERS})
+elseif(CMAKE_CXX_COMPILER_ID STREQUAL GNU)
+  # Link-time optimization takes minutes of CPU time, so only the targets that set OPTIMIZES_AT_LINK_TIME get it.
+  # See journal/retained-cache.md.
+  add_compile_options(-flto -ffat-lto-objects -fno-plt)
+  add_link_options("$<IF:$<BOOL:$<TARGET_PROPERTY:OPTIMIZES_AT_LINK_TIME>>,-flto=auto,-fno-lto>")
 endif()
 
 find_package(absl REQUIRED)

@@ -2,6 +2,7 @@ find_package(PostgreSQL REQUIRED)
 add_module(cli DEPENDS quorate_backup quorate_bench quorate_dev quorate_http quorate_node quorate_pgwire PostgreSQL::PostgreSQL)
 
 add_executable(quorate main.cc)
+set_target_properties(quorate PROPERTIES OPTIMIZES_AT_LINK_TIME ON)
 target_compile_definitions(quorate_cli PUBLIC QUORATE_VERSION="${PROJECT_VERSION}")
 if(NOT QUORATE_SANITIZERS)
   # It replaces malloc and operator new only if it is linked first.

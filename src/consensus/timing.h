@@ -52,7 +52,7 @@ constexpr Duration kPlacementHoldPeriod = 750ms;  // A successor must stay bette
 constexpr Duration kPlacementCooldown = 10s;      // After a handover.
 
 // Slow disks.
-constexpr Duration kSlowFlushTime = 50ms;  // More than a far quorum costs.
+constexpr Duration kSlowFlushTime = 50ms;      // More than a far quorum costs.
 constexpr Duration kSlowDiskPeriod = 3s;       // Of slow flushes, after which a master hands over.
 constexpr Duration kSlowDiskHoldPeriod = 60s;  // Without such a period, after which it may return.
 

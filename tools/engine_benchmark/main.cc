@@ -187,6 +187,7 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
     bench::run_follower(options, log);
   } else {
     std::ifstream file(log_path);
-    bench::run_follower(options, decode<std::vector<Batch>>(std::string(std::istreambuf_iterator<char>(file), {})));
+    bench::run_follower(options,
+                        decode<std::vector<Batch>>(std::string(std::istreambuf_iterator<char>(file), {})));
   }
 }
