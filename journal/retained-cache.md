@@ -1,4 +1,6 @@
-# A retained page cache under per-command scheduling
+# Keeping pages between transactions
+
+The first attempt, a large cache on one connection, gained nothing. [The second](#second-attempt-a-small-cache-on-every-connection) is in the code, and gains far less than the goal needs.
 
 ## Problem
 
@@ -60,3 +62,66 @@ Reasoned, not measured.
 - The benchmark has 24 write connections, and the queue offers one command of each at a time. A round must take several commands of one connection.
 - A single function call cannot be interrupted, so a stuck lane must be able to lose the rest of its round to another thread.
 - Shrink the network, front-end, apply and log threads first or at the same time. Together they cost more than replay, and halving the total is impossible without them.
+
+## Second attempt: a small cache on every connection
+
+### Why not rounds in one transaction
+
+I designed them as above, and dropped them before building. A round holds other commands hostage when one of them blocks in a function call or on the disk, so it needs revocation, a second
+overlay for pages and for records, and a rule for a connection's order. Followers would still need parallel workers for commands of 100 µs and more. I estimated its gain over per-command
+installation at 1.5 µs. That estimate was never tested.
+
+What decided for a small cache: on this machine the prototype took 7.8 µs with a cache of 1 MiB, 8.3 to 10.8 with 64 MiB, and 12.1 with none (single runs, on a loaded machine).
+So only the interior pages are worth keeping, and every connection can afford those, readers too.
+
+### Design
+
+Each page buffer has a `ContentId` that never repeats. A cached page keeps the ID that it was read or written with, and its first fetch in a transaction compares that with the store's version.
+Nothing needs invalidating: not for other writers, discards or older snapshots. The one trap is that SQLite changes a leaf and then frees it without writing it, so a transaction that
+frees a page or rolls back forfeits the pages that it used. `page_reuse_test.cc` fails without the ID's comparison, the read-set entry, the check for reserved pages or the rule for freed ones.
+It does not fail without the rule for rollbacks, which SQLite's own reset seems to cover.
+
+### Budget and result
+
+The budget for a follower at 40,000 a second was 14 µs for replay, and 6 each for the network, the front end with reads, and storage. Replay misses it by more than the whole gain.
+
+`engine_benchmark` replayed one saved log of 100,000 commands with one worker. All variants ran at once, six times, on an otherwise idle machine with other tenants on its host.
+These are local figures. The switches are in [engine_switches.patch](engine_switches.patch), which applies to c208da2.
+
+| variant | replay, µs a command: median | range |
+| --- | --- | --- |
+| c208da2: the cache, and prefetching of the pages that the same first argument last used | 20.0 | 14.3 to 25.8 |
+| no page is reused | 21.5 | 16.7 to 25.9 |
+| no prefetching | 18.5 | 16.4 to 23.5 |
+| only the page table's entries are prefetched | 18.8 | 17.1 to 22.9 |
+| non-temporal stores for new versions: SSE2; AVX-512 | 18.8; 20.3 | 15.8 to 20.3; 14.4 to 23.0 |
+| a cache of 8,000 pages | 24.4 | 20.7 to 28.8 |
+| two workers | 23.0 | 19.7 to 28.8 |
+| link-time optimization | 16.7 | 14.0 to 20.3 |
+| the same, guided by a profile of this workload | 15.3 | 14.1 to 18.6 |
+
+**Nearly all ranges overlap.** Three runs on a separate machine, of all but the last combination, could not tell any variant from another either: one worker took 16 to 31 µs.
+I kept the cache and link-time optimization, for their medians, and removed prefetching, including the older kind. A profile would have to be trained in every build, and on the benchmark.
+`SQLITE_PREPARE_PERSISTENT`, decoding into reused memory, the hasher's buffer and blocks without a journal were not timed alone.
+
+Offered all that it can take, the master's engine alone reached 30,000 to 50,000 commands a second with one worker and 118,000 to 127,000 with six, at 39 to 42 µs each.
+A follower reached 97,000 to 111,000 with three or six. With an auto-assigned key they reached 33,000 to 44,000 and 35,000 to 49,000.
+
+### What remains
+
+The prototype took 11 to 12 µs in the same minutes in which the product took 19 to 23. The product's profile is flat:
+
+| part of a follower's replay | share of its instructions |
+| --- | --- |
+| SQLite's own work | about 30% |
+| SQLite's page cache, and copies in and out | 13% |
+| decompression and decoding | 10% |
+| conversion of arguments, and two fingerprints | 9% |
+| the row observer: digest and type checks | 8% |
+| installation | 5% |
+| `enqueue_unique`; the final digest; binding | 3% each |
+
+- **One worker at 20 µs is about 86% busy at 40,000 a second with jobs,** so a second often runs, and then an entry costs 30 to 35 µs. That eats the gain in the cluster. Getting one worker well below 18 µs is worth more than its face value.
+- **Interrupts are very expensive here.** Sampling at 20 kHz raised replay from about 21 to 73 µs. I suspect that each exit to the host empties the branch predictors, which would punish a large code footprint. It is not verified.
+- Wrong guess: that copies and cache misses of pages were the gap to the prototype. Every device against them gained nothing measurable.
+- Next: one fingerprint instead of two when no conversion changed an argument; parameters as views; hashing a row's record instead of unpacking it; and the compiled path for keyed statements, which alone removes most of the instructions.
