@@ -18,9 +18,10 @@ if(QUORATE_SANITIZERS)
   add_link_options(-fsanitize=${QUORATE_SANITIZERS})
 elseif(CMAKE_CXX_COMPILER_ID STREQUAL GNU)
   # Link-time optimization takes minutes of CPU time, so only the targets that set OPTIMIZES_AT_LINK_TIME get it.
-  # See journal/retained-cache.md. GCC 12 fails if mold links such objects from archives.
+  # See journal/retained-cache.md. GCC 12 fails if mold links such objects from archives, and it
+  # mistakes the names of temporaries in coroutine frames for violations of the one-definition rule.
   add_compile_options(-flto -ffat-lto-objects -fno-plt)
-  add_link_options("$<IF:$<BOOL:$<TARGET_PROPERTY:OPTIMIZES_AT_LINK_TIME>>,-flto=auto;-fuse-ld=bfd,-fno-lto>")
+  add_link_options("$<IF:$<BOOL:$<TARGET_PROPERTY:OPTIMIZES_AT_LINK_TIME>>,-flto=auto;-fuse-ld=bfd;-Wno-odr,-fno-lto>")
 endif()
 
 find_package(absl REQUIRED)
