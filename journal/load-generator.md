@@ -55,3 +55,20 @@ counts the acknowledgements later than 50 ms; the reported rate still comes from
 
 One machine caps the total, so each node is confined to one core, and two connections a node keep 64 reads in flight. With all cores already busy, 6 nodes answered 150,000
 session reads a second, and 30 nodes on 24 cores 546,000.
+
+## The generator's own stalls
+
+Its threads share six CPUs with the emulator's real-time threads. Local runs of 4 to 6 s at 40,000 a second:
+
+| generator's threads | lag p99, ms | commands over 1 ms late |
+| --- | --- | --- |
+| nice -10 | 4.8; 10.6 | 5.7%; 8.4% |
+| **real time, below the emulator** | 0.24; 0.46 | 0.03%; 0.22% |
+
+Real time is used only where no node shares those CPUs. At 160,000 a second, three quarters of it refused and retried, the generator offered the full rate on 4.3 cores with a lag p99 of 0.65 ms.
+It still delays 2.5% of the commands in `connections`, and 3.9% in `blocks` at 40,000. The report flags such runs.
+
+## The final check
+
+Every node's rows are still fetched, but a range is compared with the histories once, and equal rows are only hashed. 855,000 receipts on six nodes took 1.9 s, of which 1 s is the jobs' delay.
+It was not timed before the change, nor after a peak of 120,000 a second, which the cluster does not reach.

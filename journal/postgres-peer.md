@@ -27,3 +27,8 @@ The profile is flat: hash lookups 11%, page faults 11%, file writes 9%, futexes 
 On the saturated machine the peer now keeps up with 35,000 to 36,000 a second, with a p99 of 330 to 880 ms. That is still short of 59,000, and its latency there says nothing: a ratio needs a quiet machine.
 Two settings are undecided. 12 connections gave a p99 of 333 ms against 678 ms for 24, in one run each. `wal_init_zero = off` halved the longest gap, 52 against 116 ms, and raised the p99.
 `postgres-sync` was not tuned.
+
+## The workload's set-up
+
+The client now has 16 connections of depth 64, and 48 for the synchronous commits. This machine reserves no huge pages. One local run of 6 s held 40,000 a second with a p50 of 16 ms,
+but a single gap of 206 ms made the p99 201 ms. Its cause was not found, so the peer's latency is still no basis for a ratio.
