@@ -95,10 +95,7 @@ TimePoint Runtime::run_turn(TimePoint now) {
   process_engine_events();
   const TimePoint read_time = read_index_pacer_.run_if_due(now, Duration(), kMaxReadRequestDelay);
   const TimePoint core_time = consensus_ ? consensus_->process_output_if_due(now) : TimePoint::max();
-  const consensus::Core* core = consensus_ ? &consensus_->get_core() : nullptr;
-  const TimePoint write_time =
-      core == nullptr ? writes_.escalate_if_due(now, Duration(), false)
-                      : writes_.escalate_if_due(now, core->get_piggyback_delay(), core->has_just_voted());
+  const TimePoint write_time = writes_.escalate_if_due(now, consensus_ ? &consensus_->get_core() : nullptr);
   if (!consensus_ || std::min(write_time, read_time) != TimePoint::max()) worked_at_ = now;
   // Under load some turn falls into the last third, and the timer need not fire.
   const TimePoint poll_time =

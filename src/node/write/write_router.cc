@@ -7,8 +7,8 @@
 namespace quorate::node {
 namespace {
 
-// Under load, the writes of about this long share a message and a worker's wake-up. A follower waits longer
-// if they can then go with a vote.
+// Under load, the writes of about this long share a message and a worker's wake-up. A node far from
+// the master waits longer if they can then go with a vote.
 constexpr Duration kEscalationInterval = std::chrono::microseconds(500);
 
 }  // namespace
@@ -31,11 +31,12 @@ void WriteRouter::push_request(Request request) {
   if (requests_.push(std::move(request))) pacer_.request_run();
 }
 
-TimePoint WriteRouter::escalate_if_due(TimePoint now, Duration piggyback_delay, bool has_just_voted) {
-  if (target_ && target_->master == self_)
+TimePoint WriteRouter::escalate_if_due(TimePoint now, const consensus::Core* core) {
+  const std::optional<Duration> round_trip = target_ ? core->get_round_trip(target_->master) : std::nullopt;
+  const Duration max_delay = round_trip ? std::min(core->get_piggyback_delay(), *round_trip / 4) : Duration();
+  if (max_delay <= kEscalationInterval)
     return pacer_.run_if_due(now, kEscalationInterval / 2, kEscalationInterval);
-  const Duration max_delay = std::max(piggyback_delay, kEscalationInterval);
-  return pacer_.run_if_due(now, has_just_voted ? kEscalationInterval / 2 : max_delay, max_delay);
+  return pacer_.run_if_due(now, core->has_just_voted() ? kEscalationInterval / 2 : max_delay, max_delay);
 }
 
 void WriteRouter::process_requests() {

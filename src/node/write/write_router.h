@@ -1,5 +1,6 @@
 #pragma once
 
+#include "consensus/core.h"
 #include "execution/engine.h"
 #include "node/pacer.h"
 #include "node/write/write_tracker.h"
@@ -27,8 +28,8 @@ class WriteRouter {
   void submit(SubmittedWrite write, size_t connection_write_count);
   void cancel(ConnectionId connection_id) { push_request(connection_id); }
 
-  // See Pacer::run_if_due, and Core::get_piggyback_delay.
-  TimePoint escalate_if_due(TimePoint now, Duration piggyback_delay, bool has_just_voted);
+  // See Pacer::run_if_due. `core` is null until consensus has started.
+  TimePoint escalate_if_due(TimePoint now, const consensus::Core* core);
 
   // See WriteTracker::connect_master for when a target may be set.
   void set_target(std::optional<Target> target);
