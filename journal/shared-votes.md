@@ -75,3 +75,31 @@ Carrying all votes of one list over to the next, less the restarted nodes', cove
 | 1+1+1 | 3 | 0 | a refused batch | 927,963 | |
 | 2+2 | 1 | 2 | | 2,927,011 | 1,917,149 |
 | 1+1+1 | 2 | 1 | reads | 492,837 | |
+
+Seeds 0 to 29,999 ran twice: without a failure after this change, and with one after bursts of dense load were added to the schedule. In seed 21354 a rolled-back node learned of a later incarnation of itself
+from a machine outside the cluster, and rightly recovered again, while the check for progress still counted it as healthy. The simulator now sees that, for nodes whose disk was restored.
+
+## Results
+
+Local runs on one shared machine, whose speed changed by half between runs. "Before" is the parent of the commit "Let followers count votes"; "after" also has that day's other changes to execution and the front end.
+`burst --seconds 8` at 40,000 a second, in this order. p50 / p99 in ms:
+
+| | stolen | write in a | in b | in c | read in a | in b | in c |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| after | 0.1 | 13.7 / 18.4 | 15.0 / 19.8 | 45.1 / 51.8 | 12.6 / 17.2 | 13.5 / 19.0 | 43.6 / 49.4 |
+| before | 0.9 | 16.3 / 28.4 | 27.6 / 49.3 | 58.0 / 70.5 | 13.9 / 20.6 | 14.1 / 29.0 | 44.3 / 53.0 |
+| after | 0.7 | 14.9 / 21.6 | 16.4 / 23.8 | 46.6 / 55.9 | 13.7 / 19.8 | 14.8 / 21.4 | 45.0 / 53.7 |
+
+Site b is within 1.5 ms of site a at the median, and site c within 31.7. Every p99 misses its floor + 5 ms. A read is about 1 ms faster than a write, where it was 2.4 ms faster in site a.
+
+`node-loss --seconds 4 --rate 20000`, one run each, while b1 is killed. The paused node and the slow disk had the same medians within 1.5 ms.
+
+| | write in a | in b | in c | read in a | in b | in c |
+| --- | --- | --- | --- | --- | --- | --- |
+| before | 43.1 / 46.3 | 53.8 / 57.5 | 84.1 / 87.6 | 12.8 / 52.0 | 13.0 / 16.6 | 42.8 / 45.8 |
+| after | 43.8 / 48.6 | 55.2 / 60.6 | 45.4 / 51.2 | **42.5** / 47.5 | **53.8** / 60.4 | 44.4 / 49.8 |
+
+That is the price: without a near follower, reads in the near sites take as long as writes. Site c's writes halve.
+
+All votes to all voters, in one run with 3.5 CPUs stolen: a follower's network thread read 2,900 to 3,300 times a second instead of 1,600 to 2,000, and took 340 to 380 ms a second instead of 300 to 345.
+The medians of b and c were 1.3 and 32.2 ms above a's, against 1.2 and 31.8. So it gains nothing while all voters are up.
