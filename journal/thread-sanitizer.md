@@ -81,6 +81,11 @@ The thread run lacks the last fix of the product. Earlier runs, of which only on
 
 pytest-xdist 3.1 has no work stealing, and gave one worker dozens of consecutive slow tests. Each worker now holds two.
 
+### After the speed work
+
+At 7997af8, only parts ran. Under the thread sanitizer, the unit tests of execution, the front end and the transport passed, and so did 189 end-to-end tests from 15 files,
+with the fault episodes. At 9194d78 the record store's 16 tests passed under the address sanitizer, and 8 of them under the thread sanitizer. There was no report.
+
 ## A second reading of changed tests
 
 | change | verdict |
