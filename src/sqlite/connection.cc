@@ -10,7 +10,6 @@
 #include "sqlite/memory_budget.h"
 #include "sqlite/nondeterministic_error.h"
 #include "sqlite/sqlite_error.h"
-#include "sqlite/sqlite_page_cache.h"
 #include "sqlite/sqlite_value.h"
 
 namespace quorate::sql {
@@ -20,7 +19,6 @@ constexpr int kStepsBetweenInterruptChecks = 4096;
 
 // Runs before main, because sqlite3_config fails once any code has used the library.
 [[gnu::constructor]] void configure_library() {
-  QUORATE_CHECK(sqlite3_config(SQLITE_CONFIG_PCACHE2, &SqlitePageCache::get_methods()) == SQLITE_OK);
   sqlite3_mem_methods allocator{};
   QUORATE_CHECK(sqlite3_config(SQLITE_CONFIG_GETMALLOC, &allocator) == SQLITE_OK);
   allocator = MemoryBudget::wrap_allocator(allocator);

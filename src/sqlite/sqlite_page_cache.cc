@@ -4,6 +4,8 @@
 #include <new>
 #include <ranges>
 
+#include "base/check.h"
+
 namespace quorate::sql {
 namespace {
 
@@ -17,6 +19,12 @@ constinit thread_local SqlitePageCache* last_created_cache = nullptr;
 
 SqlitePageCache& get_cache(sqlite3_pcache* cache) {
   return *reinterpret_cast<SqlitePageCache*>(cache);
+}
+
+// It is in this file so that every program which uses the VFS links it. It runs before all other
+// constructors, because sqlite3_config fails once any code has used the library.
+[[gnu::constructor(101)]] void install_page_cache() {
+  QUORATE_CHECK(sqlite3_config(SQLITE_CONFIG_PCACHE2, &SqlitePageCache::get_methods()) == SQLITE_OK);
 }
 
 }  // namespace
