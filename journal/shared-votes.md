@@ -103,3 +103,10 @@ That is the price: without a near follower, reads in the near sites take as long
 
 All votes to all voters, in one run with 3.5 CPUs stolen: a follower's network thread read 2,900 to 3,300 times a second instead of 1,600 to 2,000, and took 340 to 380 ms a second instead of 300 to 345.
 The medians of b and c were 1.3 and 32.2 ms above a's, against 1.2 and 31.8. So it gains nothing while all voters are up.
+
+## A second reading, and a history check
+
+A session that did not write the protocol read it against the four traps of the sketch: which votes count, incarnations, dropped batches and reads. It found no defect.
+It read `follower.cc`, `heartbeats.cc`, `read_client.cc` and the changes to the rest of `src/consensus`, but not the model or the transport.
+
+`HISTORY_SEEDS=300-302 HISTORY_SECONDS=100` on e71f67b, without background load and beside CI: all three passed, with 51,098 commands in 41 terms.
