@@ -11,5 +11,5 @@
 **Wrong guesses**, found by the cases in `tests/drivers/agreement/create_table_as.sql`:
 
 - The resolver's length and scale are not PostgreSQL's type modifier: they describe the values. `max(n)` kept the scale of `n`, so a later insert was rounded, and `1::numeric(3,2)` lost its precision. A scan of the tokens for casts and calls was the first fix; it refused needlessly, and missed views and scalar subqueries. `ValueType` now carries the modifier itself, by the rules of PostgreSQL's `exprTypmod`, and a view's summary stores it.
-- `coalesce(n, NULL)` keeps the modifier of `n`, against `exprTypmod`: PostgreSQL creates the table from the planned query. For the same reason `CASE WHEN true THEN n ELSE 0 END` keeps it there, and not here.
+- `coalesce(n, NULL)` keeps the modifier of `n`, against `exprTypmod`: PostgreSQL creates the table from the planned query. For the same reason `CASE WHEN true THEN n ELSE 0 END` keeps it there. That is refused, and so is `max` of a `CHAR(n)`. The refusal does not see such a `CASE` inside a view, nor other constant folding.
 - Parameters of DDL were neither described nor converted. They now are, for this statement.

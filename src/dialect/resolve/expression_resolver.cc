@@ -14,6 +14,14 @@ namespace {
 // Bounds the memory of the placeholders that each * expands to.
 constexpr size_t kPlaceholderNodeCount = 4;
 
+// Whether PostgreSQL's planner may find the value without a row.
+bool may_be_constant(const Expression& expression) {
+  if (expression.kind == ExpressionKind::kColumn || expression.query != nullptr) return false;
+  return expression.kind == ExpressionKind::kLogical
+             ? std::ranges::any_of(expression.operands, may_be_constant)
+             : std::ranges::all_of(expression.operands, may_be_constant);
+}
+
 bool has_collated_operand(const Expression& expression) {
   const auto is_collated = [](const Expression& operand) {
     const Expression& inner = skip_parentheses(operand);
@@ -281,8 +289,14 @@ void Resolver::resolve_case(Expression& expression, const Scope& scope) {
   // Among types that convert to each other, that of ELSE is preferred.
   const bool has_else = cursor_.get_token(results.back()->range.begin - 1).is("ELSE");
   if (has_else) std::ranges::rotate(results, results.end() - 1);
+  const bool has_modifier = std::ranges::any_of(
+      results, [](const Expression* result) { return result->type.modifier != TypeModifier(); });
   expression.type = coercer_.unify_values(results, "CASE");
   if (!has_else) expression.type.modifier = {};
+  if (has_modifier && expression.type.modifier == TypeModifier() &&
+      (is_simple ? may_be_constant(subject) : std::ranges::any_of(expression.clauses, may_be_constant))) {
+    reducible_case_index_ = expression.range.begin;
+  }
   expression.type.is_not_null = false;
 }
 

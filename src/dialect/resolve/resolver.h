@@ -210,6 +210,8 @@ class Resolver {
       false;  // SQLite's json_each has columns, such as id, that PostgreSQL's lacks.
   ExpansionMeter expansion_;
   size_t volatile_call_count_ = 0;
+  // A CASE that PostgreSQL may reduce to one result, whose type modifier it then has.
+  std::optional<uint32_t> reducible_case_index_;
   std::deque<Expression> placeholders_;
 };
 

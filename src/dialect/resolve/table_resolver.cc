@@ -109,6 +109,10 @@ void Resolver::translate_create_table_as(const std::string& table_name) {
   Query query = parser_.parse_query();
   cursor_.expect_end();
   const ResolvedColumns columns = resolve_query(query, {}, {});
+  constexpr const char* kHint = "Create the table first, and fill it with INSERT ... SELECT.";
+  if (reducible_case_index_)
+    cursor_.throw_unsupported(*reducible_case_index_,
+                              "CREATE TABLE AS with a constant condition in this CASE", kHint);
   std::vector<std::string> names;
   std::vector<std::string> definitions;
   std::vector<std::string> values;
@@ -118,6 +122,8 @@ void Resolver::translate_create_table_as(const std::string& table_name) {
                           fmt::format("column {} specified more than once", quote_for_message(column.name)));
     }
     const DeclaredType type = choose_column_type(column.type, context_.typing);
+    if (type.type == Type::kChar && type.length != column.type.modifier.length)
+      cursor_.throw_unsupported(query_begin, "CREATE TABLE AS with a computed CHAR(n) value", kHint);
     const std::string& name = names.emplace_back(quote_identifier(column.name));
     definitions.push_back(fmt::format("{} {}", name, format_column_type(type)));
     Expression& value = make_placeholder(column.type, name);
