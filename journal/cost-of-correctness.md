@@ -17,3 +17,8 @@ The machine also became quieter through that comparison, which favours whichever
 
 No cause has been isolated. Candidates on a command's path are the wider checks of UTF-8, the crash checks, the accounting of results' memory, and the larger thread stacks.
 Instruction counts of `executor_benchmark` would separate those better than further bursts.
+
+## After the first speed work
+
+The 2% was never traced to one cause. It is outweighed: in three alternating bursts of 30 s on a separate machine, 885fffb took 95 to 99 µs on the master and 72 to 80 on a follower, against 108 to 111 and 83 to 91
+for 279b3df. That host was slow, so 279b3df did not hold the rate and spent some of that time on refusals. docs/performance.md has the latencies.
