@@ -205,3 +205,8 @@ An origin cannot tell the gaps that its own window causes from stalls. The test 
 
 Credit from the master is still not built. The master's own queue delay would pass the model, whose only queue it is. A real cluster also queues on links and at followers,
 so the master would need their standing queues too: the bytes that a link has not sent, and the entries that a voter has not executed.
+
+## The storm test on saturated CPUs
+
+`test_goodput_returns_unaided_after_a_retry_storm[1200]` abandoned 2 writes after the storm in a CI run at 97a82c0, while clang-tidy kept all 32 cores busy. Goodput late in that storm was 34 a second.
+The next whole run, on an otherwise idle machine, passed. So admission still recovers too slowly when CPU time is short.

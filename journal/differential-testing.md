@@ -86,3 +86,8 @@ The generator deliberately includes much that Quorate never had, so 14.1% says l
 
 Of 20,000 statements (seed 9), 15 got PostgreSQL's answer from 279b3df and are refused now. 14 have a JSON key that looks like a path, and agreed
 by accident; the refusal is intended, because the old manual taught paths. One was an index on a NULL cast to a date, which is now accepted.
+
+## After type modifiers, index probes and the kept page cache
+
+One million statements on a6e036f against PostgreSQL 18, seed 20270108, in one run: no silent difference. 715,874 agreed, both refused 146,323, and only Quorate refused 136,326 (13.6%).
+The other 1,477 fall into the five accepted classes of the first table.
