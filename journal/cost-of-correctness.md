@@ -22,3 +22,16 @@ Instruction counts of `executor_benchmark` would separate those better than furt
 
 The 2% was never traced to one cause. It is outweighed: in three alternating bursts of 30 s on a separate machine, 885fffb took 95 to 99 µs on the master and 72 to 80 on a follower, against 108 to 111 and 83 to 91
 for 279b3df. That host was slow, so 279b3df did not hold the rate and spent some of that time on refusals. docs/performance.md has the latencies.
+
+Three local bursts of 15 s, alternating in this order, on a faster host. The first new run has the worst p99, for an unknown reason, and 656 busy errors.
+
+| | stolen | p50 in sites a; b; c | p99 in a | master, µs | followers, µs |
+| --- | --- | --- | --- | --- | --- |
+| 279b3df | 0.3 | 18.9; 30.1; 61.3 | 44 | 98 | 71 to 74 |
+| a6e036f | 0.9 | 16.1; 17.6; 48.0 | 120 | 79 | 63 to 66 |
+| 279b3df | 2.6 | 35.9; 49.6; 81.3 | 114 | 93 | 73 to 77 |
+| a6e036f | 2.9 | 27.2; 29.7; 64.0 | 62 | 89 | 71 to 73 |
+| 279b3df | 0.8 | 22.3; 34.0; 65.5 | 48 | 94 | 70 to 73 |
+| a6e036f | 0.2 | 16.2; 17.9; 49.0 | 34 | 83 | 65 to 68 |
+
+One run each of `append --seconds 5` at 40,000 offered: goodput 24,202 for 279b3df, and 39,623 with a p50 of 119 ms for a6e036f.
