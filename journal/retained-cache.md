@@ -100,7 +100,7 @@ These are local figures. The switches are in [engine_switches.patch](engine_swit
 | link-time optimization | 16.7 | 14.0 to 20.3 |
 | the same, guided by a profile of this workload | 15.3 | 14.1 to 18.6 |
 
-**Nearly all ranges overlap.** Three runs on a separate machine, of all but the last combination, could not tell any variant from another either: one worker took 16 to 31 µs.
+**Nearly all ranges overlap.** Three runs on a separate machine, of most of these variants, could not tell one from another either: one worker took 16 to 33 µs. The AVX-512 variant gave no result there.
 I kept the cache and link-time optimization, for their medians, and removed prefetching, including the older kind. A profile would have to be trained in every build, and on the benchmark.
 `SQLITE_PREPARE_PERSISTENT`, decoding into reused memory, the hasher's buffer and blocks without a journal were not timed alone.
 
