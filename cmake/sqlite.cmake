@@ -1,7 +1,15 @@
-# Builds SQLite from the amalgamation that scripts/fetch_sqlite.sh wrote.
+# Builds SQLite from the amalgamation that scripts/fetch_sqlite.sh wrote, with the corrections in patches/sqlite.
 set(QUORATE_SQLITE_DIRECTORY ${CMAKE_SOURCE_DIR}/build/sqlite CACHE PATH "Holds sqlite3.c and sqlite3.h")
 
-add_library(sqlite3 STATIC ${QUORATE_SQLITE_DIRECTORY}/sqlite3.c)
+set(patched_sqlite ${CMAKE_BINARY_DIR}/sqlite3.c)
+file(GLOB sqlite_patches CONFIGURE_DEPENDS ${CMAKE_SOURCE_DIR}/patches/sqlite/*)
+add_custom_command(OUTPUT ${patched_sqlite}
+  COMMAND ${CMAKE_SOURCE_DIR}/scripts/patch_sqlite.sh ${QUORATE_SQLITE_DIRECTORY} ${CMAKE_SOURCE_DIR}/patches/sqlite
+          ${patched_sqlite}
+  DEPENDS ${CMAKE_SOURCE_DIR}/scripts/patch_sqlite.sh ${QUORATE_SQLITE_DIRECTORY}/sqlite3.c ${sqlite_patches}
+  VERBATIM)
+
+add_library(sqlite3 STATIC ${patched_sqlite})
 set_target_properties(sqlite3 PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
 target_include_directories(sqlite3 SYSTEM PUBLIC ${QUORATE_SQLITE_DIRECTORY})
 target_compile_options(sqlite3 PRIVATE -w)
@@ -12,6 +20,8 @@ target_compile_definitions(sqlite3
     # Results depend on these, so they do not follow SQLite's changing defaults.
     SQLITE_ENABLE_MATH_FUNCTIONS SQLITE_ENABLE_UPDATE_DELETE_LIMIT SQLITE_LIKE_DOESNT_MATCH_BLOBS SQLITE_SOUNDEX
     SQLITE_MAX_FUNCTION_ARG=1000 SQLITE_MAX_PAGE_COUNT=1073741823 SQLITE_MAX_VARIABLE_NUMBER=250000
+    # Skipping to the next distinct key loses rows under FILTER, and under NULLS FIRST or LAST.
+    SQLITE_DISABLE_SKIPAHEAD_DISTINCT
     # The resolver limits depth. Translation adds levels, and SQLite counts nested subqueries quadratically.
     SQLITE_MAX_EXPR_DEPTH=200000 SQLITE_MAX_PARSER_DEPTH=50000
     # A connection has one thread at a time. Memory statistics would serialize all allocations on one mutex.
@@ -24,7 +34,7 @@ target_compile_definitions(sqlite3
 # ThreadSanitizer slows SQLite so much that the end-to-end tests' statements meet their time limits. So the
 # server links this copy without instrumentation. The unit tests keep the instrumented one.
 if(QUORATE_SANITIZERS STREQUAL thread)
-  add_library(sqlite3_uninstrumented OBJECT ${QUORATE_SQLITE_DIRECTORY}/sqlite3.c)
+  add_library(sqlite3_uninstrumented OBJECT ${patched_sqlite})
   target_compile_options(sqlite3_uninstrumented PRIVATE -w -fno-sanitize=thread)
   target_compile_definitions(sqlite3_uninstrumented PRIVATE $<TARGET_PROPERTY:sqlite3,COMPILE_DEFINITIONS>)
 endif()

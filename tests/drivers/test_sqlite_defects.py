@@ -1,4 +1,4 @@
-"""Statements that SQLite 3.40 gets wrong by itself, and views that outlive their tables."""
+"""Statements that SQLite gets wrong by itself, and views that outlive their tables."""
 
 import random
 
@@ -101,3 +101,17 @@ def test_table_that_a_trigger_writes_cannot_return_with_other_types(run_sql):
     with pytest.raises(psycopg.errors.DependentObjectsStillExist, match="Drop trigger"):
         run_sql("CREATE TABLE @t (x DATE, y INTEGER)")
     run_sql("DROP TABLE @source; CREATE TABLE @t (x DATE, y INTEGER)")
+
+
+def test_rename_keeps_the_excluded_row_of_a_trigger(run_sql):
+    run_sql("CREATE TABLE @old (id INTEGER PRIMARY KEY, total INTEGER); INSERT INTO @old VALUES (1, 100)")
+    run_sql("CREATE TRIGGER @add AFTER INSERT ON @t BEGIN INSERT INTO @old VALUES (1, new.x) "
+            "ON CONFLICT (id) DO UPDATE SET total = total + excluded.total; END")
+    run_sql("ALTER TABLE @old RENAME TO @new; INSERT INTO @t VALUES (5, 0)")
+    assert run_sql("SELECT total FROM @new") == [(105,)]
+
+
+def test_order_by_a_column_added_to_a_table_of_only_a_key(run_sql):
+    run_sql("CREATE TABLE @tags (id INTEGER PRIMARY KEY) WITHOUT ROWID; INSERT INTO @tags VALUES (1)")
+    run_sql("ALTER TABLE @tags ADD COLUMN weight INTEGER")
+    assert run_sql("SELECT id, weight FROM @tags WHERE id IN (1, 2) ORDER BY weight") == [(1, None)]

@@ -1,0 +1,15 @@
+# Patching SQLite
+
+Fifteen cases of wrong answers came from SQLite 3.53.4 itself.
+
+| option | why not, or why |
+| --- | --- |
+| A later SQLite | 3.54.1 passed seven of the fifteen, and Debian does not have it. |
+| Turning optimizations off | All bits together left eight cases, and some make keyed joins scan. |
+| Rewriting statements in the translator | Each rewrite costs an index, and misses the forms that SQLite builds itself from views. |
+| Patches | Chosen: eleven small ones and one compile-time option. |
+
+Debian's source changes over time, and a patch can then fail to apply because the defect was corrected, or because its code moved.
+The text cannot tell these apart. So each patch carries SQL that shows its defect, and the build runs all of it on the result, whether or not
+the patch applied. All eleven checks fail on unpatched 3.53.4. If a later version moves a defect without correcting it, the build stops
+and names the patch: wrong answers would be worse. No later version was available to try.
