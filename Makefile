@@ -45,7 +45,8 @@ test: configure
 	ninja -C $(BUILD_DIRECTORY) -j $(JOB_COUNT)
 	ctest --test-dir $(BUILD_DIRECTORY) -j $(CORE_COUNT) --output-on-failure $(CTEST_FLAGS)
 	QUORATE_BINARY=$(abspath $(BUILD_DIRECTORY))/quorate $(PYTHON) -m pytest -m exclusive
-	QUORATE_BINARY=$(abspath $(BUILD_DIRECTORY))/quorate $(PYTHON) -m pytest -m 'not exclusive' -n $(TEST_JOB_COUNT) --durations 10
+	QUORATE_BINARY=$(abspath $(BUILD_DIRECTORY))/quorate $(PYTHON) -m pytest -m 'not exclusive and not known_bug' -n $(TEST_JOB_COUNT) --durations 10
+	QUORATE_BINARY=$(abspath $(BUILD_DIRECTORY))/quorate $(PYTHON) -m pytest -m known_bug -n $(TEST_JOB_COUNT)
 
 sanitize: sanitize-address sanitize-thread
 
