@@ -5,6 +5,7 @@ import ssl
 import struct
 import subprocess
 
+import psycopg
 import pytest
 
 
@@ -67,3 +68,14 @@ def test_node_without_channel_binding_needs_a_trusted_certificate(deploy, tmp_pa
     with (tmp_path / "other.crt").open("a") as certificate_file:
         certificate_file.write(issuer["tls_certificate_file"].read_text())
     transfer_master(deployment, expected_exit_code=0 if is_trusted else 1)
+
+
+def test_psycopg_receives_replies_of_many_records(deploy, tmp_path):
+    node = start_deployment(deploy, make_certificate(tmp_path, "node", "rsa:2048")).nodes[0]
+    for text_length, row_counts in [(2000, range(60, 80)), (5000, range(5, 40))]:
+        for row_count in row_counts:
+            with psycopg.connect(node.connection_string, sslmode="require", autocommit=True) as connection:
+                cursor = connection.execute(
+                    f"WITH RECURSIVE n(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM n "
+                    f"WHERE id < {row_count}) SELECT id, printf('%.{text_length}c', 'x') AS body FROM n")
+                assert cursor.rowcount == row_count

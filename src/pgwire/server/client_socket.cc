@@ -42,6 +42,8 @@ asio::ssl::context make_tls_context(const ClusterConfig& cluster) {
   SSL_CTX_set_mode(
       handle, SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER | SSL_MODE_RELEASE_BUFFERS);
   SSL_CTX_set_read_ahead(handle, 1);
+  // As PostgreSQL. libpq can leave the end of a larger record in OpenSSL's buffer, and wait on its socket.
+  SSL_CTX_set_max_send_fragment(handle, 8192);
   boost::system::error_code error;
   if (context.use_certificate_chain_file(cluster.tls_certificate_file, error)) {
     throw ConfigError(fmt::format("cannot load tls_certificate_file {}: {}",
