@@ -20,6 +20,12 @@ bool is_query_kind(StatementKind kind) {
          kind == StatementKind::kCopyFrom || kind == StatementKind::kCopyTo;
 }
 
+// Whether Translation::parameter_types describes the statement's own parameters. Those of a COPY FROM are
+// options, whereas its translation has one parameter for each column.
+bool has_translated_parameters(StatementKind kind) {
+  return is_query_kind(kind) && kind != StatementKind::kCopyFrom;
+}
+
 bool is_option_parameter(const ParsedStatement& parsed, size_t number) {
   return (parsed.request_id && parsed.request_id->parameter_number == number) ||
          (parsed.priority && parsed.priority->parameter_number == number);
@@ -68,15 +74,15 @@ StatementDescription StatementRunner::describe_statement(StatementPlan& plan) {
   if (parsed.parameter_count != 0 && is_create_table_as(plan))
     return {translate_statement(plan.get_text(), parsed, context_.schema, plan.get_declared_types())
                 .parameter_types};
-  if (!is_query_kind(parsed.kind)) {
+  if (!has_translated_parameters(parsed.kind)) {
     const absl::Span<const Type> declared_types = plan.get_declared_types();
     std::vector<Type> types(declared_types.begin(), declared_types.end());
     types.resize(std::max<size_t>(types.size(), parsed.parameter_count));
-    return {std::move(types)};
+    if (parsed.kind != StatementKind::kCopyFrom) return {std::move(types)};
+    std::ranges::replace(types, Type::kUnknown, Type::kText);
+    return {std::move(types), plan.compile(context_).get_translation().columns};
   }
   const Translation& translation = plan.compile(context_).get_translation();
-  // The parameters of a COPY FROM are those of the INSERT that it becomes.
-  if (parsed.kind == StatementKind::kCopyFrom) return {{}, translation.columns};
   if (!plan.get_literals().empty()) return {{}, translation.columns};
   if (parsed.kind != StatementKind::kCall) return {translation.parameter_types, translation.columns};
 
@@ -153,7 +159,7 @@ Fingerprint StatementRunner::compute_fingerprint(const StatementPlan& plan, cons
 }
 
 Fingerprint StatementRunner::compute_converted_fingerprint(StatementPlan& plan, const Statement& statement) {
-  if (!is_query_kind(plan.get_parsed().kind)) return compute_fingerprint(plan, statement, arguments_);
+  if (!has_translated_parameters(plan.get_parsed().kind)) return compute_fingerprint(plan, statement, arguments_);
   if (!is_direct_call(plan)) {
     const std::vector<Type>& types = plan.compile(context_).get_translation().parameter_types;
     if (std::ranges::count(types, Type::kNumeric) == 0)
@@ -177,7 +183,7 @@ Fingerprint StatementRunner::compute_converted_fingerprint(StatementPlan& plan, 
 }
 
 void StatementRunner::convert_arguments(StatementPlan& plan, const Statement& statement) {
-  if (!is_query_kind(plan.get_parsed().kind)) {
+  if (!has_translated_parameters(plan.get_parsed().kind)) {
     arguments_ = statement.parameters;
     return;
   }
