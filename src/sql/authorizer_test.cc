@@ -27,7 +27,7 @@ TEST_F(AccessTest, ReadOnlyUserCannotWrite) {
   for (const char* text :
        {"INSERT INTO t VALUES (1)", "CALL put()", "SELECT enqueue('put')", "SELECT retry_job(1)",
         "COPY t FROM STDIN", "CALL put() WITH (request_id = 'a')", "DROP TABLE t",
-        "SELECT quorate_nextval('serial_1')", "ALTER USER reader ROLE admin"}) {
+        "SELECT setval('t_id_seq', 1)", "ALTER USER reader ROLE admin"}) {
     EXPECT_EQ(run(text), sqlstate::kInsufficientPrivilege) << text;
   }
   EXPECT_EQ(read("SELECT count(*), current_user FROM t"), "0|reader");

@@ -39,7 +39,21 @@ TableReference Resolver::parse_new_name() {
   if (!name.schema.empty() && name.schema != "public" && name.schema != "main") {
     cursor_.throw_unsupported(name.name_range.begin, "a schema other than public");
   }
+  check_name_unreserved(name.name);
   return name;
+}
+
+// A relation would hide the built-in table of its name, which translations and the executor's queries read.
+// A definition of an earlier release keeps its name.
+void Resolver::check_name_unreserved(std::string_view name) const {
+  if (context_.typing != Typing::kStrict ||
+      !Token{.text = name}.is_any({"quorate_jobs", "quorate_statements", "json_each", "pragma_foreign_key_list",
+                                   "pragma_index_info", "pragma_index_list", "pragma_index_xinfo",
+                                   "pragma_table_info", "pragma_table_list", "pragma_table_xinfo"})) {
+    return;
+  }
+  throw SqlException(sqlstate::kInsufficientPrivilege,
+                     "permission denied: the name " + std::string(name) + " is reserved");
 }
 
 Source Resolver::get_source(const TableReference& table) {

@@ -182,6 +182,7 @@ class Resolver {
 
   // definition_resolver.cc
   TableReference parse_new_name();
+  void check_name_unreserved(std::string_view name) const;
   Source get_source(const TableReference& table);
   void translate_create_index();
   // Runs `resolve`, which resolves an expression of an index or a generated column, and checks the result.

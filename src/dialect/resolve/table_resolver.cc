@@ -145,6 +145,7 @@ void Resolver::translate_alter_table() {
         cursor_.get_index(), "changing a constraint or a column's definition",
         "Create a new table, copy the rows, drop the old table and rename the new one.");
   }
+  if (cursor_.accept_sequence({"RENAME", "TO"})) return check_name_unreserved(cursor_.read_name());
   if (!cursor_.accept_token("ADD")) return;
   cursor_.accept_token("COLUMN");
   TableDefinition table;

@@ -26,7 +26,7 @@ std::vector<Signature> list_general_signatures() {
       {"pg_table_is_visible", {kOid}, kBoolean, "({0} >= 0)"},
       {"pg_get_userbyid", {kOid}, kText, "iif({0} >= 0, 'admin', NULL)"},
 
-      {"nextval quorate_nextval", {kText}, kInt8, "", kVolatile},
+      {"nextval", {kText}, kInt8, "", kVolatile},
       {"setval", {kText, kInt8}, kInt8},
       {"setval", {kText, kInt8, kBoolean}, kInt8},
       {"pg_get_serial_sequence", {kText, kText}, kText},

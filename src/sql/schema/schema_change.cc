@@ -49,8 +49,9 @@ void alter_table(TransactionContext& context, CompiledStatement& statement, cons
   const std::vector<ForeignKey> earlier_keys = context.schema.get_traits(table.name).foreign_keys;
   context.connection.run_as_alter_table([&] { statement.run({}, nullptr); });
   context.schema.clear();
-  const Table* altered = context.schema.find_table(table.name);
-  if (altered == nullptr || altered->columns.size() <= column_count) return;
+  // After RENAME TO, find_table may return a built-in table of the old name.
+  if (std::ranges::count(context.schema.list_objects(), table.name, &SchemaObject::table_name) == 0) return;
+  if (context.schema.find_table(table.name)->columns.size() <= column_count) return;
   check_new_object(context, table);
   check_added_column(context, table);
   check_foreign_keys(context, table.name, earlier_keys);
