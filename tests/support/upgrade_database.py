@@ -2,6 +2,7 @@
 
 import contextlib
 import socket
+import subprocess
 from pathlib import Path
 from typing import Iterator
 
@@ -38,6 +39,11 @@ $$;
 """
 
 
+def extract_fixture(name: str, directory: Path) -> None:
+    path = Path(__file__).parents[1] / "upgrade" / f"{name}.tar.xz"
+    subprocess.run(["tar", "-xf", path, "-C", directory], check=True)
+
+
 @contextlib.contextmanager
 def deploy_fixture_cluster(directory: Path) -> Iterator[Deployment]:
     """The port after CLUSTER_PEER_PORTS is the lock that makes concurrent tests use them in turn."""
@@ -56,7 +62,8 @@ def deploy_fixture_cluster(directory: Path) -> Iterator[Deployment]:
 def write_upgrade_database(node: Node, has_pending_job: bool) -> None:
     """The pending job queues itself again, until check_upgrade_database disables it."""
     write_sample_database(node)
-    node.query(SCRIPT)
+    [(are_emails_equal,)] = node.query("SELECT lower('É') = 'é'")
+    node.query(SCRIPT.replace("UNIQUE INDEX", "INDEX") if are_emails_equal else SCRIPT)
     if has_pending_job:
         node.query("CALL poll()")
 

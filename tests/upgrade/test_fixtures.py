@@ -12,17 +12,13 @@ import pytest
 from support.deployment import run_quorate
 from support.sample_database import check_sample_database
 from support.upgrade_database import (CLUSTER_NODE_NAMES, check_log_tail, check_upgrade_database,
-                                      deploy_fixture_cluster, write_upgrade_database)
+                                      deploy_fixture_cluster, extract_fixture, write_upgrade_database)
 from support.waiting import wait_until
 
 
 @pytest.fixture
 def earlier_binary():
     return Path(os.environ.get("QUORATE_EARLIER_BINARY") or pytest.skip("QUORATE_EARLIER_BINARY is not set"))
-
-
-def extract_fixture(name, directory):
-    subprocess.run(["tar", "-xf", Path(__file__).with_name(f"{name}.tar.xz"), "-C", directory], check=True)
 
 
 def deploy_fixture(deploy, name):

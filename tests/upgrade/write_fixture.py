@@ -6,6 +6,7 @@
 The file's name is a key of WRITERS, and the version of the release's log payload.
 """
 
+import shutil
 import sys
 import tarfile
 import tempfile
@@ -13,7 +14,9 @@ from pathlib import Path
 
 from support.deployment import Deployment
 from support.load import wait_for_jobs
+from support.typed_database import write_typed_database
 from support.upgrade_database import deploy_fixture_cluster, write_log_tail, write_upgrade_database
+from support.waiting import wait_until
 
 
 def write_stopped_node(deployment: Deployment) -> list[Path]:
@@ -32,6 +35,23 @@ def write_crashed_nodes(deployment: Deployment) -> list[Path]:
     for node in deployment.nodes:
         deployment.kill_node(node)
     return [node.data_directory for node in deployment.nodes]
+
+
+def write_rolled_back_cluster(deployment: Deployment) -> list[Path]:
+    """Only site a has the last acknowledged write: site c was down, and site b returns to earlier copies."""
+    nodes = deployment.nodes
+    nodes[0].query("CREATE TABLE names (name TEXT)")
+    deployment.run_command("verify")  # It checkpoints.
+    for node in nodes[4:]:
+        deployment.kill_node(node)
+    wait_until(lambda: nodes[0].get_status()["master"] in ("a1", "a2", "b1", "b2"), "there is a master")
+    nodes[0].query("SELECT * FROM names")
+    copies = [shutil.copytree(node.data_directory, deployment.config_file.with_name("copies") / node.name)
+              for node in nodes[2:4]]
+    nodes[0].query("INSERT INTO names VALUES ('acknowledged')")
+    for node in nodes[:4]:
+        deployment.kill_node(node)
+    return [node.data_directory for node in nodes if node.site != "b"] + copies
 
 
 def write_stopped_cluster(deployment: Deployment) -> list[Path]:
@@ -66,7 +86,8 @@ def write_changed_node(deployment: Deployment) -> list[Path]:
 
 WRITERS = {"stopped_node": write_stopped_node, "stopped_cluster": write_stopped_cluster,
            "crashed_cluster": write_crashed_nodes, "crashed_node": write_crashed_nodes,
-           "backup": write_backup, "changed_node": write_changed_node}
+           "backup": write_backup, "changed_node": write_changed_node,
+           "rolled_back_cluster": write_rolled_back_cluster}
 
 
 def remove_owner(member: tarfile.TarInfo) -> tarfile.TarInfo:
@@ -80,6 +101,8 @@ def write_fixture(output_file: Path) -> None:
     deploy = deploy_fixture_cluster if kind.endswith("cluster") else Deployment
     with tempfile.TemporaryDirectory() as directory, deploy(Path(directory)) as deployment:
         deployment.start_nodes()
+        if kind not in ("changed_node", "rolled_back_cluster"):
+            write_typed_database(deployment.nodes[0])
         with tarfile.open(output_file, "w:xz") as archive:
             for path in WRITERS[kind](deployment):
                 archive.add(path, path.name, filter=remove_owner)

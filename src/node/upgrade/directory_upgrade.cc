@@ -52,13 +52,16 @@ class DirectoryUpgrade {
   // Returns nullopt if it must wait for other nodes.
   std::optional<UpgradeResult> try_upgrade() {
     TailReports reports = collect_reports(checkpoint_);
-    if (!may_tail_have_committed(get_membership(checkpoint_), reports)) return upgrade_in_place();
-
     const auto [source_id, latest] = find_latest_checkpoint(reports);
+    const bool is_source_upgraded = !is_from_earlier_release(latest) && latest.position != LogPosition();
+    // The first node to upgrade has allowed for disk faults.
+    const auto may_have_committed =
+        is_source_upgraded ? may_tail_have_committed : may_disk_faults_hide_commit;
+    if (!may_have_committed(get_membership(checkpoint_), reports)) return upgrade_in_place();
+
     const consensus::Membership membership = get_membership(latest);
     reports = collect_reports(latest);
-    const bool is_source_upgraded = !is_from_earlier_release(latest);
-    if (!may_tail_have_committed(membership, reports)) {
+    if (!may_have_committed(membership, reports)) {
       if (latest.position == checkpoint_.position) return upgrade_in_place();
       if (!try_fold(latest.position) && !(is_source_upgraded && receive_snapshot(source_id, latest)))
         return std::nullopt;
@@ -162,7 +165,7 @@ class DirectoryUpgrade {
     if (const auto tail_start = make_report(checkpoint).tail_start) {
       spdlog::warn("dropping the indexes {} to {} of the log, which never committed", tail_start->index,
                    log_.get_end().index);
-      // An undetectably rolled-back disk would have denied a tail that it had voted for.
+      // Undetectably rolled-back disks in several sites would have denied a tail that they had voted for.
       directory_.keep_log_tail(log_, tail_start->index - 1);
       log_.truncate_after(tail_start->index - 1);
     }

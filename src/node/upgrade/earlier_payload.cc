@@ -56,8 +56,13 @@ std::string convert_work(std::string_view encoded_work, bool is_announced) {
 
 Batch convert_earlier_payload(Batch batch) {
   const std::string_view payload = *batch.payload;
-  if (batch.kind != BatchKind::kCommands || !(payload.starts_with('\1') || payload.starts_with('\2')))
+  if (batch.kind != BatchKind::kCommands) return batch;
+  if (payload.starts_with('\3')) {  // It has the current encoding.
+    batch.payload =
+        std::make_shared<const std::string>(execution::kPayloadVersion + std::string(payload.substr(1)));
     return batch;
+  }
+  if (!payload.starts_with('\1') && !payload.starts_with('\2')) return batch;
   const std::string earlier_entries = decompress(payload.substr(1), limits::kMaxPeerMessageBytes);
   std::string entries;
   for (Decoder decoder(earlier_entries); !decoder.is_at_end();) {

@@ -1,5 +1,7 @@
 #include "node/upgrade/log_tail.h"
 
+#include <ranges>
+
 #include "base/codec.h"
 #include "consensus/quorum.h"
 #include "node/log_replay.h"
@@ -12,6 +14,17 @@ std::vector<Batch> read_intact_batches(const storage::Log& log, Index first_inde
     return log.read_batches(first_index, kMiB);
   } catch (const CorruptionError&) {
     return {};
+  }
+}
+
+// Whether a batch from `index` on, which starts a batch, records that `index` has committed.
+bool is_commit_logged(const storage::Log& log, Index index) {
+  for (Index next_index = index;;) {
+    const std::vector<Batch> batches = read_intact_batches(log, next_index);
+    if (batches.empty()) return false;
+    if (std::ranges::any_of(batches, [&](const Batch& batch) { return batch.commit_index >= index; }))
+      return true;
+    next_index = batches.back().last_index + 1;
   }
 }
 
@@ -33,6 +46,7 @@ TailReport find_tail(const storage::Log& log, const storage::CheckpointMetadata&
   const LogPosition own_position = report.own_checkpoint.position;
   const bool is_log_overtaken = !has_position(log, own_position);
   report.history_end = is_log_overtaken ? own_position : log.get_end();
+  report.has_lost_data |= log.get_end() == LogPosition();
   report.is_unknown = log.has_lost_batches() || report.history_end == LogPosition() ||
                       (is_log_overtaken ? own_position : log.get_start()).index > checkpoint.position.index;
   if (report.is_unknown || !has_position(log, checkpoint.position)) return report;
@@ -51,7 +65,7 @@ TailReport find_tail(const storage::Log& log, const storage::CheckpointMetadata&
       }
       report.tail_start = {batch.first_index, batch.term};
       report.is_tail_committed =
-          batch.first_index <= std::max(report.own_checkpoint.position.index, batches.back().commit_index);
+          batch.first_index <= own_position.index || is_commit_logged(log, batch.first_index);
       return report;
     }
   }
@@ -79,6 +93,30 @@ bool may_tail_have_committed(const consensus::Membership& membership, const Tail
            };
            return report.tail_start && (report.is_tail_committed || quorum.is_reached(may_hold_tail));
          });
+}
+
+bool may_disk_faults_hide_commit(const consensus::Membership& membership, const TailReports& reports) {
+  const auto all_reports = std::views::values(reports);
+  if (have_all_voters_reported(membership, reports) &&
+      std::ranges::none_of(all_reports,
+                           [](const TailReport& report) { return report.tail_start.has_value(); }))
+    return may_tail_have_committed(membership, reports);
+  // If all directories are copies, as after a move to other hosts, that singles out none of them.
+  const bool is_cluster_copied =
+      have_all_voters_reported(membership, reports) &&
+      std::ranges::all_of(membership.members, [&](const consensus::Member& member) {
+        return !member.is_voter() || reports.at(member.id).has_lost_data;
+      });
+  return std::ranges::any_of(membership.members, [&](const consensus::Member& faulty_member) {
+    TailReports assumed_reports = reports;
+    for (const consensus::Member& member : membership.members) {
+      if (!reports.contains(member.id)) continue;
+      TailReport& report = assumed_reports.at(member.id);
+      report.is_unknown |=
+          member.config.site == faulty_member.config.site || (report.has_lost_data && !is_cluster_copied);
+    }
+    return may_tail_have_committed(membership, assumed_reports);
+  });
 }
 
 }  // namespace quorate::node

@@ -17,7 +17,7 @@ namespace quorate::node {
 // What one node's log holds after the checkpoint in question.
 struct TailReport {
   storage::CheckpointMetadata own_checkpoint;
-  bool has_lost_data = false;      // See is_disk_suspect.
+  bool has_lost_data = false;      // The log is missing, or is_disk_suspect.
   bool has_failed_replay = false;  // It could not reproduce its log.
   LogPosition history_end;         // Of the log, or of a checkpoint that has overtaken it.
   bool is_unknown = false;         // The log is damaged or starts later, or the node has no data.
@@ -42,5 +42,9 @@ bool have_all_voters_reported(const consensus::Membership& membership, const Tai
 
 // Whether a quorum of `membership`, that of the checkpoint, may have held the same tail.
 bool may_tail_have_committed(const consensus::Membership& membership, const TailReports& reports);
+
+// The same, if the suspect disks, and undetectably those of any one site, may have lost the tail. Further
+// reports never turn false into true, so nodes that see different subsets of them do not decide differently.
+bool may_disk_faults_hide_commit(const consensus::Membership& membership, const TailReports& reports);
 
 }  // namespace quorate::node

@@ -30,7 +30,8 @@ Batch truncate_batch(Batch batch, Index last_index) {
 OfflineReplica::OfflineReplica(std::filesystem::path directory, std::function<void(Index)> on_replayed)
     : directory_(std::move(directory)),
       on_replayed_(std::move(on_replayed)),
-      needs_migration_(is_from_earlier_release(read_checkpoint_metadata(directory_))) {
+      initial_semantics_(read_checkpoint_metadata(directory_).semantics),
+      needs_migration_(is_from_earlier_release({.semantics = initial_semantics_})) {
   open_engine();
 }
 
@@ -50,8 +51,11 @@ void OfflineReplica::replay_batch(Batch batch, std::optional<Index> last_index) 
     throw CorruptionError(fmt::format("the batch at index {} of term {} does not follow index {} of term {}",
                                       batch.first_index, batch.term, position_.index, position_.term));
   }
-  if (needs_migration_ && batch.kind == BatchKind::kCommands) {
-    if (!execution::has_other_payload_version(batch)) write_checkpoint();
+  if (is_from_earlier_release({.semantics = initial_semantics_}) && batch.kind == BatchKind::kCommands) {
+    const bool follows_migration = !execution::has_other_payload_version(batch) ||
+                                   (initial_semantics_.version < kFirstTypedPayloadVersion &&
+                                    batch.payload->starts_with(kFirstTypedPayloadVersion));
+    if (needs_migration_ && follows_migration) write_checkpoint();
     batch = convert_earlier_payload(std::move(batch));
   }
   if (last_index) batch = truncate_batch(std::move(batch), *last_index);

@@ -43,6 +43,7 @@ class OfflineReplica {
 
   const std::filesystem::path directory_;
   const std::function<void(Index)> on_replayed_;
+  const Semantics initial_semantics_;  // Of the checkpoint before any migration.
   bool needs_migration_;
   std::optional<execution::Engine> engine_;
   LogPosition position_;

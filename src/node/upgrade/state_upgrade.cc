@@ -4,6 +4,7 @@
 
 #include "execution/replica.h"
 #include "node/format_versions.h"
+#include "node/upgrade/earlier_payload.h"
 #include "node/upgrade/offline_page_store.h"
 #include "sql/schema/schema_migration.h"
 
@@ -37,7 +38,7 @@ void upgrade_state(const std::filesystem::path& state_directory) {
 
   OfflinePageStore pages(state_directory);
   std::vector<std::string> warnings;
-  if (!is_from_earlier_release(checkpoint)) {
+  if (checkpoint.semantics.version >= kFirstTypedPayloadVersion) {
     spdlog::warn("rebuilding expression and partial indexes, because the checkpoint has {}", differences);
     warnings = sql::rebuild_computed_indexes([&](OfflinePageStore::Transaction execute) {
       pages.run_transaction(execute);

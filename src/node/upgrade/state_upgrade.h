@@ -10,7 +10,7 @@ storage::CheckpointMetadata read_checkpoint_metadata(const std::filesystem::path
 
 bool is_from_earlier_release(const storage::CheckpointMetadata& checkpoint);
 
-// Translates an earlier release's definitions again, or rebuilds the indexes that other libraries computed.
+// Translates the definitions of 279b3df again, and rebuilds the indexes that other semantics computed.
 // Then records the current semantics in a checkpoint at the same log position, so a call after a crash
 // repeats the work. Does nothing if they are recorded already. Throws ConfigError for a later release's
 // state.
