@@ -24,10 +24,9 @@ class AccessTest : public testing::Test, public TestDatabase {
 
 TEST_F(AccessTest, ReadOnlyUserCannotWrite) {
   user = "reader";
-  for (const char* text :
-       {"INSERT INTO t VALUES (1)", "CALL put()", "SELECT enqueue('put')", "SELECT retry_job(1)",
-        "COPY t FROM STDIN", "CALL put() WITH (request_id = 'a')", "DROP TABLE t",
-        "SELECT setval('t_id_seq', 1)", "ALTER USER reader ROLE admin"}) {
+  for (const char* text : {"INSERT INTO t VALUES (1)", "CALL put()", "SELECT enqueue('put')",
+                           "SELECT retry_job(1)", "COPY t FROM STDIN", "CALL put() WITH (request_id = 'a')",
+                           "DROP TABLE t", "SELECT setval('t_id_seq', 1)", "ALTER USER reader ROLE admin"}) {
     EXPECT_EQ(run(text), sqlstate::kInsufficientPrivilege) << text;
   }
   EXPECT_EQ(read("SELECT count(*), current_user FROM t"), "0|reader");

@@ -19,7 +19,8 @@ TEST_F(InternalNamesTest, RefusesCallsOfInternalFunctions) {
 
 TEST_F(InternalNamesTest, RefusesToHideBuiltInTables) {
   run_all({"CREATE TABLE t (id INT)"});
-  for (const std::string name : {"quorate_jobs", "quorate_statements", "JSON_EACH", "pragma_foreign_key_list"}) {
+  for (const std::string name :
+       {"quorate_jobs", "quorate_statements", "JSON_EACH", "pragma_foreign_key_list"}) {
     ASSERT_EQ(run("ALTER TABLE t RENAME TO " + name), "42501") << name;
     EXPECT_EQ(run("CREATE TABLE " + name + " (id INT)"), "42501") << name;
     EXPECT_EQ(run("CREATE VIEW " + name + " AS SELECT 1"), "42501") << name;

@@ -159,7 +159,8 @@ Fingerprint StatementRunner::compute_fingerprint(const StatementPlan& plan, cons
 }
 
 Fingerprint StatementRunner::compute_converted_fingerprint(StatementPlan& plan, const Statement& statement) {
-  if (!has_translated_parameters(plan.get_parsed().kind)) return compute_fingerprint(plan, statement, arguments_);
+  if (!has_translated_parameters(plan.get_parsed().kind))
+    return compute_fingerprint(plan, statement, arguments_);
   if (!is_direct_call(plan)) {
     const std::vector<Type>& types = plan.compile(context_).get_translation().parameter_types;
     if (std::ranges::count(types, Type::kNumeric) == 0)
