@@ -79,6 +79,7 @@ class LocalTransaction {
   virtual sql::StatementResult execute(const std::string& user, sql::Statement& statement) = 0;
   virtual std::optional<sql::User> find_user(const std::string& name) = 0;
   virtual std::vector<sql::Statement> list_sequence_updates() const { return {}; }
+  virtual bool has_attempted_write() const { return false; }
 };
 
 using LocalTransactionOrError = std::variant<std::unique_ptr<LocalTransaction>, Error>;

@@ -107,6 +107,10 @@ std::optional<User> Executor::find_user_local(const std::string& name) {
   return call_session(*journaled_session_, &Session::find_user_local, name);
 }
 
+bool Executor::has_attempted_write() const {
+  return journaled_session_ != nullptr && journaled_session_->get_context().write_check_count != 0;
+}
+
 std::vector<Statement> Executor::list_sequence_updates() const {
   if (journaled_session_ == nullptr) return {};
   return sql::list_sequence_updates(journaled_session_->get_context());

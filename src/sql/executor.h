@@ -61,6 +61,8 @@ class Executor {
   std::optional<User> find_user_local(const std::string& name);
   // See sequence_functions.h. Does not throw.
   std::vector<Statement> list_sequence_updates() const;
+  // Whether a statement of the local block has attempted a write. Does not throw.
+  bool has_attempted_write() const;
 
  private:
   // A rollback journal costs a copy of each written page, and only savepoints need it. Switching it off

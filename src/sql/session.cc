@@ -28,7 +28,17 @@ Digest hash_result(const StatementResult& result) {
   return hasher.take_digest();
 }
 
+// Covers what an application branches on. Quorate's own wording is left out, so that it may change between
+// releases that replay one log.
 Digest hash_error(const Error& error) {
+  Hasher hasher;
+  hasher.add_values(error.sqlstate, error.table, error.column, error.constraint);
+  if (error.sqlstate == sqlstate::kRaiseException) hasher.add_values(error.message, error.detail);
+  return hasher.take_digest();
+}
+
+// The expectation of a failed statement in log entries up to payload version 3.
+Digest hash_sqlstate(const Error& error) {
   Hasher hasher;
   hasher.add_values(error.sqlstate);
   return hasher.take_digest();
@@ -68,6 +78,7 @@ void Session::begin_transaction(storage::PageTransaction& pages, Environment& en
   context_.effects.clear();
   context_.is_read_only = false;
   context_.result_bytes = 0;
+  context_.write_check_count = 0;
   context_.stored_sequences.clear();
   reset_function_state(context_);
   runner_.forget_request();
@@ -193,7 +204,8 @@ StatementResult Session::verify_statement(const Statement& statement, bool is_in
     result = run_block_statement(statement);
     digest = hash_result(result);
   } catch (const SqlException& exception) {
-    digest = hash_error(exception.get_error());
+    digest = hash_sqlstate(exception.get_error());
+    if (digest != expectation.result_digest) digest = hash_error(exception.get_error());
     // A retry would get these errors too, so they are no serialization failure.
     const bool is_newly_reused =
         digest != expectation.result_digest && exception.get_error().sqlstate == sqlstate::kRequestIdReused;

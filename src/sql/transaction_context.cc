@@ -14,6 +14,7 @@ void TransactionContext::check_may_write(std::string_view operation, Role requir
     throw SqlException(sqlstate::kReadOnlySqlTransaction,
                        fmt::format("cannot execute {} in a read-only transaction", operation));
   }
+  ++write_check_count;
 }
 
 }  // namespace quorate::sql

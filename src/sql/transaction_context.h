@@ -15,6 +15,8 @@ struct TransactionContext {
 
   // Throws 25006 or 42501 unless the user may run `operation`, which writes and needs `required_role`.
   void check_may_write(std::string_view operation, Role required_role) const;
+  // The transaction's successful calls of check_may_write. Every write makes one, even in a view.
+  mutable uint64_t write_check_count = 0;
 
   Inputs inputs;
   RecordOverlay records;

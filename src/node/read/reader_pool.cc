@@ -89,6 +89,7 @@ class ReaderPool::Transaction final : public LocalTransaction, private sql::Envi
   std::vector<sql::Statement> list_sequence_updates() const override {
     return executor_->list_sequence_updates();
   }
+  bool has_attempted_write() const override { return executor_->has_attempted_write(); }
 
   BlockPermit block_permit;
 

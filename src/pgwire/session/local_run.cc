@@ -27,6 +27,7 @@ LocalRunResult execute_local_run(node::LocalTransaction& transaction, LocalRun r
   run.statements.resize(executed_count);
   result.executed_statements = std::move(run.statements);
   result.sequence_updates = transaction.list_sequence_updates();
+  result.has_attempted_write = transaction.has_attempted_write();
   return result;
 }
 

@@ -18,6 +18,7 @@ struct LocalRunResult {
   // With their expectations. A failed one is included, for ROLLBACK TO may resume the block.
   std::vector<sql::Statement> executed_statements;
   std::vector<sql::Statement> sequence_updates;  // For all of the transaction's calls of setval so far.
+  bool has_attempted_write = false;              // In any statement of the transaction so far.
 };
 
 // Runs the statements up to the first error.

@@ -14,6 +14,13 @@ bool has_password(const sql::ParsedStatement& parsed) {
   return user != nullptr && user->password;
 }
 
+// Whether ROLLBACK TO might not undo the statement, which can end the block, set its request ID or remove a
+// prepared statement.
+bool can_outlast_rollback_to(StatementKind kind) {
+  return kind == StatementKind::kCommit || kind == StatementKind::kSet ||
+         kind == StatementKind::kSessionFunction || kind == StatementKind::kDeallocate;
+}
+
 }  // namespace
 
 Task<> PortalRunner::execute(std::shared_ptr<Portal> portal, size_t max_row_count) {
@@ -39,6 +46,7 @@ bool PortalRunner::must_wait(const sql::ParsedStatement& parsed) {
   if (is_executor_statement(parsed.kind)) {
     return must_confirm_login(parsed.kind) || parsed.kind == StatementKind::kCopyFrom || has_password(parsed);
   }
+  if (can_outlast_rollback_to(parsed.kind) && transaction_.can_resume_after_deferred_error()) return true;
   return is_cluster_function(parsed) || parsed.kind == StatementKind::kRollback ||
          (parsed.kind == StatementKind::kCommit && transaction_.get_status() == TransactionStatus::kFailed);
 }
@@ -60,6 +68,9 @@ Task<> PortalRunner::wait_and_execute(std::shared_ptr<Portal> portal, size_t max
     }
     if (must_confirm_login(kind)) co_await confirm_login();
     co_await run_cluster_function(context_, *portal);
+  } else if (can_outlast_rollback_to(kind) && transaction_.can_resume_after_deferred_error()) {
+    co_await transaction_.finish_deferred_work();
+    statement_index = run_session_statement(*portal);
   } else {  // It rolls the transaction back.
     if (transaction_.has_deferred_work()) co_await transaction_.finish_deferred_work();
     co_await transaction_.commit_sequence_updates();
@@ -192,7 +203,14 @@ std::optional<size_t> PortalRunner::run_transaction_end(Portal& portal) {
     return transaction_.request_commit();
   }
   portal.result->tag = "ROLLBACK";
+  const bool has_failed_rollback_to = transaction_.has_failed_rollback_to();
+  const bool is_commit = portal.statement->parsed.kind == StatementKind::kCommit;
   transaction_.roll_back();
+  // Drivers ignore both an error of ROLLBACK TO and the tag of COMMIT.
+  if (is_commit && has_failed_rollback_to) {
+    throw SqlException(sqlstate::kInFailedSqlTransaction,
+                       "the transaction was rolled back, because its ROLLBACK TO SAVEPOINT failed");
+  }
   return std::nullopt;
 }
 

@@ -50,16 +50,21 @@ struct SessionContext : ClientIdentity {
   std::string& get_output() { return pipeline.get_open_reply().get_bytes(); }
 
   // From statement_timeout, for work that starts now.
-  TimePoint make_deadline() const {
-    const auto timeout = settings.get_values().statement_timeout;
+  TimePoint make_deadline() const { return make_deadline(settings.get_values().statement_timeout); }
+  static TimePoint make_deadline(std::chrono::milliseconds timeout) {
     return timeout.count() == 0 ? TimePoint::max() : Clock::now() + timeout;
   }
 
   // For a read at the connection's consistency level.
   node::SnapshotRequest make_snapshot_request() const {
     const SettingValues& values = settings.get_values();
-    return {values.is_linearizable, std::max(values.min_commit_index, pipeline.get_commit_index()),
-            client.make_interrupt(make_deadline()), node::SnapshotUse::kLookup, resources.reader_queue};
+    return make_snapshot_request(values.is_linearizable, values.min_commit_index, values.statement_timeout);
+  }
+  node::SnapshotRequest make_snapshot_request(bool is_linearizable, Index min_commit_index,
+                                              std::chrono::milliseconds timeout) const {
+    return {is_linearizable, std::max(min_commit_index, pipeline.get_commit_index()),
+            client.make_interrupt(make_deadline(timeout)), node::SnapshotUse::kLookup,
+            resources.reader_queue};
   }
 
   // For a snapshot that needs no network wait, and has this connection's schema changes.

@@ -111,6 +111,13 @@ NameValuePairs Settings::list_all() const {
 void Settings::set(std::string_view name, std::optional<std::string_view> value, bool is_local) {
   const std::string key = sql::to_lower(name);
   if (key == kRequestIdSetting && value && !is_local) throw_session_request_id();
+  if (const std::string& request_id = get_values().request_id;
+      key == kRequestIdSetting && !request_id.empty() && value != request_id) {
+    throw SqlException(Error{
+        .sqlstate = sqlstate::kActiveSqlTransaction,
+        .message = fmt::format(R"(quorate.request_id is already "{}" in this transaction)", request_id),
+        .hint = "A transaction has one request ID. Use WITH (request_id = ...) for single statements."});
+  }
   const auto copy_with_change = [&](const SettingValues& old_values) {
     auto values = std::make_shared<SettingValues>(old_values);
     if (value) {
@@ -138,6 +145,15 @@ void Settings::reset_all() {
     set(kReadOnlySetting, find_text(*old_values, std::string(kReadOnlySetting)), /*is_local=*/true);
   }
   if (!old_values->request_id.empty()) set(kRequestIdSetting, old_values->request_id, /*is_local=*/true);
+}
+
+void Settings::restore_state(const State& state) {
+  const std::string request_id = get_values().request_id;
+  state_ = state;
+  if (request_id == get_values().request_id) return;
+  auto values = std::make_shared<SettingValues>(get_values());
+  values->texts[std::string(kRequestIdSetting)] = values->request_id = request_id;
+  state_.current = std::move(values);
 }
 
 void Settings::commit() {

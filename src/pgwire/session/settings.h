@@ -61,7 +61,8 @@ class Settings {
   void commit();
   void roll_back();
   const State& get_state() const { return state_; }
-  void restore_state(const State& state) { state_ = state; }
+  // Keeps the request ID, which belongs to the whole transaction.
+  void restore_state(const State& state);
 
   // Appends a ParameterStatus for each reported setting that changed since the last call.
   void append_changes(std::string& output);

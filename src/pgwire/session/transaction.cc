@@ -39,6 +39,10 @@ size_t Transaction::defer_statement(sql::Statement statement, const sql::ParsedS
     state_.priority = parse_priority(text == nullptr ? std::string_view() : *text);
   }
   record_access(parsed);
+  if (!is_savepoint_statement(parsed.kind)) {
+    state_.deferred_settings.add_statement(context_.settings.get_values());
+    state_.command_settings.add_statement(context_.settings.get_values());
+  }
   state_.has_only_request_statements &= parsed.request_id.has_value();
   state_.bytes = bytes;
   state_.deferred.push_back(std::move(statement));
@@ -102,6 +106,7 @@ Task<> Transaction::commit_sequence_updates() {
           "the transaction was rolled back, but keeping the effect of its setval failed: " + error->message,
           error->detail});
     }
+    co_await context_.pipeline.wait_until_empty();
     context_.pipeline.resolve_open_reply({}, written.commit_index);
   }
 }
@@ -145,12 +150,16 @@ Task<> Transaction::run_savepoint_statement(std::shared_ptr<Portal> portal) {
                        fmt::format("savepoint \"{}\" does not exist", name));
   }
 
+  // Rendering an earlier result can fail, and must then skip this statement.
+  if (has_deferred_statements()) co_await run_deferred_statements();
+  state_.has_failed_rollback_to = parsed.kind == StatementKind::kRollbackTo;
   const size_t index = defer_statement({.text = portal->statement->text}, parsed);
   context_.pipeline.get_open_reply().add_execution(portal, 0, index);
   co_await run_deferred_statements(/*ends_with_savepoint=*/true);
+  state_.has_failed_rollback_to = false;
 
   if (parsed.kind == StatementKind::kSavepoint) {
-    savepoints.push_back({name, context_.settings.get_state()});
+    savepoints.push_back({name, context_.settings.get_state(), portal->statement->text});
   } else if (parsed.kind == StatementKind::kRelease) {
     savepoints.resize(depth - 1);
   } else {
@@ -179,9 +188,9 @@ Task<> Transaction::handle_flush() {
 }
 
 // In PostgreSQL an error before COMMIT skips it, and the block stays aborted until the client ends it. That
-// would fail a pipelining client's later commands, so its block stays rolled back instead.
+// would fail a pipelining client's later commands, so a block that it sent whole stays rolled back instead.
 void Transaction::reopen_block_if_commit_was_skipped() {
-  if (has_failed_before_commit_ && !context_.is_pipelining) begin_block();
+  if (has_failed_before_commit_ && (was_block_interactive_ || !context_.is_pipelining)) begin_block();
 }
 
 Task<> Transaction::reject_deferred_statements(Error error) {
@@ -192,15 +201,59 @@ Task<> Transaction::reject_deferred_statements(Error error) {
 
 Task<> Transaction::run_deferred_statements(bool ends_with_savepoint) {
   const std::string& request_id = context_.settings.get_values().request_id;
-  const bool must_check_request_id = !request_id.empty() && request_id != state_.checked_request_id;
+  const bool must_check_request_id = !request_id.empty() && request_id != state_.checked_request_id &&
+                                     state_.status != TransactionStatus::kFailed;
   if (state_.deferred.empty() && !must_check_request_id) co_return;
 
   LocalRun run{.user = context_.user,
                .statements = std::exchange(state_.deferred, {}),
                .request_id = must_check_request_id ? request_id : ""};
   if (state_.is_read_only) run.read_count = run.statements.size() - (ends_with_savepoint ? 1 : 0);
-  state_.checked_request_id = request_id;
+  if (must_check_request_id) state_.checked_request_id = request_id;
   resolve_local_run(co_await run_locally(std::move(run), Index{}));
+}
+
+// For the deferred statements, with the settings under which the client sent them.
+node::SnapshotRequest Transaction::make_snapshot_request() const {
+  const StatementSettings& settings = state_.deferred_settings;
+  if (settings.is_empty) return context_.make_snapshot_request();
+  return context_.make_snapshot_request(settings.is_linearizable, settings.min_commit_index,
+                                        settings.timeout);
+}
+
+bool Transaction::may_snapshot_be_stale() const {
+  const StatementSettings& settings = state_.deferred_settings;
+  return state_.snapshot_index < settings.min_commit_index ||
+         (settings.is_linearizable && !state_.is_snapshot_linearizable);
+}
+
+// Makes the open snapshot satisfy `request`. Throws 40001 if it is too old and has been used.
+Task<> Transaction::refresh_snapshot(node::SnapshotRequest request) {
+  LocalRun run{.user = context_.user};
+  if (state_.has_used_snapshot) {
+    request.use = node::SnapshotUse::kLookup;
+  } else {
+    run.request_id = state_.checked_request_id;
+    for (const Savepoint& savepoint : state_.savepoints)
+      run.statements.push_back({.text = savepoint.statement_text});
+  }
+  auto execute = [run = std::move(run)](node::LocalTransaction& transaction) {
+    return execute_local_run(transaction, run);
+  };
+  LocalTransactionPointer local;
+  const LocalRunResult result = co_await context_.client.run_local(local, request, std::move(execute));
+  if (result.command.error) throw SqlException(*result.command.error);
+  if (!state_.has_used_snapshot) {
+    state_.local = std::move(local);
+    state_.snapshot_index = result.commit_index;
+  } else if (result.commit_index != state_.snapshot_index) {
+    throw SqlException(
+        Error{.sqlstate = sqlstate::kSerializationFailure,
+              .message = "the transaction's snapshot is older than quorate.min_commit_index or "
+                         "quorate.read_consistency allows",
+              .hint = "Retry the transaction, and change these settings before its first query."});
+  }
+  state_.is_snapshot_linearizable |= request.is_linearizable;
 }
 
 Task<LocalRunResult> Transaction::run_locally(LocalRun run, Index min_commit_index) {
@@ -208,14 +261,25 @@ Task<LocalRunResult> Transaction::run_locally(LocalRun run, Index min_commit_ind
   auto execute = [run = std::move(run)](node::LocalTransaction& transaction) mutable {
     return execute_local_run(transaction, std::move(run));
   };
-  node::SnapshotRequest request = context_.make_snapshot_request();
+  node::SnapshotRequest request = make_snapshot_request();
   request.min_commit_index = std::max(request.min_commit_index, min_commit_index);
   request.use = state_.is_commit_requested ? node::SnapshotUse::kLookup : node::SnapshotUse::kBlock;
   LocalRunResult result;
   try {
-    // An open block keeps an SQLite connection, whose cache grows with each statement.
-    if (!state_.is_commit_requested && is_memory_exhausted()) throw make_pool_exhausted_error();
+    // An open block keeps an SQLite connection, whose cache grows with each statement. Its savepoint
+    // statements are exempt, because drivers rely on ROLLBACK TO.
+    const bool has_queries = !state_.deferred_settings.is_empty;
+    if (!state_.is_commit_requested && (has_queries || !state_.local) && is_memory_exhausted()) {
+      throw make_pool_exhausted_error();
+    }
+    if (!state_.local) {
+      state_.is_snapshot_linearizable = request.is_linearizable;
+    } else if (may_snapshot_be_stale()) {
+      co_await refresh_snapshot(request);
+    }
     result = co_await context_.client.run_local(state_.local, std::move(request), std::move(execute));
+    state_.snapshot_index = result.commit_index;
+    state_.has_used_snapshot |= has_queries;
   } catch (const SqlException& exception) {
     result.command.error = exception.get_error();
   }
@@ -225,6 +289,8 @@ Task<LocalRunResult> Transaction::run_locally(LocalRun run, Index min_commit_ind
 void Transaction::resolve_local_run(LocalRunResult result) {
   Outcome outcome{std::move(result.command), state_.executed.size()};
   skip_begin_after_failure(outcome);
+  state_.deferred_settings = {};
+  state_.has_write |= result.has_attempted_write;
   if (!result.sequence_updates.empty()) state_.sequence_updates = std::move(result.sequence_updates);
   if (state_.is_read_only) {
     state_.bytes = 0;
@@ -264,6 +330,9 @@ node::WriteRequest Transaction::take_write_request() {
   sql::Command command{.user = context_.user, .block_request_id = settings.request_id};
   command.is_block = state_.status != TransactionStatus::kIdle ||
                      (!state_.executed.empty() && !is_single_request()) || !settings.request_id.empty();
+  // The commit of an interactive block is a statement of its own, which repeats all the others.
+  if (!state_.executed.empty()) state_.command_settings.add_statement(settings);
+  const Priority priority = command.is_block ? settings.priority : state_.command_settings.priority;
   if (state_.executed.empty()) {
     command.statements = std::exchange(state_.deferred, {});
   } else {
@@ -273,13 +342,14 @@ node::WriteRequest Transaction::take_write_request() {
   state_.local.reset();
   const bool is_idempotent = state_.has_only_request_statements && !command.is_block;
   return {.command = std::move(command),
-          .priority = state_.priority.value_or(settings.priority),
-          .deadline = context_.make_deadline(),
+          .priority = state_.priority.value_or(priority),
+          .deadline = SessionContext::make_deadline(state_.command_settings.timeout),
           .is_idempotent = is_idempotent};
 }
 
 Task<> Transaction::commit_and_wait() {
   state_.is_commit_requested = true;
+  was_block_interactive_ = state_.local != nullptr;
   bool has_all_results = false;
   try {
     if (state_.has_write) {
@@ -345,8 +415,7 @@ void Transaction::submit_to_pipeline() {
   if (state_.has_write) {
     context_.pipeline.submit_write(take_write_request(), state_.bytes);
   } else {
-    context_.pipeline.submit_read(context_.user, std::move(state_.deferred),
-                                  context_.make_snapshot_request());
+    context_.pipeline.submit_read(context_.user, std::move(state_.deferred), make_snapshot_request());
   }
   end_transaction(/*is_committed=*/true);
 }
@@ -359,6 +428,7 @@ Task<sql::StatementDescription> Transaction::describe_statement(const PreparedSt
   };
   node::SnapshotRequest request = context_.make_snapshot_request();
   request.use = node::SnapshotUse::kBlock;
+  if (!state_.local) state_.is_snapshot_linearizable = request.is_linearizable;
   co_return co_await context_.client.run_local(state_.local, std::move(request), std::move(describe));
 }
 

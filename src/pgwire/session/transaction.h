@@ -2,6 +2,7 @@
 
 #include "pgwire/session/local_run.h"
 #include "pgwire/session/session_context.h"
+#include "pgwire/session/statement_settings.h"
 
 namespace quorate::pgwire {
 
@@ -21,6 +22,11 @@ class Transaction {
   bool has_deferred_statements() const { return !state_.deferred.empty(); }
   // Whether the open reply cannot be rendered before finish_deferred_work or handle_sync.
   bool has_deferred_work() const { return !state_.deferred.empty() || state_.is_commit_requested; }
+  // Whether ROLLBACK TO could resume the block after an error of a deferred statement.
+  bool can_resume_after_deferred_error() const {
+    return has_deferred_statements() && !state_.savepoints.empty();
+  }
+  bool has_failed_rollback_to() const { return state_.has_failed_rollback_to; }
   size_t estimate_bytes() const { return state_.bytes; }
 
   // Returns the statement's index, for its slot in the open reply.
@@ -56,6 +62,7 @@ class Transaction {
   struct Savepoint {
     std::string name;
     Settings::State settings;
+    std::string statement_text;
   };
 
   struct State {
@@ -65,6 +72,13 @@ class Transaction {
     bool has_ddl = false;
     bool has_only_request_statements = true;  // Each has a request ID.
     bool is_read_only = false;                // Its statements have no expectations, so no write may follow.
+    bool has_failed_rollback_to = false;      // The last ROLLBACK TO of an existing savepoint failed.
+    bool is_snapshot_linearizable = false;
+    bool has_used_snapshot = false;  // More than savepoint statements have run on it.
+    Index snapshot_index;
+    // Neither covers savepoint statements.
+    StatementSettings deferred_settings;
+    StatementSettings command_settings;  // Of the executed and the deferred statements.
     std::optional<Priority> priority;
     std::string checked_request_id;
     LocalTransactionPointer local;
@@ -79,6 +93,9 @@ class Transaction {
   void record_access(const sql::ParsedStatement& parsed);
   void check_request_id_is_used() const;
   Task<> run_deferred_statements(bool ends_with_savepoint = false);
+  node::SnapshotRequest make_snapshot_request() const;
+  bool may_snapshot_be_stale() const;
+  Task<> refresh_snapshot(node::SnapshotRequest request);
   Task<LocalRunResult> run_locally(LocalRun run, Index min_commit_index);
   void resolve_local_run(LocalRunResult result);
   void skip_begin_after_failure(const Outcome& outcome);
@@ -92,6 +109,8 @@ class Transaction {
 
   SessionContext& context_;
   State state_;
+  // Whether the block of the last commit had run statements in earlier round trips.
+  bool was_block_interactive_ = false;
   // Whether the last commit failed in a statement of its block, and not as a whole.
   bool has_failed_before_commit_ = false;
 };

@@ -16,6 +16,7 @@ void RetryGuard::roll_back_to(size_t savepoint) {
 }
 
 void RetryGuard::begin_statement(const ParsedStatement& parsed) {
+  initial_write_check_count_ = context_.write_check_count;
   const bool is_write = parsed.kind >= StatementKind::kWrite && parsed.kind <= StatementKind::kCopyFrom;
   if (!is_enabled_ || !is_write || parsed.request_id) return;
   uncovered_writes_.push_back(
@@ -24,7 +25,13 @@ void RetryGuard::begin_statement(const ParsedStatement& parsed) {
 }
 
 void RetryGuard::end_statement(const ParsedStatement& parsed, const Statement& statement) {
-  if (!is_enabled_ || !parsed.request_id) return;
+  if (!is_enabled_) return;
+  if (!parsed.request_id) {
+    // A view or an argument of CALL can write although the statement's kind does not show it.
+    if (context_.write_check_count == initial_write_check_count_) return;
+    uncovered_writes_.emplace_back();
+    return check_transaction();
+  }
   // A new request has written its record.
   is_retry_ |= !context_.records.has_write(make_key(*parsed.request_id, statement));
   check_transaction();

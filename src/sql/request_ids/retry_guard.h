@@ -37,6 +37,7 @@ class RetryGuard {
   PlanCache& plans_;
   bool is_enabled_ = true;
   bool is_retry_ = false;
+  uint64_t initial_write_check_count_ = 0;  // At the start of the current statement.
   // For a CALL, which may only read, the procedure's name. Empty for any other write.
   std::vector<std::string> uncovered_writes_;
   size_t read_only_count_ = 0;  // This many leading `uncovered_writes_` are known not to write.

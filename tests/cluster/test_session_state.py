@@ -1,0 +1,152 @@
+"""A session commits what it reports, once, and runs each statement with the settings that preceded it."""
+
+import time
+
+import psycopg
+import pytest
+from psycopg import errors
+
+from support.protocol import SYNC, Client, make_message, make_query, open_session_socket
+
+NUMBERS = "WITH RECURSIVE numbers(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers WHERE n < {})"
+SLOW_QUERY = NUMBERS.format(3_000_000) + " SELECT count(*) FROM numbers"
+UNREACHED_INDEX = 10**12
+
+
+@pytest.fixture
+def items(connection, unique_name):
+    """The name of a table. The view <name>_job queues a job that inserts a row."""
+    connection.execute(f"CREATE TABLE {unique_name} (id SERIAL PRIMARY KEY, amount INT)")
+    connection.execute(f"CREATE PROCEDURE {unique_name}_add() AS $$ "
+                       f"INSERT INTO {unique_name} (amount) VALUES (1) $$")
+    connection.execute(f"CREATE VIEW {unique_name}_job AS SELECT enqueue('{unique_name}_add')")
+    return unique_name
+
+
+def count_rows(connection, table_name):
+    return connection.execute(f"SELECT count(*) FROM {table_name}").fetchone()[0]
+
+
+def test_block_commits_a_write_in_a_view(connection, items):
+    with connection.transaction():
+        job_id, = connection.execute(f"SELECT * FROM {items}_job").fetchone()
+    assert connection.execute("SELECT job_state(%s)", [job_id]).fetchone() != (None,)
+
+
+def test_retry_does_not_repeat_a_write_in_a_view(connection, items):
+    batch = f"INSERT INTO {items} VALUES (100, 2) WITH (request_id = '{items}'); SELECT * FROM {items}_job"
+    connection.execute(batch)
+    with pytest.raises(errors.InvalidParameterValue):
+        connection.execute(batch)
+
+
+def test_rollback_to_keeps_the_request_id(connection, items):
+    block = (f"BEGIN; SAVEPOINT s; SET LOCAL quorate.request_id = '{items}'; ROLLBACK TO s; "
+             f"INSERT INTO {items} (amount) VALUES (1); COMMIT")
+    connection.execute(block)
+    with pytest.raises(errors.InvalidParameterValue):
+        connection.execute(block)
+    connection.execute(f"ROLLBACK TO s; INSERT INTO {items} (amount) VALUES (1)")
+    with pytest.raises(errors.InvalidParameterValue):
+        connection.execute("COMMIT")
+    assert count_rows(connection, items) == 1
+
+
+@pytest.mark.parametrize("change", ["SET LOCAL quorate.request_id = 'second'", "RESET quorate.request_id"])
+def test_request_id_cannot_change(connection, change):
+    connection.execute("BEGIN; SET LOCAL quorate.request_id = 'one'; SET LOCAL quorate.request_id = 'one'")
+    with pytest.raises(errors.ActiveSqlTransaction):
+        connection.execute(change)
+
+
+def test_read_keeps_its_min_commit_index(connection, items):
+    with pytest.raises((errors.QueryCanceled, errors.CannotConnectNow)):
+        connection.execute(f"SET statement_timeout = 300; SET quorate.min_commit_index = {UNREACHED_INDEX}; "
+                           f"SELECT * FROM {items}; RESET quorate.min_commit_index")
+
+
+@pytest.mark.parametrize("prefix", ["", "INSERT INTO {} (amount) "])
+def test_statement_keeps_its_timeout(connection, items, prefix):
+    statement = prefix.format(items) + SLOW_QUERY
+    with pytest.raises((errors.QueryCanceled, errors.StatementCompletionUnknown)):
+        connection.execute(f"SET statement_timeout = 20; {statement}; RESET statement_timeout")
+    connection.execute(f"SET statement_timeout = '20min'; {statement}; SET statement_timeout = 20")
+
+
+@pytest.mark.parametrize("has_read", [False, True])
+@pytest.mark.parametrize("setting", ["min_commit_index = {}", "read_consistency = linearizable"])
+def test_open_snapshot_obeys_stricter_settings(cluster, connection, items, setting, has_read):
+    with cluster.nodes[-1].connect() as reader:
+        assert count_rows(reader, items) == 0
+        reader.execute("SET quorate.read_consistency = session")
+        reader.execute("BEGIN; SAVEPOINT s")
+        if has_read:
+            assert count_rows(reader, items) == 0
+        connection.execute(f"INSERT INTO {items} (amount) VALUES (1)")
+        commit_index, = connection.execute("SHOW quorate.commit_index").fetchone()
+        reader.execute("SET quorate." + setting.format(commit_index))
+        if has_read:
+            with pytest.raises(errors.SerializationFailure):
+                count_rows(reader, items)
+        else:
+            assert count_rows(reader, items) == 1
+        reader.execute("ROLLBACK TO s; COMMIT")
+
+
+def test_commit_compares_the_message_of_fail(cluster, connection, items):
+    connection.execute(f"INSERT INTO {items} (amount) VALUES (1)")
+    connection.execute("BEGIN; SAVEPOINT s")
+    with pytest.raises(errors.RaiseException):
+        connection.execute(f"SELECT fail('amount is ' || amount) FROM {items}")
+    connection.execute(f"ROLLBACK TO s; INSERT INTO {items} VALUES (100, 5)")
+    with cluster.nodes[0].connect() as writer:
+        writer.execute(f"UPDATE {items} SET amount = 2")
+    with pytest.raises(errors.SerializationFailure):
+        connection.execute("COMMIT")
+
+
+def test_error_before_commit_keeps_savepoints(connection, items):
+    connection.execute(f"BEGIN; INSERT INTO {items} VALUES (1, 1); SAVEPOINT s")
+    with pytest.raises(errors.UniqueViolation):
+        connection.execute(f"INSERT INTO {items} VALUES (1, 1); COMMIT")
+    connection.execute("ROLLBACK TO s; COMMIT")
+    assert count_rows(connection, items) == 1
+
+
+def test_commit_fails_after_a_failed_rollback_to(connection, items):
+    connection.execute("BEGIN; SAVEPOINT s")
+    connection.execute("SET LOCAL statement_timeout = 500")
+    with pytest.raises(errors.QueryCanceled):
+        connection.execute(f"INSERT INTO {items} {NUMBERS.format(10**9)} SELECT 1, count(*) FROM numbers")
+    with pytest.raises(errors.InvalidSavepointSpecification):
+        connection.execute("ROLLBACK TO s")
+    with pytest.raises(errors.InFailedSqlTransaction):
+        connection.execute("COMMIT")
+
+
+def test_rendering_error_skips_release(start_cluster):
+    cluster = start_cluster("--memory-limit", "256MiB")
+    with cluster.nodes[0].connect() as connection:
+        connection.execute("CREATE TABLE items (id INT)")
+        connection.execute("BEGIN; SAVEPOINT s; INSERT INTO items VALUES (1); SAVEPOINT s")
+        with pytest.raises(psycopg.Error, match="reply size"):
+            connection.execute(NUMBERS.format(170) + " SELECT zeroblob(100000) FROM numbers; RELEASE s")
+        connection.execute("ROLLBACK TO s; COMMIT")
+        assert count_rows(connection, "items") == 1
+
+
+def test_rollback_after_setval_waits_for_unsent_replies(cluster, items):
+    def make_fetch(row_count):
+        return make_message(b"E", b"p\0" + row_count.to_bytes(4, "big")) + SYNC
+
+    with open_session_socket(cluster.nodes[0].connection_string) as session_socket:
+        client = Client(session_socket)
+        client.run_simple_query(["BEGIN", f"SELECT setval('{items}_id_seq', 500)"])
+        query = NUMBERS.format(12000) + " SELECT printf('%.1000c', 'x') FROM numbers"
+        client.send_packet(make_message(b"P", b"\0" + query.encode() + bytes(3))
+                           + make_message(b"B", b"p" + bytes(8)) + make_fetch(1))
+        session_socket.sendall(make_fetch(11000) + make_fetch(0) + make_query("ROLLBACK"))
+        time.sleep(1)  # The replies exceed the socket's buffers while ROLLBACK runs.
+        replies = [client.send_packet(b"") for _ in range(3)]
+        assert len(replies[0]) == 11001
+        assert replies[2] == [("C", b"ROLLBACK\0"), ("Z", b"I")]
