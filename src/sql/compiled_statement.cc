@@ -119,7 +119,8 @@ uint64_t CompiledStatement::run(std::span<const Value> parameters, StatementResu
   context_.rows.begin_statement(tracking_);
   uint64_t row_count = run_to_end(result_query_ ? result_query_.get() : statement, parameters, result);
   if (result_query_) run_to_end(statement, parameters, nullptr);
-  if (is_write && !prepared_.written_tables.empty()) {
+  // The authorizer reports a DROP as a delete, but SQLite's count then remains an earlier statement's.
+  if (is_write && !prepared_.written_tables.empty() && !verb_.starts_with("DROP")) {
     context_.has_change_count = true;
     if (!result_query_) row_count = sqlite3_changes64(context_.connection.get_handle());
   }

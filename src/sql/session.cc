@@ -76,6 +76,7 @@ void Session::begin_transaction(storage::PageTransaction& pages, Environment& en
   context_.inputs.reset(&environment);
   context_.records.reset(&environment);
   context_.effects.clear();
+  context_.rows.begin_statement();  // The executor's own writes are observed too.
   context_.is_read_only = false;
   context_.result_bytes = 0;
   context_.write_check_count = 0;
@@ -253,6 +254,7 @@ void Session::run_savepoint_statement(const ParsedStatement& parsed) {
   retry_guard_.roll_back_to(found->retry_guard);
   savepoints_.resize(depth + 1);
   // A statement that the master skips must leave no trace.
+  context_.rows.begin_statement();
   reset_function_state(context_);
   if (connection.has_run_ddl()) runner_.clear_caches();
   restore_changed_sequences(context_);

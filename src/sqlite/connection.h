@@ -80,10 +80,14 @@ class Connection {
   // prepare_statement or step_statement to rethrow, and then returns false.
   template <typename Body>
   bool guard_callback(Body&& body) noexcept {
+    // A statement goes on after its hook has failed. A query in `body` must not get that exception.
+    std::exception_ptr pending_exception = std::exchange(callback_exception_, nullptr);
     try {
       std::forward<Body>(body)();
+      if (pending_exception) callback_exception_ = std::move(pending_exception);
       return true;
     } catch (...) {
+      if (pending_exception) callback_exception_ = std::move(pending_exception);
       keep_current_exception(callback_exception_);
     }
     return false;

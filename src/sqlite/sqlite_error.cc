@@ -57,6 +57,7 @@ constexpr MessagePattern kMessagePatterns[] = {
     {"cannot modify ", " because it is a view", sqlstate::kWrongObjectType},
     {"foreign key mismatch", "", sqlstate::kInvalidForeignKey},
     {"integer overflow", "", sqlstate::kNumericValueOutOfRange},
+    {"cannot assign a key", "", sqlstate::kNumericValueOutOfRange},
     {"malformed JSON", "", sqlstate::kInvalidTextRepresentation},
     {"bad JSON path", "", sqlstate::kDataException},
     {"non-deterministic functions prohibited", "", sqlstate::kInvalidObjectDefinition},
