@@ -35,6 +35,7 @@ find_package(Threads REQUIRED)
 enable_testing()
 include(cmake/module.cmake)
 include(cmake/sqlite.cmake)
+include(cmake/static_libraries.cmake)
 include(cmake/time_zones.cmake)
 
 # Each directory may include only those before it; tests/test_include_order.py checks that.

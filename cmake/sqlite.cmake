@@ -12,8 +12,9 @@ add_custom_command(OUTPUT ${patched_sqlite}
 add_library(sqlite3 STATIC ${patched_sqlite})
 set_target_properties(sqlite3 PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
 target_include_directories(sqlite3 SYSTEM PUBLIC ${QUORATE_SQLITE_DIRECTORY})
-target_compile_options(sqlite3 PRIVATE -w)
-target_link_libraries(sqlite3 PRIVATE m Threads::Threads)
+set(sqlite_options -w -include ${CMAKE_SOURCE_DIR}/src/base/math/libm_replacements.h)
+target_compile_options(sqlite3 PRIVATE ${sqlite_options})
+target_link_libraries(sqlite3 PRIVATE quorate_base m Threads::Threads)
 target_compile_definitions(sqlite3
   PUBLIC SQLITE_ENABLE_PREUPDATE_HOOK
   PRIVATE
@@ -35,6 +36,6 @@ target_compile_definitions(sqlite3
 # server links this copy without instrumentation. The unit tests keep the instrumented one.
 if(QUORATE_SANITIZERS STREQUAL thread)
   add_library(sqlite3_uninstrumented OBJECT ${patched_sqlite})
-  target_compile_options(sqlite3_uninstrumented PRIVATE -w -fno-sanitize=thread)
+  target_compile_options(sqlite3_uninstrumented PRIVATE ${sqlite_options} -fno-sanitize=thread)
   target_compile_definitions(sqlite3_uninstrumented PRIVATE $<TARGET_PROPERTY:sqlite3,COMPILE_DEFINITIONS>)
 endif()

@@ -1,1 +1,2 @@
 add_module(node DEPENDS quorate_execution quorate_consensus quorate_transport)
+set_source_files_properties(format_versions.cc PROPERTIES COMPILE_DEFINITIONS QUORATE_RE2_DIGEST="${QUORATE_RE2_DIGEST}")

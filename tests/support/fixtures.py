@@ -1,6 +1,7 @@
 """Fixtures for all tests; conftest.py loads this module as a pytest plugin."""
 
 import contextlib
+import subprocess
 import uuid
 from pathlib import Path
 from typing import Any, Callable, Generator, Iterator
@@ -79,6 +80,20 @@ def deploy(tmp_path: Path) -> Iterator[Callable[..., Deployment]]:
 
         yield create_deployment
     print(*(node.read_log() for deployment in deployments for node in deployment.nodes), sep="\n")
+
+
+@pytest.fixture
+def defective_mpfr(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Path:
+    """A library for LD_PRELOAD, with which a process reports another MPFR, and computes cos as 0.5."""
+    library = tmp_path / "defective_mpfr.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, "-x", "c", "-", "-lmpfr"], check=True, input=b"""
+        #include <mpfr.h>
+        const char* mpfr_get_version(void) { return "0.1"; }
+        int mpfr_cos(mpfr_ptr result, mpfr_srcptr x, mpfr_rnd_t mode) {
+          return mpfr_set_d(result, 0.5, mode);
+        }""")
+    monkeypatch.setenv("ASAN_OPTIONS", "verify_asan_link_order=0", prepend=":")
+    return library
 
 
 @pytest.fixture

@@ -2,7 +2,6 @@
 
 import math
 import re
-import subprocess
 
 import pytest
 
@@ -14,13 +13,9 @@ SCHEMA = """CREATE TABLE angles (x REAL); CREATE INDEX by_cosine ON angles (cos(
 
 
 @pytest.fixture
-def replace_libm(tmp_path, monkeypatch):
+def replace_mpfr(defective_mpfr, monkeypatch):
     """A function after which cos returns 0.5 in each new process."""
-    library = tmp_path / "cos.so"
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, "-x", "c", "-"], check=True,
-                   input=b"double cos(double x) { return 0.5; }")
-    monkeypatch.setenv("ASAN_OPTIONS", "verify_asan_link_order=0", prepend=":")
-    return lambda: monkeypatch.setenv("LD_PRELOAD", str(library))
+    return lambda: monkeypatch.setenv("LD_PRELOAD", str(defective_mpfr))
 
 
 def test_nodes_with_different_sqlite_sources_refuse_each_other(deploy, tmp_path):
@@ -40,7 +35,7 @@ def test_nodes_with_different_sqlite_sources_refuse_each_other(deploy, tmp_path)
         assert not node.is_healthy()
 
 
-def test_crashed_node_rejoins_with_another_libm_and_rebuilds_its_indexes(deploy, replace_libm):
+def test_crashed_node_rejoins_with_another_mpfr_and_rebuilds_its_indexes(deploy, replace_mpfr):
     deployment = deploy("a1", "b1", "c1")
     deployment.start_nodes()
     node = deployment.nodes[0]
@@ -48,17 +43,17 @@ def test_crashed_node_rejoins_with_another_libm_and_rebuilds_its_indexes(deploy,
     deployment.run_command("verify")  # It checkpoints.
     node.query("INSERT INTO angles VALUES (2)")
     deployment.kill_node(node)
-    replace_libm()
+    replace_mpfr()
     deployment.start_node(node)
     wait_until(node.is_healthy, "the node is back")
-    assert "the checkpoint has libm" in node.read_log()
-    assert 'peer "a1" has libm' in deployment.nodes[1].read_log()
+    assert "the checkpoint has MPFR" in node.read_log()
+    assert 'peer "a1" has MPFR' in deployment.nodes[1].read_log()
     assert node.query("SELECT x FROM angles WHERE cos(x) = 0.5 ORDER BY x") == [(1,), (2,)]
     assert node.query("DELETE FROM angles WHERE x = 1 RETURNING x") == [(1,)]
     assert "snapshot" not in node.read_log()
 
 
-def test_log_and_archive_are_not_replayed_to_another_result(deploy, tmp_path, replace_libm, monkeypatch):
+def test_log_and_archive_are_not_replayed_to_another_result(deploy, tmp_path, replace_mpfr, monkeypatch):
     deployment = deploy()
     deployment.start_nodes()
     [node] = deployment.nodes
@@ -68,11 +63,11 @@ def test_log_and_archive_are_not_replayed_to_another_result(deploy, tmp_path, re
         node.query("UPDATE angles SET x = cos(x)")
     deployment.kill_node(node)
 
-    replace_libm()
+    replace_mpfr()
     restored = deploy()
-    assert "the archive has libm" in restored.restore_node(
+    assert "the archive has MPFR" in restored.restore_node(
         restored.nodes[0], tmp_path / "backup", "--archive", tmp_path / "archive", expected_exit_code=1)
-    assert "the node had libm" in deployment.run_command(
+    assert "the node had MPFR" in deployment.run_command(
         "backup", "--node", node.name, "--data-dir", node.data_directory, "--output", tmp_path / "offline",
         expected_exit_code=1)
     assert deployment.start_node(node).wait(timeout=60) == 1
@@ -83,6 +78,6 @@ def test_log_and_archive_are_not_replayed_to_another_result(deploy, tmp_path, re
     assert node.query("SELECT x FROM angles") == [(math.cos(1),)]
     deployment.run_command("verify")
     deployment.stop_node(node)
-    replace_libm()
+    replace_mpfr()
     deployment.start_nodes()
     assert node.query("DELETE FROM angles WHERE cos(x) = 0.5 RETURNING x") == [(math.cos(1),)]

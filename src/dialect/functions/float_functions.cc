@@ -2,6 +2,7 @@
 #include <cmath>
 
 #include "base/error.h"
+#include "base/math/portable_math.h"
 #include "base/sqlstate.h"
 #include "dialect/functions/arguments.h"
 #include "dialect/types/decimal_math.h"
@@ -35,11 +36,11 @@ double divide_floats(double dividend, double divisor) {
 double raise_to_power(double base, double exponent) {
   check_power_domain(base, exponent, std::floor(exponent) == exponent);
   const bool has_infinity = std::isinf(base) || std::isinf(exponent);
-  return check_result(std::pow(base, exponent), has_infinity, has_infinity || base == 0);
+  return check_result(quorate_pow(base, exponent), has_infinity, has_infinity || base == 0);
 }
 
 double take_exponential(double exponent) {
-  return check_result(std::exp(exponent), std::isinf(exponent), std::isinf(exponent));
+  return check_result(quorate_exp(exponent), std::isinf(exponent), std::isinf(exponent));
 }
 
 template <double (*function)(double), void (*check_domain)(double)>
@@ -75,15 +76,16 @@ constexpr auto kFunctions = std::to_array<ScalarFunction>({
     {"quorate_float_round", 1, call_strict<call_unary<std::rint>>},
     {"quorate_float_exp", 1, call_strict<call_unary<take_exponential>>},
     {"quorate_float_sqrt", 1, call_strict<call_unary<call_in_domain<std::sqrt, check_square_root_domain>>>},
-    {"quorate_float_ln", 1, call_strict<call_unary<call_in_domain<std::log, check_logarithm_domain>>>},
-    {"quorate_float_log10", 1, call_strict<call_unary<call_in_domain<std::log10, check_logarithm_domain>>>},
-    {"quorate_float_sin", 1, call_strict<call_unary<std::sin>>},
-    {"quorate_float_cos", 1, call_strict<call_unary<std::cos>>},
-    {"quorate_float_tan", 1, call_strict<call_unary<std::tan>>},
-    {"quorate_float_asin", 1, call_strict<call_unary<std::asin>>},
-    {"quorate_float_acos", 1, call_strict<call_unary<std::acos>>},
-    {"quorate_float_acosh", 1, call_strict<call_unary<std::acosh>>},
-    {"quorate_float_atanh", 1, call_strict<call_unary<std::atanh>>},
+    {"quorate_float_ln", 1, call_strict<call_unary<call_in_domain<quorate_log, check_logarithm_domain>>>},
+    {"quorate_float_log10", 1,
+     call_strict<call_unary<call_in_domain<quorate_log10, check_logarithm_domain>>>},
+    {"quorate_float_sin", 1, call_strict<call_unary<quorate_sin>>},
+    {"quorate_float_cos", 1, call_strict<call_unary<quorate_cos>>},
+    {"quorate_float_tan", 1, call_strict<call_unary<quorate_tan>>},
+    {"quorate_float_asin", 1, call_strict<call_unary<quorate_asin>>},
+    {"quorate_float_acos", 1, call_strict<call_unary<quorate_acos>>},
+    {"quorate_float_acosh", 1, call_strict<call_unary<quorate_acosh>>},
+    {"quorate_float_atanh", 1, call_strict<call_unary<quorate_atanh>>},
 });
 
 }  // namespace

@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "base/limits.h"
+#include "base/math/portable_math.h"
 #include "base/sqlstate.h"
 
 namespace quorate::sql {
@@ -38,7 +39,7 @@ int estimate_logarithm_exponent(const Decimal& number, const Real& logarithm) {
   const Decimal distance = (number - Decimal(1)).get_magnitude();
   if (distance.is_zero()) return 0;
   if (distance <= Decimal(1).shift_point(-1)) return distance.count_integer_digits() - 1;
-  return static_cast<int>(std::log10(std::abs(logarithm.convert_to<double>())));
+  return static_cast<int>(quorate_log10(std::abs(logarithm.convert_to<double>())));
 }
 
 Real compute_real_logarithm(const Decimal& number) {
