@@ -4,6 +4,7 @@
 namespace quorate::sqlstate {
 
 inline constexpr const char* kWarning = "01000";
+inline constexpr const char* kConnectionFailure = "08006";
 inline constexpr const char* kProtocolViolation = "08P01";
 inline constexpr const char* kFeatureNotSupported = "0A000";
 inline constexpr const char* kCardinalityViolation = "21000";

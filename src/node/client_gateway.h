@@ -4,7 +4,6 @@
 #include "node/read/read_barrier.h"
 #include "node/read/reader_pool.h"
 #include "node/write/write_router.h"
-#include "sql/schema/user_creations.h"
 
 namespace quorate::node {
 
@@ -22,9 +21,6 @@ class ClientGateway final : public Database {
     cluster_changes_.submit_change(std::move(change), std::move(interrupt), std::move(on_outcome));
   }
   uint64_t get_schema_version() const override { return replica_.get_committed_schema_version(); }
-  uint64_t count_user_creations(const std::string& name) const override {
-    return sql::count_user_creations(name);
-  }
 
   ClusterChangeTracker& get_cluster_changes() { return cluster_changes_; }
   void refuse_new_writes() { is_stopping_ = true; }

@@ -59,6 +59,9 @@ struct SnapshotRequest {
   SnapshotUse use = SnapshotUse::kLookup;
   // If set, it gets the task that opens the snapshot, in place of the reader threads. The task may block.
   std::shared_ptr<TaskQueue> reader_queue;
+  // If no quorum has given a read index by this time, the request fails with 08006, and with no other error
+  // for lack of a quorum. So the caller can tell a node without a quorum from one that is behind.
+  std::optional<TimePoint> quorum_deadline;
 };
 
 // A committed snapshot with a private overlay. Its methods block, so they run only in reader
@@ -108,8 +111,6 @@ class Database {
 
   // Changes whenever the committed schema, a procedure or a user does, so that it can key caches.
   virtual uint64_t get_schema_version() const = 0;
-  // Rises before the schema version does, when a user of this name is created.
-  virtual uint64_t count_user_creations(const std::string& name) const = 0;
 };
 
 }  // namespace quorate::node

@@ -65,8 +65,11 @@ class TestClient {
         resources_{database, "ledger", get_credentials(), budget_,
                    std::make_shared<CallbackMailbox>([this] { has_tasks_ = true; })},
         session(std::in_place, resources_,
-                ClientIdentity{
-                    1, {1, 2}, "admin", Settings("admin", {}), std::move(account).value_or(CheckedAccount())},
+                ClientIdentity{1,
+                               {1, 2},
+                               "admin",
+                               Settings("admin", {}),
+                               std::move(account).value_or(CheckedAccount{.schema_version = 1})},
                 [] {}) {
     read_replies();
   }

@@ -42,7 +42,6 @@ class TestDatabase final : public node::Database {
     on_outcome(Error{sqlstate::kCannotConnectNow, "this node is not the master"});
   }
   uint64_t get_schema_version() const override { return schema_version; }
-  uint64_t count_user_creations(const std::string& /*name*/) const override { return 0; }
 
   void open_snapshot(size_t snapshot_index, Index index) {
     snapshots.at(snapshot_index).on_ready(std::make_unique<Transaction>(*this, index));

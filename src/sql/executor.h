@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "dialect/command.h"
+#include "dialect/user.h"
 #include "sqlite/environment.h"
 #include "storage/pages/page_transaction.h"
 
@@ -20,11 +21,6 @@ struct Execution {
   // To be applied even if `result` is an error: they then record a failed job or a refused request.
   std::vector<storage::RecordWrite> records;
   int64_t pending_job_delta = 0;
-};
-
-struct User {
-  std::string scram_verifier;  // In PostgreSQL's format; empty for `admin` until its password is set.
-  bool is_admin = false;
 };
 
 // Not thread-safe, but may move between threads.

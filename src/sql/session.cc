@@ -99,12 +99,11 @@ void Session::end_transaction() noexcept {
   connection.detach();
 }
 
-void Session::set_user(const std::string& user) {
+void Session::set_user(const std::string& user, std::optional<int64_t> generation) {
   const UserAccount* account = context_.schema.find_user(user);
-  if (account == nullptr) {
-    throw SqlException(sqlstate::kInvalidAuthorizationSpecification,
-                       fmt::format("user \"{}\" does not exist", user));
-  }
+  check_user_generation(user, account == nullptr ? std::nullopt : std::optional(account->generation),
+                        generation);
+  context_.has_user_generation = generation.has_value();
   context_.user = user;
   context_.role = account->role;
 }
@@ -144,7 +143,7 @@ Execution Session::execute_command(const Command& command) {
 }
 
 void Session::run_command(const Command& command, CommandResult& result) {
-  set_user(command.user);
+  set_user(command.user, command.user_generation);
   if (!command.block_request_id.empty()) {
     std::string key = check_block_request_id(command.block_request_id);
     context_.check_may_write("a transaction with a request ID", Role::kReadWrite);
@@ -356,8 +355,9 @@ StatementResult Session::execute_local(const std::string& user, Statement& state
 
 std::optional<User> Session::find_user_local(const std::string& name) {
   const UserAccount* account = context_.schema.find_user(name);
-  return account == nullptr ? std::nullopt
-                            : std::optional(User{account->scram_verifier, account->role == Role::kAdmin});
+  return account == nullptr
+             ? std::nullopt
+             : std::optional(User{account->scram_verifier, account->role, account->generation});
 }
 
 }  // namespace quorate::sql

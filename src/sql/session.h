@@ -37,7 +37,7 @@ class Session {
     size_t retry_guard = 0;
   };
 
-  void set_user(const std::string& user);
+  void set_user(const std::string& user, std::optional<int64_t> generation = std::nullopt);
   std::string check_block_request_id(const std::string& request_id);
 
   void run_command(const Command& command, CommandResult& result);

@@ -27,6 +27,8 @@ struct TransactionContext {
 
   std::string user;
   Role role = Role::kReadOnly;
+  // False for a command of an earlier release, whose digest covers no change of a generation.
+  bool has_user_generation = false;
   bool is_read_only = false;
   size_t result_bytes = 0;  // Of the rows that will go to the client in one reply.
   // Whether an INSERT, UPDATE or DELETE has finished, so that sqlite3_changes is this transaction's.

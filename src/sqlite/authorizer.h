@@ -10,6 +10,7 @@ inline constexpr std::string_view kInternalPrefix = "quorate_internal_";
 inline constexpr std::string_view kProcedureTable = "quorate_internal_procedures";
 inline constexpr std::string_view kSequenceTable = "quorate_internal_sequences";
 inline constexpr std::string_view kUserTable = "quorate_internal_users";
+inline constexpr std::string_view kUserGenerationTable = "quorate_internal_user_generations";
 
 inline constexpr const char* kJobView = "quorate_jobs";
 

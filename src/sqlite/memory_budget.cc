@@ -88,8 +88,13 @@ bool MemoryBudget::add_bytes(int64_t byte_count) {
   return true;
 }
 
-void* MemoryBudget::check_allocation(void* memory) {
-  if (memory == nullptr && thread_budget != nullptr) thread_budget->failure_ = Failure::kOutOfMemory;
+void* MemoryBudget::check_allocation(void* memory, int requested_bytes) {
+  if (thread_budget == nullptr) return memory;
+  if (memory == nullptr) {
+    thread_budget->failure_ = Failure::kOutOfMemory;
+  } else {
+    thread_budget->used_bytes_ += base_allocator.xSize(memory) - requested_bytes;
+  }
   return memory;
 }
 
@@ -113,11 +118,11 @@ sqlite3_mem_methods MemoryBudget::wrap_allocator(const sqlite3_mem_methods& allo
   base_allocator = allocator;
   sqlite3_mem_methods wrapped = allocator;
   wrapped.xMalloc = [](int size) {
-    return add_bytes(size) ? check_allocation(base_allocator.xMalloc(size)) : nullptr;
+    return add_bytes(size) ? check_allocation(base_allocator.xMalloc(size), size) : nullptr;
   };
   wrapped.xRealloc = [](void* memory, int size) {
     return add_bytes(size - base_allocator.xSize(memory))
-               ? check_allocation(base_allocator.xRealloc(memory, size))
+               ? check_allocation(base_allocator.xRealloc(memory, size), size)
                : nullptr;
   };
   wrapped.xFree = [](void* memory) {

@@ -68,8 +68,9 @@ class MemoryBudget {
 
   // Returns whether this thread's budget, if it has one, allows the change.
   static bool add_bytes(int64_t byte_count);
-  // Returns `memory`. If that is null, throw_if_exceeded will throw 53200.
-  static void* check_allocation(void* memory);
+  // Returns `memory`. If that is null, throw_if_exceeded will throw 53200. Otherwise it counts the bytes
+  // that the allocator added to `requested_bytes`, because freeing credits them too.
+  static void* check_allocation(void* memory, int requested_bytes);
 
   const size_t max_bytes_;
   MemoryLease lease_;

@@ -155,10 +155,9 @@ class Login : public std::enable_shared_from_this<Login> {
     co_await send_output();
 
     const std::string first_message = co_await read_password_message();
-    CheckedAccount account{.schema_version = resources_.database.get_schema_version()};
+    CheckedAccount account{.name = user_name, .schema_version = resources_.database.get_schema_version()};
     const std::optional<sql::User> user = co_await find_user(user_name, account);
-    if (user) account.scram_verifier = user->scram_verifier;
-    account.creation_count = resources_.database.count_user_creations(user_name);
+    if (user) account.user = *user;
     ScramExchange exchange(resources_.credentials->get_verifier(user_name, user), channel_binding,
                            absl::Base64Escape(make_random_bytes(kNonceBytes)));
     MessageReader reader(first_message);
@@ -177,12 +176,15 @@ class Login : public std::enable_shared_from_this<Login> {
 
   // Without a quorum it leaves `account` unconfirmed, so that session reads stay available.
   Task<std::optional<sql::User>> find_user(const std::string& name, CheckedAccount& account) {
-    node::SnapshotRequest request{.interrupt = client_.make_interrupt(Clock::now() + kQuorumTimeout)};
+    node::SnapshotRequest request{.interrupt = client_.make_interrupt(timer_.expiry()),
+                                  .quorum_deadline = Clock::now() + kQuorumTimeout};
     try {
       co_return co_await client_.find_user(request, name);
-    } catch (const SqlException&) {
-      account = {.schema_version = resources_.database.get_schema_version(), .is_confirmed = false};
+    } catch (const SqlException& exception) {
+      if (exception.get_error().sqlstate != sqlstate::kConnectionFailure) throw;
     }
+    account.schema_version = resources_.database.get_schema_version();
+    account.is_confirmed = false;
     request = {.is_linearizable = false, .interrupt = client_.make_interrupt(timer_.expiry())};
     co_return co_await client_.find_user(request, name);
   }

@@ -49,7 +49,7 @@ Task<> run_cluster_function(SessionContext& context, Portal& portal) {
   node::SnapshotRequest request = context.make_snapshot_request();
   request.is_linearizable = true;  // A revoked role must not authorize a change.
   const std::optional<sql::User> user = co_await context.client.find_user(request, context.user);
-  if (!user || !user->is_admin) {
+  if (!user || user->role != sql::Role::kAdmin || user->generation != context.account.user.generation) {
     throw SqlException(sqlstate::kInsufficientPrivilege,
                        fmt::format("permission denied: {} needs the role admin", call.function));
   }

@@ -4,6 +4,7 @@
 
 #include "node/database.h"
 #include "pgwire/server/callback_mailbox.h"
+#include "pgwire/session/checked_account.h"
 #include "pgwire/task.h"
 
 namespace quorate::pgwire {
@@ -29,7 +30,10 @@ class DatabaseClient {
   DatabaseClient(const DatabaseClient&) = delete;
   ~DatabaseClient() { *is_cancelled_ = true; }
 
-  node::Database& get_database() const { return database_; }
+  // Later writes run as this account, and later snapshots open only while it exists.
+  void set_account(CheckedAccount account) {
+    account_ = std::make_shared<const CheckedAccount>(std::move(account));
+  }
 
   // Stops the reads and writes that have been started, as far as possible.
   void cancel() {
@@ -58,6 +62,7 @@ class DatabaseClient {
   template <typename Handler>
   void submit_write(node::WriteRequest request, Handler on_outcome) {
     request.connection_id = connection_id_;
+    request.command.user_generation = account_->user.generation;
     request.connection_write_count = unfinished_write_count_++;
     database_.submit_write(std::move(request), bind_to_thread([this, on_outcome](node::WriteOutcome outcome) {
                              --unfinished_write_count_;
@@ -97,12 +102,24 @@ class DatabaseClient {
     co_return co_await run_local(transaction, std::move(request), std::move(function));
   }
 
-  Task<std::optional<sql::User>> find_user(node::SnapshotRequest request, std::string name) {
-    auto find = [name](node::LocalTransaction& transaction) { return transaction.find_user(name); };
-    co_return co_await run_once(std::move(request), std::move(find));
+  // Runs `function` on a reader thread with a new snapshot, which it then closes. Calls `on_result` with a
+  // ReaderResult on this thread.
+  template <typename Function, typename OnResult>
+  void run_on_snapshot(node::SnapshotRequest request, Function function, OnResult on_result) {
+    run_as_account(account_, std::move(request), std::move(function), std::move(on_result));
   }
 
+  // It works whatever has become of the client's own account. Throws SqlException.
+  Task<std::optional<sql::User>> find_user(node::SnapshotRequest request, std::string name);
+
  private:
+  using AccountPointer = std::shared_ptr<const CheckedAccount>;
+
+  template <typename Function, typename OnResult>
+  void run_as_account(AccountPointer account, node::SnapshotRequest request, Function function,
+                      OnResult on_result);
+
+  AccountPointer account_;  // Null during the login.
   node::Database& database_;
   node::ConnectionId connection_id_;
   std::shared_ptr<CallbackMailbox> mailbox_;
@@ -112,29 +129,42 @@ class DatabaseClient {
   size_t unfinished_write_count_ = 0;
 };
 
-// Moves the transaction of `opened` to `transaction`, and calls `function` with it.
+// Moves the transaction of `opened` to `transaction`, and calls `function` with it. It first checks the
+// access of `account`, unless that is null.
 template <typename Function>
 ReaderResult<Function> call_with_transaction(node::LocalTransactionOrError opened,
+                                             const CheckedAccount* account,
                                              LocalTransactionPointer& transaction, Function& function) {
   if (auto* error = std::get_if<Error>(&opened)) return std::move(*error);
-  transaction = std::get<LocalTransactionPointer>(std::move(opened));
   try {
+    LocalTransactionPointer& opened_transaction = std::get<LocalTransactionPointer>(opened);
+    if (account != nullptr) check_snapshot_access(*opened_transaction, *account);
+    transaction = std::move(opened_transaction);
     return function(*transaction);
   } catch (const SqlException& exception) {
     return exception.get_error();
   }
 }
 
-// Runs `function` on a reader thread with a new snapshot, which it then closes. Calls `on_result` with a
-// ReaderResult on any thread.
 template <typename Function, typename OnResult>
-void run_on_snapshot(node::Database& database, node::SnapshotRequest request, Function function,
-                     OnResult on_result) {
-  database.begin_local(std::move(request), [function = std::move(function), on_result = std::move(on_result)](
-                                               node::LocalTransactionOrError opened) mutable {
+void DatabaseClient::run_as_account(AccountPointer account, node::SnapshotRequest request, Function function,
+                                    OnResult on_result) {
+  database_.begin_local(std::move(request), [account = std::move(account), function = std::move(function),
+                                             respond = bind_to_thread(std::move(on_result))](
+                                                node::LocalTransactionOrError opened) mutable {
     LocalTransactionPointer transaction;
-    on_result(call_with_transaction(std::move(opened), transaction, function));
+    respond(call_with_transaction(std::move(opened), account.get(), transaction, function));
   });
+}
+
+inline Task<std::optional<sql::User>> DatabaseClient::find_user(node::SnapshotRequest request,
+                                                                std::string name) {
+  auto find = [name](node::LocalTransaction& transaction) { return transaction.find_user(name); };
+  std::optional<ReaderResult<decltype(find)>> result;
+  run_as_account(nullptr, std::move(request), find, [&result](auto value) { result = std::move(value); });
+  while (!result) co_await event_.wait();
+  if (auto* error = std::get_if<Error>(&*result)) throw SqlException(std::move(*error));
+  co_return std::get<0>(std::move(*result));
 }
 
 template <typename Function>
@@ -142,11 +172,12 @@ Task<std::invoke_result_t<Function&, node::LocalTransaction&>> DatabaseClient::r
     LocalTransactionPointer& transaction, node::SnapshotRequest request, Function function) {
   using Response = std::pair<LocalTransactionPointer, ReaderResult<Function>>;
   std::optional<Response> response;
-  auto run_function = [function = std::move(function), respond = bind_to_thread([&response](Response value) {
-                                                         response = std::move(value);
-                                                       })](node::LocalTransactionOrError opened) mutable {
+  auto run_function = [account = transaction ? nullptr : account_, function = std::move(function),
+                       respond = bind_to_thread([&response](Response value) {
+                         response = std::move(value);
+                       })](node::LocalTransactionOrError opened) mutable {
     LocalTransactionPointer used_transaction;
-    auto result = call_with_transaction(std::move(opened), used_transaction, function);
+    auto result = call_with_transaction(std::move(opened), account.get(), used_transaction, function);
     respond(Response(std::move(used_transaction), std::move(result)));
   };
   if (transaction) {

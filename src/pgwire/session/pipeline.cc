@@ -113,10 +113,11 @@ void Pipeline::start_read(Entry& entry, node::SnapshotRequest snapshot) {
     outcome.lease = lease_read_result(byte_count);
     return outcome;
   };
-  auto store_outcome = [&entry](std::variant<ReadOutcome, Error> response) {
+  auto store_outcome = [this, &entry](std::variant<ReadOutcome, Error> response) {
     entry.is_running = false;
     if (auto* error = std::get_if<Error>(&response)) {
       entry.result = {.error = std::move(*error)};
+      *read_result_bytes_ += sql::estimate_memory_bytes(*entry.result);
     } else {
       entry.commit_index = std::get<ReadOutcome>(response).commit_index;
       entry.result = std::move(std::get<ReadOutcome>(response).result);
@@ -124,8 +125,7 @@ void Pipeline::start_read(Entry& entry, node::SnapshotRequest snapshot) {
       entry.read_lease = std::move(std::get<ReadOutcome>(response).lease);
     }
   };
-  run_on_snapshot(client_.get_database(), std::move(snapshot), std::move(run_read),
-                  client_.bind_to_thread(store_outcome));
+  client_.run_on_snapshot(std::move(snapshot), std::move(run_read), store_outcome);
 }
 
 // Overlapping reads may get their snapshots out of order. A read that is older than the one before it runs

@@ -56,7 +56,7 @@ Task<> PortalRunner::wait_and_execute(std::shared_ptr<Portal> portal, size_t max
   const StatementKind kind = prepared.parsed.kind;
   std::optional<size_t> statement_index;
   if (is_executor_statement(kind)) {
-    if (must_confirm_login(kind)) co_await confirm_login();
+    if (must_confirm_login(kind)) co_await confirm_login(kind);
     sql::Statement statement = take_statement(*portal);
     if (kind == StatementKind::kCopyFrom) statement.copy_data = co_await receive_copy_data(prepared);
     if (has_password(prepared.parsed)) statement.text = co_await hash_password(prepared);
@@ -66,7 +66,7 @@ Task<> PortalRunner::wait_and_execute(std::shared_ptr<Portal> portal, size_t max
       throw SqlException(sqlstate::kActiveSqlTransaction,
                          "a change of the cluster cannot run in a transaction");
     }
-    if (must_confirm_login(kind)) co_await confirm_login();
+    if (must_confirm_login(kind)) co_await confirm_login(kind);
     co_await run_cluster_function(context_, *portal);
   } else if (can_outlast_rollback_to(kind) && transaction_.can_resume_after_deferred_error()) {
     co_await transaction_.finish_deferred_work();
@@ -91,31 +91,39 @@ sql::Statement PortalRunner::take_statement(Portal& portal) const {
   return statement;
 }
 
-bool PortalRunner::must_confirm_login(StatementKind kind) {
-  CheckedAccount& account = context_.account;
-  const node::Database& database = context_.resources.database;
-  const uint64_t schema_version = database.get_schema_version();
+// Whether the account must be looked up in the newest committed state before a statement of `kind`.
+bool PortalRunner::needs_current_account(StatementKind kind) const {
+  const CheckedAccount& account = context_.account;
+  const SettingValues& settings = context_.settings.get_values();
+  const bool may_write = kind != StatementKind::kRead && kind != StatementKind::kCopyTo;
+  // The user may have just been granted another role at another node.
+  if (account.user.role == sql::Role::kReadOnly && may_write && !settings.is_read_only()) return true;
   // Until its password has been checked with a quorum, a client may only read what the node already had.
-  if (!account.is_confirmed) {
-    return (kind != StatementKind::kRead && kind != StatementKind::kCopyTo) ||
-           context_.settings.get_values().is_linearizable || schema_version != account.schema_version;
-  }
-  if (schema_version == account.schema_version) return false;
-  // A connection outlasts a change of its password, but must not act as a later user of the same name.
-  if (database.count_user_creations(context_.user) != account.creation_count) return true;
-  account.schema_version = schema_version;
-  return false;
+  return !account.is_confirmed && (may_write || settings.is_linearizable);
 }
 
-Task<> PortalRunner::confirm_login() {
-  const uint64_t schema_version = context_.resources.database.get_schema_version();
-  node::SnapshotRequest request = context_.make_snapshot_request();
-  request.is_linearizable = true;
-  const std::optional<sql::User> user = co_await context_.client.find_user(request, context_.user);
-  CheckedAccount& account = context_.account;
-  if (!user || user->scram_verifier != account.scram_verifier) throw make_authentication_error(context_.user);
-  account.schema_version = schema_version;
-  account.is_confirmed = true;
+bool PortalRunner::must_confirm_login(StatementKind kind) const {
+  return needs_current_account(kind) ||
+         context_.resources.database.get_schema_version() != context_.account.schema_version;
+}
+
+Task<> PortalRunner::confirm_login(StatementKind kind) {
+  CheckedAccount account = context_.account;
+  account.schema_version = context_.resources.database.get_schema_version();
+  node::SnapshotRequest request = context_.make_local_snapshot_request();
+  request.is_linearizable = needs_current_account(kind);
+  const std::optional<sql::User> user = co_await context_.client.find_user(request, account.name);
+  // A connection outlasts a change of its password, but continues as a later user of the same name only if
+  // that user has the password with which it logged in.
+  if (!account.is_confirmed || (user && user->generation != account.user.generation)) {
+    if (!user || user->scram_verifier != account.user.scram_verifier)
+      throw make_authentication_error(account.name);
+    account.user.generation = user->generation;
+  }
+  account.check_generation(user);
+  account.user.role = user->role;
+  account.is_confirmed |= request.is_linearizable;
+  context_.replace_account(std::move(account));
 }
 
 // Returns the text with a verifier for the password, which so stays out of the log.

@@ -19,8 +19,9 @@ class PortalRunner {
   bool must_wait(const sql::ParsedStatement& parsed);
   Task<> wait_and_execute(std::shared_ptr<Portal> portal, size_t max_row_count);
   sql::Statement take_statement(Portal& portal) const;
-  bool must_confirm_login(sql::StatementKind kind);
-  Task<> confirm_login();
+  bool needs_current_account(sql::StatementKind kind) const;
+  bool must_confirm_login(sql::StatementKind kind) const;
+  Task<> confirm_login(sql::StatementKind kind);
   Task<std::string> hash_password(const PreparedStatement& statement);
   Task<std::string> receive_copy_data(const PreparedStatement& statement);
   // Returns the statement index for the portal's slot, if the result depends on a commit.

@@ -21,14 +21,6 @@ struct SessionResources {
   StatementCache statement_cache;
 };
 
-// The account that the client's password was checked against.
-struct CheckedAccount {
-  std::string scram_verifier;
-  uint64_t schema_version = 0;  // Until it changes, the check need not be repeated.
-  uint64_t creation_count = 0;  // Database::count_user_creations at the login.
-  bool is_confirmed = true;     // False if the snapshot may have been stale, because the node had no quorum.
-};
-
 // The result of a login.
 struct ClientIdentity {
   node::ConnectionId connection_id = 0;
@@ -44,7 +36,14 @@ struct SessionContext : ClientIdentity {
         resources(shared_resources),
         client(resources.database, connection_id, resources.mailbox, event, std::move(on_result)),
         memory(resources.memory_budget),
-        pipeline(client, event, memory) {}
+        pipeline(client, event, memory) {
+    client.set_account(account);
+  }
+
+  void replace_account(CheckedAccount new_account) {
+    account = std::move(new_account);
+    client.set_account(account);
+  }
 
   // The bytes of the open reply.
   std::string& get_output() { return pipeline.get_open_reply().get_bytes(); }

@@ -148,9 +148,9 @@ TEST_F(SessionTest, SurvivesAMalformedBodyButNotAMalformedHeader) {
 }
 
 TEST(UnconfirmedLoginTest, AllowsOnlySessionReadsUntilThePasswordIsChecked) {
-  TestClient client(
-      CheckedAccount{.scram_verifier = "old verifier", .schema_version = 1, .is_confirmed = false});
+  TestClient client(CheckedAccount{.user = {"old verifier"}, .schema_version = 1, .is_confirmed = false});
   client.database.has_quorum = false;
+  client.database.user = {"old verifier"};
   EXPECT_EQ(client.query("SET quorate.read_consistency = session; SELECT 1"), "C(SET) T D(1) C(SELECT) Z(I)");
   EXPECT_EQ(client.query("DELETE FROM t"), "E(57P03) Z(I)");
   client.database.has_quorum = true;

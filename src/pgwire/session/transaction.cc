@@ -53,6 +53,8 @@ void Transaction::record_access(const sql::ParsedStatement& parsed) {
   if (is_savepoint_statement(parsed.kind)) return;
   const bool is_read_only = state_.is_read_only || context_.settings.get_values().is_read_only();
   state_.is_read_only = is_read_only && !state_.has_write;
+  if (context_.account.user.role == sql::Role::kReadOnly && !is_read_only && !check_needs_master(parsed))
+    return;
   // The executor refuses a procedure that writes when it is called as a read.
   if (parsed.kind == StatementKind::kRead || parsed.kind == StatementKind::kCopyTo ||
       (parsed.kind == StatementKind::kCall && state_.is_read_only)) {
@@ -67,6 +69,20 @@ void Transaction::record_access(const sql::ParsedStatement& parsed) {
     state_.has_ddl = true;
     ++context_.ddl_count;
   }
+}
+
+// For a user with the role read_only. Every node executes what reaches the master, and other writes may wait
+// for it. So this node runs or refuses all but a change of the password and a retry of a request.
+bool Transaction::check_needs_master(const sql::ParsedStatement& parsed) {
+  const bool needs_master = parsed.kind == StatementKind::kAlterUser || parsed.request_id;
+  if (needs_master ? state_.has_local_statement : state_.has_master_statement) {
+    throw SqlException(
+        sqlstate::kInsufficientPrivilege,
+        "permission denied: the role read_only cannot mix ALTER USER or a request ID with other "
+        "statements in one transaction");
+  }
+  (needs_master ? state_.has_master_statement : state_.has_local_statement) = true;
+  return needs_master;
 }
 
 void Transaction::begin_block() {

@@ -70,6 +70,8 @@ class Transaction {
     bool is_commit_requested = false;
     bool has_write = false;
     bool has_ddl = false;
+    bool has_master_statement = false;  // See check_needs_master.
+    bool has_local_statement = false;
     bool has_only_request_statements = true;  // Each has a request ID.
     bool is_read_only = false;                // Its statements have no expectations, so no write may follow.
     bool has_failed_rollback_to = false;      // The last ROLLBACK TO of an existing savepoint failed.
@@ -91,6 +93,7 @@ class Transaction {
   };
 
   void record_access(const sql::ParsedStatement& parsed);
+  bool check_needs_master(const sql::ParsedStatement& parsed);
   void check_request_id_is_used() const;
   Task<> run_deferred_statements(bool ends_with_savepoint = false);
   node::SnapshotRequest make_snapshot_request() const;

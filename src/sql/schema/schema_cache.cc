@@ -151,6 +151,8 @@ const UserAccount* SchemaCache::find_user(const std::string& name) {
   UserAccount account =
       row ? UserAccount{static_cast<Role>(std::get<int64_t>((*row)[0])), get_text((*row)[1])}
           : UserAccount{Role::kAdmin};
+  if (const std::optional<Row> generation = find_internal_row(kUserGenerationTable, "generation", name))
+    account.generation = std::get<int64_t>(generation->front());
   return &users_.emplace(name, std::move(account)).first->second;
 }
 

@@ -17,6 +17,7 @@ inline constexpr std::string_view kAdminUser = "admin";
 struct UserAccount {
   Role role = Role::kReadWrite;
   std::string scram_verifier;
+  int64_t generation = 0;  // How often a user of this name has been dropped.
 };
 
 // A sequence's value is `offset` plus the value of `counter`. See sequence_functions.h.

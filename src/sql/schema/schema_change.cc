@@ -6,7 +6,6 @@
 #include "sql/procedure.h"
 #include "sql/schema/definition_checks.h"
 #include "sql/schema/dropped_columns.h"
-#include "sql/schema/user_creations.h"
 #include "sqlite/authorizer.h"
 
 namespace quorate::sql {
@@ -144,14 +143,19 @@ void create_user(TransactionContext& context, const UserDetails& user) {
     throw SqlException(sqlstate::kDuplicateObject, fmt::format("user \"{}\" already exists", user.name));
   }
   store_account(context, user, {});
-  record_user_creation(user.name);
 }
 
 void drop_user(TransactionContext& context, const UserDetails& user) {
   if (user.name == kAdminUser) throw_admin_protected();
   if (user.if_exists && context.schema.find_user(user.name) == nullptr) return;
-  get_account(context, user.name);
+  const int64_t generation = get_account(context, user.name).generation;
   context.connection.run_query(fmt::format("DELETE FROM {} WHERE name = ?1", kUserTable), {user.name});
+  if (!context.has_user_generation) return;
+  context.connection.run_query(fmt::format(
+      "CREATE TABLE IF NOT EXISTS {} (name TEXT PRIMARY KEY, generation INTEGER NOT NULL) WITHOUT ROWID",
+      kUserGenerationTable));
+  context.connection.run_query(fmt::format("REPLACE INTO {} VALUES (?1, ?2)", kUserGenerationTable),
+                               {user.name, generation + 1});
 }
 
 // Any user may change their own password.

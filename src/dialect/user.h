@@ -1,0 +1,19 @@
+// A user as a snapshot holds it.
+#pragma once
+
+#include "dialect/syntax/statement.h"
+
+namespace quorate::sql {
+
+struct User {
+  std::string scram_verifier;  // In PostgreSQL's format; empty for `admin` until its password is set.
+  Role role = Role::kAdmin;
+  int64_t generation = 0;  // Tells this user from the dropped users of the same name.
+};
+
+// Throws 28000 if `stored_generation` is absent because there is no such user, and 28P01 if it differs from
+// `login_generation`.
+void check_user_generation(const std::string& name, std::optional<int64_t> stored_generation,
+                           std::optional<int64_t> login_generation);
+
+}  // namespace quorate::sql
