@@ -7,9 +7,17 @@ from pathlib import Path
 import pytest
 
 ROOT = Path(__file__).parents[1]
-HEADER = """typedef void sqlite3;
+HEADER = """typedef void sqlite3, sqlite3_context, sqlite3_value, sqlite3_str;
 enum { SQLITE_OK, SQLITE_ABORT };
 #define sqlite3_open(name, database)
+#define sqlite3_create_function(...)
+#define sqlite3_context_db_handle(context) 0
+#define sqlite3_str_new(database) 0
+#define sqlite3_str_appendf(...)
+#define sqlite3_str_appendall(...)
+#define sqlite3_value_text(value) ""
+#define sqlite3_result_text(...)
+#define sqlite3_result_int(...)
 #define sqlite3_errmsg(database) ""
 #define sqlite3_exec(database, sql, callback, context, error) callback(context, 1, &answer, 0)
 extern char* answer;

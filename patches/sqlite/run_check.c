@@ -25,11 +25,19 @@ static void run_sql(sqlite3_context* context, int argument_count, sqlite3_value*
   sqlite3_result_text(context, sqlite3_str_finish(output), -1, sqlite3_free);
 }
 
+// The SQL function count_call() returns the number of its calls so far.
+static void count_call(sqlite3_context* context, int argument_count, sqlite3_value** arguments) {
+  static int call_count = 0;
+  sqlite3_result_int(context, ++call_count);
+}
+
 int main(int argc, char** argv) {
   sqlite3* database = NULL;
   int row_count = 0;
   sqlite3_open(":memory:", &database);
   sqlite3_create_function(database, "run_sql", 1, SQLITE_UTF8, NULL, run_sql, NULL, NULL);
+  const int volatile_flag = 0x10000000;  // From volatile-calls.patch.
+  sqlite3_create_function(database, "count_call", 0, SQLITE_UTF8 | volatile_flag, NULL, count_call, NULL, NULL);
   const int result = sqlite3_exec(database, argv[1], check_row, &row_count, NULL);
   if (result != SQLITE_OK && result != SQLITE_ABORT) fprintf(stderr, "%s\n", sqlite3_errmsg(database));
   return result != SQLITE_OK || row_count == 0;

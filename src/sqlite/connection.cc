@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "base/limits.h"
 #include "base/sqlstate.h"
+#include "dialect/signatures/volatility.h"
 #include "sqlite/authorizer.h"
 #include "sqlite/memory_budget.h"
 #include "sqlite/nondeterministic_error.h"
@@ -170,6 +171,8 @@ void Connection::run_as_alter_table(const std::function<void()>& action) {
 
 void Connection::register_function(const char* name, int argument_count, int flags, Function function) {
   functions_.push_back({this, std::move(function)});
+  constexpr int kSqliteVolatile = 0x10000000;  // From patches/sqlite/volatile-calls.patch.
+  if (get_function_volatility(name) != Volatility::kNone) flags |= kSqliteVolatile;
   check_result(sqlite3_create_function(get_handle(), name, argument_count, SQLITE_UTF8 | flags,
                                        &functions_.back(), call_function, nullptr, nullptr));
 }

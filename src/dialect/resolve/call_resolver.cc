@@ -56,6 +56,7 @@ void Resolver::resolve_call(Expression& call, const Scope& scope) {
       find_signatures(name), [](const Signature* signature) { return signature->has_trait(kAggregate); });
   const std::optional<ProgressSnapshot> snapshot =
       may_aggregate || call.window != nullptr ? std::optional(ProgressSnapshot(scope)) : std::nullopt;
+  const CallCounts earlier_counts = call_counts_;
   for (Expression& argument : call.operands) resolve_argument(argument, scope);
   for (Expression& filter : call.clauses) resolve_condition(filter, scope, "FILTER");
   if (call.window != nullptr) resolve_window(*call.window, scope);
@@ -77,6 +78,8 @@ void Resolver::resolve_call(Expression& call, const Scope& scope) {
   } else if (is_aggregate) {
     snapshot->record_aggregate_call(call, cursor_);
   }
+  if (is_aggregate || call.window != nullptr) check_aggregated_calls(call, earlier_counts, scope);
+  record_volatile_call(get_function_volatility(name), call.token_index, scope);
   if (signature != nullptr) apply_signature(call, name, *signature);
   // PostgreSQL folds a sign into a literal even across parentheses, which can make it fit a BIGINT.
   if (name == "-" && call.operands.size() == 1 &&
@@ -166,7 +169,6 @@ void Resolver::apply_signature(Expression& call, const std::string& name, const 
   if (call.is_distinct || signature.has_trait(kComparing)) {
     for (Expression& argument : call.operands) coercer_.make_comparable(argument);
   }
-  if (signature.has_trait(kVolatile)) ++volatile_call_count_;
   std::string sql(signature.local_sql.empty() || coercer_.runs_in_utc() ? signature.sql
                                                                         : signature.local_sql);
   if (call.window != nullptr && signature.has_trait(kHasWindowVariant)) sql += "_window";
@@ -224,7 +226,6 @@ void Resolver::type_nullif(Expression& call) {
 // applies the session's time zone.
 void Resolver::type_enqueue(Expression& call) {
   call.type = {{kInt8}};
-  ++volatile_call_count_;
   const std::optional<Value>& constant = call.operands.front().constant;
   const auto* name = constant ? std::get_if<std::string>(&*constant) : nullptr;
   const ProcedureDetails* procedure = name != nullptr ? context_.schema.find_procedure(*name) : nullptr;

@@ -166,6 +166,10 @@ void Resolver::resolve_column(Expression& expression, const Scope& scope) {
         fmt::format("column reference {} is ambiguous", quote_for_message(match.column->name)));
   }
   refer_to_column(expression, match);
+  if (const Clause owner_clause = match.scope->progress.clause;
+      owner_clause == Clause::kWhere || owner_clause == Clause::kJoinCondition) {
+    check_filtered_column(*match.column, expression.range.begin);
+  }
   // SQLite could take a bare name for a result column's alias, or for a column of a table outside the join.
   const Clause clause = scope.progress.clause;
   const bool may_be_captured =
@@ -199,6 +203,11 @@ void Resolver::resolve_sqlite_name(Expression& expression, const Scope& scope) {
     has_table |= find_by_name(sources, qualifier) != nullptr;
     const OutputColumn* output = qualifier.empty() ? find_by_name(owner->outputs, name) : nullptr;
     if (output == nullptr || output->item == nullptr || !output->item->name) continue;
+    if (find_volatility(cursor_.get_text(output->expression->range), context_.schema) != Volatility::kNone) {
+      cursor_.throw_unsupported(expression.range.begin,
+                                "the alias of a volatile result column in an expression",
+                                "Compute the column in a subquery.");
+    }
     coercer_.suggest_type(*output->expression, {Type::kText});
     expansion_.add_copy(output->expansion);
     expression.type = output->expression->type;

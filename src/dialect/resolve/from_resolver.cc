@@ -37,7 +37,8 @@ Source merge_sources(std::span<const Source> sources, std::string alias) {
       merged.columns.push_back({.name = column.name,
                                 .type = column.type,
                                 .expansion = column.expansion,
-                                .substitute = source.format_reference(column)});
+                                .substitute = source.format_reference(column),
+                                .is_beside_effect = column.is_beside_effect});
     }
   }
   return merged;
@@ -60,11 +61,13 @@ void Resolver::resolve_common_tables(std::vector<CommonTable>& tables, const Sco
 
 void Resolver::resolve_common_table(CommonTableState& state, const Scope& scope) {
   state.is_resolving = true;
+  const CallCounts earlier_counts = call_counts_;
   state.expansion = expansion_.measure_definition([&] {
     state.columns =
         resolve_query(*state.definition->query, scope, {.is_table = true, .common_table = &state});
   });
   state.is_resolving = false;
+  state.has_effect = call_counts_.count_effects() != earlier_counts.count_effects();
   state.fix_columns = nullptr;
 }
 
@@ -93,6 +96,7 @@ std::optional<ResolvedColumns> Resolver::find_common_table(const TableReference&
         fmt::format("recursive reference to query {} must follow a UNION", quote_for_message(table.name)));
   }
   expansion_.add_copy(state.expansion);
+  if (state.has_effect && !state.definition->query->has_at_most_one_row) ++call_counts_.effect_table_count;
   ResolvedColumns columns = *state.columns;
   const std::vector<std::string>& names = state.definition->column_names;
   check_name_count(names.size(), columns.size(), table.name);
@@ -108,6 +112,7 @@ void Resolver::resolve_tables(QueryBlock& block, Scope& scope) {
 void Resolver::add_sources(TableReference& table, Scope& scope) {
   const size_t first_index = scope.sources.size();
   Source source{table.alias.empty() ? table.name : table.alias};
+  const size_t earlier_effect_count = call_counts_.count_effects();
   if (table.join != nullptr) {
     resolve_join(*table.join, scope);
     if (table.alias.empty()) return;
@@ -122,6 +127,9 @@ void Resolver::add_sources(TableReference& table, Scope& scope) {
   } else {
     source.columns = resolve_table_name(table, scope);
   }
+  scope.progress.has_eager_effect |= table.join == nullptr &&
+                                     call_counts_.count_effects() != earlier_effect_count &&
+                                     (table.query == nullptr || !table.query->has_at_most_one_row);
   if (find_by_name(scope.sources, source.name) != nullptr) {
     throw SqlException(sqlstate::kDuplicateAlias,
                        fmt::format("table name {} specified more than once", quote_for_message(source.name)));
@@ -144,7 +152,12 @@ ResolvedColumns Resolver::resolve_table_name(TableReference& table, const Scope&
     rewriter_.replace_range(table.name_range, fmt::format("({}){}", relation->query, alias));
     return get_columns(relation->table);
   }
-  return get_columns(get_table(table));
+  const Table& definition = get_table(table);
+  const Volatility volatility = find_volatility(definition.view_sql, context_.schema);
+  record_volatile_call(volatility, table.name_range.begin, scope);
+  ResolvedColumns columns = get_columns(definition);
+  for (ResolvedColumn& column : columns) column.is_beside_effect = volatility == Volatility::kEffect;
+  return columns;
 }
 
 const Table& Resolver::get_table(const TableReference& table) {

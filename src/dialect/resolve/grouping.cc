@@ -119,6 +119,12 @@ size_t get_identity(Expression& expression, const TokenCursor& cursor) {
   return expression.identity = hash;
 }
 
+bool contains_identity(Expression& expression, size_t identity, const TokenCursor& cursor) {
+  return get_identity(expression, cursor) == identity ||
+         std::ranges::any_of(list_children(expression),
+                             [&](Expression* child) { return contains_identity(*child, identity, cursor); });
+}
+
 void check_grouping(const Scope& scope, std::span<Expression* const> keys, const TokenCursor& cursor) {
   GroupingCheck check(scope, keys, cursor);
   QueryBlock& block = *scope.block;

@@ -8,6 +8,9 @@ namespace quorate::sql {
 // A hash that is equal for resolved expressions of one query block that differ only in spelling.
 size_t get_identity(Expression& expression, const TokenCursor& cursor);
 
+// Whether `expression`, or a part of it outside any subquery, has `identity`.
+bool contains_identity(Expression& expression, size_t identity, const TokenCursor& cursor);
+
 // Throws 42803 if the block of `scope` uses a column outside aggregates and `keys`, unless `keys` hold the
 // primary key of the column's table.
 void check_grouping(const Scope& scope, std::span<Expression* const> keys, const TokenCursor& cursor);

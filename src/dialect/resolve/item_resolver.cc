@@ -31,9 +31,11 @@ std::vector<OutputColumn> Resolver::resolve_items(std::vector<ResultItem>& items
   std::vector<OutputColumn> outputs;
   for (ResultItem& item : items) {
     if (item.expression) {
+      const size_t earlier_effect_count = call_counts_.effect_count;
       const Expansion expansion = resolve_output(*item.expression, scope);
       outputs.push_back({item.name ? *item.name : get_column_name(*item.expression, scope), &*item.expression,
                          &item, expansion});
+      outputs.back().has_effect = call_counts_.effect_count != earlier_effect_count;
     } else {
       expand_star(item, scope, outputs);
     }

@@ -59,6 +59,7 @@ void Resolver::resolve_join(Join& join, Scope& scope) {
   std::vector<std::string> equalities;
   for (const std::string& name : join.is_natural ? list_common_names(left, right) : join.using_columns) {
     const JoinColumns inputs = {take_join_column(left, name), take_join_column(right, name)};
+    for (const ColumnMatch& input : inputs) check_filtered_column(*input.column, join.range.begin);
     merged.columns.push_back(merge_join_columns(join, inputs));
     const std::array<Expression*, 2> operands = make_join_operands(inputs);
     coercer_.unify_operands(operands, join.range.begin);

@@ -105,8 +105,10 @@ Expression& Resolver::resolve_key(Expression& term, const Scope& scope) {
   const bool is_input_column = scope.progress.clause == Clause::kGroupBy &&
                                inner.kind == ExpressionKind::kColumn &&
                                find_source_column(scope.sources, "", get_name(inner)).column != nullptr;
-  if (const std::optional<size_t> index = is_input_column ? std::nullopt : find_output(term, scope.outputs))
+  if (const std::optional<size_t> index = is_input_column ? std::nullopt : find_output(term, scope.outputs)) {
+    scope.progress.has_eager_effect |= scope.outputs[*index].has_effect;
     return refer_to_output(term, scope.outputs, *index);
+  }
   resolve_expression(term, scope);
   // SQLite would take the translation of 1::int for a position.
   if (rewriter_.render_range(term.range).find_first_not_of("0123456789+-() \t\r\n") == std::string::npos)
@@ -225,7 +227,10 @@ void Resolver::scale_numeric_range(Window& window) {
 void Resolver::resolve_limits(QueryBlock& block, const Scope& scope) {
   for (std::optional<Expression>* count : {&block.offset, &block.limit}) {
     if (!*count) continue;
+    const size_t earlier_effect_count = call_counts_.effect_count;
     resolve_expression(**count, scope);
+    if (call_counts_.effect_count != earlier_effect_count)
+      refuse_effect((*count)->range.begin, "in LIMIT or OFFSET");
     coercer_.assign_to(**count, {Type::kInt8});
     const bool is_limit = count == &block.limit;
     if (const std::optional<int64_t> constant = get_integer_constant(**count); !constant) {

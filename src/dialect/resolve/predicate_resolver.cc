@@ -36,12 +36,16 @@ void Resolver::resolve_predicate(Expression& expression, const Scope& scope) {
       return resolve_in_query(expression, scope);
     case ExpressionKind::kInArray:
       return resolve_in_array(expression, scope);
-    case ExpressionKind::kExists:
+    case ExpressionKind::kExists: {
+      const size_t earlier_effect_count = call_counts_.count_effects();
       resolve_query(*expression.query, scope, {});
+      if (call_counts_.count_effects() != earlier_effect_count)
+        refuse_effect(expression.range.begin, "in EXISTS");
       // SQLite ignores DISTINCT in EXISTS, even before an OFFSET.
       if (expression.query->blocks.back().offset)
         rewriter_.wrap_range(expression.query->range, "SELECT 1 FROM (", ")");
       return;
+    }
     case ExpressionKind::kNullTest:
       resolve_expressions(expression.operands, scope);
       return coercer_.refuse_untyped_parameter(expression.operands.front());
@@ -93,7 +97,10 @@ void Resolver::compare_rows(Expression& comparison, const Scope& scope) {
     if (!has_rows) resolve_expression(operand, scope);
     rows.push_back(has_rows ? resolve_fields(operand, scope) : std::vector{&operand});
   }
+  const size_t earlier_effect_count = call_counts_.effect_count;
   if (comparison.query != nullptr) rows.push_back(resolve_subquery_fields(*comparison.query, scope));
+  if (call_counts_.effect_count != earlier_effect_count)
+    refuse_effect(comparison.token_index, "in the subquery of IN");
   const size_t field_count = rows.front().size();
   if (std::ranges::any_of(rows, [&](const auto& row) { return row.size() != field_count; }))
     cursor_.throw_error(comparison.token_index, sqlstate::kSyntaxError,

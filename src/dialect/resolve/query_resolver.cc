@@ -73,7 +73,7 @@ ResolvedColumns Resolver::resolve_query(Query& query, const Scope& outer, const 
       expansion_, {kQueryNodeCount * query.blocks.size(), 1 + query.blocks.size() / kSetOperandsPerLevel});
   const Scope query_scope{.parent = &outer};
   resolve_common_tables(query.common_tables, query_scope);
-  const size_t volatile_call_count = volatile_call_count_;
+  const CallCounts earlier_counts = call_counts_;
   const size_t earlier_node_count = expansion_.get_node_count();
   QueryResult result;
   std::vector<std::vector<OutputColumn>> block_outputs;
@@ -102,13 +102,20 @@ ResolvedColumns Resolver::resolve_query(Query& query, const Scope& outer, const 
     write_outputs(block_outputs[index], use.is_table && index == 0 ? &result.columns : nullptr);
   }
   resolve_limits(last, query_scope);
-  if (result.ordered_scan && volatile_call_count_ == volatile_call_count)
+  const bool has_effect = call_counts_.effect_count != earlier_counts.effect_count || result.has_eager_effect;
+  if (has_effect) check_effect_query(query, result.has_eager_effect);
+  if (result.ordered_scan && call_counts_.volatile_count == earlier_counts.volatile_count)
     apply_ordered_scan(last, std::move(*result.ordered_scan),
                        expansion_.get_node_count() - earlier_node_count);
   query.has_at_most_one_row |= last.limit && get_integer_constant(*last.limit).value_or(2) <= 1;
-  // An OFFSET keeps SQLite from copying a volatile call into each reference to its column, and from
-  // flattening VALUES into the right side of a LEFT JOIN, where it loses the matches after an unmatched row.
-  if (use.is_table && !is_recursive && (volatile_call_count_ != volatile_call_count || last.rows.size() > 1))
+  const bool may_take_condition = !last.limit && !query.has_at_most_one_row && use.common_table == nullptr;
+  for (size_t index = 0; has_effect && may_take_condition && index < result.columns.size(); ++index) {
+    result.columns[index].is_beside_effect =
+        std::ranges::none_of(block_outputs, [&](const auto& outputs) { return outputs[index].has_effect; });
+  }
+  // An OFFSET keeps SQLite from flattening VALUES into the right side of a LEFT JOIN, where it loses the
+  // matches after an unmatched row.
+  if (use.is_table && !is_recursive && last.rows.size() > 1)
     rewriter_.wrap_range(query.range, "SELECT * FROM (", ") LIMIT -1 OFFSET 0");
   query.first_column_name = result.columns.front().name;
   return std::move(result.columns);
@@ -119,6 +126,7 @@ std::vector<OutputColumn> Resolver::resolve_select(Query& query, QueryBlock& blo
   Scope scope{.parent = &outer, .block = &block};
   Clause& clause = scope.progress.clause;
   resolve_tables(block, scope);
+  const size_t earlier_volatile_count = call_counts_.volatile_count;
   clause = Clause::kWindow;
   for (Window& window : block.windows) resolve_window(window, scope);
   clause = Clause::kItems;
@@ -133,7 +141,13 @@ std::vector<OutputColumn> Resolver::resolve_select(Query& query, QueryBlock& blo
   clause = Clause::kGroupBy;
   std::vector<Expression*> keys;
   keys.reserve(block.terms.size());
-  for (Expression& term : block.terms) keys.push_back(&resolve_key(term, scope));
+  for (Expression& term : block.terms) {
+    keys.push_back(&resolve_key(term, scope));
+    if (call_counts_.volatile_count != earlier_volatile_count &&
+        find_volatility(cursor_.get_text(keys.back()->range), context_.schema) != Volatility::kNone) {
+      check_volatile_key(*keys.back(), scope);
+    }
+  }
   for (const uint32_t index : scope.progress.aggregate_token_indexes) {
     const auto contains_call = [&](const Expression* key) {
       return key->range.begin <= index && index < key->range.end;
@@ -160,6 +174,7 @@ std::vector<OutputColumn> Resolver::resolve_select(Query& query, QueryBlock& blo
   }
   query.has_at_most_one_row =
       query.blocks.size() == 1 && (block.tables.empty() || (is_grouped && keys.empty()));
+  result.has_eager_effect |= scope.progress.has_eager_effect;
   result.add_row(scope.outputs);
   return std::move(scope.outputs);
 }

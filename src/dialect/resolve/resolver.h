@@ -8,6 +8,7 @@
 #include "dialect/resolve/ordered_scan.h"
 #include "dialect/resolve/scope.h"
 #include "dialect/signatures/signature.h"
+#include "dialect/signatures/volatility.h"
 #include "dialect/syntax/parser.h"
 
 namespace quorate::sql {
@@ -50,8 +51,18 @@ class Resolver {
     ResolvedColumns columns;
     std::vector<std::vector<Expression*>> values;  // By column.
     std::optional<OrderedScan> ordered_scan;
+    bool has_eager_effect = false;  // See BlockProgress.
 
     void add_row(const std::vector<OutputColumn>& outputs);
+  };
+
+  // The volatile calls that have been resolved so far. A view that has any counts as one.
+  struct CallCounts {
+    size_t volatile_count = 0;
+    size_t effect_count = 0;
+    size_t effect_table_count = 0;  // References to common tables that have an effect for each of their rows.
+
+    size_t count_effects() const { return effect_count + effect_table_count; }
   };
 
   enum class RowCount { kAny, kAtMostOne };
@@ -116,6 +127,14 @@ class Resolver {
   bool type_special_call(Expression& call, const std::string& name);
   void type_nullif(Expression& call);
   void type_enqueue(Expression& call);
+
+  // effect_resolver.cc
+  [[noreturn]] void refuse_effect(uint32_t token_index, std::string_view position) const;
+  void record_volatile_call(Volatility volatility, uint32_t token_index, const Scope& scope);
+  void check_aggregated_calls(Expression& call, const CallCounts& before, const Scope& scope);
+  void check_volatile_key(Expression& key, const Scope& scope);
+  void check_filtered_column(const ResolvedColumn& column, uint32_t token_index) const;
+  void check_effect_query(const Query& query, bool has_eager_effect) const;
 
   // query_resolver.cc
   ResolvedColumns resolve_query(Query& query, const Scope& outer, const QueryUse& use);
@@ -210,7 +229,7 @@ class Resolver {
   bool has_hidden_json_columns_ =
       false;  // SQLite's json_each has columns, such as id, that PostgreSQL's lacks.
   ExpansionMeter expansion_;
-  size_t volatile_call_count_ = 0;
+  CallCounts call_counts_;
   // A CASE that PostgreSQL may reduce to one result, whose type modifier it then has.
   std::optional<uint32_t> reducible_case_index_;
   std::deque<Expression> placeholders_;

@@ -1,6 +1,7 @@
 // The names that an expression can see.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/node_hash_map.h>
 
 #include <functional>
@@ -21,6 +22,7 @@ struct ResolvedColumn {
   std::string sql_name;    // Of a subquery's column: its unique name in the translation.
   std::string substitute;  // The translation of each reference, if SQLite does not know the column by `name`.
   const ResolvedColumn* origin = nullptr;  // Of a column of USING: the input column that it always equals.
+  bool is_beside_effect = false;  // Another column of its subquery or view has an effect for each row.
 
   size_t get_identity() const {
     return origin != nullptr ? origin->get_identity() : reinterpret_cast<size_t>(this);
@@ -46,11 +48,13 @@ struct OutputColumn {
   ResultItem* item = nullptr;  // Null in VALUES.
   Expansion expansion;
   bool is_substituted = false;  // A column of * that has a ResolvedColumn::substitute.
+  bool has_effect = false;
 };
 
 struct CommonTableState {
   CommonTable* definition = nullptr;
   bool is_resolving = false;
+  bool has_effect = false;
   std::optional<ResolvedColumns> columns;
   Expansion expansion;
   // While the later blocks of its query are resolved: fixes the columns' types for a recursive reference.
@@ -83,6 +87,8 @@ struct BlockProgress {
   std::vector<uint32_t> aggregate_token_indexes;
   size_t window_call_count = 0;
   std::vector<ColumnUse> grouped_uses;  // In the clauses that are evaluated after grouping.
+  bool has_eager_effect = false;  // In a FROM item of several rows, or in an aggregate: before LIMIT applies.
+  absl::flat_hash_set<size_t> volatile_aggregate_identities;
 
   bool is_after_grouping() const { return clause >= Clause::kItems; }
 };

@@ -85,12 +85,14 @@ ResolvedColumns Resolver::resolve_write(Write& write, const Scope& outer) {
   Scope scope{.parent = &statement_scope, .sources = {target}};
   if (write.has_upsert) scope.sources.push_back({"excluded", target.columns, true});
   resolve_tables(write.block, scope);
+  scope.progress.clause = Clause::kWhere;
   for (Expression& condition : write.block.conditions) resolve_condition(condition, scope, "WHERE");
   for (Expression& key : write.block.terms) {
     resolve_expression(key, scope);
     coercer_.make_comparable(key);
   }
   resolve_ordering(write.block, scope);
+  scope.progress.clause = Clause::kOther;
   resolve_limits(write.block, statement_scope);
   resolve_assignments(write.assignments, table, scope);
 

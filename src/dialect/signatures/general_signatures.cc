@@ -16,9 +16,9 @@ std::vector<Signature> list_general_signatures() {
       {"likelihood", {kCommon, kAny}, kCommon, "", kSqlite},
       {"typeof", {kAny}, kText, "", kSqlite},
       {"zeroblob", {kInt8}, kBytea, "", kSqlite},
-      {"randomblob", {kInt8}, kBytea, "", kSqlite | kVolatile},
+      {"randomblob", {kInt8}, kBytea, "", kSqlite},
       {"changes last_insert_rowid", {}, kInt4, "", kSqlite},
-      {"gen_random_uuid", {}, kUuid, "", kVolatile},
+      {"gen_random_uuid", {}, kUuid},
 
       {"current_user session_user", {}, kText, "current_user()"},
       {"current_schema", {}, kText, "('public')"},
@@ -26,14 +26,14 @@ std::vector<Signature> list_general_signatures() {
       {"pg_table_is_visible", {kOid}, kBoolean, "({0} >= 0)"},
       {"pg_get_userbyid", {kOid}, kText, "iif({0} >= 0, 'admin', NULL)"},
 
-      {"nextval", {kText}, kInt8, "", kVolatile},
+      {"nextval", {kText}, kInt8},
       {"setval", {kText, kInt8}, kInt8},
       {"setval", {kText, kInt8, kBoolean}, kInt8},
       {"pg_get_serial_sequence", {kText, kText}, kText},
 
       {"fail", {kAsText}, kUntyped},
       {"job_state", {kInt8}, kText},
-      {"retry_job delete_job", {kInt8}, kBoolean, "", kVolatile},
+      {"retry_job delete_job", {kInt8}, kBoolean},
   };
 }
 

@@ -54,7 +54,7 @@ std::vector<Signature> list_number_signatures() {
       {"pi", {}, kFloat8},
       {"degrees", {kFloat8}, kFloat8, "quorate_float_divide({0}, pi() / 180)"},
       {"radians", {kFloat8}, kFloat8, "quorate_float_multiply({0}, pi() / 180)"},
-      {"random", {}, kFloat8, "quorate_random", kVolatile},
+      {"random", {}, kFloat8, "quorate_random"},
 
       // These make a call with an argument of unknown type ambiguous, as it is in PostgreSQL.
       {"-", {kInterval}, kInterval, "", kUnsupported},

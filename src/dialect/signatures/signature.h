@@ -42,7 +42,6 @@ enum SignatureTrait : uint32_t {
   // Only PostgreSQL has it. It is listed so that its calls do not resolve to another signature.
   kUnsupported = 1 << 8,
   kUndefined = 1 << 9,  // An exception to a more general signature: PostgreSQL does not have it.
-  kVolatile = 1 << 10,  // Two calls with the same arguments may differ.
 };
 
 struct Signature {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/sqlstate.h"
+#include "dialect/signatures/volatility.h"
 #include "dialect/syntax/table_names.h"
 #include "sql/writes/write_clauses.h"
 
@@ -22,14 +23,6 @@ std::string_view get_view_query(std::string_view view_sql) {
   Token token = tokenizer.read_token();
   while (!token.is("AS") && token.kind != TokenKind::kEnd) token = tokenizer.read_token();
   return {token.text.end(), view_sql.end()};
-}
-
-bool calls_volatile_function(std::string_view text) {
-  return has_token(text, [](const Token& name, const Token& next) {
-    return next.is("(") &&
-           (to_lower(name.text).find("random") != std::string::npos ||
-            name.is_any({"nextval", "setval", "enqueue", "enqueue_unique", "retry_job", "delete_job"}));
-  });
 }
 
 class WritePlanner {
@@ -107,7 +100,7 @@ class WritePlanner {
     if (!sees_cascade && !reads_written_table(clauses_.returning)) return;
     // LIMIT and RAISE(IGNORE) are SQLite's, and so is the row count of a statement with them.
     if (!clauses_.limit.empty() || traits_.may_skip_rows) return hide_changes_from_returning();
-    if (!calls_volatile_function(clauses_.common_tables + " " + clauses_.condition)) {
+    if (find_volatility(clauses_.common_tables + " " + clauses_.condition, schema_) == Volatility::kNone) {
       // The query has the clauses in another order.
       if (contains_character(clauses_.returning, '?'))
         clauses_ = split_write(replace_parameters(
