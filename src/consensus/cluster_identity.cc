@@ -23,10 +23,11 @@ bool ClusterIdentity::admit_message(NodeId from, const Message& message) {
   if (can_become(own_id, id)) {
     // A node with an intact disk and no final ID took part in the formation, and only missed the first
     // commit.
-    const bool is_founder = !context_.durable.is_disk_suspect;
+    const bool is_founder =
+        !context_.durable.is_disk_suspect && context_.get_quorum().find_member(from) != nullptr;
     const bool is_in_own_log = context_.log.get_memberships().get_latest().cluster_id == id;
-    if (is_prevailing || is_founder || is_in_own_log || std::holds_alternative<Heartbeat>(message.body))
-      own_id = id;
+    const bool is_from_master = std::holds_alternative<Heartbeat>(message.body);
+    if (is_prevailing || is_founder || is_in_own_log || (is_from_master && is_vouched_for(id))) own_id = id;
     return own_id == id;
   }
   if (!is_first_refusal) return false;
@@ -41,6 +42,18 @@ bool ClusterIdentity::admit_message(NodeId from, const Message& message) {
                                         "but this node has {:016x}",
                                         name, id, own_id)});
   return false;
+}
+
+// An earlier cluster may list this node too. So a node of this node's own list must have `id`, and none
+// another.
+bool ClusterIdentity::is_vouched_for(ClusterId id) const {
+  bool has_witness = false;
+  for (const auto& [peer, peer_id] : context_.other_cluster_ids) {
+    if (context_.get_quorum().find_member(peer) == nullptr) continue;
+    if (peer_id != id && !can_become(peer_id, id)) return false;
+    has_witness |= peer_id == id;
+  }
+  return has_witness;
 }
 
 }  // namespace quorate::consensus

@@ -13,6 +13,9 @@ class ClusterIdentity {
   bool admit_message(NodeId from, const Message& message);
 
  private:
+  // Whether a master's heartbeat suffices to adopt its `id`.
+  bool is_vouched_for(ClusterId id) const;
+
   Context& context_;
 };
 

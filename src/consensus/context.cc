@@ -9,8 +9,9 @@ namespace {
 constexpr int kIncarnationRandomBitCount = 32;
 
 bool detect_lost_commits(const InitialState& state) {
-  return state.has_lost_commits ||
-         (state.durable_state && state.durable_state->has_held_commits && state.log.end == LogPosition());
+  const bool has_held_commits = state.previous_cluster_id != ClusterId() ||
+                                (state.durable_state && state.durable_state->has_held_commits);
+  return state.has_lost_commits || (has_held_commits && state.log.end == LogPosition());
 }
 
 DurableState restore_durable_state(const Options& options, const InitialState& state) {
@@ -21,6 +22,7 @@ DurableState restore_durable_state(const Options& options, const InitialState& s
   }
   durable.term = std::max(durable.term, state.log.end.term);
   durable.is_disk_suspect |= state.has_lost_data || detect_lost_commits(state);
+  durable.is_log_partial |= durable.is_disk_suspect && state.log.end == LogPosition();
   return durable;
 }
 
@@ -31,6 +33,7 @@ Context::Context(Options core_options, const InitialState& state)
       self(make_node_id(options.node_name)),
       random(options.random_seed),
       had_lost_commits(detect_lost_commits(state)),
+      previous_cluster_id(state.previous_cluster_id),
       durable(restore_durable_state(options, state)),
       log(options, state, output.actions) {}
 
@@ -60,7 +63,7 @@ bool Context::contradicts_commit(LogPosition position) const {
 }
 
 void Context::send_message(NodeId to, MessageBody body) {
-  Message message{durable.cluster_id, incarnation, durable.term, std::move(body)};
+  Message message{durable.cluster_id, incarnation, durable.term, std::move(body), log.get_committed()};
   if (to == self) {
     messages_to_self.push_back(std::move(message));
   } else {

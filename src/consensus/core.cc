@@ -9,6 +9,7 @@
 #include "consensus/fetch_client.h"
 #include "consensus/fetch_server.h"
 #include "consensus/follower.h"
+#include "consensus/history_guard.h"
 #include "consensus/master.h"
 #include "consensus/read_client.h"
 #include "consensus/recovery.h"
@@ -53,7 +54,7 @@ struct Core::Components {
   void dispatch_current_term(NodeId from, Message& message);
   Follower& get_follower();
   void end_mastership();
-  void on_commit_conflict(const CommitConflict& conflict);
+  void exclude_self();
   void run_timers();
   void check_incarnation();
   void update_membership();
@@ -61,6 +62,7 @@ struct Core::Components {
 
   Context context;
   ClusterIdentity identity{context};
+  HistoryGuard history_guard{context};
   PeerMonitor peers{context};
   Recovery recovery;
   CatchUp catch_up;
@@ -79,6 +81,10 @@ struct Core::Components {
 
 void Core::Components::receive_message(NodeId from, Message message) {
   if (!identity.admit_message(from, message)) return;
+  if (!history_guard.admit_message(from, message)) {
+    if (history_guard.must_yield() && !context.conflicting_commit) exclude_self();
+    return;
+  }
   if (context.conflicting_commit && !std::holds_alternative<Ping>(message.body)) return;
   if (const Incarnation latest = context.get_incarnation(from); message.incarnation < latest) {
     // Two nodes may each know a later incarnation of the other.
@@ -103,9 +109,11 @@ void Core::Components::receive_message(NodeId from, Message message) {
 void Core::Components::dispatch_any_term(NodeId from, Message& message) {
   std::visit(
       Overloaded{
-          [&](Ping& ping) { peers.on_ping(from, ping); },
+          [&](Ping& ping) {
+            peers.on_ping(from, ping);
+            if (!ping.is_reply) recovery.on_ping(from);
+          },
           [&](StaleIncarnation& notice) { context.merge_incarnation({context.self, notice.latest}); },
-          [&](CommitConflict& conflict) { on_commit_conflict(conflict); },
           [&](RecoveryRequest&) { recovery.on_request(from, message.incarnation); },
           [&](RecoveryReply& reply) { recovery.on_reply(from, message.incarnation, std::move(reply)); },
           [&](FetchRequest& request) { fetch_server.on_request(from, std::move(request)); },
@@ -169,12 +177,7 @@ void Core::Components::end_mastership() {
   election.reset();
 }
 
-void Core::Components::on_commit_conflict(const CommitConflict& conflict) {
-  // The notice may concern data that an operator has since replaced.
-  if (conflict.committed.index > context.log.get_commit_index() ||
-      !contains_position(context.log.get_shape(), conflict.committed)) {
-    return;
-  }
+void Core::Components::exclude_self() {
   end_mastership();
   election.reset();
   context.master.reset();

@@ -17,7 +17,8 @@ struct NodeIncarnation {
   bool operator==(const NodeIncarnation&) const = default;
 };
 
-constexpr uint32_t kDurableStateVersion = 2;  // Version 1 ends with `incarnations`.
+// Version 1 ends with `incarnations`, and version 2 with `has_held_commits`.
+constexpr uint32_t kDurableStateVersion = 3;
 
 // What consensus stores outside the log. The driver treats it as opaque, encodes it with base/codec.h,
 // and keeps it when it installs a snapshot.
@@ -35,6 +36,9 @@ struct DurableState {
   // a voter that returns late whether the cluster lacks some of its commits.
   std::vector<LogPosition> resumptions;
   bool has_held_commits = false;  // If so, an empty log has lost them.
+  // The log was empty at a start, and no recovery has completed since. What it holds now is an arbitrary
+  // prefix of the cluster's log, and no copy of what this node has voted for.
+  bool is_log_partial = false;
 
   bool operator==(const DurableState&) const = default;
 };

@@ -29,6 +29,8 @@ class LocalLog {
   void commit_voted(Term term, absl::FunctionRef<Index(NodeId)> get_vote);
   // Commits as much as the log provably shares with a log that is committed up to `position`.
   void learn_commit(LogPosition position);
+  // Resets get_cluster_commit_index, after a peer that has reported one turned out to have another history.
+  void forget_reported_commit() { reported_commit_index_ = {}; }
 
   void on_flushed(LogEpoch epoch, LogPosition position);
   void on_executed(LogPosition position);

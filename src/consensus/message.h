@@ -48,7 +48,7 @@ struct StaleIncarnation {
   Incarnation latest;
 };
 
-// Answers a ping: the sender has committed a later term, and its history lacks `committed`.
+// Answers a ping: the sender's committed history contradicts `committed`.
 struct CommitConflict {
   LogPosition committed;
 };
@@ -68,6 +68,7 @@ struct RecoveryReply {
   Index commit_index;
   std::vector<Membership> memberships;  // Those in effect: the committed one, then any pending one.
   std::vector<NodeIncarnation> incarnations;
+  bool is_log_partial = false;  // See DurableState.
 };
 
 // ---- Elections. A pre-vote asks about the term after the header's, and changes no durable state.
@@ -206,6 +207,7 @@ struct Message {
   Incarnation incarnation;
   Term term;
   MessageBody body;
+  LogPosition committed;  // The sender's, which identifies its history.
 };
 
 // Whether `message` goes on the replication channel. No other may wait behind batches.

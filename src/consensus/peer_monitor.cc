@@ -45,13 +45,7 @@ void PeerMonitor::set_peers(const std::vector<Membership>& memberships) {
 
 void PeerMonitor::on_ping(NodeId from, const Ping& ping) {
   const TimePoint now = context_.now;
-  const LogPosition committed = ping.status.committed;
-  const bool has_same_history = !context_.contradicts_commit(committed);
-  if (has_same_history) {
-    if (!context_.conflicting_commit) context_.log.learn_commit(committed);
-  } else if (context_.log.get_committed().term > committed.term) {
-    context_.send_message(from, CommitConflict{committed});
-  }
+  if (!context_.conflicting_commit) context_.log.learn_commit(ping.status.committed);
   if (!ping.is_reply) {
     pinged_time_ = now;
     context_.send_message(from, Ping{true, ping.send_time_us, make_status()});
@@ -61,7 +55,6 @@ void PeerMonitor::on_ping(NodeId from, const Ping& ping) {
   Peer& peer = entry->second;
   peer.status = ping.status;
   peer.status_time = now;
-  peer.status.is_state_intact &= has_same_history;
 
   const uint64_t now_us = to_microseconds(now.time_since_epoch());
   if (!ping.is_reply || ping.send_time_us > now_us) return;

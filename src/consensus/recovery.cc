@@ -37,7 +37,7 @@ Recovery::Recovery(Context& context, const PeerMonitor& peers, const InitialStat
   context.incarnation = previous->incarnation + 1;
   context.merge_incarnation({context.self, context.incarnation});
   context.is_recovered = previous->is_recovered;
-  if (context.is_recovered) context.durable.is_disk_suspect = false;
+  if (context.is_recovered) context.durable.is_disk_suspect = context.durable.is_log_partial = false;
   first_incarnation_ = previous->first_incarnation;
   target_ = previous->recovery_target;
   peer_commit_index_ = previous->commit_index;
@@ -47,8 +47,15 @@ RestartState Recovery::get_restart_state() const {
   return {.first_incarnation = first_incarnation_,
           .incarnation = context_.incarnation,
           .is_recovered = context_.is_recovered,
-          .recovery_target = is_target_trusted_ ? std::nullopt : target_,
+          .recovery_target = is_target_trusted_ || must_skip_terms_ ? std::nullopt : target_,
           .commit_index = std::max(peer_commit_index_, context_.log.get_commit_index())};
+}
+
+// The sender takes this node for a member, so it may know a later membership than the log and the cluster
+// file.
+void Recovery::on_ping(NodeId from) {
+  if (context_.is_recovered || context_.conflicting_commit) return;
+  if (std::ranges::count(peers_.get_peer_ids(), from) == 0) context_.send_message(from, RecoveryRequest{});
 }
 
 void Recovery::on_request(NodeId from, Incarnation incarnation) {
@@ -63,7 +70,8 @@ void Recovery::on_request(NodeId from, Incarnation incarnation) {
                     .log_end = context_.log.get_end(),
                     .commit_index = context_.log.get_commit_index(),
                     .memberships = context_.get_quorum().get_memberships(),
-                    .incarnations = context_.durable.incarnations});
+                    .incarnations = context_.durable.incarnations,
+                    .is_log_partial = context_.durable.is_log_partial});
 }
 
 void Recovery::on_reply(NodeId from, Incarnation incarnation, RecoveryReply reply) {
@@ -84,10 +92,11 @@ void Recovery::restart() {
   recovered_peers_.clear();
   trusted_peers_.clear();
   responses_.clear();
+  start_time_ = context_.now;
   request_time_ = {};
   trust_start_time_.reset();
   target_.reset();
-  is_target_trusted_ = false;
+  is_target_trusted_ = must_skip_terms_ = false;
 }
 
 void Recovery::record_resumption() {
@@ -130,6 +139,8 @@ void Recovery::update_target() {
   // A target that rests on trust lasts only as long as the reason for the trust.
   if (std::exchange(is_target_trusted_, is_trusted) && !is_trusted) target_.reset();
   if (!is_sufficient && !is_trusted) return;
+  // A voter that has recovered has skipped for this outage already, and its messages carry the term.
+  must_skip_terms_ = !has_recovered_voter() && (is_trusted || may_lack_commits_of_absent_member());
 
   if (!target_ && is_trusted) {
     context_.output.actions.emplace_back(
@@ -166,11 +177,24 @@ std::optional<std::string> Recovery::get_wait_reason() const {
     return fmt::format("a backup was restored on {}, but not on {}; run `quorate restore` for every node",
                        fmt::join(restored_names, ", "), fmt::join(empty_names, ", "));
   }
+  if (silent_names.empty() && has_heard_of_cluster()) {
+    return "a running cluster has this node as a member, but none of its nodes is in this node's cluster "
+           "file; "
+           "install the current cluster file, or stop that cluster to form a new one";
+  }
   if (silent_names.empty() && !damaged_names.empty()) {
     return fmt::format(
         "{} lost data, and too few voters have an intact copy; restore a backup, or see has_lost_commits in "
         "docs/operations.md to accept the loss",
         fmt::join(damaged_names, ", "));
+  }
+  if (silent_names.empty() && is_discovering()) return std::nullopt;
+  if (const auto names = list_silent_witnesses();
+      silent_names.empty() && may_have_grown() && !names.empty()) {
+    return fmt::format(
+        "it waits for {}, since its disk may predate their addition; if they are not voters, "
+        "delete them from the cluster file",
+        fmt::join(names, ", "));
   }
   if (silent_names.empty()) return "too many voters have empty disks, or the cluster files differ";
   return fmt::format("it waits for {}{}", fmt::join(silent_names, ", "),
@@ -184,22 +208,65 @@ void Recovery::complete() {
     peer_commit_index_ = std::max(peer_commit_index_, response.reply.commit_index);
     if (is_target_trusted_) trusted_peers_[id] = response.incarnation;
   }
-  if (const Term term = target_->term + kTrustTermGap; is_target_trusted_ && term > context_.durable.term)
-    context_.enter_term(term);
+  if (std::exchange(must_skip_terms_, false)) {
+    const uint64_t gap_count = 1 + context_.random() % kMaxTrustTermGapCount;
+    context_.enter_term(context_.durable.term + gap_count * kTrustTermGap);
+  }
   responses_.clear();
   target_.reset();
   context_.is_recovered = true;
-  context_.durable.is_disk_suspect = false;
+  context_.durable.is_disk_suspect = context_.durable.is_log_partial = false;
   context_.durable.voted_for = context_.self;  // An earlier incarnation may have voted in this term.
   context_.log.assume_voted_through_end();
 }
 
 bool Recovery::has_enough_replies() const {
-  return is_cluster_new() || (is_undisputed_member() && (is_confirmed_by_peers() || has_all_replies()));
+  if (is_cluster_new()) return !is_discovering();
+  if (may_have_grown() &&
+      (is_discovering() || has_heard_of_later_commit() || !list_silent_witnesses().empty()))
+    return false;
+  return is_undisputed_member() && (is_confirmed_by_peers() || has_all_replies());
+}
+
+bool Recovery::has_recovered_voter() const {
+  return std::ranges::any_of(responses_, [&](const auto& entry) {
+    return entry.second.reply.is_recovered && get_memberships().back().has_voter(entry.first);
+  });
+}
+
+// Whether some node has reported a commit beyond all the logs at hand. Meaningful only while none can commit.
+bool Recovery::has_heard_of_later_commit() const {
+  return context_.log.get_cluster_commit_index() > get_most_recent_end().index;
+}
+
+// A membership that spans two sites cannot change without a disk outside the bad site, so its voters reveal
+// the next one. One within a site may be obsolete although all its voters confirm it.
+bool Recovery::may_have_grown() const {
+  return !get_memberships().back().spans_two_sites() && !has_recovered_voter();
+}
+
+// Returns the nodes of the cluster file that may have become voters, and have not replied.
+std::vector<std::string> Recovery::list_silent_witnesses() const {
+  std::vector<std::string> names;
+  for (const Member& member : make_membership(context_.options.nodes).members) {
+    if (member.is_voter() && !get_memberships().back().has_voter(member.id) &&
+        get_disk_state(member.id) == DiskState::kUnknown) {
+      names.push_back(member.config.name);
+    }
+  }
+  return names;
+}
+
+// Whether the voters resume from disks that may all be old copies, without a member that may hold more.
+bool Recovery::may_lack_commits_of_absent_member() const {
+  return !is_provisional(context_.durable.cluster_id) && !is_confirmed_by_peers() &&
+         std::ranges::any_of(get_memberships().back().members, [&](const Member& member) {
+           return get_disk_state(member.id) == DiskState::kUnknown;
+         });
 }
 
 bool Recovery::may_trust_disks() {
-  if (!is_undisputed_member() || !has_all_lost_power()) {
+  if (!is_undisputed_member() || !has_all_lost_power() || has_heard_of_later_commit()) {
     trust_start_time_.reset();
     return false;
   }
@@ -213,10 +280,19 @@ bool Recovery::has_lost_commits(NodeId id) const {
   return reply != nullptr && reply->has_lost_commits;
 }
 
-// Whether every node of the cluster file has an empty log, and none has lost an earlier one.
+// Whether this node has no cluster ID, and a node of a formed cluster has contacted it.
+bool Recovery::has_heard_of_cluster() const {
+  return context_.durable.cluster_id == ClusterId() &&
+         std::ranges::any_of(context_.other_cluster_ids,
+                             [](const auto& entry) { return !is_provisional(entry.second); });
+}
+
+// Whether every node of the cluster file has an empty log, none has lost an earlier one, and no cluster
+// exists that has grown beyond the file.
 bool Recovery::is_cluster_new() const {
   const std::vector<Membership>& memberships = context_.get_quorum().get_memberships();
   return context_.log.get_end() == LogPosition() && context_.durable.cluster_id == ClusterId() &&
+         !has_heard_of_cluster() &&
          std::ranges::all_of(memberships.front().members, [&](const Member& member) {
            if (has_lost_commits(member.id)) return false;
            const RecoveryReply* reply = find_reply(member.id);
@@ -318,8 +394,11 @@ bool Recovery::has_all_replies() const {
   const Quorum quorum(get_memberships());
   const auto has_replied = [&](NodeId id) { return get_disk_state(id) != DiskState::kUnknown; };
   const auto has_data = [&](NodeId id) {
-    const LogPosition log_end = id == context_.self ? context_.log.get_end() : find_reply(id)->log_end;
-    return get_disk_state(id) != DiskState::kSuspect || (log_end != LogPosition() && !has_lost_commits(id));
+    const RecoveryReply* reply = find_reply(id);
+    const bool is_copy = id == context_.self
+                             ? !context_.durable.is_log_partial && context_.log.get_end() != LogPosition()
+                             : !reply->is_log_partial && reply->log_end != LogPosition();
+    return get_disk_state(id) != DiskState::kSuspect || (is_copy && !has_lost_commits(id));
   };
   return std::ranges::all_of(quorum.get_voters(), has_replied) && quorum.is_blocked(has_data);
 }

@@ -18,6 +18,7 @@ class Recovery {
   // Sets the context's incarnation, and continues from `state.restart_state` if that is valid.
   Recovery(Context& context, const PeerMonitor& peers, const InitialState& state);
 
+  void on_ping(NodeId from);
   void on_request(NodeId from, Incarnation incarnation);
   void on_reply(NodeId from, Incarnation incarnation, RecoveryReply reply);
   // Begins again under a new incarnation.
@@ -49,7 +50,14 @@ class Recovery {
   std::optional<NodeId> find_most_recent_peer() const;
   LogPosition get_most_recent_end() const;
   bool has_lost_commits(NodeId id) const;
+  bool has_heard_of_cluster() const;
   bool is_cluster_new() const;
+  bool has_recovered_voter() const;
+  bool has_heard_of_later_commit() const;
+  bool is_discovering() const { return context_.now - start_time_ < kDiscoveryPeriod; }
+  bool may_have_grown() const;
+  std::vector<std::string> list_silent_witnesses() const;
+  bool may_lack_commits_of_absent_member() const;
   bool is_undisputed_member() const;
   DiskState get_disk_state(NodeId id) const;
   bool can_restore_own_state(const Membership& membership) const;
@@ -67,11 +75,13 @@ class Recovery {
   Context& context_;
   const PeerMonitor& peers_;
   std::map<NodeId, Response> responses_;
+  TimePoint start_time_ = context_.now;
   TimePoint request_time_;
   TimePoint report_time_ = context_.now + 2 * kDiskTrustDelay;
   std::optional<TimePoint> trust_start_time_;
   std::optional<LogPosition> target_;  // Set once the replies suffice.
   bool is_target_trusted_ = false;     // They suffice only if the disks are trusted.
+  bool must_skip_terms_ = false;       // See kTrustTermGap.
   Index peer_commit_index_;
   Term committed_term_;            // As of the last call of record_resumption.
   Incarnation first_incarnation_;  // See RestartState.

@@ -29,9 +29,14 @@ constexpr Duration kRemoteNonVoterPingInterval = 2s;
 constexpr Duration kRequestInterval = 100ms;  // Between repeats of a vote or recovery request.
 constexpr Duration kResendTimeout = 300ms;
 constexpr Duration kDiskTrustDelay = 3s;  // How long recovery waits for a missing site.
-// If a trusted disk was an old copy after all, the absent voters hold commits of terms that nobody here
-// knows. Skipping those terms keeps positions unique, so that the absent voters can detect the conflict.
+// How long a node listens for peers that it does not know, before it forms a cluster or resumes one that lies
+// within a site. Peers dial and ping several times in this period.
+constexpr Duration kDiscoveryPeriod = 500ms;
+// If a trusted disk was an old copy after all, the absent nodes hold commits of terms that nobody here
+// knows, possibly after a skip of their own. Skipping a random multiple of the gap keeps positions unique, so
+// that the absent nodes can detect the conflict.
 constexpr uint64_t kTrustTermGap = 1000;
+constexpr uint64_t kMaxTrustTermGapCount = 1'000'000;
 
 // Replication.
 // While batches are less than this apart, commits, votes and reads travel with them and their

@@ -38,6 +38,8 @@ class Checker {
   void on_command_dropped(const Node& node, LogPosition command);
   void on_alarm(const Node& node, const consensus::Alarm& alarm);
   void on_started(const Node& node);
+  // Forgets the commits after `index`, for a scenario that loses them on purpose.
+  void discard_commits_after(Index index) { commits_.erase(commits_.upper_bound(index), commits_.end()); }
 
   // The end of what any node has committed.
   Index get_commit_index() const { return commits_.empty() ? Index() : commits_.rbegin()->first; }

@@ -72,6 +72,7 @@ void Node::start_process() {
   state.has_installed_snapshot = restart_state_.has_value();
   state.restart_state = std::exchange(restart_state_, std::nullopt);
   consensus::Options options = environment_.options;
+  if (!listed_nodes.empty()) options.nodes = listed_nodes;
   if (std::ranges::count(options.nodes, config_.name, &NodeConfig::name) == 0)
     options.nodes.push_back(config_);
   options.node_name = config_.name;
@@ -170,7 +171,7 @@ void Node::process_output() {
   if (!has_recovered_ && core.get_role() != consensus::Role::kRecovering) {
     has_recovered_ = has_ever_recovered_ = true;
     has_bad_disk_ = has_undetectable_rollback_ = false;
-    environment_.checker.on_recovered(*this, commit_index_at_start_);
+    if (is_checked) environment_.checker.on_recovered(*this, commit_index_at_start_);
   }
   consider_optional_snapshot();
   schedule_flush();
@@ -308,13 +309,13 @@ void Node::run_action(const consensus::Commit& action) {
   while (process_->commit_index < action.index) {
     const Batch& batch = *process_->find_batch_after(process_->commit_index);
     QUORATE_CHECK(batch.last_index <= action.index);
-    environment_.checker.on_commit(*this, batch);
+    if (is_checked) environment_.checker.on_commit(*this, batch);
     process_->commit_index = batch.last_index;
   }
 }
 
 void Node::run_action(const consensus::StartSequencer& action) {
-  environment_.checker.on_mastership(*this, action.term);
+  if (is_checked) environment_.checker.on_mastership(*this, action.term);
   process_->sequencer = action;
   process_->sequencer_start_index = action.last_index;
 }

@@ -94,6 +94,9 @@ class Node {
   }  // Ever.
 
   NodeConditions conditions;
+  bool is_checked = true;  // False for a node that a scenario has given another history on purpose.
+  // The nodes of this machine's cluster file, as of the next start. If empty: the founders and this node.
+  std::vector<NodeConfig> listed_nodes;
 
  private:
   struct Process;

@@ -1,3 +1,4 @@
+#include "consensus/timing.h"
 #include "tests/simulation/cluster_fixture.h"
 
 namespace quorate::simulation {
@@ -89,11 +90,11 @@ TEST_F(RecoveryTest, FounderThatMissedAllCommitsHasLostNone) {
   expect_convergence();
 }
 
-TEST_F(RecoveryTest, SingleNodeFormsAndRestartsAtOnce) {
+TEST_F(RecoveryTest, SingleNodeFormsAndRestartsAfterTheDiscoveryPeriod) {
   cluster_.emplace(1, "a1");
   for (int round = 0; round < 2; ++round) {
     restart_processes("a1");
-    EXPECT_TRUE(cluster_->commit_write(20ms));
+    EXPECT_TRUE(cluster_->commit_write(consensus::kDiscoveryPeriod + 20ms));
     EXPECT_EQ(measure_read("a1"), 0ms);
   }
 }

@@ -1,0 +1,19 @@
+# A node acted on the membership of a partial or old log
+
+**Found by** an independent tester of replication (a model).
+
+**Symptom.** In a cluster that had grown from one voter to six, that voter's disk was replaced. Restarted during its catch-up, it became master of a
+one-node cluster, acknowledged writes, and made the other five stop with the conflict alarm. An old copy of its directory did the same.
+
+**Cause.** A node's membership is that of its log prefix, and recovery was satisfied by that membership's voters. For a membership that spans two sites this is sound,
+since its next change is on a disk outside any one bad site. For one within a site it is not. One peer with a higher term could then exclude any node.
+
+**Fix.** `DurableState::is_log_partial` keeps a disk that began empty from counting as a copy. With a single-site membership and no recovered voter, recovery listens for 0.5 s,
+asks any node that pings it, waits for the cluster file's other voters, and never ends below a commit that a peer has reported. `HistoryGuard` stops a node only if
+the other history blocks its quorum, or has outgrown its single site.
+
+**Cost.** A single-site cluster starts 0.5 s later, or 3 s if its file lists a voter that is down and no member.
+An undetectable copy of a former sole voter that reaches nobody still commits alone, as it cannot differ from a restart. It stops on first contact, and the others go on.
+
+**Test.** `IdentityTest.PartialLogDoesNotReviveTheFirstMembership`, `CopyFromBeforeTheGrowthCatchesUp`, `DetectableCopyWaitsForTheVotersOfItsClusterFile`, `FormerSoleVoterDoesNotExcludeTheQuorum`.
+`RecoveryTest.SingleNodeFormsAndRestartsAtOnce` now allows the 0.5 s.

@@ -1,0 +1,223 @@
+// A node must not mistake which cluster it is in, or which membership and history that cluster has.
+#include "consensus/timing.h"
+#include "tests/simulation/cluster_fixture.h"
+
+namespace quorate::simulation {
+namespace {
+
+using consensus::Message;
+using testing::HasSubstr;
+using testing::Optional;
+
+class IdentityTest : public ClusterTest {
+ protected:
+  using DiskCopies = std::vector<std::pair<Node*, std::unique_ptr<SimulatedFileSystem>>>;
+
+  // Adds `names`. Their cluster files list all machines.
+  void grow_cluster(std::string_view names) {
+    for (size_t offset = 0; offset < names.size(); offset += 3)
+      cluster_->add_machine(names.substr(offset, 2));
+    for (Node* node : cluster_->get_nodes(names)) {
+      install_current_file(*node);
+      node->start_process();
+      get_master().run_input([&](consensus::Core& core) {
+        EXPECT_EQ(core.change_membership(consensus::AddNode{node->get_config()}), std::nullopt);
+      });
+      cluster_->run_for(1s);
+      expect_convergence();
+    }
+  }
+
+  void install_current_file(Node& node) {
+    node.listed_nodes.clear();
+    for (const Node* other : cluster_->get_all_nodes()) node.listed_nodes.push_back(other->get_config());
+  }
+
+  void commit_writes(int count) {
+    for (int index = 0; index < count; ++index)
+      ASSERT_TRUE(cluster_->commit_write(6s)) << cluster_->describe_nodes();
+    cluster_->run_for(200ms);
+  }
+
+  // Starts `name` on an empty disk, and lets it receive the log only up to `last_index`.
+  void start_partial_catch_up(std::string_view name, Index last_index) {
+    Node& node = get_node(name);
+    get_network().should_drop = [&node, last_index](NodeId, NodeId to, const Message& message) {
+      const auto* append = std::get_if<consensus::Append>(&message.body);
+      return to == node.get_id() &&
+             (has_body<consensus::FetchReply>(message) || (append != nullptr && !append->batches.empty() &&
+                                                           append->batches.back().last_index > last_index));
+    };
+    wipe_and_restart(name);
+    ASSERT_TRUE(cluster_->run_until([&] { return node.get_core().get_flushed_index() == last_index; }, 5s));
+    ASSERT_FALSE(node.has_recovered());
+  }
+
+  DiskCopies copy_disks(std::string_view names) {
+    DiskCopies copies;
+    for (Node* node : cluster_->get_nodes(names)) copies.emplace_back(node, node->copy_disk());
+    return copies;
+  }
+
+  void restore_disks(const DiskCopies& copies, bool is_detectable) {
+    for (const auto& [node, copy] : copies) {
+      node->kill_process();
+      node->restore_disk(*copy, is_detectable);
+    }
+    cluster_->run_for(100ms);  // Delivers the messages in transit.
+  }
+
+  // Forms a cluster whose log travels one batch at a time, and returns its commit index.
+  Index form_cluster_with_small_appends(std::string_view names) {
+    cluster_.emplace(1, names);
+    cluster_->environment.options.max_append_bytes = 1;
+    start_and_settle(names);
+    commit_writes(3);
+    return cluster_->get_commit_index();
+  }
+};
+
+TEST_F(IdentityTest, PartialLogDoesNotReviveTheFirstMembership) {
+  for (const bool has_restart : {false, true}) {
+    const Index sole_voter_index = form_cluster_with_small_appends("a1");
+    grow_cluster("b1 c1 a2 b2 c2");
+    install_current_file(get_node("a1"));
+    start_partial_catch_up("a1", sole_voter_index);
+    cluster_->isolate_nodes("a1");
+    if (has_restart) restart_processes("a1");
+    cluster_->run_for(10s);
+    EXPECT_FALSE(get_node("a1").has_recovered());
+    get_network().should_drop = nullptr;
+    get_network().heal_all_links();
+    expect_convergence();
+  }
+}
+
+TEST_F(IdentityTest, CopyFromBeforeTheGrowthCatchesUp) {
+  for (const bool is_detectable : {false, true}) {
+    for (const bool has_current_file : {false, true}) {
+      form_cluster("a1");
+      const DiskCopies copies = copy_disks("a1");
+      grow_cluster("b1 c1 a2 b2 c2");
+      if (has_current_file) install_current_file(get_node("a1"));
+      restore_disks(copies, is_detectable);
+      start_and_settle("a1");
+    }
+  }
+}
+
+TEST_F(IdentityTest, DetectableCopyWaitsForTheVotersOfItsClusterFile) {
+  form_cluster("a1");
+  const DiskCopies copies = copy_disks("a1");
+  grow_cluster("b1 c1");
+  install_current_file(get_node("a1"));
+  restore_disks(copies, /*is_detectable=*/true);
+  cluster_->isolate_nodes("a1");
+  cluster_->start_processes("a1");
+  cluster_->run_for(10s);
+  EXPECT_THAT(get_node("a1").get_core().get_wait_reason(), Optional(HasSubstr("waits for b1, c1")));
+  get_network().heal_all_links();
+  expect_convergence();
+}
+
+TEST_F(IdentityTest, SoleVoterRestartsAlthoughItsFileListsAFutureNode) {
+  form_cluster("a1");
+  cluster_->add_machine("b1");
+  install_current_file(get_node("a1"));
+  restart_processes("a1");
+  EXPECT_TRUE(cluster_->commit_write(consensus::kDiskTrustDelay + 100ms));
+}
+
+TEST_F(IdentityTest, PartialLogIsNoCopyAfterTwoSitesAreLost) {
+  const Index early_index = form_cluster_with_small_appends(kSixVoters);
+  move_mastership("a2");
+  cluster_->isolate_nodes("c1 c2");
+  commit_writes(3);
+  start_partial_catch_up("a1", early_index);
+  cluster_->kill_processes("a1");
+  wipe_and_restart("a2 b1 b2");
+  cluster_->start_processes("a1");
+  get_network().should_drop = nullptr;
+  get_network().heal_all_links();
+  EXPECT_FALSE(cluster_->commit_write(10s));
+}
+
+TEST_F(IdentityTest, EmptyNodeWithTheFirstClusterFileFormsNoSecondCluster) {
+  form_cluster("a1");
+  grow_cluster("b1 c1");
+  wipe_and_restart("a1");
+  cluster_->run_for(5s);
+  EXPECT_THAT(get_node("a1").get_core().get_wait_reason(), Optional(HasSubstr("current cluster file")));
+  install_current_file(get_node("a1"));
+  restart_processes("a1");
+  expect_convergence();
+}
+
+// Site a holds commits that sites b and c lack. Either side may have the higher term.
+TEST_F(IdentityTest, SideWithoutAQuorumYieldsAfterSeveralResumptions) {
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    form_cluster(kSixVoters, seed);
+    cluster_->kill_processes(kSixVoters);
+    const Index common_index = cluster_->get_commit_index();
+    const DiskCopies copies = copy_disks("b1 b2");
+    for (uint64_t count = 0; count <= seed % 2; ++count) {
+      cluster_->start_processes("a1 a2 b1 b2");
+      commit_writes(5);
+      cluster_->kill_processes(kSixVoters);
+    }
+    restore_disks(copies, /*is_detectable=*/false);
+    cluster_->environment.checker.discard_commits_after(common_index);
+    cluster_->start_processes("b1 b2 c1 c2");
+    commit_writes(seed <= 4 ? 2 : 20);
+    for (Node* node : cluster_->get_nodes("a1 a2")) node->is_checked = false;
+    cluster_->start_processes("a1 a2");
+    cluster_->run_for(3s);
+    for (const Node* node : cluster_->get_all_nodes()) {
+      EXPECT_EQ(node->get_core().get_alarm().has_value(), node->get_config().site == "a") << node->get_name();
+      EXPECT_EQ(node->get_core().can_serve_reads(), node->get_config().site != "a") << node->get_name();
+    }
+    EXPECT_TRUE(cluster_->commit_write(1s));
+    EXPECT_LE(get_node("b1").get_core().get_cluster_commit_index(), cluster_->get_commit_index());
+  }
+}
+
+TEST_F(IdentityTest, NonVoterDetectsThatTheVotersResumedFromCopies) {
+  form_cluster("a1 an1 b1 c1");
+  cluster_->kill_processes("a1 an1 b1 c1");
+  const Index common_index = cluster_->get_commit_index();
+  const DiskCopies copies = copy_disks("a1 b1 c1");
+  start_and_settle("a1 an1 b1 c1");
+  commit_writes(5);
+  cluster_->kill_processes("an1");
+  restore_disks(copies, /*is_detectable=*/true);
+  cluster_->environment.checker.discard_commits_after(common_index);
+  cluster_->start_processes("a1 b1 c1");
+  commit_writes(20);
+  get_node("an1").is_checked = false;
+  cluster_->start_processes("an1");
+  cluster_->run_for(3s);
+  EXPECT_THAT(get_node("an1").get_core().get_alarm(), Optional(HasSubstr("commits that the cluster lacks")));
+}
+
+// The copy is undetectable and the other voters are unreachable, so a1 commits alone. It alone must stop.
+TEST_F(IdentityTest, FormerSoleVoterDoesNotExcludeTheQuorum) {
+  form_cluster("a1");
+  const DiskCopies copies = copy_disks("a1");
+  grow_cluster("b1 c1");
+  Node& a1 = get_node("a1");
+  install_current_file(a1);
+  restore_disks(copies, /*is_detectable=*/false);
+  cluster_->isolate_nodes("a1");
+  a1.is_checked = false;
+  a1.start_process();
+  cluster_->run_for(5s);
+  ASSERT_TRUE(a1.has_role(consensus::Role::kMaster));
+  get_network().heal_all_links();
+  cluster_->run_for(3s);
+  EXPECT_TRUE(a1.get_core().get_alarm());
+  for (const Node* node : cluster_->get_nodes("b1 c1")) EXPECT_TRUE(node->get_core().can_serve_reads());
+  EXPECT_TRUE(cluster_->commit_write(1s));
+}
+
+}  // namespace
+}  // namespace quorate::simulation
