@@ -122,7 +122,7 @@ def test_node_that_is_behind_does_not_accept_a_replaced_password(start_cluster):
     os.kill(process_id, signal.SIGSTOP)
     try:
         for _ in range(20):
-            master.query(f"UPDATE totals SET amount = amount + (SELECT count(*) FROM ({make_series(2_000_000)}) s)")
+            master.query(f"UPDATE totals SET amount = (SELECT count(*) FROM ({make_series(2_000_000)}) s)")
         master.query("ALTER USER clerk PASSWORD 'new'")
     finally:
         os.kill(process_id, signal.SIGCONT)

@@ -179,8 +179,13 @@ Value read_value(BinaryReader& reader, Type type) {
       return int64_t{reader.read_integer<int32_t>()};
     case Type::kInt8:
       return reader.read_integer<int64_t>();
-    case Type::kFloat4:  // By its shortest text, so that both formats give the same value.
-      return fmt::to_string(std::bit_cast<float>(reader.read_integer<uint32_t>()));
+    case Type::kFloat4: {
+      // A fraction goes by its shortest text, because a REAL column holds a double and must return 0.1 for
+      // 0.1f. The shortest text of a large integer would be another integer.
+      const auto number = std::bit_cast<float>(reader.read_integer<uint32_t>());
+      if (std::trunc(number) == number && std::abs(number) <= 0x1p63F) return double{number};
+      return fmt::to_string(number);
+    }
     case Type::kFloat8:
       return std::bit_cast<double>(reader.read_integer<uint64_t>());
     case Type::kNumeric:

@@ -23,8 +23,14 @@ ScramVerifier Credentials::make_verifier(const std::string& user_name, const std
   return derive_verifier(password, make_salt('\0' + password_hash));
 }
 
-std::string Credentials::hash_password(const std::string& user_name, const std::string& password) const {
+std::string Credentials::hash_password(const std::string& user_name, const std::string& password,
+                                       const std::optional<sql::User>& user) const {
   if (parse_verifier(password)) return password;
+  if (const auto stored = user ? parse_verifier(user->scram_verifier) : std::nullopt;
+      stored && stored->iteration_count == kScramIterationCount &&
+      derive_verifier(password, stored->salt).stored_key == stored->stored_key) {
+    return user->scram_verifier;
+  }
   return format_verifier(make_verifier(user_name, password));
 }
 

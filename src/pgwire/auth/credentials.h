@@ -15,7 +15,9 @@ class Credentials {
   explicit Credentials(const ClusterConfig& cluster);
 
   // Returns the text to store for `password`, which may already be a verifier. Takes a few milliseconds.
-  std::string hash_password(const std::string& user_name, const std::string& password) const;
+  // It keeps the verifier of the stored `user` if that matches, for the secret may have changed since.
+  std::string hash_password(const std::string& user_name, const std::string& password,
+                            const std::optional<sql::User>& user = std::nullopt) const;
 
   // `user` is the stored user, if there is one. No password matches the verifier of a user without one.
   ScramVerifier get_verifier(const std::string& user_name, const std::optional<sql::User>& user) const;

@@ -75,6 +75,13 @@ TEST(CredentialsTest, FirstAdminPasswordAppliesOnlyWhileNoneIsStored) {
   EXPECT_EQ(credentials.hash_password("ann", second), second);
 }
 
+TEST(CredentialsTest, StoredVerifierOfTheSamePasswordOutlastsARotationOfTheSecret) {
+  const sql::User user{Credentials(ClusterConfig{.secret = "old"}).hash_password("ann", "first")};
+  const Credentials credentials(ClusterConfig{.secret = "new"});
+  EXPECT_EQ(credentials.hash_password("ann", "first", user), user.scram_verifier);
+  EXPECT_EQ(credentials.hash_password("ann", "second", user), credentials.hash_password("ann", "second"));
+}
+
 TEST(CredentialsTest, SaltIsStableAndChangesWithTheSecretTheUserAndThePassword) {
   std::set<std::string> salts;
   for (const char* secret : {"first secret", "second secret"}) {

@@ -1,5 +1,6 @@
 #include "pgwire/protocol/bind_message.h"
 
+#include "dialect/types/conversion.h"
 #include "dialect/types/wire_format.h"
 
 namespace quorate::pgwire {
@@ -33,7 +34,36 @@ sql::Value read_parameter(MessageReader& reader, sql::Type type, bool is_binary)
   return std::string(bytes);
 }
 
+// A value of these types has the same form as one of the others, and another meaning.
+bool has_ambiguous_value(sql::Type type) {
+  return type == sql::Type::kTimestamp || type == sql::Type::kTimestampTz || type == sql::Type::kBoolean;
+}
+
+// Drivers spell one UUID in several ways, and all must be the same request ID.
+void normalize_request_id(const PreparedStatement& statement, std::vector<sql::Value>& parameters) {
+  const sql::ParsedStatement& parsed = statement.parsed;
+  for (size_t index = 0; index < statement.declared_types.size(); ++index) {
+    const bool may_be_request_id = parsed.kind == sql::StatementKind::kSessionFunction ||
+                                   (parsed.request_id && parsed.request_id->parameter_number == index + 1);
+    if (may_be_request_id && statement.declared_types[index] == sql::Type::kUuid)
+      sql::convert_parameter_value(parameters[index], sql::Type::kUuid);
+  }
+}
+
 }  // namespace
+
+bool needs_description(MessageReader reader, const PreparedStatement& statement) {
+  const std::vector<sql::Type>& types = statement.description.parameter_types;
+  const Formats formats = read_formats(reader);
+  if (reader.read_uint16() != types.size() || !formats.can_describe(types.size())) return true;
+  for (size_t index = 0; index < types.size(); ++index) {
+    const int32_t size = reader.read_int32();
+    if (size == -1) continue;
+    if (formats.is_binary(index) && types[index] == sql::Type::kUnknown) return true;
+    reader.read_bytes(static_cast<uint32_t>(size));
+  }
+  return read_formats(reader).binary_flags.size() > 1;
+}
 
 std::shared_ptr<Portal> read_portal(MessageReader& reader,
                                     std::shared_ptr<const PreparedStatement> statement) {
@@ -57,7 +87,15 @@ std::shared_ptr<Portal> read_portal(MessageReader& reader,
       error.detail = fmt::format("In parameter ${}.", index + 1);
       throw SqlException(std::move(error));
     }
+    const std::vector<sql::Type>& declared_types = statement->declared_types;
+    const bool is_declared = index < declared_types.size() && declared_types[index] != sql::Type::kUnknown;
+    if (!is_declared && parameter_formats.is_binary(index) && has_ambiguous_value(types[index])) {
+      if (portal->declared_types.empty()) portal->declared_types = declared_types;
+      portal->declared_types.resize(parameter_count);
+      portal->declared_types[index] = types[index];
+    }
   }
+  normalize_request_id(*statement, portal->parameters);
   portal->result_formats = read_formats(reader);
   reader.check_at_end();
   if (const size_t column_count = statement->description.columns.size(); column_count != 0) {

@@ -9,4 +9,7 @@ namespace quorate::pgwire {
 std::shared_ptr<Portal> read_portal(MessageReader& reader,
                                     std::shared_ptr<const PreparedStatement> statement);
 
+// Whether read_portal needs more than the declared types of `statement`. Throws SqlException.
+bool needs_description(MessageReader reader, const PreparedStatement& statement);
+
 }  // namespace quorate::pgwire

@@ -10,6 +10,7 @@ constexpr size_t kReadAheadBytes = 64 * kKiB;
 
 void MessageSource::append(std::string_view bytes) {
   stream_.append(bytes);
+  received_bytes_ += bytes.size();
   idle_start_.reset();
 }
 
@@ -42,7 +43,9 @@ std::optional<Message> MessageSource::poll_message(size_t held_bytes) {
       !transaction_.has_deferred_work())
     pipeline.flush_open_reply();
   is_paused_ = must_pause(held_bytes);
+  const uint64_t start = received_bytes_ - stream_.get_unread_bytes();
   const std::optional<Message> message = is_paused_ ? std::nullopt : stream_.read_message();
+  if (message) message_start_ = start;
   if (is_paused_ || message) idle_start_.reset();
   return message;
 }

@@ -15,8 +15,14 @@ class MessageSource {
   void append(std::string_view bytes);
   bool can_accept_input() const;
   bool has_unread_input() const { return stream_.get_unread_bytes() != 0; }
+  bool has_buffered_terminate() const { return stream_.has_unread_terminate(); }
   // Since when the session has been waiting for input, if it is.
   std::optional<TimePoint> get_idle_start() const { return idle_start_; }
+
+  // Marks the input so far as having preceded a cancel request.
+  void cancel_buffered_messages() { cancelled_bytes_ = received_bytes_; }
+  // Whether the last message that was read is marked so.
+  bool is_message_cancelled() const { return message_start_ < cancelled_bytes_; }
 
   // Makes read_message throw `error`.
   void interrupt(FatalError error) { interruption_ = std::move(error); }
@@ -40,6 +46,10 @@ class MessageSource {
   MessageStream stream_;
   std::optional<FatalError> interruption_;
   std::optional<TimePoint> idle_start_;
+  // Offsets in all of the connection's input.
+  uint64_t received_bytes_ = 0;
+  uint64_t cancelled_bytes_ = 0;
+  uint64_t message_start_ = 0;
   bool is_paused_ = false;  // At the last poll_message.
   bool is_flush_requested_ = false;
 };

@@ -37,6 +37,18 @@ std::optional<Message> MessageStream::read_message() {
   return read_buffered_message();
 }
 
+bool MessageStream::has_unread_terminate() const {
+  MessageStream rest = *this;
+  try {
+    while (const std::optional<Message> message = rest.read_message()) {
+      if (message->type == MessageType::kTerminate) return true;
+    }
+  } catch (const FatalError&) {
+    return false;
+  }
+  return false;
+}
+
 std::optional<Message> MessageStream::read_buffered_message() {
   const size_t discarded_count = std::min(discard_count_, buffer_.size() - offset_);
   discard_count_ -= discarded_count;

@@ -47,6 +47,9 @@ class MessageStream {
 
   size_t get_unread_bytes() const { return buffer_.size() - offset_ + appended_bytes_.size(); }
 
+  // Whether a Terminate is among the unread messages.
+  bool has_unread_terminate() const;
+
  private:
   std::optional<Message> read_buffered_message();
 

@@ -31,8 +31,9 @@ void Connection::run_scheduled_update() {
 
 void Connection::handle_events(uint32_t events) {
   if ((events & EPOLLOUT) != 0) is_waiting_for_writability_ = false;
+  if (has_input_ended_) return update();
+  if ((events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0) return end_input();
   if ((events & EPOLLIN) != 0) return read_input();
-  if ((events & (EPOLLHUP | EPOLLERR)) != 0) return close();
   update();
 }
 
@@ -40,10 +41,16 @@ void Connection::update() {
   // Sending makes room for more replies, which may let the session read more messages.
   session_.make_progress();
   while (!is_waiting_for_writability_ && !session_.get_output().empty()) {
-    if (!send_output()) return close();
+    if (!send_output()) {
+      if (!has_input_ended_) return end_input();
+      session_.consume_output(session_.get_output().size());
+    }
     session_.make_progress();
   }
-  if (session_.is_finished() && session_.get_output().empty() && !close_deadline_) start_closing();
+  if (session_.is_finished() && session_.get_output().empty()) {
+    if (has_input_ended_) return close();
+    if (!close_deadline_) start_closing();
+  }
   if (socket_.has_buffered_input() && needs_input()) schedule_update();
   update_events();
   // A deadline that moves later leaves the timer as it is, which keeps timers off the path of a statement.
@@ -68,9 +75,21 @@ bool Connection::send_output() {
 void Connection::read_input() {
   const std::span<char> buffer = loop_.get_read_buffer();
   const std::optional<size_t> byte_count = socket_.read_some(buffer);
-  if (!byte_count) return close();
+  if (!byte_count) return end_input();
   if (*byte_count != 0 && !close_deadline_) session_.receive_input({buffer.data(), *byte_count});
   update();
+}
+
+// The client sends no more, so the rest of its input is in the socket's bounded buffer. As in PostgreSQL, the
+// commands before a Terminate still run, and their replies are discarded if they cannot be sent.
+void Connection::end_input() {
+  const std::span<char> buffer = loop_.get_read_buffer();
+  while (const size_t byte_count = socket_.read_some(buffer).value_or(0))
+    session_.receive_input({buffer.data(), byte_count});
+  if (close_deadline_ || !session_.must_finish_commands()) return close();
+  has_input_ended_ = true;
+  is_waiting_for_writability_ = false;
+  schedule_update();
 }
 
 void Connection::start_closing() {
@@ -79,7 +98,8 @@ void Connection::start_closing() {
 }
 
 void Connection::update_events() {
-  uint32_t events = 0;
+  // A hang-up cannot be masked, so it must not be reported again and again.
+  uint32_t events = has_input_ended_ ? EPOLLET : EPOLLRDHUP;
   if (needs_input()) events |= EPOLLIN;
   if (is_waiting_for_writability_) events |= EPOLLOUT;
   if (std::exchange(watched_events_, events) != events) {

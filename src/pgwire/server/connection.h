@@ -24,7 +24,7 @@ struct AdmittedClient {
 class Connection {
  public:
   // What the loop's Poller must watch for when the connection is constructed.
-  static constexpr uint32_t kInitialEvents = EPOLLIN;
+  static constexpr uint32_t kInitialEvents = EPOLLIN | EPOLLRDHUP;
 
   Connection(IoLoop& loop, AdmittedClient client);
 
@@ -41,8 +41,9 @@ class Connection {
   // Advances the session, sends its output, and waits for what it needs next.
   void update();
   bool send_output();
-  bool needs_input() const { return session_.can_accept_input() || close_deadline_; }
+  bool needs_input() const { return !has_input_ended_ && (session_.can_accept_input() || close_deadline_); }
   void read_input();
+  void end_input();
   void start_closing();
   void update_events();
   TimePoint get_deadline() const;
@@ -60,6 +61,7 @@ class Connection {
   std::optional<TimePoint> close_deadline_;  // Set once everything has been sent.
   bool is_update_scheduled_ = false;
   bool is_waiting_for_writability_ = false;
+  bool has_input_ended_ = false;
   bool is_closed_ = false;
   Session session_;
 };

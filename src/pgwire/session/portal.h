@@ -13,7 +13,10 @@ struct PreparedStatement {
   std::string text;
   std::vector<sql::Type> declared_types;
   sql::ParsedStatement parsed;
-  sql::StatementDescription description;   // Empty for a statement of a simple query.
+  // False in a simple query, and while deferred schema changes precede it. `description` then has only the
+  // declared types.
+  bool is_described = false;
+  sql::StatementDescription description;
   std::optional<Error> description_error;  // Why a statement with a request ID has no description.
 
   size_t estimate_bytes() const;
@@ -25,6 +28,8 @@ struct Portal {
   StatementPointer statement;
   std::vector<sql::Value> parameters;  // Moved out by the first Execute.
   Formats result_formats;
+  // With these, binary values keep their meaning if the schema changes. Empty for the statement's own.
+  std::vector<sql::Type> declared_types;
   // Of a statement in a simple query: the number of characters before it.
   std::optional<uint32_t> query_offset;
   bool has_started = false;

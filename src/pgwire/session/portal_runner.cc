@@ -1,5 +1,6 @@
 #include "pgwire/session/portal_runner.h"
 
+#include "execution/interrupt_errors.h"
 #include "pgwire/protocol/message_reader.h"
 #include "pgwire/session/cluster_functions.h"
 #include "pgwire/session/session_statements.h"
@@ -21,6 +22,11 @@ bool can_outlast_rollback_to(StatementKind kind) {
          kind == StatementKind::kSessionFunction || kind == StatementKind::kDeallocate;
 }
 
+bool can_be_cancelled(StatementKind kind, TransactionStatus status) {
+  return is_executor_statement(kind) ||
+         (kind == StatementKind::kCommit && status == TransactionStatus::kInBlock);
+}
+
 }  // namespace
 
 Task<> PortalRunner::execute(std::shared_ptr<Portal> portal, size_t max_row_count) {
@@ -29,8 +35,14 @@ Task<> PortalRunner::execute(std::shared_ptr<Portal> portal, size_t max_row_coun
   std::optional<size_t> statement_index;
   if (std::exchange(portal->has_started, true)) {
     // The slot continues from the rows that the first execution returns.
+    const PreparedStatement& statement = *portal->statement;
+    if (statement.is_described && !statement.description_error && statement.description.columns.empty() &&
+        parsed.kind != StatementKind::kEmpty)
+      throw SqlException(sqlstate::kObjectNotInPrerequisiteState, "portal cannot be run again");
   } else if (is_savepoint_statement(parsed.kind)) {
     return transaction_.run_savepoint_statement(std::move(portal));
+  } else if (messages_.is_message_cancelled() && can_be_cancelled(parsed.kind, transaction_.get_status())) {
+    throw SqlException(execution::make_cancellation_error());
   } else if (must_wait(parsed)) {
     return wait_and_execute(std::move(portal), max_row_count);
   } else if (is_executor_statement(parsed.kind)) {
@@ -60,6 +72,7 @@ Task<> PortalRunner::wait_and_execute(std::shared_ptr<Portal> portal, size_t max
     sql::Statement statement = take_statement(*portal);
     if (kind == StatementKind::kCopyFrom) statement.copy_data = co_await receive_copy_data(prepared);
     if (has_password(prepared.parsed)) statement.text = co_await hash_password(prepared);
+    if (messages_.is_message_cancelled()) throw SqlException(execution::make_cancellation_error());
     statement_index = transaction_.defer_statement(std::move(statement), prepared.parsed);
   } else if (is_cluster_function(prepared.parsed)) {
     if (transaction_.is_open()) {
@@ -81,7 +94,9 @@ Task<> PortalRunner::wait_and_execute(std::shared_ptr<Portal> portal, size_t max
 
 sql::Statement PortalRunner::take_statement(Portal& portal) const {
   const PreparedStatement& prepared = *portal.statement;
-  sql::Statement statement{prepared.text, prepared.declared_types, std::move(portal.parameters)};
+  sql::Statement statement{prepared.text,
+                           portal.declared_types.empty() ? prepared.declared_types : portal.declared_types,
+                           std::move(portal.parameters)};
   statement.time_zone = portal.time_zone = context_.settings.get_values().time_zone;
   portal.estimated_bytes = 0;
   // Drop the parameters that the client declared and the text does not use.
@@ -133,21 +148,24 @@ Task<std::string> PortalRunner::hash_password(const PreparedStatement& statement
   check_limit(user.password->size(), limits::kMaxLoginMessageBytes, "password size in bytes",
               "kMaxLoginMessageBytes");
   // The key derivation would stall this thread's other connections.
-  auto hash = [credentials = context_.resources.credentials, user](node::LocalTransaction& /*transaction*/) {
-    return credentials->hash_password(user.name, *user.password);
+  auto hash = [credentials = context_.resources.credentials, user](node::LocalTransaction& transaction) {
+    return credentials->hash_password(user.name, *user.password, transaction.find_user(user.name));
   };
-  const node::SnapshotRequest request = context_.make_local_snapshot_request();
+  node::SnapshotRequest request = context_.make_local_snapshot_request();
+  request.is_linearizable = statement.parsed.request_id.has_value();  // A retry must see its first attempt.
   const std::string verifier = co_await context_.client.run_once(request, std::move(hash));
   co_return sql::replace_password(statement.text, verifier);
 }
 
 Task<std::string> PortalRunner::receive_copy_data(const PreparedStatement& statement) {
+  const node::Interrupt interrupt = context_.client.make_interrupt(TimePoint::max());
   if (transaction_.has_deferred_work()) co_await transaction_.finish_deferred_work();
   const size_t column_count = co_await statements_.count_copy_columns(statement);
   append_copy_in_response(context_.get_output(), column_count);
   std::string data;
   for (;;) {
     const Message message = co_await messages_.read_message(data.size());
+    if (*interrupt.is_cancelled) throw SqlException(execution::make_cancellation_error());
     if (message.type == MessageType::kCopyDone) co_return data;
     if (message.type == MessageType::kCopyData) {
       check_command_bytes(data.size() + message.size, "COPY data size in bytes");
@@ -172,6 +190,7 @@ std::optional<size_t> PortalRunner::run_session_statement(Portal& portal) {
         send_warning(context_, sqlstate::kActiveSqlTransaction, "there is already a transaction in progress");
       }
       transaction_.begin_block();
+      context_.settings.begin_block();
       [[fallthrough]];
     case StatementKind::kSetTransaction:
     case StatementKind::kSetSessionCharacteristics:

@@ -21,8 +21,7 @@ bool can_have_rows(const Portal& portal) {
   const PreparedStatement& statement = *portal.statement;
   const sql::ParsedStatement& parsed = statement.parsed;
   if (parsed.kind == StatementKind::kCopyTo) return true;
-  if (!portal.query_offset) return !statement.description.columns.empty();
-  // The statement of a simple query has no description.
+  if (statement.is_described) return !statement.description.columns.empty();
   return parsed.kind == StatementKind::kCall || parsed.verb == "SELECT" ||
          !std::ranges::search(statement.text, std::string_view("returning"), {}, absl::ascii_tolower).empty();
 }
@@ -59,12 +58,28 @@ void reserve_output(std::span<const sql::Value> values, std::string& output, Mem
   output.reserve(output.size() + bytes + kKiB);
 }
 
+// The recorded result of a request lacks the columns that its table has gained since. They become NULL.
+void add_missing_columns(sql::StatementResult& result, const std::vector<sql::Column>& columns) {
+  const size_t old_count = result.columns.size();
+  if (old_count == 0 || old_count >= columns.size() ||
+      !std::ranges::equal(result.columns, std::span(columns).first(old_count)))
+    return;
+  std::vector<sql::Value> values(result.values.size() / old_count * columns.size());
+  for (size_t index = 0; index < result.values.size(); ++index)
+    values[index / old_count * columns.size() + index % old_count] = std::move(result.values[index]);
+  result.values = std::move(values);
+  result.columns = columns;
+}
+
 void render_rows(Portal& portal, size_t max_row_count, std::string& output, MemoryAccount& memory) {
+  if (portal.statement->parsed.request_id && !portal.is_described_from_result)
+    add_missing_columns(*portal.result, portal.statement->description.columns);
   const sql::StatementResult& result = *portal.result;
   const size_t column_count = result.columns.size();
   if (portal.query_offset) {
     if (column_count != 0) append_row_description(output, result.columns, portal.result_formats);
-  } else if (!portal.is_described_from_result && result.columns != portal.statement->description.columns) {
+  } else if (!portal.is_described_from_result && portal.statement->is_described &&
+             result.columns != portal.statement->description.columns) {
     throw_result_type_changed();
   }
 
@@ -106,7 +121,12 @@ void render_execution(Portal& portal, size_t max_row_count, Index commit_index, 
 }
 
 // Every other SQLSTATE would tell the client that the command had no effect.
-Error make_unsent_result_error(const Error& cause) {
+Error make_unsent_result_error(const Error& cause, const PreparedStatement& statement) {
+  // 40003 would ask for a retry, which gets the same recorded result.
+  if (statement.parsed.request_id && cause.sqlstate == sqlstate::kFeatureNotSupported) {
+    return {.sqlstate = sqlstate::kRequestIdReused,
+            .message = "the request has committed, but with other result columns than the statement has now"};
+  }
   return {.sqlstate = sqlstate::kStatementCompletionUnknown,
           .message = "the command committed, but its result cannot be sent: " + cause.message};
 }
@@ -128,7 +148,7 @@ void Reply::add_execution(std::shared_ptr<Portal> portal, size_t max_row_count,
 }
 
 void Reply::add_skip_flag(std::shared_ptr<bool> is_skipped) {
-  skip_flags_.push_back({bytes_.size(), std::move(is_skipped)});
+  skip_flags_.push_back({slots_.size(), std::move(is_skipped)});
 }
 
 std::optional<Error> Reply::render(Outcome outcome, Index commit_index, std::string& output,
@@ -150,7 +170,9 @@ std::optional<Error> Reply::render(Outcome outcome, Index commit_index, std::str
     } catch (const SqlException& exception) {
       output.resize(size_before_slot);
       const Error& error = exception.get_error();
-      return skip_from(slot, outcome.is_committed_write ? make_unsent_result_error(error) : error);
+      return skip_from(slot, outcome.is_committed_write
+                                 ? make_unsent_result_error(error, *slot.portal->statement)
+                                 : error);
     }
   }
   output.append(bytes_, offset);
@@ -183,7 +205,7 @@ void Reply::distribute_results(Outcome& outcome, const Slot* failed_slot) {
 
 Error Reply::skip_from(const Slot& slot, Error error) {
   for (const SkipFlag& flag : skip_flags_) {
-    if (flag.offset > slot.offset) *flag.is_skipped = true;
+    if (&slot < slots_.data() + flag.preceding_slot_count) *flag.is_skipped = true;
   }
   if (error.position != 0) error.position += slot.portal->query_offset.value_or(0);
   return error;

@@ -53,7 +53,7 @@ class Reply {
   };
 
   struct SkipFlag {
-    size_t offset = 0;
+    size_t preceding_slot_count = 0;
     std::shared_ptr<bool> is_skipped;
   };
 

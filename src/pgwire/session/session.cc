@@ -37,6 +37,16 @@ void Session::make_progress() {
   } while (context_.pipeline.render_finished_replies());
 }
 
+void Session::cancel() {
+  context_.client.cancel();
+  transaction_.cancel_deferred_work();
+  messages_.cancel_buffered_messages();
+}
+
+bool Session::must_finish_commands() const {
+  return !is_finished() && (has_received_terminate_ || messages_.has_buffered_terminate());
+}
+
 void Session::handle_disconnection() {
   if (!has_received_terminate_) cancel();
 }
@@ -109,6 +119,7 @@ Task<std::optional<Error>> Session::process_until_error() {
 }
 
 void Session::send_ready_for_query() {
+  ++context_.command_count;
   needs_ready_for_query_ = false;
   is_skipping_to_sync_ = false;
   messages_.cancel_flush();
@@ -211,11 +222,11 @@ Task<> Session::handle_bind(std::string_view body) {
   MessageReader reader(body);
   const std::string_view portal_name = reader.read_string();
   const std::string_view statement_name = reader.read_string();
-  return statements_.use_validated(statement_name,
-                                   [this, portal_name, reader](const StatementPointer& statement) mutable {
-                                     context_.portals.add(portal_name, read_portal(reader, statement));
-                                     append_empty_message(context_.get_output(), EmptyMessage::kBindComplete);
-                                   });
+  return statements_.use_for_bind(statement_name, reader,
+                                  [this, portal_name, reader](const StatementPointer& statement) mutable {
+                                    context_.portals.add(portal_name, read_portal(reader, statement));
+                                    append_empty_message(context_.get_output(), EmptyMessage::kBindComplete);
+                                  });
 }
 
 Task<> Session::handle_describe(std::string_view body) {
@@ -224,7 +235,7 @@ Task<> Session::handle_describe(std::string_view body) {
     context_.pipeline.get_open_reply().add_portal_description(context_.portals.get(name));
     return {};
   }
-  return statements_.use_validated(name, [this](const StatementPointer& statement) {
+  return statements_.use_for_describe(name, [this](const StatementPointer& statement) {
     if (statement->description_error) throw SqlException(*statement->description_error);
     append_parameter_description(context_.get_output(), statement->description.parameter_types);
     append_row_description(context_.get_output(), statement->description.columns, {});

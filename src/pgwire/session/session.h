@@ -26,7 +26,10 @@ class Session {
   bool is_finished() const { return task_.is_done() && context_.pipeline.is_empty(); }
 
   const CancelKey& get_cancel_key() const { return context_.cancel_key; }
-  void cancel() { context_.client.cancel(); }
+  // Stops the commands that have been received and have not entered the log.
+  void cancel();
+  // Whether unfinished commands precede a Terminate, so that they must run even if the client is gone.
+  bool must_finish_commands() const;
   // Cancels the unfinished commands, unless the client has said Terminate after them.
   void handle_disconnection();
   // Reads no more messages, and sends `error` after the replies to the submitted commands.

@@ -80,6 +80,7 @@ struct SessionContext : ClientIdentity {
   // Rises whenever this connection's view of the schema changes through its own transactions.
   uint64_t ddl_count = 0;
   Index ddl_commit_index;
+  uint64_t command_count = 0;  // Of the Syncs and simple queries that have been handled.
   // Whether the client has ever overlapped a simple query or a block with another command. Its blocks then
   // fail alone.
   bool is_pipelining = false;

@@ -40,8 +40,9 @@ TEST_F(SessionTest, RetriesAFailedDescriptionOnALinearizableSnapshot) {
 }
 
 TEST_F(SessionTest, DoesNotCacheDescriptionsOfUncommittedSchema) {
-  EXPECT_EQ(send(make_statement("CREATE TABLE t (a)") + make_parse("", "SELECT a FROM t") + kFlush),
-            "1 2 C(CREATE TABLE) 1");
+  EXPECT_EQ(send(make_statement("CREATE TABLE t (a)") + make_parse("", "SELECT a FROM t") +
+                 make_describe('S', "") + kFlush),
+            "1 2 C(CREATE TABLE) 1 t T");
   query("ROLLBACK");
   send(make_parse("", "SELECT a FROM t") + kSync);
   EXPECT_EQ(database.describe_count, 2);

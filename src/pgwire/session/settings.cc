@@ -118,6 +118,7 @@ void Settings::set(std::string_view name, std::optional<std::string_view> value,
         .message = fmt::format(R"(quorate.request_id is already "{}" in this transaction)", request_id),
         .hint = "A transaction has one request ID. Use WITH (request_id = ...) for single statements."});
   }
+  if (key == "default_transaction_read_only") fix_access_mode();
   const auto copy_with_change = [&](const SettingValues& old_values) {
     auto values = std::make_shared<SettingValues>(old_values);
     if (value) {
@@ -137,8 +138,13 @@ void Settings::set(std::string_view name, std::optional<std::string_view> value,
   state_.current = std::move(current);
 }
 
+void Settings::begin_block() {
+  is_in_block_ = true;
+}
+
 void Settings::reset_all() {
   // The transaction's own properties stay.
+  fix_access_mode();
   const std::shared_ptr<const SettingValues> old_values = state_.current;
   state_ = {defaults_, defaults_};
   if (old_values->is_transaction_read_only) {
@@ -156,11 +162,18 @@ void Settings::restore_state(const State& state) {
   state_.current = std::move(values);
 }
 
+// A change of the default applies only to later blocks.
+void Settings::fix_access_mode() {
+  if (is_in_block_) set(kReadOnlySetting, get_values().is_read_only() ? "on" : "off", /*is_local=*/true);
+}
+
 void Settings::commit() {
+  is_in_block_ = false;
   committed_ = state_.current = state_.session;
 }
 
 void Settings::roll_back() {
+  is_in_block_ = false;
   state_.session = state_.current = committed_;
 }
 

@@ -58,6 +58,7 @@ class Settings {
   void reset_all();
 
   bool has_session_changes() const { return state_.session != committed_; }
+  void begin_block();
   void commit();
   void roll_back();
   const State& get_state() const { return state_; }
@@ -68,10 +69,13 @@ class Settings {
   void append_changes(std::string& output);
 
  private:
+  void fix_access_mode();
+
   std::shared_ptr<const SettingValues> defaults_;
   std::shared_ptr<const SettingValues> committed_;
   std::shared_ptr<const SettingValues> reported_;  // Null before the first report.
   State state_;
+  bool is_in_block_ = false;
 };
 
 [[noreturn]] void throw_unknown_setting(std::string_view name);

@@ -2,6 +2,7 @@
 
 #include "base/memory/memory_shares.h"
 #include "dialect/syntax_check.h"
+#include "pgwire/protocol/bind_message.h"
 #include "pgwire/session/session_statements.h"
 
 namespace quorate::pgwire {
@@ -52,9 +53,9 @@ StatementTable::SchemaState StatementTable::get_schema_state() const {
 }
 
 StatementTable::Entry* StatementTable::find(std::string_view name) {
+  settle_removals();
   const auto entry = entries_.find(name);
-  const bool exists = entry != entries_.end() && !(entry->second.is_skipped && *entry->second.is_skipped);
-  return exists ? &entry->second : nullptr;
+  return entry == entries_.end() || entry->second.was_skipped() ? nullptr : &entry->second;
 }
 
 Task<> StatementTable::prepare(std::string_view name, std::string_view text,
@@ -69,14 +70,11 @@ Task<> StatementTable::prepare(std::string_view name, std::string_view text,
                 "prepared statement count", "kMaxPreparedStatementCount");
   }
 
-  Entry entry{.schema = get_schema_state()};
-  entry.statement = co_await describe(text, std::move(declared_types));
+  Entry entry{.schema = get_schema_state(), .command_number = context_.command_count};
+  entry.statement = co_await describe(text, std::move(declared_types), /*can_postpone=*/true);
   entry.bytes = name.size() + entry.statement->estimate_bytes();
-  if (!name.empty() && transaction_.has_deferred_work()) {
-    entry.is_skipped = std::make_shared<bool>(false);
-  }
   append_empty_message(context_.get_output(), EmptyMessage::kParseComplete);
-  if (entry.is_skipped) context_.pipeline.get_open_reply().add_skip_flag(entry.is_skipped);
+  entry.is_skipped = make_skip_flag();
   total_bytes_ += entry.bytes;
   entries_.emplace(name, std::move(entry));
 }
@@ -92,18 +90,49 @@ bool StatementTable::is_outdated(const Entry& entry) const {
   return entry.schema != get_schema_state() && needs_schema(entry.statement->parsed);
 }
 
-Task<> StatementTable::validate_and_use(Entry& entry, bool is_unnamed,
-                                        Callback<const StatementPointer&> use) {
-  const SchemaState schema = get_schema_state();
-  const PreparedStatement& statement = *entry.statement;
-  // The parameter types stay as the client knows them.
-  const StatementPointer current = co_await describe(statement.text, statement.declared_types);
-  if (is_unnamed && !entry.is_used) {
-    entry.statement = current;  // The schema has changed between the Parse and the Bind of one execution.
-  } else if (!current->description_error && current->description.columns != statement.description.columns) {
-    throw_result_type_changed();
+// Whether the Parse belongs to an earlier command whose outcome is not known yet.
+bool StatementTable::may_be_skipped(const Entry& entry) const {
+  return entry.is_skipped.use_count() > 1 && entry.command_number != context_.command_count;
+}
+
+bool StatementTable::needs_validation(const Entry& entry) const {
+  return is_outdated(entry) || !entry.statement->is_described || may_be_skipped(entry);
+}
+
+Task<> StatementTable::use_for_describe(std::string_view name, Callback<const StatementPointer&> use) {
+  const Entry& entry = get_entry(name);
+  const sql::ParsedStatement& parsed = entry.statement->parsed;
+  // The client will encode its values by the described types, so this node's own schema may be too old.
+  if (!entry.is_used && needs_schema(parsed) && !transaction_.has_snapshot()) {
+    node::SnapshotRequest request = context_.make_snapshot_request();
+    request.is_linearizable |=
+        parsed.kind != StatementKind::kRead && !context_.settings.get_values().is_read_only();
+    co_await context_.client.run_once(std::move(request),
+                                      [](node::LocalTransaction& /*transaction*/) { return true; });
   }
-  entry.schema = schema;
+  co_await validate_and_use(name, std::nullopt, std::move(use));
+}
+
+Task<> StatementTable::validate_and_use(std::string_view name, std::optional<MessageReader> bind_message,
+                                        Callback<const StatementPointer&> use) {
+  if (may_be_skipped(get_entry(name))) co_await context_.pipeline.wait_until_empty();
+  Entry& entry = get_entry(name);
+  const StatementPointer known = entry.statement;
+  const bool is_known_to_client = entry.is_used && known->is_described;
+  const bool can_postpone = bind_message && (is_known_to_client ? known->description.columns.empty()
+                                                                : !needs_description(*bind_message, *known));
+  if (is_outdated(entry) || (!known->is_described && !can_postpone)) {
+    const SchemaState schema = get_schema_state();
+    const StatementPointer current = co_await describe(known->text, known->declared_types, can_postpone);
+    // Otherwise the parameter types stay as the client knows them.
+    if (!is_known_to_client && (name.empty() || !bind_message || !known->is_described)) {
+      entry.statement = current;
+    } else if (current->is_described && !current->description_error &&
+               current->description.columns != known->description.columns) {
+      throw_result_type_changed();
+    }
+    entry.schema = schema;
+  }
   entry.is_used = true;
   use(entry.statement);
 }
@@ -119,20 +148,42 @@ Task<size_t> StatementTable::count_copy_columns(PreparedStatement statement) {
 
 bool StatementTable::remove(std::string_view name) {
   const bool exists = find(name) != nullptr;
-  if (const auto entry = entries_.find(name); entry != entries_.end()) {
-    total_bytes_ -= entry->second.bytes;
-    entries_.erase(entry);
-  }
+  const auto entry = entries_.find(name);
+  if (entry == entries_.end()) return false;
+  total_bytes_ -= entry->second.bytes;
+  if (exists && !name.empty() && transaction_.has_deferred_work())
+    removals_.push_back({entry->first, std::move(entry->second), make_skip_flag()});
+  entries_.erase(entry);
   return exists;
 }
 
 void StatementTable::remove_named() {
-  entries_.erase(entries_.upper_bound(""), entries_.end());
-  total_bytes_ = entries_.empty() ? 0 : entries_.begin()->second.bytes;
+  settle_removals();
+  while (!entries_.empty() && !entries_.rbegin()->first.empty())
+    remove(std::string(entries_.rbegin()->first));
 }
 
-Task<StatementPointer> StatementTable::describe(std::string_view text,
-                                                std::vector<sql::Type> declared_types) {
+std::shared_ptr<bool> StatementTable::make_skip_flag() {
+  if (!transaction_.has_deferred_work()) return nullptr;
+  auto is_skipped = std::make_shared<bool>(false);
+  context_.pipeline.get_open_reply().add_skip_flag(is_skipped);
+  return is_skipped;
+}
+
+// A flag is final once its reply has been rendered and has released it. That happens in order.
+void StatementTable::settle_removals() {
+  for (; !removals_.empty() && removals_.front().is_skipped.use_count() == 1; removals_.pop_front()) {
+    Removal& removal = removals_.front();
+    if (!*removal.is_skipped || removal.entry.was_skipped()) continue;
+    Entry& entry = entries_[removal.name];
+    if (entry.statement && !entry.was_skipped()) continue;
+    total_bytes_ += removal.entry.bytes - entry.bytes;
+    entry = std::move(removal.entry);
+  }
+}
+
+Task<StatementPointer> StatementTable::describe(std::string_view text, std::vector<sql::Type> declared_types,
+                                                bool can_postpone) {
   StatementCache& cache = context_.resources.statement_cache;
   const uint64_t schema_version = get_schema_state().schema_version;
   const StatementCache::Entry* cached = cache.find(schema_version, context_.user, text, declared_types);
@@ -150,13 +201,20 @@ Task<StatementPointer> StatementTable::describe(std::string_view text,
   check_transaction_accepts(transaction_, statement->parsed.kind);
 
   std::optional<Index> snapshot_index;
+  statement->is_described = true;
   if (!needs_schema(statement->parsed)) {
     statement->description = describe_session_statement(context_, statement->parsed);
-  } else if (transaction_.has_ddl()) {
-    statement->description = co_await transaction_.describe_statement(*statement);
+  } else if (can_postpone && transaction_.has_ddl() && transaction_.has_deferred_statements()) {
+    // Running them here would expose a batch that arrives whole to 40001.
+    statement->is_described = false;
   } else {
+    if (transaction_.has_ddl()) co_await transaction_.finish_deferred_work();
     try {
-      snapshot_index = co_await describe_on_snapshot(*statement);
+      if (transaction_.has_ddl()) {
+        statement->description = co_await transaction_.describe_statement(*statement);
+      } else {
+        snapshot_index = co_await describe_on_snapshot(*statement);
+      }
     } catch (const SqlException& exception) {
       // A retry gets its first result even after its table or procedure was dropped, so execution decides.
       if (!statement->parsed.request_id || !exception.get_error().sqlstate.starts_with("42")) throw;

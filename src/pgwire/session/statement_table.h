@@ -1,7 +1,9 @@
 #pragma once
 
+#include <list>
 #include <map>
 
+#include "pgwire/protocol/message_reader.h"
 #include "pgwire/session/transaction.h"
 
 namespace quorate::pgwire {
@@ -16,20 +18,22 @@ class StatementTable {
   Task<> prepare(std::string_view name, std::string_view text, std::vector<sql::Type> declared_types);
 
   // Calls `use` with the StatementPointer, after describing the statement again if the schema has changed.
-  // Throws 0A000 if its columns have.
+  // Throws 0A000 if its columns have. `bind_message` is the part of a Bind after its names.
   template <typename Function>
-  Task<> use_validated(std::string_view name, Function use) {
+  Task<> use_for_bind(std::string_view name, MessageReader bind_message, Function use) {
     Entry& entry = get_entry(name);
-    if (is_outdated(entry)) return validate_and_use(entry, name.empty(), std::move(use));
+    if (needs_validation(entry)) return validate_and_use(name, bind_message, std::move(use));
     entry.is_used = true;
     use(entry.statement);
     return {};
   }
+  // Likewise. The description covers every schema change that an execution of the statement would see.
+  Task<> use_for_describe(std::string_view name, Callback<const StatementPointer&> use);
 
   // Also checks that the table and the columns of a COPY FROM exist.
   Task<size_t> count_copy_columns(PreparedStatement statement);
 
-  // Returns whether the statement existed.
+  // Returns whether the statement existed. It comes back if a deferred statement before this call fails.
   bool remove(std::string_view name);
   void remove_named();
 
@@ -51,22 +55,41 @@ class StatementTable {
     SchemaState schema;
     // Set if a deferred statement before the Parse failed, so that the client saw the Parse skipped.
     std::shared_ptr<bool> is_skipped;
+    uint64_t command_number = 0;  // SessionContext::command_count at the Parse.
     size_t bytes = 0;
     bool is_used = false;  // Whether it has been described or bound, so that the client may know its columns.
+
+    bool was_skipped() const { return is_skipped && *is_skipped; }
+  };
+
+  struct Removal {
+    std::string name;
+    Entry entry;
+    std::shared_ptr<bool> is_skipped;
   };
 
   SchemaState get_schema_state() const;
+  // Returns a flag that the open reply sets if its messages from here on are skipped, or null if they cannot
+  // be.
+  std::shared_ptr<bool> make_skip_flag();
+  void settle_removals();
   Entry* find(std::string_view name);
   // Throws unless the statement exists, and the transaction accepts it.
   Entry& get_entry(std::string_view name);
   bool is_outdated(const Entry& entry) const;
-  Task<> validate_and_use(Entry& entry, bool is_unnamed, Callback<const StatementPointer&> use);
-  Task<StatementPointer> describe(std::string_view text, std::vector<sql::Type> declared_types);
+  bool may_be_skipped(const Entry& entry) const;
+  bool needs_validation(const Entry& entry) const;
+  Task<> validate_and_use(std::string_view name, std::optional<MessageReader> bind_message,
+                          Callback<const StatementPointer&> use);
+  // With `can_postpone`, it runs no deferred statement, and so may leave the result undescribed.
+  Task<StatementPointer> describe(std::string_view text, std::vector<sql::Type> declared_types,
+                                  bool can_postpone);
   Task<Index> describe_on_snapshot(PreparedStatement& statement);
 
   SessionContext& context_;
   Transaction& transaction_;
   std::map<std::string, Entry, std::less<>> entries_;
+  std::list<Removal> removals_;  // Those that may yet be skipped.
   size_t total_bytes_ = 0;
 };
 

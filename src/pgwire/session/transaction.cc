@@ -1,6 +1,7 @@
 #include "pgwire/session/transaction.h"
 
 #include "base/memory/memory_pool.h"
+#include "execution/interrupt_errors.h"
 #include "sql/request_ids/request_record.h"
 
 namespace quorate::pgwire {
@@ -52,7 +53,10 @@ size_t Transaction::defer_statement(sql::Statement statement, const sql::ParsedS
 void Transaction::record_access(const sql::ParsedStatement& parsed) {
   if (is_savepoint_statement(parsed.kind)) return;
   const bool is_read_only = state_.is_read_only || context_.settings.get_values().is_read_only();
-  state_.is_read_only = is_read_only && !state_.has_write;
+  // ROLLBACK TO may make the transaction writable again, and its commit must then verify these reads.
+  const bool is_reversible =
+      !state_.savepoints.empty() && !state_.savepoints.front().settings.current->is_read_only();
+  state_.is_read_only = is_read_only && !state_.has_write && (state_.is_read_only || !is_reversible);
   if (context_.account.user.role == sql::Role::kReadOnly && !is_read_only && !check_needs_master(parsed))
     return;
   // The executor refuses a procedure that writes when it is called as a read.
@@ -83,6 +87,11 @@ bool Transaction::check_needs_master(const sql::ParsedStatement& parsed) {
   }
   (needs_master ? state_.has_master_statement : state_.has_local_statement) = true;
   return needs_master;
+}
+
+void Transaction::cancel_deferred_work() {
+  state_.is_cancelled |=
+      state_.is_commit_requested || (has_deferred_statements() && !state_.deferred_settings.is_empty);
 }
 
 void Transaction::begin_block() {
@@ -285,6 +294,7 @@ Task<LocalRunResult> Transaction::run_locally(LocalRun run, Index min_commit_ind
     // An open block keeps an SQLite connection, whose cache grows with each statement. Its savepoint
     // statements are exempt, because drivers rely on ROLLBACK TO.
     const bool has_queries = !state_.deferred_settings.is_empty;
+    if (std::exchange(state_.is_cancelled, false)) throw SqlException(execution::make_cancellation_error());
     if (!state_.is_commit_requested && (has_queries || !state_.local) && is_memory_exhausted()) {
       throw make_pool_exhausted_error();
     }
@@ -370,6 +380,7 @@ Task<> Transaction::commit_and_wait() {
   try {
     if (state_.has_write) {
       co_await context_.pipeline.wait_for_reads();
+      if (state_.is_cancelled) co_await reject_deferred_statements(execution::make_cancellation_error());
       node::WriteRequest request = take_write_request();
       const size_t statement_count = request.command.statements.size();
       node::WriteOutcome written = co_await context_.client.execute_write(std::move(request));
@@ -408,7 +419,8 @@ Task<> Transaction::handle_sync() {
   if (state_.status == TransactionStatus::kInBlock && !state_.is_commit_requested)
     return run_deferred_statements();
   // After a change of settings or schema, the meaning of later messages depends on the outcome.
-  const bool can_pipeline = !state_.has_ddl && !context_.settings.has_session_changes();
+  const bool can_pipeline =
+      !state_.has_ddl && !state_.is_cancelled && !context_.settings.has_session_changes();
   if (!can_pipeline || (!state_.has_write && (state_.deferred.empty() || state_.local))) {
     check_request_id_is_used();
     return commit_and_wait();
@@ -424,6 +436,7 @@ Task<> Transaction::wait_and_submit() {
   } else {
     co_await context_.pipeline.wait_for_writes();
   }
+  if (state_.is_cancelled) co_return co_await commit_and_wait();
   submit_to_pipeline();
 }
 

@@ -27,10 +27,14 @@ class Transaction {
     return has_deferred_statements() && !state_.savepoints.empty();
   }
   bool has_failed_rollback_to() const { return state_.has_failed_rollback_to; }
+  bool has_snapshot() const { return state_.local != nullptr; }
   size_t estimate_bytes() const { return state_.bytes; }
 
   // Returns the statement's index, for its slot in the open reply.
   size_t defer_statement(sql::Statement statement, const sql::ParsedStatement& parsed);
+
+  // Makes the deferred work fail with 57014, unless it is only a savepoint statement.
+  void cancel_deferred_work();
 
   void begin_block();
   // Defers the commit, and returns the index for the slot of COMMIT, unless there is nothing to execute.
@@ -68,6 +72,7 @@ class Transaction {
   struct State {
     TransactionStatus status = TransactionStatus::kIdle;
     bool is_commit_requested = false;
+    bool is_cancelled = false;  // See cancel_deferred_work.
     bool has_write = false;
     bool has_ddl = false;
     bool has_master_statement = false;  // See check_needs_master.

@@ -1,0 +1,196 @@
+"""Descriptions, skipped messages, cancellation and disconnection in the extended query protocol."""
+
+import asyncio
+import datetime
+import decimal
+import socket
+import struct
+import time
+import uuid
+
+import asyncpg
+import psycopg
+import pytest
+from psycopg.conninfo import conninfo_to_dict
+
+from support.protocol import SYNC, Client, make_execution, make_message, make_query, open_session_socket
+from support.sql import ENDLESS_QUERY, expect_sqlstate, receive_outcomes, send_commands
+from support.waiting import wait_until
+
+EXECUTE = make_message(b"E", bytes(5))
+
+
+def make_parse(text, name=b""):
+    return make_message(b"P", name + b"\0" + text.encode() + bytes(3))
+
+
+def make_bind(name=b""):
+    return make_message(b"B", b"\0" + name + bytes(7))
+
+
+def list_errors(replies):
+    return [reply_type for reply_type, _ in replies if len(reply_type) > 1]
+
+
+def list_ids(connection, table):
+    return [row[0] for row in connection.execute(f"SELECT id FROM {table} ORDER BY id")]
+
+
+async def connect_asyncpg(node):
+    options = conninfo_to_dict(node.connection_string)
+    return await asyncpg.connect(database=options.pop("dbname"),
+                                 **{key: options[key] for key in ("host", "port", "user", "password")})
+
+
+@pytest.fixture
+def client(cluster):
+    with open_session_socket(cluster.nodes[-1].connection_string) as session_socket:
+        yield Client(session_socket)
+
+
+@pytest.mark.parametrize("consistency", ["linearizable", "session"])
+def test_description_covers_an_acknowledged_migration(start_cluster, consistency):
+    cluster = start_cluster("--layout", "1,1,1", "--preferred-master-site", "a", "--far-round-trip-ms", "200")
+    master = cluster.wait_for_master_in("a")
+    amount = decimal.Decimal("12.75")
+
+    async def insert_after_migration():
+        far_client = await connect_asyncpg(cluster.get_node("c1"))
+        await far_client.execute(f"CREATE TABLE t (amount INT); SET quorate.read_consistency = {consistency}")
+        master.query("DROP TABLE t; CREATE TABLE t (amount NUMERIC(10, 2))")
+        await far_client.execute("INSERT INTO t VALUES ($1)", amount)
+        await far_client.close()
+
+    asyncio.run(insert_after_migration())
+    assert master.query("SELECT * FROM t") == [(amount,)]
+
+
+def test_binary_parameter_keeps_its_described_type(cluster, unique_name):
+    async def insert_after_migration():
+        client = await connect_asyncpg(cluster.nodes[-1])
+        await client.execute(f"CREATE TABLE {unique_name} (at TIMESTAMPTZ); SET TIME ZONE 'Asia/Tokyo'")
+        insert = await client.prepare(f"INSERT INTO {unique_name} VALUES ($1)")
+        await client.execute(f"DROP TABLE {unique_name}; CREATE TABLE {unique_name} (at TIMESTAMP)")
+        await insert.fetch(datetime.datetime(2026, 1, 1, 1, tzinfo=datetime.timezone.utc))
+        return await client.fetchval(f"SELECT at FROM {unique_name}")
+
+    assert asyncio.run(insert_after_migration()) == datetime.datetime(2026, 1, 1, 10)
+
+
+def test_retry_gets_its_first_row_after_a_column_was_added(cluster, connection, table):
+    async def insert_row():
+        client = await connect_asyncpg(cluster.nodes[-1])
+        return tuple(await client.fetchrow(
+            f"INSERT INTO {table} (id, value) VALUES (1, 'x') RETURNING * WITH (request_id = $1)", table))
+
+    assert asyncio.run(insert_row()) == (1, "x")
+    connection.execute(f"ALTER TABLE {table} ADD COLUMN note TEXT")
+    assert asyncio.run(insert_row()) == (1, "x", None)
+
+
+def test_retry_of_a_migration_gets_its_first_results(client, table):
+    statements = [f"CREATE TABLE {table}_new (id INT)", f"INSERT INTO {table}_new SELECT id FROM {table}",
+                  f"DROP TABLE {table}", f"ALTER TABLE {table}_new RENAME TO {table}"]
+    batch = [f"{text} WITH (request_id = '{table}-{index}')" for index, text in enumerate(statements)]
+    first_replies = client.run_with_sync(batch)
+    assert list_errors(first_replies) == []
+    assert client.run_with_sync(batch) == first_replies
+
+
+def test_batch_with_a_schema_change_runs_only_on_the_master(client, connection, table):
+    batch = [f"CREATE TABLE {table}_new (id INT)", f"DELETE FROM {table} RETURNING id", "SELECT 1"]
+    client.socket.sendall(b"".join(map(make_execution, batch)))
+    time.sleep(0.5)
+    connection.execute(f"INSERT INTO {table} VALUES (1, 'x')")
+    assert list_errors(client.send_packet(SYNC)) == []
+    assert list_ids(connection, table) == []
+
+
+@pytest.mark.parametrize("is_pipelined", [False, True])
+def test_skipped_parse_does_not_run(client, connection, table, is_pipelined):
+    connection.execute(f"INSERT INTO {table} VALUES (1, 'x')")
+    first = make_execution(f"INSERT INTO {table} VALUES (1, 'y')") + make_parse(f"DELETE FROM {table}") + SYNC
+    second = make_bind() + EXECUTE + SYNC
+    assert list_errors(client.send_packet(first + second if is_pipelined else first)) == ["23505"]
+    assert list_errors(client.send_packet(b"" if is_pipelined else second)) == ["26000"]
+    assert list_ids(connection, table) == [1]
+
+
+@pytest.mark.parametrize("removal", [make_execution("DEALLOCATE s"), make_execution("DEALLOCATE ALL"),
+                                     make_message(b"C", b"Ss\0")], ids=["one", "all", "close"])
+@pytest.mark.parametrize("divisor, expected_errors", [(0, []), (1, ["26000"])])
+def test_skipped_removal_keeps_the_statement(client, removal, divisor, expected_errors):
+    client.send_packet(make_parse("SELECT 1", b"s") + SYNC)
+    client.send_packet(make_execution(f"SELECT 1 / count(*) / {divisor}") + removal + SYNC)
+    assert list_errors(client.send_packet(make_bind(b"s") + EXECUTE + SYNC)) == expected_errors
+
+
+def test_finished_write_portal_does_not_run_again(client, table):
+    replies = client.send_packet(make_execution(f"INSERT INTO {table} VALUES (1, 'x')") + EXECUTE + SYNC)
+    assert list_errors(replies) == ["55000"]
+
+
+def test_default_does_not_change_the_access_mode_of_a_block(connection, table):
+    connection.execute("SET default_transaction_read_only = on")
+    connection.execute("BEGIN; SET default_transaction_read_only = off")
+    with expect_sqlstate("25006"):
+        connection.execute(f"DELETE FROM {table}")
+
+
+def test_rollback_to_undoes_read_only_and_keeps_the_reads(cluster, connection, table):
+    for statement in ("BEGIN", "SAVEPOINT s", "SET TRANSACTION READ ONLY", f"SELECT * FROM {table}",
+                      "ROLLBACK TO s", f"INSERT INTO {table} VALUES (1, 'x')"):
+        connection.execute(statement)
+    cluster.nodes[0].query(f"INSERT INTO {table} VALUES (2, 'y')")
+    with expect_sqlstate("40001"):
+        connection.execute("COMMIT")
+
+
+def test_large_float4_parameter_keeps_its_value(connection):
+    result = connection.pgconn.exec_params(b"SELECT $1::bigint", [struct.pack("!f", 2**30)], [700], [1])
+    assert result.get_value(0, 0) == b"1073741824"
+
+
+def test_uuid_is_one_request_id_in_both_formats(connection, table):
+    request_id = uuid.uuid4()
+    for placeholder in ("%b", "%t"):
+        connection.execute(f"INSERT INTO {table} VALUES (1, 'x') WITH (request_id = {placeholder})", [request_id])
+    with pytest.raises(psycopg.errors.InvalidParameterValue):
+        for placeholder in ("%b", "%t"):
+            with connection.transaction():
+                connection.execute(f"SELECT set_config('quorate.request_id', {placeholder}, true)",
+                                   [uuid.UUID(int=request_id.int ^ 1)])
+                connection.execute(f"DELETE FROM {table}")
+
+
+@pytest.mark.parametrize("prefix, count", [("", 3), ("INSERT INTO {} (id) ", 300)])
+def test_cancel_stops_the_commands_that_wait(connection, table, prefix, count):
+    send_commands(connection, [prefix.format(table) + ENDLESS_QUERY]
+                  + [f"INSERT INTO {table} VALUES ({index}, 'x') RETURNING id" for index in range(count)])
+    time.sleep(1)
+    connection.cancel()
+    assert {outcome.sqlstate for outcome in receive_outcomes(connection, count + 1)} == {"57014"}
+    assert list_ids(connection, table) == []
+
+
+def test_cancel_stops_copy(connection, table):
+    with expect_sqlstate("57014"), connection.cursor().copy(f"COPY {table} FROM STDIN") as copy:
+        copy.write("1\tx\n")
+        connection.cancel()
+        time.sleep(0.5)
+    assert list_ids(connection, table) == []
+
+
+def test_commands_before_terminate_commit(client, connection, table):
+    commands = [make_execution(f"INSERT INTO {table} VALUES ({index}, 'x')") + SYNC for index in range(20)]
+    client.socket.sendall(b"".join(commands) + make_message(b"X", b""))
+    client.socket.shutdown(socket.SHUT_RDWR)
+    wait_until(lambda: len(list_ids(connection, table)) == 20, "the commands have committed")
+
+
+def test_disconnection_is_noticed_behind_unread_input(client):
+    client.socket.sendall(make_query(f"SET statement_timeout = '10min'; {ENDLESS_QUERY}")
+                          + make_query(f"SELECT 1 /* {'x' * 70_000} */"))
+    time.sleep(0.5)
+    client.socket.shutdown(socket.SHUT_WR)
+    assert client.socket.recv(1) == b""
