@@ -33,7 +33,9 @@ std::vector<Index> list_segments(const fs::path& directory) {
 
 ArchiveSegment read_segment(const fs::path& directory, Index first_index, consensus::ClusterId cluster_id) {
   const fs::path path = get_segment_path(directory, first_index);
-  auto segment = read_input_with_semantics<ArchiveSegment>(path, kArchiveFormatVersion);
+  VersionedContents file = read_input_with_semantics(path, kArchiveFormatVersion);
+  if (file.version <= 2) encode_to(file.contents, std::optional<Term>());
+  auto segment = decode<ArchiveSegment>(file.contents);
   if (segment.cluster_id != cluster_id) {
     throw StorageError(fmt::format("{} belongs to another cluster: its cluster ID is {:016x}, not {:016x}",
                                    path.string(), segment.cluster_id, cluster_id));

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <vector>
 
 #include "base/batch.h"
@@ -10,7 +11,7 @@
 
 namespace quorate::backup {
 
-constexpr uint32_t kArchiveFormatVersion = 2;
+constexpr uint32_t kArchiveFormatVersion = 3;
 
 // Consecutive committed batches. The times are from the clock of the node that supplied them.
 struct ArchiveSegment {
@@ -19,6 +20,8 @@ struct ArchiveSegment {
   int64_t latest_time_us = 0;    // All of them had.
   std::vector<Batch> batches;    // At least one.
   Semantics semantics;           // Of the node that supplied the batches.
+  // Of the index before the first batch. Versions 1 and 2 lack it.
+  std::optional<Term> previous_term;
 };
 
 // Returns the segments' first indexes, in ascending order. A month's archive has millions.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/interprocess/sync/file_lock.hpp>
+#include <map>
 
 #include "backup/archive_segment.h"
 #include "backup/cluster_client.h"
@@ -17,20 +18,30 @@ class Archiver {
 
   // Archives all that was acknowledged before the call. If its source fails, it logs that and returns false,
   // and the next call takes another. The time between calls is the resolution of a restore to a time. Throws
-  // StorageError, also if another cluster has replaced the archive's.
+  // StorageError, also if the cluster or its log no longer continues the archive.
   bool archive_new_batches();
+  // Why the last call that returned false did so.
+  const std::string& get_last_error() const { return last_error_; }
+  // Connects again if `config` has other secrets or nodes.
+  void update_config(const ClusterConfig& config);
 
  private:
   Source find_best_source();
   void copy_from(const std::string& node_name);
+  bool is_other_history(const node::snapshot_protocol::ReadLog::Reply& reply) const;
+  [[noreturn]] void throw_lost_commits(const std::string& node_name) const;
 
   const std::filesystem::path directory_;
   boost::interprocess::file_lock lock_;
-  ClusterClient cluster_;
+  ClusterConfig config_;
+  std::optional<ClusterClient> cluster_;
+  std::map<std::string, int> failure_counts_;  // By source, since the last success.
+  std::string last_error_;
   std::optional<std::string> source_name_;
   consensus::ClusterId cluster_id_;
   Index archived_index_;
-  int64_t caught_up_time_us_ = 0;  // No later batch had committed then.
+  std::optional<Batch> last_batch_;  // Absent in an empty archive and after a gap.
+  int64_t caught_up_time_us_ = 0;    // No later batch had committed then.
 };
 
 }  // namespace quorate::backup

@@ -9,6 +9,7 @@
 #include "backup/plain_definition.h"
 #include "backup/progress.h"
 #include "backup/table_scan.h"
+#include "base/limits.h"
 #include "dialect/resolve/view_summary.h"
 #include "dialect/syntax/statement.h"
 #include "sqlite/authorizer.h"
@@ -77,6 +78,16 @@ class Exporter {
     if (!is_intact) damaged_tables_.insert(table);
   }
 
+  // Whether NUMERIC affinity keeps every digit of `column`, which holds decimals as text.
+  bool fits_double(const std::string& view, const std::string& column) const {
+    return source_
+        .run_query(fmt::format("SELECT 1 FROM {0} WHERE length(trim(replace({1}, '.', ''), '-0')) > {2} OR "
+                               "length({1}) > {3} LIMIT 1",
+                               quote_identifier(view), quote_identifier(column), limits::kMaxNumericDigits,
+                               std::numeric_limits<int64_t>::digits10))
+        .empty();
+  }
+
   // Without declared types, SQLite changes no value. Only a NUMERIC that a view computes as text gets a type.
   void export_untyped_rows(const SchemaEntry& entry) {
     std::vector<std::string> columns = source_.list_writable_columns(entry.name).names;
@@ -85,7 +96,10 @@ class Exporter {
     for (size_t index = 0; index < columns.size(); ++index) {
       const bool is_numeric_text =
           index < summary.columns.size() && !summary.columns[index].type.is_stored_form;
-      columns[index] = quote_identifier(columns[index]) + (is_numeric_text ? " NUMERIC" : "");
+      const char* type = !is_numeric_text                          ? ""
+                         : fits_double(entry.name, columns[index]) ? " NUMERIC"
+                                                                   : " NUMERIC TEXT";
+      columns[index] = quote_identifier(columns[index]) + type;
     }
     create_and_fill_table(entry.name, fmt::format("CREATE TABLE {} ({})", quote_identifier(entry.name),
                                                   fmt::join(columns, ", ")));
@@ -116,9 +130,15 @@ class Exporter {
 
   // This and export_view return why the object is left out, if it is.
   std::optional<std::string> create_if_plain(const SchemaEntry& entry) {
-    if (!is_plain_sql(entry.sql) || replaced_views_.contains(absl::AsciiStrToLower(entry.table_name)))
+    // An index changes no value, so it may have SQLite's meaning.
+    const bool is_plain = is_plain_sql(entry.sql);
+    if (!(is_plain || (entry.type == "index" && can_run_in_sqlite(entry.sql))) ||
+        replaced_views_.contains(absl::AsciiStrToLower(entry.table_name)))
       return "it needs Quorate's functions";
-    return try_transaction([&] { output_.run_query(sql::remove_view_summary(entry.sql)); });
+    auto error = try_transaction([&] { output_.run_query(sql::remove_view_summary(entry.sql)); });
+    if (!error && !is_plain)
+      report_step("note: index {} uses SQLite's lower, upper, substr or LIKE", quote_identifier(entry.name));
+    return error;
   }
 
   std::optional<std::string> export_view(const SchemaEntry& view) {

@@ -10,18 +10,11 @@
 
 namespace quorate::backup {
 
-// Returns the contents of a file from write_checked_file. Throws StorageError.
-VersionedContents read_checked_input(const std::filesystem::path& path, uint32_t max_version);
+// Reads a manifest or a segment, and appends the semantics that version 1 lacks. Throws StorageError.
+VersionedContents read_input_with_semantics(const std::filesystem::path& path, uint32_t max_version);
 
-// Reads a manifest or a segment. Both end with their semantics, which version 1 lacks.
-template <typename Contents>
-Contents read_input_with_semantics(const std::filesystem::path& path, uint32_t max_version) {
-  VersionedContents file = read_checked_input(path, max_version);
-  if (file.version == 1) encode_to(file.contents, Semantics{});
-  return decode<Contents>(file.contents);
-}
-
-// A directory that held nothing, so that writing to it destroys nothing.
+// A directory that held nothing, so that writing to it destroys nothing. A file named "lock" keeps every
+// other run out of it, also one on another host.
 class OutputDirectory {
  public:
   // Creates `path`, private to the user. Throws ConfigError if it exists and is not empty.
@@ -31,12 +24,18 @@ class OutputDirectory {
   ~OutputDirectory();
 
   const std::filesystem::path& get_path() const { return path_; }
-  void keep_contents() { keeps_contents_ = true; }
+  // A data directory keeps the file as its own lock.
+  void remove_lock_file() const;
+  void keep_contents();
+
+  // Does the work of every instance's destructor and ends the process, for a thread that cannot unwind.
+  [[noreturn]] static void remove_all_and_exit(int exit_code);
 
  private:
+  void remove_contents() const;
+
   const std::filesystem::path path_;
   const bool did_exist_;
-  bool keeps_contents_ = false;
 };
 
 }  // namespace quorate::backup

@@ -110,6 +110,7 @@ Manifest write_backup(const fs::path& directory, absl::FunctionRef<void(const fs
   OutputDirectory output(directory);
   write_state(output.get_path());
   Manifest manifest = seal_backup(output.get_path());
+  output.remove_lock_file();
   output.keep_contents();
   return manifest;
 }
@@ -123,7 +124,8 @@ Manifest read_manifest(const fs::path& directory) {
   if (!fs::exists(directory / kManifestName)) {
     throw StorageError(fmt::format("{} is not a complete backup: it has no manifest", directory.string()));
   }
-  auto manifest = read_input_with_semantics<Manifest>(directory / kManifestName, kBackupFormatVersion);
+  auto manifest =
+      decode<Manifest>(read_input_with_semantics(directory / kManifestName, kBackupFormatVersion).contents);
   for (const BackupFile& file : manifest.files) {
     if (!is_valid_file_path(file.path)) {
       throw CorruptionError(

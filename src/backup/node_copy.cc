@@ -113,7 +113,7 @@ void NodeCopy::wait_for_commit(Index index) {
 std::vector<Batch> NodeCopy::read_log(Index first_index) {
   const TimePoint deadline = Clock::now() + kCommitTimeout;
   while (true) {
-    auto [state, batches] =
+    auto [state, batches, previous_position, previous_hash] =
         retry_transfer(source_.name, [&] { return client_.call_source(protocol::ReadLog{first_index}); });
     check_cluster_id(state.cluster_id);
     if (!batches.empty()) return std::move(batches);

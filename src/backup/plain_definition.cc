@@ -8,7 +8,7 @@
 #include "dialect/functions/aggregates.h"
 #include "dialect/functions/functions.h"
 #include "dialect/syntax/token_cursor.h"
-#include "dialect/types/types.h"
+#include "dialect/types/conversion.h"
 #include "sqlite/authorizer.h"
 
 namespace quorate::backup {
@@ -27,11 +27,38 @@ bool is_node_function(const Token& name) {
                       "job_state", "retry_job", "delete_job"});
 }
 
-bool is_plain_range(const TokenCursor& cursor, TokenRange range) {
+// SQLite's substr counts a start below 1 from the end, and takes a negative length. `index` is that of the
+// "(".
+bool has_positive_bounds(const TokenCursor& cursor, uint32_t index) {
+  bool is_first_argument = true;
+  for (int depth = 1; depth > 0 && ++index < cursor.get_token_count();) {
+    const Token& token = cursor.get_token(index);
+    depth += token.is("(") ? 1 : token.is(")") ? -1 : 0;
+    int32_t bound = 0;
+    if (depth == 1 && token.is(",")) {
+      is_first_argument = false;
+    } else if (depth > 0 && !is_first_argument && !(sql::parse_number(token.text, bound) && bound > 0)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+// Whether the token at `index` calls a function that a node replaces with one that has other results.
+bool is_redefined_call(const TokenCursor& cursor, uint32_t index) {
+  const Token& name = cursor.get_token(index);
+  if (name.is("LIKE")) return true;
+  if (!cursor.get_token(index + 1).is("(")) return false;
+  return name.is_any({"lower", "upper"}) ||
+         (name.is_any({"substr", "substring"}) && !has_positive_bounds(cursor, index + 1));
+}
+
+bool is_plain_range(const TokenCursor& cursor, TokenRange range, bool accepts_redefined_calls = false) {
   for (uint32_t index = range.begin; index < range.end; ++index) {
     const Token& token = cursor.get_token(index);
     if (token.is(sql::kJobView) || (cursor.get_token(index + 1).is("(") && is_node_function(token)))
       return false;
+    if (!accepts_redefined_calls && is_redefined_call(cursor, index)) return false;
     if (token.is("COLLATE") && cursor.get_token(index + 1).text.starts_with("quorate_")) return false;
   }
   return true;
@@ -74,6 +101,8 @@ std::string render_unchecked(TokenCursor& cursor, TokenRange range) {
     const Token& name = cursor.get_token(index);
     const std::optional<std::string_view> form = find_unchecked_form(name.text);
     if (!form || !cursor.get_token(index + 1).is("(")) continue;
+    if (cursor.get_token(index + 2).is_any({"'Infinity'", "'-Infinity'"}) && name.is("quorate_float"))
+      continue;  // SQLite casts these to 0.
     std::vector<std::string> arguments;
     for (++index; !cursor.get_token(index).is(")") && index < range.end;) {
       cursor.set_index(index + 1);
@@ -122,6 +151,11 @@ std::string remove_error_checks(std::string_view text) {
 bool is_plain_sql(std::string_view text) {
   const TokenCursor cursor(text);
   return is_plain_range(cursor, {0, cursor.get_token_count()});
+}
+
+bool can_run_in_sqlite(std::string_view text) {
+  const TokenCursor cursor(text);
+  return is_plain_range(cursor, {0, cursor.get_token_count()}, /*accepts_redefined_calls=*/true);
 }
 
 std::string make_plain_table_definition(std::string_view text) {

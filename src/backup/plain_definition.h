@@ -10,6 +10,9 @@ namespace quorate::backup {
 std::string remove_error_checks(std::string_view text);
 
 // Whether plain SQLite has every function, collation and table that `text` uses.
+bool can_run_in_sqlite(std::string_view text);
+
+// Whether it also gives a node's results, which its lower, upper, substr and LIKE may not.
 bool is_plain_sql(std::string_view text);
 
 // Returns the CREATE TABLE statement `text` without the CHECK, DEFAULT and GENERATED clauses that are not

@@ -37,6 +37,35 @@ void check_targets(const Manifest& manifest, const RestoreOptions& options) {
   }
 }
 
+// An index identifies a command only together with its term: a deposed master's log, or a cluster that has
+// lost commits, has other commands at the same indexes. Throws unless `segment` is in the history of
+// `position`.
+void check_same_history(const ArchiveSegment& segment, LogPosition position) {
+  const auto check_term = [&](bool is_same_history, Index index, Term term) {
+    if (is_same_history) return;
+    throw CorruptionError(fmt::format(
+        "the archive is of another history: it has term {} at index {}, but the restore has reached index {} "
+        "in term {}. A stopped node's backup may end with writes that never committed, and a cluster that "
+        "has "
+        "lost commits uses their indexes again; restore another backup, or none of the archive from there on",
+        term, index, position.index, position.term));
+  };
+  for (const Batch& batch : segment.batches) {
+    if (batch.last_index < position.index) {
+      check_term(batch.term <= position.term, batch.last_index, batch.term);
+    } else if (batch.first_index <= position.index) {
+      check_term(batch.term == position.term, position.index, batch.term);
+    }
+  }
+  const Batch& first = segment.batches.front();
+  if (first.first_index != position.index + 1) return;
+  if (segment.previous_term)
+    check_term(*segment.previous_term == position.term, position.index, *segment.previous_term);
+  // Every term starts with a membership batch.
+  check_term(first.term == position.term || first.kind == BatchKind::kMembership, first.first_index,
+             first.term);
+}
+
 // Replays the batches that follow the replica's position, through `last_index`.
 void replay_segment(ArchiveSegment segment, Index last_index, node::OfflineReplica& replica) {
   const std::string differences = describe_differences(segment.semantics, node::get_current_semantics());
@@ -61,10 +90,11 @@ bool replay_segments(const Manifest& manifest, const RestoreOptions& options, no
   const std::vector<Index> segments = list_segments(options.archive_directory);
   if (segments.empty())
     throw ConfigError(fmt::format("{} holds no archive segment", options.archive_directory.string()));
-  auto entry = std::ranges::upper_bound(segments, manifest.position.index + 1);
+  auto entry = std::ranges::upper_bound(segments, manifest.position.index);
   if (entry != segments.begin()) --entry;
   for (; entry != segments.end() && replica.get_position().index < last_index; ++entry) {
     ArchiveSegment segment = read_segment(options.archive_directory, *entry, manifest.cluster_id);
+    check_same_history(segment, replica.get_position());
     const Index next_index = replica.get_position().index + 1;
     if (segment.batches.back().last_index < next_index) continue;
     if (segment.batches.front().first_index > next_index) {

@@ -2,7 +2,7 @@
 
 #include <fmt/ranges.h>
 
-#include "backup/interruption.h"
+#include "backup/progress.h"
 #include "dialect/syntax/statement.h"
 #include "execution/replica.h"
 #include "sql/schema/schema_cache.h"
@@ -110,6 +110,18 @@ void SqliteDatabase::register_dialect_functions() const {
   check_result(handle_.get(), sql::bind_dialect(handle_.get(), nullptr));
 }
 
+std::vector<unsigned char> SqliteDatabase::read_page(uint32_t page_number) const {
+  sqlite3_file* file = nullptr;
+  check_result(handle_.get(), sqlite3_file_control(handle_.get(), "main", SQLITE_FCNTL_FILE_POINTER,
+                                                   static_cast<void*>(&file)));
+  std::vector<unsigned char> page(storage::kPageBytes);
+  const int code = file->pMethods->xRead(file, page.data(), storage::kPageBytes,
+                                         static_cast<sqlite3_int64>(storage::get_page_offset(page_number)));
+  if (code == SQLITE_CORRUPT) return {};
+  if (code != SQLITE_OK) throw SqliteError(code & 0xff, sqlite3_errstr(code));
+  return page;
+}
+
 std::vector<SchemaEntry> SqliteDatabase::list_schema() const {
   std::vector<SchemaEntry> entries;
   for (const sql::Row& row :
@@ -179,6 +191,8 @@ std::optional<std::string> SqliteDatabase::find_damage(bool checks_indexes) cons
       if (damage || argument == arguments.front()) return damage;
     } catch (const SqliteError& error) {
       if (!error.is_statement_error()) throw;
+      if (checks_indexes && argument != arguments.front())
+        report_step("warning: the indexes of table {} were not checked: {}", argument, error.what());
     }
   }
   return std::nullopt;

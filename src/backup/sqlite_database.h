@@ -63,6 +63,9 @@ class SqliteDatabase {
   // Adds the deterministic functions that Quorate's stored definitions call.
   void register_dialect_functions() const;
 
+  // Reads a page of a node's database file. The result is empty if the VFS refuses it.
+  std::vector<unsigned char> read_page(uint32_t page_number) const;
+
   // Tables, then indexes, views and triggers, each in order of creation. Leaves out implicit indexes.
   std::vector<SchemaEntry> list_schema() const;
   // The name by which a query reaches the rowid, or nullopt for a view or a table without one.
@@ -76,7 +79,8 @@ class SqliteDatabase {
   // Replaces the AUTOINCREMENT counters by those of `source`, which has the same tables.
   void copy_autoincrement_counters(const SqliteDatabase& source) const;
   // Returns the first structural error. Only `checks_indexes` compares indexes with their tables. An
-  // expression that fails is no damage, but ends the check of its table.
+  // expression that fails is no damage, but ends the check of its table (under `checks_indexes`, with a
+  // warning).
   std::optional<std::string> find_damage(bool checks_indexes) const;
 
  private:

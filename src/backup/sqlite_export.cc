@@ -9,21 +9,25 @@ namespace {
 
 namespace fs = std::filesystem;
 
+void check_file_absent(const fs::path& path) {
+  if (fs::exists(fs::symlink_status(path)))
+    throw ConfigError(fmt::format("{} exists; existing data is never overwritten", path.string()));
+}
+
 // `prepare_state` returns the state directory to export. It may create that at the path that it is given.
 // Returns the damaged tables.
 std::vector<std::string> write_output_file(const fs::path& output_file,
                                            absl::FunctionRef<fs::path(const fs::path&)> prepare_state) {
   if (!output_file.has_filename())
     throw ConfigError(fmt::format("{} names a directory, not a file", output_file.string()));
-  if (fs::exists(fs::symlink_status(output_file))) {
-    throw ConfigError(fmt::format("{} exists; existing data is never overwritten", output_file.string()));
-  }
+  check_file_absent(output_file);
   const OutputDirectory scratch(output_file.string() + ".partial");
   const fs::path state_directory = prepare_state(scratch.get_path() / "state");
   const fs::path path = scratch.get_path() / "export.sqlite";
   std::vector<std::string> damaged_tables = export_checkpoint(state_directory, path);
   FileSystem& file_system = get_posix_file_system();
   file_system.open_file(path, Caching::kBuffered)->flush();
+  check_file_absent(output_file);
   file_system.rename_file(path, output_file);
   file_system.flush_directory(scratch.get_path().parent_path());
   return damaged_tables;

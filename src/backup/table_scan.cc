@@ -2,7 +2,9 @@
 
 #include <fmt/format.h>
 
-#include <numeric>
+#include <boost/endian/conversion.hpp>
+
+#include "dialect/syntax/statement.h"
 
 namespace quorate::backup {
 namespace {
@@ -22,22 +24,44 @@ bool visit_rows(const SqliteDatabase& database, const std::string& query,
   }
 }
 
-// Finds the end of the damage at `unreadable_rowid` by exponential search.
-std::optional<int64_t> find_readable_rowid(int64_t unreadable_rowid,
-                                           absl::FunctionRef<bool(int64_t)> is_readable) {
-  int64_t rowid = unreadable_rowid;
-  for (uint64_t step = 1; !is_readable(rowid); step *= 2) {
-    if (rowid == RowidLimits::max()) return std::nullopt;
-    unreadable_rowid = rowid;
-    if (__builtin_add_overflow(unreadable_rowid, step, &rowid)) rowid = RowidLimits::max();
-    if (unreadable_rowid < 0 && rowid >= 0)
-      std::tie(rowid, step) = std::pair(0, 1);  // Most rowids are small.
+// Of SQLite's file format: https://www.sqlite.org/fileformat2.html#b_tree_pages
+constexpr unsigned char kInteriorTablePageType = 5;
+constexpr size_t kCellCountOffset = 3;
+constexpr size_t kRightChildOffset = 8;
+constexpr size_t kCellPointersOffset = 12;
+constexpr size_t kMaxVarintBytes = 9;
+constexpr int kMaxTreeDepth = 20;
+
+int64_t read_varint(const unsigned char* bytes) {
+  uint64_t value = 0;
+  for (size_t index = 0; index < kMaxVarintBytes - 1; ++index) {
+    value = value << 7 | (bytes[index] & 0x7f);
+    if (bytes[index] < 0x80) return static_cast<int64_t>(value);
   }
-  while (unreadable_rowid < rowid && unreadable_rowid + 1 < rowid) {
-    const int64_t middle = std::midpoint(unreadable_rowid, rowid);
-    (is_readable(middle) ? rowid : unreadable_rowid) = middle;
+  return static_cast<int64_t>(value << 8 | bytes[kMaxVarintBytes - 1]);
+}
+
+// Descends from `page_number` toward `rowid`, to a leaf or a damaged page. Returns the largest rowid that
+// this page may hold. No query reaches the keys of interior pages, which alone tell where the damage ends.
+int64_t find_last_rowid_of_page(const SqliteDatabase& database, uint32_t page_number, int64_t rowid) {
+  using boost::endian::load_big_u16;
+  using boost::endian::load_big_u32;
+  int64_t last_rowid = RowidLimits::max();
+  for (int depth = 0; depth < kMaxTreeDepth; ++depth) {
+    const std::vector<unsigned char> page = database.read_page(page_number);
+    if (page.empty() || page[0] != kInteriorTablePageType) break;
+    page_number = load_big_u32(&page[kRightChildOffset]);
+    for (size_t index = 0; index < load_big_u16(&page[kCellCountOffset]); ++index) {
+      const size_t offset = load_big_u16(&page.at(kCellPointersOffset + 2 * index));
+      if (offset + sizeof(page_number) + kMaxVarintBytes > page.size()) return last_rowid;
+      const int64_t key = read_varint(&page[offset + sizeof(page_number)]);
+      if (key < rowid) continue;
+      last_rowid = key;
+      page_number = load_big_u32(&page[offset]);
+      break;
+    }
   }
-  return rowid;
+  return last_rowid;
 }
 
 }  // namespace
@@ -55,19 +79,28 @@ bool scan_readable_rows(const SqliteDatabase& database, const std::string& table
     return false;
   }
 
-  const auto format_scan_from = [&](int64_t rowid) {
-    return fmt::format("{0} WHERE {1} >= {2} ORDER BY {1}", query, *rowid_name, rowid);
+  const auto format_scan_from = [&](std::string_view select, int64_t rowid) {
+    return fmt::format("{0} WHERE {1} >= {2} ORDER BY {1}", select, *rowid_name, rowid);
   };
+  const std::string rowid_query = format_select(table, {{*rowid_name}});
+  const auto root_page_number = static_cast<uint32_t>(
+      std::get<int64_t>(database
+                            .run_query("SELECT rootpage FROM sqlite_schema WHERE type = 'table' AND name = " +
+                                       sql::quote_literal(table))
+                            .at(0)[0]));
   bool is_intact = true;
-  for (std::optional next_rowid = RowidLimits::min(); next_rowid; is_intact = false) {
+  for (int64_t next_rowid = RowidLimits::min();; is_intact = false) {
     const auto visit_and_advance = [&](const sql::Row& row) {
       visit_row(row);
       next_rowid = std::min(std::get<int64_t>(row[0]), RowidLimits::max() - 1) + 1;
     };
-    if (visit_rows(database, format_scan_from(*next_rowid), visit_and_advance)) break;
-    next_rowid = find_readable_rowid(*next_rowid, [&](int64_t rowid) {
-      return visit_rows(database, format_scan_from(rowid) + " LIMIT 1", [](const sql::Row&) {});
-    });
+    if (visit_rows(database, format_scan_from(query, next_rowid), visit_and_advance)) break;
+    // If the next rowid can be read, only an overflow page of its row is damaged.
+    int64_t last_skipped_rowid = find_last_rowid_of_page(database, root_page_number, next_rowid);
+    visit_rows(database, format_scan_from(rowid_query, next_rowid) + " LIMIT 1",
+               [&](const sql::Row& row) { last_skipped_rowid = std::get<int64_t>(row[0]); });
+    if (last_skipped_rowid == RowidLimits::max()) return false;
+    next_rowid = std::max(last_skipped_rowid, next_rowid) + 1;
   }
   return is_intact;
 }

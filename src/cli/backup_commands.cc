@@ -1,4 +1,5 @@
 // `quorate backup`, `restore`, `archive`, `import`, `export` and `verify`.
+#include <absl/strings/numbers.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
@@ -6,6 +7,7 @@
 
 #include "backup/archiver.h"
 #include "backup/backup.h"
+#include "backup/files.h"
 #include "backup/interruption.h"
 #include "backup/restore.h"
 #include "backup/sqlite_export.h"
@@ -44,7 +46,7 @@ void prepare_process() {
   spdlog::set_level(spdlog::level::warn);
   set_fatal_error_handler([](const std::exception& error) {
     fmt::print(stderr, "error: {}\n", error.what());
-    std::_Exit(EXIT_FAILURE);
+    backup::OutputDirectory::remove_all_and_exit(EXIT_FAILURE);
   });
 }
 
@@ -144,12 +146,17 @@ void add_restore_command(CLI::App& app) {
   command.add_option("--data-dir", options->data_directory, "A missing or empty directory")->required();
   CLI::Option* archive = command.add_option("--archive", options->archive_directory,
                                             "Also replay the log that `quorate archive` wrote here");
-  const auto set_index = [options](uint64_t index) { options->until_index = Index{index}; };
+  // CLI11 would read the leading zeros of a segment's name as the prefix of an octal number.
+  const auto set_index = [options](const std::string& text) {
+    if (!absl::SimpleAtoi(text, &options->until_index.emplace().value))
+      throw ConfigError(fmt::format("--until-index must be a decimal commit index, not {}", text));
+  };
   const auto set_time = [options](const std::string& text) {
     options->until_time_us = sql::parse_datetime(text, sql::Type::kTimestampTz);
   };
   CLI::Option* index =
-      command.add_option_function<uint64_t>("--until-index", set_index, "Stop after this commit index")
+      command.add_option_function<std::string>("--until-index", set_index, "Stop after this commit index")
+          ->type_name("UINT")
           ->needs(archive);
   command
       .add_option_function<std::string>(
@@ -164,12 +171,21 @@ void run_archiver(const Options& options) {
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %l %v", spdlog::pattern_time_type::utc);
   spdlog::set_level(spdlog::level::info);
   backup::Archiver archiver(config, options.output_path);
-  for (; !backup::is_interrupted(); std::this_thread::sleep_for(kArchiveInterval))
-    archiver.archive_new_batches();
+  // The nodes may have moved, or rotated their secret.
+  const auto archive_or_reload = [&] {
+    if (archiver.archive_new_batches()) return true;
+    try {
+      archiver.update_config(load_cluster_config(options.config_path));
+    } catch (const ConfigError& error) {
+      spdlog::warn("cannot read the cluster file again: {}", error.what());
+    }
+    return false;
+  };
+  for (; !backup::is_interrupted(); std::this_thread::sleep_for(kArchiveInterval)) archive_or_reload();
   for (int attempt = 0; attempt < kFinalArchiveAttemptCount; ++attempt) {
-    if (archiver.archive_new_batches()) return;
+    if (archive_or_reload()) return;
   }
-  throw std::runtime_error("no master with a quorum answers, so the archive may lack the latest writes");
+  throw std::runtime_error("the archive may lack the latest writes: " + archiver.get_last_error());
 }
 
 void add_archive_command(CLI::App& app) {

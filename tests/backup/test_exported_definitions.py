@@ -5,6 +5,8 @@ import sqlite3
 
 import pytest
 
+from support.deployment import run_quorate
+
 
 def test_integer_and_float_arithmetic_stays_in_an_export(deploy, tmp_path):
     deployment = deploy()
@@ -25,3 +27,34 @@ def test_integer_and_float_arithmetic_stays_in_an_export(deploy, tmp_path):
         assert database.execute("SELECT * FROM totals").fetchall() == [(1.5, 8, 30)]
         with pytest.raises(sqlite3.IntegrityError):
             database.execute("INSERT INTO trips VALUES (16, 3)")
+
+
+def test_export_keeps_the_values_that_sqlite_would_compute_otherwise(deploy, tmp_path):
+    deployment = deploy()
+    deployment.start_nodes()
+    [node] = deployment.nodes
+    node.query("""
+        CREATE TABLE accounts (email TEXT CHECK (email NOT LIKE '%@X'), max_amount REAL,
+                               amount NUMERIC(38,18),
+                               login TEXT AS (lower(email)) STORED, prefix TEXT AS (substr(email, 0, 3)),
+                               initial TEXT AS (substr(email, 1, 1)), is_tax BOOLEAN AS (email LIKE 'tax%'));
+        CREATE UNIQUE INDEX by_email ON accounts (upper(email));
+        INSERT INTO accounts VALUES ('Émile@x', NULL, 1.000000000000000001), ('TAX@x', 0, 2);
+        CREATE VIEW taxes AS SELECT count(*) FROM accounts WHERE email LIKE 'tax%';
+        CREATE VIEW unlimited AS SELECT email FROM accounts WHERE coalesce(max_amount, 'Infinity') > 1;
+        CREATE VIEW balance AS SELECT sum(amount) AS total, sum(amount) / 7 AS part FROM accounts""")
+    path = tmp_path / "export.sqlite"
+    output = deployment.run_command("export", "--output", path)
+    assert 'view "taxes" becomes a table' in output and "index \"by_email\" uses SQLite's" in output
+    run_quorate("import", "--input", path, "--output", tmp_path / "imported")
+    imported = deploy().start_from_backup(tmp_path / "imported")
+
+    with contextlib.closing(sqlite3.connect(path)) as database:
+        assert database.execute("PRAGMA integrity_check").fetchall() == [("ok",)]
+        for query in ("SELECT login, prefix, initial, is_tax FROM accounts", "SELECT * FROM taxes",
+                      "SELECT * FROM unlimited",
+                      "SELECT CAST(total AS TEXT), CAST(part AS TEXT) FROM balance"):
+            assert database.execute(query).fetchall() == node.query(query)
+        assert imported.query("SELECT * FROM balance") == node.query("SELECT * FROM balance")
+        generated_columns = database.execute("SELECT name FROM pragma_table_xinfo('accounts') WHERE hidden")
+        assert generated_columns.fetchall() == [("initial",)]

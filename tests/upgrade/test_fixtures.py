@@ -81,8 +81,9 @@ def test_cluster_stopped_at_different_indexes_opens_whole(fixture_cluster):
     deployment = fixture_cluster
     deployment.start_nodes()
     assert "receiving a snapshot" in deployment.nodes[0].read_log()
-    assert "which never committed" in deployment.nodes[-1].read_log()
-    assert list(deployment.nodes[-1].data_directory.glob("damaged/tail-*/*.log"))
+    # Three logs have index 177, so it may have committed if another site's disks were rolled back.
+    assert "executing the earlier release's log from index 177 to 177" in deployment.nodes[-1].read_log()
+    assert not any("which never committed" in node.read_log() for node in deployment.nodes)
     check_upgrade_database(deployment.nodes[0], has_pending_job=True)
 
     emptied_node = deployment.nodes[-1]  # Its neighbor's log begins with the earlier release's commands.
@@ -91,6 +92,15 @@ def test_cluster_stopped_at_different_indexes_opens_whole(fixture_cluster):
     deployment.start_node(emptied_node)
     wait_until(emptied_node.is_healthy, "the emptied node has caught up")
     assert "6 nodes have the same contents" in deployment.run_command("verify")
+
+
+@pytest.mark.parametrize("fixture_cluster", ["deposed_cluster_2", "deposed_cluster_3"], indirect=True)
+def test_tail_that_cannot_have_committed_is_set_aside(fixture_cluster):
+    fixture_cluster.start_nodes()
+    [node] = [node for node in fixture_cluster.nodes if "which never committed" in node.read_log()]
+    assert list(node.data_directory.glob("damaged/tail-*/*.log"))
+    assert node.query("SELECT * FROM names") == [("acknowledged",)]
+    assert "6 nodes have the same contents" in fixture_cluster.run_command("verify")
 
 
 def test_node_without_its_peers_changes_nothing(fixture_cluster):

@@ -15,6 +15,7 @@ from pathlib import Path
 from support.deployment import Deployment
 from support.load import wait_for_jobs
 from support.typed_database import write_typed_database
+from support.uncommitted_tail import write_uncommitted_tail
 from support.upgrade_database import deploy_fixture_cluster, write_log_tail, write_upgrade_database
 from support.waiting import wait_until
 
@@ -54,6 +55,14 @@ def write_rolled_back_cluster(deployment: Deployment) -> list[Path]:
     return [node.data_directory for node in nodes if node.site != "b"] + copies
 
 
+def write_deposed_cluster(deployment: Deployment) -> list[Path]:
+    """Only the master's log has the last write, which never committed."""
+    deployment.nodes[0].query("CREATE TABLE names AS SELECT 'acknowledged' AS name")
+    deployment.run_command("verify")  # It checkpoints.
+    write_uncommitted_tail(deployment, "INSERT INTO names VALUES ('uncommitted')", write_count=1)
+    return [node.data_directory for node in deployment.nodes]
+
+
 def write_stopped_cluster(deployment: Deployment) -> list[Path]:
     """The nodes stop in turn while jobs run, so their checkpoints differ, and each log has a tail."""
     write_upgrade_database(deployment.nodes[0], has_pending_job=True)
@@ -87,7 +96,7 @@ def write_changed_node(deployment: Deployment) -> list[Path]:
 WRITERS = {"stopped_node": write_stopped_node, "stopped_cluster": write_stopped_cluster,
            "crashed_cluster": write_crashed_nodes, "crashed_node": write_crashed_nodes,
            "backup": write_backup, "changed_node": write_changed_node,
-           "rolled_back_cluster": write_rolled_back_cluster}
+           "rolled_back_cluster": write_rolled_back_cluster, "deposed_cluster": write_deposed_cluster}
 
 
 def remove_owner(member: tarfile.TarInfo) -> tarfile.TarInfo:
@@ -101,7 +110,7 @@ def write_fixture(output_file: Path) -> None:
     deploy = deploy_fixture_cluster if kind.endswith("cluster") else Deployment
     with tempfile.TemporaryDirectory() as directory, deploy(Path(directory)) as deployment:
         deployment.start_nodes()
-        if kind not in ("changed_node", "rolled_back_cluster"):
+        if kind not in ("changed_node", "rolled_back_cluster", "deposed_cluster"):
             write_typed_database(deployment.nodes[0])
         with tarfile.open(output_file, "w:xz") as archive:
             for path in WRITERS[kind](deployment):

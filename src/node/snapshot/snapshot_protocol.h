@@ -2,9 +2,12 @@
 // Each request names the type of its reply, which is compressed. nullopt means that the session is gone.
 #pragma once
 
+#include <xxhash.h>
+
 #include <optional>
 #include <variant>
 
+#include "base/codec.h"
 #include "consensus/membership.h"
 #include "node/upgrade/log_tail.h"
 #include "storage/checkpoint/database_copy.h"
@@ -67,9 +70,22 @@ struct ReadLog {
   struct Reply {
     SourceState state;
     std::vector<Batch> batches;  // About kChunkBytes, and none past state.readable_index.
+    // The last readable position before first_index. nullopt if the log starts after it.
+    std::optional<LogPosition> previous_position;
+    // hash_batch of the batch at previous_first_index, or 0 if none starts there. nullopt if it cannot be
+    // read.
+    std::optional<uint64_t> previous_hash;
   };
   Index first_index;  // Of a batch.
+  // Of the batch that the sender holds before first_index. A node that returns to earlier files repeats
+  // terms.
+  std::optional<Index> previous_first_index;
 };
+
+inline uint64_t hash_batch(const Batch& batch) {
+  const std::string bytes = encode(batch);
+  return XXH3_64bits(bytes.data(), bytes.size());
+}
 
 struct MeasureState {
   using Reply = uint64_t;  // About the bytes of a snapshot, before compression.

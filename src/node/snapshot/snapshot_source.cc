@@ -66,6 +66,11 @@ std::optional<protocol::ReadLog::Reply> SnapshotSource::answer_peer(NodeId, uint
                                                                     const protocol::ReadLog& request) {
   protocol::ReadLog::Reply reply{describe_state()};
   try {
+    if (request.previous_first_index && request.first_index - 1 <= reply.state.readable_index) {
+      const std::vector<Batch> batches = log_.read_batches(*request.previous_first_index, /*max_bytes=*/0);
+      if (*request.previous_first_index > log_.get_start().index)
+        reply.previous_hash = batches.empty() ? 0 : protocol::hash_batch(batches.front());
+    }
     reply.batches = log_.read_batches(request.first_index, protocol::kChunkBytes);
   } catch (const CorruptionError& error) {
     // If this node needs that part itself, its next start finds the damage.
@@ -73,6 +78,9 @@ std::optional<protocol::ReadLog::Reply> SnapshotSource::answer_peer(NodeId, uint
   }
   std::erase_if(reply.batches,
                 [&](const Batch& batch) { return batch.last_index > reply.state.readable_index; });
+  const Index previous_index = std::min(request.first_index - 1, reply.state.readable_index);
+  if (const std::optional<Term> term = log_.find_term(previous_index))
+    reply.previous_position = {previous_index, *term};
   return reply;
 }
 

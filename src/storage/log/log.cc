@@ -96,6 +96,16 @@ std::vector<LogPosition> Log::get_term_starts() const {
   return layout_.get_term_starts();
 }
 
+std::optional<Term> Log::find_term(Index index) const {
+  const std::lock_guard lock(mutex_);
+  if (index < layout_.get_start().index || index > layout_.end.index) return std::nullopt;
+  Term term = layout_.get_start().term;
+  for (const LogPosition& term_start : layout_.get_term_starts()) {
+    if (term_start.index <= index) term = term_start.term;
+  }
+  return term;
+}
+
 std::vector<std::filesystem::path> Log::list_damaged_files() const {
   std::vector<std::filesystem::path> paths;
   if (!layout_.segments.empty()) paths.push_back(pool_.get_path(layout_.segments.back().id));

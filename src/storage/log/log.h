@@ -6,6 +6,7 @@
 #include <atomic>
 #include <filesystem>
 #include <mutex>
+#include <optional>
 #include <vector>
 
 #include "base/batch.h"
@@ -28,6 +29,8 @@ class Log {
   LogPosition get_end() const;
   // The first position of each term in the log, in order.
   std::vector<LogPosition> get_term_starts() const;
+  // Returns nullopt if `index` is before the start or after the end.
+  std::optional<Term> find_term(Index index) const;
   // Whether recovery found damage other than a torn tail, and so may have lost flushed batches. The
   // evidence stays on disk until the next append, truncation or reset.
   bool has_lost_batches() const { return has_lost_batches_; }

@@ -1,0 +1,131 @@
+"""The backup subcommands under faults of their sources and outputs."""
+
+import contextlib
+import os
+import re
+import resource
+import signal
+import sqlite3
+import subprocess
+
+from support.cluster import BINARY
+from support.database_file import PAGE_BYTES, find_database_file, replace_stored_text
+from support.sql import make_series
+from support.waiting import wait_until
+
+TABLE_LEAF_TYPE = 0x0D
+
+
+def start_deployment(deploy, *node_names):
+    deployment = deploy(*node_names)
+    deployment.start_nodes()
+    return deployment
+
+
+def test_second_run_cannot_use_the_output_of_a_waiting_one(deploy, tmp_path):
+    deployment = start_deployment(deploy, "a1", "b1", "c1")
+    follower = next(node for node in deployment.nodes if node.get_status()["role"] != "master")
+    deployment.kill_node(follower)
+    output_directory = tmp_path / "backup"
+    with subprocess.Popen([BINARY, "backup", "--config", deployment.config_file, "--node", follower.name,
+                           "--output", output_directory]) as first_run:
+        wait_until(lambda: list(output_directory.glob("*")), "the output is claimed", timeout_s=5)
+        first_run.send_signal(signal.SIGSTOP)
+        try:
+            output = deployment.run_command("backup", "--output", output_directory, expected_exit_code=1)
+        finally:
+            first_run.send_signal(signal.SIGCONT)
+    assert "never overwritten" in output and first_run.returncode == 1
+    assert not output_directory.exists()
+
+
+def test_archiver_leaves_followers_whose_logs_are_damaged(deploy, tmp_path):
+    deployment = start_deployment(deploy, "a1", "b1", "c1")
+    deployment.nodes[0].query("CREATE TABLE numbers (value INTEGER)")
+    deployment.run_command("backup", "--output", tmp_path / "backup")
+    deployment.nodes[0].query("INSERT INTO numbers VALUES (1)")
+    deployment.run_command("verify")
+    for node in deployment.nodes:
+        if node.get_status()["role"] == "master":
+            continue
+        with min(node.data_directory.glob("log/*.log")).open("r+b") as segment:
+            segment.seek(PAGE_BYTES + 40)  # In the first frame after the header.
+            segment.write(os.urandom(8))
+            os.fsync(segment.fileno())
+    with deployment.run_archiver(tmp_path / "archive"):
+        wait_until(lambda: list(tmp_path.glob("archive/*.segment")), "the archive has a segment")
+    node = deploy().start_from_backup(tmp_path / "backup", "--archive", tmp_path / "archive")
+    assert node.query("SELECT * FROM numbers") == [(1,)]
+
+
+def test_archiver_follows_a_rotated_secret(deploy, tmp_path):
+    deployment = start_deployment(deploy)
+    [node] = deployment.nodes
+    deployment.run_command("backup", "--output", tmp_path / "backup")
+    with deployment.run_archiver(tmp_path / "archive"):
+        deployment.stop_node(node)
+        deployment.config_file.with_name("cluster.secret").write_text(os.urandom(32).hex())
+        deployment.start_nodes()
+        node.query("CREATE TABLE numbers AS SELECT 1 AS value")
+    restored = deploy().start_from_backup(tmp_path / "backup", "--archive", tmp_path / "archive")
+    assert restored.query("SELECT * FROM numbers") == [(1,)]
+
+
+def test_restore_takes_a_padded_index_and_leaves_nothing_after_a_failed_write(deploy, tmp_path):
+    deployment = start_deployment(deploy)
+    deployment.nodes[0].query("CREATE TABLE notes (text TEXT)")
+    deployment.run_command("backup", "--output", tmp_path / "backup")
+    with deployment.run_archiver(tmp_path / "archive"), deployment.nodes[0].connect() as connection:
+        for _ in range(120):
+            connection.execute("INSERT INTO notes VALUES (hex(zeroblob(4000)))")
+    restored = deploy()
+    flags = ("--archive", tmp_path / "archive")
+    assert "commit index 100;" in restored.restore_node(restored.nodes[0], tmp_path / "backup", *flags,
+                                                        "--until-index", f"{100:020}")
+
+    def limit_file_size():
+        signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
+        resource.setrlimit(resource.RLIMIT_FSIZE, (2**18, 2**18))
+
+    result = subprocess.run([BINARY, "restore", "--input", tmp_path / "backup", *flags, "--config",
+                             restored.config_file, "--node", "a1", "--data-dir", tmp_path / "limited"],
+                            preexec_fn=limit_file_size, capture_output=True, text=True, timeout=120)
+    assert result.returncode == 1 and "File too large" in result.stderr
+    assert not (tmp_path / "limited").exists()
+
+
+def test_verify_checks_the_indexes_of_a_table_whose_virtual_column_fails(deploy):
+    deployment = start_deployment(deploy)
+    [node] = deployment.nodes
+    node.query("""CREATE TABLE items (name TEXT, cents INTEGER, quantity INTEGER);
+                  CREATE INDEX items_by_name ON items (upper(name));
+                  INSERT INTO items VALUES ('item-one', 100, 0);
+                  ALTER TABLE items ADD price INTEGER GENERATED ALWAYS AS (cents / quantity)""")
+    assert "warning" not in deployment.run_command("verify")
+    deployment.stop_node(node)
+    replace_stored_text(node, "ITEM-ONE", "ITEM-TWO")
+    deployment.start_nodes()
+    assert "missing from index items_by_name" in deployment.run_command("verify", expected_exit_code=1)
+
+
+def test_export_has_every_intact_page_between_damaged_ones(deploy, tmp_path):
+    deployment = start_deployment(deploy)
+    [node] = deployment.nodes
+    node.query(f"""CREATE TABLE notes (id INTEGER PRIMARY KEY, text TEXT);
+                   INSERT INTO notes
+                   SELECT (i - 9000) * (i - 9000) * (i - 9000), printf('row%06d%.100c', i, 'x')
+                   FROM ({make_series(20000)})""")
+    deployment.stop_node(node)
+    contents = bytearray(find_database_file(node).read_bytes())
+    expected_names = set()
+    for number, offset in enumerate(range(PAGE_BYTES, len(contents), PAGE_BYTES)):
+        if contents[offset] == TABLE_LEAF_TYPE and number % 7 in (0, 1, 3):
+            contents[offset + PAGE_BYTES // 2] ^= 1
+        elif contents[offset] == TABLE_LEAF_TYPE:
+            expected_names.update(re.findall(rb"row\d{6}", contents[offset:offset + PAGE_BYTES]))
+    find_database_file(node).write_bytes(contents)
+    deployment.run_command("export", "--node", node.name, "--data-dir", node.data_directory, "--output",
+                           tmp_path / "export", expected_exit_code=1)
+    with contextlib.closing(sqlite3.connect(tmp_path / "export")) as database:
+        names = [name.encode() for name, in database.execute("SELECT substr(text, 1, 9) FROM notes")]
+    assert sorted(names) == sorted(expected_names)
