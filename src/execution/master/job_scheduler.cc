@@ -18,14 +18,18 @@ constexpr Duration kPollInterval = std::chrono::milliseconds(4);
 
 prometheus::Gauge& get_job_age_gauge() {
   static auto& gauge = metrics::get_gauge("quorate_oldest_job_age_seconds",
-                                          "On the master, the age of the oldest job that has not started");
+                                          "On the master, the age of the oldest job that has not finished");
   return gauge;
 }
 
 }  // namespace
 
-JobScheduler::JobScheduler(RecordState& records, std::function<void(std::span<const int64_t>)> start_jobs)
-    : records_(records), start_jobs_(std::move(start_jobs)), thread_(start_thread("jobs", [this] {
+JobScheduler::JobScheduler(RecordState& records, const std::atomic<size_t>& parked_count,
+                           std::function<void(std::span<const int64_t>)> start_jobs)
+    : records_(records),
+      parked_count_(parked_count),
+      start_jobs_(std::move(start_jobs)),
+      thread_(start_thread("jobs", [this] {
         do {
           process_events();
           storage::run_tolerating_damage([this] { scan_store(); });
@@ -51,23 +55,46 @@ void JobScheduler::process_events() {
   for (const auto& event : events_.take_all()) {
     if (const auto* released = std::get_if<Released>(&event)) {
       window_.erase(released->job_id);
-    } else if (const auto& job = std::get<sql::PendingJobHeader>(event); job.id < cursor_) {
-      schedule_job(job);  // IDs commit out of order, and a failed job can be retried.
-    } else if (!has_unscanned_jobs_ && has_room()) {
-      schedule_job(job);
-      cursor_ = job.id + 1;
     } else {
-      has_unscanned_jobs_ = true;
+      admit_job(std::get<sql::PendingJobHeader>(event));
     }
   }
 }
 
+void JobScheduler::admit_job(const sql::PendingJobHeader& job) {
+  if (!has_unscanned_jobs_ && !has_missed_jobs() && has_room()) {
+    schedule_job(job);
+    cursor_ = std::max(cursor_, job.id + 1);
+  } else if (job.id >= cursor_) {
+    has_unscanned_jobs_ = true;
+  } else if (job.id < rescan_.begin || job.id >= rescan_.end) {
+    // IDs commit out of order, and a failed job can be retried.
+    next_rescan_ = {std::min(next_rescan_.begin, job.id), std::max(next_rescan_.end, job.id + 1)};
+  }
+}
+
 bool JobScheduler::has_room() const {
-  return window_.size() < std::min(kMaxWindowJobCount, waiting_.size() + kMaxStartedJobCount);
+  return window_.size() < std::min(kMaxWindowJobCount, waiting_.size() + kMaxStartedJobCount +
+                                                           parked_count_.load(std::memory_order_relaxed));
 }
 
 void JobScheduler::scan_store() {
-  if (!has_unscanned_jobs_ || !has_room()) return;
+  if ((!has_unscanned_jobs_ && !has_missed_jobs()) || !has_room()) return;
+  is_rescan_turn_ = has_missed_jobs() && (!is_rescan_turn_ || !has_unscanned_jobs_);
+  is_rescan_turn_ ? scan_missed_jobs() : scan_new_jobs();
+}
+
+void JobScheduler::scan_missed_jobs() {
+  if (rescan_.is_empty()) rescan_ = std::exchange(next_rescan_, {});
+  const size_t max_count = std::min<size_t>(kScanJobCount, rescan_.end - rescan_.begin);
+  const std::vector<sql::PendingJobHeader> jobs = records_.load_pending_jobs(rescan_.begin, max_count);
+  for (const sql::PendingJobHeader& job : jobs) {
+    if (job.id < rescan_.end) schedule_job(job);
+  }
+  rescan_.begin = jobs.size() == max_count ? jobs.back().id + 1 : rescan_.end;
+}
+
+void JobScheduler::scan_new_jobs() {
   const std::vector<sql::PendingJobHeader> jobs = records_.load_pending_jobs(cursor_, kScanJobCount);
   for (const sql::PendingJobHeader& job : jobs) {
     schedule_job(job);

@@ -15,40 +15,57 @@
 namespace quorate::execution {
 
 // Starts committed pending jobs on the master, oldest first. It holds a bounded window of them and reads
-// the rest from the store as the window empties, so the backlog's size costs nothing. Starting a job
-// twice is harmless: the second run finds it finished. Thread-safe.
+// the rest from the store as the window empties, so the backlog's size costs nothing. Jobs that become
+// pending behind that scan get a second one, and the two take turns. Starting a job twice is harmless: the
+// second run finds it finished. Thread-safe.
 class JobScheduler {
  public:
-  // `start_jobs` is called on the scheduler's thread.
-  JobScheduler(RecordState& records, std::function<void(std::span<const int64_t>)> start_jobs);
+  // `start_jobs` is called on the scheduler's thread. `parked_count` is the number of started jobs that
+  // cannot run now.
+  JobScheduler(RecordState& records, const std::atomic<size_t>& parked_count,
+               std::function<void(std::span<const int64_t>)> start_jobs);
   ~JobScheduler();
 
   // Reports jobs that the store has had since an apply.
   void add_pending_jobs(const std::vector<sql::PendingJobHeader>& jobs);
-  // Frees the job's slot in the window. Call before it runs, so that a retry of it is never taken for
-  // a duplicate.
+  // Frees the job's slot in the window. Call before its entry is installed, so that a retry of it is never
+  // taken for a duplicate.
   void release_job(int64_t job_id);
 
  private:
   struct Released {
     int64_t job_id = 0;
   };
+  struct IdRange {
+    int64_t begin = INT64_MAX;
+    int64_t end = 0;
+
+    bool is_empty() const { return begin >= end; }
+  };
   using DueJob = std::pair<TimePoint, int64_t>;
 
   void process_events();
   bool has_room() const;
+  bool has_missed_jobs() const { return !rescan_.is_empty() || !next_rescan_.is_empty(); }
+  void admit_job(const sql::PendingJobHeader& job);
   void scan_store();
+  void scan_new_jobs();
+  void scan_missed_jobs();
   void schedule_job(const sql::PendingJobHeader& job);
   void start_due_jobs();
   void publish_oldest_job_age();
 
   RecordState& records_;
+  const std::atomic<size_t>& parked_count_;
   const std::function<void(std::span<const int64_t>)> start_jobs_;
   Mailbox<std::variant<sql::PendingJobHeader, Released>> events_;
 
-  // Every pending job with an ID below the cursor is in the window, or in `events_`.
+  // Every pending job with an ID below the cursor is in the window, in `events_`, or in a range to rescan.
   int64_t cursor_ = 0;
   bool has_unscanned_jobs_ = true;
+  IdRange rescan_;  // It only shrinks, so no job in it is passed over for ever.
+  IdRange next_rescan_;
+  bool is_rescan_turn_ = false;
   absl::flat_hash_set<int64_t> window_;
   std::priority_queue<DueJob, std::vector<DueJob>, std::greater<>> waiting_;
   std::deque<sql::PendingJobHeader> scheduled_;  // Oldest first; some have left the window.

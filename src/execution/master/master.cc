@@ -39,7 +39,8 @@ Master::Master(Replica& replica, const CrashHistory& crashes, Options options)
                 .run_task = [this] { return run_task(); },
                 .get_ready_count = [this] { return get_ready_count(); },
                 .on_idle = [this] { return rounds_.end_round(); }}),
-      jobs_(replica.get_records(), [this](std::span<const int64_t> job_ids) { start_jobs(job_ids); }) {
+      jobs_(replica.get_records(), parked_job_count_,
+            [this](std::span<const int64_t> job_ids) { start_jobs(job_ids); }) {
   replica_.get_record_store().start_key_filter();
 }
 
@@ -109,6 +110,7 @@ void Master::update_scheduler(TimePoint now) {
   const uint64_t unapplied_count = replica_.get_installed_index() - applied_index;
   scheduler_.tick(now, unapplied_count, replica_.get_records().get_pending_job_count());
   workers_.set_concurrency(scheduler_.get_concurrency());
+  parked_job_count_.store(scheduler_.get_queue().get_parked_job_count(), kRelaxed);
 
   static auto& task_gauge =
       metrics::get_gauge("quorate_master_queued_tasks", "Commands and jobs in the master's queue");
@@ -150,7 +152,6 @@ bool Master::run_task() {
     return scheduler_.start_task(now);
   });
   if (!run) return false;
-  if (run->task.is_job()) jobs_.release_job(static_cast<int64_t>(run->task.id.number));
   for (Action action = run_attempt(*run, now); action == Action::kExecute;)
     action = run_attempt(*run, Clock::now());
   return true;

@@ -97,6 +97,7 @@ class Master {
   std::atomic<TimePoint> ticked_at_;
   std::atomic<size_t> queued_task_count_ = 0;
   std::atomic<size_t> ready_lane_count_ = 0;
+  std::atomic<size_t> parked_job_count_ = 0;
 
   Sequencer sequencer_;
   RoundPacer rounds_{sequencer_};

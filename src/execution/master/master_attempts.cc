@@ -150,6 +150,7 @@ Master::Action Master::sequence_attempt(Run& run, Attempt& attempt, TaskSchedule
     outcome.is_valid = replica_.is_valid(attempt);
     const Action next_action = scheduler_.finish_attempt(run, outcome, now);
     if (next_action != Action::kInstall) return next_action;
+    if (is_job) jobs_.release_job(static_cast<int64_t>(id.number));
     const Index index = sequencer_.sequence(id, run.task.work, outcome.inputs, attempt);
     execution_time = scheduler_.finish_task(run, index, now);
     return next_action;

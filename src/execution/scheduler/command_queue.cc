@@ -15,7 +15,7 @@ constexpr Duration kMaxCredit = std::chrono::milliseconds(2);
 constexpr size_t kMaxJobProducerCount = 100'000;
 
 size_t get_task_bytes(const Task& task) {
-  return sizeof task + task.work.size();
+  return task.is_job() ? 0 : sizeof task + task.work.size();
 }
 
 std::pair<OriginId, uint64_t> get_lane_key(const Task& task) {
@@ -64,7 +64,7 @@ void CommandQueue::finish(Lane& lane, Usage usage) {
   --classes_[lane.class_index_].running_count;
 
   if (lane.class_index_ == kJobClassIndex) {
-    job_throttle_.record_job();
+    job_throttle_.record_job(usage.execution_time);
   } else {
     if (const ProducerKind kind = job_throttle_.classify_command(usage.pending_job_delta);
         kind != ProducerKind::kNone) {
@@ -98,8 +98,7 @@ bool CommandQueue::must_throttle(const Lane& lane, int64_t pending_job_delta) co
   if (!job_throttle_.has_debt() || lane.class_index_ == kJobClassIndex) return false;
   const ProducerKind kind = job_throttle_.classify_command(pending_job_delta);
   // A lane's kind only rises, so a command is throttled at most twice.
-  return kind > lane.producer_kind_ &&
-         !job_throttle_.can_run_command(static_cast<Priority>(lane.class_index_), kind);
+  return kind > lane.producer_kind_ && !can_run_command(lane.class_index_, kind);
 }
 
 void CommandQueue::throttle(Lane& lane, int64_t pending_job_delta) {
@@ -109,10 +108,12 @@ void CommandQueue::throttle(Lane& lane, int64_t pending_job_delta) {
 
 void CommandQueue::park(Lane& lane) {
   --classes_[lane.class_index_].running_count;
+  ++classes_[lane.class_index_].parked_count;
   update_ready_count();
 }
 
 void CommandQueue::unpark(Lane& lane) {
+  --classes_[lane.class_index_].parked_count;
   make_ready(lane, Turn::kFirst);
   update_ready_count();
 }
@@ -154,12 +155,19 @@ void CommandQueue::make_ready(Lane& lane, Turn turn) {
   target.virtual_time = std::min(target.virtual_time, virtual_time_ + kMaxPriorityDebt);
 }
 
+// While all jobs are parked, none can repay a debt. Those that only wait for the followers soon will.
+bool CommandQueue::can_run_command(size_t class_index, ProducerKind kind) const {
+  if (job_throttle_.can_run_command(static_cast<Priority>(class_index), kind)) return true;
+  const Class& jobs = classes_[kJobClassIndex];
+  return jobs.parked_count > 0 && jobs.ready_count + jobs.running_count == 0 && can_start_long_job() &&
+         !job_throttle_.is_backlog_full();
+}
+
 size_t CommandQueue::count_runnable_lanes(size_t class_index, size_t kind_index) const {
   const Class& candidate = classes_[class_index];
   const bool can_run = class_index == kJobClassIndex
                            ? candidate.unparked_count > 0 || job_throttle_.can_run_job()
-                           : job_throttle_.can_run_command(static_cast<Priority>(class_index),
-                                                           static_cast<ProducerKind>(kind_index));
+                           : can_run_command(class_index, static_cast<ProducerKind>(kind_index));
   return can_run ? candidate.ready_lanes[kind_index].get_size() : 0;
 }
 

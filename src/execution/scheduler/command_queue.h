@@ -24,6 +24,8 @@ class CommandQueue {
   class Lane;
 
   static constexpr size_t kClassCount = kPriorityCount + 1;
+  // The classes before it are the priorities.
+  static constexpr size_t kJobClassIndex = kPriorityCount;
   // The most tasks that run at once, by class: the priorities, then jobs. So each class has threads of its
   // own, however long the tasks of the others are.
   static constexpr std::array<size_t, kClassCount> kMaxRunningCounts = {16, 32, 8, 16};
@@ -59,7 +61,10 @@ class CommandQueue {
   // Lanes that could run now.
   size_t get_ready_count() const { return ready_count_; }
   size_t get_task_count() const { return task_count_; }
+  // Of the commands. JobScheduler bounds the jobs.
   size_t get_queued_bytes() const { return queued_bytes_; }
+  size_t get_parked_job_count() const { return classes_[kJobClassIndex].parked_count; }
+  bool can_start_long_job() const { return job_throttle_.can_start_long_job(); }
 
   class Lane {
    public:
@@ -80,9 +85,6 @@ class CommandQueue {
   };
 
  private:
-  // The classes before it are the priorities.
-  static constexpr size_t kJobClassIndex = kPriorityCount;
-
   struct Class {
     std::array<LaneRotation<Lane>, kProducerKindCount> ready_lanes;  // These take turns.
     size_t kind_index = 0;                                           // Of the kind served last.
@@ -90,12 +92,14 @@ class CommandQueue {
     size_t runnable_count = 0;  // Of the ready lanes, those that nothing holds back.
     size_t unparked_count = 0;  // Of the ready lanes.
     size_t running_count = 0;
+    size_t parked_count = 0;
     Duration virtual_time{};  // Execution time divided by weight.
   };
 
   void start_current_task(Lane& lane);
   enum class Turn { kLast, kFirst };
   void make_ready(Lane& lane, Turn turn = Turn::kLast);
+  bool can_run_command(size_t class_index, ProducerKind kind) const;
   size_t count_runnable_lanes(size_t class_index, size_t kind_index) const;
   void update_ready_count();
 

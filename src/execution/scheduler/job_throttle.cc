@@ -29,8 +29,13 @@ ProducerKind JobThrottle::classify_command(int64_t pending_job_delta) const {
   return pending_job_delta > kMaxSmallJobCount ? ProducerKind::kBulk : ProducerKind::kSmall;
 }
 
-void JobThrottle::record_job() {
-  unapplied_jobs_.push_back(++entry_count_);
+bool JobThrottle::is_backlog_full() const {
+  return excess_job_count_ + limits::kJobBacklogLimitCount >= kMaxPendingJobCount;
+}
+
+void JobThrottle::record_job(Duration execution_time) {
+  unapplied_jobs_.push_back({++entry_count_, execution_time});
+  unapplied_job_time_ += execution_time;
   if (!has_debt()) return;
   const double repayment_per_weight = 1.0 / debtor_weight_;
   for (size_t index = 0; index < kPriorityCount; ++index) {
@@ -56,7 +61,9 @@ void JobThrottle::record_command(Priority priority, int64_t pending_job_delta) {
 
 void JobThrottle::set_backlog(uint64_t unapplied_entry_count, int64_t pending_job_count) {
   applied_count_ = std::max(applied_count_, entry_count_ - std::min(entry_count_, unapplied_entry_count));
-  while (!unapplied_jobs_.empty() && unapplied_jobs_.front() <= applied_count_) unapplied_jobs_.pop_front();
+  for (; !unapplied_jobs_.empty() && unapplied_jobs_.front().entry_number <= applied_count_;
+       unapplied_jobs_.pop_front())
+    unapplied_job_time_ -= unapplied_jobs_.front().execution_time;
   excess_job_count_ = pending_job_count - limits::kJobBacklogLimitCount;
   if (excess_job_count_ > 0) return;
   deficits_ = {};

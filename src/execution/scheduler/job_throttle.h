@@ -5,6 +5,7 @@
 
 #include "base/limits.h"
 #include "base/priority.h"
+#include "base/types.h"
 
 namespace quorate::execution {
 
@@ -30,23 +31,33 @@ class JobThrottle {
     const uint64_t unapplied_command_count = entry_count_ - applied_count_ - unapplied_jobs_.size();
     return unapplied_jobs_.size() < unapplied_command_count + kMaxJobSurplusCount;
   }
+  // A follower may execute the unapplied jobs one at a time, and every later write waits for that.
+  bool can_start_long_job() const { return unapplied_job_time_ < kMaxUnappliedJobTime; }
   bool can_run_command(Priority priority, ProducerKind kind) const {
     return deficits_[static_cast<size_t>(priority)][static_cast<size_t>(kind)] <= 0;
   }
   bool has_debt() const { return debtor_weight_ > 0; }
+  bool is_backlog_full() const;
   ProducerKind classify_command(int64_t pending_job_delta) const;
 
-  void record_job();
+  void record_job(Duration execution_time);
   void record_command(Priority priority, int64_t pending_job_delta);
   void set_backlog(uint64_t unapplied_entry_count, int64_t pending_job_count);
 
  private:
   static constexpr uint64_t kMaxJobSurplusCount = 1024;
+  static constexpr Duration kMaxUnappliedJobTime = std::chrono::seconds(1);
+
+  struct UnappliedJob {
+    uint64_t entry_number = 0;
+    Duration execution_time{};
+  };
 
   // Entries are numbered from 1, in the order in which they were recorded.
   uint64_t entry_count_ = 0;
   uint64_t applied_count_ = 0;
-  std::deque<uint64_t> unapplied_jobs_;
+  std::deque<UnappliedJob> unapplied_jobs_;
+  Duration unapplied_job_time_{};
 
   int64_t excess_job_count_ = -limits::kJobBacklogLimitCount;
   std::array<std::array<double, kProducerKindCount>, kPriorityCount> deficits_{};  // In finished jobs.

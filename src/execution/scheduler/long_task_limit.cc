@@ -7,32 +7,63 @@ constexpr Duration kScanInterval = std::chrono::milliseconds(20);
 
 }  // namespace
 
+bool LongTaskLimit::has_free_permit(size_t class_index) const {
+  const Class& target = classes_[class_index];
+  if (target.sole_lane != nullptr) return false;
+  if (class_index == CommandQueue::kJobClassIndex && !queue_.can_start_long_job()) return false;
+  return target.permit_count <
+         (target.sole_waiters.empty() ? CommandQueue::kMaxRunningCounts[class_index] / 4 * 3 : 1);
+}
+
+void LongTaskLimit::grant_permit(CommandQueue::Lane& lane) {
+  ++classes_[lane.get_class_index()].permit_count;
+  lane.get_current_task().has_long_permit = true;
+}
+
+void LongTaskLimit::resume_waiters(size_t class_index) {
+  Class& target = classes_[class_index];
+  while (target.has_waiters() && has_free_permit(class_index)) {
+    const bool needs_sole_permit = !target.sole_waiters.empty();
+    auto& waiters = needs_sole_permit ? target.sole_waiters : target.waiters;
+    CommandQueue::Lane& lane = *waiters.front();
+    waiters.pop_front();
+    if (needs_sole_permit) target.sole_lane = &lane;
+    grant_permit(lane);
+    queue_.unpark(lane);
+  }
+}
+
 bool LongTaskLimit::try_acquire(CommandQueue::Lane& lane) {
   if (lane.get_current_task().has_long_permit) return true;
   const size_t class_index = lane.get_class_index();
-  if (classes_[class_index].permit_count >= CommandQueue::kMaxRunningCounts[class_index] / 4 * 3)
-    return false;
-  ++classes_[class_index].permit_count;
-  return lane.get_current_task().has_long_permit = true;
+  if (classes_[class_index].has_waiters() || !has_free_permit(class_index)) return false;
+  grant_permit(lane);
+  return true;
 }
 
 void LongTaskLimit::release(CommandQueue::Lane& lane) {
   if (!std::exchange(lane.get_current_task().has_long_permit, false)) return;
   Class& target = classes_[lane.get_class_index()];
   --target.permit_count;
-  if (target.waiters.empty()) return;
-  try_acquire(*target.waiters.front());
-  queue_.unpark(*target.waiters.front());
-  target.waiters.pop_front();
+  target.sole_lane = nullptr;
+  resume_waiters(lane.get_class_index());
 }
 
 void LongTaskLimit::postpone(CommandQueue::Lane& lane) {
   queue_.park(lane);
-  if (try_acquire(lane)) return queue_.unpark(lane);
   classes_[lane.get_class_index()].waiters.push_back(&lane);
+  resume_waiters(lane.get_class_index());
 }
 
-void LongTaskLimit::resume_interrupted_tasks(TimePoint now) {
+void LongTaskLimit::postpone_until_alone(CommandQueue::Lane& lane) {
+  queue_.park(lane);
+  classes_[lane.get_class_index()].sole_waiters.push_back(&lane);
+  release(lane);
+  resume_waiters(lane.get_class_index());
+}
+
+void LongTaskLimit::resume_tasks(TimePoint now) {
+  resume_waiters(CommandQueue::kJobClassIndex);
   if (now < next_scan_at_) return;
   next_scan_at_ = now + kScanInterval;
   for (Class& target : classes_) {

@@ -19,14 +19,29 @@ class LongTaskLimit {
   void release(CommandQueue::Lane& lane);
   // Sets a running lane aside until its task has a permit.
   void postpone(CommandQueue::Lane& lane);
-  // Resumes the tasks that are cancelled or past their deadline, so that they can fail. Call often.
-  void resume_interrupted_tasks(TimePoint now);
+  // Releases the permit of a running lane, and sets it aside until its task has the only permit of its class.
+  // Such tasks go first.
+  void postpone_until_alone(CommandQueue::Lane& lane);
+  bool is_alone(const CommandQueue::Lane& lane) const {
+    return classes_[lane.get_class_index()].sole_lane == &lane;
+  }
+  // Resumes the tasks that can have a permit by now, and those that are cancelled or past their deadline, so
+  // that they can fail. Call often.
+  void resume_tasks(TimePoint now);
 
  private:
   struct Class {
     size_t permit_count = 0;
-    std::deque<CommandQueue::Lane*> waiters;  // Empty while a permit is free.
+    std::deque<CommandQueue::Lane*> waiters;
+    std::deque<CommandQueue::Lane*> sole_waiters;
+    const CommandQueue::Lane* sole_lane = nullptr;
+
+    bool has_waiters() const { return !waiters.empty() || !sole_waiters.empty(); }
   };
+
+  bool has_free_permit(size_t class_index) const;
+  void grant_permit(CommandQueue::Lane& lane);
+  void resume_waiters(size_t class_index);
 
   CommandQueue& queue_;
   std::array<Class, CommandQueue::kClassCount> classes_;

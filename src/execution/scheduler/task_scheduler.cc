@@ -63,7 +63,7 @@ void TaskScheduler::tick(TimePoint now, uint64_t unapplied_entry_count, int64_t 
   queue_.set_backlog(unapplied_entry_count, pending_job_count);
   while (!deferred_lanes_.empty() && deferred_lanes_.begin()->first <= now)
     queue_.unpark(*deferred_lanes_.extract(deferred_lanes_.begin()).mapped());
-  long_tasks_.resume_interrupted_tasks(now);
+  long_tasks_.resume_tasks(now);
 }
 
 std::optional<TaskScheduler::Run> TaskScheduler::start_task(TimePoint now) {
@@ -198,6 +198,13 @@ void TaskScheduler::fail_stale_attempt(Run& run, std::span<const Resource> read_
 }
 
 TaskScheduler::Action TaskScheduler::fail_attempt(Run& run, const Error& error, TimePoint now) {
+  // Jobs that each fit a memory pool, but not together, would otherwise fail each other for ever.
+  if (run.task.is_job() && error.sqlstate == sqlstate::kBusy && !long_tasks_.is_alone(run.lane)) {
+    reservations_.release(run.task);
+    run.task.long_task.reset();
+    long_tasks_.postpone_until_alone(run.lane);
+    return Action::kStop;
+  }
   if (run.task.is_job() && must_defer_job(run.task, error)) return defer_task(run, now + kMinJobDeferral);
   run.task.replace_with_failure(error);
   return Action::kExecute;

@@ -1,0 +1,82 @@
+#include "execution/master/job_scheduler.h"
+
+#include <gtest/gtest.h>
+
+#include "base/temporary_directory.h"
+
+namespace quorate::execution {
+namespace {
+
+constexpr int64_t kJobCount = 50'000;
+constexpr ptrdiff_t kFinishedJobsPerStep = 1000;
+constexpr size_t kMaxStartedJobCount = 32'768 + 1024;  // The limit, and one more scan.
+
+// The test's thread stands for the master's workers and the apply thread.
+struct JobSchedulerTest : testing::Test {
+  void commit_records(RecordChanges changes) {
+    records.install(++index, std::move(changes));
+    scheduler.add_pending_jobs(records.apply_through(index));
+  }
+
+  void queue_jobs(int64_t first_id, int64_t last_id) {
+    RecordChanges changes;
+    for (int64_t id = first_id; id <= last_id; ++id)
+      changes.writes.push_back({sql::make_pending_job_key(id), sql::encode_job({})});
+    commit_records(std::move(changes));
+  }
+
+  // Finishes at least one of the started jobs, and returns them.
+  std::vector<int64_t> finish_started_jobs() {
+    do {
+      std::this_thread::sleep_for(std::chrono::milliseconds(5));
+      std::ranges::copy(started_ids.take_all(), std::back_inserter(unfinished_ids));
+    } while (unfinished_ids.empty());
+    EXPECT_LE(unfinished_ids.size(), kMaxStartedJobCount);
+    const auto end = unfinished_ids.begin() + std::min(std::ssize(unfinished_ids), kFinishedJobsPerStep);
+    const std::vector<int64_t> ids(unfinished_ids.begin(), end);
+    unfinished_ids.erase(unfinished_ids.begin(), end);
+    RecordChanges changes;
+    for (const int64_t id : ids) changes.writes.push_back({sql::make_pending_job_key(id), std::nullopt});
+    commit_records(std::move(changes));
+    for (const int64_t id : ids) scheduler.release_job(id);
+    return ids;
+  }
+
+  void finish_all_jobs() {
+    while (!records.load_pending_jobs(1, 1).empty() && !HasFailure()) finish_started_jobs();
+  }
+
+  const TemporaryDirectory directory;
+  storage::RecordStore store{directory.get_path() / "records", 16 * kMiB};
+  RecordState records{store};
+  Index index;
+  Mailbox<int64_t> started_ids;
+  std::deque<int64_t> unfinished_ids;
+  std::atomic<size_t> parked_count = 0;
+  JobScheduler scheduler{records, parked_count, [this](std::span<const int64_t> ids) {
+                           for (const int64_t id : ids) started_ids.push(id);
+                         }};
+};
+
+TEST_F(JobSchedulerTest, JobsThatCommitAfterAHigherIdStayWithinTheWindow) {
+  queue_jobs(kJobCount + 1, kJobCount + 1);
+  finish_started_jobs();
+  queue_jobs(1, kJobCount);
+  finish_all_jobs();
+}
+
+TEST_F(JobSchedulerTest, RetriedJobsDoNotStarveANewOne) {
+  queue_jobs(1, kJobCount);
+  finish_all_jobs();
+  queue_jobs(1, kJobCount);
+  queue_jobs(kJobCount + 1, kJobCount + 1);
+  for (size_t retry_count = 0;;) {
+    const std::vector<int64_t> ids = finish_started_jobs();
+    if (std::ranges::count(ids, kJobCount + 1) > 0) break;
+    ASSERT_LT(retry_count += ids.size(), 2 * kJobCount);
+    for (const int64_t id : ids) queue_jobs(id, id);
+  }
+}
+
+}  // namespace
+}  // namespace quorate::execution
