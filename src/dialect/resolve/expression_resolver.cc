@@ -159,26 +159,31 @@ std::string Resolver::get_name(const Expression& expression) const {
 void Resolver::resolve_column(Expression& expression, const Scope& scope) {
   const std::string qualifier = get_qualifier(expression);
   const ColumnMatch match = scope.find_column(qualifier, get_name(expression));
-  if (match.column == nullptr) return resolve_sqlite_name(expression, scope);
+  // SQLite goes on to an outer table of the same name.
+  const bool is_hidden = !qualifier.empty() && context_.typing == Typing::kStrict &&
+                         match.source != scope.find_source(qualifier);
+  if (match.column == nullptr || is_hidden) return resolve_sqlite_name(expression, scope);
   if (match.is_ambiguous) {
     cursor_.throw_error(
         expression.range.begin, sqlstate::kAmbiguousColumn,
         fmt::format("column reference {} is ambiguous", quote_for_message(match.column->name)));
+  }
+  if (match.source->is_unreadable) {
+    cursor_.throw_unsupported(expression.range.begin, "a column of UPDATE's FROM clause in RETURNING",
+                              "Read it in a subquery.");
   }
   refer_to_column(expression, match);
   if (const Clause owner_clause = match.scope->progress.clause;
       owner_clause == Clause::kWhere || owner_clause == Clause::kJoinCondition) {
     check_filtered_column(*match.column, expression.range.begin);
   }
-  // SQLite could take a bare name for a result column's alias, or for a column of a table outside the join.
+  // SQLite could take a bare name for a result column's alias, for a column of a table outside the join, or
+  // for one that is added later.
   const Clause clause = scope.progress.clause;
-  const bool may_be_captured =
-      qualifier.empty() && (has_hidden_json_columns_ || match.scope != &scope ||
-                            clause == Clause::kJoinCondition || clause == Clause::kOrderBy);
-  if (!match.scope->returning_alias.empty()) {
-    // In RETURNING, SQLite knows the table only by its own name.
-    rewriter_.replace_range(expression.range, match.scope->sources.back().format_reference(*match.column));
-  } else if (may_be_captured || !match.column->substitute.empty()) {
+  const bool may_be_captured = is_stored_ || has_hidden_json_columns_ || match.scope != &scope ||
+                               clause == Clause::kJoinCondition || clause == Clause::kOrderBy;
+  if ((qualifier.empty() ? may_be_captured : !match.source->sql_name.empty()) ||
+      !match.column->substitute.empty()) {
     rewriter_.replace_range(expression.range, match.source->format_reference(*match.column));
   }
 }
@@ -197,10 +202,7 @@ void Resolver::refer_to_column(Expression& reference, const ColumnMatch& match) 
 void Resolver::resolve_sqlite_name(Expression& expression, const Scope& scope) {
   const std::string qualifier = get_qualifier(expression);
   const std::string name = get_name(expression);
-  bool has_table = qualifier.empty();
   for (const Scope* owner = &scope; owner != nullptr; owner = owner->parent) {
-    const auto sources = std::span(owner->sources).subspan(owner->first_visible_index);
-    has_table |= find_by_name(sources, qualifier) != nullptr;
     const OutputColumn* output = qualifier.empty() ? find_by_name(owner->outputs, name) : nullptr;
     if (output == nullptr || output->item == nullptr || !output->item->name) continue;
     if (find_volatility(cursor_.get_text(output->expression->range), context_.schema) != Volatility::kNone) {
@@ -214,7 +216,8 @@ void Resolver::resolve_sqlite_name(Expression& expression, const Scope& scope) {
     rewriter_.replace_range(expression.range, "(" + rewriter_.render_range(output->expression->range) + ")");
     return;
   }
-  if (!has_table) {
+  const Source* source = qualifier.empty() ? nullptr : scope.find_source(qualifier);
+  if (!qualifier.empty() && source == nullptr) {
     cursor_.throw_error(expression.range.begin, sqlstate::kUndefinedTable,
                         "missing FROM-clause entry for table " + quote_for_message(qualifier));
   }
@@ -222,6 +225,8 @@ void Resolver::resolve_sqlite_name(Expression& expression, const Scope& scope) {
     cursor_.throw_error(expression.range.begin, sqlstate::kUndefinedColumn,
                         fmt::format("column {} does not exist", quote_for_message(name)));
   }
+  if (source != nullptr && !source->sql_name.empty())
+    rewriter_.replace_range(expression.range, quote_identifier(source->sql_name) + "." + name);
   expression.type = {.declared = kIntegerType};
 }
 

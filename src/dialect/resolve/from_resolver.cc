@@ -18,6 +18,11 @@ void check_name_count(size_t name_count, size_t column_count, std::string_view t
   }
 }
 
+// A name for the translation that no other table of the statement has.
+std::string make_unique_name(std::string_view name, uint32_t token_index) {
+  return fmt::format("{}:{}", name, token_index);
+}
+
 void rename_columns(Source& source, const std::vector<std::string>& names) {
   check_name_count(names.size(), source.columns.size(), source.name);
   for (size_t index = 0; index < source.columns.size(); ++index) {
@@ -48,7 +53,14 @@ Source merge_sources(std::span<const Source> sources, std::string alias) {
 
 void Resolver::resolve_common_tables(std::vector<CommonTable>& tables, const Scope& scope) {
   for (CommonTable& table : tables) {
-    if (!scope.common_tables.try_emplace(to_lower(table.name), CommonTableState{&table}).second) {
+    CommonTableState state{&table};
+    // In SQLite it would hide the other table from itself, from earlier common tables and from public.name.
+    if (is_stored_ || context_.schema.find_table(table.name) != nullptr ||
+        scope.has_common_table(table.name)) {
+      state.sql_name = make_unique_name(table.name, table.name_index);
+      rewriter_.replace_token(table.name_index, quote_identifier(state.sql_name));
+    }
+    if (!scope.common_tables.try_emplace(to_lower(table.name), std::move(state)).second) {
       throw SqlException(sqlstate::kDuplicateAlias, fmt::format("WITH query name {} specified more than once",
                                                                 quote_for_message(table.name)));
     }
@@ -80,13 +92,8 @@ std::optional<ResolvedColumns> Resolver::find_common_table(const TableReference&
   if (entry == scope.common_tables.end()) return search_parent();
   CommonTableState& state = entry->second;
   if (!state.columns && !state.definition->is_recursive) {
-    if (search_parent())
-      cursor_.throw_unsupported(table.name_range.begin,
-                                "reading a WITH query inside a WITH clause that reuses its name");
-    if (context_.schema.find_table(table.name) != nullptr) {
-      rewriter_.wrap_range(table.name_range, "main.", "");
-      return std::nullopt;
-    }
+    if (scope.parent != nullptr && scope.parent->has_common_table(table.name)) return search_parent();
+    if (context_.schema.find_table(table.name) != nullptr) return std::nullopt;
   }
   if (!state.columns && !state.is_resolving) resolve_common_table(state, scope);
   if (!state.columns && state.fix_columns) state.columns = state.fix_columns();
@@ -95,6 +102,7 @@ std::optional<ResolvedColumns> Resolver::find_common_table(const TableReference&
         table.name_range.begin, sqlstate::kInvalidRecursion,
         fmt::format("recursive reference to query {} must follow a UNION", quote_for_message(table.name)));
   }
+  if (!state.sql_name.empty()) rewriter_.replace_range(table.name_range, quote_identifier(state.sql_name));
   expansion_.add_copy(state.expansion);
   if (state.has_effect && !state.definition->query->has_at_most_one_row) ++call_counts_.effect_table_count;
   ResolvedColumns columns = *state.columns;
@@ -117,13 +125,12 @@ void Resolver::add_sources(TableReference& table, Scope& scope) {
     resolve_join(*table.join, scope);
     if (table.alias.empty()) return;
     source = merge_sources(std::span(scope.sources).subspan(first_index), table.alias);
+    for (const Source& member : std::span(scope.sources).subspan(first_index))
+      scope.hidden_names.push_back(member.get_sql_name());
     scope.sources.resize(first_index);
   } else if (table.query != nullptr) {
     source.columns = resolve_query(*table.query, *scope.parent, {.is_table = true});
-    if (const TokenRange range = table.query->range; source.name.empty()) {
-      source.name = fmt::format("quorate_query_{}", range.begin);
-      rewriter_.wrap_range({range.begin - 1, range.end + 1}, "", " AS " + source.name);
-    }
+    if (source.name.empty()) source.name = fmt::format("quorate_query_{}", table.query->range.begin);
   } else {
     source.columns = resolve_table_name(table, scope);
   }
@@ -134,8 +141,24 @@ void Resolver::add_sources(TableReference& table, Scope& scope) {
     throw SqlException(sqlstate::kDuplicateAlias,
                        fmt::format("table name {} specified more than once", quote_for_message(source.name)));
   }
+  if (table.join == nullptr) write_alias(table, source, scope);
   rename_columns(source, table.column_names);
   scope.sources.push_back(std::move(source));
+}
+
+// SQLite's scopes differ from PostgreSQL's, so a table must not take a name by which an outer one is read. A
+// stored query names each table by an alias, which renaming the table leaves alone.
+void Resolver::write_alias(const TableReference& table, Source& source, const Scope& scope) {
+  const TokenRange range = table.alias_range;
+  if (range.end == 0) return;  // The operand of "IN table" takes no alias.
+  if (scope.has_sql_name(source.name)) source.sql_name = make_unique_name(source.name, range.end);
+  const std::string alias = " AS " + quote_identifier(source.get_sql_name());
+  if (!table.alias.empty()) {
+    if (!source.sql_name.empty()) rewriter_.replace_range(range, alias);
+  } else if (is_stored_ || !source.sql_name.empty() || table.query != nullptr || !table.schema.empty() ||
+             rewriter_.render_range(table.name_range) != cursor_.get_text(table.name_range)) {
+    rewriter_.wrap_range({range.end - 1, range.end}, "", alias);
+  }
 }
 
 ResolvedColumns Resolver::resolve_table_name(TableReference& table, const Scope& scope) {
@@ -148,8 +171,7 @@ ResolvedColumns Resolver::resolve_table_name(TableReference& table, const Scope&
           find_catalog_relation(table.schema, table.name, context_.schema)) {
     if (is_stored_)
       cursor_.throw_unsupported(table.name_range.begin, "a catalog table in a view or a trigger");
-    const std::string alias = table.alias.empty() ? " AS " + quote_identifier(table.name) : "";
-    rewriter_.replace_range(table.name_range, fmt::format("({}){}", relation->query, alias));
+    rewriter_.replace_range(table.name_range, fmt::format("({})", relation->query));
     return get_columns(relation->table);
   }
   const Table& definition = get_table(table);

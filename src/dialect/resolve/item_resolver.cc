@@ -52,7 +52,8 @@ void Resolver::expand_star(ResultItem& item, const Scope& scope, std::vector<Out
       if (column.is_hidden || (column.is_merged && !item.name)) continue;
       Expression& reference = make_placeholder({}, source.format_reference(column));
       refer_to_column(reference, {&scope, &source, &column});
-      outputs.push_back({column.name, &reference, &item, column.expansion, !column.substitute.empty()});
+      outputs.push_back({column.name, &reference, &item, column.expansion,
+                         !column.substitute.empty() || !source.sql_name.empty()});
     }
     if (item.name) break;
   }

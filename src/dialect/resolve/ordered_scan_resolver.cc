@@ -9,11 +9,6 @@ namespace {
 // Bounds the number of probes, each of which copies the WHERE clause.
 constexpr size_t kMaxKeyCount = 8;
 
-bool has_common_table(const Scope* scope, const std::string& name) {
-  return scope != nullptr &&
-         (scope->common_tables.contains(to_lower(name)) || has_common_table(scope->parent, name));
-}
-
 // Empty if the table's rowid is its only key, and a column hides it.
 std::vector<std::string> list_row_key(const Source& source) {
   std::vector<std::string> key;
@@ -40,10 +35,10 @@ std::optional<OrderedScan> Resolver::find_ordered_scan(const QueryBlock& block, 
   const TableReference& table = block.tables.front();
   const bool is_user_table = table.schema.empty() || table.schema == "public" || table.schema == "main";
   if (table.name.empty() || !is_user_table || !table.column_names.empty() ||
-      has_common_table(&scope, table.name))
+      scope.has_common_table(table.name))
     return std::nullopt;
   const Source& source = scope.sources.front();
-  OrderedScan scan{.table = quote_identifier(table.name) + " AS " + quote_identifier(source.name),
+  OrderedScan scan{.table = quote_identifier(table.name) + " AS " + quote_identifier(source.get_sql_name()),
                    .row_key = list_row_key(source)};
   for (const OrderingTerm& term : terms) {
     const auto column =

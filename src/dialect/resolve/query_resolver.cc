@@ -101,6 +101,12 @@ ResolvedColumns Resolver::resolve_query(Query& query, const Scope& outer, const 
     }
     write_outputs(block_outputs[index], use.is_table && index == 0 ? &result.columns : nullptr);
   }
+  // SQLite would name a column of VALUES after a reference in the first row.
+  for (size_t index = 0; use.is_table && index < result.columns.size(); ++index) {
+    const OutputColumn& output = block_outputs.front()[index];
+    if (output.item == nullptr && !output.expression->constant && output.expression->parameter_number == 0)
+      rewriter_.wrap_range(output.expression->range, "+(", ")");
+  }
   resolve_limits(last, query_scope);
   const bool has_effect = call_counts_.effect_count != earlier_counts.effect_count || result.has_eager_effect;
   if (has_effect) check_effect_query(query, result.has_eager_effect);

@@ -163,6 +163,7 @@ class Resolver {
   std::optional<ResolvedColumns> find_common_table(const TableReference& table, const Scope& scope);
   void resolve_tables(QueryBlock& block, Scope& scope);
   void add_sources(TableReference& table, Scope& scope);
+  void write_alias(const TableReference& table, Source& source, const Scope& scope);
   ResolvedColumns resolve_table_name(TableReference& table, const Scope& scope);
   const Table& get_table(const TableReference& table);
   ResolvedColumns get_columns(const Table& table);
@@ -191,6 +192,8 @@ class Resolver {
   // write_resolver.cc
   ResolvedColumns resolve_data_statement(const Scope& outer);
   ResolvedColumns resolve_write(Write& write, const Scope& outer);
+  ResolvedColumns resolve_returning(Write& write, const Scope& scope);
+  void write_column_list(const Write& write, std::span<const TableColumn> targets);
   std::vector<TableColumn> get_target_columns(const Table& table, const std::vector<std::string>& names);
   void assign_column(Expression& value, const DeclaredType& target);
   void resolve_assignments(std::vector<Assignment>& assignments, const Table& table, const Scope& scope);

@@ -4,7 +4,7 @@ namespace quorate::sql {
 
 std::string Source::format_reference(const ResolvedColumn& column) const {
   if (!column.substitute.empty()) return column.substitute;
-  return quote_identifier(name) + "." +
+  return quote_identifier(get_sql_name()) + "." +
          quote_identifier(column.sql_name.empty() ? column.name : column.sql_name);
 }
 
@@ -27,6 +27,22 @@ ColumnMatch Scope::find_column(std::string_view table, std::string_view name) co
   if (match.column == nullptr) return parent != nullptr ? parent->find_column(table, name) : match;
   match.scope = this;
   return match;
+}
+
+const Source* Scope::find_source(std::string_view name) const {
+  const auto visible = std::span(sources).subspan(first_visible_index);
+  const Source* source = find_by_name(visible, name);
+  return source != nullptr || parent == nullptr ? source : parent->find_source(name);
+}
+
+bool Scope::has_sql_name(std::string_view sql_name) const {
+  const auto is_same = [&](std::string_view name) { return equals_ignoring_case(name, sql_name); };
+  return std::ranges::any_of(sources, is_same, &Source::get_sql_name) ||
+         std::ranges::any_of(hidden_names, is_same) || (parent != nullptr && parent->has_sql_name(sql_name));
+}
+
+bool Scope::has_common_table(std::string_view name) const {
+  return common_tables.contains(to_lower(name)) || (parent != nullptr && parent->has_common_table(name));
 }
 
 }  // namespace quorate::sql

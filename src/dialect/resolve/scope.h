@@ -36,6 +36,10 @@ struct Source {
   std::string name;
   ResolvedColumns columns;
   bool needs_qualifier = false;  // True for `excluded`, `new` and `old`.
+  std::string sql_name;          // Its name in the translation, if that differs.
+  bool is_unreadable = false;    // An item of UPDATE's FROM clause, as RETURNING sees it.
+
+  const std::string& get_sql_name() const { return sql_name.empty() ? name : sql_name; }
 
   // An unambiguous reference to one of `columns` in the translation.
   std::string format_reference(const ResolvedColumn& column) const;
@@ -53,6 +57,7 @@ struct OutputColumn {
 
 struct CommonTableState {
   CommonTable* definition = nullptr;
+  std::string sql_name;  // Its name in the translation, if that differs.
   bool is_resolving = false;
   bool has_effect = false;
   std::optional<ResolvedColumns> columns;
@@ -96,8 +101,8 @@ struct BlockProgress {
 struct Scope {
   const Scope* parent = nullptr;
   std::vector<Source> sources;
-  std::string returning_alias;     // In a RETURNING clause, the written table's alias.
-  size_t first_visible_index = 0;  // An ON clause sees only the `sources` of its own join.
+  std::vector<std::string> hidden_names;  // Of tables that SQLite can see, although `sources` lacks them.
+  size_t first_visible_index = 0;         // An ON clause sees only the `sources` of its own join.
   QueryBlock* block = nullptr;
   std::vector<OutputColumn> outputs;
   // Expressions see their scopes as constant, and update only these.
@@ -106,6 +111,11 @@ struct Scope {
 
   // Searches this scope and then the enclosing ones. `table` may be empty.
   ColumnMatch find_column(std::string_view table, std::string_view name) const;
+  // The innermost visible table `name`, or null.
+  const Source* find_source(std::string_view name) const;
+  // Whether SQLite knows a table by `sql_name`, in this scope or an enclosing one.
+  bool has_sql_name(std::string_view sql_name) const;
+  bool has_common_table(std::string_view name) const;
 };
 
 // Searches only `sources`, and leaves the match's scope null.

@@ -186,7 +186,8 @@ void Resolver::translate_columns(TableDefinition& table, Source source) {
 void Resolver::avoid_numeric_affinity(ColumnDefinition& column) {
   const TokenRange range = column.type_range;
   if (range.is_empty()) return;
-  const Token& first_word = cursor_.get_token(range.begin);
+  const std::string first_name = unquote_token(cursor_.get_token(range.begin));
+  const Token first_word{.text = first_name};
   const bool is_strict_table = cursor_.peek_token().is("STRICT") || cursor_.peek_token(3).is("STRICT");
   if (first_word.is("ANY") && is_strict_table) return;
   if (first_word.is("TIME")) column.type = parse_written_type(cursor_.get_text(range));
@@ -215,7 +216,8 @@ void Resolver::avoid_numeric_affinity(ColumnDefinition& column) {
 void Resolver::translate_column_type(std::string_view table, const ColumnDefinition& column,
                                      bool is_in_primary_key) {
   const TokenRange range = column.type_range;
-  const Token first_word = range.is_empty() ? Token() : cursor_.get_token(range.begin);
+  const std::string first_name = range.is_empty() ? "" : unquote_token(cursor_.get_token(range.begin));
+  const Token first_word{.text = first_name};
   const DeclaredType& type = column.type;
   if (first_word.is_any({"INTERVAL", "MONEY"}) ||
       (!range.is_empty() && cursor_.get_token(range.end - 1).is("]"))) {

@@ -61,11 +61,16 @@ ResolvedColumns Resolver::resolve_write(Write& write, const Scope& outer) {
   Scope statement_scope{.parent = &outer};
   resolve_common_tables(write.common_tables, statement_scope);
   const Table& table = get_table(write.target);
-  const Source target{write.target.alias.empty() ? write.target.name : write.target.alias,
-                      get_columns(table)};
+  Source target{write.target.alias.empty() ? write.target.name : write.target.alias, get_columns(table)};
+  // plan_write may evaluate a DELETE's condition and its RETURNING clause in one query.
+  if (write.is_delete && !write.target.alias.empty() && !write.block.items.empty()) {
+    rewriter_.erase_range(write.target.alias_range);
+    target.sql_name = write.target.name;
+  }
 
   if (write.source != nullptr) {
     const std::vector<TableColumn> targets = get_target_columns(table, write.columns);
+    if (is_stored_ && write.columns.empty()) write_column_list(write, targets);
     QueryBlock& first_block = write.source->blocks.front();
     if (write.source->blocks.size() == 1 && write.source->common_tables.empty() &&
         !first_block.rows.empty() && first_block.range.end == write.source->range.end) {
@@ -95,14 +100,33 @@ ResolvedColumns Resolver::resolve_write(Write& write, const Scope& outer) {
   scope.progress.clause = Clause::kOther;
   resolve_limits(write.block, statement_scope);
   resolve_assignments(write.assignments, table, scope);
+  return resolve_returning(write, scope);
+}
 
-  const Scope returning_scope{.parent = &statement_scope,
-                              .sources = {target, {write.target.name, target.columns, true}},
-                              .returning_alias = write.target.alias};
+// `scope` is that of the write's other clauses. In RETURNING, SQLite knows only the target, by its table's
+// name.
+ResolvedColumns Resolver::resolve_returning(Write& write, const Scope& scope) {
+  if (write.block.items.empty()) return {};
+  Scope returning_scope{.parent = scope.parent, .sources = scope.sources};
+  std::vector<Source>& sources = returning_scope.sources;
+  if (write.has_upsert) sources.pop_back();
+  for (Source& source : std::span(sources).subspan(1)) source.is_unreadable = true;
+  if (!write.target.alias.empty()) sources.front().sql_name = write.target.name;
+  sources.push_back({write.target.name, sources.front().columns, true});
   ResolvedColumns columns;
   for (OutputColumn& output : resolve_items(write.block.items, returning_scope))
     columns.push_back({std::move(output.name), output.expression->type});
   return columns;
+}
+
+// Keeps a trigger's INSERT valid when its table gets another column. One that selects * follows its source.
+void Resolver::write_column_list(const Write& write, std::span<const TableColumn> targets) {
+  const auto is_star = [](const ResultItem& item) { return !item.expression; };
+  if (std::ranges::any_of(write.source->blocks.front().items, is_star)) return;
+  std::vector<std::string> names;
+  std::ranges::transform(targets, std::back_inserter(names), &TableColumn::name);
+  const uint32_t end = std::max(write.target.name_range.end, write.target.alias_range.end);
+  rewriter_.wrap_range({end - 1, end}, "", fmt::format(" ({})", quote_identifiers(names)));
 }
 
 // All values are resolved before any is assigned, so that a parameter cannot take the type of one column and
@@ -133,6 +157,14 @@ std::vector<TableColumn> Resolver::get_target_columns(const Table& table,
   check_column_count(names.size());
   for (const std::string& name : names) {
     const TableColumn* column = find_by_name(table.columns, name);
+    // SQLite would write the INTEGER PRIMARY KEY, without that column's checks.
+    const auto is_rowid = [](const TableColumn& other) { return !other.rowid_table.empty(); };
+    if (column == nullptr && context_.typing == Typing::kStrict &&
+        (equals_ignoring_case(name, "oid") || std::ranges::any_of(table.columns, is_rowid))) {
+      throw SqlException(sqlstate::kUndefinedColumn,
+                         fmt::format("column {} of relation {} does not exist", quote_for_message(name),
+                                     quote_for_message(table.name)));
+    }
     targets.push_back(column != nullptr ? *column : TableColumn{name});
   }
   if (table.view_sql.empty()) return targets;

@@ -108,6 +108,8 @@ TableReference Parser::parse_table_reference(size_t& table_count) {
 void Parser::parse_table_alias(TableReference& table) {
   uint32_t begin = cursor_.get_index();
   std::optional<std::string> alias = parse_alias();
+  // In "(t)" and "(t AS a)", the inner call has set it.
+  if (alias || table.alias_range.end == 0) table.alias_range = cursor_.get_range_from(begin);
   if (!alias) return;
   table.alias = std::move(*alias);
   if (table.join == nullptr) begin = cursor_.get_index();
@@ -121,7 +123,8 @@ TableReference Parser::parse_table_name() {
   TableReference table{.name = cursor_.read_name()};
   if (cursor_.accept_token(".")) {
     table.schema = to_lower(table.name);
-    if (table.schema == "public") rewriter_.erase_range(cursor_.get_range_from(begin));
+    if (table.schema == "public" || table.schema == "main")
+      rewriter_.erase_range(cursor_.get_range_from(begin));
     table.name = cursor_.read_name();
   }
   table.name_range = cursor_.get_range_from(begin);

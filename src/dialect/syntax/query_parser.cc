@@ -86,7 +86,8 @@ std::vector<CommonTable> Parser::parse_common_tables() {
   if (!cursor_.accept_token("WITH")) return tables;
   const bool is_recursive = cursor_.accept_token("RECURSIVE");
   do {
-    CommonTable table{.name = cursor_.read_name(), .is_recursive = is_recursive};
+    const uint32_t name_index = cursor_.get_index();
+    CommonTable table{.name = cursor_.read_name(), .name_index = name_index, .is_recursive = is_recursive};
     if (cursor_.peek_token().is("(")) table.column_names = cursor_.read_name_list();
     cursor_.expect_token("AS");
     cursor_.accept_token("NOT");

@@ -108,6 +108,7 @@ struct TableReference {
   std::unique_ptr<Query> query;
   std::unique_ptr<Join> join;
   std::string alias;
+  TokenRange alias_range;  // With AS. If there is no alias, it is empty and follows the table.
   std::vector<std::string> column_names;
   std::vector<Expression> arguments;
 };
@@ -145,6 +146,7 @@ struct QueryBlock {
 
 struct CommonTable {
   std::string name;
+  uint32_t name_index = 0;
   bool is_recursive = false;  // Its WITH clause says RECURSIVE.
   std::vector<std::string> column_names;
   std::unique_ptr<Query> query;
@@ -173,6 +175,7 @@ struct Write {
   std::unique_ptr<Query> source;
   bool overrides_identity = false;  // OVERRIDING SYSTEM VALUE.
   bool has_upsert = false;
+  bool is_delete = false;
   std::vector<Assignment> assignments;  // Of UPDATE and of ON CONFLICT DO UPDATE.
   QueryBlock block;                     // Its items are those of RETURNING.
 };

@@ -35,6 +35,7 @@ Write Parser::parse_write() {
     parse_assignments(write);
     if (cursor_.accept_token("FROM")) parse_joins(write.block);
   } else {
+    write.is_delete = true;
     cursor_.expect_token("DELETE");
     cursor_.expect_token("FROM");
     parse_target(write);
@@ -54,8 +55,8 @@ void Parser::parse_target(Write& write) {
   if (cursor_.accept_token("AS") ||
       (is_at_name() && !cursor_.peek_token().is_any({"INDEXED", "WITH", "OVERRIDING"}))) {
     write.target.alias = cursor_.read_name();
-    rewriter_.replace_range(cursor_.get_range_from(alias_index),
-                            "AS " + quote_identifier(write.target.alias));
+    write.target.alias_range = cursor_.get_range_from(alias_index);
+    rewriter_.replace_range(write.target.alias_range, "AS " + quote_identifier(write.target.alias));
   }
   parse_index_hint();
 }

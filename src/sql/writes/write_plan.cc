@@ -59,6 +59,7 @@ class WritePlanner {
     for (UpsertClause& upsert : clauses_.upserts) {
       if (!upsert.has_update || clauses_.has_one_source_row) continue;
       late_clauses += fmt::format(" {} {}", upsert.text, upsert.condition);
+      guard_cascade(upsert.text);
       upsert.condition =
           fmt::format("CASE WHEN {} THEN {}() ELSE ({}) END", make_written_row_test(),
                       kFailSecondUpdateFunction, upsert.condition.empty() ? "1" : upsert.condition);
@@ -84,11 +85,15 @@ class WritePlanner {
       clauses_.joined_tables = "(SELECT 1 AS quorate_one)";
       is_rewritten_ = true;
     }
-    plan_.tracking.guards_cascade = std::ranges::any_of(traits_.foreign_keys, [&](const ForeignKey& key) {
-      return key.has_update_action && written_tables_.contains(to_lower(key.parent)) &&
-             (names_column(clauses_.assignments, key) || returns_column(key));
-    });
+    guard_cascade(clauses_.assignments);
     hide_changes_from_returning();
+  }
+
+  void guard_cascade(std::string_view assignments) {
+    plan_.tracking.guards_cascade |= std::ranges::any_of(traits_.foreign_keys, [&](const ForeignKey& key) {
+      return key.has_update_action && written_tables_.contains(to_lower(key.parent)) &&
+             (names_column(assignments, key) || returns_column(key));
+    });
   }
 
   // SQLite neither counts nor returns a row that the cascade of an earlier row has deleted.
@@ -127,17 +132,17 @@ class WritePlanner {
   // rows before the statement. Returns terms, each ending in AND, that must be evaluated before any change.
   std::string hide_changes_from(std::string_view text) {
     if (!reads_written_table(text)) return "";
-    const Names common_tables = list_common_table_names("WITH " + clauses_.common_tables);
     std::vector<std::string> definitions;
     std::string copy_condition;
     for (const std::string& name : list_read_relations(text)) {
       const Table* table = schema_.find_table(name);
       if (table == nullptr) continue;
       const std::string quoted_name = quote_identifier(name);
-      if (common_tables.contains(name)) {
-        throw_unsupported(
-            fmt::format("in this statement, a common table with the name of relation {}", quoted_name),
-            "Rename the common table.");
+      // No common table can shadow main.name, which only a view of an earlier release has.
+      if (has_token(table->view_sql,
+                    [](const Token& token, const Token& next) { return token.is("main") && next.is("."); })) {
+        throw_unsupported(fmt::format("in this statement, the stored definition of view {}", quoted_name),
+                          "Create the view again.");
       }
       if (!table->view_sql.empty()) {
         std::vector<std::string> columns;
