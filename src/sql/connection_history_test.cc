@@ -76,6 +76,15 @@ TEST_F(ConnectionHistoryTest, DropDoesNotExposeEarlierChangeCount) {
   }
 }
 
+TEST_F(ConnectionHistoryTest, CompilationDoesNotResetChangeCount) {
+  run_batch({"CREATE VIEW table_names AS SELECT name FROM sqlite_schema"});
+  for (int count = 0; count < 2; ++count) {
+    EXPECT_EQ(run_batch({"INSERT INTO notes VALUES ('a')",
+                         "INSERT INTO notes VALUES (changes()::text) RETURNING body"}),
+              "1");
+  }
+}
+
 TEST_F(ConnectionHistoryTest, PendingErrorDoesNotFailNestedQuery) {
   // Commands with savepoints have their own connection, which this warms.
   run_under_savepoint("INSERT INTO entries VALUES (3)");

@@ -80,6 +80,7 @@ void Session::begin_transaction(storage::PageTransaction& pages, Environment& en
   context_.is_read_only = false;
   context_.result_bytes = 0;
   context_.write_check_count = 0;
+  context_.is_from_earlier_release = false;
   context_.stored_sequences.clear();
   reset_function_state(context_);
   runner_.forget_request();
@@ -103,7 +104,6 @@ void Session::set_user(const std::string& user, std::optional<int64_t> generatio
   const UserAccount* account = context_.schema.find_user(user);
   check_user_generation(user, account == nullptr ? std::nullopt : std::optional(account->generation),
                         generation);
-  context_.has_user_generation = generation.has_value();
   context_.user = user;
   context_.role = account->role;
 }
@@ -144,10 +144,12 @@ Execution Session::execute_command(const Command& command) {
 
 void Session::run_command(const Command& command, CommandResult& result) {
   set_user(command.user, command.user_generation);
+  context_.is_from_earlier_release = !command.user_generation;
   if (!command.block_request_id.empty()) {
     std::string key = check_block_request_id(command.block_request_id);
     context_.check_may_write("a transaction with a request ID", Role::kReadWrite);
-    context_.records.write_record(std::move(key), encode_request_record({}, {}, StatementResult()));
+    context_.records.write_record(
+        std::move(key), encode_request_record({}, {}, StatementResult(), FingerprintVersion::kUntyped));
   }
   if (command.statements.size() == 1) retry_guard_.disable();
   result.statements.reserve(command.statements.size());

@@ -109,31 +109,34 @@ StatementResult StatementRunner::run_request(StatementPlan& plan, const Statemen
   context_.check_may_write("a statement with a request ID", Role::kReadOnly);
   std::string key = make_statement_request_key(context_.user,
                                                plan.get_parsed().request_id->get_value(statement.parameters));
-  const Fingerprint raw_fingerprint = compute_fingerprint(plan, statement, statement.parameters);
   if (const std::optional<std::string> record = context_.records.read_record(key)) {
-    return repeat_first_result(plan, statement, raw_fingerprint, decode_request_record(*record));
+    return repeat_first_result(plan, statement, decode_request_record(*record));
   }
   context_.check_may_write("a statement with a request ID", Role::kReadWrite);
 
   convert_arguments(plan, statement);
-  request_ = {std::move(key), raw_fingerprint, compute_converted_fingerprint(plan, statement)};
+  const auto version =
+      context_.is_from_earlier_release ? FingerprintVersion::kUntyped : FingerprintVersion::kTyped;
+  request_ = {std::move(key),
+              compute_fingerprint(plan, statement, statement.parameters, statement.parameter_types, version),
+              compute_converted_fingerprint(plan, statement, version), version};
   StatementResult result = run_with_arguments(plan, statement);
   context_.records.write_record(
       request_->key,
-      encode_request_record(request_->raw_fingerprint, request_->converted_fingerprint, result));
+      encode_request_record(request_->raw_fingerprint, request_->converted_fingerprint, result, version));
   return result;
 }
 
 StatementResult StatementRunner::repeat_first_result(StatementPlan& plan, const Statement& statement,
-                                                     const Fingerprint& raw_fingerprint,
                                                      RequestRecord record) {
-  if (record.raw_fingerprint != raw_fingerprint) {
+  if (record.raw_fingerprint !=
+      compute_fingerprint(plan, statement, statement.parameters, statement.parameter_types, record.version)) {
     try {
       convert_arguments(plan, statement);
     } catch (const SqlException&) {
       throw make_request_reused_error();
     }
-    if (record.converted_fingerprint != compute_converted_fingerprint(plan, statement)) {
+    if (record.converted_fingerprint != compute_converted_fingerprint(plan, statement, record.version)) {
       throw make_request_reused_error();
     }
   }
@@ -143,33 +146,48 @@ StatementResult StatementRunner::repeat_first_result(StatementPlan& plan, const 
 
 void StatementRunner::record_request_error(const Error& error) {
   if (!request_) return;
-  context_.records.write_record(request_->key, encode_request_record(request_->raw_fingerprint,
-                                                                     request_->converted_fingerprint, error));
+  context_.records.write_record(
+      request_->key, encode_request_record(request_->raw_fingerprint, request_->converted_fingerprint, error,
+                                           request_->version));
 }
 
 Fingerprint StatementRunner::compute_fingerprint(const StatementPlan& plan, const Statement& statement,
-                                                 std::span<const Value> parameters) {
+                                                 std::span<const Value> parameters,
+                                                 std::span<const Type> types, FingerprintVersion version) {
   const ParsedStatement& parsed = plan.get_parsed();
+  const bool is_typed = version == FingerprintVersion::kTyped;
+  if (is_typed && parsed.kind == StatementKind::kCopyFrom) {
+    fingerprint_hasher_.add_values(std::get<CopyDetails>(parsed.details), statement.copy_data);
+    return take_fingerprint(fingerprint_hasher_);
+  }
   fingerprint_hasher_.add_values(
       trim_whitespace(std::string_view(plan.get_text()).substr(0, parsed.body_size)), statement.copy_data);
   for (size_t number = 1; number <= parsed.parameter_count; ++number) {
-    if (!is_option_parameter(parsed, number)) add_argument(fingerprint_hasher_, parameters[number - 1]);
+    if (is_option_parameter(parsed, number)) continue;
+    add_argument(fingerprint_hasher_, parameters[number - 1]);
+    // These have the stored forms of a timestamp and of an integer.
+    const Type type = number <= types.size() && !std::holds_alternative<Null>(parameters[number - 1])
+                          ? types[number - 1]
+                          : Type::kUnknown;
+    if (is_typed && (type == Type::kTimestampTz || type == Type::kBoolean))
+      fingerprint_hasher_.add_values('y', type);
   }
   return take_fingerprint(fingerprint_hasher_);
 }
 
-Fingerprint StatementRunner::compute_converted_fingerprint(StatementPlan& plan, const Statement& statement) {
+Fingerprint StatementRunner::compute_converted_fingerprint(StatementPlan& plan, const Statement& statement,
+                                                           FingerprintVersion version) {
   if (!has_translated_parameters(plan.get_parsed().kind))
-    return compute_fingerprint(plan, statement, arguments_);
+    return compute_fingerprint(plan, statement, arguments_, {}, version);
   if (!is_direct_call(plan)) {
     const std::vector<Type>& types = plan.compile(context_).get_translation().parameter_types;
     if (std::ranges::count(types, Type::kNumeric) == 0)
-      return compute_fingerprint(plan, statement, arguments_);
+      return compute_fingerprint(plan, statement, arguments_, types, version);
     // Arguments compare by value, so 1.50 and 1.5 have one fingerprint.
     std::vector<Value> stored_forms = arguments_;
     for (size_t index = 0; index < plan.get_parsed().parameter_count; ++index)
       convert_value(stored_forms[index], types[index]);
-    return compute_fingerprint(plan, statement, stored_forms);
+    return compute_fingerprint(plan, statement, stored_forms, types, version);
   }
   // A literal and a parameter of the same value are the same argument.
   fingerprint_hasher_.add_values(std::get<ProcedureDetails>(plan.get_parsed().details).name);

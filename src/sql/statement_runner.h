@@ -30,14 +30,16 @@ class StatementRunner {
     std::string key;
     Fingerprint raw_fingerprint{};
     Fingerprint converted_fingerprint{};
+    FingerprintVersion version{};
   };
 
   StatementResult run_request(StatementPlan& plan, const Statement& statement);
-  StatementResult repeat_first_result(StatementPlan& plan, const Statement& statement,
-                                      const Fingerprint& raw_fingerprint, RequestRecord record);
+  StatementResult repeat_first_result(StatementPlan& plan, const Statement& statement, RequestRecord record);
   Fingerprint compute_fingerprint(const StatementPlan& plan, const Statement& statement,
-                                  std::span<const Value> parameters);
-  Fingerprint compute_converted_fingerprint(StatementPlan& plan, const Statement& statement);
+                                  std::span<const Value> parameters, std::span<const Type> types,
+                                  FingerprintVersion version);
+  Fingerprint compute_converted_fingerprint(StatementPlan& plan, const Statement& statement,
+                                            FingerprintVersion version);
 
   // Fills `arguments_`: with the procedure's arguments for a CALL of plain operands, and otherwise with the
   // statement's parameters.

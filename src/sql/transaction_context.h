@@ -27,8 +27,8 @@ struct TransactionContext {
 
   std::string user;
   Role role = Role::kReadOnly;
-  // False for a command of an earlier release, whose digest covers no change of a generation.
-  bool has_user_generation = false;
+  // The command must have the effects that its digest covers, so it writes nothing in a newer format.
+  bool is_from_earlier_release = false;
   bool is_read_only = false;
   size_t result_bytes = 0;  // Of the rows that will go to the client in one reply.
   // Whether an INSERT, UPDATE or DELETE has finished, so that sqlite3_changes is this transaction's.

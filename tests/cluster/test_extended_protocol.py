@@ -154,7 +154,8 @@ def test_large_float4_parameter_keeps_its_value(connection):
 def test_uuid_is_one_request_id_in_both_formats(connection, table):
     request_id = uuid.uuid4()
     for placeholder in ("%b", "%t"):
-        connection.execute(f"INSERT INTO {table} VALUES (1, 'x') WITH (request_id = {placeholder})", [request_id])
+        connection.execute(f"INSERT INTO {table} VALUES (1, 'x') WITH (request_id = {placeholder})",
+                           [request_id])
     with pytest.raises(psycopg.errors.InvalidParameterValue):
         for placeholder in ("%b", "%t"):
             with connection.transaction():

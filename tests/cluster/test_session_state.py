@@ -46,8 +46,8 @@ def test_rollback_to_keeps_the_request_id(connection, items):
     connection.execute(block)
     with pytest.raises(errors.InvalidParameterValue):
         connection.execute(block)
-    connection.execute(f"ROLLBACK TO s; INSERT INTO {items} (amount) VALUES (1)")
     with pytest.raises(errors.InvalidParameterValue):
+        connection.execute(f"ROLLBACK TO s; INSERT INTO {items} (amount) VALUES (1)")
         connection.execute("COMMIT")
     assert count_rows(connection, items) == 1
 
@@ -150,3 +150,16 @@ def test_rollback_after_setval_waits_for_unsent_replies(cluster, items):
         replies = [client.send_packet(b"") for _ in range(3)]
         assert len(replies[0]) == 11001
         assert replies[2] == [("C", b"ROLLBACK\0"), ("Z", b"I")]
+
+
+@pytest.mark.parametrize("statement", ["SAVEPOINT s", "SET LOCAL quorate.request_id = 'unused'"])
+def test_first_query_of_a_block_sees_earlier_writes(cluster, connection, items, statement):
+    connection.execute("BEGIN")
+    connection.execute(statement)
+    cluster.nodes[0].query(f"INSERT INTO {items} (amount) VALUES (1)")
+    assert count_rows(connection, items) == 1
+
+
+def test_null_is_not_a_request_id(connection):
+    with pytest.raises(errors.SyntaxError):
+        connection.execute("BEGIN; SET LOCAL quorate.request_id = NULL")

@@ -108,6 +108,7 @@ std::string read_setting_name(TokenCursor& cursor) {
 
 std::string read_setting_item(TokenCursor& cursor) {
   if (cursor.peek_token().kind == TokenKind::kString) return cursor.read_string();
+  if (cursor.peek_token().is("NULL")) cursor.throw_syntax_error();
   if (cursor.peek_token().is_identifier()) return cursor.read_folded_name();
   const bool is_negative = cursor.peek_token().is("-");
   cursor.accept_any({"-", "+"});

@@ -77,6 +77,18 @@ void remove_options_clause(TokenCursor& cursor, ParsedStatement& statement) {
   cursor.set_index(0);
 }
 
+// A retry may have another priority, so that parameter is not compared, and must mean nothing else.
+void check_priority_parameter(const TokenCursor& cursor, const ParsedStatement& statement) {
+  if (!statement.request_id || !statement.priority || statement.priority->parameter_number == 0) return;
+  for (uint32_t index = 0; index < cursor.get_token_count(); ++index) {
+    if (cursor.get_token(index).kind == TokenKind::kParameter &&
+        get_parameter_number(cursor, index) == statement.priority->parameter_number) {
+      cursor.throw_unsupported(index,
+                               "another use of the priority's parameter in a statement with a request ID");
+    }
+  }
+}
+
 bool calls_writing_function(const TokenCursor& cursor) {
   for (uint32_t index = 1; index < cursor.get_token_count(); ++index) {
     if (!cursor.get_token(index).is("(")) continue;
@@ -234,6 +246,7 @@ ParsedStatement parse_statement(std::string_view text, size_t max_token_count) {
   statement.token_count = cursor.get_token_count();
   statement.parameter_count = count_parameters(cursor);
   remove_options_clause(cursor, statement);
+  check_priority_parameter(cursor, statement);
   statement.body_size = cursor.get_token(cursor.get_token_count() - 1).text.end() - text.begin();
   if (!parse_procedure_statement(cursor, statement) && !parse_session_statement(cursor, statement) &&
       !classify_data_statement(cursor, statement) && !parse_copy_statement(cursor, statement) &&

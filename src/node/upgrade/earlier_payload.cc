@@ -44,8 +44,10 @@ sql::Statement convert_statement(const sql::Statement& statement) {
 
 template <typename EarlierStatement>
 sql::Command convert_command(const EarlierCommand<EarlierStatement>& earlier) {
-  sql::Command command{
-      .user = earlier.user, .is_block = earlier.is_block, .block_request_id = earlier.block_request_id};
+  sql::Command command{.user = earlier.user,
+                       .is_block = earlier.is_block,
+                       .block_request_id = earlier.block_request_id,
+                       .user_generation = std::nullopt};
   for (const EarlierStatement& statement : earlier.statements) {
     command.statements.push_back(convert_statement(statement));
   }

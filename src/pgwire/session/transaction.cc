@@ -249,7 +249,7 @@ node::SnapshotRequest Transaction::make_snapshot_request() const {
 bool Transaction::may_snapshot_be_stale() const {
   const StatementSettings& settings = state_.deferred_settings;
   return state_.snapshot_index < settings.min_commit_index ||
-         (settings.is_linearizable && !state_.is_snapshot_linearizable);
+         (settings.is_linearizable && !(state_.is_snapshot_linearizable && state_.has_used_snapshot));
 }
 
 // Makes the open snapshot satisfy `request`. Throws 40001 if it is too old and has been used.

@@ -165,5 +165,13 @@ TEST_F(TransactionTest, OversizedCommandIsRefusedWithoutRunning) {
   EXPECT_TRUE(database.writes.empty() && database.local_statements.empty());
 }
 
+TEST(StatementTimeoutTest, DefaultDoesNotShortenALongerTimeoutOfTheSameCommand) {
+  TestClient client;
+  client.query("DELETE FROM t; SET statement_timeout = '20min'; DELETE FROM t");
+  const TimePoint deadline = client.database.writes.at(0).request.deadline;
+  EXPECT_GT(deadline, Clock::now() + std::chrono::minutes(10));
+  EXPECT_NE(deadline, TimePoint::max());
+}
+
 }  // namespace
 }  // namespace quorate::pgwire

@@ -10,16 +10,15 @@
 namespace quorate::sql {
 namespace {
 
-constexpr uint8_t kFormatVersion = 1;
 constexpr size_t kTypicalRecordBytes = 63;
 
 // Encodes a RequestRecord without a copy of its outcome.
 template <typename Outcome>
 std::string encode_fields(const Fingerprint& raw_fingerprint, const Fingerprint& converted_fingerprint,
-                          const Outcome& outcome) {
+                          const Outcome& outcome, FingerprintVersion version) {
   std::string value;
   value.reserve(kTypicalRecordBytes);
-  encode_to(value, kFormatVersion);
+  encode_to(value, version);
   encode_to(value, raw_fingerprint);
   encode_to(value, converted_fingerprint);
   encode_to(value, size_t{boost::mp11::mp_find<decltype(RequestRecord::outcome), Outcome>::value});
@@ -83,22 +82,24 @@ std::optional<int64_t> parse_request_time_ms(std::string_view key) {
 }
 
 std::string encode_request_record(const Fingerprint& raw_fingerprint,
-                                  const Fingerprint& converted_fingerprint, const StatementResult& result) {
-  return encode_fields(raw_fingerprint, converted_fingerprint, result);
+                                  const Fingerprint& converted_fingerprint, const StatementResult& result,
+                                  FingerprintVersion version) {
+  return encode_fields(raw_fingerprint, converted_fingerprint, result, version);
 }
 
 std::string encode_request_record(const Fingerprint& raw_fingerprint,
-                                  const Fingerprint& converted_fingerprint, const Error& error) {
-  return encode_fields(raw_fingerprint, converted_fingerprint, error);
+                                  const Fingerprint& converted_fingerprint, const Error& error,
+                                  FingerprintVersion version) {
+  return encode_fields(raw_fingerprint, converted_fingerprint, error, version);
 }
 
 RequestRecord decode_request_record(std::string_view value) {
-  Decoder decoder(value);
-  if (const auto version = decoder.read<uint8_t>(); version != kFormatVersion) {
+  if (const auto version = Decoder(value).read<FingerprintVersion>();
+      version != FingerprintVersion::kUntyped && version != FingerprintVersion::kTyped) {
     throw DecodeError(
-        fmt::format("request record has format version {}, expected {}", version, kFormatVersion));
+        fmt::format("request record has format version {}, expected 1 or 2", static_cast<int>(version)));
   }
-  return decoder.read<RequestRecord>();
+  return Decoder(value).read<RequestRecord>();
 }
 
 void add_argument(Hasher& hasher, const Value& argument) {

@@ -16,8 +16,15 @@ constexpr char kRequestKind = 'r';
 // 48 bits: it only has to expose a client that reuses an ID, and billions are stored.
 using Fingerprint = std::array<uint8_t, 6>;
 
+// How a record's fingerprints were computed. It is also the record's format version.
+enum class FingerprintVersion : uint8_t {
+  kUntyped = 1,
+  kTyped,  // It covers the types that a value does not show, and not the priority of a COPY.
+};
+
 // The record of a block's ID has zero fingerprints, which match no statement.
 struct RequestRecord {
+  FingerprintVersion version = FingerprintVersion::kTyped;
   // Of the statement as sent. It identifies an exact retry even after the statement has stopped compiling.
   Fingerprint raw_fingerprint{};
   // Of the statement with its arguments converted. It identifies a retry in another wire format.
@@ -40,9 +47,11 @@ inline bool is_final_error(const Error& error) {
 std::optional<int64_t> parse_request_time_ms(std::string_view key);
 
 std::string encode_request_record(const Fingerprint& raw_fingerprint,
-                                  const Fingerprint& converted_fingerprint, const StatementResult& result);
+                                  const Fingerprint& converted_fingerprint, const StatementResult& result,
+                                  FingerprintVersion version = FingerprintVersion::kTyped);
 std::string encode_request_record(const Fingerprint& raw_fingerprint,
-                                  const Fingerprint& converted_fingerprint, const Error& error);
+                                  const Fingerprint& converted_fingerprint, const Error& error,
+                                  FingerprintVersion version = FingerprintVersion::kTyped);
 // Throws DecodeError.
 RequestRecord decode_request_record(std::string_view value);
 

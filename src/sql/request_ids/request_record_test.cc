@@ -25,6 +25,36 @@ class RequestIdTest : public testing::Test, public TestDatabase {
   }
 };
 
+TEST_F(RequestIdTest, ValueOfAnotherTypeIsAnotherArgument) {
+  Statement statement{kInsert, {Type::kUnknown, Type::kTimestamp}, {"1", "2026-04-15 10:00:00", "a"}};
+  statement.time_zone = "Asia/Tokyo";
+  EXPECT_EQ(summarize_result(execute({user, {statement}}).result), "1");
+  statement.parameter_types[1] = Type::kTimestampTz;
+  EXPECT_EQ(summarize_result(execute({user, {statement}}).result), sqlstate::kRequestIdReused);
+}
+
+TEST_F(RequestIdTest, RecordOfAnEarlierReleaseMatchesItsRetry) {
+  const Statement statement{kInsert, {Type::kUnknown, Type::kTimestampTz}, {"1", "2026-04-15 10:00:00", "a"}};
+  const Execution first = execute({.user = user, .statements = {statement}, .user_generation = std::nullopt});
+  EXPECT_EQ(decode_request_record(*first.records.at(0).value).version, FingerprintVersion::kUntyped);
+  EXPECT_EQ(summarize_result(execute({user, {statement}}).result), "1");
+}
+
+TEST_F(RequestIdTest, PriorityOfCopyIsNotCompared) {
+  const auto copy_row = [&](const char* priority, const char* data) {
+    const std::string text = fmt::format("COPY t (id) FROM STDIN (request_id 'a', priority '{}')", priority);
+    return summarize_result(execute({user, {{.text = text, .copy_data = data}}}).result);
+  };
+  EXPECT_EQ(copy_row("low", "1\n"), "COPY 1");
+  EXPECT_EQ(copy_row("high", "1\n"), "COPY 1");
+  EXPECT_EQ(copy_row("low", "2\n"), sqlstate::kRequestIdReused);
+}
+
+TEST_F(RequestIdTest, ArgumentCannotBeThePriority) {
+  EXPECT_EQ(run("INSERT INTO t (id) VALUES (length($1)) WITH (request_id = 'a', priority = $1)", {"low"}),
+            sqlstate::kFeatureNotSupported);
+}
+
 TEST_F(RequestIdTest, RetryReturnsFirstResultInAnyWireFormat) {
   EXPECT_EQ(run(kInsert, {"1", "2026-04-15T10:00:00+02:00", "a"}), "1");
   EXPECT_EQ(run(kInsert, {"1", "2026-04-15T10:00:00+02:00", "a"}), "1");

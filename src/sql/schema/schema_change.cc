@@ -150,7 +150,7 @@ void drop_user(TransactionContext& context, const UserDetails& user) {
   if (user.if_exists && context.schema.find_user(user.name) == nullptr) return;
   const int64_t generation = get_account(context, user.name).generation;
   context.connection.run_query(fmt::format("DELETE FROM {} WHERE name = ?1", kUserTable), {user.name});
-  if (!context.has_user_generation) return;
+  if (context.is_from_earlier_release) return;
   context.connection.run_query(fmt::format(
       "CREATE TABLE IF NOT EXISTS {} (name TEXT PRIMARY KEY, generation INTEGER NOT NULL) WITHOUT ROWID",
       kUserGenerationTable));
