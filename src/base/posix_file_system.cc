@@ -8,6 +8,7 @@
 #include <array>
 #include <mutex>
 #include <system_error>
+#include <thread>
 
 #include "base/check.h"
 #include "base/crash_state.h"
@@ -19,6 +20,9 @@ namespace quorate {
 namespace {
 
 using std::filesystem::path;
+
+constexpr int kMaxReadAttemptCount = 3;
+constexpr auto kReadRetryDelay = std::chrono::milliseconds(20);
 
 [[noreturn]] void throw_storage_error(std::string_view action, const path& target,
                                       std::error_code error = {errno, std::generic_category()}) {
@@ -82,10 +86,20 @@ class PosixFile final : public File {
 
   size_t read_at(uint64_t offset, std::span<char> buffer) override {
     size_t total_bytes = 0;
+    int failure_count = 0;
     while (total_bytes < buffer.size()) {
       const ssize_t byte_count =
           TEMP_FAILURE_RETRY(::pread(descriptor_, buffer.data() + total_bytes, buffer.size() - total_bytes,
                                      static_cast<off_t>(offset + total_bytes)));
+      if (byte_count < 0 && errno == EIO) {
+        // Only a lasting failure is a bad sector.
+        if (++failure_count == kMaxReadAttemptCount) {
+          throw CorruptionError(fmt::format("cannot read {} at offset {}: {}", path_.string(),
+                                            offset + total_bytes, std::generic_category().message(EIO)));
+        }
+        std::this_thread::sleep_for(kReadRetryDelay);
+        continue;
+      }
       if (byte_count < 0) throw_storage_error("read", path_);
       total_bytes += byte_count;
       if (byte_count == 0 || (is_direct_ && total_bytes % kDirectIoAlignment != 0)) break;

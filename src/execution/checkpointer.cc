@@ -47,6 +47,7 @@ void Checkpointer::start_if_due(const storage::CheckpointMetadata& committed) {
   is_requested_ = false;
   started_at_ = Clock::now();
   pages_.begin_checkpoint(committed);
+  records_.begin_checkpoint(committed.position.index);
   started_index_ = committed.position.index;
   wakeup_.notify();
 }
@@ -68,7 +69,8 @@ void Checkpointer::write_checkpoint() {
   static const metrics::Phase phase("checkpoint");
   const TimePoint started_at = Clock::now();
   step_started_at_ = started_at;
-  records_.flush();  // Replay starts at the checkpoint, so the records must not be behind it.
+  // Replay starts at the checkpoint, so the records must not be behind it.
+  records_.flush_checkpoint(started_index_);
   TimePoint next_write_at = Clock::now();
   pages_.write_checkpoint([&](size_t byte_count) {
     const std::chrono::duration<double> delay(static_cast<double>(byte_count) / get_bytes_per_second());
@@ -80,6 +82,7 @@ void Checkpointer::write_checkpoint() {
     step_started_at_ = Clock::now();
     return is_on_schedule;
   });
+  records_.end_checkpoint(started_index_);
   step_started_at_ = TimePoint::max();
   checkpoint_index_ = started_index_.load();
   phase.observe(Clock::now() - started_at);

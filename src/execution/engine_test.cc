@@ -9,6 +9,7 @@
 #include "base/metrics.h"
 #include "base/sqlstate.h"
 #include "base/temporary_directory.h"
+#include "storage/records/checkpoint_records.h"
 
 namespace quorate::execution {
 namespace {
@@ -366,8 +367,12 @@ TEST_F(EngineTest, ReplayFromACheckpointSkipsRecordsThatSurvived) {
   });
   const int64_t pending_job_count = follower_->get_replica().get_records().get_pending_job_count();
   follower_->get_replica().get_record_store().flush();
+  const Index exported_index = checkpointer.get_checkpoint_index();
 
   follower_.reset();
+  // As in a snapshot, which has no export to revert to.
+  std::filesystem::remove_all(storage::get_checkpoint_records_path(
+      follower_directory_.get_path() / kRecordsDirectoryName, exported_index));
   follower_ = open_engine(follower_directory_.get_path());
   const Index checkpoint_index = follower_->get_replica().get_installed_index();
   EXPECT_LT(checkpoint_index, follower_->get_replica().get_first_consistent_index());

@@ -20,7 +20,8 @@ Replica::Replica(FileSystem& file_system, Options options)
       pages_(file_system, {.directory = options_.directory / kPagesDirectoryName,
                            .cache_bytes = options_.page_cache_bytes,
                            .on_disk_read = WorkerPool::report_blocking}),
-      record_store_(options_.directory / kRecordsDirectoryName, options_.record_cache_bytes),
+      record_store_(options_.directory / kRecordsDirectoryName, options_.record_cache_bytes,
+                    pages_.get_checkpoint_metadata().position.index),
       records_(record_store_),
       conflicts_(options_.page_cache_bytes / kCacheBytesPerHistoryByte),
       checkpointer_(pages_, record_store_, options_.page_cache_bytes),
@@ -31,10 +32,6 @@ Replica::Replica(FileSystem& file_system, Options options)
       committed_schema_version_(pages_.open_committed_snapshot().get_schema_version()),
       commit_index_(applied_.position.index),
       committed_records_(record_store_.open_snapshot()) {
-  if (first_consistent_index_ < applied_.position.index) {
-    throw CorruptionError(fmt::format("records end at index {}, before the checkpoint at index {}",
-                                      first_consistent_index_, applied_.position.index));
-  }
   apply_thread_ = start_thread("apply", [this] {
     while (apply_wakeup_.wait(kCheckpointPollInterval)) {
       halt_if_crashed();

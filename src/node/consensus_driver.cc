@@ -196,6 +196,15 @@ void ConsensusDriver::perform_action(const consensus::TruncateLog& action) {
 }
 
 void ConsensusDriver::perform_action(const consensus::WriteBatch& action) {
+  // The records hold only committed entries, so a master's log lacks one only after an accepted loss.
+  if (const Index index = parts_.engine.get_replica().get_first_consistent_index();
+      action.batch.first_index <= index && core_.get_role() == consensus::Role::kMaster &&
+      action.batch.term == core_.get_term()) {
+    throw ConfigError(fmt::format(
+        "the log ends at index {}, but this node has the records of lost entries up to index {}, and cannot "
+        "undo them; restore a backup",
+        action.batch.first_index - 1, index));
+  }
   if (action.batch.kind == BatchKind::kMembership &&
       consensus::decode_membership_record(*action.batch.payload).dropped_command) {
     term_after_drop_ = action.batch.term;

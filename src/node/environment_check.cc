@@ -44,6 +44,13 @@ void check_access(const fs::path& path) {
 
 }  // namespace
 
+void check_directory_access(const fs::path& data_directory) {
+  check_access(data_directory);
+  for (const auto& entry : fs::directory_iterator(data_directory)) {
+    if (entry.path().filename() != "lost+found") check_access(entry);
+  }
+}
+
 void check_environment(const fs::path& data_directory) {
   if (const size_t limit = get_descriptor_shares().limit; limit < DescriptorShares::kMinLimit) {
     throw ConfigError(

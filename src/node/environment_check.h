@@ -8,4 +8,7 @@ namespace quorate::node {
 // would bring. `data_directory` must exist.
 void check_environment(const std::filesystem::path& data_directory);
 
+// Throws ConfigError unless this process may read and write `data_directory` and its direct entries.
+void check_directory_access(const std::filesystem::path& data_directory);
+
 }  // namespace quorate::node

@@ -20,7 +20,7 @@ std::atomic<bool> has_failed = false;
 
 }  // namespace
 
-void handle_node_failure(const std::exception& error, const DataDirectory& directory, bool has_peers,
+void handle_node_failure(const std::exception& error, const DataDirectory* directory, bool has_peers,
                          const std::function<void()>& restart_process) {
   static std::mutex mutex;
   mutex.lock();  // For good: only the first failure is handled.
@@ -34,7 +34,7 @@ void handle_node_failure(const std::exception& error, const DataDirectory& direc
   has_failed = true;
   spdlog::critical("restarting after a failure: {}", error.what());
   try {
-    if (is_corrupt) directory.mark_damaged();
+    if (is_corrupt && directory != nullptr) directory->mark_damaged();
   } catch (const StorageError& marking_error) {
     spdlog::critical("cannot mark the data as damaged: {}", marking_error.what());
   }

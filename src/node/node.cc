@@ -11,15 +11,28 @@
 namespace quorate::node {
 
 Node::Node(const ClusterConfig& config, const std::string& node_name,
-           const std::filesystem::path& data_directory, std::function<void()> on_restart_required)
-    : directory_(std::make_unique<DataDirectory>(get_posix_file_system(), data_directory, config.name,
-                                                 config.get_node(node_name).name)) {
-  check_environment(data_directory);
+           const std::filesystem::path& data_directory, std::function<void()> on_restart_required) {
   const bool has_peers = config.nodes.size() > 1;
-  storage::set_is_repair_possible(has_peers);
   const auto handle_failure = [this, has_peers, on_restart_required](const std::exception& error) {
-    handle_node_failure(error, *directory_, has_peers, on_restart_required);
+    handle_node_failure(error, directory_.get(), has_peers, on_restart_required);
   };
+  const auto handle_open_failure = [&](const std::exception& error) {
+    // A restart cannot mend a wrong path or mode.
+    if (std::error_code ignored; !std::filesystem::is_directory(data_directory, ignored))
+      throw ConfigError(error.what());
+    check_directory_access(data_directory);
+    handle_failure(error);
+  };
+  try {
+    directory_ = std::make_unique<DataDirectory>(get_posix_file_system(), data_directory, config.name,
+                                                 config.get_node(node_name).name);
+  } catch (const StorageError& error) {
+    handle_open_failure(error);
+  } catch (const std::filesystem::filesystem_error& error) {
+    handle_open_failure(error);
+  }
+  check_environment(data_directory);
+  storage::set_is_repair_possible(has_peers);
   set_fatal_error_handler(handle_failure);
   execution::install_crash_handler();
   try {
@@ -27,6 +40,8 @@ Node::Node(const ClusterConfig& config, const std::string& node_name,
       on_restart_required();
     runtime_ = std::make_unique<Runtime>(config, node_name, *directory_, std::move(on_restart_required));
   } catch (const StorageError& error) {
+    handle_failure(error);
+  } catch (const std::filesystem::filesystem_error& error) {
     handle_failure(error);
   }
 }

@@ -75,7 +75,8 @@ def test_node_whose_record_table_fails_an_assertion_takes_its_state_from_a_peer(
         load.write_megabytes(40)
         wait_until(lambda: node.get_status()["checkpoint_index"] > 0, "a checkpoint flushes the records")
         cluster.control("kill c1")
-        for path in node.data_directory.rglob("*.sst"):
+        # A table may have a second hard link.
+        for path in {path.stat().st_ino: path for path in node.data_directory.rglob("*.sst")}.values():
             table = bytearray(path.read_bytes())
             metaindex_key_offset = table.rfind(b"partitionedfilter.rocksdb.")
             if metaindex_key_offset < 0:  # The kill interrupted this table's flush, so the store ignores it.

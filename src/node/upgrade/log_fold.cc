@@ -2,18 +2,27 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "node/upgrade/state_upgrade.h"
+#include "storage/records/checkpoint_records.h"
+
 namespace quorate::node {
 
 namespace fs = std::filesystem;
 
 void copy_state(const fs::path& state_directory, const fs::path& output_directory) {
   FileSystem& file_system = get_posix_file_system();
+  const Index checkpoint_index = read_checkpoint_metadata(state_directory).position.index;
   for (const char* subdirectory : {execution::kPagesDirectoryName, execution::kRecordsDirectoryName}) {
     const fs::path target = output_directory / subdirectory;
+    fs::path source = state_directory / subdirectory;
+    if (const fs::path reverted = storage::get_checkpoint_records_path(source, checkpoint_index);
+        file_system.has_file(reverted)) {
+      source = reverted;
+    }
     file_system.create_directory(target);
-    for (const std::string& name : file_system.list_directory(state_directory / subdirectory)) {
+    for (const std::string& name : file_system.list_directory(source)) {
       std::error_code error;
-      fs::copy_file(state_directory / subdirectory / name, target / name, error);
+      fs::copy_file(source / name, target / name, error);
       if (error)
         throw StorageError(fmt::format("cannot write {}: {}", (target / name).string(), error.message()));
       file_system.open_file(target / name, Caching::kBuffered)->flush();

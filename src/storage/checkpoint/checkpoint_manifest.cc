@@ -23,6 +23,11 @@ CheckpointManifest decode_version_1(std::string_view contents) {
           fields.journal_page_count};
 }
 
+// Version 2 ends before the skipped numbers.
+CheckpointManifest decode_version_2(const std::string& contents) {
+  return decode<CheckpointManifest>(contents + encode(std::vector<CheckpointRange>()));
+}
+
 }  // namespace
 
 void write_manifest(FileSystem& file_system, const std::filesystem::path& directory,
@@ -34,7 +39,8 @@ std::optional<CheckpointManifest> read_manifest(FileSystem& file_system,
                                                 const std::filesystem::path& directory) {
   const auto file = read_checked_file(file_system, directory / kManifestFileName, 1, kPageStoreFormatVersion);
   if (!file) return std::nullopt;
-  return file->version == 1 ? decode_version_1(file->contents) : decode<CheckpointManifest>(file->contents);
+  if (file->version == 1) return decode_version_1(file->contents);
+  return file->version == 2 ? decode_version_2(file->contents) : decode<CheckpointManifest>(file->contents);
 }
 
 }  // namespace quorate::storage

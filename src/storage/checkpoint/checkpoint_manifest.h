@@ -15,12 +15,18 @@ constexpr const char* kDatabaseFileName = "database.sqlite";
 constexpr const char* kJournalFileName = "double_write";
 constexpr const char* kManifestFileName = "checkpoint";
 
-constexpr uint32_t kPageStoreFormatVersion = 2;
+constexpr uint32_t kPageStoreFormatVersion = 3;
 
 struct CheckpointMetadata {
   LogPosition position;
   std::string membership;  // Payload of the last membership batch at or before `position`.
   Semantics semantics;     // Under which the definitions and indexes are valid.
+};
+
+// Checkpoint numbers from `begin` up to, but not including, `end`.
+struct CheckpointRange {
+  uint32_t begin = 0;
+  uint32_t end = 0;
 };
 
 // Describes the database file. Replacing it is the commit point of a checkpoint.
@@ -31,6 +37,9 @@ struct CheckpointManifest {
   std::vector<PageRange> free_ranges;
   // Pages at the start of the journal that may not have reached the database file.
   uint32_t journal_page_count = 0;
+  // Ascending. Each run of the store skips numbers before its first checkpoint. A page with such a number is
+  // from another continuation of this history, as in a file copy of a running node.
+  std::vector<CheckpointRange> skipped_numbers;
 };
 
 void write_manifest(FileSystem& file_system, const std::filesystem::path& directory,

@@ -205,9 +205,26 @@ TEST_F(CorruptionTest, DetectsMisdirectedWrite) {
   expect_corruption("page 5 of");
 }
 
+TEST_F(CorruptionTest, DetectsPageOfTheNextCheckpointAlsoAfterLaterCheckpoints) {
+  PageBytes page;
+  open_database()->read_at(get_page_offset(5), page);
+  seal_page(page, {5, read_manifest(disk_, kDirectory)->checkpoint_number + 1});
+  open_database()->write_at(get_page_offset(5), page);
+  expect_corruption("does not precede");
+  {
+    PageStore store(disk_, kOptions);
+    for (uint64_t value = 100; value < 103; ++value) {
+      commit_changes(store, allocate_pages(store, model_, 1, value));
+      run_checkpoint(store);
+    }
+  }
+  expect_corruption("does not precede");
+}
+
 TEST_F(CorruptionTest, DetectsTruncatedFile) {
   open_database()->resize(get_page_offset(5));
-  expect_corruption("has checkpoint 2 and 4 pages");
+  expect_corruption(
+      fmt::format("has checkpoint {} and 4 pages", read_manifest(disk_, kDirectory)->checkpoint_number));
 }
 
 TEST_F(CorruptionTest, DetectsMissingManifest) {
@@ -219,7 +236,7 @@ TEST_F(CorruptionTest, DetectsManifestOfAnotherCheckpoint) {
   CheckpointManifest manifest = *read_manifest(disk_, kDirectory);
   --manifest.checkpoint_number;
   write_manifest(disk_, kDirectory, manifest);
-  expect_corruption("expected checkpoint 1");
+  expect_corruption("does not precede");
 }
 
 TEST_F(CorruptionTest, DetectsDamagedJournal) {

@@ -127,9 +127,9 @@ DatabaseCopyTarget::DatabaseCopyTarget(FileSystem& file_system, std::filesystem:
                                        uint64_t copy_id)
     : file_system_(file_system), directory_(std::move(directory)) {
   file_system_.create_directory(directory_);
-  if (const auto saved =
-          read_checked_file(file_system_, directory_ / kProgressFileName, kPageStoreFormatVersion)) {
-    progress_ = decode<Progress>(*saved);
+  if (const auto saved = read_checked_file(file_system_, directory_ / kProgressFileName, /*min_version=*/1,
+                                           kPageStoreFormatVersion)) {
+    progress_ = decode<Progress>(saved->contents);
   }
   if (file_system_.has_file(directory_ / kManifestFileName)) {
     file_system_.remove_file(directory_ / kManifestFileName);

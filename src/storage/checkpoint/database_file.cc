@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <random>
 #include <thread>
 
 #include "base/check.h"
@@ -13,13 +14,11 @@ namespace {
 
 constexpr auto kTornReadRetryDelay = std::chrono::milliseconds(1);
 
-// Returns the first page of `bytes` that is damaged or is not the page that belongs there.
-std::optional<PageNumber> find_invalid_page(PageNumber number, std::span<const char> bytes) {
-  for (; !bytes.empty(); bytes = bytes.subspan(kPageBytes), ++number) {
-    const std::optional<PageTrailer> trailer = verify_page(bytes.first<kPageBytes>());
-    if (!trailer || trailer->number != number) return number;
-  }
-  return std::nullopt;
+// The minimum exceeds the checkpoints of 30 hours at the usual interval. The count is random, since the
+// original of a copy may have restarted too.
+uint32_t draw_skipped_number_count() {
+  std::random_device device;
+  return std::uniform_int_distribution<uint32_t>(4096, 16384)(device);
 }
 
 void read_exactly(File& file, const std::filesystem::path& directory, const char* file_name,
@@ -33,7 +32,14 @@ void read_exactly(File& file, const std::filesystem::path& directory, const char
 }  // namespace
 
 CheckpointManifest DatabaseFile::Checkpoint::make_manifest() const {
-  return {number, metadata, layout.page_count, layout.free_pages.get_ranges()};
+  return {
+      number,         metadata, layout.page_count, layout.free_pages.get_ranges(), /*journal_page_count=*/0,
+      skipped_numbers};
+}
+
+bool DatabaseFile::Checkpoint::has_number_in_history(uint32_t other_number) const {
+  const auto range = std::ranges::upper_bound(skipped_numbers, other_number, {}, &CheckpointRange::end);
+  return other_number <= number && (range == skipped_numbers.end() || other_number < range->begin);
 }
 
 DatabaseFile::DatabaseFile(FileSystem& file_system, std::filesystem::path directory)
@@ -47,7 +53,8 @@ DatabaseFile::DatabaseFile(FileSystem& file_system, std::filesystem::path direct
   if (std::optional<CheckpointManifest> manifest = read_manifest(file_system_, directory_)) {
     checkpoint_ = std::make_shared<const Checkpoint>(
         Checkpoint{manifest->checkpoint_number, std::move(manifest->metadata),
-                   FileLayout{manifest->page_count, PageSet(manifest->free_ranges)}});
+                   FileLayout{manifest->page_count, PageSet(manifest->free_ranges)},
+                   std::move(manifest->skipped_numbers)});
     journal_page_count_ = manifest->journal_page_count;
     if (journal_page_count_ > 0) pending_ = checkpoint_;
   } else {
@@ -66,21 +73,44 @@ void DatabaseFile::read_pages(PageNumber first_number, std::span<char> output) {
   while (true) {
     const uint64_t sequence = overwrite_sequence_;
     read_exactly(*database_, directory_, kDatabaseFileName, first_number, output);
-    const std::optional<PageNumber> invalid_page = find_invalid_page(first_number, output);
-    if (!invalid_page) return;
-    if (sequence % 2 == 0 && sequence == overwrite_sequence_) {
-      throw CorruptionError(fmt::format("page {} of {} fails its checksum", *invalid_page,
-                                        (directory_ / kDatabaseFileName).string()));
-    }
+    const std::optional<std::string> damage = describe_invalid_page(first_number, output);
+    if (!damage) return;
+    if (sequence % 2 == 0 && sequence == overwrite_sequence_) throw CorruptionError(*damage);
     std::this_thread::sleep_for(kTornReadRetryDelay);
   }
+}
+
+// Describes the first page of `bytes` that is damaged or is not the page that belongs there.
+std::optional<std::string> DatabaseFile::describe_invalid_page(PageNumber number,
+                                                               std::span<const char> bytes) const {
+  std::unique_lock lock(mutex_);
+  const std::shared_ptr<const Checkpoint> newest = pending_ ? pending_ : checkpoint_;
+  lock.unlock();
+  for (; !bytes.empty(); bytes = bytes.subspan(kPageBytes), ++number) {
+    const std::optional<PageTrailer> trailer = verify_page(bytes.first<kPageBytes>());
+    const bool is_intact = trailer && trailer->number == number;
+    if (is_intact && newest->has_number_in_history(trailer->checkpoint_number)) continue;
+    return fmt::format("page {} of {} {}", number, (directory_ / kDatabaseFileName).string(),
+                       is_intact ? fmt::format("is from checkpoint {}, which does not precede checkpoint {}",
+                                               trailer->checkpoint_number, newest->number)
+                                 : "fails its checksum");
+  }
+  return std::nullopt;
 }
 
 void DatabaseFile::commit_checkpoint(CheckpointMetadata metadata, const CheckpointPlan& plan,
                                      PageSource read_source_page, const PaceFunction& pace) {
   QUORATE_CHECK(pending_ == nullptr);
-  pending_ = std::make_shared<const Checkpoint>(
-      Checkpoint{get_checkpoint()->number + 1, std::move(metadata), plan.layout});
+  const std::shared_ptr<const Checkpoint> previous = get_checkpoint();
+  Checkpoint next{previous->number + 1, std::move(metadata), plan.layout, previous->skipped_numbers};
+  if (previous->number > 0 && !std::exchange(has_skipped_numbers_, true)) {
+    next.skipped_numbers.push_back({next.number, next.number + draw_skipped_number_count()});
+    next.number = next.skipped_numbers.back().end;
+  }
+  {
+    const std::scoped_lock lock(mutex_);
+    pending_ = std::make_shared<const Checkpoint>(std::move(next));
+  }
 
   if (const uint64_t size = get_page_offset(plan.layout.page_count + 1); database_->get_size() < size) {
     database_->resize(size);
@@ -121,8 +151,10 @@ void DatabaseFile::write_database_pages(const PaceFunction& pace,
   writer.finish();
 }
 
+// The header page comes last, so that a copy which begins with a checkpoint's header has its other pages too.
 void DatabaseFile::copy_journal(PageWriter& writer) {
   std::vector<AlignedPage> pages;
+  std::optional<AlignedPage> header_page;
   for (PageNumber position = 1; position <= journal_page_count_;) {
     pages.resize(std::min<size_t>(PageWriter::kMaxBatchPageCount, journal_page_count_ + 1 - position));
     read_exactly(*journal_, directory_, kJournalFileName, position, get_bytes(pages));
@@ -132,10 +164,16 @@ void DatabaseFile::copy_journal(PageWriter& writer) {
         throw CorruptionError(fmt::format("page {} of {} is damaged or is not from checkpoint {}", position,
                                           (directory_ / kJournalFileName).string(), pending_->number));
       }
-      std::ranges::copy(page.bytes, writer.add_page(trailer->number).begin());
+      if (trailer->number == kHeaderPage) {
+        header_page = page;
+      } else {
+        std::ranges::copy(page.bytes, writer.add_page(trailer->number).begin());
+      }
       ++position;
     }
   }
+  writer.finish();
+  if (header_page) std::ranges::copy(header_page->bytes, writer.add_page(kHeaderPage).begin());
 }
 
 // The first checkpoint journals its only page, so a database file with contents implies a manifest.

@@ -18,7 +18,10 @@ class DatabaseFile {
     uint32_t number = 0;
     CheckpointMetadata metadata;
     FileLayout layout;
+    std::vector<CheckpointRange> skipped_numbers;
 
+    // Whether `other_number` is that of this checkpoint or of one that preceded it.
+    bool has_number_in_history(uint32_t other_number) const;
     CheckpointManifest make_manifest() const;
   };
   using PageSource = absl::FunctionRef<void(PageNumber, PageSpan)>;
@@ -41,6 +44,7 @@ class DatabaseFile {
 
  private:
   void write_database_pages(const PaceFunction& pace, absl::FunctionRef<void(PageWriter&)> add_pages);
+  std::optional<std::string> describe_invalid_page(PageNumber number, std::span<const char> bytes) const;
   void copy_journal(PageWriter& writer);
   void create_database();
   void check_database();
@@ -51,13 +55,14 @@ class DatabaseFile {
   std::unique_ptr<File> database_;
   std::unique_ptr<File> journal_;
 
-  // The committed checkpoint whose journal has not been applied.
-  std::shared_ptr<const Checkpoint> pending_;
+  bool has_skipped_numbers_ = false;  // In this run.
   uint32_t journal_page_count_ = 0;
   std::atomic<uint64_t> overwrite_sequence_ = 0;  // Odd while the database file is being written.
 
   mutable std::mutex mutex_;
   std::shared_ptr<const Checkpoint> checkpoint_;
+  // The checkpoint whose journal has not been applied. The writing thread reads it without the mutex.
+  std::shared_ptr<const Checkpoint> pending_;
 };
 
 }  // namespace quorate::storage

@@ -11,6 +11,7 @@
 #include "base/error.h"
 #include "base/file.h"
 #include "base/file_system_features.h"
+#include "storage/records/record_data_file.h"
 #include "storage/records/record_store.h"
 #include "storage/records/record_store_options.h"
 #include "storage/records/scan_page.h"
@@ -26,7 +27,7 @@ void check_store_status(const rocksdb::Status& status, const std::filesystem::pa
   if (status.ok()) [[likely]]
     return;
   const std::string message = describe_store_failure(path, status.ToString());
-  if (status.IsCorruption() || status.IsPathNotFound()) throw CorruptionError(message);
+  if (is_record_damage(status) || status.IsPathNotFound()) throw CorruptionError(message);
   throw StorageError(message);
 }
 
@@ -41,30 +42,79 @@ struct StoreState {
   Index applied_index;
 };
 
+std::vector<rocksdb::ColumnFamilyDescriptor> describe_families(const RecordStoreOptions& options) {
+  return {{rocksdb::kDefaultColumnFamilyName, options.transient}, {"permanent", options.permanent}};
+}
+
+Index read_family_index(rocksdb::DB& database, rocksdb::ColumnFamilyHandle& family) {
+  std::string state;
+  const rocksdb::Status status = database.Get({}, &family, kStateKey, &state);
+  if (status.IsNotFound()) return {};
+  check_store_status(status, database.GetName());
+  if (const auto version = Decoder(state).read<uint32_t>(); version != kRecordStoreFormatVersion) {
+    throw StorageError(describe_store_failure(
+        database.GetName(), fmt::format("it has format version {}, but this release reads version {}",
+                                        version, kRecordStoreFormatVersion)));
+  }
+  return decode<StoreState>(state).applied_index;
+}
+
+Index read_stored_index(rocksdb::DB& database, rocksdb::ColumnFamilyHandle& transient,
+                        rocksdb::ColumnFamilyHandle& permanent) {
+  const Index index = read_family_index(database, transient);
+  if (index == read_family_index(database, permanent)) return index;
+  throw CorruptionError(
+      describe_store_failure(database.GetName(), "its column families have different applied indexes"));
+}
+
+// A store without data files may be partly created.
+Index read_closed_store_index(const std::filesystem::path& directory) {
+  constexpr size_t kMemoryBytes = 4 * kMiB;
+  constexpr int kMaxOpenFileCount = 20;
+  if (std::ranges::none_of(get_posix_file_system().list_directory(directory), is_record_data_file)) return {};
+  RecordStoreOptions options = make_record_store_options(kMemoryBytes);
+  options.database.create_if_missing = options.database.create_missing_column_families = false;
+  options.database.use_direct_io_for_flush_and_compaction = false;
+  options.database.max_open_files = kMaxOpenFileCount;
+  std::vector<rocksdb::ColumnFamilyHandle*> families;
+  rocksdb::DB* opened = nullptr;
+  const rocksdb::Status status = rocksdb::DB::OpenForReadOnly(options.database, directory,
+                                                              describe_families(options), &families, &opened);
+  // These report a missing file or column family.
+  if (status.IsNotFound() || status.IsInvalidArgument())
+    throw CorruptionError(describe_store_failure(directory, status.ToString()));
+  check_store_status(status, directory);
+  const std::unique_ptr<rocksdb::DB> database(opened);
+  const std::unique_ptr<rocksdb::ColumnFamilyHandle> transient(families[0]);
+  const std::unique_ptr<rocksdb::ColumnFamilyHandle> permanent(families[1]);
+  return read_stored_index(*database, *transient, *permanent);
+}
+
 }  // namespace
 
-RecordDatabase::RecordDatabase(const std::filesystem::path& directory, size_t memory_bytes)
+void check_record_database(const std::filesystem::path& directory, Index min_index) {
+  if (const Index index = read_closed_store_index(directory); index < min_index) {
+    throw CorruptionError(describe_store_failure(
+        directory, fmt::format("its records end at index {}, before index {}", index, min_index)));
+  }
+}
+
+RecordDatabase::RecordDatabase(const std::filesystem::path& directory, size_t memory_bytes, Index min_index)
     : directory_(directory), permanent_keys_(memory_bytes / kMemoryBytesPerKeyFilterByte) {
   get_posix_file_system().create_directory(directory);
+  check_record_database(directory, min_index);
   RecordStoreOptions options =
       make_record_store_options(memory_bytes - memory_bytes / kMemoryBytesPerKeyFilterByte);
   options.database.use_direct_io_for_flush_and_compaction &= supports_direct_io(directory);
   options.permanent.compaction_filter_factory = filter_factory_;
   std::vector<rocksdb::ColumnFamilyHandle*> families;
   rocksdb::DB* database = nullptr;
-  check_status(rocksdb::DB::Open(
-      options.database, directory,
-      {{rocksdb::kDefaultColumnFamilyName, options.transient}, {"permanent", options.permanent}}, &families,
-      &database));
+  check_status(
+      rocksdb::DB::Open(options.database, directory, describe_families(options), &families, &database));
   rocksdb_.reset(database);
   transient_.reset(families[0]);
   permanent_.reset(families[1]);
-
-  initial_index_ = read_stored_index(*transient_);
-  if (initial_index_ != read_stored_index(*permanent_)) {
-    throw CorruptionError(
-        describe_store_failure(directory_, "its column families have different applied indexes"));
-  }
+  initial_index_ = read_stored_index(*rocksdb_, *transient_, *permanent_);
 }
 
 RecordDatabase::Snapshot RecordDatabase::open_snapshot() const {
@@ -209,17 +259,6 @@ void RecordDatabase::scan_family(const Snapshot& snapshot, std::string_view begi
     if (records.size() == max_count || value_bytes >= kMaxScanPageBytes) break;
   }
   check_status(iterator->status());
-}
-
-Index RecordDatabase::read_stored_index(rocksdb::ColumnFamilyHandle& family) const {
-  const std::optional<std::string> state = read_value(nullptr, family, kStateKey);
-  if (!state) return {};
-  if (const auto version = Decoder(*state).read<uint32_t>(); version != kRecordStoreFormatVersion) {
-    throw StorageError(describe_store_failure(
-        directory_, fmt::format("it has format version {}, but this release reads version {}", version,
-                                kRecordStoreFormatVersion)));
-  }
-  return decode<StoreState>(*state).applied_index;
 }
 
 void RecordDatabase::check_status(const rocksdb::Status& status) const {

@@ -17,7 +17,8 @@ class RecordDatabase {
  public:
   using Snapshot = std::shared_ptr<const rocksdb::Snapshot>;
 
-  RecordDatabase(const std::filesystem::path& directory, size_t memory_bytes);
+  // Throws as check_record_database does, before it changes any file.
+  RecordDatabase(const std::filesystem::path& directory, size_t memory_bytes, Index min_index);
 
   // The index of the last write_records before this process opened the database.
   Index get_initial_index() const { return initial_index_; }
@@ -50,7 +51,6 @@ class RecordDatabase {
                                                    rocksdb::ColumnFamilyHandle& family) const;
   void scan_family(const Snapshot& snapshot, std::string_view begin, std::string_view end, size_t max_count,
                    std::vector<Record>& records) const;
-  Index read_stored_index(rocksdb::ColumnFamilyHandle& family) const;
   void check_status(const rocksdb::Status& status) const;
 
   const std::filesystem::path directory_;
@@ -61,6 +61,10 @@ class RecordDatabase {
   Index initial_index_;
   KeyFilter permanent_keys_;  // Its thread reads the members above.
 };
+
+// Throws CorruptionError if the store in `directory` cannot be opened, or ends before `min_index`. Changes no
+// file, whereas opening it for writes deletes the tables that a lost or shortened MANIFEST does not list.
+void check_record_database(const std::filesystem::path& directory, Index min_index);
 
 // Reads all of a table file (*.sst) of an export. Throws CorruptionError if a block fails its checksum.
 void verify_record_table(const std::filesystem::path& path);

@@ -4,9 +4,12 @@
 #include <condition_variable>
 #include <map>
 #include <random>
+#include <set>
 
+#include "base/file.h"
 #include "base/thread.h"
 #include "base/wakeup.h"
+#include "storage/records/checkpoint_records.h"
 #include "storage/records/record_database.h"
 #include "storage/records/record_store_options.h"
 #include "storage/records/write_buffer.h"
@@ -31,8 +34,10 @@ size_t draw_segment_bytes(size_t memory_bytes) {
 struct RecordStore::State {
   using Base = RecordDatabase::Snapshot;
 
-  State(const std::filesystem::path& directory, size_t memory_bytes)
-      : database(directory, memory_bytes), segment_bytes(draw_segment_bytes(memory_bytes)) {}
+  State(std::filesystem::path store_directory, size_t memory_bytes, Index min_index)
+      : directory(std::move(store_directory)),
+        database(directory, memory_bytes, min_index),
+        segment_bytes(draw_segment_bytes(memory_bytes)) {}
   ~State() { flush_wakeup.close(); }
 
   // `own_base` is an element of `snapshot_bases`, or null.
@@ -55,20 +60,30 @@ struct RecordStore::State {
     });
   }
 
-  // Stops at the index of each open snapshot, to give it a base.
-  void flush_commits(size_t retained_bytes) {
+  // Stops at the index of each open snapshot, to give it a base, and at each checkpoint, to export it.
+  void flush_commits(size_t retained_bytes, Index max_index = kMaxIndex) {
     const std::lock_guard flush_lock(flush_mutex);
-    const Index last_index = applied_index;
+    const Index last_index = std::clamp(max_index, stored_index, applied_index.load());
     do {
       std::unique_lock lock(mutex);
       const auto next_snapshot = snapshot_bases.upper_bound(stored_index);
-      const Index index =
+      Index index =
           next_snapshot == snapshot_bases.end() ? last_index : std::min(next_snapshot->first, last_index);
+      if (const auto next = checkpoint_indexes.upper_bound(stored_index); next != checkpoint_indexes.end())
+        index = std::min(index, *next);
+      const bool leaves_checkpoint = index > stored_index && checkpoint_indexes.contains(stored_index);
       lock.unlock();
+      if (leaves_checkpoint) export_checkpoint();
       store_writes(index);
     } while (stored_index < last_index);
     buffer.release_segments(retained_bytes);
     database.flush();
+  }
+
+  void export_checkpoint() {
+    database.flush();
+    database.export_to(get_checkpoint_records_path(directory, stored_index));
+    get_posix_file_system().flush_directory(directory.parent_path());
   }
 
   void store_writes(Index index) {
@@ -87,19 +102,21 @@ struct RecordStore::State {
   }
 
   // The last stored segment stays, since the master looks up recent jobs and request IDs most.
-  void flush_commits() { flush_commits(2 * segment_bytes); }
+  void flush_commits(Index max_index = kMaxIndex) { flush_commits(2 * segment_bytes, max_index); }
 
+  const std::filesystem::path directory;
   RecordDatabase database;
   const size_t segment_bytes;
   WriteBuffer buffer{segment_bytes};
   std::atomic<Index> applied_index = database.get_initial_index();
 
   std::mutex flush_mutex;
-  std::mutex mutex;                    // Locked after `flush_mutex`. Guards the next three.
+  std::mutex mutex;                    // Locked after `flush_mutex`. Guards the next four.
   Index stored_index = applied_index;  // Changes under both mutexes.
   Base newest_base = database.open_snapshot();
   // One for each open snapshot, by its index. It is null while `newest_base` is not ahead of the snapshot.
   std::multimap<Index, Base> snapshot_bases;
+  std::set<Index> checkpoint_indexes;  // Of the durable page checkpoint, and of a running one.
   std::condition_variable writes_stored;
 
   Wakeup flush_wakeup;
@@ -138,8 +155,12 @@ class RecordStore::Snapshot final : public RecordReader {
   std::multimap<Index, State::Base>::iterator entry_;
 };
 
-RecordStore::RecordStore(const std::filesystem::path& directory, size_t memory_bytes)
-    : state_(std::make_unique<State>(directory, memory_bytes)) {}
+RecordStore::RecordStore(const std::filesystem::path& directory, size_t memory_bytes,
+                         std::optional<Index> checkpoint_index) {
+  if (checkpoint_index) revert_records(directory, *checkpoint_index);
+  state_ = std::make_unique<State>(directory, memory_bytes, checkpoint_index.value_or(Index()));
+  if (checkpoint_index) begin_checkpoint(*checkpoint_index);
+}
 
 RecordStore::~RecordStore() = default;
 
@@ -201,6 +222,24 @@ void RecordStore::flush() {
   state_->flush_commits();
 }
 
+void RecordStore::begin_checkpoint(Index index) {
+  const std::lock_guard lock(state_->mutex);
+  state_->checkpoint_indexes.insert(index);
+}
+
+void RecordStore::flush_checkpoint(Index index) {
+  state_->flush_commits(index);
+}
+
+void RecordStore::end_checkpoint(Index index) {
+  std::unique_lock lock(state_->mutex);
+  const Index previous_index = *state_->checkpoint_indexes.begin();
+  if (previous_index == index) return;
+  state_->checkpoint_indexes.erase(previous_index);
+  lock.unlock();
+  std::filesystem::remove_all(get_checkpoint_records_path(state_->directory, previous_index));
+}
+
 Duration RecordStore::get_flush_cpu_time() {
   return get_thread_cpu_time(state_->flush_thread);
 }
@@ -215,8 +254,11 @@ uint64_t RecordStore::get_permanent_bytes() const {
 }
 
 void RecordStore::export_to(const std::filesystem::path& directory) {
+  const Index index = get_applied_index();
   flush();
   state_->database.export_to(directory);
+  // The export copies RocksDB's MANIFEST from disk, which the open store never reads again.
+  check_record_database(directory, index);
 }
 
 }  // namespace quorate::storage

@@ -1,6 +1,6 @@
 // Key-value records: request IDs, jobs and sequences. As with pages, an entry's writes are first installed,
 // and then committed or discarded. The store is derived from the log and has no write-ahead log of its own,
-// so a crash takes it back to some earlier commit, never before the last flush.
+// so a crash takes it back to some earlier commit, never before the last checkpoint.
 #pragma once
 
 #include <filesystem>
@@ -37,7 +37,10 @@ class RecordReader {
 // As a RecordReader, it sees the last commit.
 class RecordStore : public RecordReader {
  public:
-  RecordStore(const std::filesystem::path& directory, size_t memory_bytes);
+  // With `checkpoint_index`, the index of the page checkpoint, the store reverts to that index if it can, and
+  // throws CorruptionError if it ends before it.
+  RecordStore(const std::filesystem::path& directory, size_t memory_bytes,
+              std::optional<Index> checkpoint_index = std::nullopt);
   // Does not flush.
   ~RecordStore() override;
 
@@ -69,6 +72,11 @@ class RecordStore : public RecordReader {
 
   // Blocks until all earlier commits are durable.
   void flush();
+  // The steps of a page checkpoint at `index`; see checkpoint_records.h. Call begin_checkpoint before any
+  // commit above `index`, flush_checkpoint before the pages' commit point, and end_checkpoint after it.
+  void begin_checkpoint(Index index);
+  void flush_checkpoint(Index index);
+  void end_checkpoint(Index index);
   // The CPU time that background flushes have used outside RocksDB's threads. Makes a system call.
   Duration get_flush_cpu_time();
   // Flushes, so that no crash or export keeps the removal and loses an earlier commit. Then rewrites the
@@ -77,14 +85,15 @@ class RecordStore : public RecordReader {
   void remove_permanent_records(std::function<bool(std::string_view key)> should_remove);
   // The size of the files that hold the records of kPermanentRecordKind.
   uint64_t get_permanent_bytes() const;
-  // Creates `directory` as a consistent copy that shares its files with the store by hard links.
+  // Creates `directory` as a consistent copy that shares its files with the store by hard links. Throws
+  // CorruptionError if the copy would not open at the last commit.
   void export_to(const std::filesystem::path& directory);
 
  private:
   struct State;
   class Snapshot;
 
-  const std::unique_ptr<State> state_;
+  std::unique_ptr<State> state_;
 };
 
 }  // namespace quorate::storage

@@ -1,5 +1,6 @@
 #include "storage/records/record_store_options.h"
 
+#include <absl/strings/match.h>
 #include <rocksdb/cache.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/listener.h>
@@ -33,6 +34,8 @@ class ForwardingLogger final : public rocksdb::Logger {
   void Logv(const char* format, va_list arguments) override {
     std::array<char, kKiB> message{};
     std::vsnprintf(message.data(), message.size(), format, arguments);
+    // RocksDB logs two steps of every export as warnings.
+    if (absl::StrContains(message.data(), "File Deletions ")) return;
     spdlog::warn("record store: {}", message.data());
   }
   void LogHeader(const char* /*format*/, va_list /*arguments*/) override {}
@@ -42,7 +45,7 @@ class ForwardingLogger final : public rocksdb::Logger {
 class DamageListener final : public rocksdb::EventListener {
  public:
   void OnBackgroundError(rocksdb::BackgroundErrorReason reason, rocksdb::Status* error) override {
-    if (reason != rocksdb::BackgroundErrorReason::kCompaction || !error->IsCorruption()) return;
+    if (reason != rocksdb::BackgroundErrorReason::kCompaction || !is_record_damage(*error)) return;
     report_damage(CorruptionError("record store: " + error->ToString()));
     *error = rocksdb::Status::OK();
   }
@@ -96,6 +99,14 @@ rocksdb::BlockBasedTableOptions make_table_options(size_t cache_bytes) {
 }
 
 }  // namespace
+
+// RocksDB keeps only the text of errno.
+bool is_record_damage(const rocksdb::Status& status) {
+  if (!status.IsIOError()) return status.IsCorruption();
+  const std::string text = status.ToString();
+  return (absl::StrContains(text, "While pread") || absl::StrContains(text, "While reading")) &&
+         text.ends_with(std::generic_category().message(EIO));
+}
 
 // The buffer has two to four segments. A flush copies one into a batch, and that into a memtable.
 size_t get_max_segment_bytes(size_t memory_bytes) {

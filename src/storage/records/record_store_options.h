@@ -17,4 +17,7 @@ size_t get_max_segment_bytes(size_t memory_bytes);
 // Half of `memory_bytes` goes to the cache of filters, indexes and data. The rest is for recent writes.
 RecordStoreOptions make_record_store_options(size_t memory_bytes);
 
+// Whether `status` reports a failed checksum, or a sector that the disk cannot read.
+bool is_record_damage(const rocksdb::Status& status);
+
 }  // namespace quorate::storage

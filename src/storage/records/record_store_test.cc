@@ -63,6 +63,41 @@ TEST_F(RecordStoreTest, RemovalIsDurableTogetherWithEarlierApplies) {
   EXPECT_EQ(store.scan_records("r", "s", 100).size(), 10);
 }
 
+TEST_F(RecordStoreTest, RevertsToTheLastCompletedCheckpoint) {
+  for (const bool completes_checkpoint : {false, true}) {
+    const std::filesystem::path path = get_path(std::to_string(completes_checkpoint));
+    {
+      RecordStore store(path, kMemoryBytes, Index());
+      for (uint64_t index = 1; index <= 5000; ++index) {
+        apply_counter(store, index);
+        if (index == 1000 || index == 3000) store.begin_checkpoint({index});
+        if (index != 2000 && index != 4000) continue;
+        store.flush_checkpoint({index - 1000});
+        if (index == 2000 || completes_checkpoint) store.end_checkpoint({index - 1000});
+      }
+      store.flush();
+    }
+    const Index checkpoint_index{completes_checkpoint ? 3000U : 1000U};
+    const RecordStore store(path, kMemoryBytes, checkpoint_index);
+    EXPECT_EQ(store.get_applied_index(), checkpoint_index);
+    expect_consistent_counter(store);
+  }
+  EXPECT_EQ(get_posix_file_system().list_directory(directory_.get_path()).size(), 2);
+}
+
+TEST_F(RecordStoreTest, ExportDetectsADamagedManifest) {
+  RecordStore store(get_path(), kMemoryBytes);
+  apply_counter(store, 1);
+  store.flush();
+  for (const std::string& name : get_posix_file_system().list_directory(get_path())) {
+    if (name.starts_with("MANIFEST"))
+      get_posix_file_system()
+          .open_file(get_path() / name, Caching::kBuffered)
+          ->write_at(20, std::string("bad"));
+  }
+  EXPECT_THROW(store.export_to(get_path("export")), CorruptionError);
+}
+
 TEST_F(RecordStoreTest, KeyFilterHidesNoRecordWhileItIsBuilt) {
   constexpr uint64_t kLastIndex = 20'000;
   RecordStore store(get_path(), kMemoryBytes);

@@ -1,0 +1,160 @@
+"""A node detects files that are old, mixed or unreadable, and never serves a state that did not exist."""
+
+import contextlib
+import shutil
+
+import psycopg
+import pytest
+
+from support.database_file import PAGE_BYTES, find_database_file, flip_stored_bit
+from support.disk_faults import DiskFaults
+from support.sql import make_series
+from support.waiting import wait_until
+
+THREE_NODES = ("a1", "b1", "c1")
+OLD_PART_BYTES = 16 * PAGE_BYTES
+SCHEMA = """CREATE TABLE items (note TEXT); INSERT INTO items VALUES ('first-note');
+            CREATE PROCEDURE add_item(note TEXT) AS $$ INSERT INTO items VALUES (:note); $$"""
+
+
+def start_with_schema(deploy, *node_names):
+    deployment = deploy(*node_names)
+    deployment.set_keys(memory_limit="256MiB")
+    deployment.start_nodes()
+    deployment.nodes[0].query(f"{SCHEMA}; SELECT 1")
+    deployment.nodes[0].query("UPDATE items SET note = note WITH (request_id = 'first-request')")
+    return deployment
+
+
+def stop_current_node(deployment, node):
+    query_until_available(node, "SELECT count(*) FROM items")
+    deployment.stop_node(node)
+
+
+def query_until_available(node, statement):
+    def try_query():
+        with contextlib.suppress(psycopg.OperationalError):
+            return [node.query(statement)]
+
+    return wait_until(try_query, f"{node.name} answers")[0]
+
+
+def accept_loss(deployment, node):
+    deployment.start_node(node)
+    wait_until(lambda: node.is_healthy() or "lost data" in str(node.get_status()), "recovery has begun")
+    assert not node.is_healthy()
+    deployment.stop_node(node)
+    (node.data_directory / "has_lost_commits").unlink()
+
+
+def make_large_insert(number):
+    return (f"INSERT INTO items VALUES ('row-{number}') RETURNING zeroblob(400000) "
+            f"WITH (request_id = 'id-{number}')")
+
+
+def damage_log_behind_records(deploy):
+    """Returns a stopped node whose record store has flushed entries that its log has lost."""
+    deployment = start_with_schema(deploy)
+    (node,) = deployment.nodes
+    deployment.stop_node(node)
+    deployment.start_nodes()
+    old_files = set(node.data_directory.glob("state/records/*.blob"))
+    node.query("SELECT enqueue('add_item', 'job')")
+    for number in range(8):
+        node.query(make_large_insert(number))
+    wait_until(lambda: len(set(node.data_directory.glob("state/records/*.blob")) - old_files) > 1,
+               "the record store has flushed")
+    deployment.kill_node(node)
+    (segment,) = (path for path in node.data_directory.glob("log/*.log") if b"row-0" in path.read_bytes())
+    flip_stored_bit(segment, "row-0")
+    return deployment, node
+
+
+def test_accepted_loss_also_drops_the_request_ids_of_the_lost_entries(deploy):
+    deployment, node = damage_log_behind_records(deploy)
+    accept_loss(deployment, node)
+    deployment.start_nodes()
+    node.query(make_large_insert(0))
+    wait_until(lambda: node.get_status()["pending_job_count"] == 0, "the job has run")
+    assert node.query("SELECT note FROM items ORDER BY note") == [("first-note",), ("job",), ("row-0",)]
+    deployment.stop_node(node)
+    assert not list(node.data_directory.glob("state/records_*"))
+
+
+def test_master_exits_if_its_records_are_ahead_of_its_log(deploy):
+    deployment, node = damage_log_behind_records(deploy)
+    for path in node.data_directory.glob("state/records_*"):
+        shutil.rmtree(path)
+    accept_loss(deployment, node)
+    assert deployment.start_node(node).wait(timeout=20) == 1
+    assert "records of lost entries" in node.read_log()
+
+
+@pytest.mark.parametrize("pattern", ["CURRENT", "MANIFEST-*"])
+def test_record_tables_survive_the_loss_of_their_catalog(deploy, pattern):
+    deployment = start_with_schema(deploy)
+    (node,) = deployment.nodes
+    deployment.stop_node(node)
+    directory = node.data_directory / "state/records"
+    path = max(directory.glob(pattern))
+    contents = path.read_bytes()
+    if pattern == "CURRENT":
+        path.unlink()
+    else:
+        path.write_bytes(contents[:-20])
+    assert deployment.start_node(node).wait(timeout=20) == 1
+    path.write_bytes(contents)
+    deployment.start_nodes()
+    with pytest.raises(psycopg.errors.InvalidParameterValue):
+        node.query("DELETE FROM items WITH (request_id = 'first-request')")
+
+
+@pytest.mark.parametrize("restart_count", [0, 2])
+def test_copy_with_pages_of_a_later_checkpoint_gives_no_wrong_rows(deploy, tmp_path, restart_count):
+    deployment = start_with_schema(deploy, *THREE_NODES)
+    peer, _, node = deployment.nodes
+    peer.query("CREATE TABLE receipts (id INTEGER PRIMARY KEY, note TEXT);"
+               f"INSERT INTO receipts SELECT i, '{'x' * 100}' FROM ({make_series(2000)}) AS numbers")
+    stop_current_node(deployment, node)
+    shutil.copytree(node.data_directory, tmp_path / "copy")
+    deployment.start_node(node)
+    query_until_available(node, f"UPDATE receipts SET note = '{'y' * 400}' WHERE id = 1500")
+    stop_current_node(deployment, node)
+    later_pages = find_database_file(node).read_bytes()[OLD_PART_BYTES:]
+    shutil.rmtree(node.data_directory)
+    (tmp_path / "copy").rename(node.data_directory)
+    with find_database_file(node).open("r+b") as file:
+        file.seek(OLD_PART_BYTES)
+        file.write(later_pages)
+    for _ in range(restart_count):
+        deployment.start_node(node)
+        stop_current_node(deployment, node)
+    deployment.start_node(node)
+    assert query_until_available(node, "SELECT count(*) FROM receipts") == [(2000,)]
+
+
+@pytest.mark.parametrize("pattern, text", [
+    ("state/pages/database.sqlite", b"first-note"), ("state/pages/database.sqlite", b"SQLite format"),
+    ("state/records/*.sst", b"first-request"), ("log/*.log", b"127.0.0.1")])
+def test_unreadable_sector_is_repaired_from_a_peer(deploy, tmp_path, pattern, text):
+    deployment = start_with_schema(deploy, *THREE_NODES)
+    node = deployment.nodes[-1]
+    stop_current_node(deployment, node)
+    faults = DiskFaults(tmp_path / "faults")
+    path = max(path for path in node.data_directory.glob(pattern) if text in path.read_bytes())
+    faults.make_unreadable(path, path.read_bytes().index(text))
+    deployment.start_node(node, env=faults.environment)
+    assert query_until_available(node, "SELECT note FROM items") == [("first-note",)]
+    assert "Input/output error" in node.read_log()
+
+
+def test_node_restarts_if_the_first_flush_of_its_directory_fails(deploy, tmp_path):
+    deployment = start_with_schema(deploy)
+    (node,) = deployment.nodes
+    deployment.kill_node(node)
+    faults = DiskFaults(tmp_path / "faults")
+    faults.fail_next_flush(str(node.data_directory))
+    process = deployment.start_node(node, env=faults.environment)
+    wait_until(lambda: node.is_healthy() or process.poll() is not None, "the node serves or has exited")
+    assert "restarting after a failure: cannot flush" in node.read_log()
+    assert node.query("SELECT note FROM items") == [("first-note",)]
