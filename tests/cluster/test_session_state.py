@@ -48,7 +48,7 @@ def test_rollback_to_keeps_the_request_id(connection, items):
         connection.execute(block)
     with pytest.raises(errors.InvalidParameterValue):
         connection.execute(f"ROLLBACK TO s; INSERT INTO {items} (amount) VALUES (1)")
-        connection.execute("COMMIT")
+    assert connection.execute("COMMIT").statusmessage == "ROLLBACK"
     assert count_rows(connection, items) == 1
 
 
