@@ -17,6 +17,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} holds commits that the cluster lacks. Keep its data directory."
 
+      - alert: QuorateIrreproducibleEntry
+        expr: quorate_has_irreproducible_entry == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "No node that {{ $labels.instance }} reaches can execute an entry of the log. Keep all data directories."
+
       - alert: QuorateNodeDown
         expr: up{job="quorate"} == 0
         for: 1m

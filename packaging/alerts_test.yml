@@ -6,6 +6,7 @@ tests:
       - {series: 'up{job="quorate", cluster="good", instance="a1"}', values: 1x20}
       - {series: 'quorate_is_master{cluster="good", instance="a1"}', values: 1x20}
       - {series: 'quorate_has_conflicting_commits{cluster="good", instance="a1"}', values: 0x20}
+      - {series: 'quorate_has_irreproducible_entry{cluster="good", instance="a1"}', values: 0x20}
       - {series: 'quorate_can_serve{cluster="good", instance="a1"}', values: 1x20}
       - {series: 'quorate_unreachable_voters{cluster="good", instance="a1"}', values: 0x20}
       - {series: 'quorate_term{cluster="good", instance="a1"}', values: 1x10 2x10}
@@ -19,6 +20,7 @@ tests:
 
       - {series: 'quorate_is_master{cluster="bad", instance="a1"}', values: 1x20}
       - {series: 'quorate_has_conflicting_commits{cluster="bad", instance="a1"}', values: 1x20}
+      - {series: 'quorate_has_irreproducible_entry{cluster="bad", instance="a1"}', values: 1x20}
       - {series: 'quorate_can_serve{cluster="bad", instance="a1"}', values: 0x20}
       - {series: 'quorate_unreachable_voters{cluster="bad", instance="a1"}', values: 2x20}
       - {series: 'quorate_term{cluster="bad", instance="a1"}', values: 1+1x20}
@@ -40,6 +42,7 @@ tests:
           - {labels: '{alertname="QuorateNoMaster", cluster="down"}', value: 1}
           - {labels: '{alertname="QuorateNodeDown", cluster="down"}', value: 1}
           - {labels: '{alertname="QuorateConflictingCommits", cluster="bad"}', value: 1}
+          - {labels: '{alertname="QuorateIrreproducibleEntry", cluster="bad"}', value: 1}
           - {labels: '{alertname="QuorateNodeNotServing", cluster="bad"}', value: 1}
           - {labels: '{alertname="QuorateVoterUnreachable", cluster="bad"}', value: 1}
           - {labels: '{alertname="QuorateFrequentElections", cluster="bad"}', value: 1}

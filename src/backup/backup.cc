@@ -35,43 +35,68 @@ Index copy_running_node(const ClusterConfig& config, const CopyOptions& options,
   }
 }
 
-Index copy_stopped_node(const ClusterConfig& config, const CopyOptions& options, const fs::path& directory) {
+CopyResult copy_stopped_node(const ClusterConfig& config, const CopyOptions& options,
+                             const fs::path& directory) {
   if (!fs::exists(options.data_directory / "identity"))
     throw ConfigError(fmt::format("{} is not a data directory", options.data_directory.string()));
   const node::DataDirectory data_directory(get_posix_file_system(), options.data_directory, config.name,
                                            options.node_name);
   const storage::Log log(data_directory.get_file_system(), data_directory.get_log_path());
-  if (log.has_lost_batches()) report_step("warning: the log is damaged after index {}", log.get_end().index);
+  std::vector<std::string> losses;
+  if (log.has_lost_batches())
+    losses.push_back(fmt::format("the log is damaged after index {}", log.get_end().index));
   if (data_directory.has_lost_commits() || log.get_end() == LogPosition())
-    report_step("warning: the node has lost data or has no log, so the copy may lack acknowledged writes");
+    losses.emplace_back("the node has lost data or has no log");
   report_step("copying {}", data_directory.get_state_path().string());
   node::copy_state(data_directory.get_state_path(), directory);
   const std::string differences = node::describe_library_change(data_directory.get_state_path());
-  node::OfflineReplica replica(directory, make_replay_reporter());
+  std::atomic<uint64_t> difference_count = 0;
+  const execution::Engine::Salvage salvage{data_directory.get_state_path(), [&](const std::string& text) {
+                                             ++difference_count;
+                                             fmt::print(stderr, "warning: {}\n", text);
+                                           }};
+  node::OfflineReplica replica(directory, make_replay_reporter(),
+                               options.is_salvage ? std::optional(salvage) : std::nullopt);
   try {
-    if (node::has_position(log, replica.get_position())) node::replay_log(log, log.get_end().index, replica);
+    if (log.get_start().index > replica.get_position().index) {
+      losses.push_back(fmt::format("the log starts at index {}, after the checkpoint at index {}",
+                                   log.get_start().index, replica.get_position().index));
+    } else if (node::has_position(log, replica.get_position())) {
+      node::replay_log(log, log.get_end().index, replica);
+    }
   } catch (const node::ReplayError& error) {
     if (!differences.empty())
       throw node::ReplayError(fmt::format(
-          "{}; the node had {}. Copy it with the earlier release and libraries", error.what(), differences));
-    // The node could not reproduce that batch either, so it voted for none from there on.
-    report_step("warning: {}; the backup ends before it", error.what());
+          "{}; the node had {}. Copy it with the earlier release and libraries, or else add --salvage",
+          error.what(), differences));
+    losses.push_back(fmt::format("{}, so the copy ends before it", error.what()));
   }
+  if (difference_count > 0)
+    losses.push_back(fmt::format("{} of the log's commands were not reproduced", difference_count.load()));
   if (replica.get_position().index == Index()) throw ConfigError("the data directory holds no data");
   replica.write_checkpoint();
-  return replica.get_position().index;
+  return {replica.get_position().index, std::move(losses)};
 }
 
 }  // namespace
 
-Index copy_node(const ClusterConfig& config, const CopyOptions& options, const fs::path& directory) {
-  return (options.data_directory.empty() ? copy_running_node : copy_stopped_node)(config, options, directory);
+CopyResult copy_node(const ClusterConfig& config, const CopyOptions& options, const fs::path& directory) {
+  if (options.data_directory.empty()) return {copy_running_node(config, options, directory)};
+  return copy_stopped_node(config, options, directory);
 }
 
-Manifest back_up_node(const ClusterConfig& config, const CopyOptions& options,
-                      const fs::path& output_directory) {
-  return write_backup(output_directory,
-                      [&](const fs::path& directory) { copy_node(config, options, directory); });
+BackupResult back_up_node(const ClusterConfig& config, const CopyOptions& options,
+                          const fs::path& output_directory) {
+  BackupResult result;
+  result.manifest = write_backup(output_directory, [&](const fs::path& directory) {
+    result.losses = copy_node(config, options, directory).losses;
+    if (result.losses.empty() || options.is_salvage) return;
+    throw StorageError(fmt::format(
+        "the backup may lack acknowledged writes: {}. Copy another node, or add --salvage to keep all that "
+        "this one has",
+        fmt::join(result.losses, "; ")));
+  });
+  return result;
 }
 
 }  // namespace quorate::backup

@@ -12,15 +12,29 @@ struct CopyOptions {
   std::filesystem::path data_directory;
   size_t max_bytes_per_second = 100 * kMiB;
   bool accepts_damaged_pages = false;
+  // With `data_directory`: executes the whole log, also the commands that have other effects than it records.
+  bool is_salvage = false;
 };
 
-// Writes a node's state to `directory`, and returns its commit index. The copy of a running node holds every
-// write that was acknowledged before the call.
-Index copy_node(const ClusterConfig& config, const CopyOptions& options,
-                const std::filesystem::path& directory);
+struct CopyResult {
+  Index commit_index;
+  // Why the copy of a stopped node may lack acknowledged writes, or hold them with other effects.
+  std::vector<std::string> losses;
+};
 
-// `output_directory` is as for write_backup.
-Manifest back_up_node(const ClusterConfig& config, const CopyOptions& options,
-                      const std::filesystem::path& output_directory);
+struct BackupResult {
+  Manifest manifest;
+  std::vector<std::string> losses;  // See CopyResult.
+};
+
+// Writes a node's state to `directory`. The copy of a running node holds every write that was acknowledged
+// before the call.
+CopyResult copy_node(const ClusterConfig& config, const CopyOptions& options,
+                     const std::filesystem::path& directory);
+
+// `output_directory` is as for write_backup. Throws StorageError for a copy with losses, unless `is_salvage`
+// is set.
+BackupResult back_up_node(const ClusterConfig& config, const CopyOptions& options,
+                          const std::filesystem::path& output_directory);
 
 }  // namespace quorate::backup

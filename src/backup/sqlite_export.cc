@@ -51,7 +51,9 @@ ExportResult export_node(const ClusterConfig& config, CopyOptions options, const
   options.accepts_damaged_pages = true;
   ExportResult result;
   result.damaged_tables = write_output_file(output_file, [&](const fs::path& copy_directory) {
-    result.commit_index = copy_node(config, options, copy_directory);
+    CopyResult copy = copy_node(config, options, copy_directory);
+    result.commit_index = copy.commit_index;
+    result.losses = std::move(copy.losses);
     return copy_directory;
   });
   return result;

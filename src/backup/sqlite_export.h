@@ -12,6 +12,7 @@ namespace quorate::backup {
 struct ExportResult {
   Index commit_index;
   std::vector<std::string> damaged_tables;  // These lack the rows of damaged pages.
+  std::vector<std::string> losses;          // See CopyResult.
 };
 
 ExportResult export_backup(const std::filesystem::path& backup_directory,

@@ -102,10 +102,15 @@ void add_rate_option(CLI::App& command, Options& options) {
 void add_copy_options(CLI::App& command, Options& options) {
   CLI::Option* node =
       command.add_option("--node", options.node_name, "The node to copy (default: the nearest follower)");
+  CLI::Option* data_directory =
+      command
+          .add_option("--data-dir", options.data_directory,
+                      "Copy this data directory of the stopped --node instead, with all of its log")
+          ->needs(node);
   command
-      .add_option("--data-dir", options.data_directory,
-                  "Copy this data directory of the stopped --node instead, with all of its log")
-      ->needs(node);
+      .add_flag("--salvage", options.is_salvage,
+                "Keep all that a damaged or irreproducible log gives; exits with 1 if anything may be lost")
+      ->needs(data_directory);
   add_rate_option(command, options);
 }
 
@@ -115,14 +120,22 @@ void print_backup(const backup::Manifest& manifest, const fs::path& directory) {
              static_cast<double>(manifest.get_total_bytes()) / kMiB);
 }
 
+void throw_if_incomplete(std::string_view output_name, const std::vector<std::string>& losses) {
+  if (losses.empty()) return;
+  throw std::runtime_error(fmt::format("the {} is written, but may lack acknowledged writes: {}", output_name,
+                                       fmt::join(losses, "; ")));
+}
+
 void add_backup_command(CLI::App& app) {
   const auto options = std::make_shared<Options>();
-  CLI::App& command = add_command(
-      app, "backup", "Take a consistent, verified backup of a running cluster",
-      "quorate backup --config cluster.toml --output /backups/2026-04-15", [options] {
-        print_backup(backup::back_up_node(load_source_cluster(*options), *options, options->output_path),
-                     options->output_path);
-      });
+  CLI::App& command =
+      add_command(app, "backup", "Take a consistent, verified backup of a running cluster",
+                  "quorate backup --config cluster.toml --output /backups/2026-04-15", [options] {
+                    const auto [manifest, losses] =
+                        backup::back_up_node(load_source_cluster(*options), *options, options->output_path);
+                    print_backup(manifest, options->output_path);
+                    throw_if_incomplete("backup", losses);
+                  });
   command.add_option("--config", options->config_path, "The cluster file")->required();
   command.add_option("--output", options->output_path, "A missing or empty directory")->required();
   add_copy_options(command, *options);
@@ -212,14 +225,15 @@ void add_import_command(CLI::App& app) {
 }
 
 void run_export(const Options& options) {
-  const auto [index, damaged_tables] =
+  auto [index, damaged_tables, losses] =
       options.config_path.empty()
           ? backup::export_backup(options.input_path, options.output_path)
           : backup::export_node(load_source_cluster(options), options, options.output_path);
   fmt::print("exported commit index {} to {}\n", index, options.output_path.string());
-  if (damaged_tables.empty()) return;
-  throw std::runtime_error("the export lacks the rows on damaged pages of " +
-                           sql::quote_identifiers(damaged_tables));
+  if (!damaged_tables.empty())
+    losses.push_back("the export lacks the rows on damaged pages of " +
+                     sql::quote_identifiers(damaged_tables));
+  throw_if_incomplete("export", losses);
 }
 
 void add_export_command(CLI::App& app) {

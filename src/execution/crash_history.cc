@@ -26,6 +26,7 @@ CrashHistory::CrashHistory(FileSystem& file_system, const std::filesystem::path&
 
 void CrashHistory::record_crash(LogPosition position) const {
   std::vector<LogPosition> positions = positions_;
+  std::erase(positions, make_retry_key(position));
   if (positions.size() == kMaxPositionCount) positions.erase(positions.begin());
   positions.push_back(position);
   write_checked_file(file_system_, path_, kFormatVersion, encode(positions));

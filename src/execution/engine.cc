@@ -17,10 +17,11 @@ Engine::Engine(FileSystem& file_system, Options options)
       replica_(file_system,
                {options_.directory, options_.page_cache_bytes, options_.record_cache_bytes,
                 [this](Index index, const auto& pending_jobs) { report_applied(index, pending_jobs); }}),
-      crashes_(file_system, options_.directory),
+      crashes_(file_system, options_.salvage ? options_.salvage->node_state_directory : options_.directory),
       replayer_(replica_, crashes_, origin_,
                 {[this](ExecutedBatch executed) { push_event(Replayed{std::move(executed)}); },
-                 [this](Replayer::Refusal refusal) { push_event(std::move(refusal)); }}) {}
+                 [this](Replayer::Refusal refusal) { push_event(std::move(refusal)); },
+                 options_.salvage ? options_.salvage->on_difference : nullptr}) {}
 
 // The master uses the replica, whose apply thread uses `master_`.
 Engine::~Engine() {
@@ -60,6 +61,11 @@ Master& Engine::open_master(Term term) {
   return *master_;
 }
 
+void Engine::mark_irreproducible(CommandId command) {
+  const std::lock_guard lock(master_mutex_);
+  irreproducible_commands_.insert(command);
+}
+
 Duration Engine::get_longest_disk_wait() {
   return std::max(replica_.get_checkpointer().get_disk_wait(),
                   master_ ? master_->get_longest_disk_wait() : Duration{});
@@ -73,6 +79,8 @@ void Engine::report_applied(Index index, const std::vector<sql::PendingJobHeader
   options_.on_applied(index);
   if (pending_jobs.empty()) return;
   const std::lock_guard lock(master_mutex_);
+  for (const sql::PendingJobHeader& job : pending_jobs)  // It may have been retried.
+    irreproducible_commands_.erase({{}, static_cast<uint64_t>(job.id)});
   if (master_) master_->add_pending_jobs(pending_jobs);
 }
 

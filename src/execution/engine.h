@@ -17,6 +17,12 @@ class Engine {
   struct Replayed : ExecutedBatch {};
   using Event = std::variant<Sealed, Replayed, Replayer::Refusal>;
 
+  // For the copy of a stopped node whose log cannot be reproduced. See Replayer::Handlers::on_difference.
+  struct Salvage {
+    std::filesystem::path node_state_directory;  // Its crash history names the entries not to execute.
+    std::function<void(const std::string&)> on_difference;
+  };
+
   struct Options {
     std::filesystem::path directory;
     size_t page_cache_bytes = 0;
@@ -27,6 +33,7 @@ class Engine {
     std::function<void(Index)> on_applied;
     // Applies while this node is the master. Without it, the request horizon stays where it is.
     std::optional<std::chrono::seconds> request_id_retention;
+    std::optional<Salvage> salvage;
   };
 
   Engine(FileSystem& file_system, Options options);
@@ -51,7 +58,7 @@ class Engine {
   // replayer has installed the whole log.
   Master& open_master(Term term);
   // A later Master fails `command` instead of executing it.
-  void mark_irreproducible(CommandId command) { irreproducible_commands_.insert(command); }
+  void mark_irreproducible(CommandId command);
   Master* find_master() { return master_.get(); }
 
   // The longest that a checkpoint or a master's worker has now been waiting for the disk.
@@ -64,8 +71,8 @@ class Engine {
   const Options options_;
   const OriginId origin_;
   Mailbox<Event> events_;
+  std::mutex master_mutex_;  // The apply thread uses the next two.
   std::set<CommandId> irreproducible_commands_;
-  std::mutex master_mutex_;  // The apply thread reads `master_`.
   std::unique_ptr<Master> master_;
   Replica replica_;
   RequestReclaimer reclaimer_{replica_};

@@ -59,7 +59,7 @@ Runtime::Runtime(ClusterConfig config, const std::string& node_name, DataDirecto
       writes_(request_turn_, transport_, make_node_id(self_.name), engine_.get_origin(),
               [this](Term term) { return consensus_->find_master(term); }),
       gateway_(engine_.get_replica(), writes_, reads_),
-      monitor_(self_, engine_.get_replica()),
+      monitor_(self_, engine_),
       snapshot_source_(engine_.get_replica(), log_, directory, reads_,
                        [this](const auto& visitor) {
                          visit_driver([&](ConsensusDriver& driver) { visitor(driver.get_core()); });

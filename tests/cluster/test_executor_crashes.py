@@ -111,6 +111,32 @@ def test_crashed_single_node_logs_nothing_more_and_fails_the_job_after_its_resta
     assert "a fatal signal in an earlier run" in node.query("SELECT error FROM quorate_jobs")[0][0]
     assert count_crashes(node) == 1
 
+    node.query("CREATE OR REPLACE PROCEDURE run_endless() AS $$ INSERT INTO results VALUES (1) $$")
+    node.query("SELECT retry_job(%s)", job_id)
+    assert wait_for_job(cluster, job_id) == "committed"
+
+
+def test_single_node_tries_an_entry_that_crashed_its_replay_at_the_next_start(deploy, tmp_path):
+    deployment = deploy()
+    deployment.start_nodes()
+    [node] = deployment.nodes
+    row_count = 1_500_000 if has_sanitizer(deployment.get_process_id(node)) else 8_000_000
+    node.query(SCHEMA)
+    node.query(f"INSERT INTO results SELECT max(i) FROM ({make_series(row_count)})")
+    node.query("INSERT INTO results VALUES (0)")
+    for expected_crash_count in (2, 3):
+        deployment.kill_node(node)
+        deployment.start_node(node)
+        with crash_long_executions(deployment, [node], "replay"):
+            wait_until(lambda: (node.get_status() or {}).get("alarm"), "the node raises an alarm")
+        assert count_crashes(node) == expected_crash_count
+    deployment.kill_node(node)
+    assert "is omitted" in deployment.run_command(
+        "backup", "--node", node.name, "--data-dir", node.data_directory, "--output", tmp_path / "backup",
+        "--salvage", expected_exit_code=1)
+    deployment.start_nodes()
+    assert node.query("SELECT value FROM results ORDER BY value") == [(0,), (row_count,)]
+
 
 def test_follower_that_keeps_crashing_on_an_entry_takes_a_snapshot(cluster):
     cluster.allows_divergence = True

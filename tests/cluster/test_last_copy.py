@@ -64,7 +64,7 @@ def test_single_node_without_its_log_waits_for_the_operator(deploy, tmp_path):
     update_item_and_kill(deployment, [node])
     shutil.rmtree(node.data_directory / "log")
     output = deployment.run_command("backup", "--node", node.name, "--data-dir", node.data_directory,
-                                    "--output", tmp_path / "backup")
+                                    "--output", tmp_path / "backup", expected_exit_code=1)
     for _ in range(2):  # The first start creates another log.
         deployment.start_node(node)
         wait_until(lambda: node.is_healthy() or "lost data" in str(node.get_status()), "recovery has begun")

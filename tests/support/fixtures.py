@@ -84,11 +84,17 @@ def deploy(tmp_path: Path) -> Iterator[Callable[..., Deployment]]:
 
 @pytest.fixture
 def defective_mpfr(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Path:
-    """A library for LD_PRELOAD, with which a process reports another MPFR, and computes cos as 0.5."""
+    """A library for LD_PRELOAD, with which a process computes cos as 0.5.
+
+    It reports another version of MPFR, unless the environment has KEEPS_MPFR_VERSION.
+    """
     library = tmp_path / "defective_mpfr.so"
     subprocess.run(["cc", "-shared", "-fPIC", "-o", library, "-x", "c", "-", "-lmpfr"], check=True, input=b"""
         #include <mpfr.h>
-        const char* mpfr_get_version(void) { return "0.1"; }
+        #include <stdlib.h>
+        const char* mpfr_get_version(void) {
+          return getenv("KEEPS_MPFR_VERSION") ? MPFR_VERSION_STRING : "0.1";
+        }
         int mpfr_cos(mpfr_ptr result, mpfr_srcptr x, mpfr_rnd_t mode) {
           return mpfr_set_d(result, 0.5, mode);
         }""")

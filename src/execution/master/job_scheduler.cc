@@ -25,7 +25,7 @@ prometheus::Gauge& get_job_age_gauge() {
 }  // namespace
 
 JobScheduler::JobScheduler(RecordState& records, const std::atomic<size_t>& parked_count,
-                           std::function<void(std::span<const int64_t>)> start_jobs)
+                           StartJobs start_jobs)
     : records_(records),
       parked_count_(parked_count),
       start_jobs_(std::move(start_jobs)),
@@ -109,15 +109,16 @@ void JobScheduler::schedule_job(const sql::PendingJobHeader& job) {
   const std::chrono::microseconds age(get_wall_time_us() - job.enqueued_at_us);
   const auto delay = job.is_unique ? std::clamp(limits::kUniqueJobDelay - age, {}, limits::kUniqueJobDelay)
                                    : decltype(age){};
-  waiting_.emplace(Clock::now() + delay, job.id);
+  waiting_.push({Clock::now() + delay, job});
 }
 
 void JobScheduler::start_due_jobs() {
-  std::vector<int64_t> job_ids;
-  for (const TimePoint now = Clock::now(); !waiting_.empty() && waiting_.top().first <= now; waiting_.pop()) {
-    job_ids.push_back(waiting_.top().second);
+  std::vector<sql::PendingJobHeader> jobs;
+  for (const TimePoint now = Clock::now(); !waiting_.empty() && waiting_.top().due_at <= now;
+       waiting_.pop()) {
+    jobs.push_back(waiting_.top().job);
   }
-  if (!job_ids.empty()) start_jobs_(job_ids);
+  if (!jobs.empty()) start_jobs_(jobs);
 }
 
 void JobScheduler::publish_oldest_job_age() {

@@ -20,10 +20,11 @@ namespace quorate::execution {
 // second run finds it finished. Thread-safe.
 class JobScheduler {
  public:
+  using StartJobs = std::function<void(std::span<const sql::PendingJobHeader>)>;
+
   // `start_jobs` is called on the scheduler's thread. `parked_count` is the number of started jobs that
   // cannot run now.
-  JobScheduler(RecordState& records, const std::atomic<size_t>& parked_count,
-               std::function<void(std::span<const int64_t>)> start_jobs);
+  JobScheduler(RecordState& records, const std::atomic<size_t>& parked_count, StartJobs start_jobs);
   ~JobScheduler();
 
   // Reports jobs that the store has had since an apply.
@@ -42,7 +43,14 @@ class JobScheduler {
 
     bool is_empty() const { return begin >= end; }
   };
-  using DueJob = std::pair<TimePoint, int64_t>;
+  struct DueJob {
+    TimePoint due_at;
+    sql::PendingJobHeader job;
+
+    bool operator>(const DueJob& other) const {
+      return std::tie(due_at, job.id) > std::tie(other.due_at, other.job.id);
+    }
+  };
 
   void process_events();
   bool has_room() const;
@@ -57,7 +65,7 @@ class JobScheduler {
 
   RecordState& records_;
   const std::atomic<size_t>& parked_count_;
-  const std::function<void(std::span<const int64_t>)> start_jobs_;
+  const StartJobs start_jobs_;
   Mailbox<std::variant<sql::PendingJobHeader, Released>> events_;
 
   // Every pending job with an ID below the cursor is in the window, in `events_`, or in a range to rescan.

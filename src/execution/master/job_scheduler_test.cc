@@ -53,8 +53,8 @@ struct JobSchedulerTest : testing::Test {
   Mailbox<int64_t> started_ids;
   std::deque<int64_t> unfinished_ids;
   std::atomic<size_t> parked_count = 0;
-  JobScheduler scheduler{records, parked_count, [this](std::span<const int64_t> ids) {
-                           for (const int64_t id : ids) started_ids.push(id);
+  JobScheduler scheduler{records, parked_count, [this](std::span<const sql::PendingJobHeader> jobs) {
+                           for (const auto& job : jobs) started_ids.push(job.id);
                          }};
 };
 

@@ -39,8 +39,7 @@ Master::Master(Replica& replica, const CrashHistory& crashes, Options options)
                 .run_task = [this] { return run_task(); },
                 .get_ready_count = [this] { return get_ready_count(); },
                 .on_idle = [this] { return rounds_.end_round(); }}),
-      jobs_(replica.get_records(), parked_job_count_,
-            [this](std::span<const int64_t> job_ids) { start_jobs(job_ids); }) {
+      jobs_(replica.get_records(), parked_job_count_, std::bind_front(&Master::start_jobs, this)) {
   replica_.get_record_store().start_key_filter();
 }
 
@@ -73,16 +72,17 @@ void Master::pause() {
   sequencer_.seal_batches();
 }
 
-void Master::start_jobs(std::span<const int64_t> job_ids) {
+void Master::start_jobs(std::span<const sql::PendingJobHeader> jobs) {
   const TimePoint now = Clock::now();
   std::vector<Task> tasks;
-  for (const int64_t job_id : job_ids) {
-    const auto number = static_cast<uint64_t>(job_id);
+  for (const sql::PendingJobHeader& job : jobs) {
+    const auto number = static_cast<uint64_t>(job.id);
     Task& task = tasks.emplace_back(Task{.id = {{}, number},
                                          .connection_id = number,
                                          .received_at = now,
-                                         .work = encode(Work(RunJob{job_id}))});
-    if (crashes_.has_job_crashed(number))
+                                         .work = encode(Work(RunJob{job.id})),
+                                         .enqueued_at_us = job.enqueued_at_us});
+    if (crashes_.has_job_crashed(number, job.enqueued_at_us))
       task.replace_with_failure(make_crash_error("a fatal signal in an earlier run"));
   }
   submit(std::move(tasks));

@@ -71,7 +71,7 @@ class Master {
   bool is_full() const;
   size_t get_ready_count() const;
   bool run_task();
-  void start_jobs(std::span<const int64_t> job_ids);
+  void start_jobs(std::span<const sql::PendingJobHeader> jobs);
 
   // In master_attempts.cc. After kInstall, these have installed the attempt and finished the task.
   Action run_attempt(Run& run, TimePoint started_at);

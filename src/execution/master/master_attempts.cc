@@ -197,7 +197,7 @@ void Master::sequence_internal_work(CommandId id, const Work& work, std::string_
 // own log, so without followers only the crash history keeps a job from running again.
 void Master::fail_crashed_task(const Task& task, const Error& error) {
   spdlog::critical("{} {} fails: {}", task.is_job() ? "job" : "command", task.id.number, error.message);
-  if (task.is_job()) crashes_.record_job_crash(task.id.number);
+  if (task.is_job()) crashes_.record_job_crash(task.id.number, task.enqueued_at_us);
   Task failure{.id = task.id};
   failure.replace_with_failure(error);
   const auto ignore_interrupts = [] {};

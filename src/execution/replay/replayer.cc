@@ -1,6 +1,9 @@
 #include "execution/replay/replayer.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/metrics.h"
+#include "execution/replay/difference.h"
 #include "execution/replay/replay_work.h"
 #include "execution/result_memory.h"
 
@@ -204,12 +207,13 @@ std::unique_ptr<Attempt> Replayer::execute_entry(const Slot& slot, bool is_next)
   std::unique_ptr<Attempt> attempt =
       replay_work(replica_, crashes_, slot.get_position(), slot.get_position(), slot.entry.work, environment,
                   get_limit(replica_.get_max_overlay_bytes()));
-  if (attempt && slot.entry.id.origin != origin_) attempt->result = {};
+  if (attempt && slot.entry.id.origin != origin_ && !handlers_.on_difference) attempt->result = {};
   return attempt;
 }
 
 bool Replayer::has_crashed_repeatedly(const Slot& slot) const {
-  return crashes_.count_crashes(slot.get_position()) >= kCrashesBeforeRefusal;
+  return crashes_.count_crashes(slot.get_position()) >= kCrashesBeforeRefusal &&
+         (handlers_.on_difference || !crashes_.can_retry(slot.get_position()));
 }
 
 void Replayer::install_finished_slots(Lock& lock) {
@@ -267,9 +271,19 @@ Replayer::Outcome Replayer::install_entry(Slot& slot) {
     return Outcome::kAbandoned;
   }
   if (!attempt || attempt->digest != slot.entry.digest) {
-    handlers_.on_refused(
-        {slot.batch->executed.batch, slot.index, slot.entry.id, has_crashed_repeatedly(slot)});
-    return Outcome::kRefused;
+    if (!handlers_.on_difference || has_other_payload_version(slot.batch->executed.batch)) {
+      if (has_crashed_repeatedly(slot)) {
+        spdlog::error(
+            "the command at index {} has crashed this node repeatedly; the next start tries it again",
+            slot.index);
+        crashes_.allow_retry(slot.get_position());
+      }
+      handlers_.on_refused(
+          {slot.batch->executed.batch, slot.index, slot.entry.id, has_crashed_repeatedly(slot)});
+      return Outcome::kRefused;
+    }
+    handlers_.on_difference(describe_difference(slot.index, slot.entry, attempt.get()));
+    if (!attempt) attempt = make_empty_attempt(replica_);
   }
   replica_.install(*attempt);
   if (slot.entry.id == kAnnouncementId) preparer_.start(slot.preparation, slot.get_position());

@@ -28,6 +28,9 @@ class Replayer {
     std::function<void(ExecutedBatch)> on_executed;
     // Replay stops at the entry until discard_after removes it.
     std::function<void(Refusal)> on_refused;
+    // If set, no entry is refused: it takes the effects that it has here, or none if its execution fails.
+    // Gets a sentence about each such entry.
+    std::function<void(const std::string&)> on_difference;
   };
 
   Replayer(Replica& replica, const CrashHistory& crashes, OriginId origin, Handlers handlers);

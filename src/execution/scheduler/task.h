@@ -26,7 +26,8 @@ struct Task {
   Priority priority = Priority::kNormal;
   TimePoint received_at;
   TimePoint deadline = TimePoint::max();
-  std::string work;  // An encoded Work.
+  std::string work;            // An encoded Work.
+  int64_t enqueued_at_us = 0;  // Of a job.
 
   // The rest belongs to the TaskScheduler.
   uint64_t reservation_ticket = 0;  // Orders tasks that need a reservation; 0 until this one does.

@@ -48,6 +48,7 @@ TaskScheduler::TaskScheduler(ConflictTable& conflicts, Options options)
 void TaskScheduler::submit(Task task) {
   if (options_.irreproducible_commands.contains(task.id)) {
     task.replace_with_failure({sqlstate::kInternalError, "the other nodes could not reproduce the command"});
+    if (task.is_job()) options_.irreproducible_commands.erase(task.id);  // `retry_job` keeps the ID.
   } else if (!task.is_job() && queue_.get_queued_bytes() > options_.max_queued_bytes) {
     task.replace_with_failure({sqlstate::kBusy, "the master's queue is full", "retry_after_ms=500"});
   }

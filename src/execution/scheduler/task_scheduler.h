@@ -98,7 +98,7 @@ class TaskScheduler {
   void adapt_concurrency(bool has_conflicted);
 
   ConflictTable& conflicts_;
-  const Options options_;
+  Options options_;
   CommandQueue queue_;
   Reservations reservations_{queue_, conflicts_};
   LongTaskLimit long_tasks_{queue_};

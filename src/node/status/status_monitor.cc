@@ -12,6 +12,8 @@ namespace {
 constexpr uint64_t kMaxCurrentVoterLagCount = 20'000;
 constexpr Duration kFarQuorumAllowance = std::chrono::milliseconds(20);
 constexpr Duration kMaxDiskStall = std::chrono::seconds(5);
+// Leaves time to drop the entry, and for the peers to report that they have executed it.
+constexpr Duration kIrreproducibleEntryDelay = std::chrono::seconds(5);
 // A node that is further behind the commit index reports that it cannot serve.
 constexpr uint64_t kMaxServingLagCount = 100'000;
 
@@ -21,6 +23,8 @@ struct Gauges {
   prometheus::Gauge& can_serve = metrics::get_gauge("quorate_can_serve", "1 while /health returns 200");
   prometheus::Gauge& has_conflicting_commits = metrics::get_gauge(
       "quorate_has_conflicting_commits", "1 if this node holds commits that the cluster lacks");
+  prometheus::Gauge& has_irreproducible_entry = metrics::get_gauge(
+      "quorate_has_irreproducible_entry", "1 if no reachable node can execute an entry of the log");
   prometheus::Gauge& unreachable_voters =
       metrics::get_gauge("quorate_unreachable_voters", "Voters that this node does not reach");
   prometheus::Gauge& commit_index =
@@ -36,8 +40,11 @@ struct Gauges {
 
 }  // namespace
 
-StatusMonitor::StatusMonitor(const NodeConfig& self, execution::Replica& replica)
-    : replica_(replica), sample_{.name = self.name, .site = self.site}, status_(sample_) {
+StatusMonitor::StatusMonitor(const NodeConfig& self, execution::Engine& engine)
+    : engine_(engine),
+      replica_(engine.get_replica()),
+      sample_{.name = self.name, .site = self.site},
+      status_(sample_) {
   sample(nullptr, /*has_master=*/false, Clock::now());  // /status can be read before the first poll.
 }
 
@@ -47,6 +54,7 @@ void StatusMonitor::sample(const consensus::Core* core, bool has_master, TimePoi
   sample_.pending_job_count = replica_.get_records().get_pending_job_count();
   if (core != nullptr) {
     sample_consensus(*core);
+    sample_refusal(now);
     sample_.can_serve = has_master && core->can_serve_reads() &&
                         sample_.applied_index + kMaxServingLagCount >= sample_.commit_index;
   }
@@ -88,13 +96,34 @@ void StatusMonitor::sample_consensus(const consensus::Core& core) {
   }
 }
 
+void StatusMonitor::sample_refusal(TimePoint now) {
+  const Index next_index = replica_.get_installed_index() + 1;
+  const auto has_executed = [&](const MemberStatus& member) {
+    return member.round_trip_ms && member.voted_index >= next_index;
+  };
+  if (sample_.alarm || !engine_.is_refusing() || std::ranges::any_of(sample_.members, has_executed)) {
+    unreproduced_since_.reset();
+    has_irreproducible_entry_ = false;
+    return;
+  }
+  if (!unreproduced_since_) unreproduced_since_ = now;
+  if (now - *unreproduced_since_ < kIrreproducibleEntryDelay) return;
+  sample_.alarm = fmt::format(
+      "no reachable node can reproduce the command at index {}, which may have been acknowledged. Start or "
+      "restart every node; if none executes it then, keep all data directories and use `quorate backup "
+      "--salvage`",
+      next_index);
+  if (!std::exchange(has_irreproducible_entry_, true)) spdlog::critical("{}", *sample_.alarm);
+}
+
 void StatusMonitor::set_gauges() const {
   static const Gauges gauges;
   const auto set_gauge = [](prometheus::Gauge& gauge, auto value) { gauge.Set(static_cast<double>(value)); };
   set_gauge(gauges.term, sample_.term.value);
   set_gauge(gauges.is_master, sample_.role == "master");
   set_gauge(gauges.can_serve, sample_.can_serve);
-  set_gauge(gauges.has_conflicting_commits, sample_.alarm.has_value());
+  set_gauge(gauges.has_conflicting_commits, sample_.alarm && !has_irreproducible_entry_);
+  set_gauge(gauges.has_irreproducible_entry, has_irreproducible_entry_);
   set_gauge(gauges.unreachable_voters,
             std::ranges::count_if(sample_.members, [&](const MemberStatus& member) {
               return member.is_voter && !member.round_trip_ms && member.name != sample_.name;

@@ -5,7 +5,7 @@
 #include <mutex>
 
 #include "consensus/core.h"
-#include "execution/replica.h"
+#include "execution/engine.h"
 #include "node/status/stall_detector.h"
 #include "node/status/status.h"
 
@@ -15,7 +15,7 @@ namespace quorate::node {
 // thread-safe; the rest runs on the network thread.
 class StatusMonitor {
  public:
-  StatusMonitor(const NodeConfig& self, execution::Replica& replica);
+  StatusMonitor(const NodeConfig& self, execution::Engine& engine);
 
   // `core` is null during the replay at start-up.
   void sample(const consensus::Core* core, bool has_master, TimePoint now);
@@ -28,10 +28,15 @@ class StatusMonitor {
 
  private:
   void sample_consensus(const consensus::Core& core);
+  void sample_refusal(TimePoint now);
   void set_gauges() const;
   void publish_sample();
 
+  const execution::Engine& engine_;
   execution::Replica& replica_;
+  // Since when no reachable node has executed the entry that this one refuses.
+  std::optional<TimePoint> unreproduced_since_;
+  bool has_irreproducible_entry_ = false;
   absl::flat_hash_map<NodeId, Duration> min_round_trips_;
   StallDetector apply_stall_{Clock::now()};
   Status sample_;  // Overwritten in place and copied to `status_`, so that sampling allocates nothing.

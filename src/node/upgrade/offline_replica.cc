@@ -27,9 +27,11 @@ Batch truncate_batch(Batch batch, Index last_index) {
 
 }  // namespace
 
-OfflineReplica::OfflineReplica(std::filesystem::path directory, std::function<void(Index)> on_replayed)
+OfflineReplica::OfflineReplica(std::filesystem::path directory, std::function<void(Index)> on_replayed,
+                               std::optional<Engine::Salvage> salvage)
     : directory_(std::move(directory)),
       on_replayed_(std::move(on_replayed)),
+      salvage_(std::move(salvage)),
       initial_semantics_(read_checkpoint_metadata(directory_).semantics),
       needs_migration_(is_from_earlier_release({.semantics = initial_semantics_})) {
   open_engine();
@@ -42,7 +44,8 @@ void OfflineReplica::open_engine() {
                                                            .page_cache_bytes = kPageCacheBytes,
                                                            .record_cache_bytes = kRecordCacheBytes,
                                                            .on_event = [] {},
-                                                           .on_applied = [](Index) {}});
+                                                           .on_applied = [](Index) {},
+                                                           .salvage = salvage_});
   position_ = replayed_position_ = engine_->get_replica().get_pages().get_checkpoint_metadata().position;
 }
 

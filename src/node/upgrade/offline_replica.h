@@ -17,7 +17,8 @@ class ReplayError : public std::runtime_error {
 class OfflineReplica {
  public:
   // `on_replayed` gets the last index of each batch that was reproduced, and may throw.
-  OfflineReplica(std::filesystem::path directory, std::function<void(Index)> on_replayed);
+  OfflineReplica(std::filesystem::path directory, std::function<void(Index)> on_replayed,
+                 std::optional<execution::Engine::Salvage> salvage = std::nullopt);
 
   // The end of the last batch that was passed, or else the checkpoint.
   LogPosition get_position() const { return position_; }
@@ -43,6 +44,7 @@ class OfflineReplica {
 
   const std::filesystem::path directory_;
   const std::function<void(Index)> on_replayed_;
+  const std::optional<execution::Engine::Salvage> salvage_;
   const Semantics initial_semantics_;  // Of the checkpoint before any migration.
   bool needs_migration_;
   std::optional<execution::Engine> engine_;

@@ -1,0 +1,36 @@
+#include "execution/replay/difference.h"
+
+#include "dialect/functions/text.h"
+
+namespace quorate::execution {
+namespace {
+
+std::string describe_work(const Work& work) {
+  if (const auto* job = std::get_if<RunJob>(&work)) return fmt::format("job {}", job->job_id);
+  const auto* command = std::get_if<sql::Command>(&work);
+  if (command == nullptr) return "internal work";
+  std::vector<std::string> texts;
+  texts.reserve(command->statements.size());
+  for (const sql::Statement& statement : command->statements)
+    texts.push_back(sql::quote_for_message(statement.text));
+  return fmt::format("user {}: {}", command->user, fmt::join(texts, ", "));
+}
+
+}  // namespace
+
+std::string describe_difference(Index index, const Entry& entry, const Attempt* attempt) {
+  const std::string outcome =
+      attempt == nullptr      ? "cannot be executed, and is omitted"
+      : attempt->result.error ? "fails here with " + sql::quote_for_message(attempt->result.error->message)
+                              : "has other effects here than on its master";
+  return fmt::format("the command at index {} ({}) {}", index,
+                     describe_work(DecodedWork(entry.work).get_work()), outcome);
+}
+
+std::unique_ptr<Attempt> make_empty_attempt(Replica& replica) {
+  const auto check_interrupt = [] {};
+  ReplayingEnvironment environment({}, SIZE_MAX, check_interrupt);
+  return std::make_unique<Attempt>(replica.get_pages(), Announce{}, environment, SIZE_MAX);
+}
+
+}  // namespace quorate::execution

@@ -1,0 +1,14 @@
+// For a replay that continues past the entries which it cannot reproduce.
+#pragma once
+
+#include "execution/replica.h"
+
+namespace quorate::execution {
+
+// Names the entry's work and its outcome here. `attempt` is null if the execution has failed.
+std::string describe_difference(Index index, const Entry& entry, const Attempt* attempt);
+
+// Returns an attempt that has no effect, and can be installed as the next entry.
+std::unique_ptr<Attempt> make_empty_attempt(Replica& replica);
+
+}  // namespace quorate::execution
