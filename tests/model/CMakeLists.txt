@@ -1,4 +1,4 @@
-# Each test is one exhaustive search. `restarts` takes 4 GB and a few minutes, and the others seconds.
+# Each test is one exhaustive search. `restarts` takes 4 GB and a few minutes, and the others a minute at most.
 function(add_model_test name expectation)
   list(TRANSFORM ARGN PREPEND -D)
   add_test(NAME model_${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_model.sh ${expectation} ${ARGN})
@@ -31,3 +31,15 @@ add_model_test(catches_drop_of_forced_batch fails ${refusal} BUG_DROP_FORCED_BAT
 add_model_test(catches_old_refusals fails MAX_TERM=2 REFUSED_TERM=1 BUG_KEEP_OLD_REFUSALS)
 add_model_test(catches_read_at_commit_index fails ${reads} BUG_READ_AT_COMMIT_INDEX)
 add_model_test(catches_forgotten_vote_bound fails ${reads} BUG_FORGET_VOTE_BOUND)
+
+function(add_membership_test name expectation)
+  add_model_test(${name} ${expectation} ${ARGN})
+  set_tests_properties(model_${name} PROPERTIES ENVIRONMENT MODEL=membership.pml)
+endfunction()
+
+add_membership_test(growth_from_one_voter holds)
+add_membership_test(changes_of_three_voters holds FOUNDERS=7 MAX_LENGTH=4 MAX_TERM=2)
+
+add_membership_test(catches_partial_log_as_copy fails BUG_COUNT_PARTIAL_LOG)
+add_membership_test(catches_ignored_cluster_file fails BUG_IGNORE_CLUSTER_FILE)
+add_membership_test(catches_ignored_old_voters fails BUG_IGNORE_OLD_VOTERS)

@@ -1,18 +1,18 @@
 #!/bin/bash
-# Checks consensus.pml exhaustively with Spin.
+# Checks a model exhaustively with Spin: the file $MODEL of this directory, by default consensus.pml.
 # Usage: check_model.sh holds|fails [-DMACRO[=VALUE]]...
 # With BITSTATE_BITS=N the search is partial: it hashes the states into 2^N bits.
 set -euo pipefail
 
 expectation=$1
 shift
-model=$(realpath "$(dirname "$0")/consensus.pml")
+model=$(realpath "$(dirname "$0")/${MODEL:-consensus.pml}")
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
 cd "$work_directory"
 
-cp "$model" .
-spin "$@" -a consensus.pml
+cp "$model" model.pml
+spin "$@" -a model.pml
 cc -O1 -w -DSAFETY -DNOREDUCE ${BITSTATE_BITS:+-DBITSTATE} -DMEMLIM=16384 -o pan pan.c
 # The bounds on terms and restarts make runs end, so end states are not errors (-E).
 ./pan -E -m100000 -w"${BITSTATE_BITS:-24}" | tee result.txt
