@@ -199,6 +199,7 @@ void Core::Components::run_timers() {
     election.run_timers();
     if (election.has_won()) {
       master.emplace(context, peers, election.get_dropped(), election.was_handed_over());
+      election.on_master_elected();
       election.reset();
     }
   }

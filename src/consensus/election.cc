@@ -8,6 +8,10 @@ namespace {
 constexpr Duration kMaxTimerJitter = 20ms;
 // Covers the better candidate's pre-vote and the arrival of its vote request.
 constexpr Duration kYieldPeriod = 150ms;
+// A vote waits for flushes, so on a slow disk it can outlast the timeout in every term. After this many terms
+// without a master, each further one doubles the timeout.
+constexpr int kUndelayedTermCount = 2;
+constexpr int kMaxTimeoutDoublingCount = 4;
 
 }  // namespace
 
@@ -72,6 +76,7 @@ void Election::on_resignation(const Resignation& resignation) {
 }
 
 void Election::on_new_term() {
+  ++masterless_term_count_;
   if (phase_ != Phase::kIdle) reset();
 }
 
@@ -85,6 +90,7 @@ void Election::reset() {
 
 void Election::run_timers() {
   const TimePoint now = context_.now;
+  if (context_.master) on_master_elected();
   if (!context_.can_be_master() || (context_.master && context_.master_contact_time > timer_start_)) {
     reset();
     return;
@@ -115,7 +121,9 @@ bool Election::has_timer_expired() const {
     const std::vector<NodeId> peers = peers_.get_peers_by_distance();
     if (!peers.empty()) timeout += *peers_.get_round_trip(peers.back());
   }
-  return elapsed >= timeout;
+  const int doubling_count =
+      std::clamp(masterless_term_count_ - kUndelayedTermCount, 0, kMaxTimeoutDoublingCount);
+  return elapsed >= timeout + kElectionTimeout * ((1 << doubling_count) - 1);
 }
 
 bool Election::has_quorum() const {
@@ -135,6 +143,7 @@ void Election::start_phase(Phase phase) {
   if (phase == Phase::kVote) {
     context_.enter_term(context_.durable.term + 1);
     context_.durable.voted_for = context_.self;
+    ++masterless_term_count_;
     yield_end_ = {};
     yielded_to_.clear();
   }

@@ -22,6 +22,7 @@ class Election {
 
   // Ends any campaign. The timer runs on, so that a candidate that cannot win delays no other.
   void on_new_term();
+  void on_master_elected() { masterless_term_count_ = 0; }
   // Ends any campaign and restarts the election timer.
   void reset();
   // Campaigns when the timer expires. Call it only while this node is not master.
@@ -50,6 +51,7 @@ class Election {
   Phase phase_ = Phase::kIdle;
   TimePoint timer_start_;  // Of the phase, or of the wait for a master.
   Duration timer_jitter_{};
+  int masterless_term_count_ = 0;
   TimePoint request_time_;
   uint64_t campaign_cost_us_ = 0;         // Fixed for a phase, so that all voters order candidates alike.
   std::map<NodeId, Incarnation> grants_;  // A grant is void once its voter has restarted.

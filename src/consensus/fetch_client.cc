@@ -15,10 +15,11 @@ void FetchClient::on_reply(NodeId from, Term term, const FetchReply& reply) {
 
   LocalLog& log = context_.log;
   // Uncommitted batches may replace others only if they come from a more recent log, which proves that
-  // the replaced ones have not committed, and only before this node votes.
+  // the replaced ones have not committed, and only while this node votes for no master.
+  const bool is_voting = context_.is_recovered && context_.has_heard_master_within(kMasterSilenceTimeout);
   const bool may_merge =
       !reply.batches.empty() && (reply.batches.back().last_index <= reply.committed.index ||
-                                 (!context_.is_recovered && is_more_recent(reply.log_end, log.get_end())));
+                                 (!is_voting && is_more_recent(reply.log_end, log.get_end())));
   if (may_merge && log.merge_batches(reply.previous_term, reply.batches)) {
     log.commit_through(std::min(reply.committed.index, reply.batches.back().last_index));
   }
@@ -62,8 +63,22 @@ std::optional<FetchClient::Source> FetchClient::choose_source() const {
   const bool is_removed = member == nullptr && context_.get_quorum().find_member(context_.self) == nullptr;
   if (member == nullptr && !context_.is_recovered) return std::nullopt;
   if (is_removed && !peers_.was_pinged_recently()) return std::nullopt;
-  const auto peer = choose_committed_source();
-  return peer ? std::optional(Source{*peer}) : std::nullopt;
+  if (const auto peer = choose_committed_source()) return Source{*peer};
+  const auto peer = is_voter ? find_most_recent_peer() : std::nullopt;
+  return peer ? std::optional(Source{*peer, /*includes_uncommitted=*/true}) : std::nullopt;
+}
+
+// The voters with the most recent log may reach no quorum. One that does can win only with that log.
+std::optional<NodeId> FetchClient::find_most_recent_peer() const {
+  std::optional<NodeId> best;
+  LogPosition best_end = context_.log.get_end();
+  for (const NodeId id : peers_.get_peers_by_distance()) {
+    const PeerStatus& status = *peers_.find_status(id);
+    if (!status.can_vote || !is_more_recent(status.log_end, best_end)) continue;
+    best = id;
+    best_end = status.log_end;
+  }
+  return best;
 }
 
 // Prefers the voters of this site, then its non-voters with lower IDs, which rules out cycles, then the

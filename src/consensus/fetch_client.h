@@ -31,6 +31,7 @@ class FetchClient {
 
   std::optional<Source> choose_source() const;
   std::optional<NodeId> choose_committed_source() const;
+  std::optional<NodeId> find_most_recent_peer() const;
 
   Context& context_;
   const PeerMonitor& peers_;

@@ -35,6 +35,7 @@ struct PeerStatus {
   uint32_t reachable_voter_count = 0;  // Of those that can vote, itself included.
   // Lower is a better master; nullopt if it cannot be master now.
   std::optional<uint64_t> placement_cost_us;
+  LogPosition log_end;
 };
 
 struct Ping {
@@ -62,13 +63,14 @@ struct RecoveryReply {
   bool is_recovered = false;
   bool is_disk_suspect = false;
   bool has_lost_commits = false;  // See Context::has_lost_commits.
-  // If it recovered by trusting its disk: the requester's incarnation in that outage. Otherwise 0.
+  // The requester's incarnation when the sender completed its own recovery, or 0 if it had no reply from it.
   Incarnation trusted_requester;
   LogPosition log_end;
   Index commit_index;
   std::vector<Membership> memberships;  // Those in effect: the committed one, then any pending one.
   std::vector<NodeIncarnation> incarnations;
-  bool is_log_partial = false;  // See DurableState.
+  bool is_log_partial = false;     // See DurableState.
+  bool has_skipped_terms = false;  // In its last recovery.
 };
 
 // ---- Elections. A pre-vote asks about the term after the header's, and changes no durable state.

@@ -90,7 +90,8 @@ PeerStatus PeerMonitor::make_status() const {
           .is_recovered = context_.is_recovered,
           .can_vote = context_.can_vote(),
           .reachable_voter_count = count_reachable_voters(),
-          .placement_cost_us = get_placement_cost_us(context_.self)};
+          .placement_cost_us = get_placement_cost_us(context_.self),
+          .log_end = log.get_end()};
 }
 
 // Returns the round trip to the nearest quorum. A peer that is unreachable or cannot vote counts with its

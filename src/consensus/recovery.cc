@@ -71,7 +71,8 @@ void Recovery::on_request(NodeId from, Incarnation incarnation) {
                     .commit_index = context_.log.get_commit_index(),
                     .memberships = context_.get_quorum().get_memberships(),
                     .incarnations = context_.durable.incarnations,
-                    .is_log_partial = context_.durable.is_log_partial});
+                    .is_log_partial = context_.durable.is_log_partial,
+                    .has_skipped_terms = has_skipped_terms_});
 }
 
 void Recovery::on_reply(NodeId from, Incarnation incarnation, RecoveryReply reply) {
@@ -96,7 +97,7 @@ void Recovery::restart() {
   request_time_ = {};
   trust_start_time_.reset();
   target_.reset();
-  is_target_trusted_ = must_skip_terms_ = false;
+  is_target_trusted_ = must_skip_terms_ = has_skipped_terms_ = false;
 }
 
 void Recovery::record_resumption() {
@@ -139,8 +140,12 @@ void Recovery::update_target() {
   // A target that rests on trust lasts only as long as the reason for the trust.
   if (std::exchange(is_target_trusted_, is_trusted) && !is_trusted) target_.reset();
   if (!is_sufficient && !is_trusted) return;
-  // A voter that has recovered has skipped for this outage already, and its messages carry the term.
-  must_skip_terms_ = !has_recovered_voter() && (is_trusted || may_lack_commits_of_absent_member());
+  // One skip for each outage suffices, since messages carry the term.
+  const auto has_skipped = [&](const auto& entry) {
+    return entry.second.reply.has_skipped_terms && is_in_same_outage(entry.second.reply);
+  };
+  must_skip_terms_ = is_trusted ? std::ranges::none_of(responses_, has_skipped)
+                                : !has_recovered_voter() && may_lack_commits_of_absent_member();
 
   if (!target_ && is_trusted) {
     context_.output.actions.emplace_back(
@@ -206,9 +211,10 @@ std::optional<std::string> Recovery::get_wait_reason() const {
 void Recovery::complete() {
   for (const auto& [id, response] : responses_) {
     peer_commit_index_ = std::max(peer_commit_index_, response.reply.commit_index);
-    if (is_target_trusted_) trusted_peers_[id] = response.incarnation;
+    trusted_peers_[id] = response.incarnation;
   }
-  if (std::exchange(must_skip_terms_, false)) {
+  has_skipped_terms_ = std::exchange(must_skip_terms_, false);
+  if (has_skipped_terms_) {
     const uint64_t gap_count = 1 + context_.random() % kMaxTrustTermGapCount;
     context_.enter_term(context_.durable.term + gap_count * kTrustTermGap);
   }
@@ -242,7 +248,7 @@ bool Recovery::has_heard_of_later_commit() const {
 // A membership that spans two sites cannot change without a disk outside the bad site, so its voters reveal
 // the next one. One within a site may be obsolete although all its voters confirm it.
 bool Recovery::may_have_grown() const {
-  return !get_memberships().back().spans_two_sites() && !has_recovered_voter();
+  return !std::ranges::all_of(get_memberships(), &Membership::spans_two_sites) && !has_recovered_voter();
 }
 
 // Returns the nodes of the cluster file that may have become voters, and have not replied.
@@ -369,7 +375,7 @@ bool Recovery::covers_any_bad_site(const Membership& membership) const {
   });
 }
 
-// Whether the peer has not recovered since its own restart, except by the trust that this node waits for too.
+// Whether the peer has restarted too, and had not recovered before this node's restart.
 bool Recovery::is_in_same_outage(const RecoveryReply& reply) const {
   return !reply.is_recovered ||
          (first_incarnation_ <= reply.trusted_requester && reply.trusted_requester <= context_.incarnation);

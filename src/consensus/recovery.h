@@ -82,12 +82,13 @@ class Recovery {
   std::optional<LogPosition> target_;  // Set once the replies suffice.
   bool is_target_trusted_ = false;     // They suffice only if the disks are trusted.
   bool must_skip_terms_ = false;       // See kTrustTermGap.
+  bool has_skipped_terms_ = false;
   Index peer_commit_index_;
   Term committed_term_;            // As of the last call of record_resumption.
   Incarnation first_incarnation_;  // See RestartState.
   // The peers whose last reply, however old, showed that they ran on or recovered since this node's start.
   std::set<NodeId> recovered_peers_;
-  std::map<NodeId, Incarnation> trusted_peers_;  // Those that replied, if recovery has trusted the disks.
+  std::map<NodeId, Incarnation> trusted_peers_;  // Those that had replied when recovery completed.
 };
 
 }  // namespace quorate::consensus

@@ -361,9 +361,11 @@ inline hear_from_peer(peer) {
 #define COVERS(site) IS_BLOCKING(supporters[self] | ((unconfirmed[self] | BIT(self)) & ~SITE_OF(site * SITE_SIZE)))
 #define HAS_ENOUGH_REPLIES (CAN_RESTORE && COVERS(0) && COVERS(1) && COVERS(2))
 
-/* Recovery::has_all_lost_power. The replies that count are those of the voters that are reachable now. */
+/* Recovery::has_all_lost_power. The replies that count are those of the voters that are reachable now.
+   A peer that has recovered says so in a reply, which also carries its recovered log. */
 #define IN_SAME_OUTAGE(node) \
-  ((role[(node) % VOTER_COUNT] == RECOVERING || HAS(outage_peers[(node) % VOTER_COUNT], self)) << (node))
+  ((role[(node) % VOTER_COUNT] == RECOVERING || \
+    (HAS(outage_peers[(node) % VOTER_COUNT], self) && HAS(supporters[self], node))) << (node))
 #define SAME_OUTAGE (IN_SAME_OUTAGE(0) | IN_SAME_OUTAGE(1) | IN_SAME_OUTAGE(2) | IN_SAME_OUTAGE(3) | \
                      IN_SAME_OUTAGE(4) | IN_SAME_OUTAGE(5))
 #define REPLIED (supporters[self] | unconfirmed[self] | BIT(self))
@@ -511,7 +513,8 @@ proctype Node(byte self) {
               :: true
               fi;
               d_step { note_commits_at_restart(); restart(); note_fault() } }
-  :: d_step { role[self] == RECOVERING && HAS_ENOUGH_REPLIES -> complete_recovery(); share_vote_early() }
+  :: d_step { role[self] == RECOVERING && HAS_ENOUGH_REPLIES ->
+              outage_peers[self] = unconfirmed[self]; complete_recovery(); share_vote_early() }
   :: d_step { role[self] == RECOVERING && !HAS_ENOUGH_REPLIES && MAY_TRUST_DISKS && !EXCEEDS_FAULT_MODEL ->
               outage_peers[self] = unconfirmed[self]; complete_recovery(); share_vote_early() }
   :: d_step { HAS(RESTARTING_NODES & ~restarted, self) && COUNT(restarted) < MAX_RESTART_COUNT &&
