@@ -30,6 +30,10 @@ struct NodeConfig {
   bool operator==(const NodeConfig&) const = default;
 };
 
+inline NodeId make_node_id(const NodeConfig& node) {
+  return make_node_id(node.name);
+}
+
 struct ClusterConfig {
   std::string name;
   std::string secret;                          // Contents of secret_file.

@@ -56,7 +56,7 @@ Runtime::Runtime(ClusterConfig config, const std::string& node_name, DataDirecto
       transport_(network_, config_, self_, get_format_versions(),
                  {std::bind_front(&Runtime::receive_message, this),
                   std::bind_front(&Runtime::report_connected, this)}),
-      writes_(request_turn_, transport_, make_node_id(self_.name), engine_.get_origin(),
+      writes_(request_turn_, transport_, make_node_id(self_), engine_.get_origin(),
               [this](Term term) { return consensus_->find_master(term); }),
       gateway_(engine_.get_replica(), writes_, reads_),
       monitor_(self_, engine_),
