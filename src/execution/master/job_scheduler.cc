@@ -22,6 +22,10 @@ prometheus::Gauge& get_job_age_gauge() {
   return gauge;
 }
 
+std::chrono::microseconds get_age(const sql::PendingJobHeader& job) {
+  return std::chrono::microseconds(get_wall_time_us() - job.enqueued_at_us);
+}
+
 }  // namespace
 
 JobScheduler::JobScheduler(RecordState& records, const std::atomic<size_t>& parked_count,
@@ -31,6 +35,7 @@ JobScheduler::JobScheduler(RecordState& records, const std::atomic<size_t>& park
       start_jobs_(std::move(start_jobs)),
       thread_(start_thread("jobs", [this] {
         do {
+          expire_commit_lags();
           process_events();
           storage::run_tolerating_damage([this] { scan_store(); });
           start_due_jobs();
@@ -63,9 +68,11 @@ void JobScheduler::process_events() {
 
 void JobScheduler::admit_job(const sql::PendingJobHeader& job) {
   if (!has_unscanned_jobs_ && !has_missed_jobs() && has_room()) {
-    schedule_job(job);
     cursor_ = std::max(cursor_, job.id + 1);
-  } else if (job.id >= cursor_) {
+    return schedule_job(job, {});
+  }
+  if (job.is_unique) commit_lag_ = std::max(commit_lag_, get_age(job));
+  if (job.id >= cursor_) {
     has_unscanned_jobs_ = true;
   } else if (job.id < rescan_.begin || job.id >= rescan_.end) {
     // IDs commit out of order, and a failed job can be retried.
@@ -89,7 +96,7 @@ void JobScheduler::scan_missed_jobs() {
   const size_t max_count = std::min<size_t>(kScanJobCount, rescan_.end - rescan_.begin);
   const std::vector<sql::PendingJobHeader> jobs = records_.load_pending_jobs(rescan_.begin, max_count);
   for (const sql::PendingJobHeader& job : jobs) {
-    if (job.id < rescan_.end) schedule_job(job);
+    if (job.id < rescan_.end) schedule_scanned_job(job);
   }
   rescan_.begin = jobs.size() == max_count ? jobs.back().id + 1 : rescan_.end;
 }
@@ -97,16 +104,26 @@ void JobScheduler::scan_missed_jobs() {
 void JobScheduler::scan_new_jobs() {
   const std::vector<sql::PendingJobHeader> jobs = records_.load_pending_jobs(cursor_, kScanJobCount);
   for (const sql::PendingJobHeader& job : jobs) {
-    schedule_job(job);
+    schedule_scanned_job(job);
     cursor_ = job.id + 1;
   }
   has_unscanned_jobs_ = jobs.size() == kScanJobCount;
 }
 
-void JobScheduler::schedule_job(const sql::PendingJobHeader& job) {
+void JobScheduler::expire_commit_lags() {
+  if (Clock::now() - period_started_at_ < limits::kUniqueJobDelay) return;
+  period_started_at_ = Clock::now();
+  previous_commit_lag_ = std::exchange(commit_lag_, {});
+}
+
+void JobScheduler::schedule_scanned_job(const sql::PendingJobHeader& job) {
+  const std::chrono::microseconds age = get_age(job);
+  schedule_job(job, age - std::min(age, std::max(commit_lag_, previous_commit_lag_)));
+}
+
+void JobScheduler::schedule_job(const sql::PendingJobHeader& job, std::chrono::microseconds age) {
   if (!window_.insert(job.id).second) return;
   scheduled_.push_back(job);
-  const std::chrono::microseconds age(get_wall_time_us() - job.enqueued_at_us);
   const auto delay = job.is_unique ? std::clamp(limits::kUniqueJobDelay - age, {}, limits::kUniqueJobDelay)
                                    : decltype(age){};
   waiting_.push({Clock::now() + delay, job});

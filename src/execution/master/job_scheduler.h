@@ -59,7 +59,10 @@ class JobScheduler {
   void scan_store();
   void scan_new_jobs();
   void scan_missed_jobs();
-  void schedule_job(const sql::PendingJobHeader& job);
+  void expire_commit_lags();
+  void schedule_scanned_job(const sql::PendingJobHeader& job);
+  // `age` is the time since the job's commit, or less.
+  void schedule_job(const sql::PendingJobHeader& job, std::chrono::microseconds age);
   void start_due_jobs();
   void publish_oldest_job_age();
 
@@ -74,6 +77,12 @@ class JobScheduler {
   IdRange rescan_;  // It only shrinks, so no job in it is passed over for ever.
   IdRange next_rescan_;
   bool is_rescan_turn_ = false;
+  // A job's record has the time of its transaction, which in a block can be long before the commit. These are
+  // the greatest such lags of the unique jobs that were left to a scan, in this and the previous period of
+  // kUniqueJobDelay. Those under the previous master are unknown.
+  std::chrono::microseconds commit_lag_{};
+  std::chrono::microseconds previous_commit_lag_ = std::chrono::microseconds::max();
+  TimePoint period_started_at_ = Clock::now();
   absl::flat_hash_set<int64_t> window_;
   std::priority_queue<DueJob, std::vector<DueJob>, std::greater<>> waiting_;
   std::deque<sql::PendingJobHeader> scheduled_;  // Oldest first; some have left the window.

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/limits.h"
 #include "base/temporary_directory.h"
 
 namespace quorate::execution {
@@ -18,10 +19,10 @@ struct JobSchedulerTest : testing::Test {
     scheduler.add_pending_jobs(records.apply_through(index));
   }
 
-  void queue_jobs(int64_t first_id, int64_t last_id) {
+  void queue_jobs(int64_t first_id, int64_t last_id, const sql::Job& job = {}) {
     RecordChanges changes;
     for (int64_t id = first_id; id <= last_id; ++id)
-      changes.writes.push_back({sql::make_pending_job_key(id), sql::encode_job({})});
+      changes.writes.push_back({sql::make_pending_job_key(id), sql::encode_job(job)});
     commit_records(std::move(changes));
   }
 
@@ -75,6 +76,17 @@ TEST_F(JobSchedulerTest, RetriedJobsDoNotStarveANewOne) {
     if (std::ranges::count(ids, kJobCount + 1) > 0) break;
     ASSERT_LT(retry_count += ids.size(), 2 * kJobCount);
     for (const int64_t id : ids) queue_jobs(id, id);
+  }
+}
+
+TEST_F(JobSchedulerTest, UniqueJobOfAnOldTransactionWaitsAfterItsCommit) {
+  // The second group exceeds the window, so part of it is found by a scan.
+  for (const int64_t last_id : {int64_t{1}, kJobCount}) {
+    const TimePoint committed_at = Clock::now();
+    queue_jobs(1, last_id, {.enqueued_at_us = 1, .is_unique = true});
+    finish_started_jobs();
+    EXPECT_GE(Clock::now() - committed_at, limits::kUniqueJobDelay);
+    finish_all_jobs();
   }
 }
 
