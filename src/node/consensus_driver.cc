@@ -124,8 +124,11 @@ void ConsensusDriver::update_vote_gate() {
 void ConsensusDriver::update_clients() {
   parts_.writes.get_tracker().complete_through(core_.get_commit_index(), Clock::now());
   const std::optional<NodeId> master = core_.get_master();
-  const bool has_target = master && is_member(self_id_) && executed_.term == core_.get_term() &&
+  // A non-voter learns of the master from a voter, and may have no link to it.
+  const bool has_link = master && (parts_.self.is_voter || core_.get_round_trip(*master));
+  const bool has_target = has_link && is_member(self_id_) && executed_.term == core_.get_term() &&
                           !needs_snapshot_ && !parts_.lag.is_lagging();
+  if (std::exchange(must_resend_writes_, false)) parts_.writes.set_target(std::nullopt);
   parts_.writes.set_target(has_target ? std::optional(WriteRouter::Target{*master, executed_.term})
                                       : std::nullopt);
   parts_.set_can_serve_reads(core_.can_serve_reads());
@@ -157,6 +160,7 @@ void ConsensusDriver::handle_event(execution::Engine::Replayed& replayed) {
   executed_ = {replayed.batch.last_index, replayed.batch.term};
   use_core().on_executed(executed_);
   parts_.writes.get_tracker().record_results(std::move(replayed.own_results));
+  must_resend_writes_ |= replayed.batch.kind == BatchKind::kMembership;
 }
 
 void ConsensusDriver::handle_event(const execution::Replayer::Refusal& refusal) {
@@ -184,9 +188,11 @@ void ConsensusDriver::discard_executed_after(Index index) {
 
 // If the cluster has resumed from trusted disks since this node's last batch, and one was an old copy, the
 // batches after `index` may have committed. This node may have reached some of the skipped terms.
-void ConsensusDriver::keep_tail_from_before_resumption(Index index) const {
-  if (core_.get_term() > parts_.log.get_end().term + consensus::kTrustTermGap / 2)
-    parts_.directory.keep_log_tail(parts_.log, index);
+void ConsensusDriver::keep_tail_from_before_resumption(Index index) {
+  log_writer_.run_in_order([this, index, term = core_.get_term()] {
+    if (term > parts_.log.get_end().term + consensus::kTrustTermGap / 2)
+      parts_.directory.keep_log_tail(parts_.log, index);
+  });
 }
 
 void ConsensusDriver::perform_action(const consensus::TruncateLog& action) {
@@ -220,6 +226,7 @@ void ConsensusDriver::perform_action(const consensus::ReadLog& action) {
       batches = parts_.log.read_batches(action.first_index, action.max_bytes);
     } catch (const CorruptionError& error) {
       // If this node needs that part itself, its next start finds the damage.
+      storage::count_damage();
       spdlog::error("{}; the follower gets a snapshot instead", error.what());
     }
     boost::asio::post(parts_.network, [this, action, batches = std::move(batches)]() mutable {
@@ -260,7 +267,7 @@ void ConsensusDriver::perform_action(const consensus::SetPeers& action) {
 void ConsensusDriver::perform_action(const consensus::FetchSnapshot& action) {
   keep_tail_from_before_resumption(core_.get_commit_index());
   needs_snapshot_ = true;
-  parts_.fetch_snapshot(action);
+  log_writer_.run_in_order([this, action] { parts_.fetch_snapshot(action); });
 }
 
 void ConsensusDriver::perform_action(const consensus::CommandDropped& action) {

@@ -31,7 +31,7 @@ class ConsensusDriver {
     const LagDetector& lag;
     VoteGate& vote_gate;
     TurnScheduler& turns;  // Each turn calls process_output_if_due.
-    std::function<void(const consensus::FetchSnapshot&)> fetch_snapshot;
+    std::function<void(const consensus::FetchSnapshot&)> fetch_snapshot;  // Called on another thread.
     std::function<void(bool)> set_can_serve_reads;
   };
 
@@ -81,7 +81,7 @@ class ConsensusDriver {
   void perform_action(const consensus::CommandDropped& action);
   void perform_action(const consensus::Alarm& action);
   void discard_executed_after(Index index);
-  void keep_tail_from_before_resumption(Index index) const;
+  void keep_tail_from_before_resumption(Index index);
 
   const Parts parts_;
   const NodeId self_id_;
@@ -95,6 +95,8 @@ class ConsensusDriver {
   std::optional<Index> resume_index_;  // The Master resumes once this index has executed.
   Term term_after_drop_;               // The last term that opened by dropping a refused command.
   Index trimmed_index_;
+  // The master drops a removed node's writes, and this node may learn of that only with its return.
+  bool must_resend_writes_ = false;
   bool needs_snapshot_ = false;  // The node is about to restart, so no write would get its outcome.
 };
 

@@ -6,6 +6,7 @@
 #include "base/codec.h"
 #include "base/error.h"
 #include "execution/replica.h"
+#include "storage/damage_state.h"
 
 namespace quorate::node {
 namespace {
@@ -14,6 +15,7 @@ namespace fs = std::filesystem;
 
 constexpr uint32_t kIdentityVersion = 1;
 constexpr const char* kDamageMarker = "is_damaged";
+constexpr const char* kDamageHistoryMarker = "has_found_damage";
 constexpr const char* kDataLossMarker = "has_lost_data";
 constexpr const char* kCommitLossMarker = "has_lost_commits";
 constexpr const char* kPartialSnapshotMarker = "may_lack_pages";
@@ -102,6 +104,7 @@ std::optional<VersionedContents> DataDirectory::read_state_file(const fs::path& 
     return read_checked_file(file_system_, path_ / name, /*min_version=*/1, max_version);
   } catch (const CorruptionError& error) {
     spdlog::error("{}; this node catches up before it votes", error.what());
+    storage::count_damage();
     mark_data_loss();
     return std::nullopt;
   }
@@ -133,6 +136,17 @@ void DataDirectory::mark_damaged() const {
   create_marker(kDamageMarker);
 }
 
+void DataDirectory::persist_damage_count() const {
+  if (file_system_.has_file(path_ / kDamageHistoryMarker)) storage::count_damage();
+  storage::set_damage_observer([this] {
+    try {
+      create_marker(kDamageHistoryMarker);
+    } catch (const StorageError& error) {
+      spdlog::error("cannot record the damage: {}", error.what());
+    }
+  });
+}
+
 void DataDirectory::stage_state(const fs::path& source) const {
   file_system_.rename_file(source, path_ / "complete");
   file_system_.flush_directory(path_);
@@ -159,6 +173,7 @@ void DataDirectory::record_log_damage(const storage::Log& log) const {
       fmt::format("log-{}-{}", log.get_end().index, write_time.time_since_epoch().count());
   mark_data_loss();
   if (quarantine_.has_incident(name)) return;
+  storage::count_damage();
   mark_commit_loss();
   quarantine_.copy_files(paths, name);
 }
@@ -169,14 +184,17 @@ void DataDirectory::record_empty_log() const {
       state && (!state->has_held_commits || consensus::is_provisional(state->cluster_id));
   if (is_first_log || has_lost_commits()) return;
   spdlog::error("{} has lost its segments, and any commits after the checkpoint", get_log_path().string());
+  storage::count_damage();
   mark_commit_loss();
 }
 
 void DataDirectory::keep_log_tail(const storage::Log& log, Index index) const {
-  const std::vector<fs::path> paths = log.list_files_after(index);
+  index = std::max(index, log.get_start().index);
   const LogPosition end = log.get_end();
   const std::string name = fmt::format("tail-{}-{}-term-{}", index + 1, end.index, end.term);
-  if (!paths.empty() && !quarantine_.has_incident(name)) quarantine_.copy_files(paths, name);
+  if (index >= end.index || quarantine_.has_incident(name)) return;
+  quarantine_.copy_log_tail(log, index, read_consensus_state().value_or(consensus::DurableState()).cluster_id,
+                            name);
 }
 
 // Returns nullopt if the damage hides it.
@@ -196,6 +214,7 @@ std::optional<Quarantine::HistoryEnd> DataDirectory::find_history_end() const {
 }
 
 void DataDirectory::quarantine_damaged_files() const {
+  storage::count_damage();
   mark_commit_loss();
   quarantine_.move_files(std::array{get_log_path(), get_state_path()}, find_history_end());
   remove_marker(kDamageMarker);

@@ -58,6 +58,10 @@ class DataDirectory {
   // Copies the batches after `index`, if any, into quarantine.
   void keep_log_tail(const storage::Log& log, Index index) const;
 
+  // Makes storage::count_damage outlast restarts, until an operator deletes the marker file. This object must
+  // stay until the process ends.
+  void persist_damage_count() const;
+
   // These take effect at the next start.
   void mark_damaged() const;
   void complete_incoming_snapshot() const { stage_state(get_incoming_path()); }

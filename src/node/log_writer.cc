@@ -16,6 +16,7 @@ constexpr uint64_t kZeroFillSpeedFactor = 2;
 constexpr Duration kZeroFillPause = std::chrono::milliseconds(16);
 constexpr Duration kShortZeroFillPause = std::chrono::milliseconds(1);
 constexpr Duration kSpareRetryDelay = std::chrono::seconds(1);
+constexpr Duration kEndMarkFlushInterval = std::chrono::seconds(1);
 
 prometheus::Gauge& get_unflushed_gauge() {
   static auto& gauge =
@@ -37,7 +38,10 @@ LogWriter::LogWriter(storage::Log& log, std::function<void(consensus::LogEpoch, 
                                    }
                                  })),
       spare_thread_(start_thread("log_spare", [this] {
-        while (spare_wakeup_.wait(kSparePollInterval)) prepare_spare_segment();
+        while (spare_wakeup_.wait(kSparePollInterval)) {
+          flush_end_mark_if_due();
+          prepare_spare_segment();
+        }
       })) {}
 
 LogWriter::~LogWriter() {
@@ -45,10 +49,17 @@ LogWriter::~LogWriter() {
   spare_wakeup_.close();
 }
 
+void LogWriter::flush_end_mark_if_due() {
+  if (Clock::now() < end_mark_flushed_at_ + kEndMarkFlushInterval) return;
+  end_mark_flushed_at_ = Clock::now();
+  log_.flush_end_mark();
+}
+
 void LogWriter::prepare_spare_segment() {
   const uint64_t start_bytes = log_.get_appended_bytes();
   try {
     log_.prepare_spare_segment([&](size_t filled_bytes) {
+      flush_end_mark_if_due();
       const bool is_ahead = filled_bytes > kZeroFillSpeedFactor * (log_.get_appended_bytes() - start_bytes);
       return spare_wakeup_.wait(is_ahead ? kZeroFillPause : kShortZeroFillPause);
     });
@@ -75,6 +86,7 @@ void LogWriter::run_operations() {
                    },
                    [&](Truncate truncate) { log_.truncate_after(truncate.index); },
                    [&](Trim trim) { log_.trim_prefix(trim.index, trim.retained_bytes); },
+                   [](const std::function<void()>& task) { task(); },
                },
                operation);
   }

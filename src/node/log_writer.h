@@ -24,6 +24,8 @@ class LogWriter {
   void append(Batch batch, consensus::LogEpoch epoch) { push_operation(Append{std::move(batch), epoch}); }
   void truncate_after(Index index) { push_operation(Truncate{index}); }
   void trim_prefix(Index index, size_t retained_bytes) { push_operation(Trim{index, retained_bytes}); }
+  // Runs `task` on the writer's thread, after the earlier changes and before the later ones.
+  void run_in_order(std::function<void()> task) { push_operation(std::move(task)); }
 
  private:
   struct Append {
@@ -37,8 +39,9 @@ class LogWriter {
     Index index;
     size_t retained_bytes = 0;
   };
-  using Operation = std::variant<Append, Truncate, Trim>;
+  using Operation = std::variant<Append, Truncate, Trim, std::function<void()>>;
 
+  void flush_end_mark_if_due();
   void prepare_spare_segment();
   void push_operation(Operation operation);
   void run_operations();
@@ -49,6 +52,7 @@ class LogWriter {
   Mailbox<Operation> operations_;
   consensus::LogEpoch epoch_;  // Of the last append.
   std::atomic<Duration> flush_interval_{};
+  TimePoint end_mark_flushed_at_;  // Owned by the spare thread.
   Wakeup write_wakeup_;
   Wakeup spare_wakeup_;
   std::jthread write_thread_;

@@ -32,6 +32,7 @@ Node::Node(const ClusterConfig& config, const std::string& node_name,
     handle_open_failure(error);
   }
   check_environment(data_directory);
+  directory_->persist_damage_count();
   storage::set_is_repair_possible(has_peers);
   set_fatal_error_handler(handle_failure);
   execution::install_crash_handler();

@@ -19,9 +19,7 @@ void Quarantine::move_files(std::span<const fs::path> paths, const std::optional
   const std::lock_guard lock(mutex_);
   const fs::path incident = directory_ / "moving";
   file_system_.create_directory(incident);
-  if (end && fs::is_empty(incident)) {
-    write_checked_file(file_system_, incident / kHistoryEndFileName, kHistoryEndVersion, encode(*end));
-  }
+  if (end && fs::is_empty(incident)) write_history_end(incident, *end);
   for (const fs::path& path : paths) {
     if (!file_system_.has_file(path)) continue;
     file_system_.rename_file(path, incident / path.filename());
@@ -35,8 +33,7 @@ void Quarantine::move_files(std::span<const fs::path> paths, const std::optional
 
 void Quarantine::copy_files(std::span<const fs::path> paths, const std::string& name) const {
   const std::lock_guard lock(mutex_);
-  const fs::path incident = directory_ / "copying";
-  file_system_.create_directory(incident);
+  const fs::path incident = begin_copy();
   for (const fs::path& path : paths) {
     const fs::path target = incident / path.filename();
     if (std::error_code error; !fs::copy_file(path, target, fs::copy_options::overwrite_existing, error)) {
@@ -47,6 +44,34 @@ void Quarantine::copy_files(std::span<const fs::path> paths, const std::string& 
   }
   file_system_.flush_directory(incident);
   complete_incident(incident, name);
+}
+
+void Quarantine::copy_log_tail(const storage::Log& log, Index index, consensus::ClusterId cluster_id,
+                               const std::string& name) const {
+  const std::lock_guard lock(mutex_);
+  const fs::path incident = begin_copy();
+  storage::Log copy(file_system_, incident);
+  copy.reset({index, *log.find_term(index)});
+  while (copy.get_end() != log.get_end()) {
+    const Index first_index = copy.get_end().index + 1;
+    const std::vector<Batch> batches = log.read_batches(first_index, kMiB);
+    if (batches.empty()) throw CorruptionError(fmt::format("log lacks the batch at index {}", first_index));
+    copy.append(batches);
+  }
+  write_history_end(incident, {cluster_id, log.get_end()});
+  complete_incident(incident, name);
+}
+
+// The source of an interrupted copy has not changed, so its partial copy can go.
+fs::path Quarantine::begin_copy() const {
+  fs::path incident = directory_ / "copying";
+  fs::remove_all(incident);
+  file_system_.create_directory(incident);
+  return incident;
+}
+
+void Quarantine::write_history_end(const fs::path& incident, const HistoryEnd& end) const {
+  write_checked_file(file_system_, incident / kHistoryEndFileName, kHistoryEndVersion, encode(end));
 }
 
 void Quarantine::complete_incident(const fs::path& source, const std::string& name) const {

@@ -29,6 +29,10 @@ class Quarantine {
   bool has_incident(const std::string& name) const { return file_system_.has_file(directory_ / name); }
   // Copies `paths` into an incident that only an operator deletes.
   void copy_files(std::span<const std::filesystem::path> paths, const std::string& name) const;
+  // Copies the batches of `log` after `index`, which ends a batch, into an incident, as a log of their own.
+  // `log` must not change meanwhile.
+  void copy_log_tail(const storage::Log& log, Index index, consensus::ClusterId cluster_id,
+                     const std::string& name) const;
 
   // Deletes the incidents whose end is a committed entry of `log`. Returns whether a later `commit_index` may
   // allow it to delete more.
@@ -36,6 +40,8 @@ class Quarantine {
                                   Index commit_index) const;
 
  private:
+  std::filesystem::path begin_copy() const;
+  void write_history_end(const std::filesystem::path& incident, const HistoryEnd& end) const;
   void complete_incident(const std::filesystem::path& source, const std::string& name) const;
   std::optional<HistoryEnd> read_history_end(const std::filesystem::path& incident) const;
 

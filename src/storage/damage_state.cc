@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include <atomic>
+#include <mutex>
+#include <utility>
 
 #include "base/metrics.h"
 
@@ -18,15 +20,36 @@ prometheus::Counter& get_damaged_read_counter() {
   return counter;
 }
 
+std::mutex observer_mutex;
+std::function<void()> damage_observer;
+
+void notify_observer() {
+  const std::lock_guard lock(observer_mutex);
+  if (damage_observer && get_damaged_read_counter().Value() > 0) std::exchange(damage_observer, nullptr)();
+}
+
 }  // namespace
 
 void report_damage(const CorruptionError& error) {
-  get_damaged_read_counter().Increment();
+  count_damage();
   is_damaged = true;
   const size_t message_hash = std::hash<std::string_view>()(error.what());
   if (last_message_hash.exchange(message_hash) != message_hash) {
     spdlog::error("this node's data is damaged: {}", error.what());
   }
+}
+
+void count_damage() {
+  get_damaged_read_counter().Increment();
+  notify_observer();
+}
+
+void set_damage_observer(std::function<void()> observer) {
+  {
+    const std::lock_guard lock(observer_mutex);
+    damage_observer = std::move(observer);
+  }
+  notify_observer();
 }
 
 bool has_damage() {

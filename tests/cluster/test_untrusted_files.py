@@ -1,6 +1,7 @@
 """A node detects files that are old, mixed or unreadable, and never serves a state that did not exist."""
 
 import contextlib
+import os
 import shutil
 
 import psycopg
@@ -158,3 +159,62 @@ def test_node_restarts_if_the_first_flush_of_its_directory_fails(deploy, tmp_pat
     wait_until(lambda: node.is_healthy() or process.poll() is not None, "the node serves or has exited")
     assert "restarting after a failure: cannot flush" in node.read_log()
     assert node.query("SELECT note FROM items") == [("first-note",)]
+
+
+@pytest.mark.parametrize("fault", ["deleted", "emptied", "last sector zeroed"])
+def test_sole_voter_waits_after_losing_the_end_of_its_log(deploy, fault):
+    deployment = start_with_schema(deploy)
+    (node,) = deployment.nodes
+    deployment.stop_node(node)
+    for _ in range(2):  # The second loss repeats the first one's segment and index.
+        deployment.start_nodes()
+        node.query("INSERT INTO items VALUES ('lost-note')")
+        deployment.kill_node(node)
+        path = max(path for path in node.data_directory.glob("log/*.log") if any(path.read_bytes()[:512]))
+        contents = path.read_bytes()
+        end_offset = -(-len(contents.rstrip(b"\0")) // PAGE_BYTES) * PAGE_BYTES
+        path.write_bytes(b"" if fault == "emptied" else
+                         contents[:end_offset - 512] + bytes(512) + contents[end_offset:])
+        if fault == "deleted":
+            path.unlink()
+        accept_loss(deployment, node)
+    deployment.start_nodes()
+    assert node.query("SELECT note FROM items") == [("first-note",)]
+
+
+@pytest.mark.parametrize("pattern, text", [
+    ("state/pages/database.sqlite", "first-note"), ("state/pages/database.sqlite", "SQLite format"),
+    ("log/*.log", "127.0.0.1")])
+def test_repaired_damage_is_counted_until_the_operator_resets_it(deploy, pattern, text):
+    deployment = start_with_schema(deploy, *THREE_NODES)
+    node = deployment.nodes[-1]
+    stop_current_node(deployment, node)
+    flip_stored_bit(max(path for path in node.data_directory.glob(pattern)
+                        if text.encode() in path.read_bytes()), text)
+    for is_reset in (False, False, True):
+        if is_reset:
+            (node.data_directory / "has_found_damage").unlink()
+        deployment.start_node(node)
+        assert query_until_available(node, "SELECT note FROM items") == [("first-note",)]
+        wait_until(node.is_healthy, "the node serves")
+        assert (node.get_metric("quorate_damaged_reads_total") == 0) == is_reset
+        deployment.stop_node(node)
+
+
+def test_copy_of_a_dropped_log_tail_omits_the_committed_batches(start_cluster):
+    cluster = start_cluster("--layout", "1,1,1", "--preferred-master-site", "a", needs_emulation=True)
+    node = cluster.wait_for_master_in("a")
+    node.query("CREATE TABLE images (contents BYTEA)")
+    node.query("INSERT INTO images VALUES (%b)", os.urandom(200_000))
+    with node.connect() as connection:
+        cluster.control("isolate a")
+        connection.pgconn.send_query(b"INSERT INTO images VALUES ('dropped-tail')")
+        wait_until(lambda: any(b"dropped-tail" in path.read_bytes()
+                               for path in node.data_directory.glob("log/*.log")), "the master has logged it")
+        cluster.control("kill all")
+        connection.close()
+    for command in ("heal", "start b", "start c", "wait b", "start a", "wait a"):
+        cluster.control(command)
+    (path,) = node.data_directory.glob("damaged/tail-*/*.log")
+    assert b"dropped-tail" in path.read_bytes()
+    assert path.stat().st_size < 100_000

@@ -36,7 +36,10 @@ struct MemoryShares {
   size_t max_connection_count = std::min(limit_bytes / (96 * kKiB), limits::kMaxConnectionCount);
 
   // Queues and small caches.
-  size_t outstanding_write_bytes = limit_bytes / 64;
+  // With one more command, all must fit the queue of the link to the master, since a reconnection resends
+  // them.
+  size_t outstanding_write_bytes =
+      std::min(limit_bytes / 64, limits::kMaxPeerQueueBytes - 2 * limits::kMaxCommandBytes);
   size_t outstanding_write_count = std::max(limit_bytes / (128 * kKiB), limits::kOutstandingWriteCountFloor);
   size_t master_queue_bytes = limit_bytes / 16;
   size_t log_tail_bytes = std::min(limit_bytes / 32, 32 * kMiB);

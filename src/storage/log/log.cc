@@ -70,8 +70,8 @@ class Log::BatchCollector {
 };
 
 Log::Log(FileSystem& file_system, const std::filesystem::path& directory, const LogOptions& options)
-    : options_(options), pool_(file_system, directory, options) {
-  RecoveredLog recovered = recover_log(pool_);
+    : options_(options), pool_(file_system, directory, options), end_mark_(file_system, directory) {
+  RecoveredLog recovered = recover_log(pool_, end_mark_.read());
   layout_ = std::move(recovered.layout);
   has_lost_batches_ = recovered.has_lost_batches;
   if (has_lost_batches_) {
@@ -108,20 +108,9 @@ std::optional<Term> Log::find_term(Index index) const {
 
 std::vector<std::filesystem::path> Log::list_damaged_files() const {
   std::vector<std::filesystem::path> paths;
+  if (end_mark_.has_file()) paths.push_back(end_mark_.get_path());
   if (!layout_.segments.empty()) paths.push_back(pool_.get_path(layout_.segments.back().id));
   for (const SegmentId id : damage_evidence_ids_) paths.push_back(pool_.get_path(id));
-  return paths;
-}
-
-std::vector<std::filesystem::path> Log::list_files_after(Index index) const {
-  const std::lock_guard lock(mutex_);
-  std::vector<std::filesystem::path> paths;
-  Index end_index = layout_.end.index;
-  for (auto segment = layout_.segments.rbegin(); segment != layout_.segments.rend() && end_index > index;
-       ++segment) {
-    paths.push_back(pool_.get_path(segment->id));
-    end_index = segment->start.index;
-  }
   return paths;
 }
 
@@ -199,6 +188,7 @@ void Log::append_frame(std::span<const Batch> batches) {
     start_segment(std::move(layout));
   }
   writer_->append_frame(batches.front().first_index.value, frame_);
+  end_mark_.write({layout_.segments.back().id, writer_->get_written_bytes()});
   appended_bytes_ += frame_bytes;
   if (frame_.capacity() > kMaxFrameBytes) std::string().swap(frame_);
 
@@ -224,6 +214,9 @@ void Log::start_segment(LogLayout layout) {
                             .min_file_bytes = file_bytes,
                         }));
   layout.segments.push_back({id, layout.end, file_bytes});
+  end_mark_.write({id, writer_->get_written_bytes()});
+  // The ID of a lost segment may be in use again, so the earlier mark must not return.
+  if (has_lost_batches_) end_mark_.flush();
 
   for (const SegmentId evidence_id : std::exchange(damage_evidence_ids_, {}))
     pool_.release_segment(evidence_id);

@@ -34,10 +34,9 @@ class Log {
   // Whether recovery found damage other than a torn tail, and so may have lost flushed batches. The
   // evidence stays on disk until the next append, truncation or reset.
   bool has_lost_batches() const { return has_lost_batches_; }
-  // The files that may hold those batches. Requires that the log has not been modified.
+  // The files that may hold those batches or show their loss, at least one. Requires that the log has not
+  // been modified.
   std::vector<std::filesystem::path> list_damaged_files() const;
-  // The files that hold the batches after `index`.
-  std::vector<std::filesystem::path> list_files_after(Index index) const;
 
   // Writes and flushes `batches`, which continue the log. A crash may leave a prefix of them.
   void append(std::span<const Batch> batches);
@@ -56,6 +55,9 @@ class Log {
   // Preallocates the next segment if none is ready, so that append need not. Blocks. Costs no I/O if
   // there is nothing to do. One thread at a time.
   void prepare_spare_segment(FillPaceFunction pace = [](size_t) { return true; });
+  // Makes the loss of the batches so far detectable after a power loss too; see LogEndMark. Any thread may
+  // call it.
+  void flush_end_mark() { end_mark_.flush(); }
   // Since the construction.
   uint64_t get_appended_bytes() const { return appended_bytes_; }
 
@@ -71,6 +73,7 @@ class Log {
 
   const LogOptions options_;
   SegmentPool pool_;
+  LogEndMark end_mark_;
   bool has_lost_batches_ = false;
   std::atomic<uint64_t> appended_bytes_ = 0;
 

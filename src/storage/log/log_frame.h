@@ -46,6 +46,8 @@ class FrameReader {
   uint64_t seek_to_key(uint64_t key);
   // Returns the next frame's payload, or nullopt, without moving, if that frame is not intact.
   std::optional<std::string> read_frame();
+  // The offset of the next frame.
+  uint64_t get_read_bytes() const { return uint64_t{next_block_} * kLogBlockBytes; }
   // After read_frame has returned nullopt: whether the frame there was once flushed, judging by its own
   // sectors and by those in the following `max_scan_bytes`.
   bool is_frame_damaged(uint64_t max_scan_bytes);

@@ -29,7 +29,7 @@ class Recovery {
  public:
   explicit Recovery(const SegmentPool& pool) : pool_(pool) {}
 
-  RecoveredLog recover() && {
+  RecoveredLog recover(LogEndMark::Position marked_end) && {
     for (const SegmentId id : pool_.get_initial_ids()) read_header(id);
     const SegmentId newest_id = files_.empty() ? 0 : files_.rbegin()->first;
     if (!damaged_ids_.empty() && *damaged_ids_.rbegin() > newest_id) {
@@ -38,6 +38,11 @@ class Recovery {
     if (newest_id != 0) {
       link_segments(newest_id);
       scan_last_segment();
+    }
+    if (!log_.has_lost_batches && end_ < marked_end) {
+      report_damage(marked_end.segment_id,
+                    fmt::format("{} bytes of it were flushed, but the log ends at index {}",
+                                marked_end.flushed_bytes, log_.layout.end.index));
     }
     for (const LogLayout::Segment& segment : log_.layout.segments) referenced_ids_.insert(segment.id);
     std::ranges::set_difference(pool_.get_initial_ids(), referenced_ids_,
@@ -100,6 +105,7 @@ class Recovery {
     while (const std::optional<std::string> frame = reader.read_frame()) {
       for (const Batch& batch : decode_batches(*frame, pool_.get_path(id))) layout.add_batch(batch);
     }
+    end_ = {id, reader.get_read_bytes()};
     if (file_bytes < header.min_file_bytes || reader.is_frame_damaged(std::numeric_limits<uint64_t>::max())) {
       report_damage(id, fmt::format("it is damaged after index {}", layout.end.index));
     }
@@ -114,6 +120,7 @@ class Recovery {
   std::map<SegmentId, SegmentFile> files_;  // Those with an intact header.
   std::set<SegmentId> damaged_ids_;
   std::set<SegmentId> referenced_ids_;
+  LogEndMark::Position end_;
   RecoveredLog log_;
 };
 
@@ -144,8 +151,8 @@ void LogLayout::truncate_after(Index index) {
   while (!segments.empty() && segments.back().start.index >= index) segments.pop_back();
 }
 
-RecoveredLog recover_log(const SegmentPool& pool) {
-  return Recovery(pool).recover();
+RecoveredLog recover_log(const SegmentPool& pool, LogEndMark::Position marked_end) {
+  return Recovery(pool).recover(marked_end);
 }
 
 std::vector<Batch> decode_batches(std::string_view frame, const std::filesystem::path& path) {

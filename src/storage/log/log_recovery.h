@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/batch.h"
+#include "storage/log/log_end_mark.h"
 #include "storage/log/log_segment_pool.h"
 
 namespace quorate::storage {
@@ -51,7 +52,8 @@ struct RecoveredLog {
   bool has_lost_batches = false;
 };
 
-RecoveredLog recover_log(const SegmentPool& pool);
+// Batches are lost if the log ends before `marked_end`.
+RecoveredLog recover_log(const SegmentPool& pool, LogEndMark::Position marked_end);
 
 // Decodes a frame of batches. Throws CorruptionError, naming `path`.
 std::vector<Batch> decode_batches(std::string_view frame, const std::filesystem::path& path);

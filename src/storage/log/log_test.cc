@@ -122,12 +122,12 @@ TEST_F(LogTest, KeepsDiskUseBoundedWhileTrimming) {
   }
 }
 
-TEST_F(LogTest, AppendsWithOneWriteAndOneFlush) {
+TEST_F(LogTest, AppendsWithOneWriteAndOneFlushAndMarksTheEnd) {
   Log log = open_log();
   append_one(log, 1, 100);
   const uint64_t operation_count = file_system_.get_operation_count();
   append_one(log, 1, 10'000);
-  EXPECT_EQ(file_system_.get_operation_count(), operation_count + 2);
+  EXPECT_EQ(file_system_.get_operation_count(), operation_count + 3);
 }
 
 TEST_F(LogTest, ReportsDamageInTheLastFlushedBatchUntilTheNextAppend) {
@@ -152,6 +152,32 @@ TEST_F(LogTest, ReportsALostWriteBeforeLaterBatches) {
   const Log log = open_log();
   EXPECT_TRUE(log.has_lost_batches());
   EXPECT_EQ(log.get_end().index.value, 1);
+}
+
+TEST_F(LogTest, ReportsALostLastFrame) {
+  write_batches(4);
+  file_system_.open_file(get_segment_path(1), Caching::kDirect)
+      ->write_at(4 * kLogBlockBytes, AlignedBuffer(kLogBlockBytes));
+  const Log log = open_log();
+  EXPECT_TRUE(log.has_lost_batches());
+  EXPECT_EQ(log.get_end().index.value, 3);
+}
+
+TEST_F(LogTest, ReportsALostNewestSegmentAfterAPowerLossUntilTheNextAppend) {
+  {
+    Log log = open_log();
+    for (int count = 0; count < 12; ++count) append_one(log, 1, 3000);
+    log.flush_end_mark();
+  }
+  file_system_.lose_power();
+  file_system_.remove_file(get_segment_path(2));
+  {
+    Log log = open_log();
+    EXPECT_TRUE(log.has_lost_batches());
+    append_one(log, 2, 100);
+  }
+  file_system_.lose_power();
+  EXPECT_FALSE(open_log().has_lost_batches());
 }
 
 TEST_F(LogTest, ReportsAShortenedSegment) {
