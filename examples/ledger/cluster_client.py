@@ -1,11 +1,13 @@
 """Connection reuse, retries and failover for a Quorate cluster."""
 
+import contextlib
 import logging
 import random
 import re
+import socket
 import threading
 import time
-from typing import Any, Callable, Optional, TypeVar
+from typing import Any, Callable, Iterator, Optional, TypeVar
 
 import psycopg
 from psycopg.conninfo import conninfo_to_dict
@@ -21,6 +23,7 @@ FAILOVER_SQLSTATES = {"57P01", "57P03", "57014", "40003", None}
 # A site that loses power closes no connections, so only timeouts detect the loss.
 CONNECTION_DEFAULTS = {"connect_timeout": 2, "tcp_user_timeout": 5000, "keepalives_idle": 2,
                        "keepalives_interval": 1}
+MIN_ATTEMPT_TIMEOUT_S = 5
 
 
 class UnavailableError(Exception):
@@ -36,6 +39,19 @@ def compute_retry_delay_s(error: psycopg.OperationalError, attempt_count: int) -
     match = re.search(r"retry_after_ms=(\d+)", error.diag.message_detail or "")
     delay_ms = int(match[1]) if match else min(10 << attempt_count, 1000)
     return delay_ms / 1000 * random.uniform(1, 1.5)
+
+
+@contextlib.contextmanager
+def disconnect_after(connection: Connection, timeout_s: float) -> Iterator[None]:
+    """Fails the block's statement after timeout_s. The kernel of a paused node still answers keepalives."""
+    with socket.socket(fileno=socket.dup(connection.fileno())) as connection_socket:
+        timer = threading.Timer(timeout_s, connection_socket.shutdown, [socket.SHUT_RDWR])
+        timer.start()
+        try:
+            yield
+        finally:
+            timer.cancel()
+            timer.join()
 
 
 class ClusterClient:
@@ -77,7 +93,8 @@ class ClusterClient:
             if connection is None:
                 host, port = self._addresses[node_index]
                 connection = psycopg.connect(autocommit=True, host=host, port=port, **self._parameters)
-            return operation(connection)
+            with disconnect_after(connection, max(MIN_ATTEMPT_TIMEOUT_S, self._retry_timeout_s / 2)):
+                return operation(connection)
         except psycopg.OperationalError as error:
             if error.sqlstate in FAILOVER_SQLSTATES:
                 self._switch_node(node_index)

@@ -13,7 +13,10 @@ constexpr size_t kMaxRequestIdBytes = 128;
 constexpr size_t kMaxValueBytes = 64 * kMiB;           // One string, blob or row.
 constexpr size_t kMaxRecordWriteBytes = 128 * kMiB;    // Jobs and recorded results that one command writes.
 constexpr size_t kMaxWorkingMemoryBytes = 512 * kMiB;  // What SQLite allocates for one command or read.
-constexpr size_t kMaxCommandInputBytes = 64 * kMiB;    // Job and request records that one command reads.
+constexpr size_t kMaxCommandInputBytes = 97 * kMiB;    // Job and request records that one command reads.
+// The results that one command records. Its retry must be able to read them all. A result of kMaxResultBytes
+// fits, although an integer counts 8 bytes there and takes up to 11 here.
+constexpr size_t kMaxRequestRecordBytes = kMaxCommandInputBytes - kMiB;
 constexpr std::chrono::seconds kMaxDefaultExecutionTime{30};  // Applies without a statement_timeout.
 constexpr int64_t kJobBacklogLimitCount = 100000;             // Past it, commands that queue jobs are slowed.
 // A job's arguments, and separately its error. A stored job must stay below kMaxCommandInputBytes, or no

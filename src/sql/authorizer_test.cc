@@ -11,7 +11,8 @@ constexpr const char* kVerifier = "SCRAM-SHA-256$4096:c2FsdA==$a2V5:a2V5";
 class AccessTest : public testing::Test, public TestDatabase {
  protected:
   AccessTest() {
-    run_all({"CREATE TABLE t (a INTEGER)", "CREATE PROCEDURE put() AS $$ INSERT INTO t VALUES (1) $$",
+    run_all({"CREATE TABLE t (a INTEGER)", "CREATE TABLE s (id SERIAL)",
+             "CREATE PROCEDURE put() AS $$ INSERT INTO t VALUES (1) $$",
              fmt::format("CREATE USER reader PASSWORD '{}' ROLE read_only", kVerifier),
              "CREATE USER writer"});
   }
@@ -24,9 +25,10 @@ class AccessTest : public testing::Test, public TestDatabase {
 
 TEST_F(AccessTest, ReadOnlyUserCannotWrite) {
   user = "reader";
-  for (const char* text : {"INSERT INTO t VALUES (1)", "CALL put()", "SELECT enqueue('put')",
-                           "SELECT retry_job(1)", "COPY t FROM STDIN", "CALL put() WITH (request_id = 'a')",
-                           "DROP TABLE t", "SELECT setval('t_id_seq', 1)", "ALTER USER reader ROLE admin"}) {
+  for (const char* text :
+       {"INSERT INTO t VALUES (1)", "CALL put()", "SELECT enqueue('put')", "SELECT retry_job(1)",
+        "COPY t FROM STDIN", "CALL put() WITH (request_id = 'a')", "DROP TABLE t",
+        "SELECT setval('s_id_seq', 1)", "SELECT nextval('s_id_seq')", "ALTER USER reader ROLE admin"}) {
     EXPECT_EQ(run(text), sqlstate::kInsufficientPrivilege) << text;
   }
   EXPECT_EQ(read("SELECT count(*), current_user FROM t"), "0|reader");

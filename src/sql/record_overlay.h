@@ -15,6 +15,7 @@ class RecordOverlay {
   struct Savepoint {
     size_t undo_count = 0;
     size_t written_bytes = 0;
+    size_t request_bytes = 0;
     int64_t pending_job_delta = 0;
   };
 
@@ -27,9 +28,11 @@ class RecordOverlay {
   void reset(Environment* environment);
 
   std::optional<std::string> read_record(std::string_view key);
-  // Returns the first records with `begin` <= key < `end`, in key order.
-  ScanPage scan_records(std::string_view begin, std::string_view end);
-  // nullopt deletes the record. Throws 54000 past limits::kMaxRecordWriteBytes.
+  // Returns the first records with `begin` <= key < `end`, in key order. It ignores the keys that were
+  // first written after get_written_key_count returned `visible_key_count`.
+  ScanPage scan_records(std::string_view begin, std::string_view end, size_t visible_key_count);
+  size_t get_written_key_count() const { return writes_.size(); }
+  // nullopt deletes the record. Throws 54000 past limits::kMaxRecordWriteBytes or kMaxRequestRecordBytes.
   void write_record(std::string key, std::optional<std::string> value);
 
   bool has_write(std::string_view key) const { return writes_.contains(key); }
@@ -45,7 +48,11 @@ class RecordOverlay {
   std::vector<storage::RecordWrite> take_writes();
 
  private:
-  using WriteMap = std::map<std::string, std::optional<std::string>, std::less<>>;
+  struct Write {
+    std::optional<std::string> value;
+    size_t key_index = 0;  // In the order of the keys' first writes.
+  };
+  using WriteMap = std::map<std::string, Write, std::less<>>;
 
   struct Undo {
     WriteMap::iterator write;
@@ -56,6 +63,7 @@ class RecordOverlay {
   Environment* environment_ = nullptr;
   WriteMap writes_;
   size_t written_bytes_ = 0;  // Overwritten writes count too.
+  size_t request_bytes_ = 0;  // The part that is in request records.
   int64_t pending_job_delta_ = 0;
   bool has_savepoint_ = false;
   std::vector<Undo> undo_log_;  // Kept from the first savepoint on.

@@ -228,3 +228,14 @@ def test_priority_is_accepted_on_a_statement_and_a_connection(connection, table)
     with pytest.raises(Exception, match="priority") as raised:
         connection.execute("SET quorate.priority = 'urgent'")
     assert raised.value.sqlstate != "22023"
+
+
+def test_retry_reads_a_result_at_the_size_limit(start_cluster):
+    node = start_cluster("--layout", "1", "--memory-limit", "4GiB").wait_for_master()
+    node.query("CREATE TABLE t (id INTEGER)")
+    size = 64 * 2**20 - 30
+    with node.connect() as connection:
+        for _ in range(2):
+            cursor = connection.execute(
+                f"INSERT INTO t VALUES (1) RETURNING zeroblob({size}) WITH (request_id = 'a')", binary=True)
+            assert len(cursor.fetchone()[0]) == size

@@ -139,6 +139,15 @@ def test_invalid_requests_store_nothing(cluster):
         assert service.read_total(1) == (1, 100)
 
 
+def test_paused_node_is_left_for_another(start_cluster):
+    cluster = start_cluster("--layout", "1,1,1")
+    with run_service(cluster, cluster.nodes, "--retry-timeout-s=20") as service:
+        service.fetch_result("/receipts", format_receipt(1, 1), "first")
+        cluster.control("pause a")
+        service.fetch_result("/receipts", format_receipt(1, 1), "second")
+        cluster.control("resume a")
+
+
 def test_outage_gives_503(start_cluster):
     cluster = start_cluster("--layout", "1")
     with run_service(cluster, cluster.nodes, "--retry-timeout-s=1") as service:

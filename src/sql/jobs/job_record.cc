@@ -49,6 +49,7 @@ std::string make_unique_job_key(const JobCall& call) {
 std::string encode_job(const Job& job) {
   std::string value = encode(kFormatVersion);
   encode_to(value, job);
+  if (!job.unique_key.value.empty()) encode_to(value, job.unique_key.value);
   return value;
 }
 
@@ -60,7 +61,10 @@ int64_t decode_job_id(std::string_view key) {
 }
 
 Job decode_job(std::string_view value) {
-  return open_job(value).read<Job>();
+  Decoder decoder = open_job(value);
+  Job job = decoder.read<Job>();
+  if (!decoder.is_at_end()) decoder.read_into(job.unique_key.value);
+  return job;
 }
 
 PendingJobHeader decode_pending_job_header(std::string_view key, std::string_view value) {

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/codec.h"
 #include "base/error.h"
 #include "dialect/types/value.h"
 #include "storage/records/record_store.h"
@@ -38,6 +39,9 @@ struct Job {
   bool is_unique = false;
   JobCall call;
   std::optional<Error> error;
+  // Of a unique job whose key is not make_unique_job_key(call), since it omits the scales of NUMERIC
+  // arguments. Unless it is empty, it follows the other fields.
+  Unencoded<std::string> unique_key;
 };
 
 std::string make_job_key(char kind, int64_t job_id);

@@ -54,7 +54,8 @@ class JobCursor {
       "CREATE TABLE x (id INTEGER, procedure TEXT, arguments TEXT, state TEXT, error TEXT, "
       "enqueued_at TIMESTAMPTZ)";
 
-  explicit JobCursor(TransactionContext& context) : records_(context.records) {}
+  explicit JobCursor(TransactionContext& context)
+      : records_(context.records), visible_key_count_(records_.get_written_key_count()) {}
 
   // The index number is the column of the equality that narrows the scan most.
   static void choose_index(sqlite3_index_info& info) {
@@ -126,8 +127,8 @@ class JobCursor {
     while (is_at_end() && !remaining_kinds_.empty()) {
       const char kind = remaining_kinds_.back();
       page_.records.clear();
-      page_ =
-          records_.scan_records(page_.next_key.value_or(make_job_key(kind, 0)), std::string{kind, '\xff'});
+      page_ = records_.scan_records(page_.next_key.value_or(make_job_key(kind, 0)), std::string{kind, '\xff'},
+                                    visible_key_count_);
       charge_page();
       index_ = 0;
       if (!page_.next_key) remaining_kinds_.pop_back();
@@ -136,6 +137,7 @@ class JobCursor {
   }
 
   RecordOverlay& records_;
+  const size_t visible_key_count_;  // A scan does not see the jobs that its own statement changes.
   // The last is scanned first. Pending jobs come first, so that a retried job is not seen twice.
   std::string remaining_kinds_;
   RecordOverlay::ScanPage page_;

@@ -21,8 +21,15 @@ Error make_job_size_error(std::string_view part) {
           fmt::format("the job's {} exceeds the limit of {} MiB", part, limits::kMaxJobBytes / kMiB)};
 }
 
-void write_pending_job(TransactionContext& context, int64_t job_id, JobCall call, bool is_unique) {
-  const Job job{context.inputs.get_time_us(), is_unique, std::move(call)};
+std::string get_unique_key(const Job& job) {
+  return job.unique_key.value.empty() ? make_unique_job_key(job.call) : job.unique_key.value;
+}
+
+// `unique_key` is empty unless the job is unique.
+void write_pending_job(TransactionContext& context, int64_t job_id, JobCall call,
+                       const std::string& unique_key = {}) {
+  Job job{context.inputs.get_time_us(), !unique_key.empty(), std::move(call)};
+  if (job.is_unique && unique_key != get_unique_key(job)) job.unique_key.value = unique_key;
   std::string record = encode_job(job);
   if (record.size() > limits::kMaxJobBytes) throw SqlException(make_job_size_error("call"));
   MemoryBudget::charge_bytes(kJobOverheadBytes + kStoredJobCopyCount * record.size());
@@ -30,24 +37,33 @@ void write_pending_job(TransactionContext& context, int64_t job_id, JobCall call
   context.records.add_pending_jobs(1);
 }
 
-int64_t write_unique_job(TransactionContext& context, int64_t job_id, std::string unique_key, JobCall call) {
-  context.records.write_record(std::move(unique_key), encode(job_id));
-  write_pending_job(context, job_id, std::move(call), /*is_unique=*/true);
-  return job_id;
-}
-
 std::optional<Job> find_pending_job(RecordOverlay& records, int64_t job_id) {
   const std::optional<std::string> record = records.read_record(make_pending_job_key(job_id));
   return record ? std::optional(decode_job(*record)) : std::nullopt;
 }
 
+// `holder_id` is the pending job that has the key so far. It gives the key up, or its start would delete it.
+int64_t write_unique_job(TransactionContext& context, int64_t job_id, const std::string& unique_key,
+                         JobCall call, std::optional<int64_t> holder_id) {
+  std::optional<Job> holder = holder_id && !context.is_from_earlier_release
+                                  ? find_pending_job(context.records, *holder_id)
+                                  : std::nullopt;
+  if (holder) {
+    holder->is_unique = false;
+    context.records.write_record(make_pending_job_key(*holder_id), encode_job(*holder));
+  }
+  context.records.write_record(unique_key, encode(job_id));
+  write_pending_job(context, job_id, std::move(call), unique_key);
+  return job_id;
+}
+
 // A block's client already has the ID. An equal job that has been queued since is no conflict.
-int64_t keep_returned_job(TransactionContext& context, Inputs::Choice returned, std::string unique_key,
-                          JobCall call) {
+int64_t keep_returned_job(TransactionContext& context, Inputs::Choice returned, const std::string& unique_key,
+                          JobCall call, std::optional<int64_t> holder_id) {
   const std::optional<Job> job = find_pending_job(context.records, returned.value);
-  if (job && make_unique_job_key(job->call) == unique_key) return returned.value;
+  if (job && get_unique_key(*job) == unique_key) return returned.value;
   if (!job && returned.is_drawn)
-    return write_unique_job(context, returned.value, std::move(unique_key), std::move(call));
+    return write_unique_job(context, returned.value, unique_key, std::move(call), holder_id);
   // The job has run without the block's writes, or the block has taken another course on the master.
   throw SqlException(sqlstate::kSerializationFailure, "the ID of the job is no longer available");
 }
@@ -60,19 +76,24 @@ bool can_join_job(TransactionContext& context, int64_t job_id) {
 }
 
 // Without a race it reads only the unique key.
-int64_t enqueue_unique_job(TransactionContext& context, JobCall call) {
-  std::string unique_key = make_unique_job_key(call);
+int64_t enqueue_unique_job(TransactionContext& context, const std::string& unique_key, JobCall call) {
   const std::optional<Inputs::Choice> returned = context.inputs.take_choice(unique_key);
   const std::optional<std::string> record = context.records.read_record(unique_key);
   const std::optional<int64_t> pending_id = record ? std::optional(decode<int64_t>(*record)) : std::nullopt;
   if (returned && (pending_id ? pending_id != returned->value : !returned->is_drawn))
-    return keep_returned_job(context, *returned, std::move(unique_key), std::move(call));
+    return keep_returned_job(context, *returned, unique_key, std::move(call), pending_id);
   const bool is_joined = pending_id && can_join_job(context, *pending_id);
   const int64_t job_id = returned    ? returned->value
                          : is_joined ? *pending_id
                                      : context.inputs.draw_sequence_value(kJobSequence);
   context.inputs.record_choice(unique_key, {job_id, /*is_drawn=*/!is_joined});
-  return is_joined ? job_id : write_unique_job(context, job_id, std::move(unique_key), std::move(call));
+  return is_joined ? job_id : write_unique_job(context, job_id, unique_key, std::move(call), pending_id);
+}
+
+// 1.50 and 1.5 are equal arguments.
+std::string make_key_by_value(const ProcedureDetails& procedure, JobCall call) {
+  remove_numeric_scales(procedure, call.arguments);
+  return make_unique_job_key(call);
 }
 
 Value enqueue_job(TransactionContext& context, std::span<Value> arguments, bool is_unique) {
@@ -86,11 +107,14 @@ Value enqueue_job(TransactionContext& context, std::span<Value> arguments, bool 
                procedure.name,
                {std::make_move_iterator(arguments.begin() + 1), std::make_move_iterator(arguments.end())}};
   convert_call_arguments(procedure, call.arguments);
-  remove_numeric_scales(procedure, call.arguments);
+  if (context.is_from_earlier_release) remove_numeric_scales(procedure, call.arguments);
 
-  if (is_unique) return enqueue_unique_job(context, std::move(call));
+  if (is_unique) {
+    const std::string unique_key = make_key_by_value(procedure, call);
+    return enqueue_unique_job(context, unique_key, std::move(call));
+  }
   const int64_t job_id = context.inputs.draw_sequence_value(kJobSequence);
-  write_pending_job(context, job_id, std::move(call), /*is_unique=*/false);
+  write_pending_job(context, job_id, std::move(call));
   return job_id;
 }
 
@@ -121,7 +145,7 @@ Value resolve_failed_job(TransactionContext& context, std::optional<int64_t> job
   if (job.call.user != context.user) context.check_may_write("a change of another user's job", Role::kAdmin);
   context.records.write_record(std::move(key), std::nullopt);
   // Another job may hold the unique key by now.
-  if (should_retry) write_pending_job(context, *job_id, std::move(job.call), /*is_unique=*/false);
+  if (should_retry) write_pending_job(context, *job_id, std::move(job.call));
   return int64_t{1};
 }
 
@@ -152,7 +176,7 @@ std::optional<Job> start_job(RecordOverlay& records, int64_t job_id) {
 
   Job job = decode_job(*record);
   records.write_record(std::move(key), std::nullopt);
-  if (job.is_unique) records.write_record(make_unique_job_key(job.call), std::nullopt);
+  if (job.is_unique) records.write_record(get_unique_key(job), std::nullopt);
   records.add_pending_jobs(-1);
   return job;
 }

@@ -16,6 +16,39 @@ class JobTest : public testing::Test, public TestDatabase {
   }
 };
 
+TEST_F(JobTest, NumericArgumentKeepsItsScaleAndJoinsByValue) {
+  run_all({"CREATE PROCEDURE note(amount NUMERIC) AS $$ INSERT INTO t (author) VALUES ('' || :amount) $$"});
+  EXPECT_EQ(run("SELECT enqueue($1, $2), enqueue_unique($1, $3), enqueue_unique($1, $4)",
+                {"note", "1.50", "2.50", "2.5"}),
+            "1|2|2");
+  for (const int64_t job_id : {1, 2})
+    EXPECT_EQ(execute_job(job_id).result.error.value_or(Error{}).message, "");
+  EXPECT_EQ(read("SELECT author FROM t"), "1.50;2.50");
+  EXPECT_EQ(run("SELECT enqueue_unique('note', 2.50)"), "3");
+}
+
+TEST_F(JobTest, StartOfAnOlderEqualJobKeepsTheUniqueKey) {
+  EXPECT_EQ(run("SELECT enqueue_unique('put', 1)"), "1");
+  environment.time_us += 700'000;
+  Command command;
+  {
+    Block block(*this);
+    EXPECT_EQ(block.run("SELECT enqueue_unique('put', 1)"), "2");
+    command = block.get_command();
+  }
+  EXPECT_FALSE(execute(command).result.error);
+  execute_job(1);
+  EXPECT_EQ(run("SELECT enqueue_unique('put', 1)"), "2");
+}
+
+TEST_F(JobTest, ScanDoesNotSeeTheJobsOfItsOwnStatement) {
+  run_all(
+      {"WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 1000) SELECT enqueue('put', "
+       "i) FROM n",
+       "SELECT enqueue('put', id) FROM quorate_jobs"});
+  EXPECT_EQ(pending_job_count, 2000);
+}
+
 TEST_F(JobTest, LedgerCoalescesRebuilds) {
   create_ledger(*this);
   const auto add_receipt = [&](int64_t receipt_id, const char* category) {

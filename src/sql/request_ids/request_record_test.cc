@@ -6,6 +6,7 @@
 #include <regex>
 
 #include "base/sqlstate.h"
+#include "sql/record_overlay.h"
 #include "testing/test_database.h"
 
 namespace quorate::sql {
@@ -38,6 +39,15 @@ TEST_F(RequestIdTest, RecordOfAnEarlierReleaseMatchesItsRetry) {
   const Execution first = execute({.user = user, .statements = {statement}, .user_generation = std::nullopt});
   EXPECT_EQ(decode_request_record(*first.records.at(0).value).version, FingerprintVersion::kUntyped);
   EXPECT_EQ(summarize_result(execute({user, {statement}}).result), "1");
+}
+
+TEST_F(RequestIdTest, ResultsThatARetryCouldNotReadAreRefused) {
+  RecordOverlay records;
+  records.write_record(make_request_key(user, "a"), std::string(limits::kMaxResultBytes / 8 * 11, 'x'));
+  EXPECT_THROW(records.write_record(
+                   make_request_key(user, "b"),
+                   std::string(limits::kMaxCommandInputBytes - limits::kMaxResultBytes / 8 * 11, 'x')),
+               SqlException);
 }
 
 TEST_F(RequestIdTest, PriorityOfCopyIsNotCompared) {
