@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 
 #include <cmath>
 
@@ -139,6 +140,27 @@ Text apply_bytea_output(SettingValues& /*values*/, std::string_view text) {
   return is_any_of(text, {"hex"}) ? Text("hex") : std::nullopt;
 }
 
+// Only `public` exists. A path without any user schema is for qualified names, as in the output of pg_dump.
+Text apply_search_path(SettingValues& /*values*/, std::string_view text) {
+  bool has_other_schema = false;
+  for (const auto item : absl::StrSplit(std::string(text), ',')) {
+    const std::string_view name = sql::strip_whitespace({item.data(), item.size()});
+    if (is_any_of(name, {"public"}) || name == R"("public")") return std::string(text);
+    has_other_schema |= !is_any_of(name, {"", R"("")", "pg_catalog", "pg_temp"});
+  }
+  return has_other_schema ? std::nullopt : Text(text);
+}
+
+// A positive value selects the shortest exact output.
+Text apply_extra_float_digits(SettingValues& /*values*/, std::string_view text) {
+  return is_any_of(text, {"1", "2", "3"}) ? Text(text) : std::nullopt;
+}
+
+// No result is an interval, and only sql_standard changes the input syntax.
+Text apply_interval_style(SettingValues& /*values*/, std::string_view text) {
+  return is_any_of(text, {"postgres", "postgres_verbose", "iso_8601"}) ? Text(to_lower(text)) : std::nullopt;
+}
+
 // For a setting that drivers send and that has no effect here.
 Text apply_any_text(SettingValues& /*values*/, std::string_view text) {
   return std::string(text);
@@ -161,12 +183,13 @@ std::span<const SettingDefinition> get_setting_definitions() {
       {"DateStyle", "ISO, MDY", apply_date_style, "ISO", kReported},
       {"default_transaction_isolation", "serializable", apply_isolation, kIsolationLevels},
       {"default_transaction_read_only", "off", apply_default_read_only, kBooleans, kReported},
-      {"extra_float_digits", "1", apply_any_text},
+      {"extra_float_digits", "1", apply_extra_float_digits, "1, 2 or 3"},
       {"idle_in_transaction_session_timeout",
        fmt::format("{}s", limits::kDefaultIdleInTransactionTimeout.count()), apply_idle_timeout, kDurations},
       {"in_hot_standby", "off", nullptr, "", kReported},
       {"integer_datetimes", "on", nullptr, "", kReported},
-      {"IntervalStyle", "postgres", apply_any_text, "", kReported},
+      {"IntervalStyle", "postgres", apply_interval_style, "postgres, postgres_verbose or iso_8601",
+       kReported},
       {"is_superuser", "off", nullptr, "", kReported},
       {"jit", "off", apply_any_text},
       {"lock_timeout", "0", apply_any_text},
@@ -176,7 +199,7 @@ std::span<const SettingDefinition> get_setting_definitions() {
       {"quorate.priority", "normal", apply_priority, kPriorities},
       {"quorate.read_consistency", "linearizable", apply_read_consistency, "linearizable or session"},
       {"quorate.request_id", "", apply_request_id, "text of 1 byte or more"},
-      {"search_path", "public", apply_any_text},
+      {"search_path", "public", apply_search_path, "a list that includes public"},
       {"server_encoding", "UTF8", nullptr, "", kReported},
       {"server_version", "15.0", nullptr, "", kReported},
       {"server_version_num", "150000"},
