@@ -47,10 +47,16 @@ void check_references(TransactionContext& context, const std::string& table, std
     check_no_row(context.connection, query, keys);
   } catch (const SqlException&) {
     if (!traits.has_deferred_key) throw;
-    context.connection.add_commit_check(table, [&context, table] {
-      if (context.schema.find_table(table) == nullptr) return;
-      check_no_row(context.connection, format_orphan_query(table, context.schema.get_traits(table)),
-                   std::array{Row()});
+    // Unlike its name, a table's rowid in sqlite_schema survives ALTER TABLE RENAME TO.
+    const int64_t rowid = std::get<int64_t>(context.connection.run_query(
+        "SELECT rowid FROM sqlite_schema WHERE type = 'table' AND name = ?1 COLLATE NOCASE", {table})[0][0]);
+    context.connection.add_commit_check(std::to_string(rowid), [&context, rowid] {
+      for (const Row& row : context.connection.run_query(
+               "SELECT name FROM sqlite_schema WHERE type = 'table' AND rowid = ?1", {rowid})) {
+        const std::string& name = get_text(row[0]);
+        check_no_row(context.connection, format_orphan_query(name, context.schema.get_traits(name)),
+                     std::array{Row()});
+      }
     });
   }
 }
