@@ -5,6 +5,7 @@
 
 #include "dialect/resolve/scope.h"
 #include "dialect/syntax/parser.h"
+#include "dialect/syntax/table_names.h"
 
 namespace quorate::sql {
 namespace {
@@ -16,18 +17,28 @@ CatalogClass& add_class(std::vector<CatalogClass>& classes, CatalogClass added) 
   return classes.emplace_back(std::move(added));
 }
 
+// SQLite keeps the case of a name that `sql` has without quotes, and PostgreSQL does not.
+std::string fold_name(const std::string& name, std::string_view sql) {
+  std::string lower_name = to_lower(name);
+  const auto is_quoted_name = [&](const Token& token, const Token&) {
+    return token.is_identifier() && token.kind != TokenKind::kWord && unquote_token(token) == name;
+  };
+  return lower_name != name && has_token(sql, is_quoted_name) ? name : lower_name;
+}
+
 // A view whose table or column has been dropped has no columns, and must not hide the other objects.
-std::vector<CatalogColumn> load_columns(const std::string& name, Schema& schema) {
+std::vector<CatalogColumn> load_columns(const SchemaObject& object, Schema& schema) {
   const Table* table = nullptr;
   try {
-    table = schema.find_table(name);
+    table = schema.find_table(object.name);
   } catch (const SqlException& exception) {
     if (!exception.get_error().sqlstate.starts_with("42")) throw;
   }
   std::vector<CatalogColumn> columns;
   if (table == nullptr) return columns;
   for (const TableColumn& column : table->columns) {
-    if (!column.is_hidden) columns.push_back({column.name, column.type, false, column.default_expression});
+    if (!column.is_hidden)
+      columns.push_back({fold_name(column.name, object.sql), column.type, false, column.default_expression});
   }
   return columns;
 }
@@ -60,13 +71,15 @@ std::vector<CatalogClass> load_constraints(CatalogClass& table) {
   Rewriter rewriter(cursor);
   Parser parser(cursor, rewriter);
   parser.parse_table_name();
-  const TableDefinition definition = parser.parse_table_definition();
+  TableDefinition definition = parser.parse_table_definition();
   for (const ColumnDefinition& column : definition.columns) {
     if (CatalogColumn* found = find_by_name(table.columns, column.name))
       found->is_not_null = column.is_not_null;
   }
   std::vector<CatalogClass> indexes;
-  for (const Constraint& constraint : definition.constraints) {
+  for (Constraint& constraint : definition.constraints) {
+    constraint.name = fold_name(constraint.name, table.sql);
+    for (std::string& column : constraint.columns) column = fold_name(column, table.sql);
     const std::string name = get_constraint_name(constraint, table.name);
     if (constraint.kind == ConstraintKind::kCheck) {
       table.checks.push_back({name, fmt::format("CHECK ({})", cursor.get_text(constraint.condition->range))});
@@ -95,7 +108,7 @@ CatalogClass load_index(const SchemaObject& object, const CatalogClass& table) {
   std::vector<std::string> keys;
   keys.reserve(terms.size());
   for (const Expression& term : terms) keys.emplace_back(cursor.get_text(term.range));
-  CatalogClass index = make_index(object.name, table, keys);
+  CatalogClass index = make_index(fold_name(object.name, object.sql), table, keys);
   index.is_unique = cursor.get_token(1).is("UNIQUE");
   index.key_text = cursor.get_text(cursor.get_range_from(keys_begin));
   if (cursor.accept_token("WHERE"))
@@ -115,16 +128,17 @@ std::vector<CatalogClass> load_catalog_classes(Schema& schema, std::span<const S
   for (const SchemaObject& object : objects) {
     if (object.type != "table" && object.type != "view") continue;
     table_indexes[to_lower(object.name)] = classes.size();
-    CatalogClass& table = add_class(classes, {.name = object.name,
+    CatalogClass& table = add_class(classes, {.name = fold_name(object.name, object.sql),
                                               .kind = object.type == "view" ? 'v' : 'r',
                                               .sql = object.sql,
-                                              .columns = load_columns(object.name, schema)});
+                                              .columns = load_columns(object, schema)});
     for (CatalogClass& index : load_constraints(table)) add_class(classes, std::move(index));
   }
   for (const SchemaObject& object : objects) {
     const auto entry = table_indexes.find(to_lower(object.table_name));
     if (entry == table_indexes.end() || object.sql.empty()) continue;
-    if (object.type == "trigger") classes[entry->second].triggers.push_back({object.name, object.sql});
+    if (object.type == "trigger")
+      classes[entry->second].triggers.push_back({fold_name(object.name, object.sql), object.sql});
     if (object.type == "index") add_class(classes, load_index(object, classes[entry->second]));
   }
   return classes;

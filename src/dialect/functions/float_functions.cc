@@ -5,6 +5,7 @@
 #include "base/math/portable_math.h"
 #include "base/sqlstate.h"
 #include "dialect/functions/arguments.h"
+#include "dialect/types/conversion.h"
 #include "dialect/types/decimal_math.h"
 
 namespace quorate::sql {
@@ -66,8 +67,18 @@ Value parse_float(Arguments arguments) {
   return get_float_argument(arguments[0]);
 }
 
+// Checks a parameter that is compared with an integer column, which SQLite does not round to a double.
+double check_integer_key(double real) {
+  if (!is_inexact_integer(real)) return real;
+  throw SqlException(
+      Error{.sqlstate = sqlstate::kFeatureNotSupported,
+            .message = "comparing an integer column with a double parameter of 2^53 to 2^63 is not supported",
+            .hint = "Cast the parameter to bigint, or the column to double precision."});
+}
+
 constexpr auto kFunctions = std::to_array<ScalarFunction>({
     {"quorate_float", 1, call_strict<parse_float>},
+    {"quorate_float_key", 1, call_strict<call_unary<check_integer_key>>},
     {"quorate_float_add", 2, call_strict<call_binary<add_floats>>},
     {"quorate_float_subtract", 2, call_strict<call_binary<subtract_floats>>},
     {"quorate_float_multiply", 2, call_strict<call_binary<multiply_floats>>},

@@ -143,6 +143,15 @@ void Coercer::convert_to(Expression& expression, const DeclaredType& target, Cas
   }
 }
 
+void Coercer::cast_to_unbounded_char(Expression& expression) {
+  if (expression.get_type() == kChar) return;
+  const auto* text = expression.constant ? std::get_if<std::string>(&*expression.constant) : nullptr;
+  const bool may_end_in_space =
+      expression.constant ? text != nullptr && text->ends_with(' ') : is_text_type(expression.get_type());
+  cast_to(expression, {may_end_in_space ? kText : kChar});
+  if (may_end_in_space) expression.type.declared = kPaddedCharType;
+}
+
 void Coercer::convert_to_numeric(Expression& expression) {
   if (!expression.type.is_untyped() && expression.get_type() == kNumeric) return;
   if (!expression.type.is_untyped() && is_integer_type(expression.get_type())) {

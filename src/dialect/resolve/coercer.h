@@ -43,6 +43,8 @@ class Coercer {
   void cast_to(Expression& expression, const DeclaredType& target) {
     convert_to(expression, target, CastContext::kExplicit);
   }
+  // A cast to bpchar without a length, which keeps padding and trailing spaces.
+  void cast_to_unbounded_char(Expression& expression);
   // `construct` names the clause or operator for the error.
   void require_boolean(Expression& expression, std::string_view construct);
   // Gives a NUMERIC its exact form.
@@ -83,6 +85,8 @@ class Coercer {
   // unification.cc
   ValueType convert_to_common_type(std::span<Expression* const> values, std::string_view construct);
   ValueType unify_padded_values(std::span<Expression* const> values);
+  Type prepare_text_operands(std::span<Expression* const> operands);
+  void convert_float_operands(std::span<Expression* const> operands, const DeclaredType& type);
   void align_numeric_forms(std::span<Expression* const> operands);
   void expose_all(std::span<Expression* const> values, const DeclaredType& type);
 

@@ -99,6 +99,10 @@ void Resolver::resolve_by_kind(Expression& expression, const Scope& scope) {
     case kSubquery:
       return resolve_scalar_subquery(expression, scope);
     case kRaise:
+      for (Expression& message : expression.operands) {
+        resolve_expression(message, scope);
+        coercer_.cast_to(message, {Type::kText});
+      }
       return;
     case kDefault:
       cursor_.throw_error(expression.token_index, sqlstate::kSyntaxError,
@@ -167,6 +171,14 @@ void Resolver::resolve_column(Expression& expression, const Scope& scope) {
     cursor_.throw_error(
         expression.range.begin, sqlstate::kAmbiguousColumn,
         fmt::format("column reference {} is ambiguous", quote_for_message(match.column->name)));
+  }
+  // In PostgreSQL these keywords are functions, even beside a column of that name.
+  if (qualifier.empty() && context_.typing == Typing::kStrict &&
+      cursor_.get_token(expression.token_index)
+          .is_any({"USER", "CURRENT_ROLE", "SYSTEM_USER", "CURRENT_CATALOG", "LOCALTIME"})) {
+    cursor_.throw_unsupported(expression.token_index,
+                              fmt::format("the keyword {} as a column reference", get_name(expression)),
+                              "Put the name in double quotes, or qualify it.");
   }
   if (match.source->is_unreadable) {
     cursor_.throw_unsupported(expression.range.begin, "a column of UPDATE's FROM clause in RETURNING",
@@ -266,7 +278,11 @@ void Resolver::resolve_cast(Expression& expression, const Scope& scope) {
   expression.identity = operand.type.declared == target
                             ? identity
                             : absl::HashOf(identity, target.type, target.length, target.scale);
-  coercer_.cast_to(operand, target);
+  if (target == DeclaredType{Type::kChar}) {
+    coercer_.cast_to_unbounded_char(operand);
+  } else {
+    coercer_.cast_to(operand, target);
+  }
   // Leaves the operand, and the parentheses of CAST.
   const uint32_t kept_count = cursor_.get_token(expression.token_index).is("CAST") ? 1 : 0;
   rewriter_.erase_range({expression.range.begin, operand.range.begin - kept_count});

@@ -6,6 +6,7 @@
 #include "dialect/functions/text.h"
 #include "dialect/resolve/grouping.h"
 #include "dialect/resolve/resolver.h"
+#include "dialect/syntax/table_names.h"
 #include "dialect/types/conversion.h"
 
 namespace quorate::sql {
@@ -111,7 +112,10 @@ Expression& Resolver::resolve_key(Expression& term, const Scope& scope) {
   }
   resolve_expression(term, scope);
   // SQLite would take the translation of 1::int for a position.
-  if (rewriter_.render_range(term.range).find_first_not_of("0123456789+-() \t\r\n") == std::string::npos)
+  const auto prevents_position = [](const Token& token, const Token&) {
+    return token.kind != TokenKind::kNumber && !token.is_any({"+", "-", "(", ")"});
+  };
+  if (!has_token(rewriter_.render_range(term.range), prevents_position))
     rewriter_.wrap_range(term.range, "ifnull(", ", 0)");
   coercer_.make_comparable(term);
   return term;

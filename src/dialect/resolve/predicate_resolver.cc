@@ -16,12 +16,6 @@ bool is_untyped_null(const Expression* expression) {
   return expression->is_flexible && expression->constant == Value();
 }
 
-bool reads_column(const Expression& expression) {
-  return expression.kind == ExpressionKind::kColumn || expression.query != nullptr ||
-         std::ranges::any_of(expression.operands, reads_column) ||
-         std::ranges::any_of(expression.clauses, reads_column);
-}
-
 }  // namespace
 
 void Resolver::resolve_predicate(Expression& expression, const Scope& scope) {
@@ -77,10 +71,10 @@ void Resolver::infer_field_types(const Expression& comparison, std::span<Express
   }
   const bool is_list = fields.size() > 2 && cursor_.get_token(comparison.operands[1].range.end).is(",");
   if (is_list && !has_rows) {
-    // Several items that read no column form an array.
+    // Several items that read no column of this query block form an array.
     std::vector<Expression*> constants = {fields.front()};
     std::remove_copy_if(fields.begin() + 1, fields.end(), std::back_inserter(constants),
-                        [](const Expression* field) { return reads_column(*field); });
+                        [](const Expression* field) { return field->reads_own_row; });
     if (constants.size() == fields.size()) return;
     if (constants.size() > 2) coercer_.infer_common_type(constants);
   }
@@ -94,7 +88,9 @@ void Resolver::compare_rows(Expression& comparison, const Scope& scope) {
   std::vector<std::vector<Expression*>> rows;
   const bool has_rows = std::ranges::any_of(comparison.operands, is_row);
   for (Expression& operand : comparison.operands) {
+    const size_t earlier_reference_count = scope.progress.reference_count;
     if (!has_rows) resolve_expression(operand, scope);
+    operand.reads_own_row = scope.progress.reference_count != earlier_reference_count;
     rows.push_back(has_rows ? resolve_fields(operand, scope) : std::vector{&operand});
   }
   const size_t earlier_effect_count = call_counts_.effect_count;
@@ -179,7 +175,8 @@ void Resolver::resolve_array_constructor(Expression& expression, const Scope& sc
   if (!has_cast && std::ranges::any_of(operands, &Expression::is_flexible))
     coercer_.unify_values(operands, "ARRAY");
   for (Expression* element : operands) {
-    if (has_cast) coercer_.cast_to(*element, {get_element_type(array.get_type())});
+    const DeclaredType& type = array.type.declared;
+    if (has_cast) coercer_.cast_to(*element, {get_element_type(type.type), type.length, type.scale});
   }
   operands.insert(operands.begin(), &expression.operands.front());
   coercer_.unify_operands(operands, expression.token_index);

@@ -13,13 +13,13 @@ using enum Type;
 
 bool has_constant_prefix(const Expression& expression, char prefix) {
   const auto* text = expression.constant ? std::get_if<std::string>(&*expression.constant) : nullptr;
-  return text != nullptr && text->starts_with(prefix);
+  return text != nullptr && strip_leading_whitespace(*text).starts_with(prefix);
 }
 
 bool is_json_path(const Expression& key) {
   if (!has_constant_prefix(key, '$')) return false;
   const auto& text = std::get<std::string>(*key.constant);
-  return text.size() == 1 || text[1] == '.' || text[1] == '[';
+  return text == "$" || text.starts_with("$.") || text.starts_with("$[");
 }
 
 bool is_strict_value(const Expression& expression) {
@@ -29,6 +29,7 @@ bool is_strict_value(const Expression& expression) {
 }  // namespace
 
 std::optional<bool> Resolver::has_sqlite_meaning(const Expression& call, std::string_view name) const {
+  if (name == "current_time") return context_.typing != Typing::kStrict;
   if (call.operands.empty()) return std::nullopt;
   const Expression& first = call.operands.front();
   if (name == "->" || name == "->>") {
@@ -39,6 +40,13 @@ std::optional<bool> Resolver::has_sqlite_meaning(const Expression& call, std::st
     }
     return (has_path && !first.is_flexible && is_text_type(first.get_type())) || !is_strict_value(first);
   }
+  if (name == "||" && (get_element_type(first.get_type()) != kUnknown ||
+                       get_element_type(call.operands.back().get_type()) != kUnknown)) {
+    cursor_.throw_unsupported(call.token_index, "|| of an array");
+  }
+  // SQLite takes the pattern first, and PostgreSQL the text.
+  if (name == "like" && call.operands.size() == 2 && std::ranges::all_of(call.operands, is_strict_value))
+    cursor_.throw_unsupported(call.token_index, "the function like", "Use the operator LIKE.");
   if (name == "json_object" && call.operands.size() <= 2 &&
       (has_constant_prefix(first, '{') || get_element_type(first.get_type()) != kUnknown)) {
     cursor_.throw_unsupported(call.token_index, "json_object of arrays");
@@ -46,6 +54,8 @@ std::optional<bool> Resolver::has_sqlite_meaning(const Expression& call, std::st
   if (name == "json_array") return !std::ranges::all_of(call.operands, is_strict_value);
   if (name == "format") return !is_strict_value(first);
   if (call.operands.size() > 1) return std::nullopt;
+  if (name == "json")
+    return !is_strict_value(first) || (!is_text_type(first.get_type()) && !is_json_type(first.get_type()));
   if (name == "json_array_length") return !is_strict_value(first);
   if (name != "date" || is_datetime_type(first.get_type())) return std::nullopt;
   return !is_strict_value(first) || is_number_type(first.get_type()) || first.constant == Value("now");
@@ -55,8 +65,8 @@ std::optional<bool> Resolver::has_sqlite_meaning(const Expression& call, std::st
 std::optional<ResolvedColumns> Resolver::resolve_json_each(TableReference& table) {
   if (!equals_ignoring_case(table.name, "json_each") || table.arguments.size() != 1) return std::nullopt;
   Expression& object = table.arguments.front();
-  if (!is_strict_value(object) || !(is_json_type(object.get_type()) || has_constant_prefix(object, '{')))
-    return std::nullopt;
+  const bool may_be_object = object.constant ? has_constant_prefix(object, '{') : object.is_flexible;
+  if (!is_strict_value(object) || !(is_json_type(object.get_type()) || may_be_object)) return std::nullopt;
   if (object.get_type() == kJsonb) {
     cursor_.throw_error(table.name_range.begin, sqlstate::kUndefinedFunction,
                         "function json_each(jsonb) does not exist",

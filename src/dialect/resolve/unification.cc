@@ -194,16 +194,63 @@ void Coercer::unify_operands(Values operands, uint32_t token_index) {
                     symbol.kind == TokenKind::kOperator ? symbol.text : "=", describe_type(*common.mismatch)),
         "Cast one of the operands.");
   }
-  if (is_text_type(common.type.type)) common.type = {choose_text_comparison(operands)};
-  for (Expression* operand : operands) {
-    // SQLite compares an integer with a double by value, and a conversion would hide the column's indexes.
-    const bool is_number_column =
-        skip_parentheses(*operand).kind == ExpressionKind::kColumn && has_stored_form(operand);
-    if (!is_float_type(common.type.type) || !is_number_column)
-      convert_to(*operand, common.type, CastContext::kImplicit);
+  if (is_text_type(common.type.type)) common.type = {prepare_text_operands(operands)};
+  if (is_float_type(common.type.type)) {
+    convert_float_operands(operands, common.type);
+  } else {
+    for (Expression* operand : operands) convert_to(*operand, common.type, CastContext::kImplicit);
   }
   if (!std::ranges::all_of(operands, has_stored_form)) align_numeric_forms(operands);
   for (Expression* operand : operands) make_comparable(*operand);
+}
+
+// PostgreSQL chooses between CHAR and TEXT for each pair. Returns the type in which all pairs compare so.
+Type Coercer::prepare_text_operands(Values operands) {
+  Expression* first = operands.front();
+  std::vector<Expression*> char_operands;
+  bool has_text_pair = false;
+  for (Expression* other : operands.subspan(1)) {
+    if (is_null_constant(other)) continue;
+    if (choose_text_comparison(std::array{first, other}) == kChar) {
+      char_operands.push_back(other);
+    } else {
+      has_text_pair = true;
+    }
+  }
+  if (char_operands.empty() || !has_text_pair) return choose_text_comparison(operands);
+  const auto* text = first->constant ? std::get_if<std::string>(&*first->constant) : nullptr;
+  if (first->get_type() != kChar && (!first->constant || (text != nullptr && text->ends_with(' ')))) {
+    cursor_.throw_unsupported(first->range.begin, "a comparison with both CHAR and other text values",
+                              "Cast the first operand to text or to CHAR(n).");
+  }
+  for (Expression* operand : char_operands) convert_to(*operand, {kChar}, CastContext::kImplicit);
+  return kText;
+}
+
+// A conversion would hide a column's indexes. SQLite compares an integer with a double exactly, whereas
+// PostgreSQL rounds the integer. That differs only for a double in the range of is_inexact_integer.
+void Coercer::convert_float_operands(Values operands, const DeclaredType& type) {
+  std::vector<Expression*> columns;
+  std::vector<Expression*> others;
+  for (Expression* operand : operands) {
+    const bool is_column =
+        skip_parentheses(*operand).kind == ExpressionKind::kColumn && has_stored_form(operand);
+    if (!is_column) convert_to(*operand, type, CastContext::kImplicit);
+    (is_column && operand->get_type() == kInt8 ? columns : others).push_back(operand);
+  }
+  if (columns.empty()) return;
+  const auto needs_rounding = [](const Expression* operand) {
+    if (!operand->constant) return operand->parameter_number == 0;
+    const auto* real = std::get_if<double>(&*operand->constant);
+    return real != nullptr && is_inexact_integer(*real);
+  };
+  if (std::ranges::any_of(others, needs_rounding)) {
+    for (Expression* column : columns) convert_to(*column, type, CastContext::kImplicit);
+    return;
+  }
+  for (Expression* operand : others) {
+    if (!operand->constant) wrap_value(*operand, "quorate_float_key(", ")", operand->type);
+  }
 }
 
 void Coercer::refuse_untyped_parameter(const Expression& expression) const {

@@ -44,6 +44,8 @@ std::vector<Signature> list_datetime_signatures() {
       {"now current_timestamp transaction_timestamp", {}, kTimestampTz, "now()"},
       {"localtimestamp", {}, kTimestamp, "now()", 0, "quorate_local_cast(now(), 1184, 1114, -1, -1)"},
       {"current_date", {}, kDate, "date(now())", 0, "quorate_local_cast(now(), 1184, 1082, -1, -1)"},
+      // The text of a TIMETZ. It is untyped, so that it can be stored in a TIME and compared with one.
+      {"current_time", {}, kUntyped, "substr(quorate_local_cast(now(), 1184, 25, -1, -1), 12)"},
       {"date", {kDate}, kDate},
       {"date", {kTimestamp}, kDate},
       {"date", {kTimestampTz}, kDate, "", 0, "quorate_local_cast({0}, 1184, 1082, -1, -1)"},

@@ -16,6 +16,7 @@ std::vector<Signature> list_json_signatures() {
       {"->>", {kJsonb, kInt4}, kText, "quorate_jsonb_get_text"},
       {"json_array_length", {kJson}, kInt4, "quorate_json_array_length"},
       {"jsonb_array_length", {kJsonb}, kInt4, "quorate_json_array_length"},
+      {"json", {kAsText}, kJson, "quorate_cast({0}, 25, 114, -1, -1)"},
       {"||", {kJsonb, kJsonb}, kJsonb, "", kUnsupported},
 
       {"->", {kAny, kAny}, kJson, "", kSqlite},

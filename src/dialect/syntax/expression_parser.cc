@@ -31,6 +31,12 @@ bool is_literal(const Token& token) {
          token.kind == TokenKind::kBlob || token.is_any({"NULL", "TRUE", "FALSE"});
 }
 
+// SQLite would take the unit for an alias.
+void refuse_interval_unit(const TokenCursor& cursor) {
+  if (cursor.peek_token().is_any({"YEAR", "MONTH", "DAY", "HOUR", "MINUTE", "SECOND"}))
+    cursor.throw_unsupported(cursor.get_index(), "a unit after an interval", "Write it inside the string.");
+}
+
 }  // namespace
 
 void check_expression_depth(size_t depth) {
@@ -116,6 +122,7 @@ void Parser::parse_cast_type(Expression& expression) {
   } else {
     expression.type.declared =
         cursor_.accept_token("INTERVAL") ? DeclaredType{Type::kInterval} : cursor_.read_type();
+    if (expression.get_type() == Type::kInterval) refuse_interval_unit(cursor_);
   }
 }
 
@@ -155,7 +162,11 @@ bool Parser::parse_keyword_expression(Expression& expression) {
     cursor_.expect_token("]");
   } else if (next.is("(") && cursor_.accept_token("RAISE")) {
     expression.kind = ExpressionKind::kRaise;
-    cursor_.skip_parentheses();
+    const NestingGuard guard(*this);
+    cursor_.expect_token("(");
+    cursor_.read_token();  // The action.
+    if (cursor_.accept_token(",")) expression.operands.push_back(parse_expression());
+    cursor_.expect_token(")");
   } else if (is_at_quantifier()) {
     refuse_quantifier();
   } else if (cursor_.peek_token().is("ARRAY") && is_at_query(2)) {
@@ -164,10 +175,8 @@ bool Parser::parse_keyword_expression(Expression& expression) {
     parse_cast_type(expression);
     if (cursor_.peek_token().kind != TokenKind::kString) cursor_.throw_syntax_error();
     expression.operands.push_back(parse_prefix());
-    // It would be taken for an alias.
-    if (cursor_.peek_token().is_any({"YEAR", "MONTH", "DAY", "HOUR", "MINUTE", "SECOND"}))
-      cursor_.throw_unsupported(cursor_.get_index(), "a unit after an interval's string",
-                                "Write it inside the string.");
+    if (expression.get_type() == Type::kChar) expression.type.declared.length = -1;
+    refuse_interval_unit(cursor_);
   } else {
     refuse_keywords({"GROUPING", "SETS"});
     return false;

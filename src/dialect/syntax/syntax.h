@@ -57,7 +57,8 @@ struct Expression {
   ValueType type;
   // A string, a NULL or an untyped parameter, whose type the context will choose: PostgreSQL's `unknown`.
   bool is_flexible = false;
-  bool is_collated = false;  // Coercer::make_comparable has given it a collation.
+  bool is_collated = false;    // Coercer::make_comparable has given it a collation.
+  bool reads_own_row = false;  // Of a compared operand: it refers to a column of its own query block.
   uint32_t parameter_number = 0;
   std::optional<Value> constant;
   std::optional<Rewriter::WrapId> overflow_check;  // Of a 64-bit operation whose result is the value.

@@ -83,7 +83,8 @@ std::vector<Value> parse_array(std::string_view text, Type element_type) {
       text.starts_with('[') ? parse_stored_array(text) : parse_array_literal(text);
   if (!elements) throw_invalid_input(text, get_array_type(element_type));
   check_array_size(elements->size());
-  for (Value& element : *elements) convert_value(element, element_type);
+  const DeclaredType type{.type = element_type, .is_exact = element_type == Type::kNumeric};
+  for (Value& element : *elements) convert_value(element, type);
   return std::move(*elements);
 }
 
@@ -98,7 +99,11 @@ std::string format_array(std::span<const Value> elements, Type element_type) {
     } else {
       std::string text;
       append_text_value(text, element, element_type == Type::kNumeric ? element_type : Type::kUnknown);
-      array.emplace_back(text);
+      if (int64_t number = 0; element_type == Type::kNumeric && parse_number(text, number)) {
+        array.emplace_back(number);
+      } else {
+        array.emplace_back(text);
+      }
     }
   }
   return boost::json::serialize(array);

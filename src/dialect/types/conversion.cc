@@ -218,6 +218,28 @@ void prepare_source(Value& value, Type source, const DeclaredType& target, TimeZ
   }
 }
 
+// Applies `convert` to each element of an array, or of the text of one.
+void convert_elements(Value& value, Type source, const DeclaredType& target, TimeZone zone,
+                      decltype(assign_value) convert) {
+  if (std::holds_alternative<Null>(value)) return;
+  if (get_element_type(source) == Type::kUnknown) {
+    prepare_source(value, source, target, zone);
+    convert_value(value, target);
+    source = target.type;
+  }
+  const Type source_element = get_element_type(source);
+  const DeclaredType target_element{get_element_type(target.type), target.length, target.scale};
+  std::vector<Value> elements = parse_array(get_text(value, source), source_element);
+  for (Value& element : elements) {
+    if (target_element.type == Type::kNumeric) {
+      convert_value(element, {Type::kNumeric, target.length, target.scale, false, /*is_exact=*/true});
+    } else {
+      convert(element, source_element, target_element, zone);
+    }
+  }
+  value = format_array(elements, target_element.type);
+}
+
 // Converts a JSONB number or boolean to the SQL value, and returns that value's type.
 Type unwrap_jsonb_scalar(Value& value, Type target) {
   const JsonKind kind = JsonReader(get_text(value, Type::kJsonb)).peek_kind();
@@ -284,6 +306,10 @@ void convert_value(Value& value, const DeclaredType& type) {
   }
 }
 
+bool is_inexact_integer(double real) {
+  return std::abs(real) >= kMaxExactInteger && std::abs(real) <= 0x1p63;
+}
+
 void convert_input_value(Value& value, const DeclaredType& type) {
   if (auto* text = std::get_if<std::string>(&value))
     prepare_text_source(*text, Type::kText, type, get_session_time_zone());
@@ -319,6 +345,8 @@ void convert_result_value(Value& value, const DeclaredType& type) {
 }
 
 void assign_value(Value& value, Type source, const DeclaredType& target, TimeZone zone) {
+  if (get_element_type(target.type) != Type::kUnknown)
+    return convert_elements(value, source, target, zone, assign_value);
   prepare_source(value, source, target, zone);
   convert_value(value, target);
   if (const auto* text = std::get_if<std::string>(&value); text != nullptr && target.type == Type::kNumeric) {
@@ -332,6 +360,8 @@ void assign_value(Value& value, Type source, const DeclaredType& target, TimeZon
 void cast_value(Value& value, Type source, const DeclaredType& target, TimeZone zone) {
   check_integer_overflow(value, source);
   if (std::holds_alternative<Null>(value)) return;
+  if (get_element_type(target.type) != Type::kUnknown)
+    return convert_elements(value, source, target, zone, cast_value);
   if (source == Type::kJsonb && (is_number_type(target.type) || target.type == Type::kBoolean))
     return cast_value(value, unwrap_jsonb_scalar(value, target.type), target);
   if (target.type == Type::kNumeric && target.length < 0) {
@@ -353,6 +383,8 @@ void cast_value(Value& value, Type source, const DeclaredType& target, TimeZone 
 }
 
 bool is_zone_dependent(Type source, Type target) {
+  if (get_element_type(source) != Type::kUnknown && get_element_type(target) != Type::kUnknown)
+    return is_zone_dependent(get_element_type(source), get_element_type(target));
   const auto is_local = [](Type type) {
     return is_text_type(type) || type == Type::kDate || type == Type::kTimestamp || type == Type::kTime;
   };

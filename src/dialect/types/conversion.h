@@ -34,6 +34,9 @@ inline bool is_formatted_type(Type type) {
   return is_datetime_type(type) || type == Type::kTime || type == Type::kUuid;
 }
 
+// Whether several 64-bit integers round to `real`.
+bool is_inexact_integer(double real);
+
 // Gives a client's parameter the form in which a translation expects it: the stored one, or a NUMERIC's exact
 // one.
 void convert_parameter_value(Value& value, Type type);
@@ -55,7 +58,8 @@ bool is_zone_dependent(Type source, Type target);
 std::string parse_uuid(std::string_view text);
 std::string format_uuid(std::string_view bytes);
 
-// Reads an array's stored form, or PostgreSQL's {a,b} syntax, into the stored forms of its elements.
+// Reads an array's stored form, or PostgreSQL's {a,b} syntax, into the stored forms of its elements. A
+// NUMERIC element gets its exact form.
 std::vector<Value> parse_array(std::string_view text, Type element_type);
 void check_array_size(size_t element_count);
 // Returns the stored form of an array.

@@ -126,8 +126,8 @@ DeclaredType parse_type_name(std::string_view name, Type (*find_type)(std::strin
   }
   DeclaredType declared{
       find_type(absl::StrJoin(absl::StrSplit(words, absl::ByAnyChar(" \t\r\n\""), absl::SkipEmpty()), " "))};
-  if (is_array) return {get_array_type(declared.type)};
   apply_modifiers(declared, modifiers);
+  if (is_array) return {get_array_type(declared.type), declared.length, declared.scale};
   declared.is_exact = declared.type == Type::kNumeric && words.find("text") != std::string::npos;
   declared.resolves_as_int4 = declared.type == Type::kInt8 && words.find("big") == std::string::npos &&
                               !contains_character(words, '8');

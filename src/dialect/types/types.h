@@ -12,7 +12,8 @@
 //   TIME                     "09:30:00.25": no trailing zeros; at most "24:00:00"
 //   TIMESTAMP, TIMESTAMPTZ   "2026-04-15 23:30:00.25": no trailing zeros or offset; TIMESTAMPTZ is in UTC
 //   UUID                     lower-case text with hyphens
-//   arrays                   a JSON array of the elements' stored forms; a BYTEA element is "\x00ff"
+//   arrays                   a JSON array of the elements' stored forms; a BYTEA element is "\x00ff", and a
+//                            NUMERIC element keeps its scale
 //
 // SQLite's comparison of two stored forms of one type agrees with PostgreSQL's, except for JSONB.
 #pragma once
@@ -25,7 +26,7 @@
 
 namespace quorate::sql {
 
-// A type with its modifiers.
+// A type with its modifiers. Those of an array apply to its elements.
 struct DeclaredType {
   Type type = Type::kUnknown;
   int32_t length = -1;  // n of VARCHAR(n), p of NUMERIC(p, s), or -1.

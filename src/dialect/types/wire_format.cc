@@ -125,7 +125,8 @@ std::string read_array(BinaryReader& reader, Type element_type) {
     reader.read_integer<int32_t>();  // The lower bound.
     while (elements.size() < element_count) {
       const auto size = reader.read_integer<int32_t>();
-      elements.push_back(size == -1 ? Value() : decode_binary_value(reader.read_bytes(size), element_type));
+      const auto decode = element_type == Type::kNumeric ? decode_binary_parameter : decode_binary_value;
+      elements.push_back(size == -1 ? Value() : decode(reader.read_bytes(size), element_type));
     }
   }
   return format_array(elements, element_type);

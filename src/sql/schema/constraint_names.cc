@@ -26,8 +26,8 @@ std::string join_column_names(const CatalogClass& index) {
 void name_unique_constraint(std::span<const CatalogClass> classes, Error& error) {
   for (const CatalogClass& index : classes) {
     const bool is_match = error.table.empty()
-                              ? index.name == error.constraint
-                              : index.table_name == error.table &&
+                              ? absl::EqualsIgnoreCase(index.name, error.constraint)
+                              : absl::EqualsIgnoreCase(index.table_name, error.table) &&
                                     absl::EqualsIgnoreCase(join_column_names(index), error.column);
     if (index.is_unique && is_match) {
       error.table = index.table_name;
@@ -44,7 +44,8 @@ void name_check_constraint(SchemaCache& schema, std::span<const std::string> wri
     if (classes.empty()) continue;
     const CatalogClass& table = classes.front();
     for (const CatalogDefinition& check : table.checks) {
-      if (check.name == error.constraint || check.text == fmt::format("CHECK ({})", error.constraint)) {
+      if (absl::EqualsIgnoreCase(check.name, error.constraint) ||
+          check.text == fmt::format("CHECK ({})", error.constraint)) {
         error.table = table.name;
         error.constraint = check.name;
         return;
