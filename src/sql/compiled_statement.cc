@@ -25,11 +25,11 @@ size_t get_result_bytes(const Value& value) {
   return kFixedBytes;
 }
 
-bool has_skip_locked(std::string_view text) {
-  return to_lower(text).find("locked") != std::string::npos &&
-         has_token(text, [](const Token& token, const Token& next) {
-           return token.is("SKIP") && next.is("LOCKED");
-         });
+// `first` is in lower case.
+bool has_token_pair(std::string_view text, std::string_view first, std::string_view second) {
+  return to_lower(text).find(first) != std::string::npos &&
+         has_token(text,
+                   [&](const Token& token, const Token& next) { return token.is(first) && next.is(second); });
 }
 
 // Concurrent blocks would all get the same row. A command that arrives whole overlaps with no other.
@@ -48,7 +48,8 @@ CompiledStatement::CompiledStatement(TransactionContext& context, std::string_vi
     : context_(context), verb_(std::move(verb)), translation_(std::move(translation)) {
   if (translation_.text.empty()) return;
   check_internal_names_absent(translation_.text);
-  skips_locked_rows_ = has_skip_locked(source_text);
+  skips_locked_rows_ = has_token_pair(source_text, "skip", "locked");
+  calls_setval_ = has_token_pair(source_text, "setval", "(");
   if (skips_locked_rows_ && verb_.starts_with("CREATE")) throw SqlException(make_skip_locked_error());
   try {
     prepared_ = context_.connection.prepare_statement(translation_.text);
@@ -115,7 +116,8 @@ uint64_t CompiledStatement::run(std::span<const Value> parameters, StatementResu
   if (skips_locked_rows_ && context_.inputs.is_recording())
     throw NondeterministicError{make_skip_locked_error()};
 
-  context_.changed_sequences.clear();
+  context_.sequences.changed.clear();
+  context_.sequences.calls_setval = calls_setval_;
   context_.rows.begin_statement(tracking_);
   uint64_t row_count = run_to_end(result_query_ ? result_query_.get() : statement, parameters, result);
   if (result_query_) run_to_end(statement, parameters, nullptr);
@@ -129,7 +131,7 @@ uint64_t CompiledStatement::run(std::span<const Value> parameters, StatementResu
     for (const auto& [table, keys] : context_.rows.take_written_keys())
       check_references(context_, table, keys);
   }
-  if (!context_.changed_sequences.empty()) store_changed_sequences(context_);
+  if (!context_.sequences.changed.empty()) store_changed_sequences(context_);
   return row_count;
 }
 

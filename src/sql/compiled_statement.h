@@ -34,6 +34,7 @@ class CompiledStatement {
   StatementHandle result_query_;  // See WritePlan.
   TrackingOptions tracking_;
   bool skips_locked_rows_ = false;
+  bool calls_setval_ = false;
   bool exposes_page_numbers_ = false;
 };
 

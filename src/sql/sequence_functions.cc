@@ -5,9 +5,20 @@
 #include "base/sqlstate.h"
 #include "dialect/resolve/scope.h"
 #include "sqlite/authorizer.h"
+#include "sqlite/nondeterministic_error.h"
 
 namespace quorate::sql {
 namespace {
+
+// An expectation names the state that setval replaced as "!<first counter> <counter>", with its offset.
+constexpr std::string_view kReplacedStatePrefix = "!";
+
+const SequenceState& get_state(TransactionContext& context, const std::string& first_counter) {
+  for (const SequenceChanges* states : {&context.sequences.changed, &context.sequences.replayed}) {
+    if (const auto found = states->find(first_counter); found != states->end()) return found->second;
+  }
+  return context.schema.get_sequence_state(first_counter);
+}
 
 int64_t draw_value(TransactionContext& context, const std::string& first_counter) {
   context.check_may_write("nextval()", Role::kReadWrite);
@@ -16,24 +27,67 @@ int64_t draw_value(TransactionContext& context, const std::string& first_counter
                        fmt::format("sequence \"{}\" does not exist", first_counter));
   }
   context.has_drawn_serial_key = true;
-  const auto changed = context.changed_sequences.find(first_counter);
-  const SequenceState& state = changed != context.changed_sequences.end()
-                                   ? changed->second.state
-                                   : context.schema.get_sequence_state(first_counter);
+  const SequenceState& state = get_state(context, first_counter);
   int64_t value = 0;
   if (__builtin_add_overflow(state.offset, context.inputs.draw_sequence_value(state.counter), &value)) {
     throw SqlException(sqlstate::kSequenceGeneratorLimitExceeded,
                        "nextval: reached maximum value of the sequence");
   }
-  SequenceChanges& changes =
-      changed != context.changed_sequences.end() ? context.changed_sequences : context.stored_sequences;
-  if (const auto change = changes.find(first_counter); change != changes.end())
-    change->second.last_value = value;
   return value;
 }
 
 Value draw_named_value(TransactionContext& context, std::span<Value> arguments) {
-  return draw_value(context, context.schema.get_sequence(get_text(arguments[0])).counter);
+  const std::string& first_counter = context.schema.get_sequence(get_text(arguments[0])).counter;
+  if (!context.inputs.is_recording()) return draw_value(context, first_counter);
+  const SequenceState& state = get_state(context, first_counter);
+  // A cached value may be below keys that were issued earlier, so setval must not start from it.
+  if (context.sequences.calls_setval) {
+    context.inputs.discard_cached_values(state.counter);
+    context.sequences.cached_values.erase(state.counter);
+  }
+  const int64_t value = draw_value(context, first_counter);
+  if (!context.sequences.calls_setval) context.sequences.cached_values[state.counter] = value - state.offset;
+  return value;
+}
+
+// `value` may be computed from the result of an earlier nextval. Throws unless that was the highest one
+// issued.
+void check_cached_value(TransactionContext& context, const SequenceState& state, int64_t value) {
+  const auto cached = context.sequences.cached_values.extract(state.counter);
+  if (cached.empty() || value - state.offset < cached.mapped()) return;
+  const SequenceRange run = context.inputs.discard_cached_values(state.counter);
+  if (cached.mapped() >= run.first && context.inputs.draw_sequence_value(state.counter) == run.last + 1)
+    return;
+  throw NondeterministicError{
+      {.sqlstate = sqlstate::kSerializationFailure,
+       .message = "setval follows a nextval whose value is below values that were issued elsewhere",
+       .hint = "Retry the transaction, or call both functions in one statement."}};
+}
+
+// The expectation makes the master choose the counter of `state`, which has not been drawn from yet.
+Statement make_update(const std::string& first_counter, const SequenceState& state) {
+  const int64_t value = std::max<int64_t>(state.offset, 1);
+  Hasher hasher;
+  hasher.add_result({.tag = "SELECT 1", .columns = {{"setval", Type::kInt8}}, .values = {value}});
+  return {.text = "SELECT setval($1, $2, $3)",
+          .parameters = {first_counter, value, int64_t{state.offset != 0}},
+          .expectation = Expectation{.sequence_values = {get_sequence_name_draw(state.counter)},
+                                     .result_digest = hasher.take_digest()}};
+}
+
+void write_states(TransactionContext& context, const SequenceChanges& states) {
+  if (states.empty()) return;
+  context.connection.run_as_ddl([&] {
+    context.connection.run_query(
+        fmt::format("CREATE TABLE IF NOT EXISTS {} (name TEXT PRIMARY KEY, counter TEXT NOT NULL, "
+                    "value_offset INTEGER NOT NULL) WITHOUT ROWID",
+                    kSequenceTable));
+    for (const auto& [first_counter, state] : states) {
+      context.connection.run_query(fmt::format("REPLACE INTO {} VALUES (?1, ?2, ?3)", kSequenceTable),
+                                   {first_counter, state.counter, state.offset});
+    }
+  });
+  context.schema.clear();
 }
 
 Value set_value(TransactionContext& context, std::span<Value> arguments) {
@@ -48,9 +102,14 @@ Value set_value(TransactionContext& context, std::span<Value> arguments) {
   }
   if (arguments.size() == 3) convert_value(arguments[2], Type::kBoolean);
   const bool is_called = arguments.size() == 2 || std::get<int64_t>(arguments[2]) != 0;
-  const int64_t last_value = is_called ? value : value - 1;
-  context.changed_sequences[sequence.counter] = {{context.schema.make_sequence_name(), last_value},
-                                                 last_value};
+  if (context.inputs.is_recording()) {
+    const SequenceState& replaced = get_state(context, sequence.counter);
+    check_cached_value(context, replaced, value);
+    context.inputs.record_value(
+        {fmt::format("{}{} {}", kReplacedStatePrefix, sequence.counter, replaced.counter), replaced.offset});
+  }
+  context.sequences.changed[sequence.counter] = {context.schema.make_sequence_name(),
+                                                 is_called ? value : value - 1};
   return value;
 }
 
@@ -93,33 +152,43 @@ void register_sequence_functions(TransactionContext& context) {
 }
 
 void store_changed_sequences(TransactionContext& context) {
-  context.connection.run_as_ddl([&] {
-    context.connection.run_query(
-        fmt::format("CREATE TABLE IF NOT EXISTS {} (name TEXT PRIMARY KEY, counter TEXT NOT NULL, "
-                    "value_offset INTEGER NOT NULL) WITHOUT ROWID",
-                    kSequenceTable));
-    for (const auto& [first_counter, change] : std::exchange(context.changed_sequences, {})) {
-      context.connection.run_query(fmt::format("REPLACE INTO {} VALUES (?1, ?2, ?3)", kSequenceTable),
-                                   {first_counter, change.state.counter, change.state.offset});
-      context.stored_sequences[first_counter] = change;
+  SequenceProgress& sequences = context.sequences;
+  SequenceChanges new_states;
+  for (const auto& [first_counter, state] : std::exchange(sequences.changed, {})) {
+    if (context.inputs.is_replaying() && sequences.replayed.contains(first_counter)) {
+      sequences.replayed[first_counter] = state;
+      continue;
     }
-  });
-  context.schema.clear();
+    sequences.replayed.erase(first_counter);
+    sequences.stored[first_counter] = new_states[first_counter] = state;
+    if (context.inputs.is_recording()) sequences.updates.push_back(make_update(first_counter, state));
+  }
+  write_states(context, new_states);
 }
 
 void restore_changed_sequences(TransactionContext& context) {
-  context.changed_sequences = context.stored_sequences;
-  if (!context.changed_sequences.empty()) store_changed_sequences(context);
+  write_states(context, context.sequences.stored);
 }
 
 std::vector<Statement> list_sequence_updates(const TransactionContext& context) {
-  std::vector<Statement> statements;
-  for (const auto& [first_counter, change] : context.stored_sequences) {
-    statements.push_back({.text = "SELECT setval($1, $2, $3)",
-                          .parameters = {first_counter, std::max<int64_t>(change.last_value, 1),
-                                         int64_t{change.last_value != 0}}});
+  return context.sequences.updates;
+}
+
+void prepare_sequence_replay(TransactionContext& context, std::span<const Statement> statements) {
+  SequenceChanges& replayed = context.sequences.replayed;
+  for (const Statement& statement : statements) {
+    if (!statement.expectation) continue;
+    for (const SequenceValue& entry : statement.expectation->sequence_values) {
+      std::string_view name = entry.sequence_name;
+      if (!consume_prefix(name, kReplacedStatePrefix)) continue;
+      const auto [first_counter, counter] = split_once(name, ' ');
+      replayed.try_emplace(std::string(first_counter), std::string(counter), entry.value);
+    }
   }
-  return statements;
+  // A sequence that the block creates gets its state only from the replay.
+  std::erase_if(replayed, [&](const auto& entry) {
+    return context.schema.get_sequence_state(entry.first).counter == entry.second.counter;
+  });
 }
 
 }  // namespace quorate::sql

@@ -3,6 +3,10 @@
 // A sequence's values come from a counter of the Environment, which never decreases and of which nodes cache
 // blocks. So setval leaves that counter alone: it points the sequence at a new one, with an offset. The
 // pointer is stored as a schema change, which makes every node drop what it has cached about the sequence.
+//
+// In a transaction block, the node commits that change at once, as a command of its own. So, as in
+// PostgreSQL, other sessions continue from it, and no rollback undoes it. The block uses the same new
+// counter.
 #pragma once
 
 #include "sql/transaction_context.h"
@@ -11,13 +15,17 @@ namespace quorate::sql {
 
 void register_sequence_functions(TransactionContext& context);
 
-// Stores `context.changed_sequences`. Call it when the statement that called setval has ended.
+// Stores `context.sequences.changed`. Call it when the statement that called setval has ended.
 void store_changed_sequences(TransactionContext& context);
 
-// As in PostgreSQL, a rollback keeps the effect of setval. Call the first function after ROLLBACK TO. The
-// second returns a statement for each changed sequence, to run after ROLLBACK. It fails with 42P01 if the
-// rollback has removed the sequence.
+// As in PostgreSQL, ROLLBACK TO keeps the effect of setval. Call it afterwards.
 void restore_changed_sequences(TransactionContext& context);
+
+// A statement for each change that the local block has made, to be committed before the client sees the
+// result. It fails with 40001 if the sequence is not committed: the block has created it.
 std::vector<Statement> list_sequence_updates(const TransactionContext& context);
+
+// Makes the replay of a block draw from the counters that the block saw, and not repeat those statements.
+void prepare_sequence_replay(TransactionContext& context, std::span<const Statement> statements);
 
 }  // namespace quorate::sql

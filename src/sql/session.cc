@@ -81,7 +81,7 @@ void Session::begin_transaction(storage::PageTransaction& pages, Environment& en
   context_.result_bytes = 0;
   context_.write_check_count = 0;
   context_.is_from_earlier_release = false;
-  context_.stored_sequences.clear();
+  context_.sequences = {};
   reset_function_state(context_);
   runner_.forget_request();
   retry_guard_.reset();
@@ -152,6 +152,7 @@ void Session::run_command(const Command& command, CommandResult& result) {
         std::move(key), encode_request_record({}, {}, StatementResult(), FingerprintVersion::kUntyped));
   }
   if (command.statements.size() == 1) retry_guard_.disable();
+  prepare_sequence_replay(context_, command.statements);
   result.statements.reserve(command.statements.size());
   for (const Statement& statement : command.statements) {
     result.statements.push_back(statement.expectation ? verify_statement(statement, command.is_block)

@@ -8,6 +8,19 @@
 
 namespace quorate::sql {
 
+// What a transaction has done to sequences. See sequence_functions.h.
+struct SequenceProgress {
+  bool calls_setval = false;  // The running statement does.
+  // What the running statement has passed to setval, and what the earlier ones have stored.
+  SequenceChanges changed;
+  SequenceChanges stored;
+  // While a block is replayed: the states that it saw, of the sequences whose changes are already committed.
+  SequenceChanges replayed;
+  // In a block: by counter, the last value that nextval took from the node's cache.
+  std::map<std::string, int64_t> cached_values;
+  std::vector<Statement> updates;
+};
+
 // A connection, and the state of its current transaction that statements and SQL functions share.
 struct TransactionContext {
   TransactionContext(storage::PageTransaction& pages, JournalMode journal_mode)
@@ -35,9 +48,7 @@ struct TransactionContext {
   bool has_change_count = false;
   // A SERIAL key is not the rowid, so last_insert_rowid() would then mislead.
   bool has_drawn_serial_key = false;
-  // What the running statement has passed to setval, and what the transaction's earlier ones have.
-  SequenceChanges changed_sequences;
-  SequenceChanges stored_sequences;
+  SequenceProgress sequences;
   // Set while one statement loads all rows of a COPY. Both numbers start at 1.
   std::function<Value(int64_t row_number, int64_t column_number)> read_copy_field;
 };

@@ -6,6 +6,11 @@
 
 namespace quorate::sql {
 
+struct SequenceRange {
+  int64_t first = 0;
+  int64_t last = 0;
+};
+
 // Everything that an execution takes from outside the pages. The master logs the answers in call
 // order and followers replay them, so the sequence of calls must be deterministic, except for
 // check_interrupt. An exception from any method ends the execution, and the executor rethrows it.
@@ -19,6 +24,9 @@ class Environment {
 
   // Returns a positive value that the sequence `name` has not returned before. A new one starts at 1.
   virtual int64_t draw_sequence_value(std::string_view name) = 0;
+  // Makes the next draw exceed every value that any node has drawn. Returns the last run of consecutive
+  // values that was cached. Only a transaction block's Environment has a cache.
+  virtual SequenceRange discard_cached_values(std::string_view /*name*/) { return {}; }
 
   // These do not see the execution's own record writes.
   virtual std::optional<std::string> read_record(std::string_view key) = 0;

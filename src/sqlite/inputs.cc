@@ -31,6 +31,7 @@ void Inputs::record_statement(Expectation& expectation) {
 }
 
 void Inputs::replay_statement(const Expectation& expectation) {
+  is_replaying_ = true;
   if (expectation.time_us) time_us_ = expectation.time_us;
   if (expectation.random_seed) statement_generator_.emplace(*expectation.random_seed);
   bool is_claimed = false;
@@ -42,6 +43,7 @@ void Inputs::replay_statement(const Expectation& expectation) {
 
 void Inputs::end_statement() {
   recording_ = nullptr;
+  is_replaying_ = false;
   statement_generator_.reset();
   replayed_sequence_values_.clear();
 }
@@ -66,6 +68,14 @@ int64_t Inputs::draw_sequence_value(std::string_view name) {
   const int64_t value = call_external([&] { return environment_->draw_sequence_value(name); });
   if (recording_) recording_->sequence_values.push_back({std::string(name), value});
   return value;
+}
+
+SequenceRange Inputs::discard_cached_values(std::string_view name) {
+  return call_external([&] { return environment_->discard_cached_values(name); });
+}
+
+void Inputs::record_value(SequenceValue value) {
+  recording_->sequence_values.push_back(std::move(value));
 }
 
 void Inputs::record_choice(std::string_view key, Choice choice) {

@@ -23,11 +23,15 @@ class Inputs {
   void replay_statement(const Expectation& expectation);
   void end_statement();
   bool is_recording() const { return recording_ != nullptr; }
+  bool is_replaying() const { return is_replaying_; }
 
   // Constant within a transaction.
   int64_t get_time_us();
   void fill_random_bytes(std::span<uint8_t> output);
   int64_t draw_sequence_value(std::string_view name);
+  SequenceRange discard_cached_values(std::string_view name);
+  // Adds `value` to the expectation of a recorded statement.
+  void record_value(SequenceValue value);
 
   // A value that a recorded statement chose for a key, and that its replay must choose too.
   struct Choice {
@@ -53,6 +57,7 @@ class Inputs {
   std::optional<RandomGenerator> transaction_generator_;
 
   Expectation* recording_ = nullptr;
+  bool is_replaying_ = false;
   std::optional<RandomGenerator> statement_generator_;
   // By sequence, last value first. A replay may draw from a sequence more or less often than the
   // recording did, and must never get another sequence's value.

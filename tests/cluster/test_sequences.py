@@ -52,7 +52,7 @@ def test_rollback_keeps_the_effect_of_setval(start_cluster):
         connection.execute("BEGIN; SELECT setval('t_id_seq', 100)")
         assert connection.execute("INSERT INTO t DEFAULT VALUES RETURNING id").fetchall() == [(101,)]
         connection.execute("ROLLBACK")
-        assert draw_value() == 102
+        assert 101 < draw_value() < 200  # The follower has cached the values after 101.
 
         connection.execute("BEGIN; SELECT setval('t_id_seq', 1, false); ROLLBACK")
         assert draw_value() == 1
@@ -71,3 +71,64 @@ def test_rollback_keeps_the_effect_of_setval(start_cluster):
         connection.execute("SELECT setval('t_id_seq', 7); ROLLBACK")
         assert draw_value() == 402
     assert cluster.query_replicas("SELECT id FROM t") == []
+
+
+def test_setval_in_a_block_takes_effect_at_once(start_cluster):
+    cluster = start_cluster("--layout", "1,1,1")
+    master = cluster.wait_for_master()
+    follower = next(node for node in cluster.nodes if node != master)
+    master.query("CREATE TABLE t (id SERIAL PRIMARY KEY)")
+
+    def insert_row():
+        return master.query("INSERT INTO t DEFAULT VALUES RETURNING id")[0][0]
+
+    for value, end_method in [(100, "rollback"), (200, "commit"), (300, "close")]:
+        connection = follower.connect(autocommit=False)
+        connection.execute("SELECT setval('t_id_seq', %s)", [value])
+        assert insert_row() == value + 1
+        getattr(connection, end_method)()
+        connection.close()
+        assert insert_row() == value + 2
+
+    with follower.connect(autocommit=False) as connection:
+        first_key = connection.execute("INSERT INTO t DEFAULT VALUES RETURNING id").fetchone()[0]
+        connection.execute("SELECT setval('t_id_seq', max(id) + 1000) FROM t")
+        connection.execute("SELECT setval('t_id_seq', 2000)")
+        assert connection.execute("INSERT INTO t DEFAULT VALUES RETURNING id").fetchall() == [(2001,)]
+        master.query("SELECT setval('t_id_seq', 3000)")
+    assert master.query("SELECT id FROM t WHERE id > 302 ORDER BY id") == [(first_key,), (2001,)]
+    assert insert_row() == 3001
+
+    with follower.connect(autocommit=False) as connection:
+        connection.execute("CREATE TABLE u (id SERIAL)")
+        connection.execute("SELECT setval('u_id_seq', 10)")
+        connection.execute("SELECT setval('u_id_seq', 20)")
+    assert master.query("SELECT nextval('u_id_seq')") == [(21,)]
+
+
+def test_setval_does_not_start_from_an_old_cached_value(start_cluster):
+    cluster = start_cluster("--layout", "1,1,1")
+    node = cluster.wait_for_master()
+    node.query("CREATE TABLE t (id SERIAL PRIMARY KEY)")
+
+    def make_cache_stale():
+        insert_in_block(node)
+        return node.query("INSERT INTO t VALUES " + ", ".join(["(DEFAULT)"] * 100) + " RETURNING id")[-1][0]
+
+    def reserve_keys():
+        with node.connect(autocommit=False) as connection:
+            first_key = connection.execute("SELECT nextval('t_id_seq')").fetchone()[0]
+            connection.execute("SELECT setval('t_id_seq', %s)", [first_key + 49])
+        return first_key
+
+    highest_key = make_cache_stale()
+    with node.connect(autocommit=False) as connection:
+        last_key = connection.execute("SELECT setval('t_id_seq', nextval('t_id_seq') + 49)").fetchone()[0]
+    assert last_key - 49 > highest_key
+
+    highest_key = make_cache_stale()
+    with expect_sqlstate("40001"):
+        reserve_keys()
+    first_key = reserve_keys()
+    assert first_key > highest_key
+    assert node.query("SELECT nextval('t_id_seq')") == [(first_key + 50,)]

@@ -181,6 +181,9 @@ class ReaderPool::Transaction final : public LocalTransaction, private sql::Envi
   int64_t get_time_us() override { return get_wall_time_us(); }
   sql::RandomSeed get_random_seed() override { return execution::generate_random_seed(); }
   int64_t draw_sequence_value(std::string_view name) override { return pool_.sequences_.draw_value(name); }
+  sql::SequenceRange discard_cached_values(std::string_view name) override {
+    return pool_.sequences_.discard_values(name);
+  }
   std::optional<std::string> read_record(std::string_view key) override { return records_->read_record(key); }
   std::vector<storage::Record> scan_records(std::string_view begin, std::string_view end,
                                             size_t max_count) override {

@@ -44,6 +44,16 @@ int64_t SequenceCache::draw_value(std::string_view name) {
   return value;
 }
 
+sql::SequenceRange SequenceCache::discard_values(std::string_view name) {
+  const std::lock_guard lock(mutex_);
+  const auto found = sequences_.find(name);
+  if (found == sequences_.end()) return {};
+  Sequence& sequence = found->second;
+  sequence.ranges.clear();
+  sequence.available_count = sequence.block_size = 0;
+  return sequence.last_run;
+}
+
 void SequenceCache::reserve_block(std::string_view name, Sequence& sequence,
                                   std::unique_lock<std::mutex>& lock) {
   if (std::exchange(sequence.is_reserving, true)) return;
@@ -59,6 +69,8 @@ void SequenceCache::reserve_block(std::string_view name, Sequence& sequence,
       const int64_t last = std::get<int64_t>(outcome.result.statements.at(0).values.at(0));
       sequence.ranges.push_back({last - count + 1, last});
       sequence.available_count += count;
+      if (sequence.last_run.last != last - count) sequence.last_run.first = last - count + 1;
+      sequence.last_run.last = last;
     } else if (sequence.error->sqlstate == sqlstate::kStatementCompletionUnknown) {
       // The statement that needed the value had no effect, whatever became of the reservation.
       sequence.error = {sqlstate::kCannotConnectNow,

@@ -8,6 +8,7 @@
 
 #include "execution/entry.h"
 #include "node/database.h"
+#include "sqlite/environment.h"
 
 namespace quorate::node {
 
@@ -22,6 +23,8 @@ class SequenceCache {
 
   // Blocks while a reservation commits. Throws SqlException if it fails.
   int64_t draw_value(std::string_view name);
+  // See Environment::discard_cached_values.
+  sql::SequenceRange discard_values(std::string_view name);
 
  private:
   struct Range {
@@ -30,6 +33,7 @@ class SequenceCache {
   };
   struct Sequence {
     std::deque<Range> ranges;
+    sql::SequenceRange last_run;  // The latest reservations between which nobody else has drawn.
     int64_t available_count = 0;
     int64_t block_size = 0;
     TimePoint reserved_at;

@@ -86,7 +86,6 @@ Task<> PortalRunner::wait_and_execute(std::shared_ptr<Portal> portal, size_t max
     statement_index = run_session_statement(*portal);
   } else {  // It rolls the transaction back.
     if (transaction_.has_deferred_work()) co_await transaction_.finish_deferred_work();
-    co_await transaction_.commit_sequence_updates();
     statement_index = run_session_statement(*portal);
   }
   context_.pipeline.get_open_reply().add_execution(std::move(portal), max_row_count, statement_index);

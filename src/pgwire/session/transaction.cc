@@ -117,32 +117,25 @@ void Transaction::roll_back() {
   end_transaction(/*is_committed=*/false);
 }
 
-Task<> Transaction::commit_sequence_updates() {
-  std::vector<sql::Statement> updates = std::move(state_.sequence_updates);
-  for (sql::Statement& update : updates) {
+// As in PostgreSQL, setval takes effect at once, whatever becomes of its transaction. See
+// sequence_functions.h.
+Task<> Transaction::commit_sequence_updates(LocalRunResult& result) {
+  while (state_.sequence_update_count < result.sequence_updates.size()) {
     node::WriteRequest request{.command = {.user = context_.user}, .deadline = context_.make_deadline()};
-    request.command.statements.push_back(std::move(update));
+    request.command.statements.push_back(std::move(result.sequence_updates[state_.sequence_update_count++]));
     const node::WriteOutcome written = co_await context_.client.execute_write(std::move(request));
-    if (const std::optional<Error>& error = written.result.error;
-        error && error->sqlstate != sqlstate::kUndefinedTable) {
-      roll_back();
-      throw SqlException(Error{
-          error->sqlstate,
-          "the transaction was rolled back, but keeping the effect of its setval failed: " + error->message,
-          error->detail});
-    }
-    co_await context_.pipeline.wait_until_empty();
-    context_.pipeline.resolve_open_reply({}, written.commit_index);
+    result.commit_index = std::max(result.commit_index, written.commit_index);
+    const std::optional<Error>& error = written.result.error;
+    if (!error || error->sqlstate == sqlstate::kSerializationFailure) continue;
+    // The block has used the new state, so not even ROLLBACK TO may resume it.
+    state_.savepoints.clear();
+    throw SqlException(Error{error->sqlstate, "could not commit setval: " + error->message, error->detail});
   }
 }
 
 void Transaction::record_error() {
   if (state_.status == TransactionStatus::kIdle || state_.is_commit_requested) return roll_back();
-  if (state_.savepoints.empty()) {  // Nothing can resume it, so its snapshot is released now.
-    std::vector<sql::Statement> sequence_updates = std::move(state_.sequence_updates);
-    roll_back();
-    state_.sequence_updates = std::move(sequence_updates);
-  }
+  if (state_.savepoints.empty()) roll_back();  // Nothing can resume it, so its snapshot is released now.
   state_.status = TransactionStatus::kFailed;
 }
 
@@ -299,6 +292,7 @@ Task<LocalRunResult> Transaction::run_locally(LocalRun run, Index min_commit_ind
       throw make_pool_exhausted_error();
     }
     if (!state_.local) {
+      state_.sequence_update_count = 0;
       state_.is_snapshot_linearizable = request.is_linearizable;
     } else if (may_snapshot_be_stale()) {
       co_await refresh_snapshot(request);
@@ -306,7 +300,9 @@ Task<LocalRunResult> Transaction::run_locally(LocalRun run, Index min_commit_ind
     result = co_await context_.client.run_local(state_.local, std::move(request), std::move(execute));
     state_.snapshot_index = result.commit_index;
     state_.has_used_snapshot |= has_queries;
+    co_await commit_sequence_updates(result);
   } catch (const SqlException& exception) {
+    result.command.statements.clear();
     result.command.error = exception.get_error();
   }
   co_return result;
@@ -317,7 +313,6 @@ void Transaction::resolve_local_run(LocalRunResult result) {
   skip_begin_after_failure(outcome);
   state_.deferred_settings = {};
   state_.has_write |= result.has_attempted_write;
-  if (!result.sequence_updates.empty()) state_.sequence_updates = std::move(result.sequence_updates);
   if (state_.is_read_only) {
     state_.bytes = 0;
   } else {

@@ -40,8 +40,6 @@ class Transaction {
   // Defers the commit, and returns the index for the slot of COMMIT, unless there is nothing to execute.
   std::optional<size_t> request_commit();
   void roll_back();
-  // Call before the client's own rollback, which as in PostgreSQL does not undo setval.
-  Task<> commit_sequence_updates();
   // Records an error that the client is told of.
   void record_error();
 
@@ -91,7 +89,7 @@ class Transaction {
     LocalTransactionPointer local;
     std::vector<sql::Statement> executed;
     std::vector<sql::Statement> deferred;
-    std::vector<sql::Statement> sequence_updates;  // They repeat the calls of setval after a rollback.
+    size_t sequence_update_count = 0;  // Of the calls of setval in `local`: those that have been submitted.
     std::vector<Savepoint> savepoints;
     size_t bytes = 0;
     size_t begin_index = 0;  // The statements before this index precede BEGIN, and some are still deferred.
@@ -105,6 +103,7 @@ class Transaction {
   bool may_snapshot_be_stale() const;
   Task<> refresh_snapshot(node::SnapshotRequest request);
   Task<LocalRunResult> run_locally(LocalRun run, Index min_commit_index);
+  Task<> commit_sequence_updates(LocalRunResult& result);
   void resolve_local_run(LocalRunResult result);
   void skip_begin_after_failure(const Outcome& outcome);
   bool is_single_request() const;

@@ -10,6 +10,7 @@ namespace quorate::sql {
 namespace {
 
 constexpr std::string_view kSequenceNamePrefix = "serial_";
+constexpr std::string_view kSequenceNameCounter = "sequence";
 
 std::string to_lower_case(std::string_view name) {
   return absl::AsciiStrToLower({name.data(), name.size()});
@@ -95,7 +96,7 @@ std::vector<SchemaObject> SchemaCache::list_objects() {
 }
 
 std::string SchemaCache::make_sequence_name() {
-  return fmt::format("{}{}", kSequenceNamePrefix, inputs_.draw_sequence_value("sequence"));
+  return fmt::format("{}{}", kSequenceNamePrefix, inputs_.draw_sequence_value(kSequenceNameCounter));
 }
 
 const TableTraits& SchemaCache::get_traits(const std::string& table) {
@@ -224,6 +225,12 @@ std::string parse_relation_name(std::string_view text) {
 
 bool is_sequence_name(std::string_view name) {
   return name.starts_with(kSequenceNamePrefix);
+}
+
+SequenceValue get_sequence_name_draw(std::string_view name) {
+  SequenceValue draw{std::string(kSequenceNameCounter)};
+  parse_number(name.substr(kSequenceNamePrefix.size()), draw.value);
+  return draw;
 }
 
 std::string get_text(const Value& value) {

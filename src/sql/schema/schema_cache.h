@@ -26,13 +26,8 @@ struct SequenceState {
   int64_t offset = 0;
 };
 
-struct SequenceChange {
-  SequenceState state;
-  int64_t last_value = 0;  // The highest value that is used, or 0.
-};
-
 // By the counter in the column's default.
-using SequenceChanges = std::map<std::string, SequenceChange>;
+using SequenceChanges = std::map<std::string, SequenceState>;
 
 // Reads tables, procedures and users through a connection, and keeps those that exist. Returned pointers
 // stay valid until clear.
@@ -112,6 +107,8 @@ std::string parse_relation_name(std::string_view text);
 
 // Whether make_sequence_name could have returned `name`.
 bool is_sequence_name(std::string_view name);
+// The draw from which make_sequence_name made `name`.
+SequenceValue get_sequence_name_draw(std::string_view name);
 
 // Returns the empty string for NULL.
 std::string get_text(const Value& value);
