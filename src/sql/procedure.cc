@@ -1,6 +1,7 @@
 #include "sql/procedure.h"
 
 #include "base/sqlstate.h"
+#include "sql/schema/dropped_columns.h"
 #include "sqlite/authorizer.h"
 
 namespace quorate::sql {
@@ -64,6 +65,7 @@ void create_procedure(TransactionContext& context, std::string_view text, const 
                        fmt::format("procedure \"{}\" already exists", procedure.name));
   }
   check_procedure_syntax(context, procedure);
+  check_new_procedure(context, procedure);
   context.connection.run_query(fmt::format(
       "CREATE TABLE IF NOT EXISTS {} (name TEXT PRIMARY KEY, definition TEXT NOT NULL) WITHOUT ROWID",
       kProcedureTable));
@@ -73,6 +75,7 @@ void create_procedure(TransactionContext& context, std::string_view text, const 
 
 void drop_procedure(TransactionContext& context, const ProcedureDetails& procedure) {
   if (procedure.if_exists && context.schema.find_procedure(procedure.name) == nullptr) return;
+  record_dropped_procedure(context, context.schema.get_procedure(procedure.name));
   context.connection.run_query(fmt::format("DELETE FROM {} WHERE name = ?1", kProcedureTable),
                                {context.schema.get_procedure(procedure.name).name});
 }

@@ -115,6 +115,14 @@ PreparedStatement Connection::prepare_statement(std::string_view text) {
   return prepared;
 }
 
+std::vector<ColumnAccess> Connection::list_nested_accesses(std::string_view text) {
+  std::vector<ColumnAccess> accesses;
+  accesses_ = &accesses;
+  const absl::Cleanup end_listing = [&] { accesses_ = nullptr; };
+  prepare_statement(text);
+  return accesses;
+}
+
 bool Connection::step_statement(sqlite3_stmt* statement) {
   const int code = sqlite3_step(statement);
   check_result(code);
@@ -189,7 +197,7 @@ void Connection::call_function(sqlite3_context* context, int argument_count, sql
 }
 
 int Connection::authorize(void* connection, int code, const char* first_argument, const char* second_argument,
-                          const char* database, const char* /*trigger*/) {
+                          const char* database, const char* owner) {
   auto& self = *static_cast<Connection*>(connection);
   const Action action{code, to_string_view(first_argument), to_string_view(second_argument),
                       to_string_view(database)};
@@ -202,6 +210,10 @@ int Connection::authorize(void* connection, int code, const char* first_argument
     if (is_write && !action.first_argument.starts_with("sqlite_") &&
         std::ranges::count(self.written_tables_, action.first_argument) == 0) {
       self.written_tables_.emplace_back(action.first_argument);
+    }
+    if (self.accesses_ != nullptr && owner != nullptr && (code == SQLITE_READ || code == SQLITE_UPDATE) &&
+        !action.second_argument.empty()) {
+      self.accesses_->push_back({first_argument, second_argument, owner});
     }
     verdict = authorize_action(action, self.is_running_ddl_);
   });

@@ -23,6 +23,13 @@ struct PreparedStatement {
   std::vector<std::string> written_tables;  // By triggers and foreign key actions too; the target is first.
 };
 
+// A column that a view or a trigger reads or updates.
+struct ColumnAccess {
+  std::string table;
+  std::string column;
+  std::string owner;  // The innermost view, trigger or common table.
+};
+
 using Row = std::vector<Value>;
 
 enum class JournalMode {
@@ -48,6 +55,8 @@ class Connection {
 
   // `text` is one statement. In an error, Error::position is a 1-based byte offset in `text`.
   PreparedStatement prepare_statement(std::string_view text);
+  // Prepares `text`, and returns the accesses of its views and triggers in the order of their resolution.
+  std::vector<ColumnAccess> list_nested_accesses(std::string_view text);
   // Returns whether a row is available. The caller resets the statement.
   bool step_statement(sqlite3_stmt* statement);
   void reset_statement(sqlite3_stmt* statement) noexcept;
@@ -113,6 +122,7 @@ class Connection {
   std::exception_ptr callback_exception_;
   std::list<RegisteredFunction> functions_;
   std::vector<std::string> written_tables_;
+  std::vector<ColumnAccess>* accesses_ = nullptr;  // Set during list_nested_accesses.
   std::map<std::string, std::function<void()>> commit_checks_;
   bool is_running_ddl_ = false;
   bool is_altering_table_ = false;

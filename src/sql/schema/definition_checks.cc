@@ -6,18 +6,14 @@
 #include "dialect/resolve/scope.h"
 #include "dialect/syntax/table_names.h"
 #include "dialect/types/conversion.h"
-#include "sql/schema/dropped_columns.h"
+#include "sql/schema/dependents.h"
 #include "sql/schema/table_expressions.h"
 
 namespace quorate::sql {
 namespace {
 
-[[noreturn]] void throw_dependent_error(const SchemaObject& object, std::string_view dependent_type,
-                                        const std::string& dependent) {
-  throw SqlException(Error{.sqlstate = kDependentObjectsStillExist,
-                           .message = fmt::format(R"(cannot drop {} "{}" because {} "{}" depends on it)",
-                                                  object.type, object.name, dependent_type, dependent),
-                           .hint = fmt::format("Drop {} \"{}\" first.", dependent_type, dependent)});
+std::string describe_drop(const SchemaObject& object) {
+  return fmt::format(R"(drop {} "{}")", object.type, object.name);
 }
 
 // The stored forms must compare as the values do, which a date and a timestamp do not.
@@ -75,18 +71,23 @@ void check_defaults(TransactionContext& context, const Table& table) {
   }
 }
 
-// A statement whose compilation includes the trigger's body.
-std::string format_firing_statement(const SchemaObject& trigger, const Table& table) {
-  TokenCursor cursor(trigger.sql);
-  while (!cursor.peek_token().is_any({"INSERT", "UPDATE", "DELETE"})) cursor.read_token();
-  const std::string name = quote_identifier(table.name);
-  if (cursor.peek_token().is("INSERT")) return fmt::format("INSERT INTO {} DEFAULT VALUES", name);
-  if (cursor.peek_token().is("DELETE")) return "DELETE FROM " + name;
-  std::vector<std::string> assignments;
-  for (const TableColumn& column : table.columns) {
-    if (!column.is_generated) assignments.push_back(quote_identifier(column.name) + " = NULL");
+// An earlier release's view reads a relation as main.name if it has a common table of that name.
+bool reads_relation(const SchemaObject& view, const std::string& name) {
+  if (!list_source_names(view.sql).contains(name)) return false;
+  if (!list_common_table_names(view.sql).contains(name)) return true;
+  for (TokenCursor cursor(view.sql); !cursor.is_at_end(); cursor.read_token()) {
+    if (cursor.accept_sequence({"main", "."}) && to_lower(unquote_token(cursor.peek_token())) == name)
+      return true;
   }
-  return fmt::format("UPDATE {} SET {}", name, fmt::join(assignments, ", "));
+  return false;
+}
+
+bool names_sequence(const std::string& argument, const ColumnSequence& sequence) {
+  try {
+    return parse_relation_name(argument) == sequence.name;
+  } catch (const SqlException&) {
+    return false;  // A view's argument is not checked when it is created.
+  }
 }
 
 }  // namespace
@@ -96,8 +97,7 @@ void check_new_object(TransactionContext& context, const SchemaObject& object) {
     // SQLite resolves a view's query when it lists the columns.
     const Table& table = *context.schema.find_table(object.table_name);
     if (object.type == "table") check_defaults(context, table);
-    if (object.type == "trigger")
-      context.connection.prepare_statement(format_firing_statement(object, table));
+    if (object.type == "trigger") list_column_accesses(context, object);
   } catch (const SqlException& exception) {
     Error error = exception.get_error();
     error.position = 0;
@@ -164,13 +164,26 @@ void check_foreign_keys(TransactionContext& context, const std::string& table,
 void check_no_dependents(TransactionContext& context, const SchemaObject& relation) {
   const std::string name = to_lower(relation.name);
   for (const SchemaObject& object : context.schema.list_objects()) {
-    if (object.type == "view" && object.name != relation.name &&
-        list_source_names(object.sql).contains(name) && !list_common_table_names(object.sql).contains(name)) {
-      throw_dependent_error(relation, "view", object.name);
-    }
+    if (object.type == "view" && object.name != relation.name && reads_relation(object, name))
+      throw_dependent_error(describe_drop(relation), "view", object.name);
   }
   if (const std::vector<std::string> children = context.schema.list_referring_tables(name); !children.empty())
-    throw_dependent_error(relation, "table", children.front());
+    throw_dependent_error(describe_drop(relation), "table", children.front());
+  if (relation.type != "table" || context.is_from_earlier_release) return;
+  for (const TableColumn& column : context.schema.find_table(name)->columns)
+    check_sequence_unused(context, relation.name, column, describe_drop(relation), /*is_table_dropped=*/true);
+}
+
+void check_sequence_unused(TransactionContext& context, const std::string& table, const TableColumn& column,
+                           std::string_view change, bool is_table_dropped) {
+  const std::optional<ColumnSequence> sequence = find_column_sequence(table, column);
+  if (!sequence) return;
+  for (const SchemaObject& object : context.schema.list_objects()) {
+    if (object.type == "trigger" || (is_table_dropped && object.name == table)) continue;
+    for (const std::string& argument : list_first_arguments(object, {"nextval"}, ")")) {
+      if (names_sequence(argument, *sequence)) throw_dependent_error(change, object.type, object.name);
+    }
+  }
 }
 
 void check_index_unreferenced(TransactionContext& context, const SchemaObject& index) {
@@ -180,7 +193,7 @@ void check_index_unreferenced(TransactionContext& context, const SchemaObject& i
   for (const std::string& child : children) {
     for (const ForeignKey& key : context.schema.get_traits(child).foreign_keys) {
       if (equals_ignoring_case(key.parent, index.table_name) && !has_parent_index(context, child, key))
-        throw_dependent_error(index, "table", child);
+        throw_dependent_error(describe_drop(index), "table", child);
     }
   }
 }

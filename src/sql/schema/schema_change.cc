@@ -4,6 +4,7 @@
 #include "dialect/syntax/token_cursor.h"
 #include "dialect/types/conversion.h"
 #include "sql/procedure.h"
+#include "sql/schema/alteration_check.h"
 #include "sql/schema/definition_checks.h"
 #include "sql/schema/dropped_columns.h"
 #include "sqlite/authorizer.h"
@@ -43,11 +44,15 @@ void drop_object(TransactionContext& context, CompiledStatement& statement, cons
   if (object.type == "index") check_index_unreferenced(context, object);
 }
 
-void alter_table(TransactionContext& context, CompiledStatement& statement, const SchemaObject& table) {
+void alter_table(TransactionContext& context, CompiledStatement& statement, const SchemaObject& table,
+                 std::string_view text) {
+  std::optional<AlterationCheck> check;
+  if (!context.is_from_earlier_release) check.emplace(context, table, text);
   const size_t column_count = context.schema.find_table(table.name)->columns.size();
   const std::vector<ForeignKey> earlier_keys = context.schema.get_traits(table.name).foreign_keys;
   context.connection.run_as_alter_table([&] { statement.run({}, nullptr); });
   context.schema.clear();
+  if (check) check->check_result();
   // After RENAME TO, find_table may return a built-in table of the old name.
   if (std::ranges::count(context.schema.list_objects(), table.name, &SchemaObject::table_name) == 0) return;
   if (context.schema.find_table(table.name)->columns.size() <= column_count) return;
@@ -62,7 +67,8 @@ bool run_ddl(TransactionContext& context, StatementPlan& plan, std::span<const V
   CompiledStatement& statement = plan.compile(context);
   const std::string& verb = plan.get_parsed().verb;
   if (const std::optional<SchemaObject> subject = find_subject(plan, old_objects)) {
-    (verb == "ALTER TABLE" ? alter_table : drop_object)(context, statement, *subject);
+    verb == "ALTER TABLE" ? alter_table(context, statement, *subject, plan.get_text())
+                          : drop_object(context, statement, *subject);
   } else {
     statement.run(parameters, nullptr);
   }

@@ -1,0 +1,117 @@
+#include "sql/schema/alteration_check.h"
+
+#include <fmt/format.h>
+
+#include "base/sqlstate.h"
+#include "dialect/resolve/scope.h"
+#include "dialect/syntax/token_cursor.h"
+#include "sql/schema/definition_checks.h"
+
+namespace quorate::sql {
+namespace {
+
+// Returns nothing if `object` does not compile, as when a table that it names has been dropped.
+std::optional<std::vector<ColumnAccess>> find_column_accesses(TransactionContext& context,
+                                                              const SchemaObject& object) {
+  try {
+    return list_column_accesses(context, object);
+  } catch (const SqlException& exception) {
+    if (!std::string_view(exception.get_error().sqlstate).starts_with("42")) throw;
+    return std::nullopt;
+  }
+}
+
+}  // namespace
+
+AlterationCheck::AlterationCheck(TransactionContext& context, SchemaObject table, std::string_view text)
+    : context_(context), table_(std::move(table)), new_table_name_(table_.name) {
+  TokenCursor cursor(text);
+  const auto read_name = [&] { return unquote_token(cursor.read_token()); };
+  cursor.accept_sequence({"ALTER", "TABLE"});
+  cursor.accept_sequence({"IF", "EXISTS"});
+  do {
+    cursor.read_token();
+  } while (cursor.accept_token("."));
+  const Token& action = cursor.read_token();
+  const bool renames_table = cursor.accept_token("TO");
+  cursor.accept_token("COLUMN");
+  const std::string name = read_name();
+  if (renames_table) {
+    new_table_name_ = name;
+  } else if (cursor.accept_token("TO")) {
+    old_column_name_ = name;
+    new_column_name_ = read_name();
+  } else if (action.is("ADD")) {
+    new_column_name_ = name;
+  }
+  // A new name can capture only an equal one.
+  const std::string& critical_name = action.is("DROP") ? table_.name
+                                     : renames_table   ? name
+                                                       : new_column_name_;
+  for (SchemaObject& object : context.schema.list_objects()) {
+    if (!mentions_name(object, critical_name)) continue;
+    if (auto accesses = find_column_accesses(context, object))
+      dependents_.push_back({std::move(object), std::move(*accesses)});
+  }
+  if (action.is("DROP")) check_dropped_column(name);
+}
+
+void AlterationCheck::check_dropped_column(const std::string& column) const {
+  const TableColumn* definition = find_by_name(context_.schema.find_table(table_.name)->columns, column);
+  if (definition == nullptr) return;
+  const std::string change = fmt::format(R"(drop column "{}" of table "{}")", column, table_.name);
+  const auto is_column = [&](const ColumnAccess& access) {
+    return access.table == table_.name && access.column == definition->name;
+  };
+  for (const auto& [object, accesses] : dependents_) {
+    const TriggerTargets targets = find_trigger_targets(object, table_.name);
+    if (targets.columns.contains(to_lower(column)) ||
+        (targets.has_positional_insert && !definition->is_generated))
+      throw_dependent_error(change, object.type, object.name);
+    const auto access = std::ranges::find_if(accesses, is_column);
+    if (access == accesses.end()) continue;
+    // It may belong to a view that `object` reads, or to a trigger that it fires.
+    const std::vector<SchemaObject> objects = context_.schema.list_objects();
+    const SchemaObject* owner = find_by_name(objects, access->owner);
+    const SchemaObject& dependent = owner != nullptr && mentions_name(*owner, table_.name) ? *owner : object;
+    throw_dependent_error(change, dependent.type, dependent.name);
+  }
+  check_sequence_unused(context_, table_.name, *definition, change, /*is_table_dropped=*/false);
+}
+
+std::optional<std::vector<ColumnAccess>> AlterationCheck::list_later_accesses(
+    const Dependent& dependent) const {
+  SchemaObject object = dependent.object;
+  if (equals_ignoring_case(object.table_name, table_.name)) object.table_name = new_table_name_;
+  std::optional<std::vector<ColumnAccess>> accesses = find_column_accesses(context_, object);
+  if (!accesses) return std::nullopt;
+  for (ColumnAccess& access : *accesses) {
+    if (!equals_ignoring_case(access.table, new_table_name_)) continue;
+    access.table = table_.name;
+    if (equals_ignoring_case(access.column, new_column_name_)) access.column = old_column_name_;
+  }
+  // A trigger's * reads an added column too. A captured name shows as a missing access.
+  std::erase_if(*accesses, [](const ColumnAccess& access) { return access.column.empty(); });
+  return accesses;
+}
+
+void AlterationCheck::check_result() const {
+  if (new_column_name_.empty() && new_table_name_ == table_.name) return;
+  const auto is_same = [](const ColumnAccess& left, const ColumnAccess& right) {
+    return equals_ignoring_case(left.table, right.table) && equals_ignoring_case(left.column, right.column);
+  };
+  for (const Dependent& dependent : dependents_) {
+    const std::optional<std::vector<ColumnAccess>> accesses = list_later_accesses(dependent);
+    if (accesses && std::ranges::equal(*accesses, dependent.accesses, is_same)) continue;
+    const SchemaObject& object = dependent.object;
+    throw SqlException(Error{
+        .sqlstate = kDependentObjectsStillExist,
+        .message = fmt::format(R"(the name "{}" would change the meaning of {} "{}")",
+                               new_column_name_.empty() ? new_table_name_ : new_column_name_, object.type,
+                               object.name),
+        .hint =
+            fmt::format(R"(Drop {} "{}" first, and create it again afterwards.)", object.type, object.name)});
+  }
+}
+
+}  // namespace quorate::sql

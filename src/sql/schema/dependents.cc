@@ -1,0 +1,98 @@
+#include "sql/schema/dependents.h"
+
+#include <fmt/ranges.h>
+
+#include "dialect/syntax/table_names.h"
+#include "dialect/syntax/token_cursor.h"
+
+namespace quorate::sql {
+namespace {
+
+void skip_to_event(TokenCursor& cursor) {
+  while (!cursor.peek_token().is_any({"INSERT", "UPDATE", "DELETE"})) cursor.read_token();
+}
+
+// A statement whose compilation includes the trigger's body.
+std::string format_firing_statement(const SchemaObject& trigger, const Table& table) {
+  TokenCursor cursor(trigger.sql);
+  skip_to_event(cursor);
+  const std::string name = quote_identifier(table.name);
+  if (cursor.peek_token().is("INSERT")) return fmt::format("INSERT INTO {} DEFAULT VALUES", name);
+  if (cursor.peek_token().is("DELETE")) return "DELETE FROM " + name;
+  std::vector<std::string> assignments;
+  for (const TableColumn& column : table.columns) {
+    if (!column.is_generated) assignments.push_back(quote_identifier(column.name) + " = NULL");
+  }
+  return fmt::format("UPDATE {} SET {}", name, fmt::join(assignments, ", "));
+}
+
+void read_names(TokenCursor& cursor, std::set<std::string>& names) {
+  do {
+    names.insert(to_lower(unquote_token(cursor.read_token())));
+  } while (cursor.accept_token(","));
+}
+
+}  // namespace
+
+void throw_dependent_error(std::string_view change, std::string_view dependent_type,
+                           const std::string& dependent) {
+  throw SqlException(Error{
+      .sqlstate = kDependentObjectsStillExist,
+      .message = fmt::format(R"(cannot {} because {} "{}" depends on it)", change, dependent_type, dependent),
+      .hint = fmt::format("Drop {} \"{}\" first.", dependent_type, dependent)});
+}
+
+bool mentions_name(const SchemaObject& object, std::string_view name) {
+  return (object.type == "view" || object.type == "trigger") &&
+         has_token(object.sql, [&](const Token& token, const Token&) {
+           return token.is_identifier() && equals_ignoring_case(unquote_token(token), name);
+         });
+}
+
+std::vector<ColumnAccess> list_column_accesses(TransactionContext& context, const SchemaObject& object) {
+  if (object.type == "view")
+    return context.connection.list_nested_accesses("SELECT * FROM " + quote_identifier(object.name));
+  return context.connection.list_nested_accesses(
+      format_firing_statement(object, *context.schema.find_table(object.table_name)));
+}
+
+TriggerTargets find_trigger_targets(const SchemaObject& object, std::string_view table) {
+  TriggerTargets targets;
+  if (object.type != "trigger") return targets;
+  TokenCursor cursor(object.sql);
+  skip_to_event(cursor);
+  cursor.read_token();
+  if (cursor.accept_token("OF") && equals_ignoring_case(object.table_name, table))
+    read_names(cursor, targets.columns);
+  while (!cursor.is_at_end()) {
+    const Token& keyword = cursor.read_token();
+    if (!keyword.is_any({"INTO", "UPDATE"})) continue;
+    if (cursor.accept_token("OR")) cursor.read_token();
+    if (!equals_ignoring_case(unquote_token(cursor.peek_token()), table)) continue;
+    cursor.read_token();
+    targets.is_written = true;
+    if (keyword.is("UPDATE")) continue;
+    if (cursor.accept_token("AS")) cursor.read_token();
+    if (cursor.accept_token("(")) {
+      read_names(cursor, targets.columns);
+    } else {
+      targets.has_positional_insert = true;
+    }
+  }
+  return targets;
+}
+
+std::vector<std::string> list_first_arguments(const SchemaObject& object,
+                                              std::initializer_list<std::string_view> functions,
+                                              std::string_view terminator) {
+  std::vector<std::string> arguments;
+  for (TokenCursor cursor(object.sql); !cursor.is_at_end();) {
+    if (cursor.read_token().is_any(functions) && cursor.accept_token("(") &&
+        cursor.peek_token().kind == TokenKind::kString && cursor.peek_token(1).is(terminator)) {
+      arguments.push_back(unquote_token(cursor.peek_token()));
+    }
+  }
+  return arguments;
+}
+
+}  // namespace quorate::sql

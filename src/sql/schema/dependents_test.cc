@@ -1,0 +1,155 @@
+// A schema change keeps the meaning of each view, trigger and default, or gives 2BP01.
+#include <gmock/gmock.h>
+
+#include "sqlite/connection.h"
+#include "testing/test_database.h"
+
+namespace quorate::sql {
+namespace {
+
+class DependentsTest : public testing::Test {
+ protected:
+  DependentsTest() {
+    database_.run_all({"CREATE TABLE users (id INT, name TEXT, is_active BOOLEAN)",
+                       "CREATE TABLE cards (user_id INT UNIQUE, is_active BOOLEAN, note TEXT)",
+                       "INSERT INTO users VALUES (1, 'ann', false), (2, 'bob', true)",
+                       "INSERT INTO cards VALUES (1, true, NULL), (2, false, NULL)",
+                       "CREATE TABLE events (id INT, paid_at TIMESTAMPTZ)"});
+  }
+
+  void create_trigger(const std::string& body) {
+    database_.run_all({"DROP TRIGGER IF EXISTS on_event",
+                       "CREATE TRIGGER on_event AFTER INSERT ON events BEGIN " + body + "; END"});
+  }
+
+  // Stores a definition untranslated, with unqualified names as an earlier release did.
+  void store_definition(const std::string& text) {
+    storage::PageTransaction pages(database_.store, database_.store.open_installed_snapshot(),
+                                   storage::PageTransaction::Purpose::kInstall, TestDatabase::kCacheBytes);
+    {
+      Inputs inputs;
+      Connection connection(pages, JournalMode::kMemory, inputs);
+      connection.run_as_ddl([&] { connection.run_query(text); });
+    }
+    storage::PageChanges changes = pages.take_changes();
+    changes.changes_schema = true;
+    database_.install_pages(std::move(changes));
+  }
+
+  void expect_results(std::initializer_list<std::pair<std::string, std::string>> cases) {
+    for (const auto& [text, expected] : cases) EXPECT_EQ(database_.run(text), expected) << text;
+  }
+
+  TestDatabase database_;
+};
+
+constexpr const char* kHolders =
+    "CREATE VIEW holders AS SELECT name FROM users u WHERE EXISTS "
+    "(SELECT 1 FROM cards WHERE user_id = u.id AND is_active AND name <> '')";
+
+TEST_F(DependentsTest, ViewKeepsItsBindings) {
+  database_.run_all({kHolders,
+                     "CREATE VIEW ids AS WITH recent AS (SELECT 9) SELECT * FROM recent UNION ALL "
+                     "SELECT user_id FROM cards"});
+  expect_results({{"ALTER TABLE cards DROP COLUMN is_active", "2BP01"},
+                  {"ALTER TABLE cards ADD COLUMN name TEXT", "ALTER TABLE"},
+                  {"ALTER TABLE cards RENAME COLUMN note TO id", "ALTER TABLE"},
+                  {"ALTER TABLE cards RENAME TO u", "ALTER TABLE"},
+                  {"SELECT * FROM holders", "ann"},
+                  {"ALTER TABLE u RENAME TO recent", "ALTER TABLE"},
+                  {"SELECT * FROM ids", "9;1;2"},
+                  {"ALTER TABLE recent DROP COLUMN name", "ALTER TABLE"},
+                  {"DROP TABLE recent", "2BP01"}});
+}
+
+TEST_F(DependentsTest, UnqualifiedViewRefusesACapturingName) {
+  store_definition(kHolders);
+  store_definition("CREATE VIEW ids AS WITH events AS (SELECT id FROM main.events) SELECT * FROM events");
+  expect_results({{"ALTER TABLE cards DROP COLUMN is_active", "2BP01"},
+                  {"ALTER TABLE cards ADD COLUMN name TEXT", "2BP01"},
+                  {"ALTER TABLE cards RENAME COLUMN note TO name", "2BP01"},
+                  {"DROP TABLE events", "2BP01"},
+                  {"ALTER TABLE cards ADD COLUMN id INT", "ALTER TABLE"},
+                  {"ALTER TABLE cards RENAME TO u", "2BP01"},
+                  {"ALTER TABLE users ADD COLUMN user_id INT", "ALTER TABLE"},
+                  {"ALTER TABLE cards DROP COLUMN note", "ALTER TABLE"},
+                  {"SELECT * FROM holders", "ann"}});
+}
+
+TEST_F(DependentsTest, TriggerKeepsTheColumnsThatItUses) {
+  for (const char* body :
+       {"INSERT INTO cards (note) VALUES (new.id)", "INSERT INTO cards VALUES (1, true, 'x')",
+        "INSERT INTO cards SELECT * FROM cards", "UPDATE cards SET note = 'x'",
+        "INSERT INTO cards (user_id) VALUES (1) ON CONFLICT DO UPDATE SET note = 'x'",
+        "DELETE FROM users WHERE id IN (SELECT user_id FROM cards WHERE note = name)"}) {
+    create_trigger(body);
+    EXPECT_EQ(database_.run("ALTER TABLE cards DROP COLUMN note"), "2BP01") << body;
+  }
+  create_trigger("INSERT INTO cards VALUES (new.id, true, 'x')");
+  database_.run_all({"CREATE TRIGGER keep_name BEFORE UPDATE OF id, name ON users BEGIN SELECT 1; END"});
+  expect_results({{"ALTER TABLE users DROP COLUMN name", "2BP01"},
+                  {"ALTER TABLE events DROP COLUMN id", "2BP01"},
+                  {"ALTER TABLE events DROP COLUMN paid_at", "ALTER TABLE"},
+                  {"ALTER TABLE cards ADD COLUMN id INT DEFAULT 7", "ALTER TABLE"},
+                  {"INSERT INTO events VALUES (3)", "INSERT 0 1"},
+                  {"SELECT id FROM cards WHERE user_id = 3", "7"},
+                  {"ALTER TABLE cards DROP COLUMN id", "ALTER TABLE"}});
+}
+
+TEST_F(DependentsTest, TriggerWithAnUpsertSurvivesRenames) {
+  database_.run_all({"CREATE TABLE totals (id INT PRIMARY KEY, n INT)"});
+  create_trigger(
+      "INSERT INTO totals VALUES (new.id, 1) ON CONFLICT (id) DO UPDATE SET n = totals.n + excluded.n");
+  database_.run_all({"ALTER TABLE totals RENAME TO sums", "ALTER TABLE sums RENAME COLUMN n TO total",
+                     "ALTER TABLE sums RENAME COLUMN id TO event_id",
+                     "INSERT INTO events (id) VALUES (1), (1)"});
+  expect_results({{"SELECT * FROM sums", "1|2"}});
+}
+
+TEST_F(DependentsTest, RecreatedTableKeepsTheDefaultsAndPositionsThatATriggerUses) {
+  database_.run_all({"CREATE TABLE audit (a TEXT DEFAULT 'old', b TEXT, id SERIAL)"});
+  create_trigger("INSERT INTO audit (a, b) VALUES (DEFAULT, DEFAULT)");
+  expect_results({{"DROP TABLE audit", "DROP TABLE"},
+                  {"CREATE TABLE audit (a TEXT DEFAULT 'new', b TEXT, id SERIAL)", "2BP01"},
+                  {"CREATE TABLE audit (a TEXT DEFAULT 'old', b TEXT DEFAULT 'new', id SERIAL)", "2BP01"},
+                  {"CREATE TABLE audit (id SERIAL, b TEXT, a TEXT DEFAULT 'old')", "CREATE TABLE"}});
+  create_trigger("INSERT INTO audit (id) VALUES (DEFAULT)");
+  expect_results({{"DROP TABLE audit", "DROP TABLE"}, {"CREATE TABLE audit (id SERIAL)", "2BP01"}});
+  database_.run_all({"DROP TRIGGER on_event", "CREATE TABLE audit (a TEXT, b TEXT)"});
+  store_definition(
+      "CREATE TRIGGER on_event AFTER INSERT ON events BEGIN INSERT INTO audit VALUES ('a', 'b'); END");
+  expect_results({{"DROP TABLE audit", "DROP TABLE"},
+                  {"CREATE TABLE audit (b TEXT, a TEXT)", "2BP01"},
+                  {"CREATE TABLE audit (a TEXT, b TEXT)", "CREATE TABLE"}});
+}
+
+TEST_F(DependentsTest, EnqueuedProcedureKeepsItsParameterTypes) {
+  const auto define = [](const char* type) {
+    return fmt::format("CREATE OR REPLACE PROCEDURE note(value {}) AS $$ SELECT 1 $$", type);
+  };
+  create_trigger("SELECT enqueue('note', new.id)");
+  expect_results({{define("DATE"), "2BP01"}, {define("INT"), "CREATE PROCEDURE"}});
+  database_.run_all({"DROP TRIGGER on_event", define("DATE")});
+  create_trigger("SELECT enqueue('note', new.paid_at)");
+  expect_results({{define("TIMESTAMPTZ"), "2BP01"},
+                  {define("DATE"), "CREATE PROCEDURE"},
+                  {"DROP PROCEDURE note", "DROP PROCEDURE"},
+                  {"CREATE TABLE other (id INT)", "CREATE TABLE"},
+                  {define("TEXT"), "2BP01"},
+                  {define("DATE"), "CREATE PROCEDURE"}});
+}
+
+TEST_F(DependentsTest, DefaultKeepsItsSequence) {
+  database_.run_all({"CREATE TABLE invoices (id SERIAL, amount INT)",
+                     "CREATE TABLE credits (id BIGINT DEFAULT nextval('public.invoices_id_seq'))"});
+  expect_results(
+      {{"DROP TABLE invoices", "2BP01"},
+       {"ALTER TABLE invoices DROP COLUMN id", "2BP01"},
+       {"DROP TABLE credits", "DROP TABLE"},
+       {"ALTER TABLE invoices ADD COLUMN copy BIGINT DEFAULT nextval('invoices_id_seq')", "ALTER TABLE"},
+       {"ALTER TABLE invoices DROP COLUMN id", "2BP01"},
+       {"DROP TABLE invoices", "DROP TABLE"}});
+}
+
+}  // namespace
+}  // namespace quorate::sql
