@@ -37,6 +37,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refuses clients: it is cut off, or catching up."
 
+      - alert: QuorateVoterStalled
+        expr: quorate_is_stalled_voter == 1 and quorate_can_serve == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} serves, but does not vote. Check whether the cluster can still lose a site."
+
       - alert: QuorateVoterUnreachable
         expr: quorate_unreachable_voters > 0 and quorate_is_master == 1
         for: 2m

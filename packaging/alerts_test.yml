@@ -8,6 +8,7 @@ tests:
       - {series: 'quorate_has_conflicting_commits{cluster="good", instance="a1"}', values: 0x20}
       - {series: 'quorate_has_irreproducible_entry{cluster="good", instance="a1"}', values: 0x20}
       - {series: 'quorate_can_serve{cluster="good", instance="a1"}', values: 1x20}
+      - {series: 'quorate_is_stalled_voter{cluster="good", instance="a1"}', values: 0x20}
       - {series: 'quorate_unreachable_voters{cluster="good", instance="a1"}', values: 0x20}
       - {series: 'quorate_term{cluster="good", instance="a1"}', values: 1x10 2x10}
       - {series: 'quorate_commit_index{cluster="good", instance="a1"}', values: 100+1000x20}
@@ -22,6 +23,8 @@ tests:
       - {series: 'quorate_has_conflicting_commits{cluster="bad", instance="a1"}', values: 1x20}
       - {series: 'quorate_has_irreproducible_entry{cluster="bad", instance="a1"}', values: 1x20}
       - {series: 'quorate_can_serve{cluster="bad", instance="a1"}', values: 0x20}
+      - {series: 'quorate_can_serve{cluster="bad", instance="b1"}', values: 1x20}
+      - {series: 'quorate_is_stalled_voter{cluster="bad", instance="b1"}', values: 1x20}
       - {series: 'quorate_unreachable_voters{cluster="bad", instance="a1"}', values: 2x20}
       - {series: 'quorate_term{cluster="bad", instance="a1"}', values: 1+1x20}
       - {series: 'quorate_commit_index{cluster="bad", instance="a1"}', values: 0+10000x20}
@@ -44,6 +47,7 @@ tests:
           - {labels: '{alertname="QuorateConflictingCommits", cluster="bad"}', value: 1}
           - {labels: '{alertname="QuorateIrreproducibleEntry", cluster="bad"}', value: 1}
           - {labels: '{alertname="QuorateNodeNotServing", cluster="bad"}', value: 1}
+          - {labels: '{alertname="QuorateVoterStalled", cluster="bad"}', value: 1}
           - {labels: '{alertname="QuorateVoterUnreachable", cluster="bad"}', value: 1}
           - {labels: '{alertname="QuorateFrequentElections", cluster="bad"}', value: 1}
           - {labels: '{alertname="QuorateNodeLagging", cluster="bad"}', value: 1}

@@ -35,6 +35,7 @@ json::value convert_optional(const std::optional<T>& value) {
 ClusterReport make_report(const ClusterConfig& config, const ClusterView& view) {
   ClusterReport report{.quorum = view.find_quorum(),
                        .critical_sites = view.find_critical_sites(),
+                       .has_answering_quorum = view.has_answering_quorum(),
                        .nodes = list_nodes(config, view)};
   if (const node::Status* master = view.find_master()) report.master = master->name;
   for (const auto& [name, status] : view.statuses) {
@@ -47,6 +48,8 @@ ClusterReport make_report(const ClusterConfig& config, const ClusterView& view) 
     if (status == nullptr) continue;
     node.role = status->role;
     node.can_serve = view.can_serve(node.name);
+    node.can_vote = node.is_voter && view.can_vote(node.name);
+    node.is_replaying = status->members.empty();
     node.wait_reason = status->wait_reason;
     node.alarm = status->alarm;
     node.version = status->version;
@@ -68,6 +71,8 @@ json::object convert_to_json(const ClusterReport& report) {
                      {"voter", node.is_voter},
                      {"role", node.role},
                      {"can_serve", node.can_serve},
+                     {"can_vote", node.can_vote},
+                     {"replaying", node.is_replaying},
                      {"wait_reason", convert_optional(node.wait_reason)},
                      {"alarm", convert_optional(node.alarm)},
                      {"version", convert_optional(node.version)},
@@ -82,6 +87,7 @@ json::object convert_to_json(const ClusterReport& report) {
           {"quorum", json::value_from(report.quorum)},
           {"can_lose_any_site", report.can_lose_any_site()},
           {"critical_sites", json::value_from(report.critical_sites)},
+          {"has_answering_quorum", report.has_answering_quorum},
           {"nodes", std::move(nodes)}};
 }
 

@@ -14,6 +14,8 @@ struct NodeReport {
   bool is_voter = false;
   std::string role;
   bool can_serve = false;
+  bool can_vote = false;
+  bool is_replaying = false;  // Its log, at its start.
   std::optional<std::string> wait_reason;
   std::optional<std::string> alarm;
   std::optional<std::string> version;
@@ -29,6 +31,7 @@ struct ClusterReport {
   Index commit_index;
   std::vector<std::string> quorum;
   std::vector<std::string> critical_sites;
+  bool has_answering_quorum = false;
   std::vector<NodeReport> nodes;  // The members, then the other nodes of the cluster file.
 
   bool can_lose_any_site() const { return master && critical_sites.empty(); }

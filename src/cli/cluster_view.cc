@@ -39,6 +39,18 @@ bool ClusterView::can_serve(const std::string& name) const {
   return status != nullptr && status->can_serve && (master == nullptr || status->master == master->name);
 }
 
+bool ClusterView::can_vote(const std::string& name) const {
+  return can_serve(name) && find_status(name)->can_vote != false;
+}
+
+bool ClusterView::has_answering_quorum() const {
+  const std::vector<NodeConfig> voters = list_voters(get_members());
+  if (voters.empty()) return false;
+  const consensus::Quorum quorum({consensus::make_membership(voters)});
+  return quorum.is_reached(
+      [&](NodeId id) { return find_status(quorum.find_member(id)->config.name) != nullptr; });
+}
+
 bool ClusterView::can_reach(const std::string& name, const std::string& peer_name) const {
   const node::Status* status = find_status(name);
   return name == peer_name ||
@@ -62,7 +74,7 @@ std::vector<std::string> ClusterView::find_critical_sites() const {
   const consensus::Quorum quorum({consensus::make_membership(voters)});
   std::erase_if(sites, [&](const std::string& lost_site) {
     const auto survives = [&](const NodeConfig& voter) {
-      return voter.site != lost_site && can_serve(voter.name);
+      return voter.site != lost_site && can_vote(voter.name);
     };
     return std::ranges::any_of(voters, [&](const NodeConfig& candidate) {
       return survives(candidate) && quorum.is_reached([&](NodeId id) {

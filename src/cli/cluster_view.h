@@ -17,12 +17,16 @@ struct ClusterView {
 
   // Whether the node serves, under the master if there is one: it may belong to another cluster by now.
   bool can_serve(const std::string& name) const;
+  // Whether the node serves, and does not report that its votes have stalled.
+  bool can_vote(const std::string& name) const;
+  // Whether the voters that answered would form a quorum.
+  bool has_answering_quorum() const;
   // Whether the two nodes are the same, or the first has a working link to the second.
   bool can_reach(const std::string& name, const std::string& peer_name) const;
 
   // The members that the master lists, or else the node with the highest commit index.
   std::vector<node::MemberStatus> get_members() const;
-  // The sites with voters whose loss would leave no voter that reaches a quorum, of those that serve now.
+  // The sites with voters whose loss would leave no voter that reaches a quorum, of those that vote now.
   std::vector<std::string> find_critical_sites() const;
   // The nearest voters, as few as form a quorum, that have voted for the master's commit index. Sorted by
   // name.

@@ -18,7 +18,10 @@ namespace json = boost::json;
 // Shorter than the page's poll interval, so that a lost site does not slow its charts.
 constexpr std::chrono::milliseconds kMemberTimeout{700};
 
-std::string serialize_metrics(const std::filesystem::path& data_directory) {
+std::string serialize_metrics(const node::Status& status, const std::filesystem::path& data_directory) {
+  metrics::get_gauge("quorate_can_serve", "1 while /health returns 200").Set(status.can_serve ? 1 : 0);
+  metrics::get_gauge("quorate_is_stalled_voter", "1 on a voter whose votes do not keep up with the commits")
+      .Set(status.can_vote == false ? 1 : 0);
   std::error_code error;
   const std::filesystem::space_info space = std::filesystem::space(data_directory, error);
   if (!error) {
@@ -75,7 +78,8 @@ http::Endpoints make_node_endpoints(const ClusterConfig& config, const node::Nod
                 status.version = QUORATE_VERSION;
                 return status;
               },
-          .serialize_metrics = [data_directory] { return serialize_metrics(data_directory); },
+          .serialize_metrics =
+              [&node, data_directory] { return serialize_metrics(node.get_status(), data_directory); },
           .describe_cluster = [config, &node] { return describe_cluster(config, node.get_status()); }};
 }
 

@@ -57,6 +57,8 @@ std::string format_table(const ClusterReport& report) {
   table += "\n" + format_summary(report);
   for (const NodeReport& node : report.nodes) {
     if (node.wait_reason) table += fmt::format("\n{} cannot recover yet: {}", node.name, *node.wait_reason);
+    if (node.is_voter && node.can_serve && !node.can_vote)
+      table += fmt::format("\n{} cannot vote: check its log, its disk and its TMPDIR", node.name);
     if (node.alarm) table += fmt::format("\nALARM on {}: {}", node.name, *node.alarm);
   }
   return table;
@@ -64,7 +66,7 @@ std::string format_table(const ClusterReport& report) {
 
 bool can_all_members_serve(const ClusterReport& report) {
   return report.master && std::ranges::all_of(report.nodes, [](const NodeReport& node) {
-           return !node.is_member || node.can_serve;
+           return !node.is_member || (node.is_voter ? node.can_vote : node.can_serve);
          });
 }
 
@@ -84,7 +86,8 @@ void print_status(const StatusOptions& options) {
   std::fflush(stdout);
   if (!report.master) throw std::runtime_error("no node of the cluster file is the master");
   if (options.wait_seconds && !can_all_members_serve(report)) {
-    throw std::runtime_error(fmt::format("not every member serves after {} s", *options.wait_seconds));
+    throw std::runtime_error(
+        fmt::format("not every member serves and votes after {} s", *options.wait_seconds));
   }
 }
 

@@ -166,6 +166,21 @@ class EngineTest : public testing::Test {
     EXPECT_FALSE(refused_index_);
   }
 
+  // Restarts `engine` on a checkpoint of all commits. `change_files` runs while it is closed.
+  void restart_engine(
+      std::unique_ptr<Engine>& engine, const std::filesystem::path& directory,
+      const std::function<void()>& change_files = [] {}) {
+    Checkpointer& checkpointer = engine->get_replica().get_checkpointer();
+    run_until([&] {
+      checkpointer.request_checkpoint();
+      return checkpointer.get_checkpoint_index() == commit_index_;
+    });
+    engine.reset();
+    change_files();
+    engine = open_engine(directory);
+    if (&engine == &master_) master_->open_master(term_).resume();
+  }
+
   void discard_uncommitted_entries() {
     for (Engine* engine : {master_.get(), follower_.get()}) {
       engine->discard_after(commit_index_);
@@ -354,6 +369,47 @@ TEST_F(EngineTest, CommandPastItsDeadlineDoesNotRun) {
   EXPECT_EQ(wait_for_result(submit({"CALL credit(1)"}, 1, Clock::now())).error->sqlstate,
             sqlstate::kQueryCanceled);
   EXPECT_EQ(execute("SELECT sum(balance) FROM accounts"), 0);
+}
+
+TEST_F(EngineTest, FirstEntryAfterARestartDependsOnTheCheckpoint) {
+  restart_engine(master_, master_directory_.get_path());
+  EXPECT_EQ(sequence_without_follower({"CALL credit(1)"}).at(0).dependency_distance, 1);
+}
+
+TEST_F(EngineTest, EntryThatNeverEndsOnAnOlderStateIsExecutedAgain) {
+  // The first is slow, so that the second starts ahead of it.
+  std::vector<Entry> entries = sequence_without_follower(
+      {"UPDATE accounts SET balance = (WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT "
+       "3000) SELECT count(*) FROM n) WHERE id IN (1, 2)",
+       kBalanceDependentQuery});
+  entries.back().dependency_distance = 0;
+  wait_for_installation(replay_entries(entries));
+}
+
+TEST_F(EngineTest, FullDatabaseRefusesGrowthUntilRowsAreDeleted) {
+  execute("INSERT INTO notes VALUES (1, hex(zeroblob(2000000)))");
+  const auto fill_database = [](const std::filesystem::path& directory) {
+    const std::filesystem::path path = directory / kPagesDirectoryName;
+    storage::CheckpointManifest manifest = *storage::read_manifest(get_posix_file_system(), path);
+    manifest.page_count = storage::kMaxPageCount - storage::kMaxOverlayPageCount + 1;
+    manifest.free_ranges.clear();
+    storage::write_manifest(get_posix_file_system(), path, manifest);
+    std::filesystem::resize_file(path / storage::kDatabaseFileName,
+                                 storage::get_page_offset(manifest.page_count + 1));
+  };
+  for (const auto& [engine, directory] : {std::pair(&master_, master_directory_.get_path()),
+                                          std::pair(&follower_, follower_directory_.get_path())})
+    restart_engine(*engine, directory, [&] { fill_database(directory); });
+
+  const std::string insert = "INSERT INTO notes VALUES (2, hex(zeroblob(10000)))";
+  const std::optional<Error> error = wait_for_result(submit({insert})).error;
+  ASSERT_TRUE(error);
+  EXPECT_EQ(error->sqlstate, sqlstate::kProgramLimitExceeded);
+  execute("CALL credit(1)");
+  execute("DELETE FROM notes");
+  run_until([&] { return !wait_for_result(submit({insert})).error; });
+  EXPECT_EQ(execute("SELECT count(*) FROM notes"), 1);
+  EXPECT_FALSE(refused_index_);
 }
 
 TEST_F(EngineTest, ReplayFromACheckpointSkipsRecordsThatSurvived) {

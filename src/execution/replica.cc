@@ -26,6 +26,7 @@ Replica::Replica(FileSystem& file_system, Options options)
       conflicts_(options_.page_cache_bytes / kCacheBytesPerHistoryByte),
       checkpointer_(pages_, record_store_, options_.page_cache_bytes),
       applied_(pages_.get_checkpoint_metadata()),
+      initial_index_(applied_.position.index),
       first_consistent_index_(record_store_.get_applied_index()),
       installed_index_(applied_.position.index),
       applied_index_(applied_.position.index),
@@ -52,7 +53,7 @@ bool Replica::is_valid(const Attempt& attempt) const {
 }
 
 Index Replica::find_dependency(const Attempt& attempt) const {
-  Index dependency;
+  Index dependency = initial_index_;  // The conflict table knows no earlier write.
   for (const Resource resource : attempt.read_set) {
     if (is_page(resource)) dependency = std::max(dependency, conflicts_.get_last_write(resource));
   }

@@ -47,7 +47,7 @@ class Replica {
 
   // Installation.
   bool is_valid(const Attempt& attempt) const;
-  // The last index that wrote a page which `attempt` read.
+  // At least the last index that wrote a page which `attempt` read.
   Index find_dependency(const Attempt& attempt) const;
   Index install(Attempt& attempt);
   void install_membership(const Batch& batch);
@@ -89,6 +89,7 @@ class Replica {
   Checkpointer checkpointer_;
 
   storage::CheckpointMetadata applied_;  // Owned by the apply thread.
+  const Index initial_index_;
   const Index first_consistent_index_;
   std::atomic<Index> installed_index_;
   std::atomic<Index> applied_index_;

@@ -30,6 +30,7 @@ void visit_fields(node::Status& status, Visit visit) {
   visit("checkpoint_index", status.checkpoint_index);
   visit("pending_job_count", status.pending_job_count);
   visit("can_serve", status.can_serve);
+  visit("can_vote", status.can_vote);
   visit("wait_reason", status.wait_reason);
   visit("alarm", status.alarm);
   visit("members", status.members);

@@ -1,9 +1,12 @@
 """The status page in Chromium."""
 
+import contextlib
 import json
 import os
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
+import psycopg
 import pytest
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
@@ -31,6 +34,11 @@ def get_texts(browser, selector):
         "return [...document.querySelectorAll(arguments[0])].map(element => element.textContent)", selector)
 
 
+def count_line_parts(browser):
+    script = "return document.querySelector('#rate-chart path').getAttribute('d')"
+    return browser.execute_script(script).count("M")
+
+
 def wait_for_texts(browser, selector, expected_texts):
     wait_until(lambda: get_texts(browser, selector) == expected_texts, f"{selector} shows {expected_texts}")
 
@@ -54,11 +62,52 @@ def test_page_follows_the_loss_of_a_site(start_cluster, browser):
         assert browser.get_log("browser") == []
 
         cluster.control("kill a")
-        wait_for_texts(browser, "#state, #quorum", ["No master", "none"])
+        wait_for_texts(browser, "#state, #quorum", ["No quorum", "none"])
+        assert "cut off from site a, site b" in get_texts(browser, "#explanation")[0]
         cluster.control("kill c")
         wait_for_texts(browser, "#state", ["Disconnected"])
+        assert browser.execute_script("""window.scrollTo(0, document.body.scrollHeight);
+            return window.scrollY > 0 && document.getElementById('state').getBoundingClientRect().top >= 0""")
         cluster.control("start all")
         wait_for_texts(browser, "#state", ["Healthy"])
+        wait_until(lambda: count_line_parts(browser) > 1, "the rate chart has a gap")
+
+
+def test_page_of_an_isolated_node_says_that_it_is_cut_off(start_cluster, browser):
+    cluster = start_cluster("--layout", "1,1,1", "--preferred-master-site", "a", needs_emulation=True)
+    cluster.wait_for_master_in("a")
+    browser.get(f"http://127.0.0.1:{cluster.get_node('c1').http_port}/")
+    cluster.control("isolate c")
+    wait_until(lambda: "is cut off from" in get_texts(browser, "#explanation")[0], "the page reports the cut")
+
+
+def test_page_warns_of_refused_commands(start_cluster, browser):
+    cluster = start_cluster("--layout", "1,1", "--memory-limit", "256MiB", needs_emulation=True)
+    node = cluster.nodes[0]
+    node.query("CREATE TABLE items (size INTEGER)")
+    browser.get(f"http://127.0.0.1:{node.http_port}/")
+    wait_for_texts(browser, "#state", ["Healthy"])
+
+    def send_write(_):
+        with contextlib.suppress(psycopg.errors.InsufficientResources):
+            node.query("INSERT INTO items VALUES (length(%b))", os.urandom(1 << 20))
+
+    def is_warning_shown():
+        list(executor.map(send_write, range(8)))
+        return "refused as busy" in get_texts(browser, "#explanation")[0]
+
+    with ThreadPoolExecutor(8) as executor:
+        wait_until(is_warning_shown, "the page warns of refusals")
+    assert get_texts(browser, "#state") != ["Healthy"]
+
+
+def test_write_counter_is_exact(start_cluster):
+    (node,) = start_cluster("--layout", "1", "--no-emulation").nodes
+    node.query("CREATE TABLE items (id INTEGER)")
+    initial_count = node.get_metric("quorate_client_writes_total")
+    for _ in range(3):
+        node.query("INSERT INTO items VALUES (1)")
+    assert node.get_metric("quorate_client_writes_total") == initial_count + 3
 
 
 def test_endpoints_show_no_data_statement_or_secret(start_cluster):

@@ -24,6 +24,9 @@ constexpr int kCrashesBeforeRefusal = 2;
 // Whatever the master finished, followers must finish, so the next entry to install has no memory limit. One
 // that runs ahead gets this fraction of the master's limits. Past that, it runs again when it is the next.
 constexpr size_t kLookaheadLimitDivisor = 16;
+// On too old a state, a command may never end. So one that has run ahead this long restarts when it is the
+// next.
+constexpr Duration kMaxLookaheadDuration = std::chrono::seconds(2);
 
 }  // namespace
 
@@ -196,8 +199,14 @@ void Replayer::execute_next_slot(Lock& lock) {
 
 std::unique_ptr<Attempt> Replayer::execute_entry(const Slot& slot, bool is_next) {
   if (has_crashed_repeatedly(slot)) return nullptr;
+  std::optional<TimePoint> first_check_at;
   const auto check_interrupt = [&] {
     if (workers_.is_paused()) throw AttemptAbandoned();
+    if (is_next) return;
+    if (!first_check_at) first_check_at = Clock::now();
+    if (replica_.get_installed_index() + 1 == slot.index &&
+        Clock::now() - *first_check_at > kMaxLookaheadDuration)
+      throw AttemptAbandoned();
   };
   const auto get_limit = [&](size_t max_bytes) {
     return is_next ? SIZE_MAX : max_bytes / kLookaheadLimitDivisor;

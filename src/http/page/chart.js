@@ -63,6 +63,11 @@ class Chart {
                  createHtml("b", {}, this.formatValue(values[label])))));
   }
 
+  // Keeps the next point from being joined to the last one.
+  addGap() {
+    if (this.#points.length > 0) this.#points.push({timeS: this.#points.at(-1).timeS, values: {}});
+  }
+
   #formatPath(label, formatPosition) {
     const hasValue = point => Number.isFinite(point?.values[label]);
     return this.#points.map((point, index) => {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "base/types.h"
 
 namespace quorate::node {
@@ -20,8 +22,9 @@ class LagDetector {
   Index marker_index_;
   TimePoint marker_time_;
   Index executed_index_;
-  TimePoint entry_start_time_;     // When execution of the entry after `executed_index_` began.
-  Duration longest_entry_time_{};  // Since `marker_time_`.
+  TimePoint entry_start_time_;              // When execution of the entry after `executed_index_` began.
+  Duration longest_entry_time_{};           // Since `marker_time_`.
+  std::optional<TimePoint> progress_time_;  // When this node last executed an entry, or lacked none.
   bool is_starting_ = true;
   bool is_lagging_ = false;
 };

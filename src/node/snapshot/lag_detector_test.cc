@@ -44,6 +44,13 @@ TEST_F(LagDetectorTest, OneLongCommandIsNoLag) {
   EXPECT_FALSE(is_lagging_at(60'000, 20, 10));
 }
 
+TEST_F(LagDetectorTest, SmallGapCountsIfNoEntryArrives) {
+  EXPECT_FALSE(is_lagging_at(0, 10, 10, /*is_executing=*/false));
+  EXPECT_FALSE(is_lagging_at(5000, 11, 10, /*is_executing=*/false));
+  EXPECT_TRUE(is_lagging_at(11'000, 11, 10, /*is_executing=*/false));
+  EXPECT_FALSE(is_lagging_at(12'000, 11, 11, /*is_executing=*/false));
+}
+
 TEST_F(LagDetectorTest, NodeThatStartsBehindServesOnlyOnceItIsCurrent) {
   EXPECT_FALSE(is_lagging_at(0, 500, 0));
   EXPECT_TRUE(is_lagging_at(1000, 700, 300));

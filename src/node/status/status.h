@@ -30,6 +30,7 @@ struct Status {
   Index checkpoint_index;
   int64_t pending_job_count = 0;
   bool can_serve = false;
+  std::optional<bool> can_vote;  // Whether its votes keep up with the commits. nullopt unless it is a voter.
   std::optional<std::string> wait_reason;  // Why recovery cannot proceed.
   std::vector<MemberStatus> members;
   std::optional<std::string> version;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/metrics.h"
+#include "storage/damage_state.h"
 
 namespace quorate::node {
 namespace {
@@ -14,13 +15,14 @@ constexpr Duration kFarQuorumAllowance = std::chrono::milliseconds(20);
 constexpr Duration kMaxDiskStall = std::chrono::seconds(5);
 // Leaves time to drop the entry, and for the peers to report that they have executed it.
 constexpr Duration kIrreproducibleEntryDelay = std::chrono::seconds(5);
+constexpr Duration kMaxVoteDelay = std::chrono::seconds(3);
+constexpr Duration kMaxSampleAge = std::chrono::seconds(3);
 // A node that is further behind the commit index reports that it cannot serve.
 constexpr uint64_t kMaxServingLagCount = 100'000;
 
 struct Gauges {
   prometheus::Gauge& term = metrics::get_gauge("quorate_term", "Current election term");
   prometheus::Gauge& is_master = metrics::get_gauge("quorate_is_master", "1 on the master");
-  prometheus::Gauge& can_serve = metrics::get_gauge("quorate_can_serve", "1 while /health returns 200");
   prometheus::Gauge& has_conflicting_commits = metrics::get_gauge(
       "quorate_has_conflicting_commits", "1 if this node holds commits that the cluster lacks");
   prometheus::Gauge& has_irreproducible_entry = metrics::get_gauge(
@@ -41,7 +43,8 @@ struct Gauges {
 }  // namespace
 
 StatusMonitor::StatusMonitor(const NodeConfig& self, execution::Engine& engine)
-    : engine_(engine),
+    : self_id_(make_node_id(self)),
+      engine_(engine),
       replica_(engine.get_replica()),
       sample_{.name = self.name, .site = self.site},
       status_(sample_) {
@@ -57,6 +60,7 @@ void StatusMonitor::sample(const consensus::Core* core, bool has_master, TimePoi
     sample_refusal(now);
     sample_.can_serve = has_master && core->can_serve_reads() &&
                         sample_.applied_index + kMaxServingLagCount >= sample_.commit_index;
+    sample_votes(*core, now);
   }
   const bool has_unapplied_commits =
       std::min(sample_.commit_index, replica_.get_installed_index()) > sample_.applied_index;
@@ -65,8 +69,8 @@ void StatusMonitor::sample(const consensus::Core* core, bool has_master, TimePoi
   } else {
     apply_stall_.record_unfinished_work(now, [this] { return replica_.get_apply_cpu_time(); });
   }
-  set_gauges();
-  publish_sample();
+  set_gauges(core != nullptr ? core->get_cluster_commit_index() : Index());
+  publish_sample(now);
 }
 
 void StatusMonitor::sample_consensus(const consensus::Core& core) {
@@ -116,37 +120,52 @@ void StatusMonitor::sample_refusal(TimePoint now) {
   if (!std::exchange(has_irreproducible_entry_, true)) spdlog::critical("{}", *sample_.alarm);
 }
 
-void StatusMonitor::set_gauges() const {
+// A hung log or a command that cannot execute stops the votes, while the node may still serve.
+void StatusMonitor::sample_votes(const consensus::Core& core, TimePoint now) {
+  const Duration delay = vote_backlog_.update(core.get_cluster_commit_index(),
+                                              core.get_voted_index(self_id_).value_or(Index()), now);
+  sample_.can_vote.reset();
+  if (core.get_membership().has_voter(self_id_))
+    sample_.can_vote = core.can_serve_reads() && delay < kMaxVoteDelay && !storage::is_awaiting_repair();
+}
+
+void StatusMonitor::set_gauges(Index cluster_commit_index) const {
   static const Gauges gauges;
   const auto set_gauge = [](prometheus::Gauge& gauge, auto value) { gauge.Set(static_cast<double>(value)); };
   set_gauge(gauges.term, sample_.term.value);
   set_gauge(gauges.is_master, sample_.role == "master");
-  set_gauge(gauges.can_serve, sample_.can_serve);
   set_gauge(gauges.has_conflicting_commits, sample_.alarm && !has_irreproducible_entry_);
   set_gauge(gauges.has_irreproducible_entry, has_irreproducible_entry_);
   set_gauge(gauges.unreachable_voters,
             std::ranges::count_if(sample_.members, [&](const MemberStatus& member) {
               return member.is_voter && !member.round_trip_ms && member.name != sample_.name;
             }));
-  set_gauge(gauges.commit_index, sample_.commit_index.value);
+  // A node's own commit index ends with its log, which stays near its execution.
+  set_gauge(gauges.commit_index, std::max(sample_.commit_index, cluster_commit_index).value);
   set_gauge(gauges.applied_index, sample_.applied_index.value);
   set_gauge(gauges.checkpoint_index, sample_.checkpoint_index.value);
   set_gauge(gauges.pending_jobs, sample_.pending_job_count);
   set_gauge(gauges.dirty_page_bytes, replica_.get_pages().get_dirty_bytes());
 }
 
-void StatusMonitor::publish_sample() {
+void StatusMonitor::publish_sample(TimePoint now) {
   if (sample_.role != status_.role || sample_.term != status_.term || sample_.master != status_.master) {
     spdlog::info("{} in term {} at index {}; master: {}", sample_.role, sample_.term, sample_.commit_index,
                  sample_.master.value_or("none"));
   }
   const std::lock_guard lock(mutex_);
   status_ = sample_;
+  published_at_ = now;
 }
 
 Status StatusMonitor::get_status() const {
   const std::lock_guard lock(mutex_);
-  return status_;
+  Status status = status_;
+  if (Clock::now() - published_at_ > kMaxSampleAge) {
+    status.can_serve = false;
+    if (status.can_vote) status.can_vote = false;
+  }
+  return status;
 }
 
 bool StatusMonitor::is_healthy(TimePoint now, Duration disk_wait) const {

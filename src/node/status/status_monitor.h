@@ -6,6 +6,7 @@
 
 #include "consensus/core.h"
 #include "execution/engine.h"
+#include "node/status/backlog_timer.h"
 #include "node/status/stall_detector.h"
 #include "node/status/status.h"
 
@@ -20,6 +21,7 @@ class StatusMonitor {
   // `core` is null during the replay at start-up.
   void sample(const consensus::Core* core, bool has_master, TimePoint now);
 
+  // A node whose network thread has stopped sampling can neither serve nor vote.
   Status get_status() const;
   // False while the state's disk hangs: `disk_wait` is long, or committed entries are not being applied.
   bool is_healthy(TimePoint now, Duration disk_wait) const;
@@ -29,9 +31,11 @@ class StatusMonitor {
  private:
   void sample_consensus(const consensus::Core& core);
   void sample_refusal(TimePoint now);
-  void set_gauges() const;
-  void publish_sample();
+  void sample_votes(const consensus::Core& core, TimePoint now);
+  void set_gauges(Index cluster_commit_index) const;
+  void publish_sample(TimePoint now);
 
+  const NodeId self_id_;
   const execution::Engine& engine_;
   execution::Replica& replica_;
   // Since when no reachable node has executed the entry that this one refuses.
@@ -39,10 +43,12 @@ class StatusMonitor {
   bool has_irreproducible_entry_ = false;
   absl::flat_hash_map<NodeId, Duration> min_round_trips_;
   StallDetector apply_stall_{Clock::now()};
+  BacklogTimer vote_backlog_;
   Status sample_;  // Overwritten in place and copied to `status_`, so that sampling allocates nothing.
 
   mutable std::mutex mutex_;
   Status status_;
+  TimePoint published_at_;
 };
 
 }  // namespace quorate::node

@@ -39,10 +39,12 @@ std::optional<TimePoint> sample_start_time() {
   return Clock::now();
 }
 
+void count_write() {
+  static auto& write_total = metrics::get_counter("quorate_client_writes_total", "Writes answered");
+  write_total.Increment();
+}
+
 void observe_latency(bool is_write, TimePoint start_time) {
-  static auto& write_total =
-      metrics::get_counter("quorate_client_writes_total", "Writes answered, estimated from a sample");
-  if (is_write) write_total.Increment(kSamplingInterval);
   static const metrics::Phase kWritePhase("client_write");
   static const metrics::Phase kReadPhase("client_read");
   (is_write ? kWritePhase : kReadPhase).observe(Clock::now() - start_time);
@@ -220,6 +222,7 @@ void Pipeline::render_entry(Entry& entry) {
   if (const auto error = entry.reply.render(std::move(outcome), commit_index_, output_, memory_)) {
     append_error(output_, *error, Severity::kError);
   }
+  if (entry.is_write) count_write();
   if (entry.start_time) observe_latency(entry.is_write, *entry.start_time);
   if (!entry.ready_status) return;
   if (std::exchange(reported_commit_index_, commit_index_) != commit_index_) {

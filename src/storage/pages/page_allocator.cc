@@ -18,6 +18,7 @@ constexpr size_t kMaxShardPageCount = 2 * kRefillPageCount;
 PageAllocator::PageAllocator(PageSet free_pages, PageNumber page_count) : free_pages_(std::move(free_pages)) {
   free_pages_.insert({page_count + 1, kMaxPageCount + 1});
   free_pages_.erase(kLockBytePage);
+  update_is_full();
 }
 
 PageNumber PageAllocator::allocate_page() {
@@ -43,6 +44,7 @@ void PageAllocator::release_pages(std::span<const PageNumber> numbers) {
   for (const PageNumber number : numbers) {
     const std::scoped_lock lock(mutex_);
     free_pages_.insert(number);
+    update_is_full();
   }
 }
 
@@ -56,6 +58,12 @@ void PageAllocator::refill_shard(Shard& shard) {
     free_pages_.erase(shard.pages.back());
   }
   std::ranges::reverse(shard.pages);
+  update_is_full();
+}
+
+void PageAllocator::update_is_full() {
+  const bool has_only_reserve = free_pages_.get_page_count() < kMaxOverlayPageCount;
+  if (has_only_reserve != is_full()) is_full_ = has_only_reserve;
 }
 
 }  // namespace quorate::storage

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <mutex>
 
 #include "base/adaptive_mutex.h"
@@ -17,6 +18,8 @@ class PageAllocator {
   // Throws StorageError if the database has reached kMaxPageCount.
   PageNumber allocate_page();
   void release_pages(std::span<const PageNumber> numbers);
+  // Whether only a reserve is left, for commands that free pages and for replicas that need a few more.
+  bool is_full() const { return is_full_.load(std::memory_order_relaxed); }
 
  private:
   struct Shard {
@@ -25,10 +28,12 @@ class PageAllocator {
   };
 
   void refill_shard(Shard& shard);
+  void update_is_full();
 
   ThreadSharded<Shard> shards_;
   AdaptiveMutex mutex_;  // Locked after a shard's.
   PageSet free_pages_;
+  std::atomic<bool> is_full_ = false;
 };
 
 }  // namespace quorate::storage

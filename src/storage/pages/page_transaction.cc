@@ -25,6 +25,7 @@ PageTransaction::PageTransaction(PageStore& store, Snapshot snapshot, Purpose pu
     : store_(store),
       snapshot_(std::move(snapshot)),
       purpose_(purpose),
+      has_size_limit_(max_overlay_bytes != SIZE_MAX),
       max_overlay_page_count_(std::min<size_t>(max_overlay_bytes / kPageBytes, kMaxOverlayPageCount / 2)),
       overlay_lease_(get_overlay_pool(), max_overlay_bytes),
       first_trunk_(purpose == Purpose::kInstall ? store.get_allocator().allocate_page() : kMaxPageCount + 1),
@@ -126,6 +127,12 @@ PageChanges PageTransaction::take_changes() {
     if (!changes.changes_schema) overlay_.erase_page(kHeaderPage);
     next_trunks_.try_emplace(first_trunk_);
     drain_freelist(first_trunk, changes);
+    if (has_size_limit_ && next_trunks_.size() > changes.freed.size() && store_.get_allocator().is_full()) {
+      throw SqlException(
+          sqlstate::kProgramLimitExceeded,
+          fmt::format("the database has reached its limit of {} pages; delete rows to free space",
+                      kMaxPageCount - kMaxOverlayPageCount));
+    }
     for (const auto& [number, next_trunk] : next_trunks_) {
       QUORATE_CHECK(overlay_.find_page(number) != nullptr);
       changes.allocated.push_back(number);

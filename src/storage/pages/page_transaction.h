@@ -56,7 +56,8 @@ class PageTransaction {
   // Drops the overlay and keeps the read set. SQLite must have no transaction open.
   void drop_overlay();
   // Ends the transaction, after SQLite's COMMIT. Sets `changes_schema` if page 1 changed, which covers
-  // DDL but not ANALYZE.
+  // DDL but not ANALYZE. Throws SqlException 54000 if it would grow a full database, unless
+  // `max_overlay_bytes` is SIZE_MAX, as for an entry that the master has already executed.
   PageChanges take_changes();
   // For the owner of the changes: their part of the overlay pool.
   MemoryLease take_lease() { return std::move(overlay_lease_); }
@@ -75,6 +76,7 @@ class PageTransaction {
   PageStore& store_;
   Snapshot snapshot_;
   const Purpose purpose_;
+  const bool has_size_limit_;
   const size_t max_overlay_page_count_;
   MemoryLease overlay_lease_;
   PageOverlay overlay_;

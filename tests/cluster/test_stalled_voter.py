@@ -1,0 +1,43 @@
+"""Monitoring reports a node that cannot vote or has stopped."""
+
+import json
+import os
+
+from support.disk_faults import DiskFaults
+from support.processes import suspend_thread
+from support.waiting import wait_until
+
+
+def test_status_and_metrics_report_a_voter_whose_log_hangs(deploy, tmp_path):
+    deployment = deploy("a1", "b1", "c1")
+    deployment.set_keys(preferred_master_site="a")
+    master, _, node = deployment.nodes
+    faults = DiskFaults(tmp_path / "faults")
+    for member in deployment.nodes:
+        deployment.start_node(member, env=faults.environment if member == node else None)
+    deployment.run_command("status", "--wait-seconds", 60)
+    wait_until(lambda: master.get_status()["role"] == "master", "a1 is master")
+    node.query("CREATE TABLE items (contents BYTEA)")
+    with faults.hang_calls("flush", "*.log"):
+        master.query("INSERT INTO items VALUES ('')")
+        wait_until(lambda: not json.loads(deployment.run_command("status", "--json"))["can_lose_any_site"],
+                   "the status changes", 20)
+        assert "c1 cannot vote" in deployment.run_command("status", "--wait-seconds", 0, expected_exit_code=1)
+        assert node.get_metric("quorate_is_stalled_voter") == 1
+        for _ in range(20):  # More than the master sends to a follower that does not vote.
+            master.query("INSERT INTO items VALUES (%b)", os.urandom(1 << 20))
+        commit_index = master.get_status()["commit_index"]
+        wait_until(lambda: node.get_metric("quorate_commit_index") >= commit_index, "c1 reports its lag", 20)
+        assert node.get_metric("quorate_applied_index") < commit_index
+    assert "can lose any one site: yes" in deployment.run_command("status", "--wait-seconds", 60)
+
+
+def test_health_check_fails_while_the_network_thread_is_stopped(deploy):
+    deployment = deploy()
+    deployment.start_nodes()
+    (node,) = deployment.nodes
+    with suspend_thread(deployment.get_process_id(node), "network"):
+        wait_until(lambda: not node.is_healthy(), "the health check fails", 20)
+        assert node.fetch("/health")[0] == 503
+        assert "\nquorate_can_serve 0" in node.fetch("/metrics")[1]
+    wait_until(node.is_healthy, "the node serves again")
