@@ -335,7 +335,7 @@ StatementResult Session::read_local(const std::string& user, const Statement& st
 
 StatementResult Session::execute_local(const std::string& user, Statement& statement) {
   Expectation& expectation = statement.expectation.emplace();
-  context_.is_read_only = false;
+  context_.is_read_only = statement.is_read_only.value;
   context_.result_bytes = 0;
   // The user keeps the role with which the block began, as on the master.
   if (!has_begun_local_block_) {

@@ -138,3 +138,16 @@ def test_refused_reads_do_not_close_the_connection(connection):
     for _ in range(40):
         result = connection.pgconn.exec_(b"SELECT 1")
         assert result.error_field(psycopg.pq.DiagnosticField.SQLSTATE) == b"57014"
+
+
+def test_login_without_a_quorum_cannot_write_through_a_view(start_cluster):
+    cluster = start_cluster("--layout", "1,1,1", "--preferred-master-site", "a", needs_emulation=True)
+    cluster.wait_for_master_in("a")
+    follower = cluster.get_node("c1")
+    follower.query("CREATE PROCEDURE p() AS $$ SELECT 1 $$; CREATE VIEW job AS SELECT enqueue('p')")
+    follower.query("SELECT 1")
+    cluster.control("isolate c")
+    client = follower.connect(autocommit=False, options="-c quorate.read_consistency=session")
+    cluster.control("heal")
+    with expect_sqlstate("25006"):
+        client.execute("SELECT * FROM job")

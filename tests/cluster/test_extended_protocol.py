@@ -195,3 +195,33 @@ def test_disconnection_is_noticed_behind_unread_input(client):
     time.sleep(0.5)
     client.socket.shutdown(socket.SHUT_WR)
     assert client.socket.recv(1) == b""
+
+
+def test_cursor_has_the_rows_as_of_its_opening(cluster, connection, table):
+    connection.execute(f"INSERT INTO {table} VALUES (1, 'x')")
+
+    async def drain_table():
+        client = await connect_asyncpg(cluster.nodes[-1])
+        async with client.transaction():
+            cursor = await client.cursor(f"SELECT id FROM {table}")
+            await client.execute(f"DELETE FROM {table}; SAVEPOINT s")
+            inner_cursor = await client.cursor(f"SELECT id FROM {table}")
+            await client.execute("ROLLBACK TO s")
+            with pytest.raises(asyncpg.InvalidCursorNameError):
+                await inner_cursor.fetch(10)
+            await client.execute("ROLLBACK TO s")
+            return [tuple(row) for row in await cursor.fetch(10)]
+
+    assert asyncio.run(drain_table()) == [(1,)]
+    assert list_ids(connection, table) == []
+
+
+def test_read_only_block_stays_read_only(connection, table):
+    connection.execute(f"CREATE PROCEDURE {table}() AS $$ SELECT 1 $$; "
+                       f"CREATE VIEW {table}_job AS SELECT enqueue('{table}')")
+    connection.execute(f"BEGIN; DELETE FROM {table}; SET TRANSACTION READ ONLY; SAVEPOINT s")
+    with expect_sqlstate("25006"):
+        connection.execute(f"SELECT * FROM {table}_job")
+    connection.execute("ROLLBACK TO s")
+    with expect_sqlstate("25001"):
+        connection.execute("SET TRANSACTION READ WRITE")

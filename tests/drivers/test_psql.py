@@ -1,5 +1,7 @@
 """psql and pgbench, which use libpq."""
 
+import subprocess
+
 import pytest
 
 from support.postgres import PROGRAM_DIRECTORY
@@ -73,3 +75,10 @@ def test_trigger_in_a_script_needs_escaped_semicolons(run_client, run_psql, tabl
     assert r"write \;" in run_client("psql", "--no-psqlrc", input=script).stderr
     run_client("psql", "--no-psqlrc", input=script.replace("; END", r"\; END"))
     assert "refused" in run_psql(f"INSERT INTO {table} VALUES (1, 'a')", expected_exit_code=1).stderr
+
+
+def test_terminator_of_inline_csv_is_not_a_value(cluster, connection, unique_name):
+    connection.execute(f"CREATE TABLE {unique_name} (value TEXT)")
+    subprocess.run(["psql", "--no-psqlrc", cluster.nodes[0].connection_string], check=True, text=True,
+                   input=f"COPY {unique_name} FROM STDIN CSV;\na\n\\.\n")
+    assert connection.execute(f"SELECT * FROM {unique_name}").fetchall() == [("a",)]

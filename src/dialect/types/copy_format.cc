@@ -96,7 +96,8 @@ bool CopyReader::read_fields(std::vector<Value>& fields) {
   if (offset_ == data_.size()) return false;
   row_line_number_ = line_number_;
   const std::string_view rest = data_.substr(offset_);
-  if (rest.starts_with(kEndMarker) && (rest.size() == 2 || is_line_break(rest[2]))) {
+  const bool may_be_value = options_.is_csv && columns_.size() == 1;
+  if (!may_be_value && rest.starts_with(kEndMarker) && (rest.size() == 2 || is_line_break(rest[2]))) {
     if (!std::ranges::all_of(rest.substr(2), is_line_break)) {
       throw_format_error(line_number_, "data follows the end-of-data marker \\.");
     }
@@ -164,6 +165,8 @@ Value CopyReader::read_text_field() {
 
 void CopyReader::read_text_escape(std::string& field) {
   if (++offset_ == data_.size()) throw_format_error(line_number_, "the data ends in a backslash");
+  if (data_[offset_] == '.')
+    throw_format_error(line_number_, "the end-of-data marker \\. is not alone on its line");
   if (data_[offset_] == '\n') ++line_number_;
   field += read_backslash_escape(data_, offset_);
 }
@@ -174,7 +177,14 @@ bool CopyReader::is_at_field_end() const {
 
 bool CopyReader::skip_line_break() {
   if (offset_ == data_.size() || !is_line_break(data_[offset_])) return false;
-  offset_ += data_.substr(offset_).starts_with("\r\n") ? 2 : 1;
+  const size_t size = data_.substr(offset_).starts_with("\r\n") ? 2 : 1;
+  // With more columns, a value that is split gives too few of them.
+  const bool is_lone_return = size == 1 && data_[offset_] == '\r';
+  if (std::exchange(was_lone_return_, is_lone_return) == !is_lone_return && columns_.size() == 1) {
+    throw_format_error(line_number_, "lines end both in CR and in LF, so one of them may belong to a value",
+                       "Quote or escape each line break inside a value.");
+  }
+  offset_ += size;
   ++line_number_;
   return true;
 }

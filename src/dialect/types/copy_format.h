@@ -51,6 +51,7 @@ class CopyReader {
   size_t offset_ = 0;
   size_t line_number_ = 1;
   size_t row_line_number_ = 0;
+  std::optional<bool> was_lone_return_;  // Whether the last line ended in CR alone.
 };
 
 // Each appends one line of a COPY TO. The header is the caller's to write, unless it is kAbsent.

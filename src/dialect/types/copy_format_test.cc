@@ -20,6 +20,14 @@ Rows read_rows(std::string_view data, const CopyOptions& options,
   return rows;
 }
 
+TEST(CopyFormatTest, NeitherDropsNorSplitsAValueOfOneColumn) {
+  const std::vector<Column> column = {kColumns.back()};
+  EXPECT_EQ(read_rows("note\na\n\\.\n", kCsv, column), (Rows{{"a"}, {"\\."}}));
+  EXPECT_EQ(read_rows("note\ra\rb", kCsv, column), (Rows{{"a"}, {"b"}}));
+  EXPECT_THROW(read_rows("note\na\rb\n", kCsv, column), SqlException);
+  EXPECT_THROW(read_rows("a\\.b\n", {}, column), SqlException);
+}
+
 TEST(CopyFormatTest, ReadsCsvAsSpreadsheetsSaveIt) {
   EXPECT_EQ(read_rows("\xEF\xBB\xBFID,Note\r\n1,\"a,\"\"b\"\"\r\nc\"\r\n2,\r3,\"\"\n4,\"5\"\" disk\"", kCsv),
             (Rows{{1, "a,\"b\"\r\nc"}, {2, Null()}, {3, ""}, {4, "5\" disk"}}));

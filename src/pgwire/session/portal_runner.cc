@@ -40,12 +40,14 @@ Task<> PortalRunner::execute(std::shared_ptr<Portal> portal, size_t max_row_coun
         parsed.kind != StatementKind::kEmpty)
       throw SqlException(sqlstate::kObjectNotInPrerequisiteState, "portal cannot be run again");
   } else if (is_savepoint_statement(parsed.kind)) {
+    start_open_queries(parsed.kind);
     return transaction_.run_savepoint_statement(std::move(portal));
   } else if (messages_.is_message_cancelled() && can_be_cancelled(parsed.kind, transaction_.get_status())) {
     throw SqlException(execution::make_cancellation_error());
   } else if (must_wait(parsed)) {
     return wait_and_execute(std::move(portal), max_row_count);
   } else if (is_executor_statement(parsed.kind)) {
+    start_open_queries(parsed.kind);
     statement_index = transaction_.defer_statement(take_statement(*portal), parsed);
   } else {
     statement_index = run_session_statement(*portal);
@@ -69,6 +71,7 @@ Task<> PortalRunner::wait_and_execute(std::shared_ptr<Portal> portal, size_t max
   std::optional<size_t> statement_index;
   if (is_executor_statement(kind)) {
     if (must_confirm_login(kind)) co_await confirm_login(kind);
+    start_open_queries(kind);
     sql::Statement statement = take_statement(*portal);
     if (kind == StatementKind::kCopyFrom) statement.copy_data = co_await receive_copy_data(prepared);
     if (has_password(prepared.parsed)) statement.text = co_await hash_password(prepared);
@@ -91,12 +94,25 @@ Task<> PortalRunner::wait_and_execute(std::shared_ptr<Portal> portal, size_t max
   context_.pipeline.get_open_reply().add_execution(std::move(portal), max_row_count, statement_index);
 }
 
+// A cursor has the rows as of its Bind, so its query runs before the next statement that may change them.
+void PortalRunner::start_open_queries(StatementKind next_kind) {
+  if (next_kind == StatementKind::kRead || next_kind == StatementKind::kRollbackTo) return;
+  for (std::shared_ptr<Portal>& portal : context_.portals.list_unstarted_queries()) {
+    portal->has_started = true;
+    const size_t index = transaction_.defer_statement(take_statement(*portal), portal->statement->parsed);
+    context_.pipeline.get_open_reply().add_start(std::move(portal), index);
+  }
+}
+
 sql::Statement PortalRunner::take_statement(Portal& portal) const {
   const PreparedStatement& prepared = *portal.statement;
   sql::Statement statement{prepared.text,
                            portal.declared_types.empty() ? prepared.declared_types : portal.declared_types,
                            std::move(portal.parameters)};
   statement.time_zone = portal.time_zone = context_.settings.get_values().time_zone;
+  // A query may write through a view.
+  statement.is_read_only.value =
+      context_.settings.get_values().is_read_only() || !context_.account.is_confirmed;
   portal.estimated_bytes = 0;
   // Drop the parameters that the client declared and the text does not use.
   const size_t parameter_count = prepared.parsed.parameter_count;
@@ -165,7 +181,13 @@ Task<std::string> PortalRunner::receive_copy_data(const PreparedStatement& state
   for (;;) {
     const Message message = co_await messages_.read_message(data.size());
     if (*interrupt.is_cancelled) throw SqlException(execution::make_cancellation_error());
-    if (message.type == MessageType::kCopyDone) co_return data;
+    if (message.type == MessageType::kCopyDone) {
+      // Up to version 17, psql sends its own terminator, which in CSV could be a value.
+      if (data.ends_with("\n\\.\n") || data == "\\.\n") {
+        if (context_.settings.find("application_name")->second == "psql") data.resize(data.size() - 3);
+      }
+      co_return data;
+    }
     if (message.type == MessageType::kCopyData) {
       check_command_bytes(data.size() + message.size, "COPY data size in bytes");
       data.append(message.get_body());
@@ -193,21 +215,16 @@ std::optional<size_t> PortalRunner::run_session_statement(Portal& portal) {
       [[fallthrough]];
     case StatementKind::kSetTransaction:
     case StatementKind::kSetSessionCharacteristics:
-      apply_transaction_modes(context_, std::get<sql::TransactionDetails>(parsed.details),
-                              parsed.kind == StatementKind::kSetSessionCharacteristics);
+    case StatementKind::kSet:
+    case StatementKind::kReset:
+    case StatementKind::kSessionFunction:
+      change_settings(portal);
       break;
     case StatementKind::kCommit:
     case StatementKind::kRollback:
       return run_transaction_end(portal);
-    case StatementKind::kSet:
-    case StatementKind::kReset:
-      run_set(context_, parsed);
-      break;
     case StatementKind::kShow:
       run_show(context_, portal);
-      break;
-    case StatementKind::kSessionFunction:
-      run_session_function(context_, portal);
       break;
     case StatementKind::kDeallocate:
     case StatementKind::kClose:
@@ -218,6 +235,24 @@ std::optional<size_t> PortalRunner::run_session_statement(Portal& portal) {
       break;
   }
   return std::nullopt;
+}
+
+void PortalRunner::change_settings(Portal& portal) {
+  const sql::ParsedStatement& parsed = portal.statement->parsed;
+  const bool must_stay_read_only = transaction_.get_status() == TransactionStatus::kInBlock &&
+                                   context_.settings.get_values().is_read_only() &&
+                                   transaction_.is_access_mode_used();
+  if (const auto* modes = std::get_if<sql::TransactionDetails>(&parsed.details)) {
+    apply_transaction_modes(context_, *modes, parsed.kind == StatementKind::kSetSessionCharacteristics);
+  } else if (parsed.kind == StatementKind::kSessionFunction) {
+    run_session_function(context_, portal);
+  } else {
+    run_set(context_, parsed);
+  }
+  if (must_stay_read_only && !context_.settings.get_values().is_read_only()) {
+    throw SqlException(sqlstate::kActiveSqlTransaction,
+                       "transaction read-write mode must be set before any query or savepoint");
+  }
 }
 
 std::optional<size_t> PortalRunner::run_transaction_end(Portal& portal) {

@@ -18,6 +18,7 @@ class PortalRunner {
  private:
   bool must_wait(const sql::ParsedStatement& parsed);
   Task<> wait_and_execute(std::shared_ptr<Portal> portal, size_t max_row_count);
+  void start_open_queries(sql::StatementKind next_kind);
   sql::Statement take_statement(Portal& portal) const;
   bool needs_current_account(sql::StatementKind kind) const;
   bool must_confirm_login(sql::StatementKind kind) const;
@@ -26,6 +27,7 @@ class PortalRunner {
   Task<std::string> receive_copy_data(const PreparedStatement& statement);
   // Returns the statement index for the portal's slot, if the result depends on a commit.
   std::optional<size_t> run_session_statement(Portal& portal);
+  void change_settings(Portal& portal);
   std::optional<size_t> run_transaction_end(Portal& portal);
   void run_cleanup_statement(const sql::ParsedStatement& parsed);
 

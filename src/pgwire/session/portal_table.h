@@ -12,6 +12,7 @@ namespace quorate::pgwire {
 class PortalTable {
  public:
   void add(std::string_view name, std::shared_ptr<Portal> portal) {
+    portal->bind_number = ++bind_count_;
     if (name.empty()) {
       unnamed_portal_ = std::move(portal);
       return;
@@ -33,6 +34,22 @@ class PortalTable {
     named_portals_.erase(std::string(name));
   }
 
+  uint64_t get_bind_count() const { return bind_count_; }
+  // Removes the named portals that were added after get_bind_count returned `bind_count`.
+  void remove_newer(uint64_t bind_count) {
+    std::erase_if(named_portals_, [&](const auto& entry) { return entry.second->bind_number > bind_count; });
+  }
+
+  // The queries of named portals that have been bound and not executed.
+  std::vector<std::shared_ptr<Portal>> list_unstarted_queries() const {
+    std::vector<std::shared_ptr<Portal>> portals;
+    for (const auto& [name, portal] : named_portals_) {
+      if (!portal->has_started && portal->statement->parsed.kind == sql::StatementKind::kRead)
+        portals.push_back(portal);
+    }
+    return portals;
+  }
+
   void clear() {
     unnamed_portal_.reset();
     named_portals_.clear();
@@ -49,6 +66,7 @@ class PortalTable {
  private:
   std::shared_ptr<Portal> unnamed_portal_;
   std::map<std::string, std::shared_ptr<Portal>, std::less<>> named_portals_;
+  uint64_t bind_count_ = 0;
 };
 
 }  // namespace quorate::pgwire

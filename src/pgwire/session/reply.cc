@@ -147,6 +147,11 @@ void Reply::add_execution(std::shared_ptr<Portal> portal, size_t max_row_count,
   slots_.push_back({SlotKind::kExecution, bytes_.size(), std::move(portal), max_row_count, statement_index});
 }
 
+void Reply::add_start(std::shared_ptr<Portal> portal, size_t statement_index) {
+  add_execution(std::move(portal), 0, statement_index);
+  slots_.back().kind = SlotKind::kStart;
+}
+
 void Reply::add_skip_flag(std::shared_ptr<bool> is_skipped) {
   skip_flags_.push_back({slots_.size(), std::move(is_skipped)});
 }
@@ -164,7 +169,7 @@ std::optional<Error> Reply::render(Outcome outcome, Index commit_index, std::str
     try {
       if (slot.kind == SlotKind::kDescription) {
         render_description(*slot.portal, output);
-      } else {
+      } else if (slot.kind == SlotKind::kExecution) {
         render_execution(*slot.portal, slot.max_row_count, commit_index, output, memory);
       }
     } catch (const SqlException& exception) {

@@ -29,6 +29,8 @@ class Reply {
   // transaction's statement `statement_index`; without one, the portal has it by the time of rendering.
   void add_execution(std::shared_ptr<Portal> portal, size_t max_row_count,
                      std::optional<size_t> statement_index);
+  // Gives the portal the result of statement `statement_index`, and adds no response unless that fails.
+  void add_start(std::shared_ptr<Portal> portal, size_t statement_index);
   // Sets `*is_skipped` if rendering stops before this point.
   void add_skip_flag(std::shared_ptr<bool> is_skipped);
 
@@ -42,7 +44,7 @@ class Reply {
                               MemoryAccount& memory);
 
  private:
-  enum class SlotKind : uint8_t { kDescription, kExecution };
+  enum class SlotKind : uint8_t { kDescription, kExecution, kStart };
 
   struct Slot {
     SlotKind kind = SlotKind::kExecution;

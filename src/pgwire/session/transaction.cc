@@ -177,11 +177,13 @@ Task<> Transaction::run_savepoint_statement(std::shared_ptr<Portal> portal) {
   state_.has_failed_rollback_to = false;
 
   if (parsed.kind == StatementKind::kSavepoint) {
-    savepoints.push_back({name, context_.settings.get_state(), portal->statement->text});
+    savepoints.push_back(
+        {name, context_.settings.get_state(), portal->statement->text, context_.portals.get_bind_count()});
   } else if (parsed.kind == StatementKind::kRelease) {
     savepoints.resize(depth - 1);
   } else {
     savepoints.resize(depth);
+    context_.portals.remove_newer(savepoints.back().bind_count);
     context_.settings.restore_state(savepoints.back().settings);
     state_.status = TransactionStatus::kInBlock;
     if (state_.has_ddl) ++context_.ddl_count;

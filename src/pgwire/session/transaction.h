@@ -27,6 +27,10 @@ class Transaction {
     return has_deferred_statements() && !state_.savepoints.empty();
   }
   bool has_failed_rollback_to() const { return state_.has_failed_rollback_to; }
+  // Whether a block has begun to rely on its access mode.
+  bool is_access_mode_used() const {
+    return state_.has_used_snapshot || !state_.savepoints.empty() || has_deferred_statements();
+  }
   bool has_snapshot() const { return state_.local != nullptr; }
   size_t estimate_bytes() const { return state_.bytes; }
 
@@ -65,6 +69,7 @@ class Transaction {
     std::string name;
     Settings::State settings;
     std::string statement_text;
+    uint64_t bind_count = 0;
   };
 
   struct State {

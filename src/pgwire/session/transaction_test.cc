@@ -127,8 +127,9 @@ TEST_F(TransactionTest, FlushDoesNotRunLaterStatements) {
 
 TEST_F(TransactionTest, ReadOnlyTransactionCannotWriteLater) {
   EXPECT_EQ(query("BEGIN READ ONLY; DELETE FROM a"), "C(BEGIN) E(25006) Z(E)");
-  query("ROLLBACK; BEGIN READ ONLY; SELECT 1; SET TRANSACTION READ WRITE");
-  EXPECT_EQ(query("DELETE FROM a"), "E(25006) Z(E)");
+  EXPECT_THAT(query("ROLLBACK; BEGIN READ ONLY; SELECT 1; SET TRANSACTION READ WRITE"),
+              testing::EndsWith("E(25001) Z(E)"));
+  EXPECT_EQ(query("DELETE FROM a"), "E(25P02) Z(E)");
 }
 
 TEST_F(TransactionTest, RequestIdIsCheckedWhereItIsSet) {
