@@ -6,6 +6,8 @@
 #include "base/memory/memory_exhaustion.h"
 #include "base/metrics.h"
 #include "base/thread.h"
+#include "sql/executor.h"
+#include "sql/plan_cache.h"
 
 namespace quorate::node {
 namespace {
@@ -18,6 +20,9 @@ constexpr size_t kMaxGrowthBytesPerMs = 16 * kMiB;
 constexpr Duration kMaxCheckInterval = std::chrono::milliseconds(100);
 // Each check gives this fraction of the memory that has become available back to the page cache.
 constexpr size_t kRestorationDivisor = 256;
+// How long a SQLite connection must have been idle to be closed.
+constexpr Duration kIdleSessionTimeout = std::chrono::seconds(1);
+constexpr Duration kIdleSessionTimeoutWhenExhausted = std::chrono::milliseconds(100);
 
 void purge_free_memory() {
   static auto& purge_count = metrics::get_counter("quorate_memory_purges_total",
@@ -48,6 +53,7 @@ MemoryGuard::~MemoryGuard() {
 
 Duration MemoryGuard::check_resident_size() {
   const size_t target_bytes = shares_.limit_bytes - shares_.margin_bytes;
+  release_idle_sessions();
   size_t resident_bytes = read_resident_bytes();
   heap_reserve_.set_paused(withheld_bytes_ != 0 ||
                            resident_bytes + shares_.heap_reserve_bytes > target_bytes);
@@ -69,6 +75,18 @@ Duration MemoryGuard::check_resident_size() {
   const std::chrono::milliseconds safe_time((target_bytes - shares_.margin_bytes - resident_bytes) /
                                             kMaxGrowthBytesPerMs);
   return std::clamp<Duration>(safe_time, kCheckInterval, kMaxCheckInterval);
+}
+
+void MemoryGuard::release_idle_sessions() {
+  static auto& gauge =
+      metrics::get_gauge("quorate_plan_bytes", "Memory of compiled statements and procedures");
+  const size_t plan_bytes = sql::PlanCache::get_total_bytes();
+  gauge.Set(static_cast<double>(plan_bytes));
+  if (!is_memory_exhausted() && plan_bytes <= sql::PlanCache::get_share_bytes() / 2) return;
+  const Duration timeout = is_memory_exhausted() ? kIdleSessionTimeoutWhenExhausted : kIdleSessionTimeout;
+  if (Clock::now() - sessions_released_at_ < timeout) return;
+  sql::Executor::release_idle_sessions();
+  sessions_released_at_ = Clock::now();
 }
 
 void MemoryGuard::set_withheld_bytes(size_t byte_count) {

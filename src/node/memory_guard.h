@@ -12,6 +12,8 @@ namespace quorate::node {
 // Within the margin, it returns the allocator's free memory to the kernel, and if that is not enough, it
 // shrinks the page cache. Past a quarter of the margin, memory also counts as exhausted, which refuses
 // large requests. Outside the margin it touches nothing that other threads use. See journal/memory-limit.md.
+//
+// It also closes idle SQLite connections while memory is exhausted, or their plans fill half of their share.
 class MemoryGuard {
  public:
   MemoryGuard(const MemoryShares& shares, storage::PageStore& pages);
@@ -20,12 +22,14 @@ class MemoryGuard {
  private:
   // Returns the time until the next check.
   Duration check_resident_size();
+  void release_idle_sessions();
   void set_withheld_bytes(size_t byte_count);
 
   const MemoryShares shares_;
   storage::PageStore& pages_;
   HeapReserve heap_reserve_;
   size_t withheld_bytes_ = 0;  // From the page cache.
+  TimePoint sessions_released_at_;
   Wakeup wakeup_;
   std::jthread thread_;
 };

@@ -1,6 +1,7 @@
 #include "sql/executor.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 
@@ -15,9 +16,20 @@
 namespace quorate::sql {
 namespace {
 
+struct ExecutorRegistry {
+  std::mutex mutex;
+  absl::flat_hash_set<Executor*> executors;
+};
+
+ExecutorRegistry& get_registry() {
+  static auto& registry = *new ExecutorRegistry;  // A thread's executor may outlive static objects.
+  return registry;
+}
+
 // Calls a method within the session's budgets, and gives a NondeterministicError its public type.
 template <typename Method, typename... Arguments>
 auto call_session(Session& session, Method method, Arguments&... arguments) {
+  const absl::Cleanup trim = [&] { session.trim_plans(); };
   MemoryBudget budget(session.get_max_working_memory_bytes());
   TemporaryFileBudget file_budget(/*is_limited=*/session.get_max_working_memory_bytes() != SIZE_MAX);
   try {
@@ -63,11 +75,39 @@ bool may_be_savepoint_statement(const Statement& statement) {
 
 }  // namespace
 
-Executor::Executor() = default;
-Executor::~Executor() = default;
+Executor::Executor() {
+  const std::lock_guard lock(get_registry().mutex);
+  get_registry().executors.insert(this);
+}
+
+Executor::~Executor() {
+  const std::lock_guard lock(get_registry().mutex);
+  get_registry().executors.erase(this);
+}
+
+void Executor::release_idle_sessions() {
+  std::vector<std::unique_ptr<Session>> sessions;  // They are destroyed outside the locks.
+  const std::lock_guard lock(get_registry().mutex);
+  for (Executor* executor : get_registry().executors) {
+    const std::lock_guard use_lock(executor->use_mutex_);
+    if (std::exchange(executor->was_used_, false) || executor->is_in_command_ ||
+        executor->is_in_local_transaction_)
+      continue;
+    sessions.push_back(std::move(executor->unjournaled_session_));
+    sessions.push_back(std::move(executor->journaled_session_));
+  }
+}
+
+void Executor::set_in_use(bool Executor::* is_in_use, bool value) {
+  const std::lock_guard lock(use_mutex_);
+  this->*is_in_use = value;
+  was_used_ = true;
+}
 
 Execution Executor::execute_command(storage::PageTransaction& pages, Environment& environment,
                                     const Command& command) {
+  set_in_use(&Executor::is_in_command_, true);
+  const absl::Cleanup end_use = [&] { set_in_use(&Executor::is_in_command_, false); };
   Session& session = command.is_block && std::ranges::any_of(command.statements, may_be_savepoint_statement)
                          ? begin_transaction(journaled_session_, JournalMode::kMemory, pages, environment)
                          : begin_transaction(unjournaled_session_, JournalMode::kOff, pages, environment);
@@ -77,17 +117,22 @@ Execution Executor::execute_command(storage::PageTransaction& pages, Environment
 
 Execution Executor::execute_job(storage::PageTransaction& pages, Environment& environment, int64_t job_id,
                                 const std::optional<Error>& failure) {
+  set_in_use(&Executor::is_in_command_, true);
+  const absl::Cleanup end_use = [&] { set_in_use(&Executor::is_in_command_, false); };
   Session& session = begin_transaction(unjournaled_session_, JournalMode::kOff, pages, environment);
   const absl::Cleanup end = [&] { session.end_transaction(); };
   return call_session(session, &Session::execute_job, job_id, failure);
 }
 
 void Executor::begin_local(storage::PageTransaction& pages, Environment& environment) {
+  set_in_use(&Executor::is_in_local_transaction_, true);
   begin_transaction(journaled_session_, JournalMode::kMemory, pages, environment);
 }
 
 void Executor::end_local() {
+  if (!is_in_local_transaction_) return;
   if (journaled_session_ != nullptr) journaled_session_->end_transaction();
+  set_in_use(&Executor::is_in_local_transaction_, false);
 }
 
 StatementDescription Executor::describe_local(const std::string& /*user*/, const std::string& text,

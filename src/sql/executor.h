@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <mutex>
 
 #include "dialect/command.h"
 #include "dialect/user.h"
@@ -31,7 +32,12 @@ struct Execution {
 class Executor {
  public:
   Executor();
+  Executor(const Executor&) = delete;
   ~Executor();
+
+  // Closes the connections, with their plans, schemas and pages, of the process's executors that have been
+  // idle since the previous call. Each opens a new one on its next use. Thread-safe.
+  static void release_idle_sessions();
 
   Execution execute_command(storage::PageTransaction& pages, Environment& environment,
                             const Command& command);
@@ -61,6 +67,14 @@ class Executor {
   bool has_attempted_write() const;
 
  private:
+  // While `is_in_use` is set, release_idle_sessions leaves the sessions alone.
+  void set_in_use(bool Executor::* is_in_use, bool value);
+
+  std::mutex use_mutex_;  // Guards the three flags.
+  bool is_in_command_ = false;
+  bool is_in_local_transaction_ = false;
+  bool was_used_ = false;
+
   // A rollback journal costs a copy of each written page, and only savepoints need it. Switching it off
   // would expire every prepared statement, so each mode has its own connection, opened on first use.
   std::unique_ptr<Session> unjournaled_session_;

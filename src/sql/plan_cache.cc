@@ -1,6 +1,9 @@
 #include "sql/plan_cache.h"
 
+#include <atomic>
+
 #include "base/memory/memory_shares.h"
+#include "dialect/memory_size.h"
 #include "sqlite/memory_budget.h"
 
 namespace quorate::sql {
@@ -10,6 +13,36 @@ constexpr size_t kStatementCapacity = 256;
 constexpr size_t kTemplateCapacity = 128;
 constexpr size_t kProcedureCapacity = 128;
 constexpr size_t kMaxCachedTextBytes = 8 * kKiB;
+constexpr size_t kUntrimmedBytes = 128 * kKiB;
+
+constinit std::atomic<size_t> total_plan_bytes = 0;
+
+template <typename Element>
+size_t get_capacity_bytes(const std::vector<Element>& elements) {
+  return elements.capacity() * sizeof(Element);
+}
+
+size_t estimate_translation_bytes(const Translation& translation) {
+  size_t byte_count = translation.text.capacity() + get_capacity_bytes(translation.parameter_types) +
+                      get_capacity_bytes(translation.parameter_columns) +
+                      get_capacity_bytes(translation.parameter_assignments) +
+                      get_capacity_bytes(translation.columns) + get_capacity_bytes(translation.result_types) +
+                      get_capacity_bytes(translation.call_arguments) +
+                      get_capacity_bytes(translation.source_map);
+  for (const Column& column : translation.columns) byte_count += column.name.size();
+  return byte_count;
+}
+
+CompiledStatement& compile_and_charge(std::optional<CompiledStatement>& compiled, PlanCharge& charge,
+                                      TransactionContext& context, std::string_view text, std::string verb,
+                                      Translation translation) {
+  const size_t translation_bytes = estimate_translation_bytes(translation);
+  MemoryBudget::reserve_bytes(translation_bytes);
+  const int64_t earlier_bytes = MemoryBudget::get_used_bytes();
+  compiled.emplace(context, text, std::move(verb), std::move(translation));
+  charge.add_bytes(translation_bytes + std::max<int64_t>(MemoryBudget::get_used_bytes() - earlier_bytes, 0));
+  return *compiled;
+}
 
 bool may_use_template(const StatementPlan& plan) {
   const ParsedStatement& parsed = plan.get_parsed();
@@ -20,11 +53,28 @@ bool may_use_template(const StatementPlan& plan) {
 
 }  // namespace
 
-StatementPlan::StatementPlan(std::string text, std::vector<Type> declared_types, TemplateCache* templates)
+PlanCharge::~PlanCharge() {
+  if (cache_bytes_ == nullptr) return;
+  *cache_bytes_ -= byte_count_;
+  total_plan_bytes -= byte_count_;
+}
+
+void PlanCharge::add_bytes(size_t byte_count) {
+  if (cache_bytes_ == nullptr) return;
+  byte_count_ += byte_count;
+  *cache_bytes_ += byte_count;
+  total_plan_bytes += byte_count;
+}
+
+StatementPlan::StatementPlan(std::string text, std::vector<Type> declared_types, TemplateCache* templates,
+                             size_t* cache_bytes)
     : text_(std::move(text)),
       declared_types_(std::move(declared_types)),
       parsed_(parse_statement(text_)),
-      templates_(templates) {}
+      templates_(templates),
+      charge_(cache_bytes) {
+  charge_.add_bytes(sizeof *this + text_.size() + get_capacity_bytes(declared_types_));
+}
 
 CompiledStatement& StatementPlan::compile(TransactionContext& context) {
   if (compiled_) return *compiled_;
@@ -33,15 +83,16 @@ CompiledStatement& StatementPlan::compile(TransactionContext& context) {
     TemplateCache::Match match = templates_->match_statement(context, *this);
     template_ = std::move(match.plan);
     literals_ = std::move(match.parameters);
+    charge_.add_bytes(get_capacity_bytes(literals_) + count_content_bytes(literals_));
   }
   if (template_ != nullptr) return *template_->compiled_;
-  return compiled_.emplace(
-      context, text_, parsed_.verb,
+  return compile_and_charge(
+      compiled_, charge_, context, text_, parsed_.verb,
       translate_statement(text_, parsed_, context.schema, declared_types_,
                           context.inputs.is_import() ? Typing::kLoose : Typing::kStrict));
 }
 
-TemplateCache::TemplateCache() : plans_(kTemplateCapacity) {}
+TemplateCache::TemplateCache(size_t& cache_bytes) : cache_bytes_(cache_bytes), plans_(kTemplateCapacity) {}
 
 TemplateCache::Match TemplateCache::match_statement(TransactionContext& context,
                                                     const StatementPlan& statement) {
@@ -55,8 +106,8 @@ TemplateCache::Match TemplateCache::match_statement(TransactionContext& context,
     std::shared_ptr<StatementPlan> plan =
         plans_.find_entry({extracted->text, extracted->declared_types, get_session_time_zone()});
     if (plan == nullptr) {
-      plan =
-          std::make_shared<StatementPlan>(std::move(extracted->text), std::move(extracted->declared_types));
+      plan = std::make_shared<StatementPlan>(std::move(extracted->text), std::move(extracted->declared_types),
+                                             nullptr, &cache_bytes_);
       plans_.insert_entry(plan);
     }
     auto parameters =
@@ -72,15 +123,20 @@ void TemplateCache::clear() {
   partial_index_names_.reset();
 }
 
-ProcedurePlan::ProcedurePlan(ProcedureDetails details)
-    : details_(std::move(details)), statements_(details_.statements.size()) {}
+ProcedurePlan::ProcedurePlan(ProcedureDetails details, size_t* cache_bytes)
+    : details_(std::move(details)), statements_(details_.statements.size()), charge_(cache_bytes) {
+  size_t byte_count = get_capacity_bytes(statements_) + get_capacity_bytes(details_.statements);
+  for (const std::string& text : details_.statements) byte_count += text.size();
+  MemoryBudget::reserve_bytes(byte_count);
+  charge_.add_bytes(byte_count);
+}
 
 CompiledStatement& ProcedurePlan::compile_statement(TransactionContext& context, size_t index) {
   if (statements_[index]) return *statements_[index];
   const std::string& text = details_.statements[index];
   try {
-    return statements_[index].emplace(context, text, parse_statement(text).verb,
-                                      translate_procedure_statement(text, details_, context.schema));
+    return compile_and_charge(statements_[index], charge_, context, text, parse_statement(text).verb,
+                              translate_procedure_statement(text, details_, context.schema));
   } catch (const SqlException& exception) {
     // A client would look for the position in its own statement.
     Error error = exception.get_error();
@@ -95,7 +151,8 @@ PlanCache::PlanCache() : statements_(kStatementCapacity), procedures_(kProcedure
 std::shared_ptr<StatementPlan> PlanCache::get_statement_plan(const std::string& text,
                                                              const std::vector<Type>& declared_types) {
   if (auto plan = statements_.find_entry({text, declared_types, get_session_time_zone()})) return plan;
-  auto plan = std::make_shared<StatementPlan>(text, declared_types, &templates_);
+  trim_plans();
+  auto plan = std::make_shared<StatementPlan>(text, declared_types, &templates_, &byte_count_);
   if (should_cache(*plan)) statements_.insert_entry(plan);
   return plan;
 }
@@ -112,9 +169,30 @@ bool PlanCache::should_cache(const StatementPlan& plan) {
 
 std::shared_ptr<ProcedurePlan> PlanCache::get_procedure_plan(SchemaCache& schema, const std::string& name) {
   if (auto plan = procedures_.find_entry({name, get_session_time_zone()})) return plan;
-  auto plan = std::make_shared<ProcedurePlan>(schema.get_procedure(name));
+  trim_plans();
+  auto plan = std::make_shared<ProcedurePlan>(schema.get_procedure(name), &byte_count_);
   procedures_.insert_entry(plan);
   return plan;
+}
+
+void PlanCache::trim_plans() {
+  const auto has_surplus = [&] {
+    return byte_count_ > kUntrimmedBytes &&
+           (byte_count_ > get_share_bytes() / 4 || total_plan_bytes > get_share_bytes());
+  };
+  for (bool has_evicted = true; has_evicted && has_surplus();) {
+    has_evicted = statements_.evict_entry() != nullptr;
+    has_evicted |= has_surplus() && templates_.evict_plan();
+    has_evicted |= has_surplus() && procedures_.evict_entry() != nullptr;
+  }
+}
+
+size_t PlanCache::get_total_bytes() {
+  return total_plan_bytes;
+}
+
+size_t PlanCache::get_share_bytes() {
+  return get_memory_shares().limit_bytes / 32;
 }
 
 void PlanCache::clear() {

@@ -1,13 +1,28 @@
 #pragma once
 
+#include "base/lru_cache.h"
 #include "dialect/syntax/literal_template.h"
 #include "dialect/types/time_zone.h"
 #include "sql/compiled_statement.h"
-#include "sql/lru_cache.h"
 
 namespace quorate::sql {
 
 class TemplateCache;
+
+// Counts a plan's memory in its PlanCache and in the process's total, until its destruction.
+class PlanCharge {
+ public:
+  // `cache_bytes` must outlive the charge. If it is null, nothing is counted.
+  explicit PlanCharge(size_t* cache_bytes) : cache_bytes_(cache_bytes) {}
+  PlanCharge(const PlanCharge&) = delete;
+  ~PlanCharge();
+
+  void add_bytes(size_t byte_count);
+
+ private:
+  size_t* const cache_bytes_;
+  size_t byte_count_ = 0;
+};
 
 // A parsed statement, which is compiled on first use.
 class StatementPlan {
@@ -15,7 +30,8 @@ class StatementPlan {
   using Key = std::tuple<absl::string_view, absl::Span<const Type>, TimeZone>;
 
   // With `templates`, which must outlive the plan, its literals may become parameters of a shared template.
-  StatementPlan(std::string text, std::vector<Type> declared_types, TemplateCache* templates = nullptr);
+  StatementPlan(std::string text, std::vector<Type> declared_types, TemplateCache* templates = nullptr,
+                size_t* cache_bytes = nullptr);
 
   Key get_key() const { return {text_, declared_types_, time_zone_}; }
   const std::vector<Type>& get_declared_types() const { return declared_types_; }
@@ -37,6 +53,7 @@ class StatementPlan {
   std::optional<CompiledStatement> compiled_;
   std::shared_ptr<StatementPlan> template_;
   std::vector<Value> literals_;
+  PlanCharge charge_;
 };
 
 // The plans of statements whose literals have been replaced by parameters.
@@ -47,13 +64,16 @@ class TemplateCache {
     std::vector<Value> parameters;
   };
 
-  TemplateCache();
+  explicit TemplateCache(size_t& cache_bytes);
 
   // The answer depends only on `statement` and the schema, so all nodes run the same program.
   Match match_statement(TransactionContext& context, const StatementPlan& statement);
+  // Returns false if there is no plan.
+  bool evict_plan() { return plans_.evict_entry() != nullptr; }
   void clear();
 
  private:
+  size_t& cache_bytes_;
   LruCache<StatementPlan::Key, StatementPlan> plans_;
   std::optional<NameSet> partial_index_names_;
 };
@@ -63,7 +83,7 @@ class ProcedurePlan {
  public:
   using Key = std::pair<absl::string_view, TimeZone>;
 
-  explicit ProcedurePlan(ProcedureDetails details);
+  explicit ProcedurePlan(ProcedureDetails details, size_t* cache_bytes = nullptr);
 
   Key get_key() const { return {details_.name, time_zone_}; }
   const ProcedureDetails& get_details() const { return details_; }
@@ -74,6 +94,7 @@ class ProcedurePlan {
   ProcedureDetails details_;
   TimeZone time_zone_ = get_session_time_zone();
   std::vector<std::optional<CompiledStatement>> statements_;
+  PlanCharge charge_;
 };
 
 // Keeps recently used plans. Whether a plan was cached changes no result and no call of the Environment.
@@ -87,13 +108,21 @@ class PlanCache {
   // `name` is in lower case. Throws 42883 unless the procedure exists.
   std::shared_ptr<ProcedurePlan> get_procedure_plan(SchemaCache& schema, const std::string& name);
 
+  // Evicts plans while this cache holds over a quarter of get_share_bytes(), or all caches hold more than
+  // that share. A small cache keeps its plans.
+  void trim_plans();
+  // Of the plans of all caches in the process. These two are thread-safe.
+  static size_t get_total_bytes();
+  static size_t get_share_bytes();
+
   // Required after every schema change, and after its rollback.
   void clear();
 
  private:
   bool should_cache(const StatementPlan& plan);
 
-  TemplateCache templates_;
+  size_t byte_count_ = 0;
+  TemplateCache templates_{byte_count_};
   LruCache<StatementPlan::Key, StatementPlan> statements_;
   LruCache<ProcedurePlan::Key, ProcedurePlan> procedures_;
   std::array<size_t, 1024> recent_text_hashes_{};  // Direct-mapped.

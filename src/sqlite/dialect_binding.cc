@@ -4,8 +4,10 @@
 
 #include "base/error.h"
 #include "dialect/functions/aggregates.h"
+#include "dialect/functions/call_host.h"
 #include "dialect/functions/collations.h"
 #include "dialect/functions/functions.h"
+#include "sqlite/memory_budget.h"
 #include "sqlite/sqlite_value.h"
 
 namespace quorate::sql {
@@ -22,11 +24,16 @@ void delete_binding(void* binding) {
   delete static_cast<Binding*>(binding);
 }
 
+class SqliteCallHost final : public CallHost {
+  void reserve_bytes(size_t byte_count) override { MemoryBudget::reserve_bytes(byte_count); }
+};
+
 // No exception may cross SQLite's frames.
 template <typename Body>
 void guard_call(sqlite3_context* context, Body body) noexcept {
   const auto& binding = *static_cast<Binding*>(sqlite3_user_data(context));
   try {
+    const SqliteCallHost host;
     body(binding);
   } catch (const std::exception& error) {
     if (binding.exception != nullptr) keep_current_exception(*binding.exception);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/limits.h"
+#include "base/memory/memory_shares.h"
 
 namespace quorate::sql {
 namespace {
@@ -43,6 +44,18 @@ MemoryBudget::Precedence::~Precedence() {
 bool MemoryBudget::is_preempted() {
   return thread_budget != nullptr && thread_budget->uses_pool_ && is_thread_preemptible &&
          !has_thread_precedence && has_any_precedence;
+}
+
+int64_t MemoryBudget::get_used_bytes() {
+  return thread_budget == nullptr ? 0 : thread_budget->used_bytes_;
+}
+
+bool MemoryBudget::has_spare_memory() {
+  if (thread_budget == nullptr) return true;
+  const MemoryShares& shares = get_memory_shares();
+  return std::cmp_less(thread_budget->used_bytes_,
+                       std::min(thread_budget->max_bytes_, shares.max_working_bytes) / 2) &&
+         get_working_memory_pool().get_used_bytes() < shares.working_bytes / 2 && !is_memory_exhausted();
 }
 
 MemoryBudget::MemoryBudget(size_t max_bytes)
@@ -111,7 +124,7 @@ void MemoryBudget::charge_bytes(size_t byte_count) {
 
 void MemoryBudget::reserve_bytes(size_t byte_count) {
   charge_bytes(byte_count);
-  add_bytes(-static_cast<int64_t>(byte_count));
+  credit_bytes(byte_count);
 }
 
 sqlite3_mem_methods MemoryBudget::wrap_allocator(const sqlite3_mem_methods& allocator) {

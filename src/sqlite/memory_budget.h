@@ -53,10 +53,15 @@ class MemoryBudget {
 
   // Whether this thread's budget holds memory that it should give up to a Precedence.
   static bool is_preempted();
+  // The net allocations under this thread's budget, or 0 without one.
+  static int64_t get_used_bytes();
+  // Whether this thread's budget and the pool are at most half used, so that a cache may grow.
+  static bool has_spare_memory();
   // Counts the result so far in this thread's budget. Throws bad_alloc past it.
   static void set_result_bytes(size_t byte_count);
   // Counts memory that outlasts this thread's budget. Throws bad_alloc past the budget.
   static void charge_bytes(size_t byte_count);
+  static void credit_bytes(size_t byte_count) { add_bytes(-static_cast<int64_t>(byte_count)); }
   // Leases room for `byte_count` of short-lived memory that is not SQLite's. Throws bad_alloc past the
   // budget.
   static void reserve_bytes(size_t byte_count);

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/check.h"
+#include "sqlite/memory_budget.h"
 
 namespace quorate::sql {
 namespace {
@@ -14,6 +15,8 @@ using storage::kCacheLineBytes;
 // Most leaves serve one transaction. Recycling their frames soon keeps those frames in the CPU's caches.
 constexpr size_t kMaxProbationaryCount = 32;
 constexpr size_t kMaxReusedCount = 96;
+// A temporary table keeps this many pages however scarce working memory is. The rest go to its file.
+constexpr size_t kMinTemporaryCount = 16;
 
 constinit thread_local SqlitePageCache* last_created_cache = nullptr;
 
@@ -77,8 +80,8 @@ SqlitePageCache::SqlitePageCache(int page_bytes, int extra_bytes, bool is_purgea
 SqlitePageCache::~SqlitePageCache() {
   probationary_.clear();
   reused_.clear();
-  frames_.clear_and_dispose(delete_frame);
-  free_frames_.clear_and_dispose(delete_frame);
+  frames_.splice(frames_.end(), free_frames_);
+  frames_.clear_and_dispose([this](Frame* frame) { delete_frame(frame); });
 }
 
 void SqlitePageCache::attach(storage::PageTransaction& pages) {
@@ -141,12 +144,17 @@ bool SqlitePageCache::evict_page() {
     discard_page(reused_.front());
   } else if (has_surplus(probationary_, kMaxProbationaryCount)) {
     discard_page(probationary_.front());
-  } else if (frames_.size() >= capacity_) {
+  } else if (is_full()) {
     UnpinnedList& list = probationary_.empty() ? reused_ : probationary_;
     if (list.empty()) return false;
     discard_page(list.front());
   }
   return true;
+}
+
+bool SqlitePageCache::is_full() const {
+  return frames_.size() >= capacity_ || (is_temporary() && frames_.size() >= kMinTemporaryCount &&
+                                         free_frames_.empty() && !MemoryBudget::has_spare_memory());
 }
 
 void SqlitePageCache::unpin_page(Frame& frame) {
@@ -189,15 +197,21 @@ void SqlitePageCache::add_to_bucket(Frame& frame, unsigned key) {
 }
 
 // SQLite may read a few bytes past a malformed page, so a cache line follows it.
+size_t SqlitePageCache::get_frame_bytes() const {
+  return sizeof(Frame) + extra_bytes_ + page_bytes_ + kCacheLineBytes;
+}
+
 SqlitePageCache::Frame& SqlitePageCache::allocate_frame() const {
-  const size_t byte_count = sizeof(Frame) + extra_bytes_ + page_bytes_ + kCacheLineBytes;
-  auto* frame = new (operator new(byte_count, std::align_val_t{alignof(Frame)})) Frame();
+  if (is_temporary()) MemoryBudget::charge_bytes(get_frame_bytes());
+  auto* frame = new (operator new(get_frame_bytes(), std::align_val_t{alignof(Frame)})) Frame();
+  frame->is_charged = is_temporary();
   frame->pExtra = frame + 1;
   frame->pBuf = static_cast<char*>(frame->pExtra) + extra_bytes_;
   return *frame;
 }
 
-void SqlitePageCache::delete_frame(Frame* frame) {
+void SqlitePageCache::delete_frame(Frame* frame) const {
+  if (frame->is_charged) MemoryBudget::credit_bytes(get_frame_bytes());
   operator delete(frame, std::align_val_t{alignof(Frame)});
 }
 

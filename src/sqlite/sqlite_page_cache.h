@@ -36,7 +36,8 @@ class SqlitePageCache {
   // Heads an allocation that goes on with SQLite's extra bytes and then the page's.
   struct alignas(storage::kCacheLineBytes) Frame : sqlite3_pcache_page {
     unsigned key = 0;
-    bool is_reused = false;  // A later transaction has found it valid. Changes only while it is pinned.
+    bool is_reused = false;   // A later transaction has found it valid. Changes only while it is pinned.
+    bool is_charged = false;  // To a MemoryBudget.
     uint64_t transaction_number = 0;  // Of the last fetch.
     storage::PageStamp stamp;
     Frame* next_in_bucket = nullptr;
@@ -64,8 +65,12 @@ class SqlitePageCache {
   // Returns the link to the frame, or the null link at the end of its bucket.
   Frame*& find_link(unsigned key);
   void add_to_bucket(Frame& frame, unsigned key);
+  // Such a cache's frames count as working memory. They live only as long as their statement runs.
+  bool is_temporary() const { return pages_ == nullptr; }
+  bool is_full() const;
+  size_t get_frame_bytes() const;
   Frame& allocate_frame() const;
-  static void delete_frame(Frame* frame);
+  void delete_frame(Frame* frame) const;
 
   const size_t page_bytes_;
   const size_t extra_bytes_;

@@ -5,12 +5,15 @@
 #include <unicode/uchar.h>
 #include <unicode/uniset.h>
 
-#include <deque>
 #include <map>
+#include <mutex>
 
 #include "base/error.h"
 #include "base/limits.h"
+#include "base/lru_cache.h"
+#include "base/memory/memory_shares.h"
 #include "base/sqlstate.h"
+#include "dialect/functions/call_host.h"
 #include "dialect/functions/patterns.h"
 #include "dialect/functions/text.h"
 #include "dialect/syntax/ascii.h"
@@ -21,7 +24,12 @@ namespace {
 using icu::UnicodeSet;
 
 constexpr int kMaxRepetitionCount = 255;  // PostgreSQL's.
-constexpr size_t kCachedPatternCount = 8;
+// Most patterns get this much memory, so that the cache holds many of them.
+constexpr size_t kSmallProgramBytes = 512 * kKiB;
+constexpr int kMaxSmallInstructionCount = 4096;
+// The compiler's peak for a program of the largest size.
+constexpr size_t kLargeCompilationBytes = 3 * limits::kMaxRegularExpressionBytes;
+constexpr size_t kMinPatternCacheBytes = 4 * limits::kMaxRegularExpressionBytes;
 
 [[noreturn]] void throw_invalid_pattern(std::string_view cause) {
   throw SqlException(sqlstate::kInvalidRegularExpression,
@@ -235,39 +243,86 @@ class PatternTranslator {
 };
 
 struct CompiledPattern {
-  std::tuple<std::string, bool, bool> key;  // The arguments of compile_pattern.
+  using Key = std::tuple<absl::string_view, bool, bool>;
+
+  Key get_key() const { return {text, ignores_case, is_subject_ascii}; }
+  // RE2 builds its automaton while it matches, up to `max_mem`.
+  size_t get_max_bytes() const {
+    return program->options().max_mem() + text.size() + program->pattern().size();
+  }
+
+  std::string text;
+  bool ignores_case;
+  bool is_subject_ascii;
   std::unique_ptr<RE2> program;
 };
 
-// The result is valid until this thread's next call.
-const RE2& compile_pattern(std::string_view pattern, bool ignores_case, bool is_subject_ascii) {
-  thread_local std::deque<CompiledPattern> cache;
-  const std::tuple key(pattern, ignores_case, is_subject_ascii);
-  for (const CompiledPattern& entry : cache) {
-    if (entry.key == key) return *entry.program;
+// The recently used patterns of all threads, within 1/32 of memory_limit. Thread-safe.
+class PatternCache {
+ public:
+  std::shared_ptr<CompiledPattern> find_pattern(const CompiledPattern::Key& key) {
+    const std::lock_guard lock(mutex_);
+    return patterns_.find_entry(key);
+  }
+
+  void add_pattern(std::shared_ptr<CompiledPattern> pattern) {
+    const size_t max_bytes = std::max(get_memory_shares().limit_bytes / 32, kMinPatternCacheBytes);
+    const std::lock_guard lock(mutex_);
+    if (patterns_.find_entry(pattern->get_key()) != nullptr) return;
+    byte_count_ += pattern->get_max_bytes();
+    patterns_.insert_entry(std::move(pattern));
+    while (byte_count_ > max_bytes) byte_count_ -= patterns_.evict_entry()->get_max_bytes();
+  }
+
+ private:
+  std::mutex mutex_;
+  LruCache<CompiledPattern::Key, CompiledPattern> patterns_{SIZE_MAX};
+  size_t byte_count_ = 0;
+};
+
+std::unique_ptr<RE2> compile_program(const std::string& translation, size_t max_bytes) {
+  RE2::Options options(RE2::Quiet);
+  options.set_dot_nl(true);
+  options.set_max_mem(static_cast<int64_t>(max_bytes));
+  return std::make_unique<RE2>(translation, options);
+}
+
+std::shared_ptr<CompiledPattern> compile_pattern(std::string_view pattern, bool ignores_case,
+                                                 bool is_subject_ascii) {
+  static PatternCache cache;
+  if (auto cached = cache.find_pattern({{pattern.data(), pattern.size()}, ignores_case, is_subject_ascii})) {
+    // The match keeps the program alive after its eviction.
+    if (cached->program->options().max_mem() > int64_t{kSmallProgramBytes})
+      CallHost::reserve_memory(cached->get_max_bytes());
+    return cached;
   }
   if (pattern.size() > limits::kMaxPatternBytes) {
     throw SqlException(
         sqlstate::kProgramLimitExceeded,
         fmt::format("regular expression exceeds the limit of {} bytes", limits::kMaxPatternBytes));
   }
-  RE2::Options options(RE2::Quiet);
-  options.set_dot_nl(true);
-  options.set_max_mem(limits::kMaxRegularExpressionBytes);
-  auto program = std::make_unique<RE2>(
-      PatternTranslator(pattern, ignores_case, is_subject_ascii).translate_pattern(), options);
+  const std::string translation =
+      PatternTranslator(pattern, ignores_case, is_subject_ascii).translate_pattern();
+  std::unique_ptr<RE2> program;
+  if (translation.size() < kSmallProgramBytes / 8) program = compile_program(translation, kSmallProgramBytes);
+  // A program that fills its memory leaves none for the automaton, and matches slowly.
+  if (program == nullptr || !program->ok() || program->ProgramSize() > kMaxSmallInstructionCount) {
+    CallHost::reserve_memory(kLargeCompilationBytes);
+    program = compile_program(translation, limits::kMaxRegularExpressionBytes);
+  }
   // RE2's message ends with a part of the translation.
   if (!program->ok()) throw_invalid_pattern(split_once(program->error(), ':').first);
-  if (cache.size() == kCachedPatternCount) cache.pop_front();
-  return *cache.emplace_back(CompiledPattern{decltype(CompiledPattern::key)(key), std::move(program)})
-              .program;
+  auto compiled = std::make_shared<CompiledPattern>(std::string(pattern), ignores_case, is_subject_ascii,
+                                                    std::move(program));
+  cache.add_pattern(compiled);
+  return compiled;
 }
 
 }  // namespace
 
 bool match_regular_expression(std::string_view subject, std::string_view pattern, bool ignores_case) {
   const bool is_subject_ascii = std::ranges::all_of(subject, absl::ascii_isascii);
-  return RE2::PartialMatch(subject, compile_pattern(pattern, ignores_case, is_subject_ascii));
+  return RE2::PartialMatch(subject, *compile_pattern(pattern, ignores_case, is_subject_ascii)->program);
 }
 
 }  // namespace quorate::sql

@@ -5,7 +5,7 @@
 #include <list>
 #include <memory>
 
-namespace quorate::sql {
+namespace quorate {
 
 // Holds the `capacity` most recently used entries. `Entry::get_key()` returns a `Key`, which may point
 // into the entry. An entry that a caller holds survives its eviction. Not thread-safe.
@@ -24,13 +24,21 @@ class LruCache {
 
   // The entry's key must be absent.
   void insert_entry(std::shared_ptr<Entry> entry) {
-    if (entries_.size() == capacity_) {
-      index_.erase(entries_.back()->get_key());
-      entries_.pop_back();
-    }
+    if (entries_.size() == capacity_) evict_entry();
     entries_.push_front(std::move(entry));
     index_.emplace(entries_.front()->get_key(), entries_.begin());
   }
+
+  // Removes and returns the least recently used entry, or null if there is none.
+  std::shared_ptr<Entry> evict_entry() {
+    if (entries_.empty()) return nullptr;
+    std::shared_ptr<Entry> entry = std::move(entries_.back());
+    index_.erase(entry->get_key());
+    entries_.pop_back();
+    return entry;
+  }
+
+  size_t get_entry_count() const { return entries_.size(); }
 
   void clear() {
     index_.clear();
@@ -45,4 +53,4 @@ class LruCache {
   absl::flat_hash_map<Key, typename List::iterator> index_;
 };
 
-}  // namespace quorate::sql
+}  // namespace quorate

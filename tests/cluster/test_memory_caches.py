@@ -1,0 +1,85 @@
+"""Caches count toward memory_limit, and a node serves again once the load that filled them has ended."""
+
+import contextlib
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+
+from support.processes import get_peak_memory_bytes, has_sanitizer
+from support.sql import make_series
+from support.waiting import wait_until
+
+LIMIT_MIB = 256
+
+
+def try_block(node):
+    with contextlib.suppress(psycopg.errors.InsufficientResources), node.connect() as connection:
+        return connection.execute("BEGIN; SELECT 1")
+
+
+@pytest.fixture
+def node(start_cluster):
+    """Checks after the test that the node stayed within its limit, and accepts a block."""
+    cluster = start_cluster("--layout", "1", "--no-emulation", "--memory-limit", f"{LIMIT_MIB}MiB")
+    yield cluster.nodes[0]
+    process_id = cluster.get_process_id(cluster.nodes[0])
+    if not has_sanitizer(process_id):
+        assert get_peak_memory_bytes(process_id) >> 20 <= LIMIT_MIB
+        wait_until(lambda: try_block(cluster.nodes[0]), "the node accepts a block")
+
+
+def run_clients(node, client_count, run_client):
+    def connect_and_run(index):
+        with node.connect() as connection:
+            run_client(connection, index)
+
+    with ThreadPoolExecutor(client_count) as executor:
+        list(executor.map(connect_and_run, range(client_count)))
+
+
+def execute_with_retries(connection, text, parameters=None):
+    def try_statement():
+        with contextlib.suppress(psycopg.errors.InsufficientResources):
+            return connection.execute(text, parameters)
+
+    return wait_until(try_statement, "the statement finds memory")
+
+
+def test_plans_of_many_large_writes(node):
+    node.query("CREATE TABLE wide (" + ", ".join(f"c{index} INTEGER" for index in range(1000)) + ")")
+
+    def copy_wide_rows(connection, _):
+        for index in range(200):
+            query = " UNION ALL ".join(["SELECT * FROM wide"] * 40)
+            execute_with_retries(connection, f"INSERT INTO wide {query} WHERE c0 = %s + {index}", [1])
+
+    run_clients(node, 2, copy_wide_rows)
+
+
+def test_plans_of_idle_connections_are_released(node):
+    node.query("CREATE TABLE wide (" + ", ".join(f"c{index} INTEGER" for index in range(200)) + ")")
+    with contextlib.ExitStack() as stack:
+        for _ in range(24):
+            connection = stack.enter_context(node.connect(autocommit=False))
+            for index in range(20):
+                connection.execute(f"SELECT * FROM wide a, wide b WHERE a.c0 = %s + {index}", [1])
+        half_share_bytes = (LIMIT_MIB << 20) // 64
+        wait_until(lambda: node.get_metric("quorate_plan_bytes") > half_share_bytes, "blocks hold plans")
+    wait_until(lambda: node.get_metric("quorate_plan_bytes") <= half_share_bytes, "the plans are released")
+
+
+def test_large_regular_expressions(node):
+    def match_names(connection, _):
+        for length in range(248, 256):
+            query = rf"SELECT 'José' ~ '^\w{{1,{length}}}$', 'José' ~ '^\w{{1,3}}$'"
+            assert execute_with_retries(connection, query).fetchall() == [(True, False)]
+
+    run_clients(node, 12, match_names)
+
+
+def test_temporary_tables_spill_to_files(node):
+    row_count = 12_000
+    node.query(f"CREATE TABLE notes AS SELECT printf('%0100d', i) AS note FROM ({make_series(row_count)})")
+    counts = ", ".join(f"count(DISTINCT note || '{index}')" for index in range(140))
+    assert node.query(f"SELECT {counts} FROM notes") == [(row_count,) * 140]
