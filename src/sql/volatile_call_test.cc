@@ -106,6 +106,17 @@ TEST_F(VolatileCallTest, RunsOnceForEachRow) {
                {"SELECT job_id FROM t ORDER BY id", "4;3;2;1"}});
 }
 
+TEST_F(VolatileCallTest, ConditionRunsForEachRow) {
+  expect_rows({{"SELECT count(*) FROM t WHERE id = @", "4"},
+               {"SELECT count(*) FROM t WHERE id = (SELECT @)", "1"},
+               {"SELECT count(*) FROM t a, t b WHERE @ <= 3", "3"}});
+}
+
+TEST_F(VolatileCallTest, KeyThatRepeatsAResultColumnIsThatColumn) {
+  expect_rows({{"SELECT @ * 1.0, id FROM t ORDER BY @ * 1.0 DESC LIMIT 2", "4.0|4;3.0|3"},
+               {"SELECT @ % 2 * 1.0, count(*) FROM t GROUP BY @ % 2 * 1.0 ORDER BY 1", "0.0|2;1.0|2"}});
+}
+
 TEST_F(VolatileCallTest, CommonTableAndUncorrelatedSubqueryRunOnce) {
   expect_rows({
       {"SELECT (SELECT @) FROM (SELECT id FROM t WHERE id = 1 UNION ALL SELECT id FROM t WHERE id = 2) s",

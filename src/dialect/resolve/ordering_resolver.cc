@@ -110,7 +110,15 @@ Expression& Resolver::resolve_key(Expression& term, const Scope& scope) {
     scope.progress.has_eager_effect |= scope.outputs[*index].has_effect;
     return refer_to_output(term, scope.outputs, *index);
   }
+  const size_t earlier_volatile_count = call_counts_.volatile_count;
   resolve_expression(term, scope);
+  // A key that repeats a result column must have that column's value.
+  for (size_t index = 0;
+       call_counts_.volatile_count != earlier_volatile_count && index < scope.outputs.size(); ++index) {
+    if (get_identity(*scope.outputs[index].expression, cursor_) != get_identity(term, cursor_)) continue;
+    rewriter_.overwrite_range(term.range, "");
+    return refer_to_output(term, scope.outputs, index);
+  }
   // SQLite would take the translation of 1::int for a position.
   const auto prevents_position = [](const Token& token, const Token&) {
     return token.kind != TokenKind::kNumber && !token.is_any({"+", "-", "(", ")"});

@@ -16,6 +16,18 @@ bool is_untyped_null(const Expression* expression) {
   return expression->is_flexible && expression->constant == Value();
 }
 
+// Whether `expression` makes a volatile call outside any subquery. `fail` returns no value, so it does not
+// count.
+bool draws_value(const Expression& expression, const TokenCursor& cursor) {
+  if (expression.kind == ExpressionKind::kFunction) {
+    const std::string name = to_lower(unquote_token(cursor.get_token(expression.token_index)));
+    if (name != "fail" && get_function_volatility(name) != Volatility::kNone) return true;
+  }
+  const auto is_drawing = [&](const Expression& child) { return draws_value(child, cursor); };
+  return std::ranges::any_of(expression.operands, is_drawing) ||
+         std::ranges::any_of(expression.clauses, is_drawing);
+}
+
 }  // namespace
 
 void Resolver::resolve_predicate(Expression& expression, const Scope& scope) {
@@ -119,8 +131,12 @@ void Resolver::compare_rows(Expression& comparison, const Scope& scope) {
 }
 
 void Resolver::resolve_comparison(Expression& expression, const Scope& scope) {
+  const size_t earlier_volatile_count = call_counts_.volatile_count;
   compare_rows(expression, scope);
   if (std::ranges::none_of(expression.operands, is_row)) compare_untyped_parameters(expression);
+  // An index lookup would make the call once, instead of once for each row.
+  if (call_counts_.volatile_count != earlier_volatile_count && draws_value(expression, cursor_))
+    rewriter_.wrap_range(expression.range, "+(", ")");
 }
 
 void Resolver::resolve_in_query(Expression& expression, const Scope& scope) {
