@@ -54,6 +54,7 @@ bool Archiver::archive_new_batches() {
             archived_index_ + 1, source.state.log_start_index);
         archived_index_ = source.state.log_start_index;
         last_batch_.reset();
+        has_gap_ = true;
       }
       source_name_ = source.name;
       spdlog::info("archiving from index {}, from node {}", archived_index_ + 1, source.name);
@@ -107,6 +108,8 @@ void Archiver::throw_lost_commits(const std::string& node_name) const {
 
 void Archiver::copy_from(const std::string& node_name) {
   node::SnapshotClient client = cluster_->make_snapshot_client(node_name, {.reply_timeout = kReplyTimeout});
+  // Each time is the safer of two clocks, so a jump of one makes a restore refuse that period.
+  const int64_t start_time_us = get_wall_time_us();
   const Source source{node_name, client.call_source(protocol::Describe{})};
   const std::optional<Index> read_index = cluster_->find_read_index({source}, kReadIndexTimeout);
   const TimePoint deadline = Clock::now() + kReplyTimeout;
@@ -124,9 +127,12 @@ void Archiver::copy_from(const std::string& node_name) {
     if (!reply.previous_position || (reply.batches.empty() && archived_index_ < state.readable_index))
       throw node::TransferError(fmt::format("node {} lacks that part of the log", node_name));
     if (!reply.batches.empty()) {
-      const ArchiveSegment segment{cluster_id_,     caught_up_time_us_,
-                                   state.time_us,   std::move(reply.batches),
-                                   state.semantics, reply.previous_position->term};
+      const ArchiveSegment segment{cluster_id_,
+                                   caught_up_time_us_,
+                                   std::max(state.time_us, get_wall_time_us()),
+                                   std::move(reply.batches),
+                                   state.semantics,
+                                   reply.previous_position->term};
       write_segment(directory_, segment);
       last_batch_ = segment.batches.back();
       archived_index_ = last_batch_->last_index;
@@ -143,7 +149,7 @@ void Archiver::copy_from(const std::string& node_name) {
     }
     std::this_thread::sleep_for(kFlushPollInterval);
   }
-  caught_up_time_us_ = source.state.time_us;
+  caught_up_time_us_ = std::min(source.state.time_us, start_time_us);
 }
 
 }  // namespace quorate::backup

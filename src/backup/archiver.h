@@ -22,6 +22,8 @@ class Archiver {
   bool archive_new_batches();
   // Why the last call that returned false did so.
   const std::string& get_last_error() const { return last_error_; }
+  // Whether this instance has skipped batches that no node had.
+  bool has_gap() const { return has_gap_; }
   // Connects again if `config` has other secrets or nodes.
   void update_config(const ClusterConfig& config);
 
@@ -37,6 +39,7 @@ class Archiver {
   std::optional<ClusterClient> cluster_;
   std::map<std::string, int> failure_counts_;  // By source, since the last success.
   std::string last_error_;
+  bool has_gap_ = false;
   std::optional<std::string> source_name_;
   consensus::ClusterId cluster_id_;
   Index archived_index_;

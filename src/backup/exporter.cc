@@ -12,6 +12,7 @@
 #include "base/limits.h"
 #include "dialect/resolve/view_summary.h"
 #include "dialect/syntax/statement.h"
+#include "dialect/types/conversion.h"
 #include "sqlite/authorizer.h"
 
 namespace quorate::backup {
@@ -88,18 +89,27 @@ class Exporter {
         .empty();
   }
 
-  // Without declared types, SQLite changes no value. Only a NUMERIC that a view computes as text gets a type.
+  // Returns the declared type, if any, under which SQLite keeps the values of a view's `column`.
+  std::string_view choose_column_type(const std::string& view, const std::string& column,
+                                      const sql::ValueType& type) const {
+    if (type.is_untyped()) return "";
+    if (type.declared.type == sql::Type::kNumeric)
+      return type.is_stored_form || fits_double(view, column) ? " NUMERIC" : " NUMERIC TEXT";
+    if (type.declared.type == sql::Type::kBoolean) return " BOOLEAN";
+    if (sql::is_float_type(type.declared.type)) return " REAL";
+    return sql::is_integer_type(type.declared.type) ? " INTEGER" : "";
+  }
+
+  // Without declared types, SQLite changes no value. Only a view's numbers and booleans get one.
   void export_untyped_rows(const SchemaEntry& entry) {
     std::vector<std::string> columns = source_.list_writable_columns(entry.name).names;
     if (source_.find_rowid_name(entry.name)) columns.erase(columns.begin());
     const sql::ViewSummary summary = sql::parse_view_summary(entry.sql).value_or(sql::ViewSummary{});
     for (size_t index = 0; index < columns.size(); ++index) {
-      const bool is_numeric_text =
-          index < summary.columns.size() && !summary.columns[index].type.is_stored_form;
-      const char* type = !is_numeric_text                          ? ""
-                         : fits_double(entry.name, columns[index]) ? " NUMERIC"
-                                                                   : " NUMERIC TEXT";
-      columns[index] = quote_identifier(columns[index]) + type;
+      const sql::ValueType type =
+          index < summary.columns.size() ? summary.columns[index].type : sql::ValueType();
+      columns[index] =
+          quote_identifier(columns[index]).append(choose_column_type(entry.name, columns[index], type));
     }
     create_and_fill_table(entry.name, fmt::format("CREATE TABLE {} ({})", quote_identifier(entry.name),
                                                   fmt::join(columns, ", ")));

@@ -8,6 +8,7 @@
 #include "base/sqlstate.h"
 #include "dialect/types/conversion.h"
 #include "dialect/types/datetime.h"
+#include "dialect/types/decimal.h"
 
 namespace quorate::backup {
 namespace {
@@ -24,7 +25,8 @@ bool has_excess_precision(std::string_view text) {
   return digits.find_first_not_of('0', kMicrosecondDigitCount) != std::string_view::npos;
 }
 
-bool is_other_spelling(const Value& original, const Value& converted, Type type) {
+bool is_other_spelling(const Value& original, const Value& converted, const sql::DeclaredType& declared) {
+  const Type type = declared.type;
   const auto* text = std::get_if<std::string>(&original);
   if (sql::is_datetime_type(type)) {
     return text != nullptr && !has_excess_precision(*text) &&
@@ -32,17 +34,20 @@ bool is_other_spelling(const Value& original, const Value& converted, Type type)
                sql::parse_datetime(std::get<std::string>(converted), Type::kTimestampTz);
   }
   if (type == Type::kNumeric) {
-    Value number = converted;
-    sql::convert_value(number, type);
-    return number == original;
+    return sql::Decimal::convert_from_value(original).convert_to_value() ==
+           sql::Decimal::convert_from_value(converted).convert_to_value();
   }
+  // A CHAR(n) is shown with its padding, and a JSONB in its normal form.
+  if (text != nullptr && ((type == Type::kChar && declared.length > 0) || type == Type::kJsonb)) return true;
   // SQLite gives a JSON column numeric affinity, so a document that is a number is not stored as text.
   if (sql::is_json_type(type))
     return std::holds_alternative<int64_t>(original) || std::holds_alternative<double>(original);
   return text != nullptr && (type == Type::kUuid || type == Type::kBoolean);
 }
 
-std::optional<double> get_number(const Value& value) {
+std::optional<double> get_number(Value value, Type type) {
+  if (type == Type::kNumeric && std::holds_alternative<std::string>(value))
+    sql::convert_value(value, Type::kFloat8);
   if (const auto* integer = std::get_if<int64_t>(&value)) return static_cast<double>(*integer);
   const auto* real = std::get_if<double>(&value);
   return real != nullptr ? std::optional(*real) : std::nullopt;
@@ -52,19 +57,25 @@ std::optional<double> get_number(const Value& value) {
 
 void convert_imported_value(Value& value, const sql::DeclaredType& type) {
   const Value original = value;
-  sql::convert_value(value, type);
-  if (value == original || is_other_spelling(original, value, type.type)) return;
+  sql::convert_input_value(value, type);
+  if (value == original || is_other_spelling(original, value, type)) return;
   throw SqlException(
       sqlstate::kDatatypeMismatch,
       fmt::format("the value would change if it were stored as {}", sql::format_type_name(type)));
+}
+
+void check_default_value(Value value, const sql::DeclaredType& type) {
+  const Type source = std::holds_alternative<double>(value) ? Type::kFloat8 : Type::kUnknown;
+  sql::assign_value(value, source, type, sql::TimeZone());
 }
 
 bool is_same_generated_value(const Value& original, const Value& computed, const sql::DeclaredType& type) {
   constexpr double kRelativeTolerance = 1e-14;
   constexpr double kAbsoluteTolerance = 1e-9;  // A subtraction keeps the error of its larger operands.
   if (original == computed) return true;
-  const std::optional<double> expected = get_number(original);
-  const std::optional<double> actual = get_number(computed);
+  if (std::holds_alternative<int64_t>(original) && std::holds_alternative<int64_t>(computed)) return false;
+  const std::optional<double> expected = get_number(original, type.type);
+  const std::optional<double> actual = get_number(computed, type.type);
   if (expected && actual)
     return std::abs(*expected - *actual) <= kAbsoluteTolerance + kRelativeTolerance * std::abs(*expected);
   Value converted = original;

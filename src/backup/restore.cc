@@ -21,8 +21,8 @@ bool is_past_time(const ArchiveSegment& segment, int64_t time_us) {
   if (segment.latest_time_us <= time_us) return false;
   if (segment.earliest_time_us >= time_us - kMaxTimeUncertaintyUs) return true;
   throw ConfigError(fmt::format(
-      "archiving was interrupted at {}, so it is unknown which commands from index {} on had committed by "
-      "then; give an index, or a time from {} on",
+      "archiving was interrupted at {}, or clocks disagreed, so it is unknown which commands from index {} "
+      "on had committed by then; give an index, or a time from {} on",
       format_time(time_us), segment.batches.front().first_index, format_time(segment.latest_time_us)));
 }
 

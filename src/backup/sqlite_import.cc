@@ -8,7 +8,9 @@
 #include "backup/sqlite_type_names.h"
 #include "base/cluster_config.h"
 #include "base/sqlstate.h"
+#include "dialect/resolve/view_summary.h"
 #include "dialect/syntax/statement.h"
+#include "dialect/syntax/token_cursor.h"
 #include "execution/replica.h"
 #include "node/format_versions.h"
 #include "node/upgrade/offline_page_store.h"
@@ -68,12 +70,14 @@ class TableCopier {
   // Copies as many rows as one transaction may hold.
   void copy_some_rows(const SqliteDatabase& target) {
     SqliteStatement insert = target.prepare_statement(format_insert(table_, columns_) + format_returning());
+    // Only the target declares which NUMERIC columns hold text.
+    const std::vector<sql::DeclaredType> types = target.list_writable_columns(table_).types;
     const uint64_t max_row_count = row_count_ + kTransactionRowCount;
     size_t byte_count = 0;
     while (has_row_ && row_count_ < max_row_count && byte_count < kTransactionBytes) {
       ++row_count_;
       try {
-        byte_count += convert_row();
+        byte_count += convert_row(types);
         check_generated_values(insert.run_with(row_));
       } catch (const std::exception& error) {
         throw ConfigError(fmt::format("cannot import {} of table {}: {}", describe_row(),
@@ -116,7 +120,7 @@ class TableCopier {
   }
 
   // Returns the size of the row.
-  size_t convert_row() {
+  size_t convert_row(const std::vector<sql::DeclaredType>& types) {
     if (has_rowid_ && std::get<int64_t>(row_[0]) == std::numeric_limits<int64_t>::max()) {
       throw ConfigError(
           "after the largest rowid, SQLite would assign random ones, which differ between nodes");
@@ -124,7 +128,7 @@ class TableCopier {
     size_t byte_count = 0;
     for (size_t index = 0; index < row_.size(); ++index) {
       try {
-        convert_imported_value(row_[index], columns_.types[index]);
+        convert_imported_value(row_[index], types.at(index));
       } catch (const SqlException& error) {
         throw ConfigError(
             fmt::format("column {}: {}", quote_identifier(columns_.names[index]), error.what()));
@@ -172,6 +176,43 @@ void check_foreign_keys(const SqliteDatabase& source, const SqliteDatabase& targ
   report_step("warning: {}", violation);
 }
 
+// A node's own file has translated definitions, and lacks the sequences, request IDs and jobs of its records.
+void check_not_node_file(const std::vector<SchemaEntry>& schema) {
+  for (const SchemaEntry& entry : schema) {
+    bool is_translated = sql::parse_view_summary(entry.sql).has_value();
+    for (sql::TokenCursor cursor(entry.sql); !cursor.is_at_end();) {
+      // A table's name also precedes a parenthesis.
+      const std::string_view word = cursor.read_token().text;
+      is_translated |=
+          word.starts_with("quorate_") && word != entry.table_name && cursor.peek_token().is("(");
+    }
+    if (!is_translated) continue;
+    throw ConfigError(
+        fmt::format("cannot import {} {}: it is from a node's own database file. Copy the stopped node with "
+                    "`quorate backup "
+                    "--data-dir` or `quorate export --data-dir`",
+                    entry.type, quote_identifier(entry.name)));
+  }
+}
+
+// A default that does not fit its column would fail every INSERT that takes it.
+void check_defaults(const SqliteDatabase& source, const std::string& table) {
+  for (const sql::Row& column : source.run_query(
+           fmt::format("SELECT name, type, dflt_value FROM pragma_table_info({}) WHERE dflt_value NOT NULL",
+                       sql::quote_literal(table)))) {
+    try {
+      check_default_value(source.run_query("SELECT " + sql::get_text(column[2])).at(0)[0],
+                          sql::parse_declared_type(sql::get_text(column[1])));
+    } catch (const SqliteError& error) {
+      if (!error.is_statement_error()) throw;  // Only Quorate may have its function.
+    } catch (const SqlException& error) {
+      throw ConfigError(fmt::format("cannot import table {}: the default of column {}: {}",
+                                    quote_identifier(table), quote_identifier(sql::get_text(column[0])),
+                                    error.what()));
+    }
+  }
+}
+
 // Definitions go through the executor, which translates them. Rows go straight to SQLite, with triggers and
 // foreign keys off, so that any order of rows works.
 class Importer {
@@ -182,9 +223,15 @@ class Importer {
   void write_state() {
     std::vector<SchemaEntry> schema = source_.list_schema();
     std::erase_if(schema, [](const SchemaEntry& entry) { return entry.name.starts_with("sqlite_"); });
-    create_objects(schema);
+    check_not_node_file(schema);
+    // Triggers fire in the order of their creation, so none may be retried for a view that it reads.
+    const auto first_trigger = std::ranges::find(schema, "trigger", &SchemaEntry::type);
+    create_objects({schema.begin(), first_trigger});
+    create_objects({first_trigger, schema.end()});
     for (const SchemaEntry& entry : schema) {
-      if (entry.type == "table") copy_table(entry.name);
+      if (entry.type != "table") continue;
+      check_defaults(source_, entry.name);
+      copy_table(entry.name);
     }
     run_sqlite_transaction(
         [this](const SqliteDatabase& target) { target.copy_autoincrement_counters(source_); });

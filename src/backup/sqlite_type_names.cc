@@ -32,7 +32,8 @@ std::string replace_unsupported_types(std::string_view definition) {
     if (is_strict_table || !has_unknown_word(cursor, column.type_range)) continue;
     const size_t offset = cursor.get_offset(cursor.get_token(column.type_range.begin));
     text += definition.substr(copied_size, offset - copied_size);
-    if (column.type.type != sql::Type::kUnknown) text += format_type_name(column.type);
+    // Outside a STRICT table, ANY has the NUMERIC affinity under which the file stored the values.
+    text += column.type.type != sql::Type::kUnknown ? format_type_name(column.type) : "ANY";
     copied_size = offset + cursor.get_text(column.type_range).size();
   }
   return text.append(definition.substr(copied_size));

@@ -100,6 +100,21 @@ Translation translate_body(std::string_view text, const ParsedStatement& parsed,
   return translation;
 }
 
+// SQLite lets a recursion change a number's type, so a definition that was written for it is not refused for
+// that.
+Translation translate_recursions(std::string_view text, const ParsedStatement& parsed,
+                                 ResolverContext& context) {
+  while (context.typing != Typing::kStrict) {
+    const size_t column_count = context.untyped_recursive_columns.size();
+    try {
+      return translate_body(text, parsed, context);
+    } catch (const SqlException&) {
+      if (context.untyped_recursive_columns.size() == column_count) throw;
+    }
+  }
+  return translate_body(text, parsed, context);
+}
+
 }  // namespace
 
 Translation translate_statement(std::string_view text, const ParsedStatement& parsed, Schema& schema,
@@ -109,7 +124,7 @@ Translation translate_statement(std::string_view text, const ParsedStatement& pa
   ResolverContext context{.schema = schema, .typing = typing};
   for (const Type type : declared_types) context.parameters.push_back({type});
   context.parameters.resize(std::max<size_t>(parsed.parameter_count, declared_types.size()));
-  Translation translation = translate_body(text.substr(0, parsed.body_size), parsed, context);
+  Translation translation = translate_recursions(text.substr(0, parsed.body_size), parsed, context);
   for (const std::optional<Operand>* option : {&parsed.request_id, &parsed.priority}) {
     if (!*option || (*option)->parameter_number == 0) continue;
     Type& type = context.parameters[(*option)->parameter_number - 1].type;

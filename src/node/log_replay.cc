@@ -14,12 +14,7 @@ constexpr size_t kMaxQueuedBytes = 4 * kMiB;
 }  // namespace
 
 bool has_position(const storage::Log& log, LogPosition position) {
-  if (position.index > log.get_end().index) return false;
-  Term term = log.get_start().term;
-  for (const LogPosition& term_start : log.get_term_starts()) {
-    if (term_start.index <= position.index) term = term_start.term;
-  }
-  return term == position.term;
+  return log.find_term(std::max(position.index, log.get_start().index)) == position.term;
 }
 
 LogReplay::LogReplay(storage::Log& log, execution::Engine& engine, const DataDirectory& directory)

@@ -6,14 +6,22 @@
 The file's name is a key of WRITERS, and the version of the release's log payload.
 """
 
+import dataclasses
+import functools
+import json
 import shutil
 import sys
 import tarfile
 import tempfile
 from pathlib import Path
+from typing import Callable
+
+import psycopg
 
 from support.deployment import Deployment
+from support.legacy_definitions import REFUSED_STATEMENTS, UPGRADABLE_STATEMENTS
 from support.load import wait_for_jobs
+from support.random_definitions import DIALECT_GRAMMAR, make_cases, make_executor, record_answers
 from support.typed_database import write_typed_database
 from support.uncommitted_tail import write_uncommitted_tail
 from support.upgrade_database import deploy_fixture_cluster, write_log_tail, write_upgrade_database
@@ -93,10 +101,33 @@ def write_changed_node(deployment: Deployment) -> list[Path]:
     return [node.data_directory, backup, archive]
 
 
-WRITERS = {"stopped_node": write_stopped_node, "stopped_cluster": write_stopped_cluster,
-           "crashed_cluster": write_crashed_nodes, "crashed_node": write_crashed_nodes,
-           "backup": write_backup, "changed_node": write_changed_node,
-           "rolled_back_cluster": write_rolled_back_cluster, "deposed_cluster": write_deposed_cluster}
+def write_statements(statements: list[str], deployment: Deployment) -> list[Path]:
+    [node] = deployment.nodes
+    for statement in statements:
+        node.query(statement)
+    deployment.stop_node(node)
+    return [node.data_directory]
+
+
+def write_random_node(deployment: Deployment) -> list[Path]:
+    """answers.json has the cases, and the release's answers."""
+    [node] = deployment.nodes
+    cases = make_cases(0, DIALECT_GRAMMAR, 300)
+    with node.connect() as connection:
+        answers = record_answers(make_executor(connection, psycopg.Error), cases)
+    deployment.stop_node(node)
+    answers_file = deployment.config_file.with_name("answers.json")
+    answers_file.write_text(json.dumps({"cases": list(map(dataclasses.asdict, cases)), "answers": answers}))
+    return [node.data_directory, answers_file]
+
+
+WRITERS: dict[str, Callable[[Deployment], list[Path]]] = {
+    "stopped_node": write_stopped_node, "stopped_cluster": write_stopped_cluster,
+    "crashed_cluster": write_crashed_nodes, "crashed_node": write_crashed_nodes,
+    "backup": write_backup, "changed_node": write_changed_node,
+    "rolled_back_cluster": write_rolled_back_cluster, "deposed_cluster": write_deposed_cluster,
+    "definitions_node": functools.partial(write_statements, UPGRADABLE_STATEMENTS),
+    "refused_node": functools.partial(write_statements, REFUSED_STATEMENTS), "random_node": write_random_node}
 
 
 def remove_owner(member: tarfile.TarInfo) -> tarfile.TarInfo:
@@ -110,7 +141,7 @@ def write_fixture(output_file: Path) -> None:
     deploy = deploy_fixture_cluster if kind.endswith("cluster") else Deployment
     with tempfile.TemporaryDirectory() as directory, deploy(Path(directory)) as deployment:
         deployment.start_nodes()
-        if kind not in ("changed_node", "rolled_back_cluster", "deposed_cluster"):
+        if kind.startswith(("stopped", "crashed", "backup")):
             write_typed_database(deployment.nodes[0])
         with tarfile.open(output_file, "w:xz") as archive:
             for path in WRITERS[kind](deployment):

@@ -170,6 +170,9 @@ constexpr auto kFunctions = std::to_array<ScalarFunction>({
     {"substring", 2, call_strict<take_substring>},
     {"substring", 3, call_strict<take_substring>},
 
+    // Those of release 279b3df, for the keys that it generated.
+    {"quorate_ascii_lower", 1, call_strict<map_text_argument<to_lower>>},
+    {"quorate_ascii_upper", 1, call_strict<map_text_argument<to_upper>>},
     {"quorate_concat", -1, concatenate_texts},
     {"quorate_concat_ws", -1, concatenate_with_separator},
     {"quorate_fold_case", 1, call_strict<map_text_argument<convert_to_lower_case>>},

@@ -51,7 +51,7 @@ std::string format_offset_call(const Expression& call, std::string_view name) {
 }  // namespace
 
 void Resolver::resolve_call(Expression& call, const Scope& scope) {
-  const std::string name = to_lower(get_name(call));
+  std::string name = to_lower(get_name(call));
   const bool may_aggregate = std::ranges::any_of(
       find_signatures(name), [](const Signature* signature) { return signature->has_trait(kAggregate); });
   const std::optional<ProgressSnapshot> snapshot =
@@ -60,6 +60,11 @@ void Resolver::resolve_call(Expression& call, const Scope& scope) {
   for (Expression& argument : call.operands) resolve_argument(argument, scope);
   for (Expression& filter : call.clauses) resolve_condition(filter, scope, "FILTER");
   if (call.window != nullptr) resolve_window(*call.window, scope);
+  // SQLite has only these for booleans, and release 279b3df stored them so.
+  if (context_.typing != Typing::kStrict && (name == "min" || name == "max") && call.operands.size() == 1 &&
+      call.operands.front().get_type() == kBoolean) {
+    name = name == "min" ? "bool_and" : "bool_or";
+  }
 
   const Signature* signature = type_special_call(call, name) ? nullptr : &choose_signature(call, name);
   const bool is_aggregate = signature != nullptr && signature->has_trait(kAggregate);

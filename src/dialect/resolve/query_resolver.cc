@@ -30,14 +30,22 @@ ResolvedColumns name_columns(const std::vector<OutputColumn>& outputs) {
   return columns;
 }
 
-void check_recursive_types(const ResolvedColumns& fixed, const ResolvedColumns& columns) {
+// Whether the recursive term, which was translated for values of `first`, would misread those of `overall`.
+bool changes_recursive_type(const ValueType& first, const ValueType& overall) {
+  if (overall.is_untyped()) return !first.is_stored_form;
+  if (!overall.is_strict() && is_text_type(first.declared.type)) return false;
+  return get_signature_type(first.declared) != get_signature_type(overall.declared) &&
+         first.declared.type != overall.declared.type;
+}
+
+void check_recursive_types(const Query& query, const ResolvedColumns& fixed, const ResolvedColumns& columns,
+                           ResolverContext& context) {
   for (size_t index = 0; index < columns.size(); ++index) {
     const ValueType& first = fixed[index].type;
     const ValueType& overall = columns[index].type;
-    if (!overall.is_strict() || get_signature_type(first.declared) == get_signature_type(overall.declared) ||
-        first.declared.type == overall.declared.type) {
-      continue;
-    }
+    if (!changes_recursive_type(first, overall)) continue;
+    if (is_number_type(first.declared.type))
+      context.untyped_recursive_columns.emplace(query.range.begin, index);
     throw SqlException(Error{
         .sqlstate = sqlstate::kDatatypeMismatch,
         .message = fmt::format(
@@ -81,7 +89,7 @@ ResolvedColumns Resolver::resolve_query(Query& query, const Scope& outer, const 
     block_outputs.push_back(block.rows.empty() ? resolve_select(query, block, query_scope, result)
                                                : resolve_values(block, query_scope, result));
     if (use.common_table != nullptr)
-      use.common_table->fix_columns = [&] { return fix_recursive_columns(result); };
+      use.common_table->fix_columns = [&] { return fix_recursive_columns(query, result); };
     // PostgreSQL matches types one operator at a time, so two flexible values are text.
     for (const std::vector<Expression*>& values : result.values) {
       if (values.size() == 2 && std::ranges::all_of(values, &Expression::is_flexible))
@@ -90,7 +98,7 @@ ResolvedColumns Resolver::resolve_query(Query& query, const Scope& outer, const 
   }
   unify_columns(query, use, result);
   const bool is_recursive = use.common_table != nullptr && use.common_table->columns;
-  if (is_recursive) check_recursive_types(*use.common_table->columns, result.columns);
+  if (is_recursive) check_recursive_types(query, *use.common_table->columns, result.columns, context_);
   QueryBlock& last = query.blocks.back();
   if (query.blocks.size() > 1 || !last.rows.empty()) resolve_result_ordering(last, result);
   bool is_compared = false;
@@ -206,10 +214,16 @@ std::vector<OutputColumn> Resolver::resolve_values(QueryBlock& block, const Scop
 }
 
 // The types of a recursive query are those of its non-recursive term, in forms that hold any later value.
-ResolvedColumns Resolver::fix_recursive_columns(QueryResult& result) {
+ResolvedColumns Resolver::fix_recursive_columns(const Query& query, QueryResult& result) {
   ResolvedColumns columns = result.columns;
   for (size_t index = 0; index < columns.size(); ++index) {
-    for (Expression* value : result.values[index]) coercer_.widen_numeric(*value);
+    for (Expression* value : result.values[index]) {
+      coercer_.widen_numeric(*value);
+      if (!context_.untyped_recursive_columns.contains({query.range.begin, index})) continue;
+      coercer_.expose_to_sqlite(*value);
+      value->type = {{Type::kFloat8}, true, Typing::kDynamic};
+      value->constant.reset();
+    }
     columns[index].type = coercer_.unify_values(result.values[index], "UNION");
     columns[index].type.declared = remove_modifiers(columns[index].type.declared);
     columns[index].type.is_not_null = false;

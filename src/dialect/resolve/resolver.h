@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "dialect/resolve/aggregate_placement.h"
 #include "dialect/resolve/call_template.h"
@@ -22,6 +23,9 @@ struct ResolverContext {
   std::vector<ParameterColumn> parameter_columns;
   std::vector<ParameterAssignment> parameter_assignments;
   std::string table_definition;  // See Translation.
+  // The first token of a recursive query and the index of a number column whose type its recursion changes.
+  // Resolution adds one when it fails for that reason, and gives those that it is given SQLite's rules.
+  std::set<std::pair<uint32_t, size_t>> untyped_recursive_columns;
 };
 
 // Parses one statement, resolves its names and types, and rewrites it for SQLite. Errors are SqlException.
@@ -141,7 +145,7 @@ class Resolver {
   std::vector<OutputColumn> resolve_select(Query& query, QueryBlock& block, const Scope& outer,
                                            QueryResult& result);
   std::vector<OutputColumn> resolve_values(QueryBlock& block, const Scope& outer, QueryResult& result);
-  ResolvedColumns fix_recursive_columns(QueryResult& result);
+  ResolvedColumns fix_recursive_columns(const Query& query, QueryResult& result);
   void unify_columns(const Query& query, const QueryUse& use, QueryResult& result);
   // Returns a placeholder for each result column. select_subquery_fields applies their conversions.
   std::vector<Expression*> resolve_subquery_fields(Query& query, const Scope& scope,

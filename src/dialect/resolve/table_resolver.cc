@@ -66,22 +66,20 @@ void refuse_generated_inputs(const Expression& expression, const Source& table, 
   }
 }
 
-// A double holds neither more digits nor each value's own scale. An imported column has no such scales to
-// keep.
-bool needs_exact_form(const DeclaredType& type, Typing typing) {
-  return type.type == Type::kNumeric &&
-         (type.length > limits::kMaxNumericDigits || (type.length < 0 && typing == Typing::kStrict));
+// A double holds neither more digits nor each value's own scale.
+bool needs_exact_form(const DeclaredType& type) {
+  return type.type == Type::kNumeric && (type.length > limits::kMaxNumericDigits || type.length < 0);
 }
 
 // The type of the column that CREATE TABLE AS makes for a result column.
-DeclaredType choose_column_type(const ValueType& result, Typing typing) {
+DeclaredType choose_column_type(const ValueType& result) {
   DeclaredType type = result.declared;
   // A CHAR needs its length for the padding.
   if (type.type != Type::kChar) {
     type.length = result.modifier.length;
     type.scale = result.modifier.scale;
   }
-  type.is_exact = needs_exact_form(type, typing);
+  type.is_exact = needs_exact_form(type);
   return type;
 }
 
@@ -121,7 +119,7 @@ void Resolver::translate_create_table_as(const std::string& table_name) {
       cursor_.throw_error(query_begin, sqlstate::kDuplicateColumn,
                           fmt::format("column {} specified more than once", quote_for_message(column.name)));
     }
-    const DeclaredType type = choose_column_type(column.type, context_.typing);
+    const DeclaredType type = choose_column_type(column.type);
     if (type.type == Type::kChar && type.length != column.type.modifier.length)
       cursor_.throw_unsupported(query_begin, "CREATE TABLE AS with a computed CHAR(n) value", kHint);
     const std::string& name = names.emplace_back(quote_identifier(column.name));
@@ -159,7 +157,7 @@ void Resolver::translate_columns(TableDefinition& table, Source source) {
   for (ColumnDefinition& column : table.columns) {
     avoid_numeric_affinity(column);
     check_type_words(cursor_, column.type_range);
-    column.type.is_exact |= needs_exact_form(column.type, context_.typing);
+    column.type.is_exact |= needs_exact_form(column.type);
     source.columns.push_back({.name = column.name,
                               .type = {column.type, !column.type.is_exact},
                               .is_generated = column.generated_value.has_value()});
@@ -189,7 +187,8 @@ void Resolver::avoid_numeric_affinity(ColumnDefinition& column) {
   const std::string first_name = unquote_token(cursor_.get_token(range.begin));
   const Token first_word{.text = first_name};
   const bool is_strict_table = cursor_.peek_token().is("STRICT") || cursor_.peek_token(3).is("STRICT");
-  if (first_word.is("ANY") && is_strict_table) return;
+  // An imported column keeps the affinity under which its values were stored.
+  if (first_word.is("ANY") && (is_strict_table || context_.typing != Typing::kStrict)) return;
   if (first_word.is("TIME")) column.type = parse_written_type(cursor_.get_text(range));
   if (column.type.type == Type::kTime) {
     rewriter_.replace_range(
@@ -201,8 +200,7 @@ void Resolver::avoid_numeric_affinity(ColumnDefinition& column) {
       rewriter_.replace_range(range, "CHAR(1)");
     }
   } else if (is_float_type(column.type.type)) {
-    if (context_.typing == Typing::kStrict && !is_strict_table)
-      rewriter_.replace_range(range, std::string(kStoredFloatType));
+    if (!is_strict_table) rewriter_.replace_range(range, std::string(kStoredFloatType));
   } else if (first_word.is("NAME")) {
     rewriter_.replace_range(range, "TEXT");
   } else if (column.type.type == Type::kUnknown || first_word.is("CITEXT") ||
@@ -231,7 +229,7 @@ void Resolver::translate_column_type(std::string_view table, const ColumnDefinit
   if (is_json_type(type.type))
     rewriter_.replace_range(range, type.type == Type::kJson ? "JSON TEXT" : "JSONB TEXT");
   // The collation makes keys compare by value. A stored "JSONB TEXT" keeps the order of its indexes.
-  if (type.type == Type::kJsonb && range.end == range.begin + 1 && context_.typing == Typing::kStrict)
+  if (type.type == Type::kJsonb && (range.end == range.begin + 1 || context_.typing != Typing::kStrict))
     rewriter_.replace_range(range, "JSONB TEXT COLLATE quorate_jsonb");
   if (is_datetime_type(type.type) && type.scale >= 0) {
     rewriter_.replace_range(

@@ -49,6 +49,11 @@ TailReport find_tail(const storage::Log& log, const storage::CheckpointMetadata&
   report.has_lost_data |= log.get_end() == LogPosition();
   report.is_unknown = log.has_lost_batches() || report.history_end == LogPosition() ||
                       (is_log_overtaken ? own_position : log.get_start()).index > checkpoint.position.index;
+  if (report.is_unknown && own_position.index > checkpoint.position.index) {
+    // The log no longer shows what follows `checkpoint`, but a checkpoint holds only commits.
+    report.tail_start = {checkpoint.position.index + 1, own_position.term};
+    report.is_tail_committed = true;
+  }
   if (report.is_unknown || !has_position(log, checkpoint.position)) return report;
   const auto record = find_membership_record(checkpoint);
   for (Index index = checkpoint.position.index; index < log.get_end().index;) {

@@ -40,15 +40,26 @@ void upgrade_state(const std::filesystem::path& state_directory) {
   std::vector<std::string> warnings;
   if (checkpoint.semantics.version >= kFirstTypedPayloadVersion) {
     spdlog::warn("rebuilding expression and partial indexes, because the checkpoint has {}", differences);
-    warnings = sql::rebuild_computed_indexes([&](OfflinePageStore::Transaction execute) {
+    const auto run_transaction = [&](OfflinePageStore::Transaction execute) {
       pages.run_transaction(execute);
       if (pages.is_checkpoint_due()) pages.write_checkpoint(checkpoint);
-    });
+    };
+    warnings = sql::rebuild_computed_indexes(run_transaction);
+    // Only a change of release happens at the same log position on all nodes.
+    if (is_from_earlier_release(checkpoint))
+      std::ranges::move(sql::normalize_columns(run_transaction), std::back_inserter(warnings));
   } else if (checkpoint.position.index != Index()) {
     spdlog::warn("upgrading an earlier release's definitions and indexes, at index {}",
                  checkpoint.position.index);
-    // A definition must not be migrated twice, so all changes go into one checkpoint.
-    warnings = sql::migrate_schema(std::bind_front(&OfflinePageStore::run_transaction, &pages));
+    try {
+      // A definition must not be migrated twice, so all changes go into one checkpoint.
+      warnings = sql::migrate_schema(std::bind_front(&OfflinePageStore::run_transaction, &pages));
+    } catch (const sql::MigrationError& error) {
+      throw ConfigError(fmt::format(
+          "this release cannot keep the meaning of {}. The data is unchanged: correct or drop them with the "
+          "earlier release, and upgrade again",
+          error.what()));
+    }
   }
   for (const std::string& warning : warnings) spdlog::warn("{}", warning);
   checkpoint.semantics = semantics;

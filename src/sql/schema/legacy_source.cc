@@ -4,6 +4,8 @@
 
 #include <map>
 
+#include "dialect/syntax/rewriter.h"
+#include "dialect/syntax/statement.h"
 #include "dialect/syntax/token_cursor.h"
 #include "dialect/types/conversion.h"
 
@@ -12,22 +14,57 @@ namespace {
 
 using Arguments = std::vector<std::string>;
 
+bool has_number_token(std::string_view text) {
+  for (TokenCursor cursor(text); !cursor.is_at_end();) {
+    if (cursor.read_token().kind == TokenKind::kNumber) return true;
+  }
+  return false;
+}
+
 // The arguments are a value, the OIDs of its type and of the target, and the target's length and scale.
-std::string restore_conversion(const Arguments& arguments, bool is_cast) {
-  uint32_t oid = 0;
-  parse_number(arguments[2], oid);
-  DeclaredType target{get_type_from_oid(oid)};
+std::string restore_conversion(const Arguments& arguments, bool is_cast, bool restores_scales) {
+  uint32_t source_oid = 0;
+  uint32_t target_oid = 0;
+  int32_t scale = -1;
+  parse_number(arguments[1], source_oid);
+  parse_number(arguments[2], target_oid);
+  parse_number(arguments[4], scale);
+  DeclaredType target{get_type_from_oid(target_oid)};
   // Translation adds the modifiers of an assignment again.
   if (is_cast) parse_number(arguments[3], target.length);
-  if (is_cast && (target.length >= 0 || target.type != Type::kNumeric) && !is_text_type(target.type))
-    parse_number(arguments[4], target.scale);
-  const bool is_narrowing = target == DeclaredType{Type::kNumeric} && arguments[1] == arguments[2];
-  if (is_narrowing || target.type == Type::kUnknown) return arguments[0];
-  return fmt::format("CAST({} AS {})", arguments[0], format_type_name(target));
+  const bool is_textual = is_text_type(target.type) || is_json_type(target.type);
+  if (is_cast && (target.length >= 0 || target.type != Type::kNumeric) && !is_textual) target.scale = scale;
+  const bool is_numeric = get_type_from_oid(source_oid) == Type::kNumeric;
+  const bool is_narrowing = is_numeric && target == DeclaredType{Type::kNumeric};
+  std::string value = arguments[0];
+  // The constant 1.10 was stored as 1.1, and only this scale tells how many digits the result had.
+  if (restores_scales && is_numeric && scale > 0 && (is_textual || (is_narrowing && arguments[3] == "-1")) &&
+      has_number_token(value)) {
+    value = fmt::format("({} + 0.{})", value, std::string(scale, '0'));
+  }
+  if (is_narrowing || target.type == Type::kUnknown) return value;
+  // Under Typing::kLoose, CAST would have SQLite's meaning. INTEGER had the OID of BIGINT, and keeps its sum.
+  return fmt::format("(({})::{})", value, target.type == Type::kInt8 ? "integer" : format_type_name(target));
+}
+
+// SQLite's substr counts a negative start from the end.
+std::optional<std::string> restore_substring(const Arguments& arguments) {
+  int32_t start = 0;
+  if (arguments.size() < 2 || !parse_number(arguments[1], start) || start >= 0) return std::nullopt;
+  return fmt::format("substr({0}, length({0}) - {1}{2})", arguments[0], -(start + 1),
+                     arguments.size() > 2 ? ", " + arguments[2] : "");
+}
+
+// SQLite 3.40 read any key of -> and ->> as a path.
+std::string restore_json_key(const Token& key) {
+  const std::string text = unquote_token(key);
+  if (text.starts_with('$') || text.find_first_of(".[") == std::string::npos) return std::string(key.text);
+  return quote_literal((text.starts_with('[') ? "$" : "$.") + text);
 }
 
 // Returns nothing for a call that the source had too.
-std::optional<std::string> restore_call(std::string_view name, const Arguments& arguments) {
+std::optional<std::string> restore_call(std::string_view name, const Arguments& arguments,
+                                        bool restores_scales) {
   static const std::map<std::string_view, std::string_view> kBinaryForms = {
       {"add", "({} + {})"},         {"subtract", "({} - {})"},
       {"multiply", "({} * {})"},    {"divide", "(CAST({} AS numeric) / {})"},
@@ -36,6 +73,7 @@ std::optional<std::string> restore_call(std::string_view name, const Arguments& 
       {"match", "({} ~ {})"},       {"match_any_case", "({} ~* {})"}};
   if (name == "date" && arguments == Arguments{"now()"}) return "CURRENT_DATE";
   if (name == "current_user") return "current_user";
+  if (Token{.text = name}.is_any({"substr", "substring"})) return restore_substring(arguments);
   if (!consume_prefix(name, "quorate_")) return std::nullopt;
   if (arguments.size() == 2) {
     if (name == "add_days" && arguments[1].starts_with("-("))
@@ -44,7 +82,7 @@ std::optional<std::string> restore_call(std::string_view name, const Arguments& 
       return fmt::format(fmt::runtime(form->second), arguments[0], arguments[1]);
   }
   if (arguments.size() == 5 && (name == "cast" || name == "assign"))
-    return restore_conversion(arguments, name == "cast");
+    return restore_conversion(arguments, name == "cast", restores_scales);
   if (arguments.size() == 3 && name == "add_interval")
     return fmt::format("({} {} {}::interval)", arguments[0], arguments[2] == "1" ? '+' : '-', arguments[1]);
   if (arguments.size() == 1 && name == "fold_case") return arguments[0];
@@ -55,7 +93,8 @@ std::optional<std::string> restore_call(std::string_view name, const Arguments& 
 
 class SourceRestorer {
  public:
-  explicit SourceRestorer(std::string_view text) : cursor_(text) {}
+  SourceRestorer(std::string_view text, bool restores_scales)
+      : cursor_(text), restores_scales_(restores_scales) {}
 
   // Reads to the end of the text, or of the enclosing parentheses.
   Arguments restore_list() {
@@ -77,6 +116,13 @@ class SourceRestorer {
         text += restore_call_arguments(token.text);
       } else if (token.is("ESCAPE") && cursor_.accept_token(R"('\')")) {
         // It is the default now.
+      } else if (token.is("quorate_source") && cursor_.accept_sequence({"WHERE", "1"})) {
+        text += "quorate_source WHERE true";
+      } else if (token.is("LIMIT") && cursor_.peek_token(2).is_any({"OFFSET", ")", ";", ""}) &&
+                 cursor_.accept_sequence({"-", "1"})) {
+        text += "LIMIT ALL";
+      } else if (token.is_any({"->", "->>"}) && cursor_.peek_token().kind == TokenKind::kString) {
+        text += fmt::format("{} {}", token.text, restore_json_key(cursor_.read_token()));
       } else {
         text += token.is("LIKE") && cursor_.peek_token().is("quorate_fold_case") ? "ILIKE" : token.text;
       }
@@ -98,7 +144,8 @@ class SourceRestorer {
     const std::string field = is_extract ? unquote_token(cursor_.peek_token()) : "";
     const Arguments arguments = restore_parenthesized_list();
     if (is_extract) return fmt::format("extract({} FROM {})", field, arguments.back());
-    return restore_call(name, arguments).value_or(fmt::format("{}({})", name, fmt::join(arguments, ", ")));
+    return restore_call(name, arguments, restores_scales_)
+        .value_or(fmt::format("{}({})", name, fmt::join(arguments, ", ")));
   }
 
   // The number of characters between the token at `index` and the one before.
@@ -108,12 +155,24 @@ class SourceRestorer {
   }
 
   TokenCursor cursor_;
+  const bool restores_scales_;
 };
 
 }  // namespace
 
-std::string restore_legacy_source(std::string_view stored_text) {
-  return fmt::to_string(fmt::join(SourceRestorer(stored_text).restore_list(), ", "));
+std::string restore_legacy_source(std::string_view stored_text, bool restores_scales) {
+  return fmt::to_string(fmt::join(SourceRestorer(stored_text, restores_scales).restore_list(), ", "));
+}
+
+std::string keep_ascii_case_mapping(std::string_view stored_text) {
+  const TokenCursor cursor(stored_text);
+  Rewriter rewriter(cursor);
+  for (uint32_t index = 0; index < cursor.get_token_count(); ++index) {
+    const Token& name = cursor.get_token(index);
+    if (name.is_any({"lower", "upper"}) && cursor.get_token(index + 1).is("("))
+      rewriter.replace_token(index, "quorate_ascii_" + to_lower(name.text));
+  }
+  return rewriter.render_range({0, cursor.get_token_count()});
 }
 
 }  // namespace quorate::sql

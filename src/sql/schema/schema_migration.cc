@@ -1,21 +1,24 @@
 #include "sql/schema/schema_migration.h"
 
-#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <ranges>
+#include <set>
 
 #include "base/sqlstate.h"
 #include "dialect/resolve/scope.h"
 #include "dialect/translator.h"
 #include "sql/jobs/jobs.h"
+#include "sql/schema/column_upgrade.h"
+#include "sql/schema/definition_checks.h"
 #include "sql/schema/duplicate_exemption.h"
 #include "sql/schema/legacy_source.h"
+#include "sql/schema/stored_definition.h"
 #include "sql/schema/table_expressions.h"
 #include "sql/sql_functions.h"
 
 namespace quorate::sql {
 namespace {
-
-// Ends the name of the index that serves queries in place of a unique one with exempt rows.
-constexpr const char* kLookupSuffix = "_lookup";
 
 // Each node migrates its own copy, so no result may depend on an input.
 class EmptyEnvironment final : public Environment {
@@ -58,34 +61,26 @@ std::string translate_table_expression(TransactionContext& context, const Table&
   return std::string(value);
 }
 
-// Keeps the object's row, whose position orders triggers. Throws if SQLite refuses `sql`.
-void store_definition(TransactionContext& context, const SchemaObject& object, const std::string& sql) {
-  Connection& connection = context.connection;
-  const int64_t version = std::get<int64_t>(connection.run_query("PRAGMA schema_version")[0][0]);
-  connection.run_query("PRAGMA writable_schema = ON");
-  connection.run_query("UPDATE sqlite_schema SET sql = ?1 WHERE type = ?2 AND name = ?3",
-                       {sql, object.type, object.name});
-  connection.run_query(fmt::format("PRAGMA schema_version = {}", version + 1));
-  connection.run_query("PRAGMA writable_schema = RESET");
-  context.schema.clear();
-  context.schema.find_table(object.table_name);
-}
-
-void recompute_generated_columns(TransactionContext& context, const std::string& table) {
-  std::vector<std::string> assignments;
-  for (const TableColumn& column : context.schema.find_table(table)->columns) {
-    if (!column.is_generated) assignments.push_back(fmt::format("{0} = {0}", quote_identifier(column.name)));
+// Whether the rows satisfied `condition` at a time, and under a user, that a migration does not know.
+bool depends_on_command(std::string_view condition) {
+  for (TokenCursor cursor(condition); !cursor.is_at_end();) {
+    if (cursor.read_token().is_any({"now", "current_user"}) && cursor.peek_token().is("(")) return true;
   }
-  context.connection.run_query("REINDEX main." + quote_identifier(table));
-  context.connection.run_query(
-      fmt::format("UPDATE OR ABORT {} SET {}", quote_identifier(table), fmt::join(assignments, ", ")));
+  return false;
 }
 
 void check_rows(TransactionContext& context, const std::string& table, std::string_view condition) {
+  if (depends_on_command(condition)) return;
   const std::string query =
       fmt::format("SELECT 1 FROM {} NOT INDEXED WHERE NOT {} LIMIT 1", quote_identifier(table), condition);
   if (!context.connection.run_query(query).empty())
     throw SqlException(sqlstate::kCheckViolation, "some row would violate it");
+}
+
+// Throws if SQLite cannot compile a view, or a statement that fires a trigger.
+void compile_object(TransactionContext& context, const SchemaObject& object) {
+  sqlite3_db_config(context.connection.get_handle(), SQLITE_DBCONFIG_ENABLE_TRIGGER, 1, nullptr);
+  check_new_object(context, object);
 }
 
 class SchemaMigration {
@@ -99,26 +94,40 @@ class SchemaMigration {
       if (const auto error = try_step(
               [&](TransactionContext& context) { context.connection.run_query("REINDEX main." + name); }))
         warnings_.push_back(
-            fmt::format("index {} may be stale; correct its rows and run REINDEX: {}", name, *error));
+            fmt::format("index {} may be stale; correct its rows and run REINDEX: {}", name, error->message));
     }
     return std::move(warnings_);
   }
 
   std::vector<std::string> migrate_objects() {
     const std::vector<SchemaObject> objects = list_affected_objects();
-    // Recomputing a column needs indexes that can be built. Otherwise, an object follows those that it reads.
+    const auto list_of_type = [&](std::string_view type) {
+      return std::views::filter(objects, [type](const SchemaObject& object) { return object.type == type; });
+    };
     for (const SchemaObject& object : objects) {
-      if (object.type == "index") migrate_index(object);
+      if (object.type != "view" && object.type != "trigger") continue;
+      if (try_step([&](TransactionContext& context) { compile_object(context, object); }))
+        failing_objects_.emplace(object.type, object.name);
     }
-    for (const SchemaObject& object : objects) {
-      if (object.type == "table") {
-        migrate_table(object);
-      } else if (object.type != "index") {
-        try_migration(object, "its definition", [&](TransactionContext& context) {
-          store_definition(context, object, translate_definition(context, restore_legacy_source(object.sql)));
-        });
-      }
+    // Indexes read virtual columns, and a row's update needs current indexes.
+    for (const SchemaObject& table : list_of_type("table")) migrate_expressions(table, /*are_checks=*/false);
+    for (const SchemaObject& index : list_of_type("index")) migrate_index(index);
+    for (const SchemaObject& table : list_of_type("table")) {
+      if (const auto error = try_reporting_step(
+              [&](TransactionContext& context) { return refresh_generated_columns(context, table.name); }))
+        refuse_object(table, *error);
     }
+    if (refusals_.empty()) normalize_tables();
+    for (const SchemaObject& table : list_of_type("table")) migrate_expressions(table, /*are_checks=*/true);
+    auto views = list_of_type("view");
+    migrate_views({views.begin(), views.end()});
+    for (const SchemaObject& trigger : list_of_type("trigger")) migrate_trigger(trigger);
+    if (!refusals_.empty()) throw MigrationError(fmt::to_string(fmt::join(refusals_, "; ")));
+    return std::move(warnings_);
+  }
+
+  std::vector<std::string> normalize_all_columns() {
+    normalize_tables();
     return std::move(warnings_);
   }
 
@@ -145,78 +154,145 @@ class SchemaMigration {
     return !context.connection.run_query(kQuery, {index.name, index.table_name, kVirtualColumn}).empty();
   }
 
-  void migrate_table(const SchemaObject& table) {
-    std::string sql = table.sql;
-    for (const TableExpression& expression : list_table_expressions(table.sql)) {
-      const std::string stored_text = table.sql.substr(expression.offset, expression.size);
+  void migrate_expressions(const SchemaObject& table, bool are_checks) {
+    std::string original_sql;
+    run_step([&](TransactionContext& context) { original_sql = load_table_object(context, table.name).sql; });
+    std::string sql = original_sql;
+    for (const TableExpression& expression : list_table_expressions(original_sql)) {
+      if (are_checks != (expression.keyword == "CHECK")) continue;
+      const std::string stored_text = original_sql.substr(expression.offset, expression.size);
       std::string new_sql = sql;
+      bool keeps_key = false;
       const auto migrate_expression = [&](TransactionContext& context) {
-        const std::string text = translate_table_expression(context, *context.schema.find_table(table.name),
-                                                            expression, stored_text);
-        // Stored values may be stale although the text is the same.
-        if (text == stored_text && expression.keyword != "AS") return;
-        if (expression.keyword == "CHECK") check_rows(context, table.name, text);
-        new_sql.replace(expression.offset + sql.size() - table.sql.size(), expression.size, text);
+        std::string text = translate_table_expression(context, *context.schema.find_table(table.name),
+                                                      expression, stored_text);
+        // The same text may have another meaning, as with LIKE.
+        if (are_checks) check_rows(context, table.name, text);
+        if (expression.keyword == "AS") {
+          const std::string legacy_text = keep_ascii_case_mapping(stored_text);
+          keeps_key = changes_foreign_key(context, table.name, expression.column, legacy_text, text);
+          if (keeps_key) text = legacy_text;
+        }
+        if (text == stored_text) return;
+        if (expression.keyword == "AS") {
+          context.connection.run_query(
+              fmt::format("SELECT count({}) FROM {} NOT INDEXED", text, quote_identifier(table.name)));
+        }
+        new_sql.replace(expression.offset + sql.size() - original_sql.size(), expression.size, text);
         store_definition(context, table, new_sql);
-        if (expression.keyword == "AS") recompute_generated_columns(context, table.name);
       };
-      if (try_migration(table, expression.keyword + " " + stored_text, migrate_expression))
-        sql = std::move(new_sql);
+      const std::string part = expression.keyword + " " + stored_text;
+      if (!try_migration(table, part, migrate_expression)) continue;
+      sql = std::move(new_sql);
+      if (keeps_key) warn_of_kept_text(table, part, {.message = "its new values would break a foreign key"});
     }
   }
 
   void migrate_index(const SchemaObject& index) {
-    const std::string name = quote_identifier(index.name);
-    std::string sql;  // Stays empty for the index of a constraint, and if translation fails.
-    const auto rebuild_index = [&](TransactionContext& context, const std::string& text) {
-      if (!text.empty()) store_definition(context, index, text);
-      context.connection.run_query("REINDEX main." + name);
+    if (index.sql.empty()) return;  // That of a constraint is left to refresh_generated_columns.
+    const bool is_unique = index.sql.starts_with("CREATE UNIQUE");
+    const auto try_build = [&](bool translates) {
+      return try_reporting_step([&](TransactionContext& context) -> std::vector<std::string> {
+        SchemaObject built = index;
+        // A query uses the index only if it has the same spelling.
+        if (translates)
+          built.sql =
+              translate_definition(context, restore_legacy_source(index.sql, /*restores_scales=*/false));
+        if (is_unique) {
+          const std::optional<std::string> warning = build_unique_index(context, built);
+          return warning ? std::vector{*warning} : std::vector<std::string>();
+        }
+        store_definition(context, index, built.sql);
+        context.connection.run_query("REINDEX main." + quote_identifier(index.name));
+        return {};
+      });
     };
-    if (try_migration(index, "its definition", [&](TransactionContext& context) {
-          if (!index.sql.empty()) sql = translate_definition(context, restore_legacy_source(index.sql));
-          rebuild_index(context, sql);
-        })) {
-      return;
+    const std::optional<Error> error = try_build(/*translates=*/true);
+    if (!error) return;
+    if (!try_build(/*translates=*/false)) return warn_of_kept_text(index, "its definition", *error);
+    if (is_unique) return refuse_object(index, *error);
+    run_step([&](TransactionContext& context) {
+      context.connection.run_query("DROP INDEX main." + quote_identifier(index.name));
+    });
+    warnings_.push_back(fmt::format("index {} was dropped, because it fails for some row: {}",
+                                    quote_identifier(index.name), index.sql));
+  }
+
+  void normalize_tables() {
+    if (const auto error = try_reporting_step(strip_char_values)) {
+      warnings_.push_back(
+          fmt::format("CHAR values keep their trailing spaces, so comparisons miss them; correct the keys "
+                      "and apply rtrim: {}",
+                      error->message));
     }
-    if (sql.empty()) sql = index.sql;
-    const auto exempt_duplicates = [&](TransactionContext& context) {
-      rebuild_index(context, exempt_duplicate_rows(context, index.table_name, sql));
-      add_lookup_index(context, index, sql);
-    };
-    if (sql.starts_with("CREATE UNIQUE") && !try_step(exempt_duplicates)) {
-      warnings_.back() = fmt::format(
-          "index {} is no longer unique for some rows, whose keys are now equal. It refuses new duplicates. "
-          "Correct those rows, create it again, and drop index {}",
-          name, quote_identifier(index.name + kLookupSuffix));
-    } else if (try_step([&](TransactionContext& context) { rebuild_index(context, ""); }) &&
-               !try_step([&](TransactionContext& context) {
-                 context.connection.run_query("DROP INDEX " + name);
-               })) {
-      warnings_.back() =
-          fmt::format("index {} was dropped, because it fails for some row: {}", name, index.sql);
+    for (const SchemaObject& table : list_affected_objects()) {
+      if (table.type != "table") continue;
+      if (const auto error = try_reporting_step([&](TransactionContext& context) {
+            return normalize_column_definitions(context, table.name);
+          })) {
+        warnings_.push_back(fmt::format(
+            "the keys of table {} compare JSONB as text; remove the equal values and create it again: {}",
+            quote_identifier(table.name), error->message));
+      }
     }
   }
 
-  static void add_lookup_index(TransactionContext& context, const SchemaObject& index, std::string_view sql) {
-    TokenCursor cursor(sql);
-    while (!cursor.accept_token("ON")) cursor.read_token();
-    context.connection.run_query(
-        fmt::format("CREATE INDEX {} ON {}", quote_identifier(index.name + kLookupSuffix),
-                    cursor.get_text({cursor.get_index(), cursor.get_token_count()})));
+  // A view may be older than the views that it reads, and its translation depends on theirs. So each pass
+  // translates all from their original text, until one changes nothing.
+  void migrate_views(const std::vector<SchemaObject>& views) {
+    std::vector<std::string> texts(views.size());
+    std::vector<std::optional<Error>> errors(views.size());
+    for (bool has_changed = true; std::exchange(has_changed, false);) {
+      for (size_t index = 0; index < views.size(); ++index) {
+        errors[index] = try_step([&](TransactionContext& context) {
+          std::string text = translate_definition(context, restore_legacy_source(views[index].sql));
+          if (text != texts[index]) store_definition(context, views[index], text);
+          compile_object(context, views[index]);
+          has_changed |= std::exchange(texts[index], text) != text;
+        });
+      }
+    }
+    for (size_t index = 0; index < views.size(); ++index) {
+      if (errors[index]) refuse_object(views[index], *errors[index]);
+    }
+  }
+
+  void migrate_trigger(const SchemaObject& trigger) {
+    const std::optional<Error> error = try_step([&](TransactionContext& context) {
+      store_definition(context, trigger, translate_definition(context, restore_legacy_source(trigger.sql)));
+    });
+    if (error) refuse_object(trigger, *error);
+  }
+
+  // One that failed before the migration has no meaning to keep.
+  void refuse_object(const SchemaObject& object, const Error& error) {
+    if (failing_objects_.contains({object.type, object.name}))
+      return warn_of_kept_text(object, "its definition", error);
+    refusals_.push_back(fmt::format("{} {}: {}", object.type, quote_identifier(object.name), error.message));
+  }
+
+  void warn_of_kept_text(const SchemaObject& object, std::string_view part, const Error& error) {
+    warnings_.push_back(fmt::format("{} {} keeps {} as the earlier release translated it: {}", object.type,
+                                    quote_identifier(object.name), part, error.message));
   }
 
   // Returns false, and adds a warning that `object` keeps `part`, if `step` fails.
   bool try_migration(const SchemaObject& object, std::string_view part, Step step) {
-    const std::optional<std::string> error = try_step(step);
-    if (error) {
-      warnings_.push_back(fmt::format("{} {} keeps {} as the earlier release translated it: {}", object.type,
-                                      quote_identifier(object.name), part, *error));
-    }
+    const std::optional<Error> error = try_step(step);
+    if (error) warn_of_kept_text(object, part, *error);
     return !error;
   }
 
-  // Returns the error, if any.
-  std::optional<std::string> try_step(Step step) {
+  // `step` returns warnings, which count only if it succeeds.
+  std::optional<Error> try_reporting_step(
+      absl::FunctionRef<std::vector<std::string>(TransactionContext&)> step) {
+    std::vector<std::string> warnings;
+    std::optional<Error> error = try_step([&](TransactionContext& context) { warnings = step(context); });
+    if (!error) std::ranges::move(warnings, std::back_inserter(warnings_));
+    return error;
+  }
+
+  std::optional<Error> try_step(Step step) {
     try {
       run_step(step);
       return std::nullopt;
@@ -224,14 +300,14 @@ class SchemaMigration {
       // Classes 53 and 58 are this node's own trouble, which other nodes may not have.
       const std::string& code = exception.get_error().sqlstate;
       if (code.starts_with("53") || code.starts_with("58")) throw;
-      return exception.get_error().message;
+      return exception.get_error();
     }
   }
 
   void run_step(Step step) {
     run_transaction_([&](storage::PageTransaction& pages) {
       EmptyEnvironment environment;
-      TransactionContext context(pages, JournalMode::kOff);
+      TransactionContext context(pages, JournalMode::kMemory);
       context.inputs.reset(&environment);
       context.records.reset(&environment);
       register_sql_functions(context);
@@ -242,6 +318,8 @@ class SchemaMigration {
       sqlite3_preupdate_hook(handle, nullptr, nullptr);
       sqlite3_db_config(handle, SQLITE_DBCONFIG_DEFENSIVE, 0, nullptr);
       sqlite3_db_config(handle, SQLITE_DBCONFIG_ENABLE_TRIGGER, 0, nullptr);
+      sqlite3_db_config(handle, SQLITE_DBCONFIG_ENABLE_FKEY, 0, nullptr);
+      context.connection.run_query("PRAGMA ignore_check_constraints = ON");
       context.connection.begin_transaction();
       step(context);
       context.connection.commit_transaction();
@@ -253,12 +331,18 @@ class SchemaMigration {
 
   TransactionRunner run_transaction_;
   std::vector<std::string> warnings_;
+  std::vector<std::string> refusals_;
+  std::set<std::pair<std::string, std::string>> failing_objects_;  // Their types and names.
 };
 
 }  // namespace
 
 std::vector<std::string> migrate_schema(TransactionRunner run_transaction) {
   return SchemaMigration(run_transaction).migrate_objects();
+}
+
+std::vector<std::string> normalize_columns(TransactionRunner run_transaction) {
+  return SchemaMigration(run_transaction).normalize_all_columns();
 }
 
 std::vector<std::string> rebuild_computed_indexes(TransactionRunner run_transaction) {

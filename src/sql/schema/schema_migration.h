@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <stdexcept>
 #include <string>
 #include <vector>
 
@@ -9,16 +10,28 @@
 
 namespace quorate::sql {
 
+// The transactions so far must be discarded.
+class MigrationError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
 // Calls its argument with a transaction on the newest pages, and installs the changes that it returns. If the
 // argument throws, it discards the transaction and rethrows.
 using TransactionRunner =
     absl::FunctionRef<void(absl::FunctionRef<storage::PageChanges(storage::PageTransaction&)>)>;
 
+// Equal data gives equal results. Each function returns warnings, which name every change of stored values.
+
 // Translates the views, triggers, checks, defaults, generated columns and indexes of release 279b3df again,
-// and rebuilds the indexes that hold computed values. A definition keeps its text if the dialect now refuses
-// it, or if the rows contradict its new meaning. Returns a warning for each of those. Equal data gives equal
-// results.
+// and computes their values again. A clause of a table, or an index, keeps its text if the dialect now
+// refuses it or the rows contradict its new meaning. Throws MigrationError, which names them all, if a
+// working view or trigger has no translation, or if generated values cannot be stored.
 std::vector<std::string> migrate_schema(TransactionRunner run_transaction);
+
+// Brings the CHAR and JSONB columns that release 279b3df or an import created to the form of new ones. A
+// second call changes nothing. The indexes must be current.
+std::vector<std::string> normalize_columns(TransactionRunner run_transaction);
 
 // Rebuilds the indexes that hold computed values, and changes no definition. Returns a warning for each index
 // that keeps its entries, because its expression fails or its keys are no longer unique.

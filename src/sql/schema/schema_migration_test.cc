@@ -70,7 +70,7 @@ std::vector<std::string> load_and_migrate(TestDatabase& database, const std::str
 
 TEST(SchemaMigrationTest, DefinitionsGiveCurrentAnswers) {
   TestDatabase database;
-  EXPECT_THAT(load_and_migrate(database, "(1, 'aÉ', 1250)"), ElementsAre());
+  EXPECT_THAT(load_and_migrate(database, "(1, 'aÉ', 1250)"), ElementsAre(HasSubstr("\"folded\" of table")));
   EXPECT_EQ(database.read("SELECT total = 12.5, mean = 1.5, ok, emails, day FROM v"), "1|1|1|aÉ|2026-05-12");
   EXPECT_EQ(database.read("SELECT folded, (SELECT count(*) FROM log) FROM t"), "aé|0");
   EXPECT_EQ(database.run("UPDATE t SET cents = 3"), "23514");
@@ -96,8 +96,9 @@ TEST(SchemaMigrationTest, IndexesServeTheirQueries) {
 
 TEST(SchemaMigrationTest, RowsThatContradictADefinitionStay) {
   TestDatabase database;
-  EXPECT_THAT(load_and_migrate(database, "(1, 'aÉ', 3), (2, 'aé', 4)"),
-              ElementsAre(HasSubstr("by_email"), HasSubstr("CHECK (cents")));
+  EXPECT_THAT(
+      load_and_migrate(database, "(1, 'aÉ', 3), (2, 'aé', 4)"),
+      ElementsAre(HasSubstr("by_email"), HasSubstr("\"folded\" of table"), HasSubstr("CHECK (cents")));
   EXPECT_EQ(database.run("UPDATE t SET cents = 3 WHERE lower(email) = 'aé'"), "UPDATE 2");
   EXPECT_THAT(database.read("EXPLAIN QUERY PLAN SELECT id FROM t WHERE lower(email) = 'aé'"),
               HasSubstr("by_email_lookup"));

@@ -1,0 +1,26 @@
+// Brings a table's stored values to the form that this release's writes and comparisons expect.
+#pragma once
+
+#include "sql/transaction_context.h"
+
+namespace quorate::sql {
+
+// Whether the generated `column` is on either side of a foreign key, and the expressions differ for some row.
+bool changes_foreign_key(TransactionContext& context, const std::string& table, const std::string& column,
+                         std::string_view old_expression, std::string_view new_expression);
+
+// These take a migration's context, in which triggers, checks and foreign keys are off. They return a warning
+// for each column whose values change and each index that exempts rows. They throw SqlException if the new
+// values violate a primary key, a foreign key or NOT NULL.
+
+// Recomputes the stored generated columns, and builds the indexes of virtual ones.
+std::vector<std::string> refresh_generated_columns(TransactionContext& context, const std::string& table);
+
+// Removes the trailing spaces of the CHAR values of all tables. A second call changes nothing.
+std::vector<std::string> strip_char_values(TransactionContext& context);
+
+// Removes the trailing spaces of CHAR defaults, and gives JSONB columns the collation by which they compare
+// by value. A second call changes nothing.
+std::vector<std::string> normalize_column_definitions(TransactionContext& context, const std::string& table);
+
+}  // namespace quorate::sql

@@ -1,0 +1,40 @@
+#include "sql/schema/stored_definition.h"
+
+#include <fmt/format.h>
+
+#include "base/sqlstate.h"
+
+namespace quorate::sql {
+
+void edit_schema(TransactionContext& context, absl::FunctionRef<void()> edit) {
+  Connection& connection = context.connection;
+  const int64_t version = std::get<int64_t>(connection.run_query("PRAGMA schema_version")[0][0]);
+  connection.run_query("PRAGMA writable_schema = ON");
+  edit();
+  connection.run_query(fmt::format("PRAGMA schema_version = {}", version + 1));
+  connection.run_query("PRAGMA writable_schema = RESET");
+  context.schema.clear();
+  try {
+    connection.run_query("SELECT 1 FROM sqlite_schema LIMIT 1");
+  } catch (const SqlException& exception) {
+    if (!exception.get_error().sqlstate.starts_with("XX")) throw;
+    throw SqlException(
+        sqlstate::kInvalidObjectDefinition,
+        "SQLite cannot store its new translation, which may depend on the session's time zone");
+  }
+}
+
+void store_definition(TransactionContext& context, const SchemaObject& object, const std::string& sql) {
+  edit_schema(context, [&] {
+    context.connection.run_query("UPDATE sqlite_schema SET sql = ?1 WHERE type = ?2 AND name = ?3",
+                                 {sql, object.type, object.name});
+  });
+}
+
+SchemaObject load_table_object(TransactionContext& context, const std::string& name) {
+  const std::vector<Row> rows = context.connection.run_query(
+      "SELECT sql FROM sqlite_schema WHERE type = 'table' AND name = ?1", {name});
+  return {"table", name, name, get_text(rows.at(0)[0])};
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,84 @@
+"""An imported value is found, and stays unique, as in its SQLite file."""
+
+import contextlib
+import math
+import sqlite3
+from decimal import Decimal
+
+import pytest
+
+from support.database_file import find_database_file
+from support.deployment import run_quorate
+from support.sql import expect_sqlstate
+
+
+def import_script(directory, script, expected_exit_code=0):
+    with contextlib.closing(sqlite3.connect(directory / "app.sqlite")) as database:
+        database.executescript(script)
+    return run_quorate("import", "--input", directory / "app.sqlite", "--output", directory / "backup",
+                       expected_exit_code=expected_exit_code)
+
+
+def test_keys_are_found_and_stay_unique(deploy, tmp_path):
+    keys = [("CHAR(5)", "'AB   '"), ("STRING", "'1042'"), ("TIME", "'0930'"), ("JSONB", """'{"min":1.0}'"""),
+            ("NUMERIC", "2.50"), ("NUMERIC(30,2)", "1e20")]
+    import_script(tmp_path, "".join(f"""
+        CREATE TABLE t{number} (key {type_name} UNIQUE); INSERT INTO t{number} VALUES ({literal});
+        CREATE VIEW v{number} AS SELECT 1 FROM t{number} WHERE key = {literal};"""
+                                    for number, (type_name, literal) in enumerate(keys)))
+    node = deploy().start_from_backup(tmp_path / "backup")
+    for number, (_, literal) in enumerate(keys):
+        assert node.query(f"SELECT 1 FROM t{number} WHERE key = {literal}") == [(1,)], literal
+        assert node.query(f"SELECT * FROM v{number}") == [(1,)], literal
+        with expect_sqlstate("23505"):
+            node.query(f"INSERT INTO t{number} VALUES ({literal})")
+
+
+def test_imported_columns_keep_the_digits_and_signs_of_later_writes(deploy, tmp_path):
+    import_script(tmp_path, "CREATE TABLE numbers (amount NUMERIC, rate REAL)")
+    node = deploy().start_from_backup(tmp_path / "backup")
+    node.query("INSERT INTO numbers VALUES (1.000000000000000000010, '-0')")
+    [(amount, rate)] = node.query("SELECT * FROM numbers")
+    assert amount.as_tuple() == Decimal("1.000000000000000000010").as_tuple() and math.copysign(1, rate) < 0
+
+
+def test_triggers_keep_their_order(deploy, tmp_path):
+    script = """CREATE TABLE events (id INTEGER); CREATE TABLE names (name TEXT);
+        CREATE VIEW outer_view AS SELECT * FROM inner_view; CREATE VIEW inner_view AS SELECT 'first' AS name;
+        CREATE TRIGGER first AFTER INSERT ON events BEGIN INSERT INTO names SELECT * FROM outer_view; END;
+        CREATE TRIGGER second AFTER INSERT ON events BEGIN INSERT INTO names VALUES ('second'); END;
+        INSERT INTO events VALUES (1)"""
+    import_script(tmp_path, script)
+    node = deploy().start_from_backup(tmp_path / "backup")
+    node.query("INSERT INTO events VALUES (2)")
+    names = node.query("SELECT name FROM names ORDER BY rowid")
+    assert names[2:] == names[:2]
+
+
+@pytest.mark.parametrize("script, expected_message", [
+    ("CREATE TABLE t (at TIMESTAMP DEFAULT (strftime('%s', 'now')))", 'the default of column "at"'),
+    ("CREATE TABLE t (a INTEGER, b INTEGER AS (a * 1.0)); INSERT INTO t VALUES (9007199254740993)",
+     'generated column "b"'),
+])
+def test_definition_that_would_change_is_refused(tmp_path, script, expected_message):
+    assert expected_message in import_script(tmp_path, script, expected_exit_code=1)
+
+
+def test_database_file_of_a_node_is_refused(deploy, tmp_path):
+    deployment = deploy()
+    deployment.start_nodes()
+    [node] = deployment.nodes
+    node.query("CREATE TABLE invoices (number SERIAL); INSERT INTO invoices DEFAULT VALUES")
+    deployment.stop_node(node)
+    assert "a node's own database file" in run_quorate("import", "--input", find_database_file(node),
+                                                       "--output", tmp_path / "backup", expected_exit_code=1)
+
+
+def test_recursion_that_changes_an_integer_is_kept_in_an_import_and_refused_in_a_query(deploy, tmp_path):
+    query = """WITH RECURSIVE years (balance) AS (SELECT ifnull(100, 0) UNION ALL
+               SELECT balance * 1.5 FROM years WHERE balance < 1000) SELECT count(*) FROM years"""
+    import_script(tmp_path, f"CREATE VIEW growth AS {query}")
+    node = deploy().start_from_backup(tmp_path / "backup")
+    assert node.query("SELECT * FROM growth") == [(7,)]
+    with expect_sqlstate("42804"):
+        node.query(query)
