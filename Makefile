@@ -17,7 +17,7 @@ export QUORATE_SQLLOGICTEST_DIRECTORY ?= $(wildcard ../shared/sqllogictest)
 PYTHON := /usr/bin/python3
 CXX_FILES = $(shell find src tools tests -name '*.cc' -o -name '*.h')
 
-.PHONY: all configure install uninstall package demo test sanitize sanitize-address sanitize-thread lint format fuzz clean
+.PHONY: all configure install uninstall package demo test-programs test sanitize sanitize-address sanitize-thread lint format fuzz clean
 
 all: configure
 	ninja -C $(BUILD_DIRECTORY) -j $(JOB_COUNT) quorate
@@ -40,9 +40,11 @@ package: all
 demo: all
 	$(BUILD_DIRECTORY)/quorate demo
 
-test: configure
+test-programs: configure
 	@scripts/install_packages.sh Lint
 	ninja -C $(BUILD_DIRECTORY) -j $(JOB_COUNT)
+
+test: test-programs
 	ctest --test-dir $(BUILD_DIRECTORY) -j $(CORE_COUNT) --output-on-failure $(CTEST_FLAGS)
 	QUORATE_BINARY=$(abspath $(BUILD_DIRECTORY))/quorate $(PYTHON) -m pytest -m exclusive
 	QUORATE_BINARY=$(abspath $(BUILD_DIRECTORY))/quorate $(PYTHON) -m pytest -m 'not exclusive and not known_bug' -n $(TEST_JOB_COUNT) --durations 10
