@@ -26,7 +26,17 @@ bool may_refer_to(Type child, Type parent) {
   return is_text_type(child) && is_text_type(parent);
 }
 
-void check_key_types(const Table& child, const Table& parent, const ForeignKey& key) {
+// The pairs that may_refer_to allows, but for which SQLite would compare or copy a value without its cast.
+bool needs_key_cast(const DeclaredType& child, const DeclaredType& parent, const ForeignKey& key) {
+  if (child.type == Type::kUnknown || parent.type == Type::kUnknown) return false;
+  if (is_zone_dependent(child.type, parent.type) || (child.is_exact && !parent.is_exact)) return true;
+  if (!key.cascades_update) return false;
+  if (child.type == Type::kChar) return parent.type != Type::kChar;
+  return child.is_exact && child.length >= 0 && child.scale != parent.scale;
+}
+
+void check_key_types(const Table& child, const Table& parent, const ForeignKey& key,
+                     bool is_from_earlier_release) {
   const std::vector<std::string>& parent_columns = key.parent_columns;
   for (size_t index = 0; index < std::min(key.columns.size(), parent_columns.size()); ++index) {
     const TableColumn& column = *find_by_name(child.columns, key.columns[index]);
@@ -36,7 +46,15 @@ void check_key_types(const Table& child, const Table& parent, const ForeignKey& 
                          fmt::format("column \"{}\" referenced in foreign key constraint does not exist",
                                      parent_columns[index]));
     }
-    if (may_refer_to(column.type.type, parent_column->type.type)) continue;
+    if (may_refer_to(column.type.type, parent_column->type.type)) {
+      if (is_from_earlier_release || !needs_key_cast(column.type, parent_column->type, key)) continue;
+      throw SqlException(Error{
+          .sqlstate = sqlstate::kFeatureNotSupported,
+          .message = fmt::format("this foreign key from type {} to type {} is not supported",
+                                 format_type_name(column.type), format_type_name(parent_column->type)),
+          .hint =
+              fmt::format(R"(Give column "{}" the type of column "{}".)", column.name, parent_column->name)});
+    }
     throw SqlException(
         sqlstate::kDatatypeMismatch,
         fmt::format(R"(foreign key columns "{}" and "{}" are of incompatible types: {} and {})", column.name,
@@ -152,7 +170,7 @@ void check_foreign_keys(TransactionContext& context, const std::string& table,
       throw SqlException(sqlstate::kUndefinedObject,
                          fmt::format("there is no primary key for referenced table \"{}\"", key.parent));
     }
-    check_key_types(*context.schema.find_table(table), *parent, key);
+    check_key_types(*context.schema.find_table(table), *parent, key, context.is_from_earlier_release);
     if (has_parent_index(context, table, key)) continue;
     throw SqlException(
         sqlstate::kInvalidForeignKey,

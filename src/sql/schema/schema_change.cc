@@ -7,6 +7,7 @@
 #include "sql/schema/alteration_check.h"
 #include "sql/schema/definition_checks.h"
 #include "sql/schema/dropped_columns.h"
+#include "sql/writes/reference_check.h"
 #include "sqlite/authorizer.h"
 
 namespace quorate::sql {
@@ -59,6 +60,10 @@ void alter_table(TransactionContext& context, CompiledStatement& statement, cons
   check_new_object(context, table);
   check_added_column(context, table);
   check_foreign_keys(context, table.name, earlier_keys);
+  if (const TableColumn& column = context.schema.find_table(table.name)->columns.back();
+      column.is_generated && !context.is_from_earlier_release) {
+    check_column_references(context, table.name, column.name);
+  }
 }
 
 // Returns whether the statement created an object.

@@ -22,6 +22,7 @@ std::vector<ForeignKey> load_foreign_keys(Connection& connection, const std::str
            .has_update_action = is_action(row[kOnUpdate]),
            .has_delete_action = is_action(row[kOnDelete]),
            .cascades_delete = get_text(row[kOnDelete]) == "CASCADE",
+           .cascades_update = get_text(row[kOnUpdate]) == "CASCADE",
            .sets_null = get_text(row[kOnDelete]) == "SET NULL" || get_text(row[kOnUpdate]) == "SET NULL"});
     }
     keys.back().columns.push_back(get_text(row[kChildColumn]));

@@ -12,6 +12,7 @@ struct ForeignKey {
   bool has_update_action = false;
   bool has_delete_action = false;
   bool cascades_delete = false;
+  bool cascades_update = false;
   bool sets_null = false;
 };
 

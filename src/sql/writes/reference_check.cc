@@ -9,10 +9,12 @@ namespace quorate::sql {
 namespace {
 
 // A query of the rows that lack a parent. It ends in its WHERE clause.
-std::string format_orphan_query(const std::string& table, const TableTraits& traits) {
+std::string format_orphan_query(
+    const std::string& table, const TableTraits& traits,
+    const std::function<bool(const ForeignKey&)>& is_checked = &ForeignKey::sets_null) {
   std::string conditions = "0";
   for (const ForeignKey& key : traits.foreign_keys) {
-    if (!key.sets_null || key.parent_columns.size() != key.columns.size()) continue;
+    if (!is_checked(key) || key.parent_columns.size() != key.columns.size()) continue;
     std::vector<std::string> matches;
     conditions += " OR ";
     for (size_t index = 0; index < key.columns.size(); ++index) {
@@ -37,6 +39,14 @@ void check_no_row(Connection& connection, const std::string& query, std::span<co
 }
 
 }  // namespace
+
+void check_column_references(TransactionContext& context, const std::string& table,
+                             const std::string& column) {
+  const auto is_on_column = [&](const ForeignKey& key) { return key.columns == std::vector{column}; };
+  const TableTraits& traits = context.schema.get_traits(table);
+  if (std::ranges::any_of(traits.foreign_keys, is_on_column))
+    check_no_row(context.connection, format_orphan_query(table, traits, is_on_column), std::array{Row()});
+}
 
 void check_references(TransactionContext& context, const std::string& table, std::span<const Row> keys) {
   const TableTraits& traits = context.schema.get_traits(table);

@@ -10,4 +10,8 @@ namespace quorate::sql {
 // key, the commit throws instead.
 void check_references(TransactionContext& context, const std::string& table, std::span<const Row> keys);
 
+// Throws 23503 if a row lacks the parent that `column` refers to. ADD COLUMN does not check that.
+void check_column_references(TransactionContext& context, const std::string& table,
+                             const std::string& column);
+
 }  // namespace quorate::sql
