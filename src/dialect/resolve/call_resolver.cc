@@ -3,6 +3,7 @@
 
 #include "base/sqlstate.h"
 #include "dialect/functions/collations.h"
+#include "dialect/functions/text.h"
 #include "dialect/resolve/resolver.h"
 #include "dialect/signatures/overloads.h"
 #include "dialect/types/conversion.h"
@@ -234,6 +235,13 @@ void Resolver::type_enqueue(Expression& call) {
   const std::optional<Value>& constant = call.operands.front().constant;
   const auto* name = constant ? std::get_if<std::string>(&*constant) : nullptr;
   const ProcedureDetails* procedure = name != nullptr ? context_.schema.find_procedure(*name) : nullptr;
+  // A stored call could not apply the zone to the parameter types of a later procedure.
+  if (is_stored_ && name != nullptr && procedure == nullptr && context_.typing == Typing::kStrict &&
+      std::ranges::count(call.operands, kTimestampTz, &Expression::get_type) != 0) {
+    cursor_.throw_error(call.token_index, sqlstate::kUndefinedFunction,
+                        fmt::format("procedure {} does not exist", quote_for_message(*name)),
+                        "Create the procedure first.");
+  }
   if (procedure == nullptr || procedure->parameters.size() + 1 != call.operands.size()) return;
   for (size_t index = 1; index < call.operands.size(); ++index) {
     Expression& argument = call.operands[index];

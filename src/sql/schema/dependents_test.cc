@@ -127,6 +127,7 @@ TEST_F(DependentsTest, EnqueuedProcedureKeepsItsParameterTypes) {
   const auto define = [](const char* type) {
     return fmt::format("CREATE OR REPLACE PROCEDURE note(value {}) AS $$ SELECT 1 $$", type);
   };
+  EXPECT_THROW(create_trigger("SELECT enqueue('note', new.paid_at)"), SqlException);
   create_trigger("SELECT enqueue('note', new.id)");
   expect_results({{define("DATE"), "2BP01"}, {define("INT"), "CREATE PROCEDURE"}});
   database_.run_all({"DROP TRIGGER on_event", define("DATE")});
