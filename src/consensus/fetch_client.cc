@@ -81,16 +81,18 @@ std::optional<NodeId> FetchClient::find_most_recent_peer() const {
   return best;
 }
 
+// Avoids a source whose log or execution has stalled.
 // Prefers the voters of this site, then its non-voters with lower IDs, which rules out cycles, then the
 // nearest voter. Nodes spread over the sources of their own site, and spare the master if they can.
 std::optional<NodeId> FetchClient::choose_committed_source() const {
-  std::optional<std::tuple<bool, bool, bool, uint64_t, NodeId>> best;
+  std::optional<std::tuple<bool, bool, bool, bool, uint64_t, NodeId>> best;
   for (const NodeId id : peers_.get_peers_by_distance()) {
     const bool is_voter = recovery_.get_memberships().back().has_voter(id);
     const bool is_local = peers_.is_in_own_site(id);
     if (!peers_.find_status(id)->is_following || !(is_voter || (is_local && id < context_.self))) continue;
     const uint64_t order = is_local ? id.value ^ context_.self.value : peers_.get_round_trip(id)->count();
-    const std::tuple key(!is_local, !is_voter, is_local && id == context_.master, order, id);
+    const bool is_stalled = !peers_.find_status(id)->can_vote || !peers_.find_status(id)->is_state_intact;
+    const std::tuple key(is_stalled, !is_local, !is_voter, is_local && id == context_.master, order, id);
     if (!best || key < *best) best = key;
   }
   return best ? std::optional(std::get<NodeId>(*best)) : std::nullopt;

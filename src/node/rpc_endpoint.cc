@@ -35,6 +35,13 @@ RpcEndpoint::RpcEndpoint(boost::asio::io_context& network, transport::Transport&
 std::future<std::string> RpcEndpoint::call(NodeId peer, std::string request) {
   std::promise<std::string> promise;
   std::future<std::string> reply = promise.get_future();
+  if (peer == kSelf) {
+    boost::asio::post(server_context_,
+                      [this, request = std::move(request), promise = std::move(promise)]() mutable {
+                        promise.set_value(handler_(kSelf, request));
+                      });
+    return reply;
+  }
   boost::asio::post(
       network_, [this, peer, request = std::move(request), promise = std::move(promise)]() mutable {
         calls_.emplace(std::pair(peer, ++last_call_id_), std::move(promise));

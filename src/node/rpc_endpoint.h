@@ -18,6 +18,9 @@ class RpcEndpoint {
   RpcEndpoint(boost::asio::io_context& network, transport::Transport& transport,
               boost::asio::io_context& server_context, Handler handler);
 
+  // As the `peer` of call, stands for this node.
+  static constexpr NodeId kSelf{};
+
   std::future<std::string> call(NodeId peer, std::string request);
   // Forgets the unanswered calls to `peer`.
   void abandon_calls(NodeId peer);

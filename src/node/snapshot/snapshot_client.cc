@@ -18,6 +18,15 @@ void SnapshotClient::close_session() {
   send_request(snapshot_protocol::Close{}).wait_for(std::chrono::seconds(1));
 }
 
+void SnapshotClient::throw_refusal() {
+  using Reply = snapshot_protocol::QueryDamage::Reply;
+  const auto reply =
+      decode<std::optional<Reply>>(receive_bytes(send_request(snapshot_protocol::QueryDamage{})));
+  if (reply == Reply::kDamaged) throw DamagedSourceError("the source has found damage in its data");
+  throw TransferError(reply == Reply::kStalled ? "the source's checkpoint does not advance"
+                                               : "the source has closed the session");
+}
+
 std::string SnapshotClient::receive_bytes(std::future<std::string> reply) {
   static auto& received_bytes =
       metrics::get_counter("quorate_snapshot_received_bytes_total", "Snapshot bytes received");

@@ -12,7 +12,7 @@ class TransferError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-// The source has pages that fail their checksums.
+// The source has pages or records that fail their checksums.
 class DamagedSourceError : public TransferError {
  public:
   using TransferError::TransferError;
@@ -29,6 +29,8 @@ class SnapshotClient {
     std::function<void(uint64_t)> on_progress = [](uint64_t) {};
     // Whether a copy takes the source's damaged pages as damaged, instead of throwing DamagedSourceError.
     bool accepts_damaged_pages = false;
+    // Called repeatedly with an index at which the copy stays, so that it needs the log after it.
+    std::function<void(Index)> on_log_needed = [](Index) {};
   };
 
   SnapshotClient(RpcEndpoint& rpc, NodeId source, Options options)
@@ -36,6 +38,7 @@ class SnapshotClient {
 
   NodeId get_source() const { return source_; }
   bool accepts_damaged_pages() const { return options_.accepts_damaged_pages; }
+  void report_needed_log(Index index) const { options_.on_log_needed(index); }
   uint64_t get_received_bytes() const { return received_bytes_; }  // After decompression.
 
   // Returns the copy ID. Abandons the calls of any earlier attempt.
@@ -51,7 +54,7 @@ class SnapshotClient {
   template <typename Body>
   typename Body::Reply wait_for_reply(std::future<std::string> reply) {
     auto decoded = decode<std::optional<typename Body::Reply>>(receive_bytes(std::move(reply)));
-    if (!decoded) throw TransferError("the source has closed the session");
+    if (!decoded) throw_refusal();
     return std::move(*decoded);
   }
 
@@ -61,6 +64,7 @@ class SnapshotClient {
   }
 
  private:
+  [[noreturn]] void throw_refusal();
   std::string receive_bytes(std::future<std::string> reply);
 
   RpcEndpoint& rpc_;

@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/thread.h"
+#include "node/snapshot/snapshot_merge.h"
+#include "node/upgrade/state_upgrade.h"
 #include "storage/damage_state.h"
 
 namespace quorate::node {
@@ -15,6 +17,9 @@ constexpr Duration kPollInterval = std::chrono::milliseconds(250);
 // Also precedes the first attempt, so that a node that has just started knows all sources.
 constexpr Duration kRetryDelay = std::chrono::seconds(1);
 constexpr Duration kPreviousSourceTimeout = std::chrono::seconds(10);
+constexpr Duration kRetentionInterval = std::chrono::seconds(5);
+// A merge copies the database from each source, so the delay doubles after each failure, up to 18 hours.
+constexpr size_t kMaxMergeDelayExponent = 16;
 constexpr uint32_t kSourceFileVersion = 1;
 // The replay that goes on during an optional transfer grows the node's own files by up to the same size.
 constexpr uint64_t kMinFreeBytesPerSnapshotByte = 3;
@@ -75,11 +80,12 @@ void SnapshotFetcher::fetch_required_snapshot(const consensus::FetchSnapshot& re
     std::this_thread::sleep_for(kRetryDelay);
     const std::optional<NodeId> source = choose_source(request.min_index, Clock::now() >= switch_time);
     if (!source) continue;
-    if (const std::optional<NodeId> intact_source = find_intact_source(request.min_index)) {
-      try_transfer(*intact_source, request.min_index, /*accepts_damaged_pages=*/false);
-    } else if (Clock::now() >= switch_time) {
+    const Sources sources = find_sources(request.min_index);
+    if (sources.intact) {
+      try_transfer(*sources.intact, request.min_index);
+    } else if (Clock::now() >= switch_time && !sources.damaged.empty()) {
       // This node cannot go on without a snapshot, and a damaged page should cost only its own rows.
-      try_transfer(*source, request.min_index, /*accepts_damaged_pages=*/true);
+      try_merged_transfer(sources.damaged, request.min_index, /*accepts_damaged_pages=*/true);
     }
   }
 }
@@ -91,34 +97,94 @@ void SnapshotFetcher::repair_damage() {
   const bool is_log_kept = storage::is_awaiting_repair();
   const Index min_index = query_core(&Core::get_commit_index);
   std::this_thread::sleep_for(kRetryDelay);
-  if (const std::optional<NodeId> source = find_intact_source(min_index)) {
+  if (const Sources sources = find_sources(min_index); sources.intact) {
     failed_search_count_ = 0;
     storage::set_is_repair_possible(true);
     if (!is_log_kept) return;
     spdlog::warn("fetching a snapshot at or above index {}, because this node's data is damaged", min_index);
-    try_transfer(*source, min_index, /*accepts_damaged_pages=*/false);
+    try_transfer(*sources.intact, min_index);
   } else if (++failed_search_count_ == kMaxFailedSearchCount) {
     storage::set_is_repair_possible(false);
     spdlog::error("no reachable node has an intact copy; statements that need the damaged data fail");
+  } else if (failed_search_count_ > kMaxFailedSearchCount && sources.damaged.size() > 1 &&
+             (sources.damaged.size() > merged_source_count_ || Clock::now() >= next_merge_at_)) {
+    // The node goes on voting meanwhile, since all others may be doing the same.
+    try_merged_transfer(sources.damaged, min_index, /*accepts_damaged_pages=*/false);
+    merged_source_count_ = sources.damaged.size();
+    next_merge_at_ = Clock::now() + kRetryDelay * (1 << std::min(merge_count_, kMaxMergeDelayExponent));
   }
 }
 
 // Does not return if the transfer succeeds.
-void SnapshotFetcher::try_transfer(NodeId source, Index min_index, bool accepts_damaged_pages) {
+void SnapshotFetcher::try_transfer(NodeId source, Index min_index) {
   try {
-    SnapshotClient client(rpc_, source, {.accepts_damaged_pages = accepts_damaged_pages});
+    SnapshotClient client(rpc_, source,
+                          {.on_log_needed = std::bind_front(&SnapshotFetcher::retain_peer_logs, this)});
     // The source's last checkpoint may be older than the master's, up to which that trims its log.
     const snapshot_protocol::SourceState state = client.call_source(snapshot_protocol::Describe{});
-    if (state.is_current && !accepts_damaged_pages) min_index = std::max(min_index, state.commit_index);
-    SnapshotReceiver receiver = prepare_receiver(client, min_index);
-    if (accepts_damaged_pages) directory_.mark_incoming_snapshot_partial();
-    receiver.receive_snapshot();
+    if (state.is_current) min_index = std::max(min_index, state.commit_index);
+    prepare_receiver(client, min_index).receive_snapshot();
     install_snapshot(client);
   } catch (const TransferError& error) {
     spdlog::warn("snapshot transfer broke off: {}", error.what());
   } catch (const CorruptionError& error) {
     spdlog::warn("restarting the snapshot transfer: {}", error.what());
     discard_transfer();
+  }
+}
+
+// Does not return if it installs a snapshot.
+void SnapshotFetcher::try_merged_transfer(std::vector<NodeId> sources, Index min_index,
+                                          bool accepts_damaged_pages) {
+  // Only the first source's schema and records are used, so each attempt starts with another.
+  std::ranges::rotate(sources, sources.begin() + static_cast<ptrdiff_t>(merge_count_++ % sources.size()));
+  spdlog::warn("all {} reachable sources are damaged; combining their intact pages", sources.size());
+  SnapshotClient client(rpc_, sources.front(), make_merge_options(min_index));
+  try {
+    if (!receive_merged_snapshot(client, std::span(sources).subspan(1), min_index)) {
+      if (!accepts_damaged_pages) throw TransferError("some page is intact on no source");
+      directory_.mark_incoming_snapshot_partial();
+    }
+    SnapshotClient self(rpc_, RpcEndpoint::kSelf, {});
+    const Index index = read_checkpoint_metadata(directory_.get_incoming_path()).position.index;
+    self.call_source(snapshot_protocol::RetainLog{index});
+    if (self.call_source(snapshot_protocol::Describe{}).log_start_index > index)
+      throw TransferError("this node's log no longer reaches back to the snapshot");
+  } catch (const std::runtime_error& error) {  // Also a full disk, since the node's own state is unharmed.
+    spdlog::warn("cannot combine the sources: {}", error.what());
+    return discard_transfer();
+  }
+  storage::set_is_repair_possible(true);  // Ends the trimming of the log.
+  install_snapshot(client);
+}
+
+// Returns whether the snapshot is intact.
+bool SnapshotFetcher::receive_merged_snapshot(SnapshotClient& client, std::span<const NodeId> donors,
+                                              Index min_index) {
+  discard_transfer();
+  client.open_session(/*discards_session=*/true);
+  prepare_receiver(client, min_index).receive_snapshot();
+  client.close_session();
+  return std::ranges::any_of(donors, [&](NodeId id) {
+    SnapshotClient donor(rpc_, id, make_merge_options(min_index));
+    return merge_snapshot(directory_.get_incoming_path(), client, donor);
+  });
+}
+
+SnapshotClient::Options SnapshotFetcher::make_merge_options(Index min_index) {
+  return {.on_progress = [this, min_index](uint64_t) { retain_peer_logs(min_index); },
+          .accepts_damaged_pages = true};
+}
+
+// After the restart this node needs the log from `index` on, from whichever node is master then.
+void SnapshotFetcher::retain_peer_logs(Index index) {
+  if (Clock::now() < next_retention_at_) return;
+  next_retention_at_ = Clock::now() + kRetentionInterval;
+  SnapshotClient(rpc_, RpcEndpoint::kSelf, {}).send_request(snapshot_protocol::RetainLog{index});
+  for (const consensus::Member& member :
+       query_core([](const Core& core) { return core.get_membership(); }).members) {
+    if (query_core([&](const Core& core) { return core.get_round_trip(member.id); }))
+      SnapshotClient(rpc_, member.id, {}).send_request(snapshot_protocol::RetainLog{index});
   }
 }
 
@@ -130,10 +196,10 @@ std::optional<NodeId> SnapshotFetcher::choose_source(Index min_index, bool can_s
   return !previous || can_switch || source == previous ? source : std::nullopt;
 }
 
-// Returns a source that knows of no damage in its own state, and the best one if that is such a source.
-std::optional<NodeId> SnapshotFetcher::find_intact_source(Index min_index) {
+// Asks the best source first, and stops at one that knows of no damage in its own state.
+SnapshotFetcher::Sources SnapshotFetcher::find_sources(Index min_index) {
   const std::optional<NodeId> best_source = choose_source(min_index, /*can_switch=*/true);
-  if (!best_source) return std::nullopt;
+  if (!best_source) return {};
   const std::vector<NodeId> sources = query_core([&](const Core& core) {
     std::vector<NodeId> ids{*best_source};
     for (const consensus::Member& member : core.get_membership().members) {
@@ -142,14 +208,18 @@ std::optional<NodeId> SnapshotFetcher::find_intact_source(Index min_index) {
     }
     return ids;
   });
+  std::vector<NodeId> damaged;
   for (const NodeId source : sources) {
     try {
-      if (!SnapshotClient(rpc_, source, {}).call_source(snapshot_protocol::QueryDamage{})) return source;
+      using enum snapshot_protocol::QueryDamage::Reply;
+      const auto reply = SnapshotClient(rpc_, source, {}).call_source(snapshot_protocol::QueryDamage{});
+      if (reply == kIntact) return {.intact = source};
+      if (reply == kDamaged) damaged.push_back(source);
     } catch (const TransferError& error) {
       spdlog::warn("skipping a snapshot source: {}", error.what());
     }
   }
-  return std::nullopt;
+  return {.damaged = std::move(damaged)};
 }
 
 std::optional<NodeId> SnapshotFetcher::read_previous_source() {

@@ -24,14 +24,23 @@ class SnapshotFetcher {
   void require_snapshot(const consensus::FetchSnapshot& request);
 
  private:
+  struct Sources {
+    std::optional<NodeId> intact;
+    std::vector<NodeId> damaged;  // Empty if there is an intact one.
+  };
+
   template <typename Function>
   auto query_core(Function function);
   std::optional<consensus::FetchSnapshot> get_requirement();
   void fetch_required_snapshot(const consensus::FetchSnapshot& request);
   void repair_damage();
-  void try_transfer(NodeId source, Index min_index, bool accepts_damaged_pages);
+  void try_transfer(NodeId source, Index min_index);
+  void try_merged_transfer(std::vector<NodeId> sources, Index min_index, bool accepts_damaged_pages);
+  bool receive_merged_snapshot(SnapshotClient& client, std::span<const NodeId> donors, Index min_index);
+  SnapshotClient::Options make_merge_options(Index min_index);
+  void retain_peer_logs(Index index);
   std::optional<NodeId> choose_source(Index min_index, bool can_switch);
-  std::optional<NodeId> find_intact_source(Index min_index);
+  Sources find_sources(Index min_index);
   std::optional<NodeId> read_previous_source();
   void consider_optional_snapshot();
   bool fetch_optional_snapshot(const consensus::SnapshotProposal& proposal);
@@ -51,6 +60,10 @@ class SnapshotFetcher {
   std::optional<SnapshotClient> optional_client_;  // Of an optional transfer that has begun.
   bool has_storage_failed_ = false;                // In such a transfer. No other is tried.
   int failed_search_count_ = 0;  // Consecutive searches that found no intact source for a repair.
+  size_t merge_count_ = 0;
+  size_t merged_source_count_ = 0;  // Of the last merge.
+  TimePoint next_merge_at_;
+  TimePoint next_retention_at_;
   Wakeup wakeup_;
   std::jthread thread_;
 };

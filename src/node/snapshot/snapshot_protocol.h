@@ -24,6 +24,7 @@ struct ReadPages {
   struct Reply {
     bool is_in_window = true;
     std::optional<storage::DatabaseChunk> chunk;  // nullopt until a checkpoint has ended.
+    std::optional<Index> spooled_index;           // See SpooledCopySource. The cluster's log may pass it.
   };
   uint64_t sequence_number = 0;
   Index min_index;  // The last chunk waits for a checkpoint at or above it.
@@ -92,7 +93,14 @@ struct MeasureState {
 };
 
 struct QueryDamage {
-  using Reply = bool;  // Whether the source has found damage in its state.
+  // kStalled: a checkpoint for a copy makes no progress.
+  enum class Reply : uint8_t { kIntact, kDamaged, kStalled };
+};
+
+// See storage::Log::retain_batches_after.
+struct RetainLog {
+  using Reply = bool;
+  Index index;
 };
 
 // The first request with an ID starts a linearizable read barrier. The reply is nullopt until that has
@@ -111,7 +119,7 @@ struct FindTail {
 struct Request {
   uint64_t copy_id = 0;  // Ignored by Open.
   std::variant<Open, ReadPages, ExportRecords, ReadRecordFile, Close, Describe, ReadLog, MeasureState,
-               QueryDamage, PollReadIndex, FindTail>
+               QueryDamage, PollReadIndex, FindTail, RetainLog>
       body;
 };
 

@@ -16,6 +16,8 @@ constexpr size_t kRequestsInFlight = 6;  // Enough for 1 Gbit/s at 40 ms.
 constexpr Duration kCheckpointPollInterval = std::chrono::milliseconds(100);
 // If the records took longer, the pages are brought up to date again, so that the log still reaches them.
 constexpr Duration kMaxFinalRoundDuration = std::chrono::seconds(30);
+// On a narrow link every round may take that long.
+constexpr int kMaxRoundCount = 3;
 
 }  // namespace
 
@@ -29,15 +31,22 @@ Index SnapshotReceiver::receive_snapshot(bool prefetches_records) {
   if (prefetches_records) receive_records();
 
   Index index;
-  while (!target.is_complete()) {
+  for (int round_count = 1; !target.is_complete(); ++round_count) {
     const storage::DatabaseChunk last_chunk = receive_pages(target);
     index = last_chunk.manifest->metadata.position.index;
     const TimePoint records_started_at = Clock::now();
     receive_records();
-    if (Clock::now() - records_started_at < kMaxFinalRoundDuration) target.write_chunk(last_chunk);
+    if (Clock::now() - records_started_at < kMaxFinalRoundDuration || round_count >= kMaxRoundCount)
+      target.write_chunk(last_chunk);
   }
   file_system_.flush_directory(directory_);
   return index;
+}
+
+void SnapshotReceiver::receive_page_store() {
+  storage::DatabaseCopyTarget target(file_system_, directory_ / execution::kPagesDirectoryName,
+                                     client_.open_session(/*discards_session=*/true));
+  while (!target.is_complete()) target.write_chunk(receive_pages(target));
 }
 
 // Returns the last chunk, unwritten.
@@ -48,8 +57,10 @@ storage::DatabaseChunk SnapshotReceiver::receive_pages(storage::DatabaseCopyTarg
       replies.push_back(client_.send_request(
           protocol::ReadPages{target.get_next_sequence_number() + replies.size(), min_index_}));
     }
-    auto [is_in_window, chunk] = client_.wait_for_reply<protocol::ReadPages>(std::move(replies.front()));
+    auto [is_in_window, chunk, spooled_index] =
+        client_.wait_for_reply<protocol::ReadPages>(std::move(replies.front()));
     replies.pop_front();
+    if (spooled_index) client_.report_needed_log(*spooled_index);
     if (chunk && chunk->manifest) return std::move(*chunk);
     if (chunk) {
       if (!chunk->damaged_pages.empty() && !client_.accepts_damaged_pages()) {

@@ -18,6 +18,8 @@ class SnapshotReceiver {
   // `prefetches_records` shortens the time between the snapshot's checkpoint and the return, but pins the
   // source's record files while the pages are copied.
   Index receive_snapshot(bool prefetches_records = false);
+  // The same without the records, and without resuming.
+  void receive_page_store();
 
  private:
   storage::DatabaseChunk receive_pages(storage::DatabaseCopyTarget& target);

@@ -15,11 +15,14 @@ namespace protocol = snapshot_protocol;
 
 // Long enough for the receiver to restart and resume.
 constexpr Duration kSessionIdleTimeout = std::chrono::minutes(5);
+constexpr Duration kMaxCheckpointStall = std::chrono::seconds(10);
+// Long enough for the receiver to choose another source.
+constexpr Duration kStallReportDuration = std::chrono::seconds(15);
 
 }  // namespace
 
 SnapshotSource::Session::Session(storage::PageStore& store, fs::path path)
-    : pages(store, protocol::kChunkBytes), export_path(std::move(path)) {}
+    : pages(store, protocol::kChunkBytes, path.string() + ".spool"), export_path(std::move(path)) {}
 
 SnapshotSource::Session::~Session() {
   std::error_code ignored;  // The next start removes what is left.
@@ -74,6 +77,7 @@ std::optional<protocol::ReadLog::Reply> SnapshotSource::answer_peer(NodeId, uint
     reply.batches = log_.read_batches(request.first_index, protocol::kChunkBytes);
   } catch (const CorruptionError& error) {
     // If this node needs that part itself, its next start finds the damage.
+    storage::count_damage();
     spdlog::error("{}; a backup cannot read it", error.what());
   }
   std::erase_if(reply.batches,
@@ -89,8 +93,17 @@ std::optional<uint64_t> SnapshotSource::answer_peer(NodeId, uint64_t, const prot
   return pages.get_file_bytes() + pages.get_dirty_bytes() + replica_.get_record_store().get_permanent_bytes();
 }
 
-std::optional<bool> SnapshotSource::answer_peer(NodeId, uint64_t, const protocol::QueryDamage&) {
-  return storage::has_damage();
+std::optional<protocol::QueryDamage::Reply> SnapshotSource::answer_peer(NodeId, uint64_t,
+                                                                        const protocol::QueryDamage&) {
+  using enum protocol::QueryDamage::Reply;
+  if (Clock::now() < stalled_until_ || replica_.get_checkpointer().get_disk_wait() > kMaxCheckpointStall)
+    return kStalled;
+  return storage::has_damage() ? kDamaged : kIntact;
+}
+
+std::optional<bool> SnapshotSource::answer_peer(NodeId, uint64_t, const protocol::RetainLog& request) {
+  log_.retain_batches_after(request.index);
+  return true;
 }
 
 std::optional<Index> SnapshotSource::answer_peer(NodeId peer, uint64_t,
@@ -135,19 +148,41 @@ std::optional<bool> SnapshotSource::handle_operation(Session&, const protocol::C
 std::optional<protocol::ReadPages::Reply> SnapshotSource::handle_operation(
     Session& session, const protocol::ReadPages& request) {
   if (!session.pages.can_read_chunk(request.sequence_number)) return {{.is_in_window = false}};
-  std::optional<storage::DatabaseChunk> chunk = session.pages.read_chunk(request.sequence_number);
+  std::optional<storage::DatabaseChunk> chunk =
+      session.pages.read_chunk(request.sequence_number, request.min_index);
   if (chunk && chunk->manifest && chunk->manifest->metadata.position.index < request.min_index) {
     replica_.get_checkpointer().request_checkpoint();
     chunk.reset();
   }
-  return {{.chunk = std::move(chunk)}};
+  if (chunk) session.waiting_since.reset();
+  if (!chunk && has_stalled_checkpoint(session)) {
+    stalled_until_ = Clock::now() + kStallReportDuration;
+    return std::nullopt;
+  }
+  const std::optional<Index> spooled_index = session.pages.get_spooled_index();
+  if (spooled_index) log_.retain_batches_after(*spooled_index);
+  return {{.chunk = std::move(chunk), .spooled_index = spooled_index}};
+}
+
+// A checkpoint that runs is always in some step, so a disk wait of zero means that none has started.
+bool SnapshotSource::has_stalled_checkpoint(Session& session) {
+  const Duration disk_wait = replica_.get_checkpointer().get_disk_wait();
+  if (disk_wait > Duration() || !session.waiting_since) session.waiting_since = Clock::now();
+  if (std::max(disk_wait, Clock::now() - *session.waiting_since) < kMaxCheckpointStall) return false;
+  session.waiting_since.reset();
+  return true;
 }
 
 std::optional<std::vector<protocol::RecordFile>> SnapshotSource::handle_operation(
     Session& session, const protocol::ExportRecords&) {
   fs::remove_all(session.export_path);
   fs::create_directories(directory_.get_outgoing_path());
-  replica_.get_record_store().export_to(session.export_path);
+  try {
+    replica_.get_record_store().export_to(session.export_path);
+  } catch (const CorruptionError& error) {
+    storage::report_damage(error);
+    return std::nullopt;
+  }
   std::vector<protocol::RecordFile> files;
   for (const fs::directory_entry& entry : fs::directory_iterator(session.export_path)) {
     files.push_back({entry.path().filename(), entry.file_size()});

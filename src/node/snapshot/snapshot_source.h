@@ -9,6 +9,7 @@
 #include "node/data_directory.h"
 #include "node/read/read_barrier.h"
 #include "node/snapshot/snapshot_protocol.h"
+#include "storage/checkpoint/spooled_copy.h"
 #include "storage/log/log.h"
 
 namespace quorate::node {
@@ -20,7 +21,7 @@ class SnapshotSource {
   // Runs its argument on the thread that owns the core, and waits for it.
   using CoreVisitor = std::function<void(const std::function<void(const consensus::Core&)>&)>;
 
-  SnapshotSource(execution::Replica& replica, const storage::Log& log, const DataDirectory& directory,
+  SnapshotSource(execution::Replica& replica, storage::Log& log, const DataDirectory& directory,
                  ReadBarrier& reads, CoreVisitor visit_core)
       : replica_(replica),
         log_(log),
@@ -38,10 +39,11 @@ class SnapshotSource {
     Session(storage::PageStore& store, std::filesystem::path path);
     ~Session();
 
-    storage::DatabaseCopySource pages;
+    storage::SpooledCopySource pages;
     const std::filesystem::path export_path;
     std::set<std::string> verified_file_names;
     TimePoint last_used_at;
+    std::optional<TimePoint> waiting_since;  // For a checkpoint that has not started.
   };
 
   struct PendingBarrier {
@@ -57,10 +59,13 @@ class SnapshotSource {
   std::optional<snapshot_protocol::ReadLog::Reply> answer_peer(NodeId, uint64_t,
                                                                const snapshot_protocol::ReadLog& request);
   std::optional<uint64_t> answer_peer(NodeId, uint64_t, const snapshot_protocol::MeasureState&);
-  static std::optional<bool> answer_peer(NodeId, uint64_t, const snapshot_protocol::QueryDamage&);
+  std::optional<snapshot_protocol::QueryDamage::Reply> answer_peer(NodeId, uint64_t,
+                                                                   const snapshot_protocol::QueryDamage&);
+  std::optional<bool> answer_peer(NodeId, uint64_t, const snapshot_protocol::RetainLog& request);
   std::optional<Index> answer_peer(NodeId peer, uint64_t, const snapshot_protocol::PollReadIndex& request);
   std::optional<TailReport> answer_peer(NodeId, uint64_t, const snapshot_protocol::FindTail& request);
   snapshot_protocol::SourceState describe_state() const;
+  bool has_stalled_checkpoint(Session& session);
 
   std::optional<snapshot_protocol::ReadPages::Reply> handle_operation(
       Session& session, const snapshot_protocol::ReadPages& request);
@@ -71,12 +76,13 @@ class SnapshotSource {
   static std::optional<bool> handle_operation(Session& session, const snapshot_protocol::Close&);
 
   execution::Replica& replica_;
-  const storage::Log& log_;
+  storage::Log& log_;
   const DataDirectory& directory_;
   ReadBarrier& reads_;
   const CoreVisitor visit_core_;
   std::map<NodeId, PendingBarrier> barriers_;
   std::map<NodeId, Session> sessions_;
+  TimePoint stalled_until_;
 };
 
 }  // namespace quorate::node

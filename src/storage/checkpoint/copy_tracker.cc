@@ -60,6 +60,11 @@ size_t CopyTracker::get_remaining_page_count(uint64_t copy_id) const {
   return copies_.at(copy_id).remaining_pages.count();
 }
 
+int CopyTracker::get_round_count(uint64_t copy_id) const {
+  const std::scoped_lock lock(mutex_);
+  return copies_.at(copy_id).round_count;
+}
+
 bool CopyTracker::has_finishing_copy() const {
   const std::scoped_lock lock(mutex_);
   return std::ranges::any_of(copies_, [](const auto& entry) { return entry.second.is_finishing(); });

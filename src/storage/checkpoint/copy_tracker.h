@@ -26,6 +26,8 @@ class CopyTracker {
   // The caller reads the pages after this call. A checkpoint that writes one makes it remain again.
   Work take_pages(uint64_t copy_id, size_t max_page_count);
   size_t get_remaining_page_count(uint64_t copy_id) const;
+  // The checkpoints that have ended since the copy first passed the end of the file.
+  int get_round_count(uint64_t copy_id) const;
 
   // True if a copy that is making progress has read the whole file once, and so gains from a delay of
   // the next checkpoint.

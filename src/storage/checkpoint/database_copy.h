@@ -4,7 +4,8 @@
 // remains. The result is the source's last checkpoint at that moment. The copy pins no page version and
 // no log, and takes one bit of memory a page. Once it has read the file, it delays each checkpoint for
 // up to max_checkpoint_wait. When memory is short, only a copy that checkpoints keep overtaking, and that
-// can finish in half of that time, delays them. It finishes if it can do that or outpace them.
+// can finish in half of that time, delays them. It finishes if it can do that or outpace them;
+// SpooledCopySource sees to that for a slow target.
 //
 // Chunks may be lost, repeated or reordered: the target accepts only the next one, and the source can
 // read any recent one again. A target resumes after its own crash, as long as the source object exists.
@@ -39,6 +40,8 @@ class DatabaseCopySource {
 
   uint64_t get_copy_id() const { return copy_id_; }
   uint64_t get_remaining_bytes() const;
+  uint64_t get_next_sequence_number() const { return next_sequence_number_; }
+  int get_round_count() const { return store_.copies_.get_round_count(copy_id_); }  // See CopyTracker.
 
   // True for the chunks in the window, and for the one after the highest chunk of pages read so far.
   bool can_read_chunk(uint64_t sequence_number) const;

@@ -10,6 +10,8 @@ namespace {
 
 // A reader decodes whole frames, so a large append is split. One batch may exceed this.
 constexpr size_t kMaxFrameBytes = 4 * kMiB;
+constexpr Duration kRetentionDuration = std::chrono::minutes(2);
+constexpr uint64_t kMaxExtraRetainedBytes = 4 * kGiB;
 
 size_t get_payload_bytes(const Batch& batch) {
   return batch.payload ? batch.payload->size() : 0;
@@ -141,14 +143,23 @@ void Log::trim_prefix(Index index, size_t retained_bytes) {
   // Removing a segment while older damaged files remain would look like a gap.
   if (!damage_evidence_ids_.empty()) return;
   const std::lock_guard lock(mutex_);
+  std::erase_if(retention_deadlines_, [](const auto& entry) { return entry.second < Clock::now(); });
   auto& segments = layout_.segments;
   uint64_t total_bytes = 0;
   for (const LogLayout::Segment& segment : segments) total_bytes += segment.file_bytes;
   while (segments.size() > 1 && segments[1].start.index <= index && total_bytes > retained_bytes) {
+    const bool is_needed =
+        !retention_deadlines_.empty() && segments[1].start.index > retention_deadlines_.begin()->first;
+    if (is_needed && total_bytes - retained_bytes < kMaxExtraRetainedBytes) return;
     total_bytes -= segments.front().file_bytes;
     pool_.release_segment(segments.front().id);
     segments.pop_front();
   }
+}
+
+void Log::retain_batches_after(Index index) {
+  const std::lock_guard lock(mutex_);
+  retention_deadlines_[index] = Clock::now() + kRetentionDuration;
 }
 
 std::vector<Batch> Log::read_batches(Index first_index, size_t max_bytes) const {

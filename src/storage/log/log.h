@@ -5,6 +5,7 @@
 
 #include <atomic>
 #include <filesystem>
+#include <map>
 #include <mutex>
 #include <optional>
 #include <vector>
@@ -48,6 +49,10 @@ class Log {
   // Does no I/O: prepare_spare_segment reclaims their files, and until then a restart may restore them.
   void trim_prefix(Index index, size_t retained_bytes);
 
+  // For two minutes, makes trim_prefix keep the batches after `index`, in up to 4 GiB more than it would.
+  // Any thread may call it.
+  void retain_batches_after(Index index);
+
   // Returns flushed batches from the one that starts at `first_index`: at least one, then more up to
   // `max_bytes` of payload. Returns none if the log lacks that batch. Throws CorruptionError.
   std::vector<Batch> read_batches(Index first_index, size_t max_bytes) const;
@@ -85,6 +90,7 @@ class Log {
 
   mutable std::mutex mutex_;  // The modifying thread may read what it guards without it.
   LogLayout layout_;
+  std::map<Index, TimePoint> retention_deadlines_;  // Needs the mutex on every thread.
   std::atomic<uint64_t> truncation_count_ = 0;
 };
 

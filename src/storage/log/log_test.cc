@@ -112,6 +112,14 @@ TEST_F(LogTest, ReportsTermStartsAfterTrimming) {
   EXPECT_THAT(log.get_term_starts(), ElementsAre(LogPosition{{15}, {2}}, LogPosition{{21}, {3}}));
 }
 
+TEST_F(LogTest, TrimsNoBatchThatIsRetained) {
+  Log log = open_log();
+  for (int count = 0; count < 30; ++count) append_one(log, 1, 3000);
+  log.retain_batches_after({10});
+  log.trim_prefix({30}, 0);
+  EXPECT_EQ(log.get_start().index.value, 7);
+}
+
 TEST_F(LogTest, KeepsDiskUseBoundedWhileTrimming) {
   Log log = open_log();
   for (int count = 0; count < 2000; ++count) {

@@ -1,0 +1,38 @@
+// A receiver that is slower than the checkpoints would never finish a copy. So once checkpoints keep
+// overtaking it, this source reads ahead into a file at the disk's speed, up to a last chunk, and serves that
+// file.
+#pragma once
+
+#include "storage/checkpoint/database_copy.h"
+
+namespace quorate::storage {
+
+// Has the contract of DatabaseCopySource. Not thread-safe.
+class SpooledCopySource {
+ public:
+  // `spool_path` is created when needed, and removed by the destructor.
+  SpooledCopySource(PageStore& store, size_t max_chunk_bytes, std::filesystem::path spool_path);
+  ~SpooledCopySource();
+
+  uint64_t get_copy_id() const { return live_.get_copy_id(); }
+  bool can_read_chunk(uint64_t sequence_number) const;
+  // Spools no last chunk below `min_index`.
+  std::optional<DatabaseChunk> read_chunk(uint64_t sequence_number, Index min_index);
+  // The checkpoint at which the spool ends, once it does.
+  std::optional<Index> get_spooled_index() const { return spooled_index_; }
+
+ private:
+  bool is_spooled(uint64_t sequence_number) const;
+  void read_ahead(Index min_index);
+
+  PageStore& store_;
+  DatabaseCopySource live_;
+  const std::filesystem::path spool_path_;
+  std::unique_ptr<File> spool_;
+  // The bounds of the spooled chunks, which are the last that `live_` has read.
+  std::vector<uint64_t> offsets_{0};
+  std::optional<DatabaseChunk> last_chunk_;  // Until it has been returned once.
+  std::optional<Index> spooled_index_;
+};
+
+}  // namespace quorate::storage

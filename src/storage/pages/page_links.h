@@ -1,0 +1,26 @@
+// Separates a B-tree or overflow page into the page numbers that it holds, which differ between replicas, and
+// the rest, which does not. See "Database File Format" in SQLite's documentation.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "storage/pages/page.h"
+
+namespace quorate::storage {
+
+struct PageReference {
+  PageNumber number = 0;
+  bool is_overflow = false;  // Otherwise it is a B-tree page.
+};
+
+struct PageLinks {
+  std::vector<PageReference> references;  // In the order of the cells.
+  std::vector<size_t> offsets;            // Of each reference's 4 bytes.
+  std::string contents;                   // The page's type and cells, without the references.
+};
+
+// `page` is the one that `reference` names. Throws CorruptionError if it is malformed.
+PageLinks parse_page_links(ConstPageSpan page, PageReference reference);
+
+}  // namespace quorate::storage
