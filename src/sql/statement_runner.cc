@@ -136,12 +136,32 @@ StatementResult StatementRunner::repeat_first_result(StatementPlan& plan, const 
     } catch (const SqlException&) {
       throw make_request_reused_error();
     }
-    if (record.converted_fingerprint != compute_converted_fingerprint(plan, statement, record.version)) {
+    if (record.converted_fingerprint != compute_converted_fingerprint(plan, statement, record.version) &&
+        !has_first_release_fingerprint(plan, statement, record)) {
       throw make_request_reused_error();
     }
   }
   if (auto* error = std::get_if<Error>(&record.outcome)) throw SqlException(std::move(*error));
   return std::get<StatementResult>(std::move(record.outcome));
+}
+
+// Release 279b3df decoded a binary TIMESTAMPTZ without an offset and a binary NUMERIC to its stored form, and
+// converted JSONB and CHAR otherwise, so neither of its fingerprints may match.
+bool StatementRunner::has_first_release_fingerprint(StatementPlan& plan, const Statement& statement,
+                                                    const RequestRecord& record) {
+  if (record.version != FingerprintVersion::kUntyped || !has_translated_parameters(plan.get_parsed().kind))
+    return false;
+  const std::vector<Type>& types = plan.compile(context_).get_translation().parameter_types;
+  std::vector<Value> parameters = statement.parameters;
+  // The format is not logged. A driver that sends a NUMERIC in binary sends a TIMESTAMPTZ so too.
+  for (const Type binary_type : {Type::kTimestampTz, Type::kNumeric}) {
+    for (size_t index = 0; index < plan.get_parsed().parameter_count; ++index) {
+      if (types[index] == binary_type) convert_value(parameters[index], binary_type);
+    }
+    if (record.raw_fingerprint == compute_fingerprint(plan, statement, parameters, {}, record.version))
+      return true;
+  }
+  return false;
 }
 
 void StatementRunner::record_request_error(const Error& error) {

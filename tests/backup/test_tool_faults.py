@@ -1,6 +1,7 @@
 """The backup subcommands under faults of their sources and outputs."""
 
 import contextlib
+import datetime
 import os
 import re
 import resource
@@ -14,6 +15,16 @@ from support.sql import make_series
 from support.waiting import wait_until
 
 TABLE_LEAF_TYPE = 0x0D
+FAST_CLOCK_SOURCE = """
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec* time) {
+  const int result = syscall(SYS_clock_gettime, clock, time);
+  if (clock == CLOCK_REALTIME) time->tv_sec += 3600;
+  return result;
+}
+"""
 
 
 def start_deployment(deploy, *node_names):
@@ -92,6 +103,25 @@ def test_restore_takes_a_padded_index_and_leaves_nothing_after_a_failed_write(de
                             preexec_fn=limit_file_size, capture_output=True, text=True, timeout=120)
     assert result.returncode == 1 and "File too large" in result.stderr
     assert not (tmp_path / "limited").exists()
+
+
+def test_restore_to_a_time_is_refused_after_a_jump_of_the_nodes_clock(deploy, tmp_path):
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", tmp_path / "clock.so"],
+                   input=FAST_CLOCK_SOURCE, text=True, check=True)
+    deployment = deploy()
+    [node] = deployment.nodes
+    deployment.start_node(node, env=os.environ | {"LD_PRELOAD": str(tmp_path / "clock.so"),
+                                                  "ASAN_OPTIONS": "verify_asan_link_order=0"})
+    wait_until(node.is_healthy, "the node serves")
+    with deployment.run_archiver(tmp_path / "archive"):
+        wait_until(lambda: list(tmp_path.glob("archive/*.segment")), "the archive has a segment")
+        deployment.run_command("backup", "--output", tmp_path / "backup")
+        node.query("CREATE TABLE numbers (value INTEGER)")
+    target_time = datetime.datetime.now(datetime.timezone.utc) + datetime.timedelta(minutes=1)
+    restored = deploy()
+    assert "clocks disagreed" in restored.restore_node(
+        restored.nodes[0], tmp_path / "backup", "--archive", tmp_path / "archive", "--until-time",
+        target_time.isoformat(), expected_exit_code=1)
 
 
 def test_verify_checks_the_indexes_of_a_table_whose_virtual_column_fails(deploy):

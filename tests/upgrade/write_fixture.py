@@ -20,6 +20,7 @@ import psycopg
 
 from support.deployment import Deployment
 from support.legacy_definitions import REFUSED_STATEMENTS, UPGRADABLE_STATEMENTS
+from support.legacy_requests import REQUEST_SCHEMA, send_requests
 from support.load import wait_for_jobs
 from support.random_definitions import DIALECT_GRAMMAR, make_cases, make_executor, record_answers
 from support.typed_database import write_typed_database
@@ -109,6 +110,39 @@ def write_statements(statements: list[str], deployment: Deployment) -> list[Path
     return [node.data_directory]
 
 
+def write_requests_node(deployment: Deployment) -> list[Path]:
+    for statement in REQUEST_SCHEMA:
+        deployment.nodes[0].query(statement)
+    send_requests(deployment.nodes[0])
+    return write_statements([], deployment)
+
+
+def write_grown_cluster(deployment: Deployment) -> list[Path]:
+    """a1's checkpoint has no other member. Its log has b1 and c1, which alone hold the last write."""
+    first, *others = deployment.nodes[::2]
+    for node in deployment.nodes:
+        deployment.kill_node(node)
+        shutil.rmtree(node.data_directory)
+    config_text = deployment.config_file.read_text().replace("site = false", "site = true")
+    deployment.config_file.write_text(config_text[:config_text.index('[[nodes]]\nname = "a2"')])
+    deployment.start_node(first)
+    wait_until(first.is_healthy, "the first node serves")
+    first.query("CREATE TABLE names (name TEXT)")
+    deployment.stop_node(first)
+    deployment.config_file.write_text(config_text)
+    deployment.start_node(first)
+    wait_until(first.is_healthy, "the first node serves")
+    for node in others:
+        deployment.start_node(node)
+        deployment.run_command("add-node", "--node", node.name)
+    deployment.kill_node(first)
+    wait_until(lambda: others[0].get_status()["master"] in ("b1", "c1"), "there is a master")
+    others[0].query("INSERT INTO names VALUES ('acknowledged')")
+    for node in others:
+        deployment.kill_node(node)
+    return [node.data_directory for node in (first, *others)]
+
+
 def write_random_node(deployment: Deployment) -> list[Path]:
     """answers.json has the cases, and the release's answers."""
     [node] = deployment.nodes
@@ -127,7 +161,8 @@ WRITERS: dict[str, Callable[[Deployment], list[Path]]] = {
     "backup": write_backup, "changed_node": write_changed_node,
     "rolled_back_cluster": write_rolled_back_cluster, "deposed_cluster": write_deposed_cluster,
     "definitions_node": functools.partial(write_statements, UPGRADABLE_STATEMENTS),
-    "refused_node": functools.partial(write_statements, REFUSED_STATEMENTS), "random_node": write_random_node}
+    "refused_node": functools.partial(write_statements, REFUSED_STATEMENTS), "random_node": write_random_node,
+    "requests_node": write_requests_node, "grown_cluster": write_grown_cluster}
 
 
 def remove_owner(member: tarfile.TarInfo) -> tarfile.TarInfo:

@@ -33,7 +33,11 @@ void read_parameters(TokenCursor& cursor, ProcedureDetails& procedure) {
           name_index, sqlstate::kProgramLimitExceeded,
           fmt::format("procedure exceeds the limit of {} parameters", limits::kMaxProcedureParameterCount));
     }
-    procedure.parameters.push_back({std::move(name), cursor.read_type()});
+    const uint32_t type_index = cursor.get_index();
+    DeclaredType type = cursor.read_type();
+    // As in PostgreSQL, CHAR means CHAR(1) only in a column or a cast.
+    if (type.type == Type::kChar && cursor.get_index() == type_index + 1) type.length = -1;
+    procedure.parameters.push_back({std::move(name), type});
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 
+#include "dialect/types/conversion.h"
 #include "dialect/types/time_zone.h"
 #include "pgwire/errors.h"
 
@@ -71,9 +72,28 @@ void add_missing_columns(sql::StatementResult& result, const std::vector<sql::Co
   result.columns = columns;
 }
 
+// An earlier release recorded some results with narrower types than the statement now has, such as bigint for
+// a sum.
+void widen_column_types(sql::StatementResult& result, const std::vector<sql::Column>& columns) {
+  const size_t column_count = result.columns.size();
+  for (size_t index = 0; index < std::min(column_count, columns.size()); ++index) {
+    sql::Type& type = result.columns[index].type;
+    const sql::Type described_type = columns[index].type;
+    const bool becomes_numeric = described_type == sql::Type::kNumeric && sql::is_number_type(type);
+    if (type == described_type ||
+        !(becomes_numeric || (sql::is_text_type(type) && sql::is_text_type(described_type))))
+      continue;
+    type = described_type;
+    for (size_t offset = index; offset < result.values.size(); offset += column_count)
+      sql::convert_result_value(result.values[offset], {type});
+  }
+}
+
 void render_rows(Portal& portal, size_t max_row_count, std::string& output, MemoryAccount& memory) {
-  if (portal.statement->parsed.request_id && !portal.is_described_from_result)
+  if (portal.statement->parsed.request_id && !portal.is_described_from_result) {
+    widen_column_types(*portal.result, portal.statement->description.columns);
     add_missing_columns(*portal.result, portal.statement->description.columns);
+  }
   const sql::StatementResult& result = *portal.result;
   const size_t column_count = result.columns.size();
   if (portal.query_offset) {

@@ -16,6 +16,7 @@
 #include "sql/schema/stored_definition.h"
 #include "sql/schema/table_expressions.h"
 #include "sql/sql_functions.h"
+#include "storage/damage_state.h"
 
 namespace quorate::sql {
 namespace {
@@ -85,7 +86,10 @@ void compile_object(TransactionContext& context, const SchemaObject& object) {
 
 class SchemaMigration {
  public:
-  explicit SchemaMigration(TransactionRunner run_transaction) : run_transaction_(run_transaction) {}
+  // With `tolerates_damage`, a damaged page fails only its step. It is reported, so a peer's state replaces
+  // this one.
+  SchemaMigration(TransactionRunner run_transaction, bool tolerates_damage)
+      : run_transaction_(run_transaction), tolerates_damage_(tolerates_damage) {}
 
   std::vector<std::string> rebuild_indexes() {
     for (const SchemaObject& object : list_affected_objects()) {
@@ -301,6 +305,10 @@ class SchemaMigration {
       const std::string& code = exception.get_error().sqlstate;
       if (code.starts_with("53") || code.starts_with("58")) throw;
       return exception.get_error();
+    } catch (const CorruptionError& damage) {
+      if (!tolerates_damage_) throw;
+      storage::report_damage(damage);
+      return Error{.sqlstate = sqlstate::kDataCorrupted, .message = damage.what()};
     }
   }
 
@@ -330,6 +338,7 @@ class SchemaMigration {
   }
 
   TransactionRunner run_transaction_;
+  const bool tolerates_damage_;
   std::vector<std::string> warnings_;
   std::vector<std::string> refusals_;
   std::set<std::pair<std::string, std::string>> failing_objects_;  // Their types and names.
@@ -338,15 +347,15 @@ class SchemaMigration {
 }  // namespace
 
 std::vector<std::string> migrate_schema(TransactionRunner run_transaction) {
-  return SchemaMigration(run_transaction).migrate_objects();
+  return SchemaMigration(run_transaction, /*tolerates_damage=*/false).migrate_objects();
 }
 
 std::vector<std::string> normalize_columns(TransactionRunner run_transaction) {
-  return SchemaMigration(run_transaction).normalize_all_columns();
+  return SchemaMigration(run_transaction, /*tolerates_damage=*/true).normalize_all_columns();
 }
 
 std::vector<std::string> rebuild_computed_indexes(TransactionRunner run_transaction) {
-  return SchemaMigration(run_transaction).rebuild_indexes();
+  return SchemaMigration(run_transaction, /*tolerates_damage=*/true).rebuild_indexes();
 }
 
 }  // namespace quorate::sql

@@ -34,7 +34,7 @@ std::vector<std::string> migrate_schema(TransactionRunner run_transaction);
 std::vector<std::string> normalize_columns(TransactionRunner run_transaction);
 
 // Rebuilds the indexes that hold computed values, and changes no definition. Returns a warning for each index
-// that keeps its entries, because its expression fails or its keys are no longer unique.
+// that keeps its entries, because its expression fails its keys are no longer unique, or a page is damaged.
 std::vector<std::string> rebuild_computed_indexes(TransactionRunner run_transaction);
 
 }  // namespace quorate::sql
