@@ -31,11 +31,27 @@ static void count_call(sqlite3_context* context, int argument_count, sqlite3_val
   sqlite3_result_int(context, ++call_count);
 }
 
+static int add_progress(void* call_count) {
+  ++*(int*)call_count;
+  return 0;
+}
+
+// The SQL function count_progress(text) runs `text`, and returns the progress handler's calls within its steps.
+static void count_progress(sqlite3_context* context, int argument_count, sqlite3_value** arguments) {
+  sqlite3* database = sqlite3_context_db_handle(context);
+  int call_count = 0;
+  sqlite3_progress_handler(database, 1000000, add_progress, &call_count);
+  sqlite3_exec(database, (const char*)sqlite3_value_text(arguments[0]), NULL, NULL, NULL);
+  sqlite3_progress_handler(database, 0, NULL, NULL);
+  sqlite3_result_int(context, call_count);
+}
+
 int main(int argc, char** argv) {
   sqlite3* database = NULL;
   int row_count = 0;
   sqlite3_open(":memory:", &database);
   sqlite3_create_function(database, "run_sql", 1, SQLITE_UTF8, NULL, run_sql, NULL, NULL);
+  sqlite3_create_function(database, "count_progress", 1, SQLITE_UTF8, NULL, count_progress, NULL, NULL);
   const int volatile_flag = 0x10000000;  // From volatile-calls.patch.
   sqlite3_create_function(database, "count_call", 0, SQLITE_UTF8 | volatile_flag, NULL, count_call, NULL, NULL);
   const int result = sqlite3_exec(database, argv[1], check_row, &row_count, NULL);

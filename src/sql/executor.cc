@@ -6,6 +6,7 @@
 #include <absl/strings/match.h>
 
 #include "base/crash_state.h"
+#include "dialect/execution_host.h"
 #include "sql/local_failure.h"
 #include "sql/sequence_functions.h"
 #include "sql/session.h"
@@ -26,12 +27,24 @@ ExecutorRegistry& get_registry() {
   return registry;
 }
 
+class SessionHost final : public ExecutionHost {
+ public:
+  explicit SessionHost(Session& session) : session_(session) {}
+
+ private:
+  void reserve_bytes(size_t byte_count) override { MemoryBudget::reserve_bytes(byte_count); }
+  void poll_interrupt() override { session_.check_interrupt(); }
+
+  Session& session_;
+};
+
 // Calls a method within the session's budgets, and gives a NondeterministicError its public type.
 template <typename Method, typename... Arguments>
 auto call_session(Session& session, Method method, Arguments&... arguments) {
   const absl::Cleanup trim = [&] { session.trim_plans(); };
   MemoryBudget budget(session.get_max_working_memory_bytes());
   TemporaryFileBudget file_budget(/*is_limited=*/session.get_max_working_memory_bytes() != SIZE_MAX);
+  const SessionHost host(session);
   try {
     auto outcome = (session.*method)(arguments...);
     halt_if_crashed();

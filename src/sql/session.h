@@ -19,6 +19,7 @@ class Session {
   void begin_transaction(storage::PageTransaction& pages, Environment& environment);
   void end_transaction() noexcept;
 
+  void check_interrupt() { context_.inputs.check_interrupt(); }
   void trim_plans() { plans_.trim_plans(); }
 
   size_t get_max_working_memory_bytes() const { return max_working_memory_bytes_; }

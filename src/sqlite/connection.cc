@@ -1,7 +1,8 @@
 #include "sqlite/connection.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <absl/container/inlined_vector.h>
+
+#include <ctime>
 
 #include "base/check.h"
 #include "base/limits.h"
@@ -16,7 +17,17 @@
 namespace quorate::sql {
 namespace {
 
-constexpr int kStepsBetweenInterruptChecks = 4096;
+// A step can take nanoseconds or seconds, so interrupts are checked after a number of steps or a time.
+constexpr int kStepsBetweenProgressReports = 32;
+constexpr int kReportsBetweenInterruptChecks = 128;
+constexpr Duration kMaxTimeBetweenInterruptChecks = std::chrono::milliseconds(20);
+
+// It advances every few milliseconds, and is much cheaper to read than Clock.
+Duration read_coarse_clock() {
+  timespec time{};
+  clock_gettime(CLOCK_MONOTONIC_COARSE, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
 
 // Runs before main, because sqlite3_config fails once any code has used the library.
 [[gnu::constructor]] void configure_library() {
@@ -41,7 +52,7 @@ Connection::Connection(storage::PageTransaction& pages, JournalMode journal_mode
   replace_disallowed_functions();
   check_result(bind_dialect(get_handle(), &callback_exception_));
   sqlite3_set_authorizer(get_handle(), authorize, this);
-  sqlite3_progress_handler(get_handle(), kStepsBetweenInterruptChecks, report_progress, this);
+  sqlite3_progress_handler(get_handle(), kStepsBetweenProgressReports, report_progress, this);
   begin_ = prepare_statement("BEGIN").handle;
   commit_ = prepare_statement("COMMIT").handle;
   rollback_ = prepare_statement("ROLLBACK").handle;
@@ -89,6 +100,7 @@ void Connection::replace_disallowed_functions() {
 
 void Connection::attach(storage::PageTransaction& pages) {
   callback_exception_ = nullptr;
+  interrupt_check_due_at_.reset();
   vfs_.attach(pages);
 }
 
@@ -188,9 +200,7 @@ void Connection::register_function(const char* name, int argument_count, int fla
 void Connection::call_function(sqlite3_context* context, int argument_count, sqlite3_value** arguments) {
   const auto& registered = *static_cast<RegisteredFunction*>(sqlite3_user_data(context));
   const bool has_succeeded = registered.connection->guard_callback([&] {
-    absl::InlinedVector<Value, 4> values;
-    for (sqlite3_value* argument : std::span(arguments, argument_count))
-      values.push_back(copy_value(argument));
+    auto values = copy_arguments(argument_count, arguments);
     set_function_result(context, registered.function({values.data(), values.size()}));
   });
   if (!has_succeeded) sqlite3_result_error_code(context, SQLITE_ERROR);
@@ -222,6 +232,11 @@ int Connection::authorize(void* connection, int code, const char* first_argument
 
 int Connection::report_progress(void* connection) {
   auto& self = *static_cast<Connection*>(connection);
+  const Duration now = read_coarse_clock();
+  if (!self.interrupt_check_due_at_) self.interrupt_check_due_at_ = now + kMaxTimeBetweenInterruptChecks;
+  if (++self.report_count_ < kReportsBetweenInterruptChecks && now < *self.interrupt_check_due_at_) return 0;
+  self.report_count_ = 0;
+  self.interrupt_check_due_at_ = now + kMaxTimeBetweenInterruptChecks;
   return self.guard_callback([&] { self.inputs_.check_interrupt(); }) ? 0 : 1;
 }
 

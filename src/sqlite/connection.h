@@ -124,6 +124,8 @@ class Connection {
   std::vector<std::string> written_tables_;
   std::vector<ColumnAccess>* accesses_ = nullptr;  // Set during list_nested_accesses.
   std::map<std::string, std::function<void()>> commit_checks_;
+  int report_count_ = 0;                            // Of progress, since the last interrupt check.
+  std::optional<Duration> interrupt_check_due_at_;  // Set by a transaction's first report.
   bool is_running_ddl_ = false;
   bool is_altering_table_ = false;
   bool has_run_ddl_ = false;

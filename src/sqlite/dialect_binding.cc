@@ -1,10 +1,7 @@
 #include "sqlite/dialect_binding.h"
 
-#include <absl/container/inlined_vector.h>
-
 #include "base/error.h"
 #include "dialect/functions/aggregates.h"
-#include "dialect/functions/call_host.h"
 #include "dialect/functions/collations.h"
 #include "dialect/functions/functions.h"
 #include "sqlite/memory_budget.h"
@@ -24,16 +21,11 @@ void delete_binding(void* binding) {
   delete static_cast<Binding*>(binding);
 }
 
-class SqliteCallHost final : public CallHost {
-  void reserve_bytes(size_t byte_count) override { MemoryBudget::reserve_bytes(byte_count); }
-};
-
 // No exception may cross SQLite's frames.
 template <typename Body>
 void guard_call(sqlite3_context* context, Body body) noexcept {
   const auto& binding = *static_cast<Binding*>(sqlite3_user_data(context));
   try {
-    const SqliteCallHost host;
     body(binding);
   } catch (const std::exception& error) {
     if (binding.exception != nullptr) keep_current_exception(*binding.exception);
@@ -42,12 +34,6 @@ void guard_call(sqlite3_context* context, Body body) noexcept {
     if (binding.exception != nullptr) keep_current_exception(*binding.exception);
     sqlite3_result_error_code(context, SQLITE_ERROR);
   }
-}
-
-absl::InlinedVector<Value, 5> copy_arguments(int argument_count, sqlite3_value** arguments) {
-  absl::InlinedVector<Value, 5> values;
-  for (sqlite3_value* argument : std::span(arguments, argument_count)) values.push_back(copy_value(argument));
-  return values;
 }
 
 void call_scalar(sqlite3_context* context, int argument_count, sqlite3_value** arguments) {
@@ -64,11 +50,16 @@ void check_bigint(sqlite3_context* context, int argument_count, sqlite3_value** 
   sqlite3_result_int64(context, sqlite3_value_int64(*arguments));
 }
 
+struct AggregateState {
+  std::unique_ptr<Aggregate> aggregate;
+  MemoryBudget::Charge charge;
+};
+
 // The state lives until finish_aggregate, which SQLite also calls after an error.
-Aggregate& get_state(sqlite3_context* context, const Binding& binding) {
-  auto** state = static_cast<Aggregate**>(sqlite3_aggregate_context(context, sizeof(Aggregate*)));
+AggregateState& get_state(sqlite3_context* context, const Binding& binding) {
+  auto** state = static_cast<AggregateState**>(sqlite3_aggregate_context(context, sizeof(AggregateState*)));
   if (state == nullptr) throw std::bad_alloc();
-  if (*state == nullptr) *state = binding.create_state().release();
+  if (*state == nullptr) *state = new AggregateState{binding.create_state()};
   return **state;
 }
 
@@ -76,20 +67,22 @@ template <void (Aggregate::*step)(std::span<Value>)>
 void step_aggregate(sqlite3_context* context, int argument_count, sqlite3_value** arguments) {
   guard_call(context, [&](const Binding& binding) {
     auto values = copy_arguments(argument_count, arguments);
-    (get_state(context, binding).*step)(values);
+    AggregateState& state = get_state(context, binding);
+    (*state.aggregate.*step)(values);
+    state.charge.set_bytes(state.aggregate->get_held_bytes());
   });
 }
 
 void read_aggregate(sqlite3_context* context) {
   guard_call(context, [&](const Binding& binding) {
-    set_function_result(context, get_state(context, binding).compute_result());
+    set_function_result(context, get_state(context, binding).aggregate->compute_result());
   });
 }
 
 void finish_aggregate(sqlite3_context* context) {
   guard_call(context, [&](const Binding& binding) {
-    const std::unique_ptr<Aggregate> state(&get_state(context, binding));
-    set_function_result(context, state->compute_result());
+    const std::unique_ptr<AggregateState> state(&get_state(context, binding));
+    set_function_result(context, state->aggregate->compute_result());
   });
 }
 

@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "sqlite/memory_budget.h"
 #include "sqlite/nondeterministic_error.h"
 
 namespace quorate::sql {
@@ -66,7 +67,7 @@ void Inputs::fill_random_bytes(std::span<uint8_t> output) {
 int64_t Inputs::draw_sequence_value(std::string_view name) {
   if (const std::optional<int64_t> replayed = take_replayed_value(name)) return *replayed;
   const int64_t value = call_external([&] { return environment_->draw_sequence_value(name); });
-  if (recording_) recording_->sequence_values.push_back({std::string(name), value});
+  if (recording_) record_value({std::string(name), value});
   return value;
 }
 
@@ -75,13 +76,12 @@ SequenceRange Inputs::discard_cached_values(std::string_view name) {
 }
 
 void Inputs::record_value(SequenceValue value) {
+  MemoryBudget::charge_bytes(sizeof value + value.sequence_name.size());
   recording_->sequence_values.push_back(std::move(value));
 }
 
 void Inputs::record_choice(std::string_view key, Choice choice) {
-  if (recording_)
-    recording_->sequence_values.push_back(
-        {make_choice_name(key), choice.is_drawn ? -choice.value : choice.value});
+  if (recording_) record_value({make_choice_name(key), choice.is_drawn ? -choice.value : choice.value});
 }
 
 std::optional<Inputs::Choice> Inputs::take_choice(std::string_view key) {

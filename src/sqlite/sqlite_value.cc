@@ -2,6 +2,8 @@
 
 #include "base/sqlstate.h"
 #include "base/types.h"
+#include "dialect/memory_size.h"
+#include "sqlite/memory_budget.h"
 #include "sqlite/sqlite_error.h"
 
 namespace quorate::sql {
@@ -28,6 +30,16 @@ Value copy_value(sqlite3_value* value) {
     default:
       return Null();
   }
+}
+
+absl::InlinedVector<Value, 5> copy_arguments(int argument_count, sqlite3_value** arguments) {
+  absl::InlinedVector<Value, 5> values;
+  size_t byte_count = 0;
+  for (sqlite3_value* argument : std::span(arguments, argument_count)) {
+    byte_count += count_content_bytes({&values.emplace_back(copy_value(argument)), 1});
+    if (byte_count > MemoryLease::kFreeBytes) MemoryBudget::reserve_bytes(byte_count);
+  }
+  return values;
 }
 
 void bind_values(sqlite3_stmt* statement, std::span<const Value> values) {

@@ -1,4 +1,4 @@
-"""Caches count toward memory_limit, and a node serves again once the load that filled them has ended."""
+"""Caches and copies count toward memory_limit, and a node serves again once the load has ended."""
 
 import contextlib
 from concurrent.futures import ThreadPoolExecutor
@@ -7,7 +7,7 @@ import psycopg
 import pytest
 
 from support.processes import get_peak_memory_bytes, has_sanitizer
-from support.sql import make_series
+from support.sql import expect_sqlstate, make_series
 from support.waiting import wait_until
 
 LIMIT_MIB = 256
@@ -83,3 +83,19 @@ def test_temporary_tables_spill_to_files(node):
     node.query(f"CREATE TABLE notes AS SELECT printf('%0100d', i) AS note FROM ({make_series(row_count)})")
     counts = ", ".join(f"count(DISTINCT note || '{index}')" for index in range(140))
     assert node.query(f"SELECT {counts} FROM notes") == [(row_count,) * 140]
+
+
+LARGE_TEXT = "printf('%.*c', 5000000, 'x')"
+OVERSIZED_QUERIES = {
+    "arguments": f"SELECT length(concat({', '.join(['t'] * 100)})) FROM texts",
+    "star_columns": f"SELECT 1 IN ({', '.join(['(SELECT 1 FROM (SELECT * FROM wide) q)'] * 3000)})",
+    "recorded_draws": f"SELECT count(nextval('texts_id_seq')) FROM ({make_series(6_000_000)})",
+}
+
+
+@pytest.mark.parametrize("name", OVERSIZED_QUERIES)
+def test_statement_past_its_working_memory(node, name):
+    node.query("CREATE TABLE wide (" + ", ".join(f"c{index} INTEGER" for index in range(1000)) + ");"
+               f"CREATE TABLE texts (id SERIAL, t TEXT); INSERT INTO texts (t) VALUES ({LARGE_TEXT})")
+    with node.connect(autocommit=False) as connection, expect_sqlstate("54000"):
+        connection.execute(OVERSIZED_QUERIES[name])

@@ -10,6 +10,7 @@
 #include "base/limits.h"
 #include "base/sqlstate.h"
 #include "dialect/functions/arguments.h"
+#include "dialect/memory_size.h"
 #include "dialect/types/decimal.h"
 
 namespace quorate::sql {
@@ -72,6 +73,8 @@ class FloatSum final : public Aggregate {
     return statistic == Statistic::kAverage ? *total_ / static_cast<double>(row_count_) : *total_;
   }
 
+  size_t get_held_bytes() const override { return frame_.size() * sizeof(double); }
+
  private:
   // The sum of -0 alone is -0, and its average is 0.
   static constexpr double kEmptyTotal = statistic == Statistic::kSum ? -0.0 : 0.0;
@@ -104,6 +107,7 @@ class WindowConcatenation final : public Aggregate {
   }
 
   Value compute_result() override { return value_offsets_.empty() ? Value() : text_; }
+  size_t get_held_bytes() const override { return text_.capacity() + value_offsets_.size() * sizeof(size_t); }
 
  private:
   // Removes what precedes the frame's first value.
@@ -129,6 +133,7 @@ class SingleValue final : public Aggregate {
   }
   void remove_row(Arguments /*arguments*/) override { value_.reset(); }
   Value compute_result() override { return value_.value_or(Null()); }
+  size_t get_held_bytes() const override { return value_ ? count_content_bytes({&*value_, 1}) : 0; }
 
  private:
   std::optional<Value> value_;

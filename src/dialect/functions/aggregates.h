@@ -17,6 +17,8 @@ class Aggregate {
   // Removes the oldest row from a frame. `arguments` are those with which it was added.
   virtual void remove_row(std::span<Value> arguments) = 0;
   virtual Value compute_result() = 0;
+  // The memory that grows with the rows or their size.
+  virtual size_t get_held_bytes() const { return 0; }
 };
 
 struct AggregateFunction {

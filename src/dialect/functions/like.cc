@@ -3,12 +3,15 @@
 #include "base/error.h"
 #include "base/limits.h"
 #include "base/sqlstate.h"
+#include "dialect/execution_host.h"
 #include "dialect/functions/patterns.h"
 #include "dialect/functions/text.h"
 #include "dialect/syntax/ascii.h"
 
 namespace quorate::sql {
 namespace {
+
+constexpr uint64_t kStepsBetweenInterruptChecks = 1 << 19;
 
 struct PatternElement {
   enum class Kind { kLiteral, kAnyCharacter, kAnySequence, kTrailingEscape };
@@ -45,6 +48,7 @@ bool match_like(std::string_view subject, const LikePattern& pattern) {
       throw SqlException(sqlstate::kProgramLimitExceeded,
                          fmt::format("LIKE exceeds the limit of {} comparisons for one value", step_count));
     }
+    if ((step_count + 1) % kStepsBetweenInterruptChecks == 0) ExecutionHost::check_interrupt();
     if (!rest.empty()) {
       const PatternElement element = read_element(rest, pattern.escape);
       if (element.kind == kTrailingEscape)

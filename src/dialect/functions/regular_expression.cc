@@ -13,7 +13,7 @@
 #include "base/lru_cache.h"
 #include "base/memory/memory_shares.h"
 #include "base/sqlstate.h"
-#include "dialect/functions/call_host.h"
+#include "dialect/execution_host.h"
 #include "dialect/functions/patterns.h"
 #include "dialect/functions/text.h"
 #include "dialect/syntax/ascii.h"
@@ -293,7 +293,7 @@ std::shared_ptr<CompiledPattern> compile_pattern(std::string_view pattern, bool 
   if (auto cached = cache.find_pattern({{pattern.data(), pattern.size()}, ignores_case, is_subject_ascii})) {
     // The match keeps the program alive after its eviction.
     if (cached->program->options().max_mem() > int64_t{kSmallProgramBytes})
-      CallHost::reserve_memory(cached->get_max_bytes());
+      ExecutionHost::reserve_memory(cached->get_max_bytes());
     return cached;
   }
   if (pattern.size() > limits::kMaxPatternBytes) {
@@ -307,7 +307,7 @@ std::shared_ptr<CompiledPattern> compile_pattern(std::string_view pattern, bool 
   if (translation.size() < kSmallProgramBytes / 8) program = compile_program(translation, kSmallProgramBytes);
   // A program that fills its memory leaves none for the automaton, and matches slowly.
   if (program == nullptr || !program->ok() || program->ProgramSize() > kMaxSmallInstructionCount) {
-    CallHost::reserve_memory(kLargeCompilationBytes);
+    ExecutionHost::reserve_memory(kLargeCompilationBytes);
     program = compile_program(translation, limits::kMaxRegularExpressionBytes);
   }
   // RE2's message ends with a part of the translation.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/sqlstate.h"
+#include "dialect/execution_host.h"
 #include "dialect/syntax/parser.h"
 
 namespace quorate::sql {
@@ -10,6 +11,7 @@ namespace {
 
 // A large statement may still read its common tables a few times.
 constexpr size_t kFreeCopyCount = 4;
+constexpr size_t kStarColumnsBetweenChecks = 2048;
 
 }  // namespace
 
@@ -18,6 +20,13 @@ ExpansionMeter::Level::Level(ExpansionMeter& meter, const Expansion& size)
   ++meter.written_node_count_;
   meter.add_copy(size);
   meter.depth_ += size.depth;
+}
+
+void ExpansionMeter::add_star_column(size_t name_bytes) {
+  star_column_bytes_ += sizeof(Expression) + 2 * name_bytes;
+  if (++star_column_count_ % kStarColumnsBetweenChecks != 0) return;
+  ExecutionHost::reserve_memory(star_column_bytes_);
+  ExecutionHost::check_interrupt();
 }
 
 void ExpansionMeter::add_copy(const Expansion& definition) {

@@ -33,6 +33,9 @@ class ExpansionMeter {
   // Counts a copy of a definition below the current level.
   void add_copy(const Expansion& definition);
 
+  // Reserves working memory for a column that a * stands for. Throws bad_alloc.
+  void add_star_column(size_t name_bytes);
+
   // Returns the expansion of what `resolve` visits.
   template <typename Function>
   Expansion measure_part(Function resolve) {
@@ -55,6 +58,8 @@ class ExpansionMeter {
   Expansion total_;
   size_t depth_ = 0;
   size_t written_node_count_ = 0;
+  size_t star_column_count_ = 0;
+  size_t star_column_bytes_ = 0;
 };
 
 }  // namespace quorate::sql

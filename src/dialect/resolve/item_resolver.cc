@@ -50,6 +50,7 @@ void Resolver::expand_star(ResultItem& item, const Scope& scope, std::vector<Out
     if (item.name ? !equals_ignoring_case(*item.name, source.name) : source.needs_qualifier) continue;
     for (const ResolvedColumn& column : source.columns) {
       if (column.is_hidden || (column.is_merged && !item.name)) continue;
+      expansion_.add_star_column(source.name.size() + column.name.size());
       Expression& reference = make_placeholder({}, source.format_reference(column));
       refer_to_column(reference, {&scope, &source, &column});
       outputs.push_back({column.name, &reference, &item, column.expansion,

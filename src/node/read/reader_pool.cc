@@ -132,6 +132,12 @@ class ReaderPool::Transaction final : public LocalTransaction, private sql::Envi
               "retry_after_ms=1000"});
   }
 
+  // Throws if the statement has been cancelled or has timed out.
+  void check_deadline(TimePoint now) const {
+    if (std::optional<Error> error = poll_interrupt(interrupt_, now)) throw SqlException(std::move(*error));
+    execution::check_default_time_limit(interrupt_.deadline, now - statement_started_at_);
+  }
+
   // Returns nullopt if the working memory pool is full.
   static std::optional<sql::StatementResult> try_statement(StatementFunction run) {
     const sql::MemoryBudget::Preemptible preemptible;
@@ -180,7 +186,13 @@ class ReaderPool::Transaction final : public LocalTransaction, private sql::Envi
 
   int64_t get_time_us() override { return get_wall_time_us(); }
   sql::RandomSeed get_random_seed() override { return execution::generate_random_seed(); }
-  int64_t draw_sequence_value(std::string_view name) override { return pool_.sequences_.draw_value(name); }
+  int64_t draw_sequence_value(std::string_view name) override {
+    return pool_.sequences_.draw_value(name, [this] {
+      const TimePoint now = Clock::now();
+      check_deadline(now);
+      require_permit(now);
+    });
+  }
   sql::SequenceRange discard_cached_values(std::string_view name) override {
     return pool_.sequences_.discard_values(name);
   }
@@ -192,8 +204,7 @@ class ReaderPool::Transaction final : public LocalTransaction, private sql::Envi
   void check_interrupt() override {
     execution::WorkerPool::report_progress();
     const TimePoint now = Clock::now();
-    if (std::optional<Error> error = poll_interrupt(interrupt_, now)) throw SqlException(std::move(*error));
-    execution::check_default_time_limit(interrupt_.deadline, now - statement_started_at_);
+    check_deadline(now);
     if (sql::MemoryBudget::is_preempted()) throw make_pool_exhausted_error();
     const TimePoint started_at = is_read() ? opened_at_ : statement_started_at_;
     if (++check_count_ >= kSlowCheckCount && now - started_at > kSlowDuration) require_permit(now);

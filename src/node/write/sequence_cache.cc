@@ -1,5 +1,7 @@
 #include "node/write/sequence_cache.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "base/sqlstate.h"
@@ -12,6 +14,7 @@ namespace {
 constexpr int64_t kMinBlockSize = 32;
 constexpr int64_t kMaxBlockSize = 65'536;
 constexpr Duration kBlockLifetime = std::chrono::seconds(1);
+constexpr Duration kInterruptCheckInterval = std::chrono::milliseconds(20);
 
 // A bulk insert uses up each block at once and then waits for a commit, so its blocks grow faster.
 int64_t choose_block_size(int64_t previous_size, Duration previous_lifetime) {
@@ -23,7 +26,7 @@ int64_t choose_block_size(int64_t previous_size, Duration previous_lifetime) {
 
 }  // namespace
 
-int64_t SequenceCache::draw_value(std::string_view name) {
+int64_t SequenceCache::draw_value(std::string_view name, absl::FunctionRef<void()> check_interrupt) {
   std::unique_lock lock(mutex_);
   auto found = sequences_.find(name);
   if (found == sequences_.end()) found = sequences_.emplace(name, Sequence{}).first;
@@ -34,8 +37,13 @@ int64_t SequenceCache::draw_value(std::string_view name) {
     if (!sequence.is_reserving && sequence.error) throw SqlException(*sequence.error);
     reserve_block(name, sequence, lock);
     execution::WorkerPool::report_blocking(true);
-    reservation_ended_.wait(lock, [&] { return !sequence.is_reserving || !sequence.ranges.empty(); });
-    execution::WorkerPool::report_blocking(false);
+    const absl::Cleanup end_blocking = [] { execution::WorkerPool::report_blocking(false); };
+    while (!reservation_ended_.wait_for(lock, kInterruptCheckInterval,
+                                        [&] { return !sequence.is_reserving || !sequence.ranges.empty(); })) {
+      lock.unlock();
+      check_interrupt();
+      lock.lock();
+    }
   }
   --sequence.available_count;
   Range& range = sequence.ranges.front();

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <condition_variable>
 #include <deque>
 #include <functional>
@@ -21,8 +23,9 @@ class SequenceCache {
   explicit SequenceCache(SubmitReservation submit_reservation)
       : submit_reservation_(std::move(submit_reservation)) {}
 
-  // Blocks while a reservation commits. Throws SqlException if it fails.
-  int64_t draw_value(std::string_view name);
+  // Blocks while a reservation commits. Throws SqlException if it fails. `check_interrupt` is called
+  // regularly during the wait, and may throw.
+  int64_t draw_value(std::string_view name, absl::FunctionRef<void()> check_interrupt);
   // See Environment::discard_cached_values.
   sql::SequenceRange discard_values(std::string_view name);
 

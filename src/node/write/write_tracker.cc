@@ -17,6 +17,8 @@ constexpr Duration kRetryDelayWhenFull = std::chrono::milliseconds(200);
 // Retries can join only writes this old, so that writes of normal latency pay nothing for the index.
 constexpr Duration kMinJoinedWriteAge = std::chrono::milliseconds(70);
 constexpr uint64_t kSampledWriteInterval = 16;
+constexpr size_t kMaxSmallWriteBytes = 16 * kKiB;
+constexpr size_t kMaxLightWriteCount = 4;
 
 Error make_no_master_error() {
   return {sqlstate::kCannotConnectNow, "this node has no master with a quorum, or is catching up"};
@@ -32,7 +34,7 @@ void WriteTracker::submit(SubmittedWrite write, TimePoint now) {
   if (masterless_since_ && now - *masterless_since_ > limits::kMaxMasterWait) {
     return deliver_outcome(write, {.result = {.error = make_no_master_error()}});
   }
-  if (outstanding_bytes_ >= get_memory_shares().outstanding_write_bytes) {
+  if (!has_room(write)) {
     return deliver_outcome(write, {.result = {.error = make_busy_error(kRetryDelayWhenFull)}});
   }
   // Only its position in the master's queue makes a retry execute before its connection's next write.
@@ -42,9 +44,22 @@ void WriteTracker::submit(SubmittedWrite write, TimePoint now) {
   if (!retries_.try_join(write)) track_write(std::move(write));
 }
 
+// Deep pipelines may fill the share, so a light connection's small write may pass it. Each priority may go
+// further than the one below it.
+bool WriteTracker::has_room(const SubmittedWrite& write) const {
+  const size_t share_bytes = get_memory_shares().outstanding_write_bytes;
+  if (outstanding_bytes_ < share_bytes) return true;
+  const auto connection = numbers_by_connection_.find(write.connection_id);
+  const size_t write_count = connection == numbers_by_connection_.end() ? 0 : connection->second.size();
+  return write.work.size() <= kMaxSmallWriteBytes && write_count < kMaxLightWriteCount &&
+         small_write_bytes_ <
+             share_bytes + share_bytes / get_weight(Priority::kHigh) * get_weight(write.priority);
+}
+
 void WriteTracker::track_write(SubmittedWrite write) {
   const uint64_t number = ++last_number_;
   outstanding_bytes_ += write.work.size();
+  if (write.work.size() <= kMaxSmallWriteBytes) small_write_bytes_ += write.work.size();
   numbers_by_connection_[write.connection_id].insert(number);
   if (write.deadline != TimePoint::max()) deadlines_.emplace(write.deadline, number);
   writes_.emplace_hint(writes_.end(), number, std::make_unique<TrackedWrite>(TrackedWrite{std::move(write)}));
@@ -200,6 +215,7 @@ void WriteTracker::finish(WriteMap::iterator position, WriteOutcome outcome) {
   SubmittedWrite& request = write->request;
   writes_.erase(position);
   outstanding_bytes_ -= request.work.size();
+  if (request.work.size() <= kMaxSmallWriteBytes) small_write_bytes_ -= request.work.size();
   deadlines_.erase({request.deadline, number});
   const auto connection = numbers_by_connection_.find(request.connection_id);
   connection->second.erase(number);

@@ -57,6 +57,7 @@ class WriteTracker {
   };
   using WriteMap = absl::btree_map<uint64_t, std::unique_ptr<TrackedWrite>>;
 
+  bool has_room(const SubmittedWrite& write) const;
   void track_write(SubmittedWrite write);
   void index_slow_writes(TimePoint now);
   void set_deadline(uint64_t number, TrackedWrite& write, TimePoint deadline);
@@ -79,6 +80,7 @@ class WriteTracker {
   absl::btree_set<std::pair<TimePoint, uint64_t>> deadlines_;
   std::deque<execution::OwnResult> uncommitted_results_;
   size_t outstanding_bytes_ = 0;
+  size_t small_write_bytes_ = 0;  // The part of `outstanding_bytes_` that small writes take.
 
   Admission admission_;
   RetryTable retries_;

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "base/limits.h"
+#include "base/memory/memory_shares.h"
 
 namespace quorate::node {
 namespace {
@@ -61,6 +62,15 @@ class WriteTrackerTest : public testing::Test {
                         },
                         now_};
 };
+
+TEST_F(WriteTrackerTest, AdmitsLightConnectionWhilePipelinesFillTheShare) {
+  start_term(1);
+  const std::string large_work(get_memory_shares().outstanding_write_bytes, 'x');
+  submit({.connection_id = 1, .work = large_work});
+  submit({.connection_id = 2, .work = large_work});
+  for (int count = 0; count < 5; ++count) submit({.connection_id = 3, .work = "small"});
+  EXPECT_THAT(outcomes_, ElementsAre(Pair(2, "53000"), Pair(7, "53000")));
+}
 
 TEST_F(WriteTrackerTest, AnswersOnlyAfterCommit) {
   start_term(1);
