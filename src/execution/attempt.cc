@@ -1,5 +1,6 @@
 #include "execution/attempt.h"
 
+#include "sql/earlier_digests.h"
 #include "sql/executor.h"
 
 namespace quorate::execution {
@@ -47,6 +48,8 @@ Attempt::Attempt(storage::PageStore& page_store, const Work& work, EntryEnvironm
     records.request_horizon_ms = advance->time_ms;
   result = std::move(execution.result);
   std::copy_n(execution.digest.begin(), digest.size(), digest.begin());
+  if (execution.is_earlier_schema_change && !result.error)
+    failure_digests = sql::list_failure_digests(result);
 
   // A freed page needs no entry: every path to it goes through a written page.
   for (const storage::PageWrite& write : pages.written) write_set.push_back(write.number);
@@ -55,6 +58,12 @@ Attempt::Attempt(storage::PageStore& page_store, const Work& work, EntryEnvironm
     write_set.push_back(make_record_resource(write.key));
     write_set.push_back(make_record_kind_resource(write.key));
   }
+}
+
+bool Attempt::repeats_earlier_schema_change(const ShortDigest& logged_digest) const {
+  return !failure_digests.empty() && std::ranges::none_of(failure_digests, [&](const sql::Digest& failure) {
+    return std::equal(logged_digest.begin(), logged_digest.end(), failure.begin());
+  });
 }
 
 Attempt::~Attempt() {

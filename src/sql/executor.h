@@ -22,6 +22,7 @@ struct Execution {
   // To be applied even if `result` is an error: they then record a failed job or a refused request.
   std::vector<storage::RecordWrite> records;
   int64_t pending_job_delta = 0;
+  bool is_earlier_schema_change = false;  // See earlier_digests.h.
 };
 
 // Not thread-safe, but may move between threads.

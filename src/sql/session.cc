@@ -296,6 +296,7 @@ void Session::roll_back_pages() {
 Execution Session::finish_execution(CommandResult result) {
   Execution execution{.result = std::move(result),
                       .pending_job_delta = context_.records.get_pending_job_delta()};
+  execution.is_earlier_schema_change = context_.is_from_earlier_release && context_.connection.has_run_ddl();
   execution.records = context_.records.take_writes();
   execution.pages = call_external([&] { return pages_->take_changes(); });
   execution.pages.changes_schema |= context_.connection.has_run_ddl() && !execution.pages.written.empty();

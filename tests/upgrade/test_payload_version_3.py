@@ -49,3 +49,7 @@ def test_backup_and_archive_keep_their_answers(deploy, tmp_path, has_archive):
 def test_write_that_one_site_has_lost_survives_the_upgrade(start_fixture, version):
     for node in start_fixture(f"rolled_back_cluster_{version}").nodes:
         assert node.query("SELECT * FROM names") == [("acknowledged",)]
+
+
+def test_log_with_schema_changes_is_replayed(start_fixture):
+    assert start_fixture("schema_changes_3").nodes[0].query("SELECT * FROM upper_names") == [("ANN",)]

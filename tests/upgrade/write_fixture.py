@@ -47,6 +47,21 @@ def write_crashed_nodes(deployment: Deployment) -> list[Path]:
     return [node.data_directory for node in deployment.nodes]
 
 
+def write_schema_changes(deployment: Deployment) -> list[Path]:
+    """The checkpoint is followed by definitions whose translation later releases have changed."""
+    [node] = deployment.nodes
+    deployment.run_command("verify")  # It checkpoints.
+    for statement in ["CREATE TABLE names (name TEXT)", "CREATE TABLE copies (name TEXT)",
+                      "CREATE VIEW upper_names AS SELECT upper(name) AS name FROM copies WHERE name > 'a'",
+                      "CREATE TRIGGER copy_name AFTER INSERT ON names BEGIN "
+                      "INSERT INTO copies SELECT name FROM names WHERE name = new.name; END",
+                      "CREATE INDEX names_by_name ON names (name)", "INSERT INTO names VALUES ('ann')",
+                      "CREATE USER clerk", "DROP USER clerk"]:
+        node.query(statement)
+    deployment.kill_node(node)
+    return [node.data_directory]
+
+
 def write_rolled_back_cluster(deployment: Deployment) -> list[Path]:
     """Only site a has the last acknowledged write: site c was down, and site b returns to earlier copies."""
     nodes = deployment.nodes
@@ -158,7 +173,7 @@ def write_random_node(deployment: Deployment) -> list[Path]:
 WRITERS: dict[str, Callable[[Deployment], list[Path]]] = {
     "stopped_node": write_stopped_node, "stopped_cluster": write_stopped_cluster,
     "crashed_cluster": write_crashed_nodes, "crashed_node": write_crashed_nodes,
-    "backup": write_backup, "changed_node": write_changed_node,
+    "backup": write_backup, "changed_node": write_changed_node, "schema_changes": write_schema_changes,
     "rolled_back_cluster": write_rolled_back_cluster, "deposed_cluster": write_deposed_cluster,
     "definitions_node": functools.partial(write_statements, UPGRADABLE_STATEMENTS),
     "refused_node": functools.partial(write_statements, REFUSED_STATEMENTS), "random_node": write_random_node,

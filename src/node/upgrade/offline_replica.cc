@@ -40,12 +40,16 @@ OfflineReplica::OfflineReplica(std::filesystem::path directory, std::function<vo
 void OfflineReplica::open_engine() {
   engine_.reset();
   if (!needs_migration_) upgrade_state(directory_);
-  engine_.emplace(get_posix_file_system(), Engine::Options{.directory = directory_,
-                                                           .page_cache_bytes = kPageCacheBytes,
-                                                           .record_cache_bytes = kRecordCacheBytes,
-                                                           .on_event = [] {},
-                                                           .on_applied = [](Index) {},
-                                                           .salvage = salvage_});
+  engine_.emplace(
+      get_posix_file_system(),
+      Engine::Options{.directory = directory_,
+                      .page_cache_bytes = kPageCacheBytes,
+                      .record_cache_bytes = kRecordCacheBytes,
+                      .on_event = [] {},
+                      .on_applied = [](Index) {},
+                      .salvage = salvage_,
+                      .accepts_new_translations =
+                          !needs_migration_ || initial_semantics_.version >= kFirstTypedPayloadVersion});
   position_ = replayed_position_ = engine_->get_replica().get_pages().get_checkpoint_metadata().position;
 }
 

@@ -1,0 +1,23 @@
+#include "sql/earlier_digests.h"
+
+#include <gmock/gmock.h>
+
+#include "testing/test_database.h"
+
+namespace quorate::sql {
+namespace {
+
+TEST(EarlierDigestsTest, ListHasTheDigestOfAFailureButNotThatOfTheSuccess) {
+  TestDatabase database;
+  const Command command{"admin", {{"CREATE TABLE other (a INT)"}, {"DROP TABLE t"}}};
+  const Execution failure = database.execute(command);
+  ASSERT_TRUE(failure.result.error);
+  database.run_all({"CREATE TABLE t (a INT)"});
+  const Execution success = database.execute(command);
+  ASSERT_FALSE(success.result.error);
+  EXPECT_THAT(list_failure_digests(success.result), testing::Contains(failure.digest));
+  EXPECT_THAT(list_failure_digests(success.result), testing::Not(testing::Contains(success.digest)));
+}
+
+}  // namespace
+}  // namespace quorate::sql
