@@ -272,6 +272,7 @@ ClusterConfig load_cluster_config(const std::filesystem::path& path) {
   read_sizes(root, config);
   config.nodes = read_nodes(root);
   read_placement(root, config);
+  config.marker_directory = std::filesystem::absolute(path).parent_path();
   return config;
 }
 

@@ -49,6 +49,7 @@ struct ClusterConfig {
   size_t log_retention_bytes = 4 * kGiB;  // Log kept for followers that fall behind.
   std::optional<std::chrono::seconds> request_id_retention;
   std::vector<NodeConfig> nodes;
+  std::filesystem::path marker_directory;  // See node::MemberMarker. By default that of the cluster file.
 
   // Throws ConfigError if no node has that name.
   const NodeConfig& get_node(std::string_view node_name) const;

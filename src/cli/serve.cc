@@ -28,6 +28,7 @@ struct ServeOptions {
   std::filesystem::path config_path;
   std::string node_name;
   std::filesystem::path data_directory;
+  std::filesystem::path marker_directory;
   std::filesystem::path peer_network_namespace;
 };
 
@@ -105,7 +106,8 @@ std::unique_ptr<node::Node> start_node(const ClusterConfig& config, const ServeO
 
 [[noreturn]] void run_node(const ServeOptions& options, char** arguments) {
   umask(S_IRWXG | S_IRWXO);  // RocksDB creates its files readable by all.
-  const ClusterConfig config = load_cluster_config(options.config_path);
+  ClusterConfig config = load_cluster_config(options.config_path);
+  if (!options.marker_directory.empty()) config.marker_directory = options.marker_directory;
   const NodeConfig& node_config = config.get_node(options.node_name);
   set_memory_limit(config.memory_limit_bytes);
   prctl(PR_SET_THP_DISABLE, config.memory_limit_bytes < kMinHugePageMemoryLimitBytes ? 1UL : 0UL, 0UL, 0UL,
@@ -153,6 +155,11 @@ void add_serve_command(CLI::App& app, char** arguments) {
   command.add_option("--node", options->node_name, "This node's name in the cluster file")->required();
   command.add_option("--data-dir", options->data_directory, "This node's data; created if it is missing")
       ->required();
+  command
+      .add_option(
+          "--marker-dir", options->marker_directory,
+          "Records that --data-dir has held data; on another disk. Default: the cluster file's directory")
+      ->check(CLI::ExistingDirectory);
   command.add_option("--peer-network-namespace", options->peer_network_namespace,
                      "Open the peer links in this network namespace, such as /run/netns/backbone");
   command.callback([options, arguments] { run_node(*options, arguments); });

@@ -9,8 +9,8 @@ namespace {
 constexpr int kIncarnationRandomBitCount = 32;
 
 bool detect_lost_commits(const InitialState& state) {
-  const bool has_held_commits = state.previous_cluster_id != ClusterId() ||
-                                (state.durable_state && state.durable_state->has_held_commits);
+  const bool has_held_commits =
+      state.has_member_marker || (state.durable_state && state.durable_state->has_held_commits);
   return state.has_lost_commits || (has_held_commits && state.log.end == LogPosition());
 }
 
@@ -33,7 +33,7 @@ Context::Context(Options core_options, const InitialState& state)
       self(make_node_id(options.node_name)),
       random(options.random_seed),
       had_lost_commits(detect_lost_commits(state)),
-      previous_cluster_id(state.previous_cluster_id),
+      has_member_marker(state.has_member_marker),
       durable(restore_durable_state(options, state)),
       log(options, state, output.actions) {}
 

@@ -53,8 +53,8 @@ struct Context {
 
   Output output;
   std::vector<Message> messages_to_self;
-  const bool had_lost_commits;          // At the start.
-  const ClusterId previous_cluster_id;  // See InitialState.
+  const bool had_lost_commits;   // At the start.
+  const bool has_member_marker;  // See InitialState.
   DurableState durable;
   LocalLog log;
   LogHealth log_health;

@@ -47,6 +47,9 @@ struct Core::Components {
         driver_time(now) {
     peers.set_peers({make_membership(context.options.nodes)});
     context.log.learn_commit(context.durable.committed_membership);
+    context.log.learn_commit(state.idle_commit);
+    // Otherwise recovery would wait for commits whose loss an operator has accepted.
+    context.log.forget_reported_commit();
   }
 
   void receive_message(NodeId from, Message message);
@@ -376,6 +379,10 @@ std::optional<NodeId> Core::get_master() const {
 
 Index Core::get_commit_index() const {
   return components_->context.log.get_commit_index();
+}
+
+LogPosition Core::get_committed() const {
+  return components_->context.log.get_committed();
 }
 
 Index Core::get_cluster_commit_index() const {

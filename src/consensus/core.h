@@ -75,6 +75,7 @@ class Core {
   Term get_term() const;
   std::optional<NodeId> get_master() const;  // Of get_term, while it is heard from.
   Index get_commit_index() const;
+  LogPosition get_committed() const;
   Index get_cluster_commit_index() const;  // The highest that any node has reported.
   Index get_flushed_index() const;
   ClusterId get_cluster_id() const;

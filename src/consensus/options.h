@@ -59,8 +59,8 @@ struct InitialState {
   bool has_lost_commits = false;
   bool has_installed_snapshot = false;  // At this start.
   std::optional<RestartState> restart_state;
-  // The cluster whose data the directory has held, by a record outside it. 0 if there is no such record.
-  ClusterId previous_cluster_id;
+  bool has_member_marker = false;  // A record outside the directory shows that it has held commits.
+  LogPosition idle_commit;         // A commit that the log may not record, or that it lacks.
   // As storage::Log reports it. An empty log starts and ends at the checkpoint.
   LogShape log;
   // The last kMembership batch that the checkpoint covers, if any, then all later ones of the log.

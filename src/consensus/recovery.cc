@@ -187,6 +187,11 @@ std::optional<std::string> Recovery::get_wait_reason() const {
            "file; "
            "install the current cluster file, or stop that cluster to form a new one";
   }
+  if (silent_names.empty() && context_.has_member_marker && context_.durable.cluster_id == ClusterId()) {
+    return "its data directory is empty, but has held a cluster's data; mount its disk or restore a backup, "
+           "or "
+           "delete every node's *.member file and restart to form a new cluster";
+  }
   if (silent_names.empty() && !damaged_names.empty()) {
     return fmt::format(
         "{} lost data, and too few voters have an intact copy; restore a backup, or see has_lost_commits in "

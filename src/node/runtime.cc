@@ -112,6 +112,7 @@ void Runtime::poll(TimePoint now) {
   if (now < next_sample_at_) return;
   next_sample_at_ = now + kSampleInterval;
   if (consensus_) consensus_->trim_log();
+  if (consensus_) record_commits(now);
   expire_requests(now);
   sample_status(now);
   if (self_.is_voter) writes_.report_preparations(engine_.list_slow_preparations());
@@ -125,6 +126,13 @@ void Runtime::continue_replay() {
   state.has_lost_data = directory_.has_lost_data();
   state.has_lost_commits = directory_.has_lost_commits();
   state.has_installed_snapshot = directory_.has_installed_snapshot();
+  state.idle_commit = idle_commit_file_.read_position();
+  if (const auto marker = member_marker_.find_file()) {
+    state.has_member_marker = true;
+    if (state.log.end == LogPosition())
+      spdlog::info("the data directory is empty, but {} exists, so this node forms no new cluster",
+                   marker->string());
+  }
   spdlog::info("replayed the log to index {}", engine_.get_replica().get_installed_index());
   consensus_.emplace(
       ConsensusDriver::Parts{config_, self_, network_, disk_, directory_, log_, engine_, transport_, writes_,
@@ -182,6 +190,15 @@ void Runtime::set_can_serve_reads(bool can_serve) {
                                            engine_.get_replica().get_first_consistent_index()));
   directory_.clear_commit_loss();
   remove_recovered_files();
+}
+
+void Runtime::record_commits(TimePoint now) {
+  const consensus::Core& core = consensus_->get_core();
+  idle_commit_file_.sample_position(core.get_committed(), now);
+  // With a marker and an empty log, a crash would block the cluster's formation.
+  if (std::min(core.get_commit_index(), core.get_flushed_index()) > Index() &&
+      !std::exchange(has_posted_member_marker_, true))
+    boost::asio::post(disk_, [this] { member_marker_.create_file(); });
 }
 
 void Runtime::remove_recovered_files() {

@@ -4,7 +4,9 @@
 
 #include "node/client_gateway.h"
 #include "node/consensus_driver.h"
+#include "node/idle_commit_file.h"
 #include "node/log_replay.h"
+#include "node/member_marker.h"
 #include "node/memory_guard.h"
 #include "node/rpc_endpoint.h"
 #include "node/snapshot/snapshot_fetcher.h"
@@ -34,6 +36,7 @@ class Runtime {
   void expire_requests(TimePoint now);
   void sample_status(TimePoint now);
   void set_can_serve_reads(bool can_serve);
+  void record_commits(TimePoint now);
   void remove_recovered_files();
   void request_read_index();
   void receive_message(NodeId peer, transport::Channel channel, std::string_view message);
@@ -61,6 +64,10 @@ class Runtime {
   ReadBarrier reads_;
   LagDetector lag_;
   VoteGate vote_gate_;
+  const MemberMarker member_marker_{config_, self_.name, directory_.get_log_path().parent_path()};
+  bool has_posted_member_marker_ = false;
+  IdleCommitFile idle_commit_file_{directory_.get_file_system(),
+                                   directory_.get_log_path().parent_path() / "committed", disk_};
 
   storage::Log log_;
   execution::Engine engine_;

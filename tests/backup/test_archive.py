@@ -131,6 +131,8 @@ def test_archiver_exits_if_its_cluster_is_replaced(deploy, tmp_path):
     assert any("archiving from" in line for line in process.stderr)
     deployment.kill_node(node)
     shutil.rmtree(node.data_directory)
+    for marker in deployment.config_file.parent.glob("*.member"):
+        marker.unlink()
     deployment.start_nodes()
     assert "start a new archive" in process.communicate(timeout=60)[1]
     assert process.returncode == 1

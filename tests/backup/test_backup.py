@@ -268,6 +268,8 @@ def test_copy_fails_if_its_cluster_is_replaced(deploy, tmp_path, command):
     process = start_slow_copy(deployment, command, tmp_path / "output")
     deployment.kill_node(node)
     shutil.rmtree(node.data_directory)
+    for marker in deployment.config_file.parent.glob("*.member"):
+        marker.unlink()
     deployment.start_nodes()
     assert "the data of node a1 was replaced" in process.communicate(timeout=120)[0]
     assert process.returncode == 1

@@ -334,8 +334,14 @@ void LocalCluster::restart_nodes(const std::string& target) {
 
 void LocalCluster::wipe_nodes(const std::string& target) {
   kill_nodes(target);
-  for (const std::string& node : get_node_names(target))
+  for (const std::string& node : get_node_names(target)) {
     std::filesystem::remove_all(get_data_directory(node));
+    for (const auto& entry : std::filesystem::directory_iterator(directory_)) {
+      const std::filesystem::path& path = entry.path();
+      if (path.extension() == ".member" && path.filename().string().starts_with(node + "-"))
+        std::filesystem::remove(path);
+    }
+  }
 }
 
 void LocalCluster::pause_nodes(const std::string& target) {
