@@ -31,7 +31,7 @@ std::string reserve_client_name(boost::asio::local::datagram_protocol::socket& r
 
 // The transport needs an address to listen on, which no node dials.
 ClusterClient::ClusterClient(const ClusterConfig& config)
-    : nodes_(config.nodes),
+    : config_(config),
       host_(
           config, {.name = reserve_client_name(name_reservation_), .peer_address = {"127.0.0.1", 0}},
           [](NodeId, std::string_view) -> std::string { throw DecodeError("a client serves no snapshot"); }) {
@@ -40,7 +40,7 @@ ClusterClient::ClusterClient(const ClusterConfig& config)
 std::optional<Source> ClusterClient::describe_node(const std::string& name) {
   for (Duration timeout = kFirstAttemptTimeout; timeout < kDescribeTimeout; timeout *= 2) {
     const TimePoint sent_at = Clock::now();
-    if (const auto state = host_.try_call(make_node_id(name), node::snapshot_protocol::Describe{}, timeout))
+    if (const auto state = host_.try_call(get_node_id(name), node::snapshot_protocol::Describe{}, timeout))
       return Source{name, *state, Clock::now() - sent_at};
   }
   return std::nullopt;
@@ -51,7 +51,7 @@ std::optional<Index> ClusterClient::find_read_index(const std::vector<Source>& s
   const node::snapshot_protocol::PollReadIndex request{std::uniform_int_distribution<uint64_t>(1)(random)};
   for (const TimePoint deadline = Clock::now() + timeout; Clock::now() < deadline;) {
     for (const Source& source : sources) {
-      if (const auto index = host_.try_call(make_node_id(source.name), request, kDescribeTimeout))
+      if (const auto index = host_.try_call(get_node_id(source.name), request, kDescribeTimeout))
         return index;
     }
     std::this_thread::sleep_for(kReadIndexPollInterval);
@@ -67,8 +67,8 @@ Index ClusterClient::get_read_index(const std::vector<Source>& sources) {
 }
 
 std::vector<Source> ClusterClient::describe_nodes() {
-  std::vector<std::future<std::optional<Source>>> replies(nodes_.size());
-  std::ranges::transform(nodes_, replies.begin(), [this](const NodeConfig& node) {
+  std::vector<std::future<std::optional<Source>>> replies(config_.nodes.size());
+  std::ranges::transform(config_.nodes, replies.begin(), [this](const NodeConfig& node) {
     return std::async(std::launch::async, &ClusterClient::describe_node, this, node.name);
   });
   std::vector<Source> sources;

@@ -32,14 +32,16 @@ class ClusterClient {
 
   node::SnapshotClient make_snapshot_client(const std::string& node_name,
                                             node::SnapshotClient::Options options = {}) {
-    return host_.make_snapshot_client(make_node_id(node_name), std::move(options));
+    return host_.make_snapshot_client(get_node_id(node_name), std::move(options));
   }
 
  private:
+  // Throws ConfigError if the cluster file lacks `name`.
+  NodeId get_node_id(const std::string& name) const { return make_node_id(config_.get_node(name)); }
   std::optional<Source> describe_node(const std::string& name);
   std::vector<Source> describe_nodes();
 
-  const std::vector<NodeConfig> nodes_;
+  const ClusterConfig config_;
   boost::asio::io_context reservation_context_;
   boost::asio::local::datagram_protocol::socket name_reservation_{reservation_context_};
   node::RpcHost host_;

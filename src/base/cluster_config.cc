@@ -5,6 +5,7 @@
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 #include <toml++/toml.h>
+#include <xxhash.h>
 
 #include <algorithm>
 #include <fstream>
@@ -300,6 +301,13 @@ Address parse_address(std::string_view text) {
 std::string format_address(const Address& address) {
   if (address.host.find(':') != std::string::npos) return fmt::format("[{}]:{}", address.host, address.port);
   return fmt::format("{}:{}", address.host, address.port);
+}
+
+// The upper half depends on the name alone, so that addresses do not change the order that breaks ties.
+NodeId make_node_id(const NodeConfig& node) {
+  const uint64_t name_hash = XXH3_64bits(node.name.data(), node.name.size());
+  const std::string address = format_address(node.peer_address);
+  return {name_hash >> 32 << 32 | XXH3_64bits_withSeed(address.data(), address.size(), name_hash) >> 32 | 1};
 }
 
 size_t parse_byte_size(std::string_view text) {

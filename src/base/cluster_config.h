@@ -30,9 +30,9 @@ struct NodeConfig {
   bool operator==(const NodeConfig&) const = default;
 };
 
-inline NodeId make_node_id(const NodeConfig& node) {
-  return make_node_id(node.name);
-}
+// Hashes the name and the peer address. A name can be added again for another host while the first still
+// runs, but only one process receives what is sent to an address.
+NodeId make_node_id(const NodeConfig& node);
 
 struct ClusterConfig {
   std::string name;

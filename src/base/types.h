@@ -36,10 +36,8 @@ struct StrongInteger {
 // Position of one command in the log. The first is 1; 0 names the empty database.
 using Index = StrongInteger<struct IndexTag>;
 using Term = StrongInteger<struct TermTag>;
-// Hash of a node's name; never 0.
+// See make_node_id; never 0.
 using NodeId = StrongInteger<struct NodeIdTag>;
-
-NodeId make_node_id(std::string_view name);
 
 // Times deadlines and pacing only. No promise depends on it.
 using Clock = std::chrono::steady_clock;

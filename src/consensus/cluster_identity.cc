@@ -14,11 +14,6 @@ bool ClusterIdentity::admit_message(NodeId from, const Message& message) {
   }
   const bool is_first_refusal = std::exchange(other_ids[from], id) != id;
   if (can_become(id, own_id)) return true;
-  // One peer may have been started on the wrong directory. A set that intersects every quorum is the cluster.
-  const bool is_prevailing = context_.get_quorum().is_blocked([&](NodeId voter) {
-    const auto entry = other_ids.find(voter);
-    return entry != other_ids.end() && entry->second == id;
-  });
 
   if (can_become(own_id, id)) {
     // A node with an intact disk and no final ID took part in the formation, and only missed the first
@@ -27,21 +22,36 @@ bool ClusterIdentity::admit_message(NodeId from, const Message& message) {
         !context_.durable.is_disk_suspect && context_.get_quorum().find_member(from) != nullptr;
     const bool is_in_own_log = context_.log.get_memberships().get_latest().cluster_id == id;
     const bool is_from_master = std::holds_alternative<Heartbeat>(message.body);
-    if (is_prevailing || is_founder || is_in_own_log || (is_from_master && is_vouched_for(id))) own_id = id;
+    if (is_prevailing(id) || is_founder || is_in_own_log || (is_from_master && is_vouched_for(id)))
+      own_id = id;
     return own_id == id;
   }
   if (!is_first_refusal) return false;
   const Member* member = context_.get_quorum().find_member(from);
   const std::string name = member != nullptr ? member->config.name : fmt::format("{:016x}", from);
   context_.output.actions.emplace_back(
-      is_prevailing ? Alarm{fmt::format("the data directory belongs to another cluster: its cluster ID is "
-                                        "{:016x}, but the peers have {:016x}",
-                                        own_id, id),
-                            /*is_fatal=*/true}
-                    : Alarm{fmt::format(R"(node "{}" belongs to another cluster: its cluster ID is {:016x}, )"
-                                        "but this node has {:016x}",
-                                        name, id, own_id)});
+      is_prevailing(id)
+          ? Alarm{fmt::format("the data directory belongs to another cluster: its cluster ID is "
+                              "{:016x}, but the peers have {:016x}",
+                              own_id, id),
+                  /*is_fatal=*/true}
+          : Alarm{fmt::format(R"(node "{}" belongs to another cluster: its cluster ID is {:016x}, )"
+                              "but this node has {:016x}",
+                              name, id, own_id)});
   return false;
+}
+
+// One peer may have been started on the wrong directory. A set that intersects every quorum is the cluster.
+bool ClusterIdentity::is_prevailing(ClusterId id) const {
+  const auto has_id = [&](NodeId voter) {
+    const auto entry = context_.other_cluster_ids.find(voter);
+    return entry != context_.other_cluster_ids.end() && entry->second == id;
+  };
+  const Quorum& quorum = context_.get_quorum();
+  // A directory from other hosts knows none of this node's peers.
+  return quorum.find_member(context_.self) != nullptr
+             ? quorum.is_blocked(has_id)
+             : Quorum({make_membership(context_.options.nodes)}).is_blocked(has_id);
 }
 
 // An earlier cluster may list this node too. So a node of this node's own list must have `id`, and none

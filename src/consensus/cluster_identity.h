@@ -13,6 +13,8 @@ class ClusterIdentity {
   bool admit_message(NodeId from, const Message& message);
 
  private:
+  // Whether the nodes that have `id` intersect every quorum.
+  bool is_prevailing(ClusterId id) const;
   // Whether a master's heartbeat suffices to adopt its `id`.
   bool is_vouched_for(ClusterId id) const;
 

@@ -30,7 +30,7 @@ DurableState restore_durable_state(const Options& options, const InitialState& s
 
 Context::Context(Options core_options, const InitialState& state)
     : options(std::move(core_options)),
-      self(make_node_id(options.node_name)),
+      self(make_node_id(options.get_own_config())),
       random(options.random_seed),
       had_lost_commits(detect_lost_commits(state)),
       has_member_marker(state.has_member_marker),

@@ -23,7 +23,7 @@ Options validate_options(Options options) {
   const Membership membership = make_membership(options.nodes);
   if (const auto error = find_membership_error(membership, options.allow_single_site))
     throw ConfigError(*error);
-  if (membership.find_member(make_node_id(options.node_name)) == nullptr) {
+  if (membership.find_member_by_name(options.node_name) == nullptr) {
     throw ConfigError(fmt::format(R"(the cluster has no node "{}")", options.node_name));
   }
   return options;

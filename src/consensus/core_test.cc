@@ -28,7 +28,7 @@ class CoreTest : public testing::Test {
   }
 
   void receive(const std::string& from, uint64_t term, MessageBody body, uint64_t incarnation = 1) {
-    core_->step(make_node_id(from), {ClusterId{7}, {incarnation}, {term}, std::move(body)});
+    core_->step(make_test_id(from), {ClusterId{7}, {incarnation}, {term}, std::move(body)});
     output_ = core_->take_output();
   }
 
@@ -42,7 +42,7 @@ class CoreTest : public testing::Test {
   }
 
   void receive_append(uint64_t term, uint64_t previous_term, std::vector<Batch> batches) {
-    receive("b1", term, Append{make_node_id("b1"), {previous_term}, std::move(batches)});
+    receive("b1", term, Append{make_test_id("b1"), {previous_term}, std::move(batches)});
   }
 
   void recover() {
@@ -109,7 +109,7 @@ class CoreTest : public testing::Test {
     return bodies;
   }
 
-  Index get_own_vote() const { return *core_->get_voted_index(make_node_id("a1")); }
+  Index get_own_vote() const { return *core_->get_voted_index(make_test_id("a1")); }
 
   TimePoint now_;
   std::optional<Core> core_;
@@ -141,7 +141,7 @@ TEST_F(CoreTest, VotesOnceInEachTermAfterThatOfItsRecovery) {
   EXPECT_THAT(get_sent<VoteGrant>(), IsEmpty());
   receive("b1", 2, request);
   EXPECT_THAT(get_sent<VoteGrant>(), SizeIs(1));
-  EXPECT_EQ(output_.durable_state->voted_for, make_node_id("b1"));
+  EXPECT_EQ(output_.durable_state->voted_for, make_test_id("b1"));
   receive("b2", 2, request);
   EXPECT_THAT(get_sent<VoteGrant>(), IsEmpty());
 }
@@ -154,7 +154,7 @@ TEST_F(CoreTest, RefusesACandidateWithAnOlderLog) {
 
 TEST_F(CoreTest, GrantOfAnEarlierIncarnationIsDropped) {
   start_election();
-  receive("b2", 2, VoteGrant{/*is_pre_vote=*/false, incarnation_, {{make_node_id("b1"), Incarnation{2}}}});
+  receive("b2", 2, VoteGrant{/*is_pre_vote=*/false, incarnation_, {{make_test_id("b1"), Incarnation{2}}}});
   EXPECT_EQ(core_->get_role(), Role::kCandidate);
   receive("c1", 2, VoteGrant{/*is_pre_vote=*/false, incarnation_});
   EXPECT_EQ(core_->get_role(), Role::kMaster);
@@ -198,7 +198,7 @@ TEST_F(CoreTest, AppendThatOvertakesAnotherWaitsForIt) {
 
 TEST_F(CoreTest, FollowerCommitsOnlyWhatMatchesTheMaster) {
   recover();
-  receive("b1", 2, Append{.master = make_node_id("b1"), .committed = make_position(3, 2)});
+  receive("b1", 2, Append{.master = make_test_id("b1"), .committed = make_position(3, 2)});
   receive("b1", 2, Heartbeat{.round = 1, .committed = make_position(3, 2)});
   EXPECT_EQ(core_->get_commit_index(), Index{1});
 }
@@ -214,10 +214,10 @@ TEST_F(CoreTest, MasterCommitsWithThreeRecoveredFollowers) {
 }
 
 TEST_F(CoreTest, FollowerSharesNoVoteBeforeItHasRecovered) {
-  const std::vector<NodeIncarnation> incarnations{{make_node_id("a1"), incarnation_},
-                                                  {make_node_id("a2"), {1}},
-                                                  {make_node_id("b1"), {1}},
-                                                  {make_node_id("b2"), {1}}};
+  const std::vector<NodeIncarnation> incarnations{{make_test_id("a1"), incarnation_},
+                                                  {make_test_id("a2"), {1}},
+                                                  {make_test_id("b1"), {1}},
+                                                  {make_test_id("b2"), {1}}};
   receive("b1", 1, Heartbeat{.round = 1, .incarnations = IncarnationList{1, incarnations}});
   EXPECT_THAT(get_sent<SharedVotes>(), IsEmpty());
   recover();
@@ -230,7 +230,7 @@ TEST_F(CoreTest, FollowerCommitsAnInheritedBatchOnlyWithTheTermsFirst) {
   for (const uint64_t index : {3, 4}) {
     EXPECT_EQ(core_->get_commit_index(), Index{1});
     for (const char* name : {"a2", "b1", "b2", "c1"})
-      receive(name, 2, SharedVotes{1, {{make_node_id(name), {index}}}});
+      receive(name, 2, SharedVotes{1, {{make_test_id(name), {index}}}});
   }
   EXPECT_EQ(core_->get_commit_index(), Index{4});
 }

@@ -16,7 +16,8 @@ LocalLog::LocalLog(const Options& options, const InitialState& state, std::vecto
       executed_index_(shape_.end.index),
       vote_bound_(shape_.end) {
   QUORATE_CHECK(shape_.start.index <= commit_index_ && commit_index_ <= shape_.end.index);
-  for (const Batch& batch : state.membership_batches) memberships_.append_batch(batch);
+  for (const Batch& batch : state.membership_batches)
+    memberships_.append_batch(batch, &options.get_own_config());
   memberships_.commit_through(commit_index_);
 }
 

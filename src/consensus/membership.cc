@@ -19,6 +19,12 @@ const Member* Membership::find_member(NodeId id) const {
   return member == members.end() ? nullptr : &*member;
 }
 
+const Member* Membership::find_member_by_name(std::string_view name) const {
+  const auto member =
+      std::ranges::find_if(members, [&](const Member& entry) { return entry.config.name == name; });
+  return member == members.end() ? nullptr : &*member;
+}
+
 bool Membership::has_voter(NodeId id) const {
   const Member* member = find_member(id);
   return member != nullptr && member->is_voter();
@@ -33,18 +39,27 @@ bool Membership::spans_two_sites() const {
 
 Membership make_membership(const std::vector<NodeConfig>& nodes) {
   Membership membership;
-  for (const NodeConfig& node : nodes) membership.members.push_back({make_node_id(node.name), node});
+  for (const NodeConfig& node : nodes) membership.members.push_back({make_node_id(node), node});
   std::ranges::sort(membership.members, {}, [](const Member& member) { return member.config.name; });
   return membership;
+}
+
+void readdress_sole_voter(Membership& membership, const NodeConfig& self) {
+  if (std::ranges::count_if(membership.members, &Member::is_voter) != 1) return;
+  Member& voter = *std::ranges::find_if(membership.members, &Member::is_voter);
+  if (voter.config.name != self.name) return;
+  voter.config.peer_address = self.peer_address;
+  voter.id = make_node_id(self);
 }
 
 std::optional<std::string> find_membership_error(const Membership& membership, bool allow_single_site) {
   if (membership.members.size() > limits::kMaxMemberCount) {
     return fmt::format("a cluster can have at most {} nodes", limits::kMaxMemberCount);
   }
-  std::set<NodeId> ids;
+  std::set<std::string_view> names;
   for (const Member& member : membership.members) {
-    if (!ids.insert(member.id).second) return fmt::format("node name \"{}\" is in use", member.config.name);
+    if (!names.insert(member.config.name).second)
+      return fmt::format("node name \"{}\" is in use", member.config.name);
   }
   if (std::ranges::none_of(membership.members, &Member::is_voter)) return "a cluster needs a voter";
   if (!allow_single_site && !membership.spans_two_sites()) {
@@ -70,7 +85,7 @@ Membership apply_change(Membership membership, const MembershipChange& change) {
   if (const auto* addition = std::get_if<AddNode>(&change)) {
     const NodeConfig& node = addition->config;
     members.insert(std::ranges::upper_bound(members, node.name, {}, get_name),
-                   {.id = make_node_id(node.name), .config = node, .is_learner = node.is_voter});
+                   {.id = make_node_id(node), .config = node, .is_learner = node.is_voter});
   } else {
     std::erase_if(members, [&](const Member& member) {
       return member.config.name == std::get<RemoveNode>(change).name;
@@ -93,6 +108,8 @@ MembershipRecord decode_membership_record(std::string_view payload) {
   }
   auto record = decoder.read<MembershipRecord>();
   if (!decoder.is_at_end()) throw DecodeError("membership record has trailing bytes");
+  // Earlier releases stored the hash of the name alone.
+  for (Member& member : record.membership.members) member.id = make_node_id(member.config);
   if (const auto error = find_membership_error(record.membership, /*allow_single_site=*/true)) {
     throw DecodeError("invalid membership record: " + *error);
   }

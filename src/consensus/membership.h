@@ -26,12 +26,17 @@ struct Membership {
 
   // Returns nullptr if `id` is not a member.
   const Member* find_member(NodeId id) const;
+  const Member* find_member_by_name(std::string_view name) const;
   bool has_voter(NodeId id) const;
   bool spans_two_sites() const;  // Whether its voters do.
   bool operator==(const Membership&) const = default;
 };
 
 Membership make_membership(const std::vector<NodeConfig>& nodes);
+
+// A sole voter cannot be removed and added again, so it takes its peer address from its cluster file. Does
+// nothing unless `self` names the only voter of `membership`.
+void readdress_sole_voter(Membership& membership, const NodeConfig& self);
 
 // Returns why no cluster may run with `membership`, or nullopt if one may.
 std::optional<std::string> find_membership_error(const Membership& membership, bool allow_single_site);

@@ -7,8 +7,9 @@ namespace quorate::consensus {
 MembershipLog::MembershipLog(Membership initial)
     : committed_{.membership = std::move(initial)}, quorum_({committed_.membership}) {}
 
-void MembershipLog::append_batch(const Batch& batch) {
+void MembershipLog::append_batch(const Batch& batch, const NodeConfig* self) {
   MembershipRecord record = decode_membership_record(*batch.payload);
+  if (self != nullptr) readdress_sole_voter(record.membership, *self);
   // The cluster's first record replaces this node's cluster file, which may have been written later.
   if (batch.first_index == Index{1}) committed_.membership = record.membership;
   pending_.push_back({get_end(batch), std::move(record)});

@@ -15,7 +15,8 @@ class MembershipLog {
   // `initial` applies until a record commits.
   explicit MembershipLog(Membership initial);
 
-  void append_batch(const Batch& batch);
+  // `self` is set for the batches that are on disk at the start: see readdress_sole_voter.
+  void append_batch(const Batch& batch, const NodeConfig* self = nullptr);
   void truncate_after(Index index);
   // Returns the dropped commands that the newly committed records name.
   std::vector<CommandDropped> commit_through(Index index);

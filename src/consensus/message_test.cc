@@ -48,7 +48,7 @@ TEST(MessageTest, RefusesAnotherVersion) {
 TEST(MessageTest, MutatedBytesDecodeOrThrowDecodeError) {
   const std::vector<std::string> samples{
       encode_append({make_commands(4, 6, 2), make_term_start(7, 3)}),
-      encode_body(SharedVotes{1, {{make_node_id("a1"), Index{4}}}}),
+      encode_body(SharedVotes{1, {{make_test_id("a1"), Index{4}}}}),
       encode_body(RecoveryReply{.memberships = {make_membership(make_six_nodes())}}),
       encode_body(FetchRequest{1, {make_position(5, 1), {make_position(7, 2)}, make_position(9, 2)}}),
       encode_body(Acknowledgement{.refusal = Refusal{make_position(5, 1), Index{4}}})};

@@ -1,6 +1,7 @@
 // What a core is started with.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <vector>
@@ -10,6 +11,9 @@
 namespace quorate::consensus {
 
 struct Options {
+  // `nodes` must list `node_name`.
+  const NodeConfig& get_own_config() const { return *std::ranges::find(nodes, node_name, &NodeConfig::name); }
+
   std::string node_name;
   std::vector<NodeConfig> nodes;  // Of the cluster file. The log's membership overrides them.
   bool allow_single_site = false;

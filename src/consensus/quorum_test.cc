@@ -50,7 +50,7 @@ TEST(QuorumTest, VotedIndexIsTheGreatestThatAQuorumHasReached) {
   std::map<NodeId, Index> votes;
   for (const auto& [name, index] :
        std::map<std::string, uint64_t>{{"a1", 9}, {"a2", 8}, {"a3", 7}, {"b1", 3}, {"c1", 5}}) {
-    votes[make_node_id(name)] = {index};
+    votes[make_test_id(name)] = {index};
   }
   const Quorum quorum({make_membership(make_nodes({"a1", "a2", "a3", "b1", "c1"}))});
   EXPECT_EQ(quorum.get_voted_index([&](NodeId id) { return votes.at(id); }), Index{5});

@@ -164,7 +164,15 @@ std::optional<std::string> Recovery::get_wait_reason() const {
   const bool is_target_reachable = target_ && !is_more_recent(*target_, get_most_recent_end());
   if (context_.is_recovered || is_target_reachable) return std::nullopt;
   const Membership& membership = get_memberships().back();
-  if (membership.find_member(context_.self) == nullptr) return "it has not been added to the cluster";
+  const Member* namesake = membership.find_member_by_name(context_.options.node_name);
+  if (namesake == nullptr) return "it has not been added to the cluster";
+  if (namesake->id != context_.self) {
+    return fmt::format(
+        "the member {} has the peer_address {}, not {}; to change an address, remove the node and add it "
+        "again",
+        namesake->config.name, format_address(namesake->config.peer_address),
+        format_address(context_.options.get_own_config().peer_address));
+  }
   std::vector<std::string> silent_names;
   std::vector<std::string> restored_names;
   std::vector<std::string> empty_names;

@@ -16,6 +16,10 @@ inline std::vector<NodeConfig> make_nodes(std::initializer_list<std::string> nam
   return nodes;
 }
 
+inline NodeId make_test_id(const std::string& name) {
+  return make_node_id({.name = name});
+}
+
 inline std::vector<NodeConfig> make_six_nodes() {
   return make_nodes({"a1", "a2", "b1", "b2", "c1", "c2"});
 }

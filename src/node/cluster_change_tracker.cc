@@ -19,10 +19,6 @@ constexpr Duration kRefusalRetryPeriod = std::chrono::seconds(2);
 // The core has abandoned a handover by then.
 constexpr Duration kTransferTimeout = std::chrono::seconds(2);
 
-const Member* find_member(const consensus::Membership& membership, const std::string& name) {
-  return membership.find_member(make_node_id(name));
-}
-
 // Returns nullptr if the master is unknown or has been removed.
 const Member* find_master(const Core& core) {
   const std::optional<NodeId> master = core.get_master();
@@ -41,13 +37,13 @@ Error make_not_member_error(const std::string& name) {
 // Each returns why the change cannot start. A change that is already in the log counts as started.
 std::optional<Error> start_change(Core& core, const TransferMaster& change) {
   if (!change.successor) return make_refusal(core.transfer_mastership(std::nullopt));
-  const Member* successor = find_member(core.get_membership(), *change.successor);
+  const Member* successor = core.get_membership().find_member_by_name(*change.successor);
   if (successor == nullptr) return make_not_member_error(*change.successor);
   return make_refusal(core.transfer_mastership(successor->id));
 }
 
 std::optional<Error> start_change(Core& core, const AddNode& change) {
-  const Member* member = find_member(core.get_membership(), change.config.name);
+  const Member* member = core.get_membership().find_member_by_name(change.config.name);
   if (member == nullptr) return make_refusal(core.change_membership(change));
   if (member->config == change.config) return std::nullopt;
   return Error{sqlstate::kDuplicateObject,
@@ -55,10 +51,10 @@ std::optional<Error> start_change(Core& core, const AddNode& change) {
 }
 
 std::optional<Error> start_change(Core& core, const RemoveNode& change) {
-  if (find_member(core.get_membership(), change.name) != nullptr) {
+  if (core.get_membership().find_member_by_name(change.name) != nullptr) {
     return make_refusal(core.change_membership(change));
   }
-  if (find_member(core.get_committed_membership(), change.name) != nullptr) return std::nullopt;
+  if (core.get_committed_membership().find_member_by_name(change.name) != nullptr) return std::nullopt;
   return make_not_member_error(change.name);
 }
 
@@ -83,7 +79,7 @@ OptionalOutcome find_outcome(const Core& core, const TransferMaster& change, Req
 
 OptionalOutcome find_outcome(const Core& core, const AddNode& change, Request& request, TimePoint /*now*/) {
   const std::string& name = change.config.name;
-  if (const Member* member = find_member(core.get_committed_membership(), name)) {
+  if (const Member* member = core.get_committed_membership().find_member_by_name(name)) {
     request.has_joined = true;
     if (!member->is_learner) return name;
   } else if (request.has_joined) {
@@ -95,7 +91,7 @@ OptionalOutcome find_outcome(const Core& core, const AddNode& change, Request& r
 
 OptionalOutcome find_outcome(const Core& core, const RemoveNode& change, Request& request,
                              TimePoint /*now*/) {
-  if (find_member(core.get_committed_membership(), change.name) == nullptr) return change.name;
+  if (core.get_committed_membership().find_member_by_name(change.name) == nullptr) return change.name;
   return check_mastership(core, request);
 }
 

@@ -38,7 +38,7 @@ consensus::InitialState add_restart_state(consensus::InitialState state) {
 
 ConsensusDriver::ConsensusDriver(Parts parts, const consensus::InitialState& state)
     : parts_(std::move(parts)),
-      self_id_(make_node_id(parts_.self.name)),
+      self_id_(make_node_id(parts_.self)),
       core_(make_core_options(parts_.config, parts_.self), add_restart_state(state), Clock::now()),
       log_writer_(parts_.log, [this](consensus::LogEpoch epoch, LogPosition position) {
         flushes_.push({epoch, position});

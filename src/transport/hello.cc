@@ -21,7 +21,7 @@ void require_version(std::string_view field, uint32_t actual, uint32_t expected)
 }  // namespace
 
 Hello parse_hello(std::string_view message, const FormatVersions& versions, std::string_view cluster_name,
-                  std::string_view node_name) {
+                  const NodeConfig& self) {
   require_version("protocol version", Decoder(message).read<uint32_t>(), kProtocolVersion);
   auto hello = decode<Hello>(message);
   require_equal("SQLite version", hello.versions.sqlite, versions.sqlite);
@@ -29,8 +29,13 @@ Hello parse_hello(std::string_view message, const FormatVersions& versions, std:
   require_version("page store version", hello.versions.page_store, versions.page_store);
   require_version("record store version", hello.versions.record_store, versions.record_store);
   require_equal("cluster name", hello.cluster_name, cluster_name);
-  require_equal("name for this node", hello.receiver_name, node_name);
-  if (hello.sender_name == node_name) throw DecodeError("the peer has this node's name");
+  require_equal("name for this node", hello.receiver_name, self.name);
+  // A client may reach a node under another address, such as that of a tunnel.
+  if (hello.sender_address.port != 0) {
+    require_equal("peer_address for this node", format_address(hello.receiver_address),
+                  format_address(self.peer_address));
+  }
+  if (hello.sender_name == self.name) throw DecodeError("the peer has this node's name");
   if (static_cast<size_t>(hello.channel) >= kChannelNames.size()) {
     throw DecodeError(fmt::format("channel {} does not exist", static_cast<int>(hello.channel)));
   }

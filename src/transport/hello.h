@@ -9,7 +9,7 @@
 namespace quorate::transport {
 
 // Covers the framing, the hello and every message that nodes exchange.
-constexpr uint32_t kProtocolVersion = 4;
+constexpr uint32_t kProtocolVersion = 5;
 
 // Indexed by Channel.
 constexpr std::array<std::string_view, 4> kChannelNames = {"control", "replication", "escalation",
@@ -22,10 +22,13 @@ struct Hello {
   std::string sender_name;
   std::string receiver_name;
   Channel channel = Channel::kControl;
+  // Peer addresses, which are part of a node's identity. A client's has the port 0.
+  Address sender_address;
+  Address receiver_address;
 };
 
-// Throws DecodeError, naming both values, if `message` does not suit the node `node_name`.
+// Throws DecodeError, naming both values, if `message` does not suit the node `self`.
 Hello parse_hello(std::string_view message, const FormatVersions& versions, std::string_view cluster_name,
-                  std::string_view node_name);
+                  const NodeConfig& self);
 
 }  // namespace quorate::transport

@@ -13,20 +13,20 @@ TEST(HelloTest, RefusalNamesTheVersionAndBothValues) {
   const FormatVersions versions{.sqlite = "3.40.1", .log_payload = 1, .page_store = 2, .record_store = 3};
   const Hello valid{
       .versions = versions, .cluster_name = "ledger", .sender_name = "b1", .receiver_name = "a1"};
-  EXPECT_EQ(parse_hello(encode(valid), versions, "ledger", "a1").sender_name, "b1");
+  EXPECT_EQ(parse_hello(encode(valid), versions, "ledger", {.name = "a1"}).sender_name, "b1");
   for (const auto& [field, name] : {std::pair(&FormatVersions::log_payload, "log payload"),
                                     {&FormatVersions::page_store, "page store"},
                                     {&FormatVersions::record_store, "record store"}}) {
     Hello hello = valid;
     hello.versions.*field = 99;
-    EXPECT_THAT([&] { parse_hello(encode(hello), versions, "ledger", "a1"); },
+    EXPECT_THAT([&] { parse_hello(encode(hello), versions, "ledger", {.name = "a1"}); },
                 testing::ThrowsMessage<DecodeError>(fmt::format(
                     R"(the peer's {} version is "99", but this node's is "{}")", name, versions.*field)));
   }
 }
 
 TEST(HelloTest, NamesBothVersionsOnAMismatch) {
-  EXPECT_THAT([] { parse_hello(encode(99U) + "any later format", {}, "test", "a"); },
+  EXPECT_THAT([] { parse_hello(encode(99U) + "any later format", {}, "test", {.name = "a"}); },
               testing::ThrowsMessage<DecodeError>(testing::HasSubstr(R"(version is "99", but this node's)")));
 }
 
@@ -37,7 +37,7 @@ TEST(HelloTest, AcceptsAMutatedHelloOnlyIfItIsValid) {
     std::string bytes = encode(Hello{.cluster_name = "test", .sender_name = "b", .receiver_name = "a"});
     bytes[random() % bytes.size()] = static_cast<char>(random());
     try {
-      const Hello hello = parse_hello(bytes, {}, "test", "a");
+      const Hello hello = parse_hello(bytes, {}, "test", {.name = "a"});
       ASSERT_EQ(hello.cluster_name, "test");
       ASSERT_NE(hello.sender_name, "a");
       ASSERT_LT(static_cast<size_t>(hello.channel), kChannelNames.size());

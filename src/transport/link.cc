@@ -22,11 +22,12 @@ prometheus::Labels make_labels(const std::string& peer_name, Channel channel) {
 
 }  // namespace
 
-Link::Link(LocalNode& local_node, RateLimitedLogger& logger, std::string peer_name, Channel channel)
+Link::Link(LocalNode& local_node, RateLimitedLogger& logger, const NodeConfig& peer, Channel channel)
     : local_node_(local_node),
       logger_(logger),
-      peer_name_(std::move(peer_name)),
-      peer_id_(make_node_id(peer_name_)),
+      peer_name_(peer.name),
+      peer_address_(peer.peer_address),
+      peer_id_(make_node_id(peer)),
       channel_(channel),
       sent_bytes_(metrics::get_counter("quorate_peer_sent_bytes_total", "Message bytes queued for a peer",
                                        make_labels(peer_name_, channel))),
@@ -72,7 +73,7 @@ void Link::prepare_for_failover() {
 
 void Link::accept_connection(ConnectionHandle connection) {
   // When the hellos of two attempts cross, both ends keep the one that the lesser name dialed.
-  if (local_node_.name < peer_name_ &&
+  if (local_node_.config.name < peer_name_ &&
       std::ranges::any_of(attempts_, &Connection::is_authenticated, &ConnectionHandle::get)) {
     return;
   }
@@ -92,7 +93,8 @@ void Link::handle_message(Connection& connection, std::string_view message) {
     local_node_.handlers.on_message(peer_id_, channel_, message);
     return;
   }
-  const Hello hello = parse_hello(message, local_node_.versions, local_node_.cluster_name, local_node_.name);
+  const Hello hello =
+      parse_hello(message, local_node_.versions, local_node_.cluster_name, local_node_.config);
   if (hello.sender_name != peer_name_ || hello.channel != channel_) {
     throw DecodeError("the reply to the hello names another node or channel");
   }
@@ -124,9 +126,11 @@ void Link::start_attempt(TimePoint now, PeerAddress& address) {
 void Link::send_hello(Connection& connection) const {
   connection.send(encode(Hello{.versions = local_node_.versions,
                                .cluster_name = local_node_.cluster_name,
-                               .sender_name = local_node_.name,
+                               .sender_name = local_node_.config.name,
                                .receiver_name = peer_name_,
-                               .channel = channel_}));
+                               .channel = channel_,
+                               .sender_address = local_node_.config.peer_address,
+                               .receiver_address = peer_address_}));
 }
 
 void Link::adopt_connection(ConnectionHandle connection) {

@@ -15,7 +15,7 @@ namespace quorate::transport {
 // acceptor's reply makes the connection replace any older one.
 class Link final : private ConnectionObserver {
  public:
-  Link(LocalNode& local_node, RateLimitedLogger& logger, std::string peer_name, Channel channel);
+  Link(LocalNode& local_node, RateLimitedLogger& logger, const NodeConfig& peer, Channel channel);
   ~Link();
 
   bool is_established() const { return static_cast<bool>(established_); }
@@ -47,6 +47,7 @@ class Link final : private ConnectionObserver {
   LocalNode& local_node_;
   RateLimitedLogger& logger_;
   const std::string peer_name_;
+  const Address peer_address_;
   const NodeId peer_id_;
   const Channel channel_;
 

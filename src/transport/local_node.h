@@ -16,7 +16,7 @@ constexpr auto kHandshakeTimeout = std::chrono::seconds(3);
 struct LocalNode {
   boost::asio::io_context& io_context;
   std::string cluster_name;
-  std::string name;
+  NodeConfig config;
   FormatVersions versions;
   boost::asio::ssl::context tls_context;
   Handlers handlers;

@@ -19,9 +19,9 @@ using boost::system::error_code;
 constexpr auto kMaintenanceInterval = std::chrono::milliseconds(50);
 
 struct Peer {
-  Peer(LocalNode& local_node, const std::string& name) {
+  Peer(LocalNode& local_node, const NodeConfig& node) {
     for (size_t index = 0; index < links.size(); ++index) {
-      links[index] = std::make_unique<Link>(local_node, logger, name, static_cast<Channel>(index));
+      links[index] = std::make_unique<Link>(local_node, logger, node, static_cast<Channel>(index));
     }
   }
 
@@ -41,7 +41,7 @@ class Transport::Implementation final : public std::enable_shared_from_this<Impl
  public:
   Implementation(asio::io_context& io_context, const ClusterConfig& config, const NodeConfig& self,
                  FormatVersions versions, Handlers handlers)
-      : local_node_{io_context,         config.name, self.name, std::move(versions), make_tls_context(config),
+      : local_node_{io_context,         config.name, self, std::move(versions), make_tls_context(config),
                     std::move(handlers)},
         is_voter_(self.is_voter),
         acceptor_(io_context),
@@ -56,12 +56,10 @@ class Transport::Implementation final : public std::enable_shared_from_this<Impl
     absl::flat_hash_map<NodeId, std::shared_ptr<PeerAddress>> old_addresses;
     for (const auto& [id, peer] : peers_) old_addresses[id] = std::move(peer->address);
     for (const NodeConfig& node : nodes) {
-      if (node.name == local_node_.name) continue;
-      std::shared_ptr<PeerAddress> address = old_addresses[make_node_id(node.name)];
-      if (!address || address->get_address() != node.peer_address) {
-        address = std::make_shared<PeerAddress>(local_node_.io_context, node.peer_address);
-      }
-      Peer& peer = get_or_add_peer(node.name);
+      if (node.name == local_node_.config.name) continue;
+      std::shared_ptr<PeerAddress> address = old_addresses[make_node_id(node)];
+      if (!address) address = std::make_shared<PeerAddress>(local_node_.io_context, node.peer_address);
+      Peer& peer = get_or_add_peer(node);
       peer.address = std::move(address);
       peer.is_voter = node.is_voter;
     }
@@ -113,9 +111,9 @@ class Transport::Implementation final : public std::enable_shared_from_this<Impl
     local_node_.datagram_socket->start_receiving();
   }
 
-  Peer& get_or_add_peer(const std::string& name) {
-    std::unique_ptr<Peer>& peer = peers_[make_node_id(name)];
-    if (!peer) peer = std::make_unique<Peer>(local_node_, name);
+  Peer& get_or_add_peer(const NodeConfig& node) {
+    std::unique_ptr<Peer>& peer = peers_[make_node_id(node)];
+    if (!peer) peer = std::make_unique<Peer>(local_node_, node);
     return *peer;
   }
 
@@ -166,8 +164,8 @@ class Transport::Implementation final : public std::enable_shared_from_this<Impl
 
   void handle_message(Connection& connection, std::string_view message) override {
     const Hello hello =
-        parse_hello(message, local_node_.versions, local_node_.cluster_name, local_node_.name);
-    get_or_add_peer(hello.sender_name)
+        parse_hello(message, local_node_.versions, local_node_.cluster_name, local_node_.config);
+    get_or_add_peer({.name = hello.sender_name, .peer_address = hello.sender_address})
         .get_link(hello.channel)
         .accept_connection(extract_anonymous_connection(connection));
   }

@@ -32,7 +32,7 @@ Endpoint get_endpoint(const NodeConfig& config) {
 // A transport that records what its handlers get.
 struct TestNode {
   TestNode(asio::io_context& io_context, const NodeConfig& config, const ClusterConfig& cluster = kCluster)
-      : id(make_node_id(config.name)),
+      : id(make_node_id(config)),
         transport(io_context, cluster, config, /*versions=*/{},
                   {[this](NodeId, Channel channel, std::string_view message) {
                      if (message == "malformed") throw DecodeError("malformed message");
@@ -237,9 +237,10 @@ TEST_F(TransportTest, KeepsOneConnectionWhenBothEndsDialAtOnce) {
 
 TEST_F(TransportTest, ResolvesHostNamesAndReconnectsAfterARestart) {
   TestNode a(io_context_, config_a_);
-  a.transport.set_peers({{.name = "b", .peer_address = {"localhost", config_b_.peer_address.port}}});
+  config_b_.peer_address.host = "localhost";
+  a.transport.set_peers({config_b_});
   for (int start_count = 1; start_count <= 2; ++start_count) {
-    a.transport.send(make_node_id("b"), Channel::kControl, "dropped");
+    a.transport.send(make_node_id(config_b_), Channel::kControl, "dropped");
     TestNode b(io_context_, config_b_);
     ASSERT_TRUE(run_until([&] { return a.connection_counts[Channel::kControl] == start_count; }));
     a.transport.send(b.id, Channel::kControl, "delivered");
@@ -313,15 +314,29 @@ TEST_F(TransportTest, RefusesAnotherClusterWithTheSameSecret) {
   EXPECT_THAT(b.connection_counts, IsEmpty());
 }
 
+TEST_F(TransportTest, NamesakeAtAnotherAddressDoesNotReplaceALink) {
+  TestNode a(io_context_, config_a_);
+  TestNode b(io_context_, config_b_);
+  connect(a, b);
+  TestNode namesake(io_context_, make_config("b"));
+  namesake.transport.set_peers({config_a_});
+  ASSERT_TRUE(run_until([&] { return namesake.is_connected(); }));
+  a.transport.send(b.id, Channel::kControl, "for b");
+  ASSERT_TRUE(run_until([&] { return !b.messages.empty() || !namesake.messages.empty(); }));
+  EXPECT_THAT(b.messages[Channel::kControl], ElementsAre("for b"));
+  EXPECT_THAT(namesake.messages, IsEmpty());
+}
+
 TEST_F(TransportTest, RefusesAnUnsuitableHello) {
   TestNode a(io_context_, config_a_);
-  std::vector<Hello> hellos(6, make_hello());
+  std::vector<Hello> hellos(7, make_hello());
   hellos[0].protocol_version = kProtocolVersion + 1;
   hellos[1].versions.sqlite = "3.0.0";
   hellos[2].cluster_name = "other";
   hellos[3].sender_name = "a";
   hellos[4].receiver_name = "c";
   hellos[5].channel = static_cast<Channel>(kChannelNames.size());
+  hellos[6].sender_address = hellos[6].receiver_address = config_b_.peer_address;
   for (const Hello& hello : hellos) {
     RawClient client(io_context_, config_a_);
     client.write_encrypted(make_frame(encode(hello)));

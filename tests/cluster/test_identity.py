@@ -1,10 +1,14 @@
 """A node must not mistake which cluster it is in, which member it is, or which history that cluster has."""
 
+import contextlib
+import dataclasses
 import os
+import re
 import shutil
 import signal
 import time
 
+from support.administration import reserve_port
 from support.waiting import wait_until
 
 
@@ -84,3 +88,78 @@ def test_last_write_before_an_idle_period_raises_the_conflict_alarm(deploy):
     deployment.start_node(a1)
     alarm = wait_until(lambda: (a1.get_status() or {}).get("alarm"), "a1 raises the alarm")
     assert f"up to index {written_index} " in alarm
+
+
+def split_tables(deployment):
+    """Returns the top-level keys of the cluster file, then each node's table."""
+    return re.split(r"(?=\[\[nodes\]\])", deployment.config_file.read_text())
+
+
+def share_secret(source, target):
+    shutil.copy(source.config_file.with_name("cluster.secret"), target.config_file.parent)
+
+
+def test_removed_node_does_not_act_as_the_member_that_took_its_name(deploy):
+    old, new = deploy("a1", "b1", "c1"), deploy("c1")
+    old.start_nodes()
+    [removed], [replacement] = old.nodes[2:], new.nodes
+    old.kill_node(removed)
+    wait_until(lambda: old.nodes[0].get_status()["master"] in ("a1", "b1"), "c1 is not the master")
+    old.run_command("remove-node", "--node", "c1")
+    share_secret(old, new)
+    new.config_file.write_text("".join(split_tables(old)[:3] + split_tables(new)[1:]))
+    new.start_node(replacement)
+    new.run_command("add-node", "--node", "c1")
+
+    old.start_node(removed)
+    wait_for_reason(removed, "the member c1 has the peer_address")
+    replacement.query("CREATE TABLE receipts (id INTEGER)")
+    assert not removed.is_healthy()
+
+
+def test_sole_voter_moves_to_another_address_and_grows(deploy):
+    deployment, addition = deploy("a1"), deploy("b1")
+    deployment.start_nodes()
+    deployment.nodes[0].query("CREATE TABLE receipts (id INTEGER)")
+    deployment.stop_node(deployment.nodes[0])
+    text = re.sub("peer_address = .*", f'peer_address = "127.0.0.1:{reserve_port(deployment)}"',
+                  deployment.config_file.read_text())
+    deployment.config_file.write_text(text)
+    deployment.start_nodes()
+    share_secret(deployment, addition)
+    addition.config_file.write_text(text + split_tables(addition)[1])
+    addition.start_node(addition.nodes[0])
+    addition.run_command("add-node", "--node", "b1")
+    wait_until(addition.nodes[0].is_healthy, "b1 serves")
+    addition.nodes[0].query("INSERT INTO receipts VALUES (1)")
+
+
+def test_old_cluster_neither_stops_nor_captures_a_node_that_changed_clusters(deploy):
+    """Both clusters have the same secret and node names, and share the host of c1."""
+    old, new = deploy("a1", "b1", "c1"), deploy("a1", "b1", "c1")
+    share_secret(old, new)
+    new.config_file.write_text("".join(split_tables(new)[:3] + split_tables(old)[3:]))
+    shared = dataclasses.replace(old.nodes[2], data_directory=new.nodes[2].data_directory)
+    new.nodes[2] = shared
+    old.start_nodes()
+    for node in old.nodes:
+        old.kill_node(node)
+    new.start_nodes()
+    shared.query("CREATE TABLE only_in_new (id INTEGER)")
+
+    for node in old.nodes[:2]:
+        old.start_node(node)
+    wait_until(lambda: all(node.is_healthy() for node in old.nodes[:2]), "the old cluster resumes")
+    shared.query("INSERT INTO only_in_new VALUES (1)")
+
+    new.kill_node(shared)
+    shutil.rmtree(shared.data_directory)
+    with contextlib.ExitStack() as stack:
+        for node in new.nodes[:2]:
+            os.kill(new.get_process_id(node), signal.SIGSTOP)
+            stack.callback(os.kill, new.get_process_id(node), signal.SIGCONT)
+        new.start_node(shared)
+        wait_for_reason(shared, "it waits for a1, b1")
+        time.sleep(2)
+    wait_until(shared.is_healthy, "c1 has joined")
+    assert shared.query("SELECT id FROM only_in_new") == [(1,)]

@@ -46,6 +46,8 @@ void Checker::on_commit(const Node& node, const Batch& batch) {
     report_violation(node, "skipped to index {}", batch.first_index);
   check_quorum(node, batch);
   commits_[batch.last_index] = {batch, node.get_core().get_term()};
+  if (batch.kind == BatchKind::kMembership)
+    membership_ = consensus::decode_membership_record(*batch.payload).membership;
   for (const LogPosition command : dropped_commands_) {
     if (has_committed(command))
       report_violation(node, "committed index {} after it was reported failed", command.index);

@@ -43,6 +43,8 @@ class Checker {
 
   // The end of what any node has committed.
   Index get_commit_index() const { return commits_.empty() ? Index() : commits_.rbegin()->first; }
+  // The last that any node has committed.
+  const std::optional<consensus::Membership>& get_membership() const { return membership_; }
   size_t get_mastership_count() const { return masters_.size(); }
   const std::vector<LogPosition>& get_dropped_commands() const { return dropped_commands_; }
   const std::vector<consensus::Alarm>& get_alarms() const { return alarms_; }
@@ -63,6 +65,7 @@ class Checker {
 
   std::map<NodeId, const Node*> nodes_;
   std::map<Index, CommitRecord> commits_;  // By last index.
+  std::optional<consensus::Membership> membership_;
   std::map<Term, NodeId> masters_;
   std::vector<LogPosition> dropped_commands_;
   std::vector<consensus::Alarm> alarms_;

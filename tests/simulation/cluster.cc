@@ -14,7 +14,11 @@ std::vector<std::string> split_names(std::string_view names) {
 }  // namespace
 
 NodeConfig make_node_config(std::string_view name) {
-  return {.name = std::string(name), .site = std::string(name.substr(0, 1)), .is_voter = name.at(1) != 'n'};
+  const size_t name_length = name.size() - (name.ends_with('*') ? 1 : 0);
+  return {.name = std::string(name.substr(0, name_length)),
+          .site = std::string(name.substr(0, 1)),
+          .peer_address = {.host = std::string(name.substr(name_length))},
+          .is_voter = name.at(1) != 'n'};
 }
 
 Cluster::Cluster(uint64_t seed, std::string_view names) : environment(seed) {
@@ -29,7 +33,7 @@ Node& Cluster::add_machine(std::string_view name) {
 }
 
 Node& Cluster::get_node(std::string_view name) {
-  return *environment.nodes.at(make_node_id(name));
+  return *environment.nodes.at(make_node_id(make_node_config(name)));
 }
 
 std::vector<Node*> Cluster::get_nodes(std::string_view names) {
@@ -137,7 +141,8 @@ std::string Cluster::describe_nodes() {
                         core.get_commit_index(), *core.get_voted_index(node.get_id()),
                         node.get_refused_command().value_or(LogPosition()).index, node.has_bad_disk());
     for (const auto& member : core.get_membership().members) {
-      text += fmt::format(" {}{}", member.config.name, member.is_learner ? "(learner)" : "");
+      text += fmt::format(" {}{}", environment.nodes.at(member.id)->get_name(),
+                          member.is_learner ? "(learner)" : "");
     }
     text += '\n';
   }

@@ -14,6 +14,7 @@ namespace quorate::simulation {
 constexpr std::string_view kSixVoters = "a1 a2 b1 b2 c1 c2";
 
 // A node's site is the first letter of its name. An "n" after that, as in "an1", makes it a non-voter.
+// A final "*", as in "c1*", names a second machine for that node, with another address.
 NodeConfig make_node_config(std::string_view name);
 
 // Simulated nodes, and the operations that tests and the fault injector apply to them. Lists of nodes are

@@ -68,7 +68,7 @@ TEST_F(DivergenceTest, InheritedBatchThatMayHaveCommittedIsKept) {
   const LogPosition write = *get_node("a1").submit_write(0);
   get_network().should_drop = [&](NodeId from, NodeId, const consensus::Message& message) {
     return has_body<consensus::SharedVotes>(message) ||
-           (from == make_node_id("a1") && cluster_->get_commit_index() >= write.index);
+           (from == make_node_id(make_node_config("a1")) && cluster_->get_commit_index() >= write.index);
   };
   cluster_->run_for(30ms);
   ASSERT_EQ(cluster_->get_commit_index(), write.index);

@@ -232,7 +232,9 @@ TEST_F(ElectionTest, MasterElectedDuringASiteLossStaysWhenTheSiteReturns) {
 TEST_F(ElectionTest, TransferToAFailedNodeIsAbandoned) {
   form_with_master_a1();
   cluster_->kill_processes("b1");
-  const auto transfer = [](Core& core) { return core.transfer_mastership(make_node_id("b1")); };
+  const auto transfer = [](Core& core) {
+    return core.transfer_mastership(make_node_id(make_node_config("b1")));
+  };
   get_node("a1").run_input([&](Core& core) { EXPECT_EQ(transfer(core), std::nullopt); });
   expect_no_election(1s);
   EXPECT_TRUE(cluster_->commit_write(100ms));

@@ -51,7 +51,7 @@ Node::Node(Environment& environment, NodeConfig config)
     : environment_(environment),
       scheduler_(environment.scheduler),
       config_(std::move(config)),
-      id_(make_node_id(config_.name)),
+      id_(make_node_id(config_)),
       disk_(std::make_unique<SimulatedFileSystem>(scheduler_.draw_bits())) {
   environment.nodes[id_] = this;
   environment.checker.add_node(*this);
@@ -63,6 +63,18 @@ Node::Node(Environment& environment, NodeConfig config)
 
 Node::~Node() = default;
 
+std::vector<NodeConfig> Node::make_cluster_file() const {
+  std::vector<NodeConfig> nodes = listed_nodes.empty() ? environment_.options.nodes : listed_nodes;
+  if (const auto& membership = environment_.checker.get_membership();
+      membership && environment_.updates_cluster_files) {
+    nodes.clear();
+    for (const consensus::Member& member : membership->members) nodes.push_back(member.config);
+  }
+  std::erase_if(nodes, [&](const NodeConfig& node) { return node.name == config_.name; });
+  nodes.push_back(config_);
+  return nodes;
+}
+
 void Node::start_process() {
   if (is_running()) return;
   auto process = std::make_unique<Process>(*disk_);
@@ -72,9 +84,7 @@ void Node::start_process() {
   state.has_installed_snapshot = restart_state_.has_value();
   state.restart_state = std::exchange(restart_state_, std::nullopt);
   consensus::Options options = environment_.options;
-  if (!listed_nodes.empty()) options.nodes = listed_nodes;
-  if (std::ranges::count(options.nodes, config_.name, &NodeConfig::name) == 0)
-    options.nodes.push_back(config_);
+  options.nodes = make_cluster_file();
   options.node_name = config_.name;
   options.random_seed = scheduler_.draw_bits();
   process->core.emplace(std::move(options), state, scheduler_.get_time() + conditions.clock_offset);

@@ -22,7 +22,8 @@ struct Environment {
   Network network{scheduler};
   Checker checker;
   std::map<NodeId, Node*> nodes;
-  consensus::Options options;  // Without the name and the seed.
+  consensus::Options options;          // Without the name and the seed.
+  bool updates_cluster_files = false;  // Whether a node starts with a file of the committed membership.
   // Whether a node fails to reproduce a batch. Optional.
   std::function<bool(const Node&, const Batch&)> should_refuse;
   Duration replay_delay{};  // Added to the execution of a batch once a later one has committed.
@@ -70,7 +71,7 @@ class Node {
 
   NodeId get_id() const { return id_; }
   const NodeConfig& get_config() const { return config_; }
-  const std::string& get_name() const { return config_.name; }
+  std::string get_name() const { return config_.name + config_.peer_address.host; }  // Of the machine.
   bool is_running() const { return process_ != nullptr; }
   bool is_paused() const { return is_paused_; }
   bool has_role(consensus::Role role) const { return is_running() && get_core().get_role() == role; }
@@ -103,6 +104,7 @@ class Node {
 
   // Runs `event` as run_input does, after `delay`, unless the process has ended by then.
   void schedule_input(Duration delay, Callback<consensus::Core&> event);
+  std::vector<NodeConfig> make_cluster_file() const;
   void process_output();
   void schedule_tick();
   void schedule_flush();

@@ -78,7 +78,7 @@ TEST_F(RecoveryTest, PowerLossAtAnyMomentOfFormationDoesNotBlockIt) {
 TEST_F(RecoveryTest, FounderThatMissedAllCommitsHasLostNone) {
   cluster_.emplace(1, "a1 b1 c1");
   get_network().should_drop = [](NodeId, NodeId to, const Message& message) {
-    return to == make_node_id("c1") && consensus::uses_replication_channel(message);
+    return to == make_node_id(make_node_config("c1")) && consensus::uses_replication_channel(message);
   };
   cluster_->start_processes("a1 b1 c1");
   cluster_->run_for(2s);

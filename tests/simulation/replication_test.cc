@@ -154,7 +154,8 @@ TEST_F(ReplicationTest, InheritedBatchCommitsOnlyWithTheTermsFirstBatch) {
   get_network().should_drop = [&](NodeId, NodeId to, const Message& message) {
     const auto* append = std::get_if<consensus::Append>(&message.body);
     if (append == nullptr || append->batches.empty()) return false;
-    return message.term == term ? to != make_node_id("a2") : append->batches.front().term != term;
+    return message.term == term ? to != make_node_id(make_node_config("a2"))
+                                : append->batches.front().term != term;
   };
   const LogPosition write = *get_node("a1").submit_write(0);
   cluster_->run_for(5ms);

@@ -87,7 +87,7 @@ void measure_delays(const Options& options) {
     const size_t byte_count = options.message_bytes / (now < step_time ? kStepFactor : 1);
     std::string message(std::max(byte_count, sizeof now), 'x');
     std::memcpy(message.data(), &now, sizeof now);
-    transport.send(make_node_id("1"), transport::Channel::kReplication, message);
+    transport.send(make_node_id(make_node_config(1)), transport::Channel::kReplication, message);
   };
   std::vector<Sample> samples;
   const auto record_message = [&](std::string_view message) {

@@ -120,8 +120,10 @@ class DirectoryUpgrade {
   }
 
   consensus::Membership get_membership(const CheckpointMetadata& checkpoint) const {
-    const auto record = find_membership_record(checkpoint);
-    return record ? record->membership : consensus::make_membership(config_.nodes);
+    auto record = find_membership_record(checkpoint);
+    if (!record) return consensus::make_membership(config_.nodes);
+    consensus::readdress_sole_voter(record->membership, self_);
+    return record->membership;
   }
 
   TailReport make_report(const CheckpointMetadata& checkpoint) const {
@@ -145,16 +147,16 @@ class DirectoryUpgrade {
   TailReports collect_reports(const CheckpointMetadata& checkpoint) {
     std::map<NodeId, std::future<std::optional<TailReport>>> replies;
     for (const NodeConfig& node : config_.nodes) {
-      replies[make_node_id(node.name)] = std::async(std::launch::async, [&] {
+      replies[make_node_id(node)] = std::async(std::launch::async, [&] {
         return node.name == self_.name
                    ? make_report(checkpoint)
-                   : host_.try_call(make_node_id(node.name), protocol::FindTail{checkpoint}, kReplyTimeout);
+                   : host_.try_call(make_node_id(node), protocol::FindTail{checkpoint}, kReplyTimeout);
       });
     }
     TailReports reports;
     for (auto& [id, reply] : replies) {
       std::optional<TailReport> report = reply.get();
-      if (report && (id == make_node_id(self_.name) || !is_other_cluster(report->own_checkpoint)))
+      if (report && (id == make_node_id(self_) || !is_other_cluster(report->own_checkpoint)))
         reports.emplace(id, std::move(*report));
     }
     return reports;

@@ -17,7 +17,7 @@ bool may_have_committed(std::string_view states,
     TailReport report{
         .has_lost_data = state == 'l', .is_unknown = state == 'e', .is_tail_committed = state == 'C'};
     if (std::isupper(state) != 0) report.tail_start = {Index{10}, Term{state == 'U' ? 3U : 2U}};
-    if (state != '?') reports[make_node_id(name)] = report;
+    if (state != '?') reports[make_node_id(nodes.back())] = report;
   }
   return predicate(consensus::make_membership(nodes), reports);
 }

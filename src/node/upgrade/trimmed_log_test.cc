@@ -18,7 +18,7 @@ TEST(TrimmedLogTest, LaterCheckpointShowsCommitsThatItsLogNoLongerHolds) {
     const storage::CheckpointMetadata& checkpoint = name.starts_with('b') ? later : earlier;
     storage::Log log(get_posix_file_system(), directory.get_path() / name);
     log.reset(checkpoint.position);
-    reports[make_node_id(name)] = find_tail(log, earlier, {checkpoint});
+    reports[make_node_id(nodes.back())] = find_tail(log, earlier, {checkpoint});
   }
   EXPECT_TRUE(may_disk_faults_hide_commit(consensus::make_membership(nodes), reports));
 }
