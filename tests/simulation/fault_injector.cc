@@ -17,10 +17,13 @@ FaultInjector::FaultInjector(Cluster& cluster, bool is_tracing)
         &FaultInjector::crash_nodes, &FaultInjector::start_nodes, &FaultInjector::pause_node,
         &FaultInjector::damage_disks, &FaultInjector::degrade_node, &FaultInjector::jump_clock,
         &FaultInjector::write_checkpoints, &FaultInjector::transfer_mastership,
-        &FaultInjector::shut_down_master, &FaultInjector::change_membership,
+        &FaultInjector::shut_down_master, &FaultInjector::change_membership, &FaultInjector::replace_disk,
         &FaultInjector::inject_divergence}) {
     if (scheduler_.draw_chance(0.6)) faults_.insert(faults_.end(), 1 + scheduler_.draw_index(4), fault);
   }
+  // Without that, few runs would outgrow their site.
+  if (cluster.environment.options.allow_single_site && cluster.environment.updates_cluster_files)
+    faults_.insert(faults_.end(), faults_.size() / 2, &FaultInjector::change_membership);
 }
 
 void FaultInjector::inject_fault() {
@@ -186,17 +189,58 @@ void FaultInjector::damage_disk(Node& node) {
 }
 
 bool FaultInjector::can_damage_disk(const Node& node) {
-  const std::vector<NodeConfig>& configs = cluster_.environment.options.nodes;
+  const Environment& environment = cluster_.environment;
+  const consensus::Membership founders = consensus::make_membership(environment.options.nodes);
+  const consensus::Membership membership = environment.checker.get_membership().value_or(founders);
   size_t bad_disk_count = 1;
   for (const Node* other : cluster_.get_all_nodes()) {
     if (other == &node || !other->has_bad_disk() || !other->get_config().is_voter) continue;
-    const bool is_listed = std::ranges::count(configs, other->get_name(), &NodeConfig::name) > 0;
-    if (!is_listed && !other->has_ever_recovered()) continue;
+    if (founders.find_member(other->get_id()) == nullptr && !other->has_ever_recovered()) continue;
     if (other->get_config().site != node.get_config().site) return false;
     ++bad_disk_count;
   }
-  const size_t voter_count = std::ranges::count_if(configs, &NodeConfig::is_voter);
-  return !cluster_.environment.options.allow_single_site || 2 * bad_disk_count < voter_count;
+  const size_t voter_count = std::ranges::count_if(membership.members, &consensus::Member::is_voter);
+  return membership.spans_two_sites() || 2 * bad_disk_count < voter_count;
+}
+
+// Restarts a node while it catches up on a new disk.
+void FaultInjector::replace_disk() {
+  Node& node = draw_node();
+  if (!can_damage_disk(node)) return;
+  trace_fault("interrupted replacement", {&node});
+  node.kill_process();
+  node.wipe_disk();
+  interrupt_catch_up(node);
+}
+
+void FaultInjector::interrupt_catch_up(Node& node) {
+  node.start_process();
+  const Index index{1 + scheduler_.draw_index(cluster_.get_commit_index().value + 1)};
+  cluster_.run_until([&] { return !node.is_running() || node.get_core().get_flushed_index() >= index; },
+                     500ms);
+  node.kill_process();
+  schedule_repair([&node] { node.start_process(); });
+}
+
+void FaultInjector::wipe_many_disks() {
+  const std::vector<Node*> spared_site = draw_site();
+  const consensus::Membership membership = *cluster_.environment.checker.get_membership();
+  if (std::ranges::none_of(spared_site,
+                           [&](const Node* node) { return membership.has_voter(node->get_id()); }))
+    return;
+  std::vector<Node*> victims = cluster_.get_all_nodes();
+  std::erase_if(victims, [&](const Node* node) { return std::ranges::count(spared_site, node) > 0; });
+  trace_fault("wipe most of", victims);
+  for (const Node* node : victims) {
+    for (const Node* other : spared_site) cluster_.cut_links(node->get_name(), other->get_name());
+  }
+  cluster_.commit_write(2s);
+  for (Node* node : victims) {
+    if (scheduler_.draw_chance(0.1)) continue;
+    node->kill_process();
+    node->wipe_disk();
+    if (scheduler_.draw_chance(0.5)) interrupt_catch_up(*node);
+  }
 }
 
 void FaultInjector::degrade_node() {
@@ -246,12 +290,21 @@ void FaultInjector::shut_down_master() {
 
 void FaultInjector::change_membership() {
   Node* master = cluster_.find_master();
-  if (master == nullptr || cluster_.environment.options.allow_single_site) return;
+  const Environment& environment = cluster_.environment;
+  // A node whose disk and cluster file both predate the growth beyond one site cannot know of it.
+  if (master == nullptr || (environment.options.allow_single_site && !environment.updates_cluster_files))
+    return;
   Node& node = draw_node();
-  const bool is_member = master->get_core().get_membership().find_member(node.get_id()) != nullptr;
+  const consensus::Membership& membership = master->get_core().get_membership();
+  const bool is_member = membership.find_member(node.get_id()) != nullptr;
+  const consensus::RemoveNode removal{node.get_config().name};
+  // The bad disks of one site must not become a majority of a single-site cluster.
+  if (is_member && environment.options.allow_single_site &&
+      !apply_change(membership, removal).spans_two_sites())
+    return;
   trace_fault(is_member ? "remove" : "add", {&node});
   consensus::MembershipChange change = consensus::AddNode{node.get_config()};
-  if (is_member) change = consensus::RemoveNode{node.get_name()};
+  if (is_member) change = removal;
   node.start_process();
   master->run_input([change](Core& core) { core.change_membership(change); });
 }

@@ -20,6 +20,8 @@ class FaultInjector {
   // Replaces all faults by one of the links, one of the processes and one of a node's health, each optional.
   // They last until the next call, and most strike whole sites.
   void start_phase();
+  // Wipes disks of any site, also while others catch up, but never all. Writes may then stop for good.
+  void wipe_many_disks();
   // Ends all faults, and starts every node.
   void repair_all();
   // Restarts the nodes that refuse a batch which no running member has executed. Nothing else helps.
@@ -42,6 +44,7 @@ class FaultInjector {
   void transfer_mastership();
   void shut_down_master();
   void change_membership();
+  void replace_disk();
   void inject_divergence();
   void cut_site_links();
   void restart_nodes();
@@ -51,6 +54,8 @@ class FaultInjector {
   std::vector<Node*> draw_site();
   Node& draw_node();
   void damage_disk(Node& node);
+  // Starts `node`, and kills it once it has flushed a random part of the log.
+  void interrupt_catch_up(Node& node);
   bool can_damage_disk(const Node& node);
   // Runs `repair` after a short or a long while.
   void schedule_repair(Callback<> repair);

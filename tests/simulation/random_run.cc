@@ -43,6 +43,20 @@ void draw_options(Cluster& cluster) {
   if (scheduler.draw_chance(0.2)) options.preferred_master_site = options.nodes.back().site;
 }
 
+// Adds the machines that changes of membership can bring in.
+void draw_machines(Cluster& cluster) {
+  Environment& environment = cluster.environment;
+  const bool is_single_site = environment.options.allow_single_site;
+  if (!environment.scheduler.draw_chance(is_single_site ? 0.6 : 0.3)) return;
+  for (const char* name : {"b9", "d1", "bn9"}) cluster.add_machine(name);
+  environment.updates_cluster_files = is_single_site || environment.scheduler.draw_chance(0.5);
+  if (environment.updates_cluster_files && environment.scheduler.draw_chance(0.5)) {
+    for (const NodeConfig& node : environment.options.nodes) {
+      if (node.site == environment.options.nodes.back().site) cluster.add_machine(node.name + "*");
+    }
+  }
+}
+
 // Leaves batches, votes and reads in flight for the next fault, and close enough together to share messages.
 void run_dense_load(Cluster& cluster) {
   Scheduler& scheduler = cluster.environment.scheduler;
@@ -169,9 +183,7 @@ RunResult run_random_simulation(uint64_t seed, const RunOptions& options) {
   const std::string_view layout = kLayouts.at(seed % kLayouts.size());
   Cluster cluster(seed, layout);
   draw_options(cluster);
-  if (!cluster.environment.options.allow_single_site && cluster.environment.scheduler.draw_chance(0.3)) {
-    for (const char* name : {"b9", "d1", "bn9"}) cluster.add_machine(name);
-  }
+  draw_machines(cluster);
   FaultInjector injector(cluster, options.is_tracing);
 
   const Checker& checker = cluster.environment.checker;
@@ -182,6 +194,11 @@ RunResult run_random_simulation(uint64_t seed, const RunOptions& options) {
     check_liveness(cluster, injector);
     result.longest_resume_time = run_phases(cluster, injector, options.phase_count);
     check_liveness(cluster, injector);
+    if (cluster.environment.scheduler.draw_chance(0.3)) {
+      injector.wipe_many_disks();
+      injector.repair_all();
+      cluster.commit_write(kStalledPhaseDuration);
+    }
   } catch (const PromiseViolation& violation) {
     result.has_exceeded_fault_model = checker.has_exceeded_fault_model();
     if (!result.has_exceeded_fault_model)
