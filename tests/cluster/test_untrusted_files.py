@@ -127,6 +127,8 @@ def test_copy_with_pages_of_a_later_checkpoint_gives_no_wrong_rows(deploy, tmp_p
     with find_database_file(node).open("r+b") as file:
         file.seek(OLD_PART_BYTES)
         file.write(later_pages)
+    deployment.run_command("export", "--node", node.name, "--data-dir", node.data_directory,
+                           "--output", tmp_path / "export.sqlite", expected_exit_code=1)
     for _ in range(restart_count):
         deployment.start_node(node)
         stop_current_node(deployment, node)
@@ -218,3 +220,20 @@ def test_copy_of_a_dropped_log_tail_omits_the_committed_batches(start_cluster):
     (path,) = node.data_directory.glob("damaged/tail-*/*.log")
     assert b"dropped-tail" in path.read_bytes()
     assert path.stat().st_size < 100_000
+
+
+def test_damage_that_no_statement_reads_is_found_and_repaired(deploy):
+    deployment = start_with_schema(deploy, *THREE_NODES)
+    _, page_node, record_node = deployment.nodes
+    for node in (page_node, record_node):
+        stop_current_node(deployment, node)
+        deployment.start_node(node)
+        wait_until(node.is_healthy, f"{node.name} serves")
+    flip_stored_bit(find_database_file(page_node), "first-note")
+    (path,) = (path for path in record_node.data_directory.glob("state/records/*.sst")
+               if b"first-request" in path.read_bytes())
+    flip_stored_bit(path, "first-request")
+    for node in (page_node, record_node):
+        wait_until(lambda: "received a snapshot" in node.read_log(), f"{node.name} is repaired", 120)
+    deployment.run_command("status", "--wait-seconds", 60)
+    deployment.run_command("verify")

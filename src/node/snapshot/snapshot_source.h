@@ -10,6 +10,7 @@
 #include "node/read/read_barrier.h"
 #include "node/snapshot/snapshot_protocol.h"
 #include "storage/checkpoint/spooled_copy.h"
+#include "storage/damage_scanner.h"
 #include "storage/log/log.h"
 
 namespace quorate::node {
@@ -83,6 +84,8 @@ class SnapshotSource {
   std::map<NodeId, PendingBarrier> barriers_;
   std::map<NodeId, Session> sessions_;
   TimePoint stalled_until_;
+  // Finds damage before a peer relies on this state.
+  storage::DamageScanner scanner_{replica_.get_pages(), replica_.get_record_store()};
 };
 
 }  // namespace quorate::node

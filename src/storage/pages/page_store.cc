@@ -87,6 +87,18 @@ size_t PageStore::get_unused_page_count() const {
   return (options_.cache_bytes - std::min(options_.cache_bytes, get_used_bytes())) / kPageBytes;
 }
 
+void PageStore::verify_stored_pages(PageRange range) {
+  const std::shared_ptr<const DatabaseFile::Checkpoint> checkpoint = file_.get_checkpoint();
+  std::vector<AlignedPage> pages;
+  for (PageNumber begin = range.begin; begin < range.end;) {
+    PageNumber end = begin;
+    while (end < range.end && checkpoint->layout.has_contents(end)) ++end;
+    pages.resize(end - begin);
+    if (!pages.empty()) file_.read_pages(begin, get_bytes(pages));
+    begin = end + 1;
+  }
+}
+
 void PageStore::begin_checkpoint(CheckpointMetadata metadata) {
   QUORATE_CHECK(!begun_checkpoint_ && metadata.position.index <= snapshots_.get_commit_index());
   begun_checkpoint_ = {std::move(metadata), collector_.take_checkpoint_delta(),

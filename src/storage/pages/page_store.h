@@ -73,6 +73,9 @@ class PageStore {
   size_t get_used_bytes() const { return cache_.get_used_bytes(); }
   uint64_t get_file_bytes() const { return uint64_t{file_.get_checkpoint()->layout.page_count} * kPageBytes; }
 
+  // Reads the pages of `range` that the last checkpoint uses from the file. Throws CorruptionError.
+  void verify_stored_pages(PageRange range);
+
   // A checkpoint has two steps. begin_checkpoint runs on the thread that calls commit, and fixes the
   // state of the commit index. write_checkpoint blocks on another thread until that state is durable.
   // It first waits for older snapshots, cancelling those that stay open, and calls `pace` with the byte

@@ -1,5 +1,6 @@
 #include "storage/records/record_database.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <rocksdb/sst_file_reader.h>
 #include <rocksdb/utilities/checkpoint.h>
 
@@ -216,6 +217,25 @@ uint64_t RecordDatabase::get_permanent_bytes() const {
   rocksdb_->GetIntProperty(permanent_.get(), rocksdb::DB::Properties::kTotalSstFilesSize, &table_bytes);
   rocksdb_->GetIntProperty(permanent_.get(), rocksdb::DB::Properties::kTotalBlobFileSize, &blob_bytes);
   return table_bytes + blob_bytes;
+}
+
+std::vector<std::filesystem::path> RecordDatabase::list_data_files() const {
+  std::vector<std::string> names;  // Each starts with a slash.
+  uint64_t manifest_bytes = 0;
+  check_status(rocksdb_->GetLiveFiles(names, &manifest_bytes, /*flush_memtable=*/false));
+  std::vector<std::filesystem::path> paths;
+  for (const std::string& name : names) {
+    if (is_record_data_file(name)) paths.emplace_back(directory_.string() + name);
+  }
+  return paths;
+}
+
+uint64_t RecordDatabase::verify_data_file(const std::filesystem::path& path) {
+  check_status(rocksdb_->DisableFileDeletions());
+  const absl::Cleanup enable_deletions = [this] { rocksdb_->EnableFileDeletions(/*force=*/false); };
+  if (std::ranges::count(list_data_files(), path) == 0) return 0;
+  verify_record_data_file(path);
+  return std::filesystem::file_size(path);
 }
 
 rocksdb::ColumnFamilyHandle& RecordDatabase::get_family(std::string_view key) const {

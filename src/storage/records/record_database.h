@@ -42,6 +42,8 @@ class RecordDatabase {
   void remove_permanent_records(RecordFilterFactory::Predicate should_remove);
   void export_to(const std::filesystem::path& directory);
   uint64_t get_permanent_bytes() const;
+  std::vector<std::filesystem::path> list_data_files() const;
+  uint64_t verify_data_file(const std::filesystem::path& path);
 
  private:
   rocksdb::ColumnFamilyHandle& get_family(std::string_view key) const;

@@ -253,6 +253,14 @@ uint64_t RecordStore::get_permanent_bytes() const {
   return state_->database.get_permanent_bytes();
 }
 
+std::vector<std::filesystem::path> RecordStore::list_data_files() const {
+  return state_->database.list_data_files();
+}
+
+uint64_t RecordStore::verify_data_file(const std::filesystem::path& path) {
+  return state_->database.verify_data_file(path);
+}
+
 void RecordStore::export_to(const std::filesystem::path& directory) {
   const Index index = get_applied_index();
   flush();

@@ -85,6 +85,10 @@ class RecordStore : public RecordReader {
   void remove_permanent_records(std::function<bool(std::string_view key)> should_remove);
   // The size of the files that hold the records of kPermanentRecordKind.
   uint64_t get_permanent_bytes() const;
+  // The tables and blob files in use.
+  std::vector<std::filesystem::path> list_data_files() const;
+  // Reads all of such a file, and returns its size, or 0 if it is no longer in use. Throws CorruptionError.
+  uint64_t verify_data_file(const std::filesystem::path& path);
   // Creates `directory` as a consistent copy that shares its files with the store by hard links. Throws
   // CorruptionError if the copy would not open at the last commit.
   void export_to(const std::filesystem::path& directory);
