@@ -196,7 +196,9 @@ void run_archiver(const Options& options) {
   };
   for (; !backup::is_interrupted(); std::this_thread::sleep_for(kArchiveInterval)) archive_or_reload();
   for (int attempt = 0; attempt < kFinalArchiveAttemptCount; ++attempt) {
-    if (archive_or_reload()) return;
+    if (!archive_or_reload()) continue;
+    if (archiver.has_gap()) throw std::runtime_error("the archive has a gap; take a new backup");
+    return;
   }
   throw std::runtime_error("the archive may lack the latest writes: " + archiver.get_last_error());
 }

@@ -168,7 +168,7 @@ def test_archiver_continues_after_the_log_was_trimmed(deploy, tmp_path):
     for _ in range(20):
         node.query("INSERT INTO padding VALUES (%b)", os.urandom(2**20))
     deployment.run_command("backup", "--output", tmp_path / "new")  # Its checkpoint trims the log.
-    with deployment.run_archiver(archive):
+    with deployment.run_archiver(archive, expected_exit_code=1):
         node.query("INSERT INTO numbers VALUES (1)")
     assert "has a gap" in get_refusal(deploy, SimpleNamespace(backup=tmp_path / "old", archive=archive))
     assert restore_numbers(deploy, SimpleNamespace(backup=tmp_path / "new", archive=archive)) == 1

@@ -85,7 +85,7 @@ class Deployment(contextlib.ExitStack):
         return process
 
     @contextlib.contextmanager
-    def run_archiver(self, directory: Path) -> Iterator["subprocess.Popen[str]"]:
+    def run_archiver(self, directory: Path, expected_exit_code: int = 0) -> Iterator["subprocess.Popen[str]"]:
         """Archives the log during the block, and up to its end."""
         command = [str(BINARY), "archive", "--config", str(self.config_file), "--output", str(directory)]
         with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
@@ -96,7 +96,7 @@ class Deployment(contextlib.ExitStack):
             finally:
                 process.terminate()
                 print(process.communicate(timeout=60)[1])
-        assert process.returncode == 0
+        assert process.returncode == expected_exit_code
 
     def get_process_id(self, node: Node) -> int:
         return self._processes[node.name].pid

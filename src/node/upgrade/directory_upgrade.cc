@@ -47,6 +47,7 @@ class DirectoryUpgrade {
         log_(log),
         checkpoint_(std::move(checkpoint)),
         has_lost_data_(is_disk_suspect(directory)),
+        logged_membership_(find_last_membership(log, checkpoint_.position.index)),
         host_(config, self, [this](NodeId, std::string_view request) { return answer_request(request); }) {}
 
   // Returns nullopt if it must wait for other nodes.
@@ -93,6 +94,13 @@ class DirectoryUpgrade {
     for (const auto& [id, report] : reports) {
       if (consensus::is_more_recent(report.history_end, end)) end = report.history_end;
     }
+    // Voters that this log has added may have committed more without it.
+    for (const auto& [id, report] : reports) {
+      if (report.history_end != end || !report.logged_membership) continue;
+      consensus::Membership membership = *report.logged_membership;
+      consensus::readdress_sole_voter(membership, self_);
+      if (!have_all_voters_reported(membership, reports)) return std::nullopt;
+    }
     if (end == checkpoint_.position) return upgrade_in_place();
     if (try_fold(end)) return install_incoming_state();
     if (std::ranges::any_of(reports, [&](const auto& entry) {
@@ -127,7 +135,7 @@ class DirectoryUpgrade {
   }
 
   TailReport make_report(const CheckpointMetadata& checkpoint) const {
-    return find_tail(log_, checkpoint, {checkpoint_, has_lost_data_, has_failed_replay_});
+    return find_tail(log_, checkpoint, {checkpoint_, has_lost_data_, has_failed_replay_, logged_membership_});
   }
 
   std::string answer_request(std::string_view encoded_request) const {
@@ -195,6 +203,7 @@ class DirectoryUpgrade {
   storage::Log& log_;
   const CheckpointMetadata checkpoint_;
   const bool has_lost_data_;
+  const std::optional<consensus::Membership> logged_membership_;
   std::atomic<bool> has_failed_replay_ = false;
   RpcHost host_;
 };

@@ -41,6 +41,18 @@ bool is_disk_suspect(const DataDirectory& directory) {
          directory.read_consensus_state().value_or(consensus::DurableState{}).is_disk_suspect;
 }
 
+std::optional<consensus::Membership> find_last_membership(const storage::Log& log, Index index) {
+  std::optional<consensus::Membership> membership;
+  for (std::vector<Batch> batches; !(batches = read_intact_batches(log, index + 1)).empty();) {
+    for (const Batch& batch : batches) {
+      if (batch.kind == BatchKind::kMembership)
+        membership = consensus::decode_membership_record(*batch.payload).membership;
+    }
+    index = batches.back().last_index;
+  }
+  return membership;
+}
+
 TailReport find_tail(const storage::Log& log, const storage::CheckpointMetadata& checkpoint,
                      TailReport report) {
   const LogPosition own_position = report.own_checkpoint.position;

@@ -19,6 +19,8 @@ struct TailReport {
   storage::CheckpointMetadata own_checkpoint;
   bool has_lost_data = false;      // The log is missing, or is_disk_suspect.
   bool has_failed_replay = false;  // It could not reproduce its log.
+  // The last in the log. It may have more voters than any checkpoint.
+  std::optional<consensus::Membership> logged_membership;
   LogPosition history_end;         // Of the log, or of a checkpoint that has overtaken it.
   bool is_unknown = false;         // The log is damaged or starts later, or the node has no data.
   std::optional<LogPosition> tail_start;
@@ -33,6 +35,9 @@ std::optional<consensus::MembershipRecord> find_membership_record(
 
 // Whether `directory` is a copy or was damaged, and the node has not recovered since.
 bool is_disk_suspect(const DataDirectory& directory);
+
+// Reads all of `log` after `index`, up to any damage. Returns nullopt if no batch there has the members.
+std::optional<consensus::Membership> find_last_membership(const storage::Log& log, Index index);
 
 // Returns `report` with what `log` holds after `checkpoint`.
 TailReport find_tail(const storage::Log& log, const storage::CheckpointMetadata& checkpoint,
