@@ -73,6 +73,7 @@ def test_large_writes_never_overflow_the_link_to_the_master(start_cluster):
     master, node = cluster.wait_for_master_in("a"), cluster.get_node("b1")
     node.query("CREATE TABLE items (size INTEGER)")
     value = os.urandom(16 << 20)
+    first_term = node.get_status()["term"]
 
     def send_write(connection):
         with connection, contextlib.suppress(psycopg.errors.InsufficientResources):
@@ -85,4 +86,5 @@ def test_large_writes_never_overflow_the_link_to_the_master(start_cluster):
         commit_count = sum(executor.map(send_write, connections))
     assert master.query("SELECT count(*) FROM items") == [(commit_count,)]
     assert commit_count > 0
-    assert "exceeds the limits" not in node.read_log()
+    # A new term sends the writes again behind their obsolete copies, which closing the link discards.
+    assert node.read_log().count("exceeds the limits") <= node.get_status()["term"] - first_term
