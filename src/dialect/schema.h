@@ -57,6 +57,9 @@ class Schema {
   // The users' objects in rowid order, without internal ones. It reads the whole schema.
   virtual std::vector<SchemaObject> list_objects() = 0;
 
+  // Whether the statement is replayed from an earlier release's log, and must have the effects that it had.
+  virtual bool is_from_earlier_release() const { return false; }
+
   // Called for each SERIAL or identity column that a statement creates. The name must be new, and the
   // same on every node.
   virtual std::string make_sequence_name() = 0;

@@ -25,7 +25,7 @@ TEST(TranslatorTest, LeavesSqliteSyntaxUnchanged) {
            "LIMIT "
            "1, 2",
            "INSERT OR IGNORE INTO t (i, s) SELECT count(*) AS i, s AS s FROM t GROUP BY s",
-           "INSERT INTO t (i) VALUES (1) ON CONFLICT (i) WHERE b DO UPDATE SET i = i + excluded.i RETURNING "
+           "INSERT INTO t (i) VALUES (1) ON CONFLICT (i) WHERE b DO UPDATE SET i = excluded.i RETURNING "
            "*",
            "CREATE TABLE k (a INT NOT NULL REFERENCES t (i) ON DELETE SET NULL DEFERRABLE INITIALLY "
            "DEFERRED, b, "
@@ -39,7 +39,7 @@ TEST(TranslatorTest, LeavesSqliteSyntaxUnchanged) {
 TEST(TranslatorTest, DoesNotConvertParametersOfTheColumnType) {
   TestSchema schema;
   EXPECT_EQ(schema.translate_text("UPDATE t SET i = i + $2, d = $1 WITH (request_id = $3)").text,
-            "UPDATE t SET i = i + ?2, d = ?1");
+            "UPDATE t SET i = quorate_int8(i + ?2), d = ?1");
   EXPECT_EQ(translate_procedure_statement("INSERT INTO t (d, i) VALUES (:d, :i)", *schema.find_procedure("p"),
                                           schema)
                 .text,

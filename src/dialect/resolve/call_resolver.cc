@@ -135,6 +135,8 @@ ValueType Resolver::convert_arguments(Expression& call, const std::string& name,
     if (signature.has_trait(kSqlite)) argument.type.typing = std::max(argument.type.typing, Typing::kLoose);
     if (parameter == kCommon) {
       common_arguments.push_back(&argument);
+    } else if (parameter == kChar && argument.type.declared == kPaddedCharType) {
+      coercer_.make_comparable(argument);
     } else if (parameter == kAsText) {
       coercer_.cast_to(argument, {kText});
     } else if (parameter == kAsOutput) {
@@ -186,10 +188,8 @@ void Resolver::apply_signature(Expression& call, const std::string& name, const 
     rewriter_.wrap_range(call.operands.front().range, quote_literal(collation->name) + ",", "");
   }
   rewrite_call(call, sql, rewriter_);
-  if (!signature.has_trait(kMayOverflow)) return;
-  const Rewriter::WrapId check =
-      rewriter_.wrap_range(call.range, fmt::format("quorate_int{}(", get_type_size(call.get_type())), ")");
-  if (call.get_type() == kInt8) call.overflow_check = check;
+  if (signature.has_trait(kMayOverflow))
+    rewriter_.wrap_range(call.range, fmt::format("quorate_int{}(", get_type_size(call.get_type())), ")");
 }
 
 // Types the calls that no signature describes. Returns false for any other.
@@ -214,6 +214,16 @@ bool Resolver::type_special_call(Expression& call, const std::string& name) {
 void Resolver::type_nullif(Expression& call) {
   Expression& value = call.operands[0];
   const std::vector<Expression*> operands = get_pointers(call.operands);
+  // PostgreSQL converts a CHAR that is compared with TEXT, and a VARCHAR that is compared with CHAR.
+  const auto has_type = [&](Type type) {
+    return std::ranges::any_of(
+        operands, [&](const Expression* operand) { return !operand->is_flexible && operand->get_type() == type; });
+  };
+  if (has_type(kChar) && has_type(kText)) {
+    for (Expression* operand : operands) coercer_.cast_to(*operand, {kText});
+  } else if (has_type(kChar) && has_type(kVarchar)) {
+    for (Expression* operand : operands) coercer_.cast_to_unbounded_char(*operand);
+  }
   const DeclaredType own_type = value.type.declared;
   call.type = coercer_.unify_values(operands, "NULLIF");
   call.type.is_not_null = false;

@@ -187,7 +187,6 @@ void Coercer::wrap_value(Expression& expression, std::string prefix, std::string
   expression.is_flexible = false;
   expression.parameter_number = 0;
   expression.constant.reset();
-  expression.overflow_check.reset();
 }
 
 void Coercer::require_boolean(Expression& expression, std::string_view construct) {

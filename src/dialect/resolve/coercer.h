@@ -61,6 +61,8 @@ class Coercer {
   // unification.cc
   // Converts alternative values, such as the results of a CASE, to their common type and form.
   ValueType unify_values(std::span<Expression* const> values, std::string_view construct);
+  // Converts text values to kPaddedCharType.
+  ValueType unify_padded_values(std::span<Expression* const> values);
   // Prepares the comparison of the first operand with each other one, whose operator is at `token_index`.
   void unify_operands(std::span<Expression* const> operands, uint32_t token_index);
   // Types the flexible operands of a comparison that PostgreSQL splits into pairs, such as BETWEEN.
@@ -84,7 +86,6 @@ class Coercer {
 
   // unification.cc
   ValueType convert_to_common_type(std::span<Expression* const> values, std::string_view construct);
-  ValueType unify_padded_values(std::span<Expression* const> values);
   Type prepare_text_operands(std::span<Expression* const> operands);
   void convert_float_operands(std::span<Expression* const> operands, const DeclaredType& type);
   void align_numeric_forms(std::span<Expression* const> operands);

@@ -129,6 +129,9 @@ void Resolver::translate_create_trigger() {
   }
   cursor_.expect_token("BEGIN");
   do {
+    // The checks of check_truncate would not hold when the trigger fires.
+    if (cursor_.peek_token().is("TRUNCATE") && has_current_rules())
+      cursor_.throw_unsupported(cursor_.get_index(), "TRUNCATE in a trigger", "Use DELETE.");
     resolve_data_statement(scope);
     if (cursor_.get_index() + 1 >= cursor_.get_token_count()) {
       cursor_.throw_error(cursor_.get_index(), sqlstate::kSyntaxError,

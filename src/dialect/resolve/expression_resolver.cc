@@ -123,7 +123,6 @@ void Resolver::adopt_operand(Expression& expression) {
   expression.is_flexible = operand.is_flexible;
   expression.parameter_number = operand.parameter_number;
   expression.constant = std::move(operand.constant);
-  expression.overflow_check = operand.overflow_check;
 }
 
 void Resolver::resolve_parameter(Expression& expression) {
@@ -173,7 +172,7 @@ void Resolver::resolve_column(Expression& expression, const Scope& scope) {
         fmt::format("column reference {} is ambiguous", quote_for_message(match.column->name)));
   }
   // In PostgreSQL these keywords are functions, even beside a column of that name.
-  if (qualifier.empty() && context_.typing == Typing::kStrict &&
+  if (qualifier.empty() && has_current_rules() &&
       cursor_.get_token(expression.token_index)
           .is_any({"USER", "CURRENT_ROLE", "SYSTEM_USER", "CURRENT_CATALOG", "LOCALTIME"})) {
     cursor_.throw_unsupported(expression.token_index,
@@ -325,7 +324,7 @@ void Resolver::resolve_case(Expression& expression, const Scope& scope) {
   if (!has_else) expression.type.modifier = {};
   if (has_modifier && expression.type.modifier == TypeModifier() &&
       (is_simple ? may_be_constant(subject) : std::ranges::any_of(expression.clauses, may_be_constant))) {
-    reducible_case_index_ = expression.range.begin;
+    expression.type.modifier = kUndecidedModifier;
   }
   expression.type.is_not_null = false;
 }

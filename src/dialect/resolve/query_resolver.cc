@@ -88,6 +88,12 @@ ResolvedColumns Resolver::resolve_query(Query& query, const Scope& outer, const 
   for (QueryBlock& block : query.blocks) {
     block_outputs.push_back(block.rows.empty() ? resolve_select(query, block, query_scope, result)
                                                : resolve_values(block, query_scope, result));
+    // SQLite runs the recursive term once for each row, and PostgreSQL once for all rows of an iteration.
+    if (use.common_table != nullptr && use.common_table->columns && block.is_distinct &&
+        block.set_operator == SetOperator::kUnionAll && has_current_rules()) {
+      cursor_.throw_unsupported(block.range.begin, "DISTINCT in a recursive term after UNION ALL",
+                                "Use UNION, or apply DISTINCT to the result.");
+    }
     if (use.common_table != nullptr)
       use.common_table->fix_columns = [&] { return fix_recursive_columns(query, result); };
     // PostgreSQL matches types one operator at a time, so two flexible values are text.
@@ -143,11 +149,12 @@ std::vector<OutputColumn> Resolver::resolve_select(Query& query, QueryBlock& blo
   const size_t earlier_volatile_count = call_counts_.volatile_count;
   clause = Clause::kWindow;
   for (Window& window : block.windows) resolve_window(window, scope);
+  const size_t window_aggregate_count = scope.progress.aggregate_count;
   clause = Clause::kItems;
   scope.outputs = resolve_items(block.items, scope);
   clause = Clause::kWhere;
   for (Expression& condition : block.conditions) resolve_condition(condition, scope, "WHERE");
-  const size_t item_aggregate_count = scope.progress.aggregate_count;
+  const size_t item_aggregate_count = scope.progress.aggregate_count - window_aggregate_count;
   clause = Clause::kHaving;
   if (block.having) resolve_condition(*block.having, scope, "HAVING");
   clause = Clause::kOrderBy;
@@ -226,6 +233,9 @@ ResolvedColumns Resolver::fix_recursive_columns(const Query& query, QueryResult&
     }
     columns[index].type = coercer_.unify_values(result.values[index], "UNION");
     columns[index].type.declared = remove_modifiers(columns[index].type.declared);
+    // Later values may have other lengths, so each must carry its own padding.
+    if (columns[index].type.declared.type == Type::kChar)
+      columns[index].type = coercer_.unify_padded_values(result.values[index]);
     columns[index].type.is_not_null = false;
   }
   return columns;

@@ -73,6 +73,11 @@ class Resolver {
 
   using JoinColumns = std::array<ColumnMatch, 2>;  // Of the left and the right side.
 
+  // False for a statement that was written for SQLite, or that an earlier release has already accepted.
+  bool has_current_rules() const {
+    return context_.typing == Typing::kStrict && !context_.schema.is_from_earlier_release();
+  }
+
   // expression_resolver.cc
   void resolve_expression(Expression& expression, const Scope& scope);
   void resolve_expressions(std::vector<Expression>& expressions, const Scope& scope);
@@ -237,8 +242,6 @@ class Resolver {
       false;  // SQLite's json_each has columns, such as id, that PostgreSQL's lacks.
   ExpansionMeter expansion_;
   CallCounts call_counts_;
-  // A CASE that PostgreSQL may reduce to one result, whose type modifier it then has.
-  std::optional<uint32_t> reducible_case_index_;
   std::deque<Expression> placeholders_;
 };
 

@@ -7,6 +7,7 @@
 #include "dialect/functions/text.h"
 #include "dialect/resolve/resolver.h"
 #include "dialect/resolve/stored_expression.h"
+#include "dialect/resolve/table_checks.h"
 #include "dialect/types/conversion.h"
 
 namespace quorate::sql {
@@ -108,9 +109,6 @@ void Resolver::translate_create_table_as(const std::string& table_name) {
   cursor_.expect_end();
   const ResolvedColumns columns = resolve_query(query, {}, {});
   constexpr const char* kHint = "Create the table first, and fill it with INSERT ... SELECT.";
-  if (reducible_case_index_)
-    cursor_.throw_unsupported(*reducible_case_index_,
-                              "CREATE TABLE AS with a constant condition in this CASE", kHint);
   std::vector<std::string> names;
   std::vector<std::string> definitions;
   std::vector<std::string> values;
@@ -118,6 +116,9 @@ void Resolver::translate_create_table_as(const std::string& table_name) {
     if (find_by_name(columns, column.name) != &column) {
       cursor_.throw_error(query_begin, sqlstate::kDuplicateColumn,
                           fmt::format("column {} specified more than once", quote_for_message(column.name)));
+    }
+    if (column.type.modifier == kUndecidedModifier) {
+      cursor_.throw_unsupported(query_begin, "CREATE TABLE AS of a CASE with a constant condition", kHint);
     }
     const DeclaredType type = choose_column_type(column.type);
     if (type.type == Type::kChar && type.length != column.type.modifier.length)
@@ -143,7 +144,19 @@ void Resolver::translate_alter_table() {
         cursor_.get_index(), "changing a constraint or a column's definition",
         "Create a new table, copy the rows, drop the old table and rename the new one.");
   }
-  if (cursor_.accept_sequence({"RENAME", "TO"})) return check_name_unreserved(cursor_.read_name());
+  if (cursor_.accept_sequence({"RENAME", "TO"})) {
+    const std::string new_name = cursor_.read_name();
+    // SQLite stores the name in quotes, so the catalog would keep its case.
+    if (const uint32_t index = cursor_.get_index() - 1;
+        cursor_.get_token(index).kind == TokenKind::kWord && has_current_rules()) {
+      rewriter_.replace_token(index, to_lower(new_name));
+    }
+    return check_name_unreserved(new_name);
+  }
+  if (has_current_rules() && cursor_.accept_token("DROP")) {
+    cursor_.accept_token("COLUMN");
+    return check_column_drop(context_.schema, name.name, cursor_.read_name());
+  }
   if (!cursor_.accept_token("ADD")) return;
   cursor_.accept_token("COLUMN");
   TableDefinition table;
@@ -154,6 +167,7 @@ void Resolver::translate_alter_table() {
 
 // `source` holds the columns that the table already has.
 void Resolver::translate_columns(TableDefinition& table, Source source) {
+  if (has_current_rules()) check_table_syntax(cursor_, table);
   for (ColumnDefinition& column : table.columns) {
     avoid_numeric_affinity(column);
     check_type_words(cursor_, column.type_range);
@@ -239,12 +253,14 @@ void Resolver::translate_column_type(std::string_view table, const ColumnDefinit
       !column.identity_range.is_empty() ||
       first_word.is_any({"SERIAL", "BIGSERIAL", "SMALLSERIAL", "SERIAL2", "SERIAL4", "SERIAL8"});
   std::string constraints = (is_in_primary_key || has_sequence) && !column.is_not_null ? " NOT NULL" : "";
+  // An INTEGER PRIMARY KEY is the rowid, which ignores its DEFAULT.
+  if (is_in_primary_key && column.default_value && first_word.is("INTEGER") && has_current_rules())
+    rewriter_.replace_range(range, "INT");
   if (has_sequence) {
     if (!is_integer_type(type.type) || column.default_value) {
       cursor_.throw_error(range.begin - 1, sqlstate::kDatatypeMismatch,
                           "a serial or identity column must have an integer type and no DEFAULT");
     }
-    // An INTEGER PRIMARY KEY is the rowid, which ignores its DEFAULT.
     if (type.type == Type::kInt8)
       rewriter_.replace_range(
           range, first_word.is_any({"BIGSERIAL", "SERIAL8", "BIGINT", "INT8"}) ? "BIGINT" : "INT");

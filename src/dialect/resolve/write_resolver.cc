@@ -26,6 +26,16 @@ void check_identity_values(std::span<const TableColumn> targets, std::span<const
   }
 }
 
+// PostgreSQL counts generated columns in a row without a column list, and SQLite skips them.
+void check_generated_position(const TokenCursor& cursor, const Table& table, std::span<const Expression> row) {
+  for (size_t index = 0; index < std::min(row.size(), table.columns.size()); ++index) {
+    if (table.columns[index].is_generated && row[index].kind == ExpressionKind::kDefault) {
+      cursor.throw_unsupported(row[index].range.begin, "DEFAULT for a generated column without a column list",
+                               "List the other columns.");
+    }
+  }
+}
+
 // The text before and after a value of `target`. SQLite would take a NULL in an INTEGER PRIMARY KEY for an
 // omitted key.
 std::pair<std::string, std::string> format_null_key_check(const TableColumn& target) {
@@ -76,6 +86,7 @@ ResolvedColumns Resolver::resolve_write(Write& write, const Scope& outer) {
         !first_block.rows.empty() && first_block.range.end == write.source->range.end) {
       for (std::vector<Expression>& row : first_block.rows) {
         if (!write.overrides_identity) check_identity_values(targets, row);
+        if (write.columns.empty() && has_current_rules()) check_generated_position(cursor_, table, row);
         resolve_row(row, statement_scope);
         assign_row(row, targets);
       }
@@ -140,9 +151,6 @@ void Resolver::resolve_assignments(std::vector<Assignment>& assignments, const T
     check_identity_values(targets, row);
     if (row.empty()) assign_query(*assignment.value.query, targets, scope, RowCount::kAtMostOne);
     assign_row(row, targets);
-    // An overflow leaves a double, which the check of each written row refuses.
-    if (assignment.value.overflow_check && table.view_sql.empty() && targets.front().type.type == Type::kInt8)
-      rewriter_.remove_wrap(*assignment.value.overflow_check);
   }
 }
 

@@ -62,16 +62,9 @@ void Rewriter::overwrite_range(TokenRange range, std::string text) {
   replace_range(range, std::move(text));
 }
 
-Rewriter::WrapId Rewriter::wrap_range(TokenRange range, std::string prefix, std::string suffix) {
-  const auto id = static_cast<WrapId>(edits_.size());
+void Rewriter::wrap_range(TokenRange range, std::string prefix, std::string suffix) {
   add_edit(range.begin, range, Slot::kPrefix, std::move(prefix));
   add_edit(range.end - 1, range, Slot::kSuffix, std::move(suffix));
-  return id;
-}
-
-void Rewriter::remove_wrap(WrapId id) {
-  edits_[id].text.clear();
-  edits_[id + 1].text.clear();
 }
 
 TokenRange Rewriter::add_fragment(std::string text) {

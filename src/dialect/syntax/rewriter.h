@@ -9,8 +9,6 @@ namespace quorate::sql {
 // translation does not have to regenerate SQLite's syntax.
 class Rewriter {
  public:
-  using WrapId = uint32_t;
-
   // Starts with the edits that turn strings into SQLite's form.
   explicit Rewriter(const TokenCursor& cursor);
 
@@ -23,8 +21,7 @@ class Rewriter {
 
   // Surrounds a non-empty range: outside the wraps of its parts and its own earlier ones, and inside those of
   // wider ranges.
-  WrapId wrap_range(TokenRange range, std::string prefix, std::string suffix);
-  void remove_wrap(WrapId id);
+  void wrap_range(TokenRange range, std::string prefix, std::string suffix);
 
   // Returns a range outside the statement that holds `text`. It can be edited and rendered like any other.
   TokenRange add_fragment(std::string text);

@@ -61,7 +61,6 @@ struct Expression {
   bool reads_own_row = false;  // Of a compared operand: it refers to a column of its own query block.
   uint32_t parameter_number = 0;
   std::optional<Value> constant;
-  std::optional<Rewriter::WrapId> overflow_check;  // Of a 64-bit operation whose result is the value.
   // Equal for expressions of one query block that compute the same value. Set for a column reference; see
   // get_identity for other expressions.
   size_t identity = 0;

@@ -22,6 +22,9 @@ struct TypeModifier {
   bool operator==(const TypeModifier&) const = default;
 };
 
+// Of a CASE that PostgreSQL's planner may reduce to one result, whose modifier it then has.
+inline constexpr TypeModifier kUndecidedModifier{-2, -2};
+
 // What resolution has found out about the values of an expression or a column.
 struct ValueType {
   DeclaredType declared;

@@ -1,0 +1,98 @@
+#include "dialect/resolve/table_checks.h"
+
+#include <fmt/format.h>
+
+#include "base/sqlstate.h"
+#include "dialect/functions/text.h"
+#include "dialect/resolve/scope.h"
+#include "dialect/syntax/parser.h"
+
+namespace quorate::sql {
+namespace {
+
+// In "id INT name TEXT", SQLite takes three words for the type of one column.
+void check_single_type(const TokenCursor& cursor, TokenRange type_range) {
+  bool has_type = false;
+  for (uint32_t index = type_range.begin; index < type_range.end; ++index) {
+    const Token& word = cursor.get_token(index);
+    if (!word.is_identifier() || parse_declared_type(unquote_token(word)).type == Type::kUnknown) continue;
+    const Token& previous = cursor.get_token(index - 1);
+    const bool is_stored_spelling = (word.is("TEXT") && previous.is_any({"NUMERIC", "JSON", "JSONB"})) ||
+                                    (word.is("BLOB") && previous.is("quorate_float"));
+    if (std::exchange(has_type, true) && !is_stored_spelling) {
+      cursor.throw_error(index, sqlstate::kSyntaxError, "a column cannot have two types",
+                         "Check the comma between the columns.");
+    }
+  }
+}
+
+void check_actions(const TokenCursor& cursor, const TableDefinition& table, const Constraint& key) {
+  const bool is_generated = std::ranges::any_of(key.columns, [&](const std::string& name) {
+    const ColumnDefinition* column = find_by_name(table.columns, name);
+    return column != nullptr && column->generated_value;
+  });
+  bool has_update_action = false;
+  bool has_delete_action = false;
+  for (uint32_t index = key.references_range.begin; index < key.references_range.end; ++index) {
+    if (!cursor.get_token(index).is("ON")) continue;
+    const bool is_update = cursor.get_token(index + 1).is("UPDATE");
+    if (std::exchange(is_update ? has_update_action : has_delete_action, true))
+      cursor.throw_error(index, sqlstate::kSyntaxError, "a foreign key cannot have two actions for one event");
+    const Token& action = cursor.get_token(index + 2);
+    if (is_generated && (action.is("SET") || (is_update && action.is("CASCADE"))))
+      cursor.throw_error(index, sqlstate::kSyntaxError, "a foreign key's action cannot set a generated column");
+  }
+}
+
+// SQLite applies the clause to the table's latest foreign key, wherever it stands.
+void check_deferrable_clauses(const TokenCursor& cursor, const TableDefinition& table) {
+  for (uint32_t index = 1; index < cursor.get_token_count(); ++index) {
+    if (!cursor.get_token(index).is("DEFERRABLE") || cursor.get_token(index - 1).is("NOT")) continue;
+    const auto precedes_clause = [&](const Constraint& key) { return key.references_range.end == index; };
+    if (std::ranges::none_of(table.constraints, precedes_clause))
+      cursor.throw_error(index, sqlstate::kSyntaxError, "DEFERRABLE must directly follow a foreign key");
+  }
+}
+
+bool reads_column(const Expression& expression, const TokenCursor& cursor, std::string_view name) {
+  const auto reads_it = [&](const Expression& child) { return reads_column(child, cursor, name); };
+  return (expression.kind == ExpressionKind::kColumn &&
+          equals_ignoring_case(unquote_token(cursor.get_token(expression.token_index)), name)) ||
+         std::ranges::any_of(expression.operands, reads_it) || std::ranges::any_of(expression.clauses, reads_it);
+}
+
+}  // namespace
+
+void check_table_syntax(const TokenCursor& cursor, const TableDefinition& table) {
+  for (const ColumnDefinition& column : table.columns) {
+    if (const uint32_t name_index = column.type_range.begin - 1; cursor.get_token(name_index).is("LIKE"))
+      cursor.throw_unsupported(name_index, "LIKE in a table's definition", "List the columns.");
+    check_single_type(cursor, column.type_range);
+  }
+  for (const Constraint& constraint : table.constraints) check_actions(cursor, table, constraint);
+  check_deferrable_clauses(cursor, table);
+}
+
+void check_column_drop(Schema& schema, const std::string& table_name, const std::string& column_name) {
+  for (const SchemaObject& object : schema.list_objects()) {
+    if (object.type != "table" || !equals_ignoring_case(object.name, table_name)) continue;
+    TokenCursor cursor(object.sql);
+    Rewriter rewriter(cursor);
+    Parser parser(cursor, rewriter);
+    cursor.accept_sequence({"CREATE", "TABLE"});
+    parser.parse_table_name();
+    for (const Constraint& check : parser.parse_table_definition().constraints) {
+      if (!check.condition || check.columns.empty() || !equals_ignoring_case(check.columns.front(), column_name) ||
+          reads_column(*check.condition, cursor, column_name)) {
+        continue;
+      }
+      throw SqlException(Error{
+          .sqlstate = sqlstate::kFeatureNotSupported,
+          .message = fmt::format("cannot drop column {}: its definition holds a CHECK of other columns",
+                                 quote_for_message(column_name)),
+          .hint = "Create a new table, copy the rows, drop the old table and rename the new one."});
+    }
+  }
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,16 @@
+// Refuses the table definitions that SQLite would accept with another meaning than PostgreSQL's. Errors are
+// SqlException.
+#pragma once
+
+#include "dialect/schema.h"
+#include "dialect/syntax/syntax.h"
+
+namespace quorate::sql {
+
+// `table` is parsed from the CREATE TABLE or ADD COLUMN statement in `cursor`.
+void check_table_syntax(const TokenCursor& cursor, const TableDefinition& table);
+
+// SQLite drops each CHECK that is written beside a dropped column, even if it is about other columns.
+void check_column_drop(Schema& schema, const std::string& table_name, const std::string& column_name);
+
+}  // namespace quorate::sql
