@@ -96,6 +96,7 @@ Translation translate_body(std::string_view text, const ParsedStatement& parsed,
     translation.call_arguments = std::move(*arguments);
     return translation;
   }
+  translation.argument_types = std::move(context.argument_types);
   resolver.render_text(translation);
   return translation;
 }

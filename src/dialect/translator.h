@@ -42,8 +42,10 @@ struct Translation {
   // One a column, for convert_result_value.
   std::vector<DeclaredType> result_types;
   // Of a CALL whose arguments are all parameters or literals; `text` is then empty. Otherwise `text` is a
-  // SELECT of the arguments. Either way, convert each argument to the procedure's parameter type.
+  // SELECT of the arguments. Only the literals are already converted to the procedure's parameter types.
   std::vector<Operand> call_arguments;
+  // Of the columns of that SELECT, for convert_argument.
+  std::vector<Type> argument_types;
   // Of CREATE TABLE AS: an untranslated CREATE TABLE with the query's columns. `text` is then the INSERT of
   // its rows, which can be prepared only once the table exists.
   std::string table_definition;

@@ -1,6 +1,7 @@
 #include "sql/procedure.h"
 
 #include "base/sqlstate.h"
+#include "dialect/types/call_argument.h"
 #include "sql/schema/dropped_columns.h"
 #include "sqlite/authorizer.h"
 
@@ -23,7 +24,7 @@ void check_procedure_syntax(TransactionContext& context, const ProcedureDetails&
 }  // namespace
 
 void convert_call_arguments(const ProcedureDetails& procedure, std::span<Value> arguments,
-                            bool is_client_input) {
+                            std::span<const Type> source_types) {
   if (arguments.size() != procedure.parameters.size()) {
     throw SqlException(sqlstate::kUndefinedFunction,
                        fmt::format("procedure \"{}\" takes {} arguments, but got {}", procedure.name,
@@ -31,9 +32,8 @@ void convert_call_arguments(const ProcedureDetails& procedure, std::span<Value> 
   }
   for (size_t index = 0; index < arguments.size(); ++index) {
     try {
-      DeclaredType type = procedure.parameters[index].type;
-      type.is_exact = type.type == Type::kNumeric;
-      is_client_input ? convert_input_value(arguments[index], type) : convert_value(arguments[index], type);
+      convert_argument(arguments[index], index < source_types.size() ? source_types[index] : Type::kUnknown,
+                       procedure.parameters[index].type);
     } catch (const SqlException& exception) {
       Error error = exception.get_error();
       error.detail =

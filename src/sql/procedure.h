@@ -4,9 +4,10 @@
 
 namespace quorate::sql {
 
-// Checks the number of `arguments`, and converts each to its parameter's type.
+// Checks the number of `arguments`, and converts each to its parameter's type. `source_types` are as for
+// convert_argument, and a missing one is kUnknown.
 void convert_call_arguments(const ProcedureDetails& procedure, std::span<Value> arguments,
-                            bool is_client_input = false);
+                            std::span<const Type> source_types = {});
 // Makes converted arguments of equal value identical, such as 1.50 and 1.5.
 void remove_numeric_scales(const ProcedureDetails& procedure, std::span<Value> arguments);
 

@@ -239,20 +239,22 @@ void StatementRunner::convert_arguments(StatementPlan& plan, const Statement& st
   has_numeric_argument_ = std::ranges::any_of(
       parameters, [](const auto& parameter) { return parameter.type.type == Type::kNumeric; });
   arguments_.resize(translation.call_arguments.size());
+  argument_types_.assign(arguments_.size(), Type::kUnknown);
   for (size_t index = 0; index < arguments_.size(); ++index) {
     const Operand& operand = translation.call_arguments[index];
     arguments_[index] = operand.get_value(statement.parameters);
     if (operand.parameter_number == 0 || index >= parameters.size()) continue;
     const Type declared_type = translation.parameter_types[operand.parameter_number - 1];
-    if (declared_type == parameters[index].type.type) continue;
+    if (declared_type == parameters[index].type.type) {
+      argument_types_[index] = Type::kText;  // It is still the client's input.
+      continue;
+    }
     convert_parameter(translation, operand.parameter_number, arguments_[index]);
-    if (declared_type == Type::kNumeric && !is_text_type(parameters[index].type.type) &&
-        !is_json_type(parameters[index].type.type))
-      convert_value(arguments_[index], declared_type);
-    if (declared_type == Type::kTimestampTz && is_zone_dependent(declared_type, parameters[index].type.type))
-      assign_value(arguments_[index], declared_type, {Type::kText}, get_session_time_zone());
+    // An earlier release passed a boolean as an integer.
+    if (declared_type != Type::kBoolean || !context_.is_from_earlier_release)
+      argument_types_[index] = declared_type;
   }
-  convert_call_arguments(procedure->get_details(), arguments_, /*is_client_input=*/true);
+  convert_call_arguments(procedure->get_details(), arguments_, argument_types_);
 }
 
 bool StatementRunner::is_direct_call(StatementPlan& plan) {
@@ -307,7 +309,8 @@ void StatementRunner::run_call(StatementPlan& plan, StatementResult& result) {
     StatementResult evaluated;
     plan.compile(context_).run(arguments_, &evaluated);
     arguments_ = std::move(evaluated.values);
-    convert_call_arguments(procedure->get_details(), arguments_);
+    convert_call_arguments(procedure->get_details(), arguments_,
+                           plan.compile(context_).get_translation().argument_types);
   }
   call_procedure(context_, *procedure, arguments_, &result);
 }

@@ -58,6 +58,7 @@ class StatementRunner {
   PlanCache& plans_;
   std::vector<Value> arguments_;       // A member, so that repeated statements reuse its strings' buffers.
   bool has_numeric_argument_ = false;  // Among the `arguments_` of a direct call.
+  std::vector<Type> argument_types_;   // Their source types.
   Hasher fingerprint_hasher_;
   std::optional<Request> request_;
 };

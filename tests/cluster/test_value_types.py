@@ -1,7 +1,15 @@
 """Values keep their types and meaning in settings, triggers, calls, jobs and foreign keys."""
 
+from datetime import datetime, timedelta, timezone
+from decimal import Decimal
+from uuid import uuid4
+
 import psycopg
 import pytest
+
+from support.waiting import wait_until
+
+EVENING = datetime(2026, 1, 1, 22)
 
 
 @pytest.fixture
@@ -48,3 +56,49 @@ def test_deferred_foreign_key_is_checked_after_rename(connection):
     connection.execute("ALTER TABLE players RENAME TO members")
     with pytest.raises(psycopg.errors.ForeignKeyViolation):
         connection.execute("COMMIT")
+
+
+@pytest.mark.parametrize("statement", [
+    "CALL {name}('x', {argument})", "CALL {name}(random(), {argument})",
+    "SELECT enqueue('{name}', 'x', {argument})", "SELECT enqueue_unique(lower('{name}'), 'x', {argument})"])
+@pytest.mark.parametrize("type_name, argument, parameters, expected", [
+    ("TIMESTAMPTZ", "'2026-01-01 22:00'", [], "2026-01-01 22:00:00-05"),
+    ("TIMESTAMPTZ", "%s", ["2026-01-01 22:00"], "2026-01-01 22:00:00-05"),
+    ("TIMESTAMPTZ", "%s", [EVENING], "2026-01-01 22:00:00-05"),
+    ("TIMESTAMPTZ", "%s", [EVENING.date()], "2026-01-01 00:00:00-05"),
+    ("TIMESTAMPTZ", "(SELECT '2026-01-01 ' || '22:00')", [], "2026-01-01 22:00:00-05"),
+    ("TIMESTAMPTZ", "datetime('2026-01-02 03:00')", [], "2026-01-01 22:00:00-05"),
+    ("DATE", "%s", [EVENING.replace(tzinfo=timezone(timedelta(hours=-5)))], "2026-01-01"),
+    ("TEXT", "(SELECT 0.00000012::NUMERIC(15,9))", [], "0.000000120"),
+    ("TEXT", "true", [], "true"),
+    ("TEXT", "%s", [True], "true"),
+    ("TEXT", """(SELECT '{"b":1,"a":2}'::jsonb)""", [], '{"a": 2, "b": 1}'),
+    ("JSONB", """(SELECT '{"b":1,"a":2}'::json)""", [], '{"a": 2, "b": 1}'),
+    ("CHAR(3)", "(SELECT 'a' || ' ')", [], "a"),
+    ("NUMERIC", "(SELECT 12.5::NUMERIC(12,2))", [], "12.50"),
+    ("BIGINT", "9007199254740993.0 + 0", [], "9007199254740993"),
+])
+def test_argument_is_converted_from_its_type(connection, statement, type_name, argument, parameters,
+                                             expected):
+    name = f"store_{uuid4().hex}"
+    connection.execute(f"CREATE TABLE {name} (value {type_name})")
+    connection.execute(f"CREATE PROCEDURE {name}(label TEXT, value {type_name}) AS "
+                       f"$$ INSERT INTO {name} VALUES (:value) $$")
+    connection.execute(statement.format(name=name, argument=argument), parameters)
+    wait_until(lambda: connection.execute("SELECT count(*) FROM quorate_jobs").fetchone() == (0,),
+               "the job has committed")
+    assert connection.execute(f"SELECT value::text FROM {name}").fetchall() == [(expected,)]
+
+
+@pytest.mark.parametrize("statement", ["CALL take_count(%s + 0)", "SELECT enqueue('take_count', %s)"])
+@pytest.mark.parametrize("value", [1.5, Decimal("1.5")])
+def test_argument_is_not_rounded_to_an_integer(connection, statement, value):
+    connection.execute("CREATE OR REPLACE PROCEDURE take_count(n INT) AS $$ SELECT :n $$")
+    with pytest.raises(psycopg.DataError):
+        connection.execute(statement, [value])
+
+
+def test_trigger_cannot_truncate(connection):
+    connection.execute("CREATE TABLE resets (id INT)")
+    with pytest.raises(psycopg.errors.FeatureNotSupported):
+        connection.execute("CREATE TRIGGER reset AFTER INSERT ON resets BEGIN TRUNCATE resets; END")

@@ -6,6 +6,7 @@
 #include "dialect/functions/text.h"
 #include "dialect/resolve/resolver.h"
 #include "dialect/signatures/overloads.h"
+#include "dialect/types/call_argument.h"
 #include "dialect/types/conversion.h"
 
 namespace quorate::sql {
@@ -216,8 +217,9 @@ void Resolver::type_nullif(Expression& call) {
   const std::vector<Expression*> operands = get_pointers(call.operands);
   // PostgreSQL converts a CHAR that is compared with TEXT, and a VARCHAR that is compared with CHAR.
   const auto has_type = [&](Type type) {
-    return std::ranges::any_of(
-        operands, [&](const Expression* operand) { return !operand->is_flexible && operand->get_type() == type; });
+    return std::ranges::any_of(operands, [&](const Expression* operand) {
+      return !operand->is_flexible && operand->get_type() == type;
+    });
   };
   if (has_type(kChar) && has_type(kText)) {
     for (Expression* operand : operands) coercer_.cast_to(*operand, {kText});
@@ -238,27 +240,47 @@ void Resolver::type_nullif(Expression& call) {
     coercer_.cast_to(call, keeps_type ? own_type : DeclaredType{kText});
 }
 
-// The executor converts the arguments, but in UTC. This gives parameters and literals their types, and
-// applies the session's time zone.
+Type Resolver::prepare_call_argument(Expression& argument, const DeclaredType* target) {
+  if (target != nullptr && target->type == kUnknown) {
+    coercer_.expose_to_sqlite(argument);
+    return kUnknown;
+  }
+  if (target != nullptr) coercer_.suggest_type(argument, *target);
+  if (argument.is_flexible) return kText;
+  coercer_.widen_numeric(argument);
+  // SQLite's own text, such as datetime('now'), is in UTC.
+  const bool is_sqlite_text = !argument.type.is_strict() && is_text_type(argument.get_type());
+  return argument.type.is_untyped() || is_sqlite_text ? kUnknown : argument.get_type();
+}
+
+// The executor finds the procedure and converts the arguments. Their types travel with the procedure's name.
 void Resolver::type_enqueue(Expression& call) {
   call.type = {{kInt8}};
-  const std::optional<Value>& constant = call.operands.front().constant;
-  const auto* name = constant ? std::get_if<std::string>(&*constant) : nullptr;
-  const ProcedureDetails* procedure = name != nullptr ? context_.schema.find_procedure(*name) : nullptr;
-  // A stored call could not apply the zone to the parameter types of a later procedure.
-  if (is_stored_ && name != nullptr && procedure == nullptr && context_.typing == Typing::kStrict &&
+  Expression& name = call.operands.front();
+  if (name.get_type() == kBytea) return;  // A stored translation, which has the types.
+  const auto* text = name.constant ? std::get_if<std::string>(&*name.constant) : nullptr;
+  const ProcedureDetails* procedure = text != nullptr ? context_.schema.find_procedure(*text) : nullptr;
+  // A later procedure cannot take dates or timestamps from a stored call: see check_new_procedure.
+  if (is_stored_ && text != nullptr && procedure == nullptr && context_.typing == Typing::kStrict &&
       std::ranges::count(call.operands, kTimestampTz, &Expression::get_type) != 0) {
     cursor_.throw_error(call.token_index, sqlstate::kUndefinedFunction,
-                        fmt::format("procedure {} does not exist", quote_for_message(*name)),
+                        fmt::format("procedure {} does not exist", quote_for_message(*text)),
                         "Create the procedure first.");
   }
-  if (procedure == nullptr || procedure->parameters.size() + 1 != call.operands.size()) return;
-  for (size_t index = 1; index < call.operands.size(); ++index) {
-    Expression& argument = call.operands[index];
-    const DeclaredType& type = procedure->parameters[index - 1].type;
-    coercer_.suggest_type(argument, type);
-    if (is_zone_dependent(argument.get_type(), type.type)) coercer_.cast_to(argument, {type.type});
+  if (procedure != nullptr && procedure->parameters.size() + 1 != call.operands.size()) procedure = nullptr;
+  std::vector<Type> types;
+  bool needs_types = false;
+  for (Expression& argument : std::span(call.operands).subspan(1)) {
+    const DeclaredType* target = procedure != nullptr ? &procedure->parameters[types.size()].type : nullptr;
+    const Type source = prepare_call_argument(argument, target);
+    // An earlier release applied only the time zone.
+    const bool is_used = !context_.schema.is_from_earlier_release() ||
+                         (target != nullptr && is_zone_dependent(source, target->type));
+    types.push_back(is_used ? source : kUnknown);
+    needs_types |= types.back() != kUnknown && (target == nullptr || source != target->type);
   }
+  if (needs_types)
+    rewriter_.wrap_range(name.range, fmt::format("CAST('{}' || (", format_type_prefix(types)), ") AS BLOB)");
 }
 
 }  // namespace quorate::sql

@@ -22,7 +22,9 @@ struct ResolverContext {
   Typing typing = Typing::kStrict;  // No expression is typed more strictly than this.
   std::vector<ParameterColumn> parameter_columns;
   std::vector<ParameterAssignment> parameter_assignments;
-  std::string table_definition;  // See Translation.
+  // See Translation.
+  std::vector<Type> argument_types;
+  std::string table_definition;
   // The first token of a recursive query and the index of a number column whose type its recursion changes.
   // Resolution adds one when it fails for that reason, and gives those that it is given SQLite's rules.
   std::set<std::pair<uint32_t, size_t>> untyped_recursive_columns;
@@ -135,6 +137,8 @@ class Resolver {
   void apply_signature(Expression& call, const std::string& name, const Signature& signature);
   bool type_special_call(Expression& call, const std::string& name);
   void type_nullif(Expression& call);
+  // Returns the source type for convert_argument. `target` is null if the procedure is not known yet.
+  Type prepare_call_argument(Expression& argument, const DeclaredType* target);
   void type_enqueue(Expression& call);
 
   // effect_resolver.cc

@@ -45,7 +45,8 @@ std::optional<bool> Resolver::has_sqlite_meaning(const Expression& call, std::st
     cursor_.throw_unsupported(call.token_index, "|| of an array");
   }
   // SQLite takes the pattern first, and PostgreSQL the text.
-  if (name == "like" && has_current_rules() && call.operands.size() == 2 && std::ranges::all_of(call.operands, is_strict_value))
+  if (name == "like" && has_current_rules() && call.operands.size() == 2 &&
+      std::ranges::all_of(call.operands, is_strict_value))
     cursor_.throw_unsupported(call.token_index, "the function like", "Use the operator LIKE.");
   if (name == "json_object" && call.operands.size() <= 2 &&
       (has_constant_prefix(first, '{') || get_element_type(first.get_type()) != kUnknown)) {
@@ -55,7 +56,8 @@ std::optional<bool> Resolver::has_sqlite_meaning(const Expression& call, std::st
   if (name == "format") return !is_strict_value(first);
   if (call.operands.size() > 1) return std::nullopt;
   if (name == "json")
-    return !has_current_rules() || !is_strict_value(first) || (!is_text_type(first.get_type()) && !is_json_type(first.get_type()));
+    return !has_current_rules() || !is_strict_value(first) ||
+           (!is_text_type(first.get_type()) && !is_json_type(first.get_type()));
   if (name == "json_array_length") return !is_strict_value(first);
   if (name != "date" || is_datetime_type(first.get_type())) return std::nullopt;
   return !is_strict_value(first) || is_number_type(first.get_type()) || first.constant == Value("now");
@@ -65,7 +67,8 @@ std::optional<bool> Resolver::has_sqlite_meaning(const Expression& call, std::st
 std::optional<ResolvedColumns> Resolver::resolve_json_each(TableReference& table) {
   if (!equals_ignoring_case(table.name, "json_each") || table.arguments.size() != 1) return std::nullopt;
   Expression& object = table.arguments.front();
-  const bool may_be_object = object.constant ? has_constant_prefix(object, '{') : object.is_flexible && has_current_rules();
+  const bool may_be_object =
+      object.constant ? has_constant_prefix(object, '{') : object.is_flexible && has_current_rules();
   if (!is_strict_value(object) || !(is_json_type(object.get_type()) || may_be_object)) return std::nullopt;
   if (object.get_type() == kJsonb) {
     cursor_.throw_error(table.name_range.begin, sqlstate::kUndefinedFunction,

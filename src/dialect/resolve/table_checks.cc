@@ -37,10 +37,12 @@ void check_actions(const TokenCursor& cursor, const TableDefinition& table, cons
     if (!cursor.get_token(index).is("ON")) continue;
     const bool is_update = cursor.get_token(index + 1).is("UPDATE");
     if (std::exchange(is_update ? has_update_action : has_delete_action, true))
-      cursor.throw_error(index, sqlstate::kSyntaxError, "a foreign key cannot have two actions for one event");
+      cursor.throw_error(index, sqlstate::kSyntaxError,
+                         "a foreign key cannot have two actions for one event");
     const Token& action = cursor.get_token(index + 2);
     if (is_generated && (action.is("SET") || (is_update && action.is("CASCADE"))))
-      cursor.throw_error(index, sqlstate::kSyntaxError, "a foreign key's action cannot set a generated column");
+      cursor.throw_error(index, sqlstate::kSyntaxError,
+                         "a foreign key's action cannot set a generated column");
   }
 }
 
@@ -58,7 +60,8 @@ bool reads_column(const Expression& expression, const TokenCursor& cursor, std::
   const auto reads_it = [&](const Expression& child) { return reads_column(child, cursor, name); };
   return (expression.kind == ExpressionKind::kColumn &&
           equals_ignoring_case(unquote_token(cursor.get_token(expression.token_index)), name)) ||
-         std::ranges::any_of(expression.operands, reads_it) || std::ranges::any_of(expression.clauses, reads_it);
+         std::ranges::any_of(expression.operands, reads_it) ||
+         std::ranges::any_of(expression.clauses, reads_it);
 }
 
 }  // namespace
@@ -82,15 +85,16 @@ void check_column_drop(Schema& schema, const std::string& table_name, const std:
     cursor.accept_sequence({"CREATE", "TABLE"});
     parser.parse_table_name();
     for (const Constraint& check : parser.parse_table_definition().constraints) {
-      if (!check.condition || check.columns.empty() || !equals_ignoring_case(check.columns.front(), column_name) ||
+      if (!check.condition || check.columns.empty() ||
+          !equals_ignoring_case(check.columns.front(), column_name) ||
           reads_column(*check.condition, cursor, column_name)) {
         continue;
       }
-      throw SqlException(Error{
-          .sqlstate = sqlstate::kFeatureNotSupported,
-          .message = fmt::format("cannot drop column {}: its definition holds a CHECK of other columns",
-                                 quote_for_message(column_name)),
-          .hint = "Create a new table, copy the rows, drop the old table and rename the new one."});
+      throw SqlException(
+          Error{.sqlstate = sqlstate::kFeatureNotSupported,
+                .message = fmt::format("cannot drop column {}: its definition holds a CHECK of other columns",
+                                       quote_for_message(column_name)),
+                .hint = "Create a new table, copy the rows, drop the old table and rename the new one."});
     }
   }
 }

@@ -90,7 +90,9 @@ TypeModifier find_common_modifier(Values all_values, bool is_coalesce) {
     if (is_coalesce && value->constant) break;
   }
   if (values.empty()) return {};
-  const auto is_undecided = [](const Expression* value) { return value->type.modifier == kUndecidedModifier; };
+  const auto is_undecided = [](const Expression* value) {
+    return value->type.modifier == kUndecidedModifier;
+  };
   if (std::ranges::any_of(values, is_undecided)) return kUndecidedModifier;
   const auto matches_first = [&](const Expression* value) {
     return value->get_type() == type && value->type.modifier == values.front()->type.modifier;

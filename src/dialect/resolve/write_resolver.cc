@@ -6,6 +6,7 @@
 #include "dialect/functions/text.h"
 #include "dialect/resolve/resolver.h"
 #include "dialect/syntax/statement_parsers.h"
+#include "dialect/types/call_argument.h"
 #include "dialect/types/conversion.h"
 
 namespace quorate::sql {
@@ -27,7 +28,8 @@ void check_identity_values(std::span<const TableColumn> targets, std::span<const
 }
 
 // PostgreSQL counts generated columns in a row without a column list, and SQLite skips them.
-void check_generated_position(const TokenCursor& cursor, const Table& table, std::span<const Expression> row) {
+void check_generated_position(const TokenCursor& cursor, const Table& table,
+                              std::span<const Expression> row) {
   for (size_t index = 0; index < std::min(row.size(), table.columns.size()); ++index) {
     if (table.columns[index].is_generated && row[index].kind == ExpressionKind::kDefault) {
       cursor.throw_unsupported(row[index].range.begin, "DEFAULT for a generated column without a column list",
@@ -258,29 +260,26 @@ std::optional<std::vector<Operand>> Resolver::translate_call(const std::string& 
   std::vector<Operand> operands;
   for (size_t index = 0; index < arguments.size(); ++index) {
     Expression& argument = arguments[index];
-    DeclaredType type = procedure->parameters[index].type;
-    type.is_exact = type.type == Type::kNumeric;
+    const DeclaredType& type = procedure->parameters[index].type;
     resolve_expression(argument, {});
-    if (argument.parameter_number != 0) {
-      coercer_.suggest_type(argument, type);
-      operands.push_back({argument.parameter_number});
-      continue;
-    }
-    // An argument of any type is converted, but is not rounded to an integer.
-    argument.type.typing = std::max(argument.type.typing, Typing::kLoose);
-    if (is_integer_type(type.type) && is_number_type(argument.get_type()) &&
-        !is_integer_type(argument.get_type())) {
-      coercer_.expose_to_sqlite(argument);
-      coercer_.wrap_value(argument, "", "", {});
-    }
-    coercer_.assign_to(argument, type);
+    const uint32_t parameter_number = argument.parameter_number;
+    const Type source = prepare_call_argument(argument, &type);
+    context_.argument_types.push_back(source);
+    if (parameter_number != 0) operands.push_back({parameter_number});
     if (!argument.constant || type.type == Type::kUnknown) continue;
-    // An operand is converted as input, which would take the stored form for a local time.
-    auto* text = std::get_if<std::string>(&*argument.constant);
-    if (text != nullptr && type.type == Type::kTimestampTz) *text += "+00";
-    operands.push_back({0, std::move(*argument.constant)});
+    Value value = *argument.constant;
+    try {
+      convert_argument(value, source, type);
+    } catch (const SqlException& exception) {
+      cursor_.throw_error(argument.range.begin, exception.get_error());
+    }
+    operands.push_back({0, std::move(value)});
   }
   if (operands.size() == arguments.size()) return operands;
+  // An earlier release did not convert a parameter beside an expression from its type.
+  for (size_t index = 0; context_.schema.is_from_earlier_release() && index < arguments.size(); ++index) {
+    if (arguments[index].parameter_number != 0) context_.argument_types[index] = Type::kUnknown;
+  }
   rewriter_.replace_range({0, list_begin + 1}, "SELECT ");
   rewriter_.replace_token(cursor_.get_index() - 1, "");
   return std::nullopt;

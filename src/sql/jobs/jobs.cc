@@ -5,6 +5,7 @@
 #include "base/codec.h"
 #include "base/limits.h"
 #include "base/sqlstate.h"
+#include "dialect/types/call_argument.h"
 #include "sql/procedure.h"
 #include "sqlite/memory_budget.h"
 
@@ -98,15 +99,16 @@ std::string make_key_by_value(const ProcedureDetails& procedure, JobCall call) {
 
 Value enqueue_job(TransactionContext& context, std::span<Value> arguments, bool is_unique) {
   context.check_may_write(is_unique ? "enqueue_unique()" : "enqueue()", Role::kReadWrite);
-  if (arguments.empty() || !std::holds_alternative<std::string>(arguments[0])) {
+  const std::optional<JobTarget> target = arguments.empty() ? std::nullopt : parse_job_target(arguments[0]);
+  if (!target) {
     throw SqlException(sqlstate::kUndefinedFunction,
                        "the first argument of enqueue must be a procedure's name");
   }
-  const ProcedureDetails& procedure = context.schema.get_procedure(std::get<std::string>(arguments[0]));
+  const ProcedureDetails& procedure = context.schema.get_procedure(target->procedure_name);
   JobCall call{context.user,
                procedure.name,
                {std::make_move_iterator(arguments.begin() + 1), std::make_move_iterator(arguments.end())}};
-  convert_call_arguments(procedure, call.arguments);
+  convert_call_arguments(procedure, call.arguments, target->argument_types);
   if (context.is_from_earlier_release) remove_numeric_scales(procedure, call.arguments);
 
   if (is_unique) {

@@ -87,9 +87,13 @@ std::vector<std::string> list_first_arguments(const SchemaObject& object,
                                               std::string_view terminator) {
   std::vector<std::string> arguments;
   for (TokenCursor cursor(object.sql); !cursor.is_at_end();) {
-    if (cursor.read_token().is_any(functions) && cursor.accept_token("(") &&
-        cursor.peek_token().kind == TokenKind::kString && cursor.peek_token(1).is(terminator)) {
-      arguments.push_back(unquote_token(cursor.peek_token()));
+    if (!cursor.read_token().is_any(functions) || !cursor.accept_token("(")) continue;
+    // A JobTarget with types is CAST('types' || ('name') AS BLOB).
+    const bool has_types = cursor.peek_token().is("CAST") && cursor.peek_token(3).is("||");
+    const size_t offset = has_types ? 5 : 0;
+    if (cursor.peek_token(offset).kind == TokenKind::kString &&
+        cursor.peek_token(offset + 1).is(has_types ? ")" : terminator)) {
+      arguments.push_back(unquote_token(cursor.peek_token(offset)));
     }
   }
   return arguments;

@@ -34,7 +34,7 @@ using SequenceChanges = std::map<std::string, SequenceState>;
 class SchemaCache final : public Schema {
  public:
   SchemaCache(Connection& connection, Inputs& inputs, const bool& is_from_earlier_release)
- : connection_(connection), inputs_(inputs), is_from_earlier_release_(is_from_earlier_release) {}
+      : connection_(connection), inputs_(inputs), is_from_earlier_release_(is_from_earlier_release) {}
 
   const Table* find_table(std::string_view name) override;
   const ProcedureDetails* find_procedure(std::string_view name) override;
