@@ -43,7 +43,7 @@ bool Context::is_fed_by_master() const {
 }
 
 bool Context::can_vote() const {
-  return is_recovered && is_healthy && !log_health.is_hung() && !is_fetching_snapshot;
+  return is_recovered && is_healthy && !log_health.is_hung() && !is_fetching_snapshot && !log.is_closed();
 }
 
 bool Context::can_be_master() const {
@@ -63,7 +63,7 @@ bool Context::contradicts_commit(LogPosition position) const {
 }
 
 void Context::send_message(NodeId to, MessageBody body) {
-  Message message{durable.cluster_id, incarnation, durable.term, std::move(body), log.get_committed()};
+  Message message{durable.cluster_id, incarnation, durable.term, std::move(body), log.get_committed(), log.get_reproduced_index()};
   if (to == self) {
     messages_to_self.push_back(std::move(message));
   } else {

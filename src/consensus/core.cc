@@ -99,6 +99,7 @@ void Core::Components::receive_message(NodeId from, Message message) {
     return;
   }
   context.merge_incarnation({from, message.incarnation});
+  context.log.learn_reproduction(message.reproduced_index);
   if (message.term > context.durable.term) {
     end_mastership();
     context.enter_term(message.term);
@@ -194,6 +195,9 @@ void Core::Components::run_timers() {
   check_incarnation();
   context.log_health.update(context.log, context.now);
   if (context.master && !context.has_heard_master_within(kMasterSilenceTimeout)) context.master.reset();
+  if (context.is_leaving && !master &&
+      (!context.is_fed_by_master() || context.now - context.master_contact_time >= kElectionTimeout))
+    context.log.close();
   recovery.run_timers();
   update_membership();
   peers.run_timers();
@@ -357,6 +361,15 @@ void Core::prepare_shutdown() {
   components_->context.is_shutting_down = true;
 }
 
+void Core::leave_quorum() {
+  components_->context.is_leaving = true;
+}
+
+bool Core::is_log_final() const {
+  const LocalLog& log = components_->context.log;
+  return log.is_closed() && log.get_commit_index() == log.get_end().index;
+}
+
 RestartState Core::get_restart_state() const {
   return components_->recovery.get_restart_state();
 }
@@ -383,6 +396,10 @@ Index Core::get_commit_index() const {
 
 LogPosition Core::get_committed() const {
   return components_->context.log.get_committed();
+}
+
+Index Core::get_reproduced_index() const {
+  return components_->context.log.get_reproduced_index();
 }
 
 Index Core::get_cluster_commit_index() const {

@@ -67,6 +67,10 @@ class Core {
   // Hands over any mastership and seeks no other. Keep running until get_master names another node,
   // or for a second at most: the successor may need this node's vote.
   void prepare_shutdown();
+  // Follows prepare_shutdown. The log takes no more batches once no commit needs this node's vote.
+  void leave_quorum();
+  // Whether the log has then stopped growing, and is committed.
+  bool is_log_final() const;
 
   // For the InitialState of the restart that installs a snapshot. The core may run on in between.
   RestartState get_restart_state() const;
@@ -75,6 +79,8 @@ class Core {
   Term get_term() const;
   std::optional<NodeId> get_master() const;  // Of get_term, while it is heard from.
   Index get_commit_index() const;
+  // A write is acknowledged only up to here. See LocalLog::get_reproduced_index.
+  Index get_reproduced_index() const;
   LogPosition get_committed() const;
   Index get_cluster_commit_index() const;  // The highest that any node has reported.
   Index get_flushed_index() const;

@@ -50,7 +50,7 @@ std::optional<NodeId> FetchClient::find_local_voter_source() const {
 }
 
 std::optional<FetchClient::Source> FetchClient::choose_source() const {
-  if (context_.missing_index || context_.log.has_diverged()) return std::nullopt;
+  if (context_.missing_index || context_.log.has_diverged() || context_.log.is_closed()) return std::nullopt;
   const Member* member = recovery_.get_memberships().back().find_member(context_.self);
   const bool is_voter = member != nullptr && member->config.is_voter;
   if (is_voter) {

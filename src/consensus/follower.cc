@@ -11,6 +11,7 @@ void Follower::on_heartbeat(NodeId from, Heartbeat heartbeat) {
   context_.note_master_contact(from);
   context_.log.learn_commit(heartbeat.committed);
   round_ = std::max(round_, heartbeat.round);
+  if (context_.is_leaving && std::ranges::count(heartbeat.released_followers, context_.self) > 0) context_.log.close();
   forced_index_ = std::max(forced_index_, heartbeat.forced_index);
   if (heartbeat.incarnations && heartbeat.incarnations->version > incarnations_.version) {
     incarnations_ = std::move(*heartbeat.incarnations);
@@ -73,9 +74,11 @@ void Follower::run_timers() {
   if (context_.master && round_ > 0) {
     const Acknowledgement acknowledgement = make_acknowledgement();
     send_acknowledgement(acknowledgement);
-    if (acknowledgement.is_recovered) share_vote(acknowledgement.voted_index);
+    if (acknowledgement.is_recovered) share_vote(acknowledgement.get_unforced_vote());
   }
-  context_.log.commit_voted(term_, [&](NodeId id) { return tally_.get_vote(id); });
+  const auto get_vote = [&](NodeId id) { return tally_.get_vote(id); };
+  context_.log.commit_voted(term_, get_vote);
+  context_.log.count_unforced_votes(get_vote);
 }
 
 void Follower::send_acknowledgement(Acknowledgement acknowledgement) {
@@ -129,7 +132,8 @@ Acknowledgement Follower::make_acknowledgement() {
                          .flushed_index = std::min(matched_index, log.get_flushed_index()),
                          .voted_index = std::min(matched_index, log.get_voted_index()),
                          .is_recovered = context_.is_recovered,
-                         .can_vote = context_.can_vote()};
+                         .can_vote = context_.can_vote(),
+ .is_leaving = context_.is_leaving};
   const std::optional<Refusal>& refusal = log.get_refusal();
   if (refusal && refusal->command.index <= matched_index) {
     result.refusal = refusal;

@@ -21,6 +21,8 @@ class Heartbeats {
   void on_read_request(NodeId from, Incarnation incarnation, const ReadIndexRequest& request);
   // See Heartbeat::forced_index.
   void set_forced_index(Index index) { forced_index_ = index; }
+  // See Heartbeat::released_followers.
+  void set_released_followers(std::vector<NodeId> ids) { released_followers_ = std::move(ids); }
   Index get_forced_index() const { return forced_index_; }
   void run_timers();
 
@@ -43,6 +45,7 @@ class Heartbeats {
   const PeerMonitor& peers_;
   Replicator& replicator_;
   Index forced_index_;
+  std::vector<NodeId> released_followers_;
   uint64_t round_ = 0;
   TimePoint round_time_;
   TimePoint broadcast_time_;

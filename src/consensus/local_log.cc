@@ -50,6 +50,7 @@ void LocalLog::truncate_after(Index index) {
 }
 
 bool LocalLog::merge_batches(Term previous_term, const std::vector<Batch>& batches) {
+  if (is_closed_) return false;
   const LogPosition previous{batches.front().first_index - 1, previous_term};
   if (previous.index >= shape_.start.index && !contains_position(shape_, previous)) return false;
   for (const Batch& batch : batches) {
@@ -76,6 +77,11 @@ void LocalLog::commit_voted(Term term, absl::FunctionRef<Index(NodeId)> get_vote
   const Index index = std::min(memberships_.get_quorum().get_voted_index(get_vote), shape_.end.index);
   // Votes for an inherited batch do not commit it: a more recent log without it could still win.
   if (index > commit_index_ && get_term_at(index) == term) commit_through(index);
+}
+
+void LocalLog::count_unforced_votes(absl::FunctionRef<Index(NodeId)> get_unforced_vote) {
+  if (reproduced_index_ >= commit_index_) return;
+  learn_reproduction(std::min(memberships_.get_quorum().get_voted_index(get_unforced_vote), commit_index_));
 }
 
 void LocalLog::learn_commit(LogPosition position) {

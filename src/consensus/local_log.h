@@ -27,6 +27,12 @@ class LocalLog {
   // The commit rule, for the master and its followers alike: commits as much of the log as a quorum has voted
   // for in `term`, if that ends with a batch of `term`.
   void commit_voted(Term term, absl::FunctionRef<Index(NodeId)> get_vote);
+  // Raises the reproduced index to what a quorum has executed, as far as that is committed.
+  void count_unforced_votes(absl::FunctionRef<Index(NodeId)> get_unforced_vote);
+  void learn_reproduction(Index index) { reproduced_index_ = std::max(reproduced_index_, index); }
+  // From now on, merge_batches writes nothing.
+  void close() { is_closed_ = true; }
+  bool is_closed() const { return is_closed_; }
   // Commits as much as the log provably shares with a log that is committed up to `position`.
   void learn_commit(LogPosition position);
   // Resets get_cluster_commit_index, after a peer that has reported one turned out to have another history.
@@ -48,6 +54,9 @@ class LocalLog {
   Index get_commit_index() const { return commit_index_; }
   // The highest that learn_commit has seen. It may be beyond the end of this log.
   Index get_cluster_commit_index() const { return std::max(commit_index_, reported_commit_index_); }
+  // Up to here the log is committed, and a quorum has executed it or holds a snapshot of it. Forced votes
+  // commit a batch that perhaps only one site can execute, so only this index lets a write be acknowledged.
+  Index get_reproduced_index() const { return std::min(reproduced_index_, commit_index_); }
   LogPosition get_committed() const { return get_position(shape_, commit_index_); }
   Index get_flushed_index() const { return flushed_index_; }
   Index get_executed_index() const { return executed_index_; }
@@ -74,6 +83,8 @@ class LocalLog {
   LogEpoch epoch_;
   Index commit_index_;
   Index reported_commit_index_;
+  Index reproduced_index_;
+  bool is_closed_ = false;
   Index flushed_index_;
   Index executed_index_;
   ByteWindow unflushed_;

@@ -66,6 +66,7 @@ bool Master::append(Batch batch) {
 }
 
 void Master::start_sequencer() {
+  if (is_draining_) return;
   sequencer_state_ = SequencerState::kRunning;
   context_.output.actions.emplace_back(StartSequencer{context_.durable.term, context_.log.get_end().index});
 }
@@ -98,6 +99,7 @@ void Master::run_timers() {
   replicator_.update_followers();
   context_.log.commit_voted(context_.durable.term, [&](NodeId id) { return replicator_.get_vote(id); });
   replicator_.update_followers();  // The commit may have removed one.
+  context_.log.count_unforced_votes([&](NodeId id) { return replicator_.get_unforced_vote(id); });
   heartbeats_.run_timers();
   replicator_.run_timers();
 
@@ -106,6 +108,7 @@ void Master::run_timers() {
     const bool has_quorum = context_.get_quorum().is_reached([&](NodeId id) { return is_active(id); });
     if (!has_quorum && context_.now - start_time_ >= kQuorumTimeout) return resign(NodeId());
     resolve_refusals();
+    release_leaving_followers();
     promote_learner();
     if (const auto successor = placement_.propose_move(); successor && !handover_)
       start_handover({successor});
@@ -120,7 +123,7 @@ bool Master::is_active(NodeId id) const {
 }
 
 bool Master::can_change_membership() const {
-  return !next_membership_ && !handover_ && context_.get_quorum().get_memberships().size() == 1 &&
+  return !next_membership_ && !handover_ && !is_draining_ && context_.get_quorum().get_memberships().size() == 1 &&
          context_.log.get_commit_index() >= term_start_index_;
 }
 
@@ -179,6 +182,30 @@ void Master::resolve_refusals() {
   start_handover({.successor = successor, .is_required = true});
 }
 
+// A batch that lacks a quorum when its voters have stopped would remain in the log, to be executed after the
+// restart. So if too few stay, the others leave only once the log has stopped growing and is committed.
+void Master::release_leaving_followers() {
+  std::vector<NodeId> leaving_ids;
+  for (const Progress& follower : replicator_.get_followers()) {
+    if (follower.acknowledgement.is_leaving) leaving_ids.push_back(follower.id);
+  }
+  const bool keeps_quorum = leaving_ids.empty() || context_.get_quorum().is_reached([&](NodeId id) {
+    return id == context_.self ? !context_.is_shutting_down : is_active(id) && std::ranges::count(leaving_ids, id) == 0;
+  });
+  const bool was_draining = std::exchange(is_draining_, !keeps_quorum);
+  if (is_draining_) {
+    pause_sequencer();
+    if (sequencer_state_ == SequencerState::kPausing || !is_log_committed()) leaving_ids.clear();
+  } else if (was_draining && sequencer_state_ == SequencerState::kPaused && !handover_) {
+    start_sequencer();
+  }
+  heartbeats_.set_released_followers(std::move(leaving_ids));
+}
+
+bool Master::is_log_committed() const {
+  return context_.log.get_commit_index() == context_.log.get_end().index;
+}
+
 void Master::check_master_eligibility() {
   if (context_.can_be_master()) return;
   if (!handover_ || !handover_->is_required) start_handover({.is_required = true});
@@ -210,6 +237,10 @@ void Master::start_handover(Handover handover) {
 
 void Master::advance_handover() {
   if (sequencer_state_ == SequencerState::kPausing) return;
+  // The successor may be about to stop too, and then no later term commits the rest of the log.
+  if (context_.is_shutting_down && sequencer_state_ == SequencerState::kPaused && !is_log_committed() &&
+      context_.now - handover_->start_time < kHandoverTimeout)
+    return;
   const auto successor = placement_.choose_successor([&](NodeId id) {
     if (handover_->successor) return id == *handover_->successor;
     // This master may be the node at fault, so a node that refused its batch takes over.

@@ -50,6 +50,8 @@ class Master {
   bool can_change_membership() const;
   void promote_learner();
   void resolve_refusals();
+  void release_leaving_followers();
+  bool is_log_committed() const;
   void check_master_eligibility();
   void start_handover(Handover handover);
   void advance_handover();
@@ -67,6 +69,7 @@ class Master {
   std::optional<Membership> next_membership_;  // Waits for the sequencer to pause.
   std::optional<Handover> handover_;
   std::optional<TimePoint> stall_start_time_;
+  bool is_draining_ = false;  // The voters that stay are no quorum, so the sequencer remains paused.
   bool has_resigned_ = false;
 };
 

@@ -1,6 +1,7 @@
 // The messages between consensus cores. Any of them may be lost, delayed or duplicated.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <variant>
@@ -127,7 +128,7 @@ struct Vote {
   Index index;
 };
 
-// Votes for a follower to count. Each is from the incarnation in the list of `list_version`, and its voter
+// Unforced votes for a follower to count. Each is from the incarnation in the list of `list_version`, and its voter
 // knew of no incarnation beyond that list. So no voter among those of one version knew that another had
 // restarted.
 struct SharedVotes {
@@ -141,6 +142,7 @@ struct Heartbeat {
   // A follower that has refused a batch up to this index votes for it all the same, once it is flushed.
   Index forced_index;
   std::optional<IncarnationList> incarnations;  // Unset in the frequent rounds that only confirm reads.
+  std::vector<NodeId> released_followers;  // Those that are leaving, and whose votes no further batch needs.
 };
 
 // Follows all earlier appends on the replication channel, so its reply shows which were lost.
@@ -175,6 +177,10 @@ struct Acknowledgement {
   LogPosition vote_bound;                     // See LocalLog::get_vote_bound.
   std::vector<NodeIncarnation> incarnations;  // Those that the master's heartbeats have not listed.
   bool can_vote = true;                       // See Context::can_vote.
+  bool is_leaving = false;  // See Core::leave_quorum.
+
+  // `voted_index` without the batches that it was forced to vote for.
+  Index get_unforced_vote() const { return refusal ? std::min(voted_index, refusal->batch_first_index - 1) : voted_index; }
 };
 
 // The sender's log no longer holds `first_index`.
@@ -210,6 +216,7 @@ struct Message {
   Term term;
   MessageBody body;
   LogPosition committed;  // The sender's, which identifies its history.
+  Index reproduced_index;  // The sender's. See LocalLog::get_reproduced_index.
 };
 
 // Whether `message` goes on the replication channel. No other may wait behind batches.

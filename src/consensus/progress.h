@@ -49,6 +49,7 @@ struct Progress {
   TimePoint marker_time;
 
   Index get_vote() const { return acknowledgement.is_recovered ? acknowledgement.voted_index : Index(); }
+  Index get_unforced_vote() const { return std::min(get_vote(), acknowledgement.get_unforced_vote()); }
   // Whether no node can have counted a vote of this follower for `position`, as of `acknowledgement`.
   bool has_never_voted_for(LogPosition position) const {
     return acknowledgement.is_recovered && is_more_recent(position, acknowledgement.vote_bound);

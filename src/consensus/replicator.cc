@@ -18,6 +18,10 @@ Index Replicator::get_vote(NodeId id) const {
   return id == context_.self ? context_.log.get_voted_index() : find_follower(id)->get_vote();
 }
 
+Index Replicator::get_unforced_vote(NodeId id) const {
+  return id == context_.self ? context_.log.get_voted_index() : find_follower(id)->get_unforced_vote();
+}
+
 bool Replicator::has_never_voted_for(NodeId id, LogPosition position) const {
   if (id == context_.self) return is_more_recent(position, context_.log.get_vote_bound());
   const Progress* follower = find_follower(id);
@@ -275,7 +279,7 @@ void Replicator::send_append(Progress& follower, std::vector<Batch> batches) {
 SharedVotes Replicator::get_uncommitted_votes() const {
   SharedVotes shared{context_.incarnation_list_version};
   for (const NodeId voter : context_.get_quorum().get_voters()) {
-    if (const Index index = get_vote(voter); index > context_.log.get_commit_index())
+    if (const Index index = get_unforced_vote(voter); index > context_.log.get_commit_index())
       shared.votes.push_back({voter, index});
   }
   return shared;

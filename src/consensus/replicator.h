@@ -33,6 +33,7 @@ class Replicator {
   const Progress* find_follower(NodeId id) const;
   // These take a follower or the master itself.
   Index get_vote(NodeId id) const;
+  Index get_unforced_vote(NodeId id) const;
   bool has_never_voted_for(NodeId id, LogPosition position) const;
 
  private:

@@ -122,7 +122,7 @@ void ConsensusDriver::update_vote_gate() {
 }
 
 void ConsensusDriver::update_clients() {
-  parts_.writes.get_tracker().complete_through(core_.get_commit_index(), Clock::now());
+  parts_.writes.get_tracker().complete_through(core_.get_reproduced_index(), Clock::now());
   const std::optional<NodeId> master = core_.get_master();
   // A non-voter learns of the master from a voter, and may have no link to it.
   const bool has_link = master && (parts_.self.is_voter || core_.get_round_trip(*master));

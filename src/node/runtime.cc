@@ -28,6 +28,7 @@ constexpr Duration kMaxReadRequestDelay = milliseconds(1);
 constexpr Duration kSnapshotSessionPollInterval = std::chrono::seconds(10);
 constexpr Duration kQuarantinePollInterval = std::chrono::seconds(1);
 constexpr Duration kHandOverStepTimeout = milliseconds(1000);
+constexpr Duration kLeaveTimeout = std::chrono::seconds(2);
 constexpr Duration kFinalCheckpointTimeout = std::chrono::seconds(7);
 constexpr int kMaxFinalCheckpointCount = 3;
 constexpr uint64_t kShortReplayEntryCount = 20'000;
@@ -269,22 +270,50 @@ void Runtime::hand_over() {
       kHandOverStepTimeout);
   gateway_.refuse_new_writes();
   wait_until([this] { return writes_.get_tracker().get_outstanding_count() == 0; }, kHandOverStepTimeout);
+  shorten_replay();
   write_final_checkpoint();
 }
 
-// The node keeps voting meanwhile, and its next start replays what has arrived since the last round began.
-// Each round is shorter than the one before.
-void Runtime::write_final_checkpoint() {
+// The node keeps voting meanwhile. Each round is shorter than the one before.
+void Runtime::shorten_replay() {
   execution::Replica& replica = engine_.get_replica();
-  execution::Checkpointer& checkpointer = replica.get_checkpointer();
   const TimePoint deadline = Clock::now() + kFinalCheckpointTimeout;
   for (int round = 0; round < kMaxFinalCheckpointCount && Clock::now() < deadline; ++round) {
     const Index index = replica.get_applied_index();
-    checkpointer.request_final_checkpoint();
-    wait_until([&checkpointer, index] { return checkpointer.get_checkpoint_index() >= index; },
-               deadline - Clock::now());
+    wait_for_checkpoint(index, deadline - Clock::now());
     if (replica.get_applied_index() - index < kShortReplayEntryCount) return;
   }
+}
+
+// Leaves nothing that the next start, perhaps of another build, would have to execute again.
+void Runtime::write_final_checkpoint() {
+  wait_until(
+      [this] {
+        if (!consensus_) return true;
+        consensus_->use_core().leave_quorum();
+        return consensus_->get_core().is_log_final();
+      },
+      kLeaveTimeout);
+  execution::Replica& replica = engine_.get_replica();
+  const Index index = replica.get_commit_index();
+  const TimePoint deadline = Clock::now() + kFinalCheckpointTimeout;
+  wait_until([this, &replica, index] { return !consensus_ || engine_.is_refusing() || replica.get_applied_index() >= index; },
+             kFinalCheckpointTimeout);
+  wait_for_checkpoint(replica.get_applied_index(), deadline - Clock::now());
+  const Index checkpoint_index = replica.get_checkpointer().get_checkpoint_index();
+  if (const Index end_index = std::max(index, replica.get_installed_index()); end_index > checkpoint_index)
+    spdlog::warn("the next start must replay the log from index {} to at least {}", checkpoint_index + 1, end_index);
+}
+
+void Runtime::wait_for_checkpoint(Index index, Duration timeout) {
+  execution::Checkpointer& checkpointer = engine_.get_replica().get_checkpointer();
+  wait_until(
+      [&checkpointer, index] {
+        if (checkpointer.get_checkpoint_index() >= index) return true;
+        checkpointer.request_final_checkpoint();
+        return false;
+      },
+      timeout);
 }
 
 void Runtime::wait_until(std::function<bool()> condition, Duration timeout) {

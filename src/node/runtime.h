@@ -44,7 +44,9 @@ class Runtime {
   // Runs `visitor` on the network thread, and waits for it. Requires that consensus has started.
   void visit_driver(const std::function<void(ConsensusDriver&)>& visitor);
   void close_idle_snapshot_sessions();
+  void shorten_replay();
   void write_final_checkpoint();
+  void wait_for_checkpoint(Index index, Duration timeout);
   // Waits until `condition`, which runs on the network thread, holds or `timeout` passes.
   void wait_until(std::function<bool()> condition, Duration timeout);
 

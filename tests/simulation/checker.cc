@@ -69,6 +69,18 @@ void Checker::check_quorum(const Node& node, const Batch& batch) const {
   }
 }
 
+void Checker::on_reproduced(const Node& node, Index index) {
+  const auto commit = commits_.lower_bound(index);
+  if (index <= reproduced_index_ || commit == commits_.end()) return;
+  reproduced_index_ = index;
+  const LogPosition end = consensus::get_end(commit->second.batch);
+  const auto has_effects = [&](NodeId id) {
+    return nodes_.at(id)->has_executed(end) || nodes_.at(id)->get_max_start_index() >= end.index;
+  };
+  if (!is_quorum(node.get_core().get_membership(), has_effects))
+    report_violation(node, "acknowledged index {} before a quorum had executed it", index);
+}
+
 void Checker::on_mastership(const Node& node, Term term) {
   if (masters_.emplace(term, node.get_id()).first->second != node.get_id()) {
     report_violation(node, "is the second master of term {}", term);

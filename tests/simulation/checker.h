@@ -38,6 +38,8 @@ class Checker {
   void on_command_dropped(const Node& node, LogPosition command);
   void on_alarm(const Node& node, const consensus::Alarm& alarm);
   void on_started(const Node& node);
+  // The node would acknowledge the writes up to `index`.
+  void on_reproduced(const Node& node, Index index);
   // Forgets the commits after `index`, for a scenario that loses them on purpose.
   void discard_commits_after(Index index) { commits_.erase(commits_.upper_bound(index), commits_.end()); }
 
@@ -71,6 +73,7 @@ class Checker {
   std::vector<consensus::Alarm> alarms_;
   // The nodes that were part of a quorum in which none had recovered, and have not recovered since.
   std::set<NodeId> outage_nodes_;
+  Index reproduced_index_;
   bool has_forced_votes_ = false;
   bool has_exceeded_fault_model_ = false;
 };

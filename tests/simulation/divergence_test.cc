@@ -93,5 +93,18 @@ TEST_F(DivergenceTest, MinorityThatBlocksCommitsWhileASiteIsDownResynchronises) 
   expect_snapshots_only_on("b2");
 }
 
+TEST_F(DivergenceTest, ForcedVotesAcknowledgeNoWrite) {
+  cluster_->kill_processes("c1 c2");
+  const LogPosition write = submit_write_refused_by("b1 b2");
+  const consensus::Core& master = get_node("a1").get_core();
+  for (int step = 0; step < 4000 && master.get_commit_index() < write.index; ++step) cluster_->run_for(1ms);
+  ASSERT_GE(master.get_commit_index(), write.index);
+  EXPECT_LT(master.get_reproduced_index(), write.index);
+  cluster_->run_for(4s);
+  expect_snapshots_only_on("b1 b2");
+  for (Node* node : cluster_->get_nodes("a1 a2 b1 b2"))
+    EXPECT_GE(node->get_core().get_reproduced_index(), write.index);
+}
+
 }  // namespace
 }  // namespace quorate::simulation

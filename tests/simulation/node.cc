@@ -91,6 +91,7 @@ void Node::start_process() {
 
   process_ = std::move(process);
   process_->executed_index = process_->commit_index = process_->storage.get_checkpoint().position.index;
+  max_start_index_ = std::max(max_start_index_, process_->executed_index);
   if (!state.has_installed_snapshot) commit_index_at_start_ = environment_.checker.get_commit_index();
   record_disk_contents();
   for (const Batch& batch : process_->batches) {
@@ -171,6 +172,7 @@ void Node::process_output() {
   for (const consensus::Action& action : output.actions) {
     std::visit([this](const auto& alternative) { run_action(alternative); }, action);
   }
+  if (is_checked) environment_.checker.on_reproduced(*this, core.get_reproduced_index());
   for (const auto& [to, message] : output.messages) {
     if (environment_.nodes.contains(to)) environment_.network.send_message(id_, to, message);
   }

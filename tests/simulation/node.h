@@ -93,6 +93,8 @@ class Node {
   bool has_executed(LogPosition end) const {
     return executed_ends_.contains({end.term, end.index});
   }  // Ever.
+  // Of the checkpoints and snapshots from which it has ever started.
+  Index get_max_start_index() const { return max_start_index_; }
 
   NodeConditions conditions;
   bool is_checked = true;  // False for a node that a scenario has given another history on purpose.
@@ -152,6 +154,7 @@ class Node {
   consensus::LogShape flushed_shape_;
   Index checkpoint_index_;
   std::set<std::pair<Term, Index>> executed_ends_;
+  Index max_start_index_;
 };
 
 }  // namespace quorate::simulation

@@ -1,0 +1,30 @@
+"""A write that only one site can execute is not acknowledged until another site holds its effects."""
+
+import math
+import os
+
+from support.waiting import wait_until
+
+
+def test_acknowledged_write_survives_the_loss_of_the_only_site_that_executed_it(deploy, defective_mpfr):
+    deployment = deploy("a1", "b1", "c1")
+    deployment.set_keys(preferred_master_site="a")
+    master, refusing, absent = deployment.nodes
+    defective_environment = {**os.environ, "LD_PRELOAD": str(defective_mpfr)}
+    deployment.start_node(master)
+    for node in (refusing, absent):
+        deployment.start_node(node, env=defective_environment)
+    wait_until(lambda: all(node.is_healthy() for node in deployment.nodes)
+               and master.get_status()["role"] == "master", "site a has the master")
+    master.query("CREATE TABLE factors (value FLOAT)")
+    deployment.stop_node(absent)
+
+    master.query("INSERT INTO factors VALUES (cos(1::float8))")
+    deployment.kill_node(master)
+    assert "cannot be dropped" in master.read_log()
+    deployment.kill_node(refusing)  # Without site a, the other two recover only if both have restarted.
+    for node in (refusing, absent):
+        deployment.start_node(node, env=defective_environment)
+    for node in (refusing, absent):
+        wait_until(node.is_healthy, f"{node.name} serves")
+    assert refusing.query("SELECT value FROM factors") == [(math.cos(1),)]
