@@ -63,7 +63,8 @@ bool Context::contradicts_commit(LogPosition position) const {
 }
 
 void Context::send_message(NodeId to, MessageBody body) {
-  Message message{durable.cluster_id, incarnation, durable.term, std::move(body), log.get_committed(), log.get_reproduced_index()};
+  Message message{durable.cluster_id, incarnation,         durable.term,
+                  std::move(body),    log.get_committed(), log.get_reproduced_index()};
   if (to == self) {
     messages_to_self.push_back(std::move(message));
   } else {

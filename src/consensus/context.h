@@ -64,7 +64,7 @@ struct Context {
   bool is_recovered = false;              // Until then this node counts toward no quorum.
   bool is_healthy = true;
   bool is_shutting_down = false;
-  bool is_leaving = false;  // See Core::leave_quorum.
+  bool is_leaving = false;                        // See Core::leave_quorum.
   std::optional<Index> missing_index;             // An index that no peer's log could supply.
   bool is_fetching_snapshot = false;              // It needs one, and a peer can supply it.
   std::map<NodeId, ClusterId> other_cluster_ids;  // Of the peers whose last message had another ID.

@@ -390,6 +390,10 @@ std::optional<NodeId> Core::get_master() const {
   return components_->context.master;
 }
 
+uint64_t Core::get_quorum_time_ms() const {
+  return components_->peers.get_quorum_time_ms();
+}
+
 Index Core::get_commit_index() const {
   return components_->context.log.get_commit_index();
 }

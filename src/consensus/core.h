@@ -78,6 +78,8 @@ class Core {
   Role get_role() const;
   Term get_term() const;
   std::optional<NodeId> get_master() const;  // Of get_term, while it is heard from.
+  // The latest time that the wall clocks of a quorum have reported, or 0.
+  uint64_t get_quorum_time_ms() const;
   Index get_commit_index() const;
   // A write is acknowledged only up to here. See LocalLog::get_reproduced_index.
   Index get_reproduced_index() const;

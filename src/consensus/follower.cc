@@ -11,7 +11,8 @@ void Follower::on_heartbeat(NodeId from, Heartbeat heartbeat) {
   context_.note_master_contact(from);
   context_.log.learn_commit(heartbeat.committed);
   round_ = std::max(round_, heartbeat.round);
-  if (context_.is_leaving && std::ranges::count(heartbeat.released_followers, context_.self) > 0) context_.log.close();
+  if (context_.is_leaving && std::ranges::count(heartbeat.released_followers, context_.self) > 0)
+    context_.log.close();
   forced_index_ = std::max(forced_index_, heartbeat.forced_index);
   if (heartbeat.incarnations && heartbeat.incarnations->version > incarnations_.version) {
     incarnations_ = std::move(*heartbeat.incarnations);
@@ -133,7 +134,7 @@ Acknowledgement Follower::make_acknowledgement() {
                          .voted_index = std::min(matched_index, log.get_voted_index()),
                          .is_recovered = context_.is_recovered,
                          .can_vote = context_.can_vote(),
- .is_leaving = context_.is_leaving};
+                         .is_leaving = context_.is_leaving};
   const std::optional<Refusal>& refusal = log.get_refusal();
   if (refusal && refusal->command.index <= matched_index) {
     result.refusal = refusal;

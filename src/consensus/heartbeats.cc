@@ -91,7 +91,8 @@ std::vector<NodeId> Heartbeats::choose_confirmers() const {
 void Heartbeats::send_round(const std::vector<NodeId>& receivers,
                             std::optional<IncarnationList> incarnations) {
   round_time_ = context_.now;
-  const Heartbeat heartbeat{++round_, context_.log.get_committed(), forced_index_, std::move(incarnations), released_followers_};
+  const Heartbeat heartbeat{++round_, context_.log.get_committed(), forced_index_, std::move(incarnations),
+                            released_followers_};
   for (const NodeId id : receivers) context_.send_message(id, heartbeat);
 }
 

@@ -123,7 +123,8 @@ bool Master::is_active(NodeId id) const {
 }
 
 bool Master::can_change_membership() const {
-  return !next_membership_ && !handover_ && !is_draining_ && context_.get_quorum().get_memberships().size() == 1 &&
+  return !next_membership_ && !handover_ && !is_draining_ &&
+         context_.get_quorum().get_memberships().size() == 1 &&
          context_.log.get_commit_index() >= term_start_index_;
 }
 
@@ -190,7 +191,8 @@ void Master::release_leaving_followers() {
     if (follower.acknowledgement.is_leaving) leaving_ids.push_back(follower.id);
   }
   const bool keeps_quorum = leaving_ids.empty() || context_.get_quorum().is_reached([&](NodeId id) {
-    return id == context_.self ? !context_.is_shutting_down : is_active(id) && std::ranges::count(leaving_ids, id) == 0;
+    return id == context_.self ? !context_.is_shutting_down
+                               : is_active(id) && std::ranges::count(leaving_ids, id) == 0;
   });
   const bool was_draining = std::exchange(is_draining_, !keeps_quorum);
   if (is_draining_) {

@@ -37,6 +37,7 @@ struct PeerStatus {
   // Lower is a better master; nullopt if it cannot be master now.
   std::optional<uint64_t> placement_cost_us;
   LogPosition log_end;
+  uint64_t wall_time_ms = 0;  // See Options::get_wall_time_ms.
 };
 
 struct Ping {
@@ -128,8 +129,8 @@ struct Vote {
   Index index;
 };
 
-// Unforced votes for a follower to count. Each is from the incarnation in the list of `list_version`, and its voter
-// knew of no incarnation beyond that list. So no voter among those of one version knew that another had
+// Unforced votes for a follower to count. Each is from the incarnation in the list of `list_version`, and its
+// voter knew of no incarnation beyond that list. So no voter among those of one version knew that another had
 // restarted.
 struct SharedVotes {
   uint64_t list_version = 0;
@@ -177,10 +178,12 @@ struct Acknowledgement {
   LogPosition vote_bound;                     // See LocalLog::get_vote_bound.
   std::vector<NodeIncarnation> incarnations;  // Those that the master's heartbeats have not listed.
   bool can_vote = true;                       // See Context::can_vote.
-  bool is_leaving = false;  // See Core::leave_quorum.
+  bool is_leaving = false;                    // See Core::leave_quorum.
 
   // `voted_index` without the batches that it was forced to vote for.
-  Index get_unforced_vote() const { return refusal ? std::min(voted_index, refusal->batch_first_index - 1) : voted_index; }
+  Index get_unforced_vote() const {
+    return refusal ? std::min(voted_index, refusal->batch_first_index - 1) : voted_index;
+  }
 };
 
 // The sender's log no longer holds `first_index`.
@@ -215,7 +218,7 @@ struct Message {
   Incarnation incarnation;
   Term term;
   MessageBody body;
-  LogPosition committed;  // The sender's, which identifies its history.
+  LogPosition committed;   // The sender's, which identifies its history.
   Index reproduced_index;  // The sender's. See LocalLog::get_reproduced_index.
 };
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -39,6 +40,8 @@ struct Options {
   // What a snapshot costs besides its bytes: a checkpoint at the source, and a restart.
   Duration snapshot_overhead = std::chrono::seconds(5);
   uint64_t min_replay_sample_count = 32;  // Entries to replay before extrapolating their cost.
+  // Only reported to the peers, for Core::get_quorum_time_ms.
+  std::function<uint64_t()> get_wall_time_ms = [] { return 0; };
 };
 
 // What a process passes to its successor when it restarts itself. It must pass in memory, never on disk: only

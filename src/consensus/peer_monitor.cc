@@ -91,7 +91,8 @@ PeerStatus PeerMonitor::make_status() const {
           .can_vote = context_.can_vote(),
           .reachable_voter_count = count_reachable_voters(),
           .placement_cost_us = get_placement_cost_us(context_.self),
-          .log_end = log.get_end()};
+          .log_end = log.get_end(),
+          .wall_time_ms = context_.options.get_wall_time_ms()};
 }
 
 // Returns the round trip to the nearest quorum. A peer that is unreachable or cannot vote counts with its
@@ -140,6 +141,15 @@ bool PeerMonitor::can_get_vote(NodeId id) const {
   if (id == context_.self) return context_.can_vote();
   const PeerStatus* status = find_status(id);
   return status != nullptr && status->can_vote;
+}
+
+uint64_t PeerMonitor::get_quorum_time_ms() const {
+  const auto get_time = [&](NodeId id) {
+    if (id == context_.self) return Index{context_.options.get_wall_time_ms()};
+    const auto entry = peers_.find(id);
+    return Index{entry == peers_.end() ? 0 : entry->second.status.wall_time_ms};
+  };
+  return context_.get_quorum().get_voted_index(get_time).value;
 }
 
 uint32_t PeerMonitor::count_reachable_voters() const {

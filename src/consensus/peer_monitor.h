@@ -34,6 +34,8 @@ class PeerMonitor {
   bool has_reported_recovery(NodeId id) const;
   // The voters that this node reaches and that can vote, itself included.
   uint32_t count_reachable_voters() const;
+  // See Core.
+  uint64_t get_quorum_time_ms() const;
   // Nodes ping only members, so this shows that some peer takes this node for one.
   bool was_pinged_recently() const;
 

@@ -57,7 +57,7 @@ Master& Engine::open_master(Term term) {
   const std::lock_guard lock(master_mutex_);
   master_ = std::make_unique<Master>(
       replica_, crashes_,
-      Master::Options{term, origin_, irreproducible_commands_, options_.request_id_retention,
+      Master::Options{term, origin_, irreproducible_commands_, [this] { return get_expiry_time_ms(); },
                       [this](ExecutedBatch sealed) { push_event(Sealed{std::move(sealed)}); }});
   return *master_;
 }
@@ -70,6 +70,12 @@ void Engine::mark_irreproducible(CommandId command) {
 Duration Engine::get_longest_disk_wait() {
   return std::max(replica_.get_checkpointer().get_disk_wait(),
                   master_ ? master_->get_longest_disk_wait() : Duration{});
+}
+
+int64_t Engine::get_expiry_time_ms() const {
+  if (!options_.request_id_retention) return 0;
+  return std::min(get_wall_time_us() / 1000, quorum_time_ms_.load()) -
+         std::chrono::milliseconds(*options_.request_id_retention).count();
 }
 
 void Engine::push_event(Event event) {

@@ -60,18 +60,22 @@ class Engine {
   Master& open_master(Term term);
   // A later Master fails `command` instead of executing it.
   void mark_irreproducible(CommandId command);
+  // Request IDs expire by the earlier of this time and the master's clock.
+  void set_quorum_time_ms(int64_t time_ms) { quorum_time_ms_ = time_ms; }
   Master* find_master() { return master_.get(); }
 
   // The longest that a checkpoint or a master's worker has now been waiting for the disk.
   Duration get_longest_disk_wait();
 
  private:
+  int64_t get_expiry_time_ms() const;
   void push_event(Event event);
   void report_applied(Index index, const std::vector<sql::PendingJobHeader>& pending_jobs);
 
   const Options options_;
   const OriginId origin_;
   Mailbox<Event> events_;
+  std::atomic<int64_t> quorum_time_ms_ = 0;
   std::mutex master_mutex_;  // The apply thread uses the next two.
   std::set<CommandId> irreproducible_commands_;
   std::unique_ptr<Master> master_;

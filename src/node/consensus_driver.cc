@@ -26,7 +26,8 @@ consensus::Options make_core_options(const ClusterConfig& config, const NodeConf
           .allow_single_site = config.allow_single_site,
           .preferred_master_site = config.preferred_master_site,
           .random_seed = std::uniform_int_distribution<uint64_t>()(random),
-          .log_tail_bytes = get_memory_shares().log_tail_bytes};
+          .log_tail_bytes = get_memory_shares().log_tail_bytes,
+          .get_wall_time_ms = [] { return get_wall_time_us() / 1000; }};
 }
 
 consensus::InitialState add_restart_state(consensus::InitialState state) {
@@ -165,8 +166,9 @@ void ConsensusDriver::handle_event(execution::Engine::Replayed& replayed) {
 
 void ConsensusDriver::handle_event(const execution::Replayer::Refusal& refusal) {
   spdlog::error("the command at index {} of term {} {}", refusal.index, refusal.batch.term,
-                storage::has_damage() ? "cannot run on this node's damaged data"
-                                      : "has other effects here than on its master");
+                refusal.has_crashed     ? "is not executed in this run"
+                : storage::has_damage() ? "cannot run on this node's damaged data"
+                                        : "has other effects here than on its master");
   // After a first refusal the next master executes the command again. If the earlier master's data is at
   // fault, that succeeds and makes it resynchronise.
   if (refusal.batch.term == term_after_drop_) parts_.engine.mark_irreproducible(refusal.command);

@@ -174,6 +174,7 @@ void Runtime::sample_status(TimePoint now) {
   monitor_.sample(consensus_ ? &consensus_->get_core() : nullptr,
                   writes_.get_tracker().has_master() && !is_stopping_, now);
   if (!consensus_) return;
+  engine_.set_quorum_time_ms(static_cast<int64_t>(consensus_->get_core().get_quorum_time_ms()));
   gateway_.get_cluster_changes().advance_changes(consensus_->use_core(), now);
   Admission& admission = writes_.get_tracker().get_admission();
   admission.set_latency_floor(monitor_.estimate_latency_floor(consensus_->get_core()));
@@ -297,12 +298,14 @@ void Runtime::write_final_checkpoint() {
   execution::Replica& replica = engine_.get_replica();
   const Index index = replica.get_commit_index();
   const TimePoint deadline = Clock::now() + kFinalCheckpointTimeout;
-  wait_until([this, &replica, index] { return !consensus_ || engine_.is_refusing() || replica.get_applied_index() >= index; },
+  wait_until([this, &replica,
+              index] { return !consensus_ || engine_.is_refusing() || replica.get_applied_index() >= index; },
              kFinalCheckpointTimeout);
   wait_for_checkpoint(replica.get_applied_index(), deadline - Clock::now());
   const Index checkpoint_index = replica.get_checkpointer().get_checkpoint_index();
   if (const Index end_index = std::max(index, replica.get_installed_index()); end_index > checkpoint_index)
-    spdlog::warn("the next start must replay the log from index {} to at least {}", checkpoint_index + 1, end_index);
+    spdlog::warn("the next start must replay the log from index {} to at least {}", checkpoint_index + 1,
+                 end_index);
 }
 
 void Runtime::wait_for_checkpoint(Index index, Duration timeout) {

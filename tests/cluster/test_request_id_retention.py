@@ -1,6 +1,8 @@
 """With request_id_retention, version 7 UUIDs expire: they are refused for good, and their records go."""
 
+import os
 import re
+import subprocess
 import time
 import uuid
 
@@ -84,6 +86,33 @@ def test_clock_that_is_ahead_expires_only_ids_as_old_as_those_it_saw(cluster):
     with expect_sqlstate(EXPIRED):
         node.query(INSERT, refused_id)
     assert node.query(INSERT, make_uuid7(2 * HOUR_S)) == [(1,)]
+
+
+def test_clock_of_one_node_expires_no_id(deploy, tmp_path, monkeypatch):
+    library = tmp_path / "clock_ahead.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, "-x", "c", "-"], check=True, text=True,
+                   input=f"""
+        #include <sys/syscall.h>
+        #include <time.h>
+        #include <unistd.h>
+        int clock_gettime(clockid_t clock, struct timespec* time) {{
+          const int result = syscall(SYS_clock_gettime, clock, time);
+          if (clock == CLOCK_REALTIME) time->tv_sec += {3 * HOUR_S};
+          return result;
+        }}""")
+    monkeypatch.setenv("ASAN_OPTIONS", "verify_asan_link_order=0", prepend=":")
+    deployment = deploy("a1", "b1", "c1")
+    deployment.set_keys(preferred_master_site="a", request_id_retention="1h")
+    master, *followers = deployment.nodes
+    deployment.start_node(master, env={**os.environ, "LD_PRELOAD": str(library)})
+    for follower in followers:
+        deployment.start_node(follower)
+    wait_until(lambda: master.is_healthy() and master.get_status()["role"] == "master", "a1 is the master")
+    master.query("CREATE TABLE notes (id INTEGER PRIMARY KEY, value TEXT)")
+    assert master.query(INSERT, make_uuid7(-3 * HOUR_S)) == [(1,)]
+    assert master.query(INSERT, make_uuid7()) == [(2,)]
+    with expect_sqlstate(EXPIRED):
+        master.query(INSERT, make_uuid7(2 * HOUR_S))
 
 
 def test_expired_records_free_their_space_and_stay_refused_after_a_restore(cluster, deploy, tmp_path):

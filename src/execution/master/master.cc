@@ -26,7 +26,7 @@ constexpr auto kRelaxed = std::memory_order_relaxed;
 Master::Master(Replica& replica, const CrashHistory& crashes, Options options)
     : replica_(replica),
       crashes_(crashes),
-      request_id_retention_(options.request_id_retention),
+      get_expiry_time_ms_(std::move(options.get_expiry_time_ms)),
       scheduler_(replica.get_conflicts(), {get_memory_shares().master_queue_bytes, get_default_concurrency(),
                                            std::move(options.irreproducible_commands)}),
       sequencer_(replica, options.term, options.origin, std::move(options.on_sealed)),

@@ -21,7 +21,8 @@ class Master {
     OriginId origin;
     // See TaskScheduler.
     std::set<CommandId> irreproducible_commands;
-    std::optional<std::chrono::seconds> request_id_retention;
+    // Request IDs from before this time may expire. Called on the workers.
+    std::function<int64_t()> get_expiry_time_ms;
     // See Sequencer.
     std::function<void(ExecutedBatch)> on_sealed;
   };
@@ -86,7 +87,7 @@ class Master {
 
   Replica& replica_;
   const CrashHistory& crashes_;
-  const std::optional<std::chrono::seconds> request_id_retention_;
+  const std::function<int64_t()> get_expiry_time_ms_;
 
   alignas(storage::kCacheLineBytes) Mailbox<Input> inputs_;
   std::atomic<size_t> input_task_count_ = 0;  // Any other input counts as one.

@@ -90,7 +90,7 @@ Master::Action Master::execute_and_sequence(Run& run, TimePoint started_at) {
   if (task.is_job()) check_job_backlog(records.get_pending_job_count(), attempt.records.pending_job_delta);
   if (const std::optional<int64_t> time_ms = environment->get_oldest_request_time_ms()) {
     if (const std::optional<int64_t> horizon_ms =
-            find_next_request_horizon(records, request_id_retention_, *time_ms))
+            find_next_request_horizon(records, get_expiry_time_ms_(), *time_ms))
       sequence_internal_work(kRequestHorizonId, AdvanceRequestHorizon{*horizon_ms}, {});
     check_request_time(records, *time_ms);
   }

@@ -9,8 +9,6 @@
 namespace quorate::execution {
 namespace {
 
-using std::chrono::milliseconds;
-
 // Each advance is a log entry.
 constexpr int64_t kMinHorizonStepMs = 1000;
 constexpr Duration kReclaimPollInterval = std::chrono::seconds(5);
@@ -19,14 +17,11 @@ constexpr uint64_t kReclaimedBytesPerSecond = 2 * kMiB;
 
 }  // namespace
 
-std::optional<int64_t> find_next_request_horizon(const RecordState& records,
-                                                 std::optional<std::chrono::seconds> retention,
+std::optional<int64_t> find_next_request_horizon(const RecordState& records, int64_t expiry_time_ms,
                                                  int64_t request_time_ms) {
-  if (!retention) return std::nullopt;
-  // It also takes an ID of that time to advance the horizon. Otherwise one clock that jumps ahead would
+  // It also takes an ID of that time to advance the horizon. Otherwise clocks that jump ahead would
   // refuse all new IDs for good.
-  const int64_t expired_before_ms = get_wall_time_us() / 1000 - milliseconds(*retention).count();
-  const int64_t target_ms = std::min(expired_before_ms, request_time_ms + 1);
+  const int64_t target_ms = std::min(expiry_time_ms, request_time_ms + 1);
   const int64_t min_step_ms = request_time_ms < target_ms ? 1 : kMinHorizonStepMs;
   if (target_ms < records.get_request_horizon_ms() + min_step_ms) return std::nullopt;
   return target_ms;

@@ -9,9 +9,8 @@
 namespace quorate::execution {
 
 // The master calls both after an attempt has looked up a request ID with time `request_time_ms`. The first
-// returns the horizon to sequence, if `retention` allows a later one.
-std::optional<int64_t> find_next_request_horizon(const RecordState& records,
-                                                 std::optional<std::chrono::seconds> retention,
+// returns the horizon to sequence, if `expiry_time_ms` allows a later one.
+std::optional<int64_t> find_next_request_horizon(const RecordState& records, int64_t expiry_time_ms,
                                                  int64_t request_time_ms);
 // Throws SqlException if the ID is before the horizon.
 void check_request_time(const RecordState& records, int64_t request_time_ms);
