@@ -21,8 +21,8 @@ struct TailReport {
   bool has_failed_replay = false;  // It could not reproduce its log.
   // The last in the log. It may have more voters than any checkpoint.
   std::optional<consensus::Membership> logged_membership;
-  LogPosition history_end;         // Of the log, or of a checkpoint that has overtaken it.
-  bool is_unknown = false;         // The log is damaged or starts later, or the node has no data.
+  LogPosition history_end;  // Of the log, or of a checkpoint that has overtaken it.
+  bool is_unknown = false;  // The log is damaged or starts later, or the node has no data.
   std::optional<LogPosition> tail_start;
   bool is_tail_committed = false;  // False if this node does not know.
 };
