@@ -68,8 +68,8 @@ void Engine::mark_irreproducible(CommandId command) {
 }
 
 Duration Engine::get_longest_disk_wait() {
-  return std::max(replica_.get_checkpointer().get_disk_wait(),
-                  master_ ? master_->get_longest_disk_wait() : Duration{});
+  return std::max({replica_.get_checkpointer().get_disk_wait(), replayer_.get_longest_wait(),
+                   master_ ? master_->get_longest_disk_wait() : Duration{}});
 }
 
 int64_t Engine::get_expiry_time_ms() const {

@@ -111,6 +111,22 @@ def test_follower_whose_temporary_file_fails_retries_the_command(deploy):
     assert "has other effects" not in follower.read_log()
 
 
+def test_follower_that_retries_a_command_does_not_stay_master(deploy):
+    deployment = deploy("a1", "a2", "b1", "c1", "d1")
+    deployment.set_keys(preferred_master_site="a")
+    deployment.start_nodes()
+    master = wait_until(lambda: Cluster.find_master(deployment.nodes[:2]), "the master is in site a")
+    follower = next(node for node in deployment.nodes[:2] if node != master)
+    master.query("CREATE TABLE results (value BIGINT)")
+    with limit_file_size(deployment.get_process_id(follower), TEMPORARY_FILE_LIMIT_BYTES):
+        master.query(f"INSERT INTO results {LARGE_SORT}")
+        wait_until(lambda: "I/O error" in follower.read_log(), "the follower's execution fails")
+        deployment.kill_node(master)
+        successor = wait_until(lambda: Cluster.find_master(deployment.nodes[2:]), "a healthy node is master")
+        wait_until(successor.is_healthy, "the new master serves")
+        successor.query("INSERT INTO results VALUES (1)")
+
+
 @pytest.mark.parametrize("link", ["trigger", "cascade"])
 def test_deepest_chain_of_triggers_fits_the_stack_whatever_its_limit(deploy, link):
     node, _ = start_single_node(deploy, preexec_fn=make_limit_setter(resource.RLIMIT_STACK, 256 * 2**10))

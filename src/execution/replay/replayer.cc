@@ -55,6 +55,12 @@ void Replayer::push(Batch batch) {
   workers_.wake_workers();
 }
 
+Duration Replayer::get_longest_wait() const {
+  const Duration disk_wait = workers_.get_longest_wait();
+  const Lock lock(mutex_);
+  return first_retry_time_ ? std::max(disk_wait, Clock::now() - *first_retry_time_) : disk_wait;
+}
+
 void Replayer::poll() {
   workers_.wake_workers();
   preparer_.poll();
@@ -78,6 +84,7 @@ void Replayer::discard_after(Index index) {
     }
     for (; !slots_.empty() && slots_.back().index > index; slots_.pop_back()) release_slot(slots_.back());
     if (slots_.empty()) is_refusing_ = false;
+    first_retry_time_.reset();
     schedule_ = {};
     schedule_.set_installed_index(std::min(index, replica_.get_installed_index()));
     for (const Slot& slot : slots_) {
@@ -189,6 +196,7 @@ void Replayer::execute_next_slot(Lock& lock) {
     slot.attempt = execute_entry(slot, is_next);
   } catch (const AttemptAbandoned&) {
     lock.lock();
+    if (is_next && !first_retry_time_) first_retry_time_ = Clock::now();
     return schedule_.add_entry(slot.index, slot.dependency);
   }
   if (slot.attempt) slot.attempt_bytes = slot.attempt->pages.written.size() * storage::kPageBytes;
@@ -236,6 +244,11 @@ void Replayer::install_finished_slots(Lock& lock) {
     lock.lock();
     is_installing_ = false;
     is_refusing_ = outcome == Outcome::kRefused;
+    if (outcome != Outcome::kAbandoned) {
+      first_retry_time_.reset();
+    } else if (!first_retry_time_) {
+      first_retry_time_ = Clock::now();
+    }
     if (outcome != Outcome::kInstalled) return;
     schedule_.set_installed_index(slot.index);
     release_slot(slot);

@@ -48,6 +48,8 @@ class Replayer {
   // Payload bytes pushed and not yet installed.
   size_t get_queued_bytes() const;
   bool is_refusing() const;
+  // How long a worker has now waited for the disk, or the next entry for memory or temporary space.
+  Duration get_longest_wait() const;
   std::vector<CommandId> list_slow_preparations() const { return preparer_.list_slow_preparations(); }
 
  private:
@@ -104,7 +106,8 @@ class Replayer {
   bool is_decoding_ = false;
   bool is_installing_ = false;
   bool is_refusing_ = false;
-  std::atomic<size_t> ready_count_ = 0;  // Derived from the above, and read without the lock.
+  std::optional<TimePoint> first_retry_time_;  // Of the next entry.
+  std::atomic<size_t> ready_count_ = 0;        // Derived from the above, and read without the lock.
 
   Preparer preparer_;
   WorkerPool workers_;
