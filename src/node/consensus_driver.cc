@@ -6,6 +6,7 @@
 #include <random>
 
 #include "base/memory/memory_shares.h"
+#include "base/thread.h"
 #include "consensus/timing.h"
 #include "node/restart_state.h"
 #include "node/upstream.h"
@@ -18,6 +19,7 @@ using transport::Channel;
 
 // A node that does not vote shares a flush among the batches of this long.
 constexpr Duration kNonVoterFlushInterval = std::chrono::milliseconds(3);
+constexpr Duration kHungStateWriteDuration = std::chrono::seconds(1);
 
 consensus::Options make_core_options(const ClusterConfig& config, const NodeConfig& self) {
   std::random_device random;
@@ -57,8 +59,21 @@ consensus::Core& ConsensusDriver::use_core() {
   return core_;
 }
 
+// A message may truncate the log, so the core must not get one ahead of its held output.
+void ConsensusDriver::receive_message(NodeId peer, std::string_view message) {
+  if (!held_output_) return use_core().step(peer, consensus::decode_message(message));
+  if (is_state_write_hung()) return report_connected(peer);  // Bounds the memory.
+  held_messages_.emplace_back(peer, consensus::decode_message(message));
+}
+
+void ConsensusDriver::report_connected(NodeId peer) {
+  if (!held_output_) return use_core().on_peer_connected(peer);
+  reconnected_peers_.insert(peer);
+}
+
 TimePoint ConsensusDriver::process_output_if_due(TimePoint now) {
   for (const auto& [epoch, position] : flushes_.take_all()) use_core().on_flushed(epoch, position);
+  if (held_output_ && !release_held_output()) return TimePoint::max();
   if (!has_input_ && now < core_.get_wake_time()) return core_.get_wake_time();
   has_input_ = false;
   core_.tick(Clock::now());
@@ -85,16 +100,46 @@ bool ConsensusDriver::accept_snapshot(Index index) {
   return is_accepted;
 }
 
-void ConsensusDriver::prepare_restart() const {
+void ConsensusDriver::prepare_restart() {
+  if (state_thread_.joinable()) state_thread_.join();  // The exported recovery must be durable.
   export_restart_state(core_.get_restart_state());
 }
 
 void ConsensusDriver::process_output() {
-  const consensus::Output output = core_.take_output();
-  if (output.durable_state) {
-    parts_.directory.write_consensus_state(*output.durable_state);
+  consensus::Output output = core_.take_output();
+  if (output.durable_state) return store_durable_state(std::move(output));
+  perform_output(output);
+}
+
+void ConsensusDriver::store_durable_state(consensus::Output output) {
+  held_output_ = std::move(output);
+  held_at_ = Clock::now();
+  is_state_stored_ = false;
+  state_thread_ = start_thread("consensus_state", [this] {
+    parts_.directory.write_consensus_state(*held_output_->durable_state);
     parts_.directory.clear_data_loss();
+    is_state_stored_ = true;
+    parts_.turns.request_turn();
+  });
+}
+
+// Returns false while the state is not stored.
+bool ConsensusDriver::release_held_output() {
+  if (!is_state_stored_) {
+    if (is_state_write_hung()) parts_.writes.set_target(std::nullopt);
+    return false;
   }
+  perform_output(*std::exchange(held_output_, std::nullopt));
+  for (auto& [peer, message] : std::exchange(held_messages_, {})) use_core().step(peer, std::move(message));
+  for (const NodeId peer : std::exchange(reconnected_peers_, {})) use_core().on_peer_connected(peer);
+  return true;
+}
+
+bool ConsensusDriver::is_state_write_hung() const {
+  return held_output_ && Clock::now() - held_at_ > kHungStateWriteDuration;
+}
+
+void ConsensusDriver::perform_output(const consensus::Output& output) {
   for (const auto& [peer, message] : output.messages) send_message(peer, message);
   update_vote_gate();
   for (const consensus::Action& action : output.actions) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "base/mailbox.h"
 #include "consensus/core.h"
 #include "node/data_directory.h"
@@ -13,8 +15,8 @@
 namespace quorate::node {
 
 // Feeds the consensus core, and carries out its actions on the log, the engine, the peers and this
-// node's waiting clients. It runs on the network thread, and waits for the disk only to store a term or
-// a vote.
+// node's waiting clients. It runs on the network thread. While another thread stores a term or a vote, the
+// core's output and the peers' messages wait.
 class ConsensusDriver {
  public:
   struct Parts {
@@ -40,6 +42,8 @@ class ConsensusDriver {
 
   // Returns the core for inputs, and schedules the processing of its output.
   consensus::Core& use_core();
+  void receive_message(NodeId peer, std::string_view message);
+  void report_connected(NodeId peer);
   const consensus::Core& get_core() const { return core_; }
   // False as soon as the log holds the removal of `id`, committed or not.
   bool is_member(NodeId id) const { return core_.get_membership().find_member(id) != nullptr; }
@@ -51,7 +55,7 @@ class ConsensusDriver {
   // See Core::accept_snapshot.
   bool accept_snapshot(Index index);
   // Lets the run that installs a snapshot continue this run's recovery.
-  void prepare_restart() const;
+  void prepare_restart();
   // Call in every turn of the network thread. Returns the time by which it needs the next.
   TimePoint process_output_if_due(TimePoint now);
   // Call every few milliseconds.
@@ -59,6 +63,10 @@ class ConsensusDriver {
 
  private:
   void process_output();
+  void store_durable_state(consensus::Output output);
+  bool release_held_output();
+  bool is_state_write_hung() const;
+  void perform_output(const consensus::Output& output);
   void send_message(NodeId peer, const consensus::Message& message);
   void update_vote_gate();
   void update_clients();
@@ -98,6 +106,13 @@ class ConsensusDriver {
   // The master drops a removed node's writes, and this node may learn of that only with its return.
   bool must_resend_writes_ = false;
   bool needs_snapshot_ = false;  // The node is about to restart, so no write would get its outcome.
+
+  std::optional<consensus::Output> held_output_;  // Until its durable state is stored.
+  TimePoint held_at_;
+  std::vector<std::pair<NodeId, consensus::Message>> held_messages_;
+  std::set<NodeId> reconnected_peers_;  // Meanwhile. Also those whose messages were dropped.
+  std::atomic<bool> is_state_stored_ = false;
+  std::jthread state_thread_;
 };
 
 }  // namespace quorate::node

@@ -190,7 +190,7 @@ void Runtime::set_can_serve_reads(bool can_serve) {
   lag_.end_start_up();
   reads_.set_first_readable_index(std::max(consensus_->get_core().get_commit_index(),
                                            engine_.get_replica().get_first_consistent_index()));
-  directory_.clear_commit_loss();
+  boost::asio::post(disk_, [this] { directory_.clear_commit_loss(); });
   remove_recovered_files();
 }
 
@@ -225,7 +225,7 @@ void Runtime::receive_message(NodeId peer, Channel channel, std::string_view mes
   switch (channel) {
     case Channel::kControl:
     case Channel::kReplication:
-      return consensus_->use_core().step(peer, consensus::decode_message(message));
+      return consensus_->receive_message(peer, message);
     case Channel::kEscalation:
       if (take_upstream_kind(message) == UpstreamKind::kConsensus)
         return receive_message(peer, Channel::kControl, message);
@@ -241,7 +241,7 @@ void Runtime::report_connected(NodeId peer, Channel channel) {
   if (!consensus_) return;
   if (channel == Channel::kEscalation) writes_.report_connected(peer);
   if (channel == Channel::kControl || channel == Channel::kReplication) {
-    consensus_->use_core().on_peer_connected(peer);
+    consensus_->report_connected(peer);
   }
 }
 

@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 
+from support.disk_faults import DiskFaults
 from support.waiting import TIMEOUT_SCALE, wait_until
 
 THREE_NODES = ("a1", "b1", "c1")
@@ -32,6 +33,27 @@ def wait_for_sqlstate(connection, statement):
     while connection.pgconn.get_result():
         pass
     return sqlstate and sqlstate.decode()
+
+
+def test_node_answers_while_the_write_of_its_consensus_state_hangs(deploy, tmp_path):
+    deployment = deploy(*THREE_NODES)
+    deployment.set_keys(preferred_master_site="a")
+    master, peer, node = deployment.nodes
+    faults = DiskFaults(tmp_path / "faults")
+    for member in deployment.nodes:
+        deployment.start_node(member, env=faults.environment if member == node else None)
+    deployment.run_command("status", "--wait-seconds", 60)
+    wait_until(lambda: master.get_status()["role"] == "master", "a1 is master")
+    node.query("CREATE TABLE items (contents BYTEA)")
+    with node.connect() as connection, faults.hang_calls("flush"):
+        deployment.kill_node(peer)
+        deployment.start_node(peer)
+        wait_until(lambda: not node.is_healthy(), "c1 reports that it cannot serve", TIMEOUT_S)
+        assert wait_for_sqlstate(connection, "SELECT * FROM items") == "57P03"
+        assert wait_for_sqlstate(connection, "INSERT INTO items VALUES ('')") == "57P03"
+    deployment.run_command("status", "--wait-seconds", 60)
+    node.query("INSERT INTO items VALUES ('')")
+    assert node.query("SELECT count(*) FROM items") == [(1,)]
 
 
 def test_non_voter_without_a_link_to_the_master_refuses_writes(start_cluster):
