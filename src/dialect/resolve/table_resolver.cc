@@ -167,7 +167,6 @@ void Resolver::translate_alter_table() {
 
 // `source` holds the columns that the table already has.
 void Resolver::translate_columns(TableDefinition& table, Source source) {
-  if (has_current_rules()) check_table_syntax(cursor_, table);
   for (ColumnDefinition& column : table.columns) {
     avoid_numeric_affinity(column);
     check_type_words(cursor_, column.type_range);
@@ -176,6 +175,7 @@ void Resolver::translate_columns(TableDefinition& table, Source source) {
                               .type = {column.type, !column.type.is_exact},
                               .is_generated = column.generated_value.has_value()});
   }
+  if (has_current_rules()) check_table_syntax(cursor_, table);
   const Scope scope{.sources = {std::move(source)}};
   for (ColumnDefinition& column : table.columns) {
     translate_column_type(scope.sources.front().name, column, is_in_primary_key(table, column));
