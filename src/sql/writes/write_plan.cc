@@ -5,7 +5,9 @@
 #include "base/sqlstate.h"
 #include "dialect/signatures/volatility.h"
 #include "dialect/syntax/table_names.h"
+#include "dialect/types/time_zone.h"
 #include "sql/writes/write_clauses.h"
+#include "sql/writes/zone_dependent_keys.h"
 
 namespace quorate::sql {
 namespace {
@@ -232,6 +234,9 @@ class WritePlanner {
 
 WritePlan plan_write(SchemaCache& schema, std::string_view text,
                      std::span<const std::string> written_tables) {
+  if (!get_session_time_zone().is_utc()) {
+    for (const std::string& table : written_tables) check_no_zone_dependent_key(schema, table);
+  }
   return WritePlanner(schema, text, written_tables).make_plan();
 }
 
