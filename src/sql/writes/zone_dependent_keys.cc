@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include "base/sqlstate.h"
+#include "dialect/resolve/scope.h"
+#include "dialect/syntax/ascii.h"
 
 namespace quorate::sql {
 namespace {
