@@ -29,7 +29,7 @@ bool may_refer_to(Type child, Type parent) {
 // The pairs that may_refer_to allows, but for which SQLite would compare or copy a value without its cast.
 bool needs_key_cast(const DeclaredType& child, const DeclaredType& parent, const ForeignKey& key) {
   if (child.type == Type::kUnknown || parent.type == Type::kUnknown) return false;
-  if (child.is_exact && !parent.is_exact) return true;
+  if (is_zone_dependent(child.type, parent.type) || (child.is_exact && !parent.is_exact)) return true;
   if (!key.cascades_update) return false;
   if (child.type == Type::kChar) return parent.type != Type::kChar;
   return child.is_exact && child.length >= 0 && child.scale != parent.scale;
