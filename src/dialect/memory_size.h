@@ -17,12 +17,18 @@ inline size_t count_content_bytes(std::span<const Value> values) {
   return byte_count;
 }
 
+// What a result takes besides its texts and blobs.
+inline size_t estimate_overhead_bytes(const StatementResult& statement) {
+  size_t byte_count = statement.values.capacity() * sizeof(Value);
+  for (const Column& column : statement.columns) byte_count += sizeof column + column.name.size();
+  return byte_count;
+}
+
 inline size_t estimate_memory_bytes(const CommandResult& result) {
   size_t byte_count = result.error ? result.error->message.size() + result.error->detail.size() : 0;
   for (const StatementResult& statement : result.statements) {
-    byte_count += sizeof statement + statement.values.capacity() * sizeof(Value) +
-                  count_content_bytes(statement.values);
-    for (const Column& column : statement.columns) byte_count += sizeof column + column.name.size();
+    byte_count +=
+        sizeof statement + estimate_overhead_bytes(statement) + count_content_bytes(statement.values);
   }
   return byte_count;
 }

@@ -83,6 +83,8 @@ class LocalTransaction {
   virtual std::optional<sql::User> find_user(const std::string& name) = 0;
   virtual std::vector<sql::Statement> list_sequence_updates() const { return {}; }
   virtual bool has_attempted_write() const { return false; }
+  // Whether its changed pages hold memory that another execution has been refused after `start`.
+  virtual bool has_lease_contended_since(TimePoint /*start*/) const { return false; }
 };
 
 using LocalTransactionOrError = std::variant<std::unique_ptr<LocalTransaction>, Error>;

@@ -4,6 +4,7 @@
 
 #include "base/limits.h"
 #include "base/sqlstate.h"
+#include "dialect/memory_size.h"
 #include "dialect/syntax/table_names.h"
 #include "sql/schema/constraint_names.h"
 #include "sql/schema/page_number_check.h"
@@ -120,6 +121,11 @@ uint64_t CompiledStatement::run(std::span<const Value> parameters, StatementResu
   context_.sequences.calls_setval = calls_setval_;
   context_.rows.begin_statement(tracking_);
   uint64_t row_count = run_to_end(result_query_ ? result_query_.get() : statement, parameters, result);
+  // The rows of a replayed statement are dropped.
+  if (result != nullptr && !result->columns.empty() && !context_.inputs.is_replaying()) {
+    MemoryBudget::set_result_bytes(context_.result_bytes);
+    MemoryBudget::add_finished_result_bytes(estimate_overhead_bytes(*result));
+  }
   if (result_query_) run_to_end(statement, parameters, nullptr);
   // The authorizer reports a DROP as a delete, but SQLite's count then remains an earlier statement's.
   if (is_write && !prepared_.written_tables.empty() && !verb_.starts_with("DROP")) {

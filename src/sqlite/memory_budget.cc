@@ -16,11 +16,6 @@ sqlite3_mem_methods base_allocator;
 
 }  // namespace
 
-MemoryPool& get_working_memory_pool() {
-  static MemoryPool pool("working");
-  return pool;
-}
-
 SqlException make_out_of_memory_error() {
   return {"53200", "this node is out of memory"};
 }
@@ -80,8 +75,9 @@ void MemoryBudget::throw_if_exceeded() const {
 }
 
 void MemoryBudget::transfer_lease(StatementResult& result) {
-  if (static_cast<size_t>(result_bytes_) <= MemoryLease::kFreeBytes) return;
-  lease_.shrink(result_bytes_);
+  const size_t byte_count = result_bytes_ + finished_result_bytes_;
+  if (byte_count <= MemoryLease::kFreeBytes) return;
+  lease_.shrink(byte_count);
   result.lease.value = std::make_shared<MemoryLease>(std::move(lease_));
 }
 
@@ -116,6 +112,11 @@ void MemoryBudget::set_result_bytes(size_t byte_count) {
   const auto result_bytes = static_cast<int64_t>(byte_count);
   if (!add_bytes(result_bytes - thread_budget->result_bytes_)) throw std::bad_alloc();
   thread_budget->result_bytes_ = result_bytes;
+}
+
+void MemoryBudget::add_finished_result_bytes(size_t byte_count) {
+  charge_bytes(byte_count);
+  if (thread_budget != nullptr) thread_budget->finished_result_bytes_ += byte_count;
 }
 
 void MemoryBudget::charge_bytes(size_t byte_count) {

@@ -4,6 +4,7 @@
 
 #include "base/memory/memory_pool.h"
 #include "dialect/command.h"
+#include "dialect/working_memory_pool.h"
 
 namespace quorate::sql {
 
@@ -59,6 +60,8 @@ class MemoryBudget {
   static bool has_spare_memory();
   // Counts the result so far in this thread's budget. Throws bad_alloc past it.
   static void set_result_bytes(size_t byte_count);
+  // Counts a part of the result that later calls of set_result_bytes leave out.
+  static void add_finished_result_bytes(size_t byte_count);
   // Counts memory that outlasts this thread's budget. Throws bad_alloc past the budget.
   static void charge_bytes(size_t byte_count);
   static void credit_bytes(size_t byte_count) { add_bytes(-static_cast<int64_t>(byte_count)); }
@@ -81,14 +84,12 @@ class MemoryBudget {
   MemoryLease lease_;
   int64_t used_bytes_ = 0;  // Negative after SQLite has freed older memory.
   int64_t result_bytes_ = 0;
+  size_t finished_result_bytes_ = 0;
   bool uses_pool_ = false;
   Failure failure_ = Failure::kNone;
 };
 
 // The error for an allocation that the system refused.
 SqlException make_out_of_memory_error();
-
-// The pool that all budgets of the process share.
-MemoryPool& get_working_memory_pool();
 
 }  // namespace quorate::sql

@@ -8,6 +8,7 @@
 #include "base/memory/memory_exhaustion.h"
 #include "base/metrics.h"
 #include "base/sqlstate.h"
+#include "base/types.h"
 
 namespace quorate {
 
@@ -28,6 +29,7 @@ class MemoryPool {
   prometheus::Gauge& gauge_;
   std::atomic<size_t> limit_bytes_ = 0;
   std::atomic<size_t> used_bytes_ = 0;
+  std::atomic<TimePoint> last_full_at_{};
 };
 
 // One execution's part of a MemoryPool. Not thread-safe.
@@ -46,6 +48,13 @@ class MemoryLease {
         max_bytes_(other.max_bytes_),
         leased_bytes_(std::exchange(other.leased_bytes_, 0)) {}
   ~MemoryLease() { shrink(0); }
+
+  size_t get_bytes() const { return leased_bytes_; }
+  bool is_from(const MemoryPool& pool) const { return &pool_ == &pool; }
+  // Whether it holds memory of a pool that has refused an execution after `start`.
+  bool is_contended_since(TimePoint start) const {
+    return leased_bytes_ != 0 && pool_.last_full_at_.load() > start;
+  }
 
   // Returns whether the execution may hold `total_bytes`, which must not exceed `max_bytes`.
   bool try_grow(size_t total_bytes) {
@@ -67,6 +76,7 @@ class MemoryLease {
     if (pool_.used_bytes_.fetch_add(added_bytes) + added_bytes >
         std::max(max_bytes_, pool_.limit_bytes_.load())) {
       pool_.used_bytes_ -= added_bytes;
+      pool_.last_full_at_ = Clock::now();
       return false;
     }
     leased_bytes_ = total_bytes;

@@ -9,8 +9,10 @@
 #include <cmath>
 
 #include "base/error.h"
+#include "base/memory/memory_shares.h"
 #include "base/sqlstate.h"
 #include "base/types.h"
+#include "dialect/memory_size.h"
 #include "dialect/syntax/ascii.h"
 #include "dialect/types/conversion.h"
 #include "dialect/types/datetime.h"
@@ -68,19 +70,44 @@ std::string read_numeric(BinaryReader& reader) {
   if (sign != 0 && sign != kNumericNegative) {
     throw SqlException(sqlstate::kNumericValueOutOfRange, "numeric NaN and infinity are not supported");
   }
-  std::string text = sign == kNumericNegative ? "-0." : "0.";
+  std::string digits;
   for (uint16_t index = 0; index < group_count; ++index) {
     const auto group = reader.read_integer<uint16_t>();
     reader.check_format(group < 10'000);
-    text += fmt::format("{:04}", group);
+    digits += fmt::format("{:04}", group);
   }
-  return Decimal::convert_from_value(fmt::format("{}e{}", text, (weight + 1) * kNumericGroupDigits))
-      .round_to_scale(display_scale, Decimal::Rounding::kTowardZero)
-      .format_text();
+  // Arithmetic would take a millisecond for a number such as 1e1960, and an array holds many.
+  const int point = (weight + 1) * kNumericGroupDigits;
+  if (std::max<int>(point, display_scale) > limits::kMaxComputedDigits + kNumericGroupDigits)
+    throw_numeric_overflow();
+  if (point < 0) digits.insert(0, std::min<int>(-point, display_scale), '0');
+  digits.resize(std::max(point, 0) + display_scale, '0');
+  const size_t first_nonzero = digits.find_first_not_of('0');
+  std::string_view whole = std::string_view(digits).substr(0, std::max(point, 0));
+  whole.remove_prefix(std::min(first_nonzero, whole.size()));
+  if (std::max<size_t>(whole.size(), display_scale) > limits::kMaxComputedDigits) throw_numeric_overflow();
+  return fmt::format("{}{}{}{}", sign == kNumericNegative && first_nonzero != std::string::npos ? "-" : "",
+                     whole.empty() ? "0" : whole, display_scale == 0 ? "" : ".",
+                     std::string_view(digits).substr(std::max(point, 0)));
+}
+
+// Whether Decimal would format the number `text` as the same text.
+bool is_formatted_numeric(std::string_view text) {
+  const bool is_negative = consume_prefix(text, "-");
+  const auto is_digit_string = [](std::string_view digits) {
+    return !digits.empty() && digits.size() <= limits::kMaxComputedDigits &&
+           std::ranges::all_of(digits, absl::ascii_isdigit);
+  };
+  const auto [whole, fraction] = split_once(text, '.');
+  return is_digit_string(whole) && (whole == text || is_digit_string(fraction)) &&
+         (whole == "0" || whole.front() != '0') &&
+         !(is_negative && text.find_first_not_of("0.") == std::string_view::npos);
 }
 
 // The text of a NUMERIC keeps the scale that convert_result_value gave it.
 std::string format_numeric(const Value& value) {
+  if (const auto* text = std::get_if<std::string>(&value); text != nullptr && is_formatted_numeric(*text))
+    return *text;
   return Decimal::convert_from_value(value).format_text();
 }
 
@@ -123,10 +150,17 @@ std::string read_array(BinaryReader& reader, Type element_type) {
     const auto element_count = reader.read_integer<uint32_t>();
     check_array_size(element_count);
     reader.read_integer<int32_t>();  // The lower bound.
-    while (elements.size() < element_count) {
+    for (size_t byte_count = 0; elements.size() < element_count;) {
       const auto size = reader.read_integer<int32_t>();
       const auto decode = element_type == Type::kNumeric ? decode_binary_parameter : decode_binary_value;
       elements.push_back(size == -1 ? Value() : decode(reader.read_bytes(size), element_type));
+      // A NUMERIC of 14 bytes can have thousands of digits.
+      byte_count += count_content_bytes({&elements.back(), 1});
+      if (const size_t max_bytes = get_memory_shares().max_command_bytes; byte_count > max_bytes) {
+        throw SqlException(
+            sqlstate::kProgramLimitExceeded,
+            fmt::format("an array parameter exceeds the limit of {} bytes for a command", max_bytes));
+      }
     }
   }
   return format_array(elements, element_type);
@@ -254,9 +288,10 @@ Value decode_binary_value(std::string_view bytes, Type type) {
 
 Value decode_binary_parameter(std::string_view bytes, Type type) {
   if (type == Type::kTimestampTz) return std::get<std::string>(decode_binary_value(bytes, type)) + "+00";
-  if (type != Type::kNumeric) return decode_binary_value(bytes, type);
+  const bool is_numeric_array = get_element_type(type) == Type::kNumeric;
+  if (type != Type::kNumeric && !is_numeric_array) return decode_binary_value(bytes, type);
   BinaryReader reader(bytes, type);
-  std::string text = read_numeric(reader);
+  std::string text = is_numeric_array ? read_array(reader, Type::kNumeric) : read_numeric(reader);
   reader.check_end();
   return text;
 }

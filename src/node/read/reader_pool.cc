@@ -90,6 +90,9 @@ class ReaderPool::Transaction final : public LocalTransaction, private sql::Envi
     return executor_->list_sequence_updates();
   }
   bool has_attempted_write() const override { return executor_->has_attempted_write(); }
+  bool has_lease_contended_since(TimePoint start) const override {
+    return pages_.get_lease().is_contended_since(start);
+  }
 
   BlockPermit block_permit;
 

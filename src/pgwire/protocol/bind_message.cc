@@ -1,7 +1,9 @@
 #include "pgwire/protocol/bind_message.h"
 
+#include "dialect/memory_size.h"
 #include "dialect/types/conversion.h"
 #include "dialect/types/wire_format.h"
+#include "pgwire/errors.h"
 
 namespace quorate::pgwire {
 namespace {
@@ -79,6 +81,7 @@ std::shared_ptr<Portal> read_portal(MessageReader& reader,
 
   auto portal = std::make_shared<Portal>();
   portal->parameters.reserve(parameter_count);
+  size_t decoded_bytes = 0;
   for (size_t index = 0; index < parameter_count; ++index) {
     try {
       portal->parameters.push_back(read_parameter(reader, types[index], parameter_formats.is_binary(index)));
@@ -87,6 +90,8 @@ std::shared_ptr<Portal> read_portal(MessageReader& reader,
       error.detail = fmt::format("In parameter ${}.", index + 1);
       throw SqlException(std::move(error));
     }
+    decoded_bytes += sql::count_content_bytes({&portal->parameters.back(), 1});
+    check_command_bytes(decoded_bytes, "size of the parameters in bytes");
     const std::vector<sql::Type>& declared_types = statement->declared_types;
     const bool is_declared = index < declared_types.size() && declared_types[index] != sql::Type::kUnknown;
     if (!is_declared && parameter_formats.is_binary(index) && has_ambiguous_value(types[index])) {

@@ -119,10 +119,7 @@ void Connection::handle_timer() {
   timer_expiry_ = TimePoint::max();
   const TimePoint now = Clock::now();
   if (now >= close_deadline_.value_or(write_deadline_)) return close();
-  if (now >= session_.get_idle_deadline()) {
-    session_.end_with_error({sqlstate::kIdleInTransactionSessionTimeout,
-                             "terminating connection due to idle-in-transaction timeout"});
-  }
+  session_.check_idle_transaction(now);
   update();
 }
 

@@ -47,6 +47,12 @@ void IoLoop::stop() {
   });
 }
 
+void IoLoop::cancel_commands() {
+  resources_.mailbox->post([this] {
+    for (const auto& [process_id, connection] : connections_) connection->get_session().cancel();
+  });
+}
+
 void IoLoop::close_connections() {
   std::promise<void> closed;
   const std::future<void> future = closed.get_future();

@@ -21,6 +21,7 @@ class IoLoop {
   void add_client(AdmittedClient client);
   void cancel(CancelKey key);
   void stop();
+  void cancel_commands();
   // Destroys the connections, which cancels their reads. Returns once that is done.
   void close_connections();
 

@@ -86,7 +86,11 @@ class Server::Impl {
     for (const auto& loop : io_threads_->get_loops()) loop->stop();
   }
 
-  void wait_until_drained(Duration timeout) { login_resources_.session_count.wait_until_zero(timeout); }
+  void wait_until_drained(Duration timeout) {
+    login_resources_.session_count.wait_until_zero(timeout / 4);
+    for (const auto& loop : io_threads_->get_loops()) loop->cancel_commands();
+    login_resources_.session_count.wait_until_zero(timeout * 3 / 4);
+  }
 
  private:
   void start_threads() {

@@ -23,7 +23,8 @@ class Server {
   // 57P01. Thread-safe, and does not block.
   void stop();
 
-  // Blocks until every client has been disconnected after stop, or for `timeout`.
+  // Blocks until every client has been disconnected after stop, or for `timeout`. After a quarter it cancels
+  // the unfinished commands, so that each gets a reply.
   void wait_until_drained(Duration timeout);
 
  private:

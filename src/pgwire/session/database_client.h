@@ -59,6 +59,13 @@ class DatabaseClient {
     };
   }
 
+  // Lets the thread serve its other connections first.
+  Task<> yield_thread() {
+    bool is_resumed = false;
+    bind_to_thread([&is_resumed](bool value) { is_resumed = value; })(true);
+    while (!is_resumed) co_await event_.wait();
+  }
+
   template <typename Handler>
   void submit_write(node::WriteRequest request, Handler on_outcome) {
     request.connection_id = connection_id_;

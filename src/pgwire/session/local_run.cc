@@ -6,7 +6,7 @@ namespace quorate::pgwire {
 
 LocalRunResult execute_local_run(node::LocalTransaction& transaction, LocalRun run) {
   LocalRunResult result{.commit_index = transaction.get_commit_index()};
-  size_t result_bytes = 0;
+  ResultSize result_size;
   size_t executed_count = 0;
   try {
     if (!run.request_id.empty()) {
@@ -17,7 +17,7 @@ LocalRunResult execute_local_run(node::LocalTransaction& transaction, LocalRun r
       sql::StatementResult rows = executed_count < run.read_count ? transaction.read(run.user, statement)
                                                                   : transaction.execute(run.user, statement);
       ++executed_count;
-      add_statement_result(result.command, std::move(rows), result_bytes);
+      add_statement_result(result.command, std::move(rows), result_size);
     }
   } catch (const SqlException& exception) {
     result.command.error = exception.get_error();

@@ -53,10 +53,10 @@ void observe_latency(bool is_write, TimePoint start_time) {
 sql::CommandResult read_statements(node::LocalTransaction& transaction, const std::string& user,
                                    const std::vector<sql::Statement>& statements) {
   sql::CommandResult result;
-  size_t total_bytes = 0;
+  ResultSize result_size;
   try {
     for (const sql::Statement& statement : statements) {
-      add_statement_result(result, transaction.read(user, statement), total_bytes);
+      add_statement_result(result, transaction.read(user, statement), result_size);
     }
   } catch (const SqlException& exception) {
     result.error = exception.get_error();

@@ -2,6 +2,7 @@
 
 #include "base/limits.h"
 #include "dialect/memory_size.h"
+#include "dialect/working_memory_pool.h"
 #include "pgwire/errors.h"
 
 namespace quorate::pgwire {
@@ -21,9 +22,19 @@ size_t estimate_bytes(const sql::Statement& statement) {
   return statement.text.size() + statement.copy_data.size() + estimate_bytes(statement.parameters);
 }
 
-void add_statement_result(sql::CommandResult& result, sql::StatementResult statement, size_t& total_bytes) {
-  total_bytes += estimate_bytes(statement.values);
-  check_limit(total_bytes, limits::kMaxResultBytes, "result size in bytes", "kMaxResultBytes");
+void add_statement_result(sql::CommandResult& result, sql::StatementResult statement, ResultSize& size) {
+  const size_t value_bytes = estimate_bytes(statement.values);
+  const size_t memory_bytes = value_bytes + sql::estimate_overhead_bytes(statement);
+  size.value_bytes += value_bytes;
+  size.memory_bytes += memory_bytes;
+  check_limit(size.value_bytes, limits::kMaxResultBytes, "result size in bytes", "kMaxResultBytes");
+  // The executor leases only large results, but many small ones add up.
+  if (size.memory_bytes > limits::kMaxUnsentReplyBytes && !statement.lease.value) {
+    const size_t max_bytes = get_memory_shares().max_working_bytes;
+    check_limit(size.memory_bytes, max_bytes, "memory of the results in bytes", "working memory");
+    statement.lease.value = std::make_shared<MemoryLease>(sql::get_working_memory_pool(), max_bytes);
+    if (!statement.lease.value->lease_bytes(memory_bytes)) throw make_pool_exhausted_error();
+  }
   result.statements.push_back(std::move(statement));
 }
 

@@ -48,8 +48,14 @@ struct Portal {
 size_t estimate_bytes(const std::vector<sql::Value>& values);
 size_t estimate_bytes(const sql::Statement& statement);
 
-// Appends to `result` and adds to `total_bytes`. Throws SqlException past limits::kMaxResultBytes.
-void add_statement_result(sql::CommandResult& result, sql::StatementResult statement, size_t& total_bytes);
+struct ResultSize {
+  size_t value_bytes = 0;  // As limits::kMaxResultBytes counts them.
+  size_t memory_bytes = 0;
+};
+
+// Appends to `result` and adds to `size`. Throws SqlException past limits::kMaxResultBytes or the working
+// memory.
+void add_statement_result(sql::CommandResult& result, sql::StatementResult statement, ResultSize& size);
 
 // Whether the executor runs statements of this kind. The session runs the others.
 bool is_executor_statement(sql::StatementKind kind);

@@ -225,6 +225,7 @@ std::optional<size_t> PortalRunner::run_session_statement(Portal& portal) {
       return run_transaction_end(portal);
     case StatementKind::kShow:
       run_show(context_, portal);
+      portal.estimated_bytes += estimate_bytes(portal.result->values);
       break;
     case StatementKind::kDeallocate:
     case StatementKind::kClose:
@@ -246,6 +247,7 @@ void PortalRunner::change_settings(Portal& portal) {
     apply_transaction_modes(context_, *modes, parsed.kind == StatementKind::kSetSessionCharacteristics);
   } else if (parsed.kind == StatementKind::kSessionFunction) {
     run_session_function(context_, portal);
+    portal.estimated_bytes += estimate_bytes(portal.result->values);
   } else {
     run_set(context_, parsed);
   }

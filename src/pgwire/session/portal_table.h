@@ -55,6 +55,12 @@ class PortalTable {
     named_portals_.clear();
   }
 
+  // Call when the transaction stays open after its statements have run. Moves large results from the working
+  // memory, which other clients need, to the pool of portals, and frees those that have been sent. Returns
+  // false if it has dropped a result for which that pool has no room.
+  bool retain_results();
+  bool has_lease_contended_since(TimePoint start) const;
+
   size_t estimate_bytes() const {
     size_t bytes = unnamed_portal_ ? unnamed_portal_->estimated_bytes : 0;
     for (const auto& [name, portal] : named_portals_) {

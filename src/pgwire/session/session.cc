@@ -12,6 +12,8 @@ namespace {
 
 constexpr char kStatementTarget = 'S';
 constexpr char kPortalTarget = 'P';
+constexpr Duration kIdleLeaseTimeout = std::chrono::seconds(10);
+constexpr Duration kIdleCheckInterval = std::chrono::seconds(1);
 
 // Reads the body of Describe or Close.
 std::pair<char, std::string_view> read_target(std::string_view body) {
@@ -57,12 +59,31 @@ Duration Session::get_unread_reply_timeout() const {
                               : std::min<Duration>(timeout, limits::kUnreadReplyTimeout);
 }
 
+std::optional<TimePoint> Session::get_transaction_idle_start() const {
+  return task_.is_done() || !transaction_.is_open() ? std::nullopt : messages_.get_idle_start();
+}
+
 TimePoint Session::get_idle_deadline() const {
+  const std::optional<TimePoint> idle_start = get_transaction_idle_start();
+  if (!idle_start) return TimePoint::max();
+  const TimePoint check_at = std::max(*idle_start + kIdleLeaseTimeout, idle_checked_at_ + kIdleCheckInterval);
   const auto timeout = context_.settings.get_values().idle_in_transaction_timeout;
-  const std::optional<TimePoint> idle_start = messages_.get_idle_start();
-  if (task_.is_done() || !idle_start || timeout.count() == 0 || !transaction_.is_open())
-    return TimePoint::max();
-  return *idle_start + timeout;
+  return timeout.count() == 0 ? check_at : std::min<TimePoint>(check_at, *idle_start + timeout);
+}
+
+void Session::check_idle_transaction(TimePoint now) {
+  const std::optional<TimePoint> idle_start = get_transaction_idle_start();
+  if (!idle_start) return;
+  idle_checked_at_ = now;
+  const auto timeout = context_.settings.get_values().idle_in_transaction_timeout;
+  if (timeout.count() != 0 && now >= *idle_start + timeout) {
+    end_with_error({sqlstate::kIdleInTransactionSessionTimeout,
+                    "terminating connection due to idle-in-transaction timeout"});
+  } else if (now >= *idle_start + kIdleLeaseTimeout &&
+             transaction_.has_lease_contended_since(now - kIdleLeaseTimeout)) {
+    end_with_error({sqlstate::kBusy,
+                    "terminating connection: its idle transaction holds memory that other clients need"});
+  }
 }
 
 Task<> Session::process_messages() {
@@ -179,11 +200,21 @@ Task<> Session::handle_query(std::string_view body) {
   context_.is_pipelining |= has_overlapping_command();
 
   const std::vector<QueryStatement> statements = split_query(query, context_.memory);
+  if (statements.size() > 1) co_await check_query_syntax(statements, context_);
   if (statements.size() == 1) check_syntax_if_failed(transaction_, query);
   if (statements.empty()) append_empty_message(context_.get_output(), EmptyMessage::kEmptyQueryResponse);
+  QueryPacer pacer;
+  SessionResultMeter session_results(context_.memory);
   for (const QueryStatement& statement : statements) {
+    if (pacer.must_yield_before(statement)) co_await context_.client.yield_thread();
     if (transaction_.is_commit_requested()) co_await commit_block(/*ends_command=*/true);
-    co_await runner_.execute(make_query_portal(statement), 0);
+    // Each transaction of the query renders its replies, whether or not the client reads them.
+    while (context_.pipeline.get_output().size() > limits::kMaxUnsentReplyBytes)
+      co_await context_.event.wait();
+    const std::shared_ptr<Portal> portal = make_query_portal(statement);
+    co_await runner_.execute(portal, 0);
+    if (!is_executor_statement(portal->statement->parsed.kind))
+      session_results.add_bytes(portal->estimated_bytes);
   }
 }
 

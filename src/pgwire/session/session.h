@@ -35,12 +35,16 @@ class Session {
   // Reads no more messages, and sends `error` after the replies to the submitted commands.
   void end_with_error(FatalError error) { messages_.interrupt(std::move(error)); }
 
-  // When idle_in_transaction_session_timeout expires, or TimePoint::max().
+  // When to call check_idle_transaction, or TimePoint::max().
   TimePoint get_idle_deadline() const;
+  // Ends the session if its transaction has been idle past idle_in_transaction_session_timeout, or for
+  // kIdleLeaseTimeout with memory that others need.
+  void check_idle_transaction(TimePoint now);
   // How long the client may read nothing while a reply waits.
   Duration get_unread_reply_timeout() const;
 
  private:
+  std::optional<TimePoint> get_transaction_idle_start() const;
   Task<> process_messages();
   // Returns the error of a message, or nothing after Terminate.
   Task<std::optional<Error>> process_until_error();
@@ -63,6 +67,7 @@ class Session {
   StatementTable statements_{context_, transaction_};
   MessageSource messages_{context_, transaction_, statements_};
   PortalRunner runner_{context_, transaction_, statements_, messages_};
+  TimePoint idle_checked_at_;
   bool needs_ready_for_query_ = false;  // After the current message.
   bool is_skipping_to_sync_ = false;
   bool has_received_terminate_ = false;

@@ -2,6 +2,7 @@
 
 #include "dialect/functions/text.h"
 #include "dialect/syntax_check.h"
+#include "node/interrupt.h"
 #include "pgwire/errors.h"
 
 namespace quorate::pgwire {
@@ -9,6 +10,7 @@ namespace {
 
 // A statement's portal, parsed form, reply slot and result, without its text and rows.
 constexpr size_t kStatementOverheadBytes = 2 * kKiB;
+constexpr size_t kBytesBetweenYields = 64 * kKiB;  // A few milliseconds.
 
 [[noreturn]] void throw_with_query_position(Error error, const QueryStatement& statement) {
   if (error.position != 0) error.position += statement.query_offset;
@@ -38,13 +40,39 @@ std::vector<QueryStatement> split_query(std::string_view query, MemoryAccount& m
     query_offset += sql::count_characters(query.substr(0, preceding_bytes));
     query.remove_prefix(preceding_bytes);
     statements.push_back({text, query_offset});
-    try {
-      if (texts.size() > 1) sql::check_syntax(text);
-    } catch (const SqlException& exception) {
-      throw_with_query_position(exception.get_error(), statements.back());
-    }
   }
   return statements;
+}
+
+Task<> check_query_syntax(std::span<const QueryStatement> statements, SessionContext& context) {
+  const node::Interrupt interrupt = context.client.make_interrupt(context.make_deadline());
+  QueryPacer pacer;
+  for (const QueryStatement& statement : statements) {
+    if (pacer.must_yield_before(statement)) {
+      co_await context.client.yield_thread();
+      if (std::optional<Error> error = node::poll_interrupt(interrupt, Clock::now()))
+        throw SqlException(std::move(*error));
+    }
+    try {
+      sql::check_syntax(statement.text);
+    } catch (const SqlException& exception) {
+      throw_with_query_position(exception.get_error(), statement);
+    }
+  }
+}
+
+bool QueryPacer::must_yield_before(const QueryStatement& statement) {
+  const bool must_yield = parsed_bytes_ > kBytesBetweenYields;
+  parsed_bytes_ = (must_yield ? 0 : parsed_bytes_) + statement.text.size();
+  return must_yield;
+}
+
+void SessionResultMeter::add_bytes(size_t byte_count) {
+  total_bytes_ += byte_count;
+  if (total_bytes_ <= limits::kMaxUnsentReplyBytes) return;
+  check_limit(total_bytes_, memory_.get_limit_bytes() / 4, "size in bytes of the query's SHOW results",
+              "memory_limit / 32");
+  memory_.reserve_bytes(byte_count);
 }
 
 std::shared_ptr<Portal> make_query_portal(const QueryStatement& source) {

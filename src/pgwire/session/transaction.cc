@@ -318,9 +318,23 @@ void Transaction::resolve_local_run(LocalRunResult result) {
   if (state_.is_read_only) {
     state_.bytes = 0;
   } else {
+    for (const sql::Statement& statement : result.executed_statements) {
+      if (statement.expectation)
+        state_.expectation_bytes +=
+            statement.expectation->sequence_values.size() * sizeof(sql::SequenceValue);
+    }
     std::ranges::move(result.executed_statements, std::back_inserter(state_.executed));
   }
-  context_.pipeline.resolve_open_reply(std::move(outcome), result.commit_index);
+  try {
+    context_.pipeline.resolve_open_reply(std::move(outcome), result.commit_index);
+  } catch (const SqlException&) {
+    context_.portals.retain_results();  // A savepoint may keep the portals open.
+    throw;
+  }
+  if (!state_.is_commit_requested && !context_.portals.retain_results()) {
+    throw SqlException(Error{sqlstate::kBusy, "suspended portals hold their whole share of memory_limit",
+                             "retry_after_ms=1000"});
+  }
 }
 
 // Whether the transaction so far is one statement with a request ID, outside a block.

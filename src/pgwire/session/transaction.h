@@ -32,7 +32,12 @@ class Transaction {
     return state_.has_used_snapshot || !state_.savepoints.empty() || has_deferred_statements();
   }
   bool has_snapshot() const { return state_.local != nullptr; }
-  size_t estimate_bytes() const { return state_.bytes; }
+  size_t estimate_bytes() const { return state_.bytes + state_.expectation_bytes; }
+  // Whether the transaction holds memory that another client has been refused after `start`.
+  bool has_lease_contended_since(TimePoint start) const {
+    return (state_.local && state_.local->has_lease_contended_since(start)) ||
+           context_.portals.has_lease_contended_since(start);
+  }
 
   // Returns the statement's index, for its slot in the open reply.
   size_t defer_statement(sql::Statement statement, const sql::ParsedStatement& parsed);
@@ -97,6 +102,7 @@ class Transaction {
     size_t sequence_update_count = 0;  // Of the calls of setval in `local`: those that have been submitted.
     std::vector<Savepoint> savepoints;
     size_t bytes = 0;
+    size_t expectation_bytes = 0;  // The memory of the sequence values in `executed`.
     size_t begin_index = 0;  // The statements before this index precede BEGIN, and some are still deferred.
   };
 

@@ -59,6 +59,7 @@ class PageTransaction {
   // DDL but not ANALYZE. Throws SqlException 54000 if it would grow a full database, unless
   // `max_overlay_bytes` is SIZE_MAX, as for an entry that the master has already executed.
   PageChanges take_changes();
+  const MemoryLease& get_lease() const { return overlay_lease_; }
   // For the owner of the changes: their part of the overlay pool.
   MemoryLease take_lease() { return std::move(overlay_lease_); }
   // The pages read from the snapshot, page 1 always among them. May hold duplicates.
