@@ -14,14 +14,15 @@ ProgressSnapshot::ProgressSnapshot(const Scope& scope)
 }
 
 void ProgressSnapshot::record_aggregate_call(const Expression& call, const TokenCursor& cursor) const {
-  // An aggregate belongs to the innermost query whose columns it reads.
+  // An aggregate belongs to the innermost statement whose columns it reads. The outermost scope has only a
+  // trigger's rows, which are constants.
   auto level = std::ranges::find_if(levels_, [](const Level& candidate) {
-    return candidate.scope->block != nullptr &&
+    return candidate.scope->parent != nullptr &&
            candidate.scope->progress.reference_count != candidate.reference_count;
   });
   if (level == levels_.end()) level = levels_.begin();
   BlockProgress& progress = level->scope->progress;
-  if (!progress.is_after_grouping()) {
+  if (level->scope->block == nullptr || !progress.is_after_grouping()) {
     cursor.throw_error(
         call.token_index, sqlstate::kGroupingError,
         "aggregate functions are allowed only in the result columns, HAVING and ORDER BY of a query");
