@@ -1,19 +1,41 @@
 """Runs the differential tester with a fixed seed, and checks that it detects injected faults."""
 
 import contextlib
+import os
 import re
+from dataclasses import replace
+from pathlib import Path
 
 import pytest
 
-from differential.cases import SUBJECTS, make_case
+from differential.cases import SCRIPT_SUBJECTS, SUBJECTS, make_case
 from differential.oracle import Oracle, Outcome, connect_oracle
+from differential.report import FAILURES
 from differential.runner import load_schema, run_cases, start_oracle
 from differential.session import Codec, Session
+from differential.syntax import Case, Node, Statement, concatenate, parse_statement
 from support.cluster import BINARY
 from support.postgres import create_database
 
 SEED = 1
 CASE_COUNT = 500  # Of each subject.
+SCRIPT_CASE_COUNT = 120  # Of each subject whose cases have many statements.
+# Each pattern matches the reduced cases of one open bug. The case beside it must show that bug.
+OPEN_BUGS = {
+    r"JSON UNIQUE\)  -- PostgreSQL: data type json has no": "CREATE TABLE a (code JSON UNIQUE)",
+    r"RENAME COLUMN (\w+) TO \1  -- PostgreSQL: column": "ALTER TABLE plain RENAME COLUMN u TO u",
+    r"(VIEW|TRIGGER) .*WITH .* -- PostgreSQL: cannot drop column":
+        "CREATE VIEW a AS WITH unused AS (SELECT u FROM plain) SELECT 1; ALTER TABLE plain DROP COLUMN u",
+    r"CHAR\(8\) UNIQUE.* (TEXT|VARCHAR\(8\)) REFERENCES .* '\)  -- FOREIGN KEY":
+        "CREATE TABLE a (code CHAR(8) UNIQUE); CREATE TABLE b (code TEXT REFERENCES a (code)); "
+        "INSERT INTO a VALUES ('x '); INSERT INTO b VALUES ('x ')",
+    r"(REAL|PRECISION) UNIQUE.* BIGINT REFERENCES .*\d{16}'\)  -- FOREIGN KEY":
+        "CREATE TABLE a (code FLOAT UNIQUE); CREATE TABLE b (code BIGINT REFERENCES a (code)); "
+        "INSERT INTO a VALUES (9007199254740993); INSERT INTO b VALUES (9007199254740993)",
+    r"oid 0 \*/; ALTER TABLE created ADD COLUMN replacement (TEXT|VARCHAR|CHAR)":
+        r"CREATE TABLE a (b TIMESTAMPTZ); INSERT INTO a VALUES ($1) \bind 2025-01-01; DROP TABLE a; "
+        r"CREATE TABLE a (b TEXT); INSERT INTO a VALUES ($1) \bind 2025-01-01; SELECT * FROM a",
+}
 
 
 @pytest.fixture(scope="module")
@@ -22,14 +44,40 @@ def oracle(postgres_database):
         yield started_oracle
 
 
+def parse_script(script, **options):
+    statements = (replace(parse_statement(text), is_cached=True) for text in script.split("; "))
+    return Case(tuple(statements), is_write=True, stops_at_error=False, **options)
+
+
 @pytest.mark.parametrize("subject", SUBJECTS)
 def test_no_answer_differs_silently(oracle, subject):
-    cases = [make_case(SEED, index, [subject]) for index in range(CASE_COUNT)]
+    case_count = SCRIPT_CASE_COUNT if subject in SCRIPT_SUBJECTS else CASE_COUNT
+    cases = [make_case(SEED, index, [subject]) for index in range(case_count)]
     report = run_cases(filter(oracle.can_judge, cases), oracle)
-    assert report.count_failures() == 0, report.format_groups()
+    open_bug_count = sum(count for group, count in report.group_counts.items() if group.outcome in FAILURES
+                         and any(re.search(pattern, report.examples[group]) for pattern in OPEN_BUGS))
+    assert report.count_failures() == open_bug_count, report.format_groups()
     # Refusing everything would also avoid silent differences. Most generated JSON operations are unsupported.
-    min_agreement_count = len(cases) / (10 if subject == "json" else 5)
-    assert report.outcome_counts[Outcome.AGREE] > min_agreement_count, report.format_counts()
+    agreement_count = report.outcome_counts[Outcome.AGREE]
+    if subject in ("views", "triggers", "references"):  # Most of these have a statement that must fail.
+        agreement_count += report.outcome_counts[Outcome.BOTH_REFUSE]
+    assert agreement_count > len(cases) / (10 if subject == "json" else 5), report.format_counts()
+
+
+@pytest.mark.xfail(reason="known issue")
+@pytest.mark.parametrize("script", OPEN_BUGS.values())
+def test_open_bug(oracle, script):
+    assert oracle.judge_case(parse_script(script)).outcome not in FAILURES
+
+
+@pytest.mark.skipif("QUORATE_PREVIOUS_BINARY" not in os.environ, reason="needs QUORATE_PREVIOUS_BINARY")
+@pytest.mark.parametrize("subject",
+                         ["plans", "names", "views", "triggers", "calls", "references", "prepared"])
+def test_finds_the_bugs_of_release_2843095(postgres_database, subject):
+    with start_oracle(postgres_database, Path(os.environ["QUORATE_PREVIOUS_BINARY"])) as oracle:
+        verdicts = (oracle.judge_case(make_case(SEED, index, [subject])) for index in range(2 * CASE_COUNT))
+        causes = ("value", "row count", "command tag", "23503 FOREIGN KEY constraint failed")
+        assert any(verdict.cause in causes for verdict in verdicts)
 
 
 class FaultySession(Session):
@@ -75,6 +123,28 @@ def test_injected_fault_is_detected(connect_faulty_oracle, subject, pattern, rep
     oracle = connect_faulty_oracle(pattern, replacement)
     verdicts = (oracle.judge_case(make_case(SEED, index, [subject])) for index in range(10 * CASE_COUNT))
     assert any((verdict.outcome, verdict.cause) == (Outcome.SILENT_DIFFERENCE, cause) for verdict in verdicts)
+
+
+def make_integer(text):
+    return Node((text,), "int")
+
+
+@pytest.mark.parametrize("case, pattern, replacement", [
+    # An overflow in one operand, and a wrong value beside it.
+    (Case((Statement(concatenate("SELECT ", make_integer("(2147483647 + 1)"), ", ", make_integer("5"))),)),
+     r"2147483647 \+ 1(.*)5|(?<=2147483647)(?= \+ 1)", lambda match: "2147483648" + match[1] + "6" if match[1]
+     else "::bigint"),
+    (parse_script("SELECT 1 / 3.0"), "3.0", "3.0 + 1e-19"),
+    (parse_script("SELECT 0.1::float8 + 0.2"), r"0.1::float8 \+ 0.2", '0.3::float8 "?column?"'),
+    (parse_script("SELECT 1 / 0; SELECT 2"), "2", "3"),
+    # The first statement fails, but has an effect.
+    (parse_script("DELETE FROM received WHERE 1 / 0 = 1; SELECT id FROM received",
+                  undo_script="DELETE FROM received"),
+     "^DELETE", "BEGIN; INSERT INTO received (id) VALUES (1); COMMIT; DELETE"),
+    (parse_script("SELECT 1 / 0"), "SELECT 1 / 0", "DO $$BEGIN RAISE internal_error; END$$"),
+], ids=["wide integer", "division", "double", "second statement", "failed write", "internal error"])
+def test_excuse_covers_only_its_reason(connect_faulty_oracle, case, pattern, replacement):
+    assert connect_faulty_oracle(pattern, replacement).judge_case(case).outcome in FAILURES
 
 
 def test_failures_are_shrunk_and_grouped(connect_faulty_oracle):

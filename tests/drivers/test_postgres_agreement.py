@@ -27,7 +27,7 @@ EXPECTED_OUTCOMES = {
     "answer": {Outcome.AGREE},
     "error": {Outcome.BOTH_REFUSE},
     "answer or refusal": {Outcome.AGREE, Outcome.QUORATE_REFUSES, Outcome.BOTH_REFUSE,
-                          Outcome.OTHER_SQLSTATE},
+                          Outcome.OTHER_SQLSTATE, Outcome.FALSE_ERROR},
 }
 EASTERN_TIME = datetime(2026, 4, 15, 23, 30, tzinfo=timezone(timedelta(hours=-4)))
 

@@ -20,7 +20,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="differential", description=__doc__)
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--statements", type=int, default=5000,
-                        help="a write counts as one, together with the statements that prepare and check it")
+                        help="the number of cases; some subjects have several statements in each")
     parser.add_argument("--subjects", nargs="+", choices=SUBJECTS, default=SUBJECTS)
     parser.add_argument("--processes", type=int, default=1, help="each has its own node and database")
     parser.add_argument("--binary", type=Path, default=BINARY)
@@ -48,7 +48,7 @@ def run_partition(arguments: argparse.Namespace, connection_string: str, process
 def main() -> int:
     arguments = parse_arguments()
     if arguments.print_schema:
-        print(*list_schema_statements(), "", sep=";\n")
+        print(*list_schema_statements(is_postgres=False), "", sep=";\n")
         return 0
     report = Report()
     with (run_postgres(arguments.postgres) as connection_string,

@@ -4,16 +4,24 @@ import random
 from dataclasses import replace
 from typing import Sequence
 
+from differential.conversions import make_call_case, make_prepared_case, make_reference_case
 from differential.expressions import ExpressionGenerator
 from differential.operations import EXPRESSION_SUBJECTS
+from differential.plans import make_edge_case, make_name_case, make_plan_case
 from differential.queries import QueryGenerator
 from differential.schema import EDGE_ROW_COUNT, TABLES
+from differential.schema_changes import make_trigger_change_case, make_view_change_case
 from differential.syntax import Case, Part, Statement, concatenate
 from differential.values import TIME_ZONES
 from differential.writes import WriteGenerator
 
 _QUERY_SUBJECTS = ("filters", "joins", "aggregates", "windows", "subqueries", "sets")
-SUBJECTS = (*EXPRESSION_SUBJECTS, *_QUERY_SUBJECTS, "writes", "schema")
+SCRIPT_SUBJECTS = {
+    "plans": make_plan_case, "edges": make_edge_case, "names": make_name_case, "views": make_view_change_case,
+    "triggers": make_trigger_change_case, "calls": make_call_case, "references": make_reference_case,
+    "prepared": make_prepared_case,
+}
+SUBJECTS = (*EXPRESSION_SUBJECTS, *_QUERY_SUBJECTS, "writes", "schema", *SCRIPT_SUBJECTS)
 
 
 def _make_expression_case(generator: ExpressionGenerator, subject: str) -> Case:
@@ -53,9 +61,13 @@ def make_case(seed: int, index: int, subjects: Sequence[str]) -> Case:
         case = _make_expression_case(generator, subject)
     elif subject in _QUERY_SUBJECTS:
         case = _make_query_case(generator, subject)
+    elif subject in SCRIPT_SUBJECTS:
+        case = SCRIPT_SUBJECTS[subject](generator.random)
     elif subject == "writes":
         case = generator.make_write_case()
     else:
         case = generator.make_table_case() if generator.draw(0.5) else generator.make_view_case()
-    return replace(case, time_zone=generator.random.choice(TIME_ZONES) if generator.draw(0.3) else "UTC",
-                   has_binary_results=generator.draw(0.2))
+    has_time_zone = generator.draw(0.7 if subject in ("calls", "references", "prepared") else 0.3)
+    # The extended protocol takes one statement, and PostgreSQL needs several for a trigger.
+    return replace(case, time_zone=generator.random.choice(TIME_ZONES) if has_time_zone else "UTC",
+                   has_binary_results=subject != "triggers" and generator.draw(0.2), stops_at_error=False)

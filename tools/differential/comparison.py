@@ -12,7 +12,11 @@ from differential.session import Answer, Row
 _INT4, _INT8, _FLOAT8, _NUMERIC = (postgres_types[name] for name in ("int4", "int8", "float8", "numeric"))
 # INTEGER holds 64 bits.
 _WIDENED_TYPES = {_INT4.oid: _INT8.oid, _INT4.array_oid: _INT8.array_oid}
-_INEXACT_OPERATION = re.compile(r"/(?!\*)(?<!\*/)|\^|\b(avg|sqrt|exp|ln|log|log10|pow|power)\(", re.I)
+# By result type. A sum of doubles depends on the order of its terms, and PostgreSQL's functions on its libm.
+_INEXACT_OPERATIONS = {
+    _NUMERIC.oid: re.compile(r"\b(sqrt|exp|ln|log|log10|pow|power)\(", re.I),
+    _FLOAT8.oid: re.compile(r"\b(sum|avg|exp|ln|log|log10|pow|power|a?(sin|cos|tan)h?|atan2)\(", re.I),
+}
 _EXACT_DIGIT_COUNT = 15
 
 
@@ -55,7 +59,7 @@ def compare_rows(expected: Answer, actual: Answer, sql: str, is_ordered: bool) -
     if expected.rows == actual.rows:
         return None
     types = expected.column_types
-    inexact_types = [_FLOAT8.oid] + [_NUMERIC.oid] * bool(_INEXACT_OPERATION.search(sql))
+    inexact_types = [oid for oid, pattern in _INEXACT_OPERATIONS.items() if pattern.search(sql)]
 
     def get_sort_key(row: Row) -> list[tuple[int, Decimal | str]]:
         return list(map(_get_value_sort_key, row, types))

@@ -11,8 +11,8 @@ from psycopg.postgres import types as postgres_types
 
 from differential.operations import OPERATIONS, Operation
 from differential.schema import Column
-from differential.syntax import Node, Parameter, Part, Precedence
-from differential.values import DATE_TYPES, FRAGMENTS, NUMBER_TYPES, TYPES, quote_text
+from differential.syntax import Node, Parameter, Part, Precedence, make_declaration
+from differential.values import DATE_TYPES, FRAGMENTS, NUMBER_TYPES, TYPES, format_array, quote_text
 
 Scope = Sequence[Column]
 _UNQUOTED_LITERALS = {"int": r"-?(\d+|0x1F|1_000)", "numeric": r"-?(\d+\.?\d*|\.\d+)(e-?\d+)?",
@@ -68,6 +68,8 @@ class ExpressionGenerator:
         def fill_slot(name: str) -> Node:
             if name in FRAGMENTS:
                 return Node((self.random.choice(FRAGMENTS[name]),), name)
+            if name == "real":
+                return Node((make_declaration("REAL"),))
             if name.endswith("_array"):
                 return self._make_array(name.removesuffix("_array"))
             return self.make_expression(name, scope, self.random.randint(0, depth))
@@ -135,9 +137,7 @@ class ExpressionGenerator:
         return Node((parameter, f"::{sql_name}"), type_name, Precedence.CAST)
 
     def _make_array(self, type_name: str) -> Node:
-        values = [self._choose_value(type_name) for _ in range(self.random.randint(0, 3))]
-        text = "{" + ",".join("NULL" if value is None else '"' + re.sub(r'(["\\])', r"\\\1", value) + '"'
-                              for value in values) + "}"
+        text = format_array(self._choose_value(type_name) for _ in range(self.random.randint(0, 3)))
         literal = Node((quote_text(text),), "array")
         if not self.draw(self.parameter_probability):
             return literal

@@ -2,28 +2,32 @@
 
 import contextlib
 import enum
-import itertools
 import re
 from dataclasses import dataclass, replace
 from typing import Iterator
 
+from psycopg.postgres import types as postgres_types
+
 from differential.comparison import compare_answers, compare_rows
 from differential.session import Answer, Codec, Refusal, Reply, Session
-from differential.syntax import Case, Node, Statement, concatenate
-from differential.values import TYPES, quote_text
+from differential.syntax import Case, Node, Statement, Variant, concatenate
+from differential.values import TYPES, quote_text, widen_type_names
 
 
 class Outcome(enum.Enum):
+    """In order of severity. A case has the most severe outcome of its statements."""
+
     AGREE = "agree"
     BOTH_REFUSE = "both refuse"
     OTHER_SQLSTATE = "both refuse, with different SQLSTATEs"
     OTHER_PARAMETER_TYPE = "same answer, with another inferred parameter type"
     WIDE_INTEGER = "INTEGER holds 64 bits"
     SQLITE_FUNCTION = "a function that only SQLite has"
-    POSTGRES_DEFECT = "PostgreSQL finds no collation for constants in a generated column"
+    POSTGRES_DEFECT = "PostgreSQL finds no collation in a generated column, or no plan for a FULL JOIN"
     EVALUATION_ORDER = "PostgreSQL fails in an operand that the answer does not need"
     QUORATE_REFUSES = "only Quorate refuses"
     REGRESSION = "only Quorate refuses, and the baseline agrees"
+    FALSE_ERROR = "only Quorate refuses, with a false reason or after a schema change"
     SILENT_DIFFERENCE = "silent difference"
     INTERNAL_ERROR = "internal error"
 
@@ -34,15 +38,19 @@ class Verdict:
     cause: str = ""  # Equal for cases that probably show the same fault.
     detail: str = ""
     group_key: str = ""  # If set, identifies the fault better than the statement's shape does.
+    statement_index: int = 0
 
     def __str__(self) -> str:
         return f"{self.outcome.value}: {self.cause} {self.detail}"
 
     def can_explain(self, other: "Verdict") -> bool:
         """Whether this verdict on a part of a case may be the reason for other, the verdict on the whole."""
-        return self.outcome == other.outcome and (self.cause != "column name" or other.cause == self.cause)
+        is_incidental = self.cause == "column name" or self.cause.endswith("42P01")
+        return self.outcome == other.outcome and (not is_incidental or other.cause == self.cause)
 
 
+# Prefixes of SQLSTATEs that make a claim about the data or the names, so are wrong if PostgreSQL answers.
+_FACTUAL_ERRORS = ("21", "23", "42702", "42703", "42P01")
 _INT4_OVERFLOW = re.compile(r"^integer out of range|out of range for type integer")
 _CHANGED_AFTER_POSTGRES_15 = re.compile(
     r"json_array\(|0x1F|1_000|pow(er)?\(| \^ |(?i:infinity)|ALWAYS AS \(|'null'")
@@ -51,31 +59,34 @@ _SQLITE_FUNCTION = re.compile(r"function (round\(double precision, \w+\)|date\(.
 
 
 def _summarize_refusal(refusal: Refusal) -> str:
-    return f"{refusal.sqlstate} " + re.sub(r"""(?s)".*"|'.*'|-?\b\d[\d.e+]*""", "_", refusal.message)[:110]
+    return f"{refusal.sqlstate} " + re.sub(r"""(?s)".*"|'.*'|-?\d[\d.e+]*""", "_", refusal.message)[:110]
 
 
-def judge_replies(expected: Reply, actual: Reply, statement: Statement, script: str = "") -> Verdict:
-    """Classifies PostgreSQL's reply (expected) and Quorate's (actual) to a statement of script."""
+def judge_replies(expected: Reply, actual: Reply, statement: Statement) -> Verdict:
+    """Classifies PostgreSQL's reply (expected) and Quorate's (actual) to statement."""
+    sql = statement.tree.render([])
     if isinstance(actual, Refusal):
-        if actual.sqlstate.startswith("XX") and not isinstance(expected, Refusal):
+        if actual.sqlstate.startswith("XX"):
             return Verdict(Outcome.INTERNAL_ERROR, _summarize_refusal(actual), actual.message)
         if isinstance(expected, Answer):
-            return Verdict(Outcome.QUORATE_REFUSES, _summarize_refusal(actual))
+            is_false = actual.sqlstate.startswith(_FACTUAL_ERRORS)
+            return Verdict(Outcome.FALSE_ERROR if is_false else Outcome.QUORATE_REFUSES,
+                           _summarize_refusal(actual), actual.message)
         if expected.sqlstate == actual.sqlstate:
             return Verdict(Outcome.BOTH_REFUSE, expected.sqlstate, expected.message)
         return Verdict(Outcome.OTHER_SQLSTATE, f"{actual.sqlstate} for {expected.sqlstate}",
                        f"PostgreSQL: {expected.message}; Quorate: {actual.message}")
     if isinstance(expected, Refusal):
-        if expected.sqlstate == "42P22":
+        if (expected.sqlstate == "42P22" and "ALWAYS AS (" in sql
+                or expected.message.startswith("FULL JOIN is only supported with")):
             return Verdict(Outcome.POSTGRES_DEFECT)
-        has_json_path = "> '$" in statement.tree.render([]) and _JSON_OPERATOR.match(expected.message)
+        has_json_path = "> '$" in sql and _JSON_OPERATOR.match(expected.message)
         if has_json_path or _SQLITE_FUNCTION.match(expected.message):
             return Verdict(Outcome.SQLITE_FUNCTION)
         return Verdict(Outcome.SILENT_DIFFERENCE, f"only PostgreSQL refuses, {expected.sqlstate}",
                        f"PostgreSQL: {expected.message}; Quorate: {actual.rows[:1] or actual.command_tag}",
                        _summarize_refusal(expected))
-    sql = script or statement.tree.render([])
-    if difference := compare_answers(expected, actual, sql, statement.is_ordered):
+    if not statement.is_call and (difference := compare_answers(expected, actual, sql, statement.is_ordered)):
         is_answer_equal = difference.kind == "parameter type"
         outcome = Outcome.OTHER_PARAMETER_TYPE if is_answer_equal else Outcome.SILENT_DIFFERENCE
         return Verdict(outcome, difference.kind,
@@ -83,14 +94,36 @@ def judge_replies(expected: Reply, actual: Reply, statement: Statement, script: 
     return Verdict(Outcome.AGREE)
 
 
+def _judge_statements(case: Case, expected: list[Reply], actual: list[Reply]) -> Verdict:
+    """Returns the most severe verdict, up to the first statement after which the databases may differ."""
+    verdicts, answered_texts = [], set()
+    for index, (left, right, statement) in enumerate(zip(expected, actual, case.statements)):
+        verdict, text = judge_replies(left, right, statement), statement.tree.render([])
+        if verdict.outcome == Outcome.AGREE:
+            answered_texts.add(text)
+        elif verdict.outcome == Outcome.QUORATE_REFUSES and text in answered_texts and text[:6] == "SELECT":
+            verdict = replace(verdict, outcome=Outcome.FALSE_ERROR)
+        verdicts.append(replace(verdict, statement_index=index))
+        if isinstance(left, Refusal) and isinstance(right, Answer) and not text.startswith("SELECT"):
+            break
+    return max(verdicts, key=lambda verdict: list(Outcome).index(verdict.outcome))
+
+
 def _widen_integers(node: Node, is_shifted: bool = False) -> Node:
     """Makes every integer expression a BIGINT. Unlike a cast, the addition keeps a wider type."""
     is_shift = " << " in node.parts or " >> " in node.parts
     parts = tuple(_widen_integers(part, is_shift and part is node.parts[0]) if isinstance(part, Node) else
-                  re.sub(r"(?i)\b(integer|int)\b", "bigint", part) if isinstance(part, str) else part
+                  widen_type_names(part.postgres_text) if isinstance(part, Variant) else
+                  widen_type_names(part) if isinstance(part, str) else part
                   for part in node.parts)
     node = replace(node, parts=parts)
     return concatenate("((", node, ") + 0::bigint)") if node.type_name == "int" or is_shifted else node
+
+
+def _may_be_due_to_integer_width(case: Case, expected: Reply) -> bool:
+    return bool(re.search(" << | >> ", str(case)) or isinstance(expected, Refusal) and (
+        _INT4_OVERFLOW.search(expected.message)
+        or expected.detail in ("integer versus bigint", "bigint versus integer")))
 
 
 def _make_probe(case: Case, expression: Node) -> Case:
@@ -104,10 +137,22 @@ def _make_constant(type_name: str, value_index: int | None) -> Node:
     return concatenate(f"CAST({quote_text(text)} AS {sql_type.sql_name})")
 
 
+def _make_result_literal(answer: Answer) -> Node:
+    """Returns a literal with the value and type of the answer's one field."""
+    value, type_name = answer.rows[0][0], postgres_types[answer.column_types[0]].name
+    if type_name == "int8" and -2**31 <= int(value or 0) < 2**31:
+        type_name = "int4"
+    return concatenate(f"CAST({quote_text(value)} AS {type_name})")
+
+
 def _have_equal_rows(case: Case, expected: list[Reply], actual: list[Reply]) -> bool:
-    return all(isinstance(left, Answer) and isinstance(right, Answer)
-               and not compare_rows(left, right, statement.tree.render([]), statement.is_ordered)
-               for left, right, statement in zip(expected, actual, case.statements))
+    """Whether expected has the rows of each statement that actual answers, and actual answers any."""
+    pairs = [item for item in zip(expected, actual, case.statements) if isinstance(item[1], Answer)]
+    return bool(pairs) and all(
+        isinstance(left, Answer) and isinstance(right, Answer)
+        and (statement.is_call
+             or not compare_rows(left, right, statement.tree.render([]), statement.is_ordered))
+        for left, right, statement in pairs)
 
 
 @dataclass(frozen=True)
@@ -121,36 +166,63 @@ class Oracle:
         return is_current or not _CHANGED_AFTER_POSTGRES_15.search(str(case))
 
     def judge_case(self, case: Case) -> Verdict:
-        expected, actual = self.postgres.run_case(case), self.quorate.run_case(case)
-        verdicts = map(judge_replies, expected, actual, case.statements, itertools.repeat(str(case)))
-        verdict = next((item for item in verdicts if item.outcome != Outcome.AGREE), Verdict(Outcome.AGREE))
+        actual = self.quorate.run_case(case)
+        expected = self._run_reference(case, actual)
+        verdict = _judge_statements(case, expected, actual)
         if verdict.outcome == Outcome.SILENT_DIFFERENCE:
-            probes = (_make_probe(case, node) for node in case.walk() if node.type_name == "int")
-            if any(map(self._is_due_to_integer_width, (case, *probes))):
+            reply = expected[verdict.statement_index]
+            if _may_be_due_to_integer_width(case, reply) and self._is_due_to_integer_width(case, actual):
                 return Verdict(Outcome.WIDE_INTEGER)
-            is_data_error = isinstance(error := expected[-1], Refusal) and error.sqlstate[:2] in ("22", "0A")
+            is_data_error = isinstance(reply, Refusal) and reply.sqlstate[:2] in ("22", "0A")
             if is_data_error and (self._skips_operands(case, actual) or self._skips_assignment(case, actual)):
                 return Verdict(Outcome.EVALUATION_ORDER)
         return verdict
 
-    def _is_due_to_integer_width(self, case: Case) -> bool:
-        """Whether 32 bits overflow or are shifted out, and PostgreSQL gives Quorate's rows with 64 bits.
+    def _run_reference(self, case: Case, actual: list[Reply]) -> list[Reply]:
+        """Returns PostgreSQL's replies. It undoes each statement that Quorate refused in actual."""
+        return self.postgres.run_case(
+            case, [index for index, reply in enumerate(actual) if isinstance(reply, Refusal)])
 
-        Where PostgreSQL lacks the function or cast for BIGINT, the overflow or the shift alone decides.
+    def _run_widened(self, case: Case, actual: list[Reply]) -> list[Reply]:
+        """The schema `wide`, if there is one, has copies of the tables with BIGINT for INTEGER."""
+        self.postgres.run_script("SET search_path = wide, public")
+        replies = self._run_reference(case.substitute(
+            {statement.tree: _widen_integers(statement.tree) for statement in case.statements}), actual)
+        self.postgres.run_script("RESET search_path")
+        return replies
+
+    def _is_due_to_integer_width(self, case: Case, actual: list[Reply]) -> bool:
+        """Whether PostgreSQL gives Quorate's rows once all integers, or the operands that need it, are wide.
+
+        Such an operand is replaced with Quorate's value, so the rest of the case is still compared.
         """
-        expected, actual = self.postgres.run_case(case), self.quorate.run_case(case)
-        if isinstance(error := expected[-1], Refusal):
-            if error.detail in ("integer versus bigint", "bigint versus integer"):
-                return True
-            if not _INT4_OVERFLOW.search(error.message):
-                return False
-        elif not re.search(" << | >> ", str(case)) or _have_equal_rows(case, expected, actual):
-            return False
-        replies = self.postgres.run_case(case.substitute(
-            {statement.tree: _widen_integers(statement.tree) for statement in case.statements}))
-        if isinstance(reply := replies[-1], Refusal):
-            return reply.sqlstate in ("42883", "42846") or bool(_INT4_OVERFLOW.search(reply.message))
-        return _have_equal_rows(case, replies, actual)
+        if _have_equal_rows(case, self._run_widened(case, actual), actual):
+            return True
+        for node in reversed(list(case.walk())):  # Operands come before their operators.
+            if node.type_name in TYPES and (literal := self._evaluate_wide_operand(_make_probe(case, node))):
+                case = case.substitute({node: literal})
+                return (_have_equal_rows(case, self._run_reference(case, actual), actual)
+                        or self._is_due_to_integer_width(case, actual) or self._skips_operands(case, actual))
+        return False
+
+    def _evaluate_wide_operand(self, probe: Case) -> Node | None:
+        """Returns Quorate's value if it differs from PostgreSQL's only because 32 bits are too few.
+
+        Where PostgreSQL lacks the function or cast for BIGINT, there is no value to compare it with.
+        """
+        expected, actual = self.postgres.run_case(probe), self.quorate.run_case(probe)
+        if not isinstance(answer := actual[0], Answer) or not answer.rows:
+            return None
+        if _have_equal_rows(probe, expected, actual):
+            return None
+        widened = self._run_widened(probe, actual)
+        if isinstance(error := expected[0], Refusal) and isinstance(widened_error := widened[0], Refusal):
+            is_explained = (_may_be_due_to_integer_width(probe, error) or "bigint" in error.message) and (
+                widened_error.sqlstate in ("42883", "42846") or _INT4_OVERFLOW.search(widened_error.message))
+        else:
+            is_explained = (_may_be_due_to_integer_width(probe, error)
+                            and _have_equal_rows(probe, widened, actual))
+        return _make_result_literal(answer) if is_explained else None
 
     def _skips_operands(self, case: Case, actual: list[Reply]) -> bool:
         """Whether Quorate skipped failing operands, as SQL allows in `false AND 1 / 0 = 1`.
@@ -166,7 +238,7 @@ class Oracle:
         def are_unneeded(operands: list[Node]) -> bool:
             variants = (case.substitute({node: _make_constant(node.type_name, index) for node in operands})
                         for index in (None, 0, 1, -1))
-            return all(_have_equal_rows(case, self.postgres.run_case(item), actual) for item in variants)
+            return all(_have_equal_rows(case, self._run_reference(item, actual), actual) for item in variants)
 
         failing = [node for node in case.walk() if node.type_name in TYPES and fails_alone(node)]
         innermost = [node for node in failing if sum(child in failing for child in node.walk()) == 1]
@@ -177,7 +249,7 @@ class Oracle:
         # This assignment violates NOT NULL in any row that it applies to.
         replacements = {node: concatenate(" SET id = NULL")
                         for node in case.walk() if node.parts[:1] == (" SET ",)}
-        return _have_equal_rows(case, self.postgres.run_case(case.substitute(replacements)), actual)
+        return _have_equal_rows(case, self._run_reference(case.substitute(replacements), actual), actual)
 
 
 @contextlib.contextmanager

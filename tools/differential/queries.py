@@ -21,6 +21,8 @@ _AGGREGATES = {
     "bool": ["bool_and({bool})", "bool_or({bool})"],
 }
 _TYPES_WITH_MIN = ("int", "numeric", "float", "text", "date", "time", "timestamp", "timestamptz")
+# Beside another column of its type, such a column has equal values with different text.
+_AMBIGUOUS_DECLARATIONS = ("", "NUMERIC", "NUMERIC(22,6)", "CHAR(8)")
 _DIRECTIONS = ("", "", " ASC", " DESC", " DESC", " NULLS FIRST", " DESC NULLS LAST")
 _JOINS = ("JOIN", "JOIN", "LEFT JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN")
 _SET_OPERATORS = (" UNION ", " UNION ALL ", " INTERSECT ", " EXCEPT ")
@@ -65,7 +67,7 @@ class QueryGenerator(ExpressionGenerator):
     def make_key(self, type_name: str, scope: Scope) -> Node:
         """Returns an expression whose equal values have equal text, unlike 1.0 and 1.00, or 0 and -0."""
         columns = [column for column in scope
-                   if column.type_name == type_name and column.declaration not in ("", "NUMERIC")]
+                   if column.type_name == type_name and column.declaration not in _AMBIGUOUS_DECLARATIONS]
         if columns and self.draw(0.6):
             return Node((self.random.choice(columns).name,), type_name)
         prefix, suffix = {"numeric": ("round(", ", 2)"), "float": ("((", ") + 0)"),

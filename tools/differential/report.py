@@ -6,7 +6,7 @@ from typing import Iterable
 
 from differential.oracle import Outcome
 
-FAILURES = (Outcome.SILENT_DIFFERENCE, Outcome.INTERNAL_ERROR, Outcome.REGRESSION)
+FAILURES = (Outcome.SILENT_DIFFERENCE, Outcome.INTERNAL_ERROR, Outcome.REGRESSION, Outcome.FALSE_ERROR)
 
 
 @dataclass(frozen=True)
@@ -19,6 +19,7 @@ class Group:
 @dataclass
 class Report:
     outcome_counts: Counter[Outcome] = field(default_factory=Counter)
+    statement_count: int = 0
     group_counts: Counter[Group] = field(default_factory=Counter)
     examples: dict[Group, str] = field(default_factory=dict)
 
@@ -28,6 +29,7 @@ class Report:
 
     def merge(self, other: "Report") -> None:
         self.outcome_counts += other.outcome_counts
+        self.statement_count += other.statement_count
         for group, count in other.group_counts.items():
             self.add_example(group, other.examples[group], count)
 
@@ -46,5 +48,6 @@ class Report:
 
     def format_counts(self) -> str:
         total = self.outcome_counts.total()
-        return "\n".join(f"{count:9} {count / total:7.2%}  {outcome.value}"
-                         for outcome in Outcome if (count := self.outcome_counts[outcome]))
+        lines = [f"{count:9} {count / total:7.2%}  {outcome.value}"
+                 for outcome in Outcome if (count := self.outcome_counts[outcome])]
+        return "\n".join((*lines, f"{total:9} {1:7.2%}  cases, with {self.statement_count} statements"))

@@ -3,6 +3,7 @@
 import contextlib
 import tempfile
 from collections import Counter
+from dataclasses import replace
 from pathlib import Path
 from typing import Iterable, Iterator
 
@@ -11,6 +12,7 @@ from differential.report import FAILURES, Group, Report
 from differential.schema import list_schema_statements
 from differential.shrinker import get_shape, shrink_case
 from differential.syntax import Case
+from differential.values import widen_type_names
 from support.deployment import Deployment
 from support.postgres import create_database
 
@@ -18,9 +20,11 @@ _MAX_SHRUNK_CASE_COUNT = 25  # For each cause. Later silent differences are only
 
 
 def load_schema(oracle: Oracle) -> None:
-    for statement in list_schema_statements():
-        oracle.postgres.run_script(statement)
-        oracle.quorate.run_script(statement)
+    for session in (oracle.postgres, oracle.quorate):
+        for statement in list_schema_statements(session.is_postgres):
+            session.run_script(statement)
+    copies = map(widen_type_names, list_schema_statements(is_postgres=True))
+    oracle.postgres.run_script("; ".join(("CREATE SCHEMA wide", "SET LOCAL search_path = wide", *copies)))
 
 
 @contextlib.contextmanager
@@ -58,14 +62,16 @@ def run_cases(cases: Iterable[Case], oracle: Oracle, baseline: Oracle | None = N
         verdict, shape = judge_case(case), ""
         outcome = verdict.outcome
         report.outcome_counts[outcome] += 1
+        report.statement_count += len(case.statements)
         cause_counts[outcome, verdict.cause] += 1
         if outcome in FAILURES and cause_counts[outcome, verdict.cause] <= _MAX_SHRUNK_CASE_COUNT:
-            shrunk_case = shrink_case(case, lambda candidate: judge_case(candidate).can_explain(verdict))
+            prefix = replace(case, statements=case.statements[:verdict.statement_index + 1])
+            shrunk_case = shrink_case(prefix, lambda candidate: judge_case(candidate).can_explain(verdict))
             # A failure that depends on earlier statements, as through a cached plan, may not repeat.
             if (shrunk_verdict := judge_case(shrunk_case)).outcome == outcome:
                 case, verdict = shrunk_case, shrunk_verdict
             if outcome == Outcome.SILENT_DIFFERENCE:
-                shape = verdict.group_key or get_shape(case.statements[0].tree)
+                shape = verdict.group_key or get_shape(case.statements[verdict.statement_index].tree)
         elif outcome in (Outcome.AGREE, Outcome.SILENT_DIFFERENCE):
             continue
         report.add_example(Group(outcome, verdict.cause, shape),

@@ -1,14 +1,17 @@
 """Runs cases on one server through libpq, which leaves values and types as the server sent them."""
 
 import functools
+import time
 from dataclasses import dataclass
+from typing import Collection
 
 from psycopg import pq
 from psycopg.pq.abc import PGresult
 
-from differential.syntax import Case, Parameter
+from differential.syntax import Case, Parameter, Statement
 
 Row = tuple[str | None, ...]
+_JOB_TIMEOUT_S = 60
 
 
 @dataclass(frozen=True)
@@ -79,39 +82,70 @@ class Session(Connection):
         super().__init__(connection_string)
         self._codec = codec
         self._time_zone = "UTC"
+        self._statement_names: dict[str, bytes] = {}
+        self.is_postgres = "Quorate" not in self._read_value("SELECT version()")
 
-    def run_case(self, case: Case) -> list[Reply]:
-        """Returns the replies up to and including the first refusal."""
+    def run_case(self, case: Case, undone_indexes: Collection[int] | None = None) -> list[Reply]:
+        """With undone_indexes, runs a write in a block, and rolls back each of those statements at once."""
         if case.time_zone != self._time_zone:
             if isinstance(reply := self.run_statement(f"SET TIME ZONE '{case.time_zone}'", []), Refusal):
                 return [reply]
             self._time_zone = case.time_zone
-        if case.is_write and not case.undo_script:
+        is_block = case.is_write and (not case.undo_script or undone_indexes is not None)
+        has_savepoints = is_block and not case.stops_at_error
+        if is_block:
             self.run_script("BEGIN")
         replies = []
-        for statement in case.statements:
-            parameters: list[Parameter] = []
-            text = statement.tree.render(parameters)
-            replies.append(self.run_statement(text, parameters, case.has_binary_results))
-            if isinstance(replies[-1], Refusal):
+        for index, statement in enumerate(case.statements):
+            if has_savepoints:
+                self.run_script("SAVEPOINT before_statement")
+            replies.append(self._run_tree(statement, case.has_binary_results))
+            is_refused = isinstance(replies[-1], Refusal)
+            if is_refused and case.stops_at_error:
                 break
+            if has_savepoints and (is_refused or index in (undone_indexes or ())):
+                self.run_script("ROLLBACK TO before_statement")
+            if statement.is_call and not is_block and not self.is_postgres:
+                self._wait_for_jobs()
         if case.is_write:
-            self.run_script(case.undo_script or "ROLLBACK")
+            self.run_script("ROLLBACK" if is_block else case.undo_script)
+        if self._statement_names:
+            self.run_script("DEALLOCATE ALL")
+            self._statement_names.clear()
         return replies
 
-    def run_statement(self, text: str, parameters: list[Parameter],
-                      has_binary_results: bool = False) -> Reply:
+    def _run_tree(self, statement: Statement, has_binary_results: bool) -> Reply:
+        parameters: list[Parameter] = []
+        text = statement.tree.render(parameters, self.is_postgres)
+        return self.run_statement(text, parameters, has_binary_results, statement.is_cached)
+
+    def _read_value(self, query: str) -> str:
+        return _decode_text(self._libpq.exec_(query.encode()).get_value(0, 0))
+
+    def _wait_for_jobs(self) -> None:
+        deadline = time.monotonic() + _JOB_TIMEOUT_S
+        while self._read_value("SELECT count(*) FROM quorate_jobs WHERE state = 'pending'") != "0":
+            if time.monotonic() > deadline:
+                raise RuntimeError(f"a job is still pending after {_JOB_TIMEOUT_S} s")
+            time.sleep(0.001)
+
+    def run_statement(self, text: str, parameters: list[Parameter], has_binary_results: bool = False,
+                      is_cached: bool = False) -> Reply:
         if not parameters and not has_binary_results:
             return self._read_reply(self._libpq.exec_(text.encode()), ())
-        declared_types = [parameter.type_oid for parameter in parameters]
-        if refusal := self._get_refusal(self._libpq.prepare(b"", text.encode(), declared_types)):
-            return refusal
-        description = self._libpq.describe_prepared(b"")
+        if not (name := self._statement_names.get(text, b"")):
+            name = f"cached_{len(self._statement_names)}".encode() * is_cached
+            declared_types = [parameter.type_oid for parameter in parameters]
+            if refusal := self._get_refusal(self._libpq.prepare(name, text.encode(), declared_types)):
+                return refusal
+            if is_cached:
+                self._statement_names[text] = name
+        description = self._libpq.describe_prepared(name)
         if refusal := self._get_refusal(description):
             return refusal
         types = tuple(map(description.param_type, range(description.nparams)))
         values, formats = list(zip(*map(self._encode_parameter, parameters, types))) or ((), ())
-        return self._read_reply(self._libpq.exec_prepared(b"", values, formats, has_binary_results), types)
+        return self._read_reply(self._libpq.exec_prepared(name, values, formats, has_binary_results), types)
 
     def _encode_parameter(self, parameter: Parameter, type_oid: int) -> tuple[bytes | None, pq.Format]:
         if parameter.text is None:

@@ -10,14 +10,18 @@ from differential.values import TYPES
 _MAX_ATTEMPT_COUNT = 400
 
 
+def _is_definition(statement: Statement) -> bool:
+    return statement.tree.render([]).startswith(("CREATE", "ANALYZE"))
+
+
 def _list_simpler_cases(case: Case) -> Iterator[Case]:
+    if len(case.statements) > 1:
+        *earlier, last = case.statements
+        yield replace(case, statements=(*(item for item in earlier if _is_definition(item)), last))
     if case.time_zone != "UTC":
         yield replace(case, time_zone="UTC")
     if case.has_binary_results:
         yield replace(case, has_binary_results=False)
-    if len(case.statements) > 1:
-        for index in reversed(range(len(case.statements))):
-            yield replace(case, statements=case.statements[:index] + case.statements[index + 1:])
     length = len(str(case))
     for node in reversed(list(case.walk())):
         if node.type_name in TYPES:
@@ -25,6 +29,8 @@ def _list_simpler_cases(case: Case) -> Iterator[Case]:
                 candidate = replace(case, statements=(Statement(concatenate("SELECT ", node, source)),))
                 if len(str(candidate)) < length:
                     yield candidate
+    for index in reversed(range(len(case.statements)) if len(case.statements) > 1 else ()):
+        yield replace(case, statements=case.statements[:index] + case.statements[index + 1:])
     for node in case.walk():
         descendants = [child for child in node.walk()
                        if child is not node and node.type_name and child.type_name == node.type_name]

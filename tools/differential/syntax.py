@@ -46,7 +46,23 @@ class Parameter:
     is_binary: bool = False
 
 
-Part = Union[str, Parameter, "Node"]
+@dataclass(frozen=True)
+class Variant:
+    """Text that has the same meaning on both servers, but not the same syntax."""
+
+    quorate_text: str
+    postgres_text: str
+
+    def __str__(self) -> str:
+        return self.quorate_text
+
+
+def make_declaration(text: str) -> Variant:
+    """Takes SQL with type names. Quorate's REAL is a double."""
+    return Variant(text, text.replace("REAL", "DOUBLE PRECISION"))
+
+
+Part = Union[str, Parameter, Variant, "Node"]
 
 
 @dataclass(frozen=True, eq=False)
@@ -70,20 +86,22 @@ class Node:
                       for part in self.parts)
         return self if parts == self.parts else replace(self, parts=parts)
 
-    def render(self, parameters: list[Parameter]) -> str:
+    def render(self, parameters: list[Parameter], is_postgres: bool = False) -> str:
         """Returns SQL with only the parentheses that PostgreSQL needs, and appends to parameters."""
         text = ""
         for part in self.parts:
             if isinstance(part, str):
                 text += part
+            elif isinstance(part, Variant):
+                text += part.postgres_text if is_postgres else part.quorate_text
             elif isinstance(part, Parameter):
                 if part not in parameters:
                     parameters.append(part)
                 text += f"${parameters.index(part) + 1}"
             elif self._needs_parentheses(part, is_left_operand=not text):
-                text += f"({part.render(parameters)})"
+                text += f"({part.render(parameters, is_postgres)})"
             else:
-                text += part.render(parameters)
+                text += part.render(parameters, is_postgres)
         return text
 
     def _needs_parentheses(self, operand: "Node", is_left_operand: bool) -> bool:
@@ -110,6 +128,12 @@ def join_parts(items: Iterable[Part], separator: str = ", ") -> Node:
 class Statement:
     tree: Node
     is_ordered: bool = False  # Whether ORDER BY determines the order of all rows with different values.
+    is_call: bool = False  # If set, PostgreSQL runs the procedure's body, so only success is compared.
+    is_cached: bool = False  # If set, the case prepares equal statements once, as a driver's cache does.
+
+
+def make_statement(*parts: Part) -> Statement:
+    return Statement(Node(parts))
 
 
 def parse_statement(text: str) -> Statement:
@@ -123,7 +147,7 @@ def parse_statement(text: str) -> Statement:
 
 @dataclass(frozen=True)
 class Case:
-    """Statements that run in order, up to the first error, and whose effects are then undone."""
+    """Statements that run in order, and whose effects are then undone."""
 
     statements: tuple[Statement, ...]
     is_write: bool = False
@@ -131,6 +155,7 @@ class Case:
     time_zone: str = "UTC"
     has_binary_results: bool = False
     row_source: str = ""  # If all expressions read one row, the FROM and WHERE clauses that select it.
+    stops_at_error: bool = True
 
     def walk(self) -> Iterator[Node]:
         for statement in self.statements:

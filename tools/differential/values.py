@@ -1,6 +1,8 @@
 """The types of generated expressions, and their sample values."""
 
+import re
 from dataclasses import dataclass
+from typing import Iterable
 
 
 @dataclass(frozen=True)
@@ -17,6 +19,15 @@ def _define_type(sql_name: str, *value_lists: str) -> SqlType:
 
 def quote_text(text: str | None) -> str:
     return "NULL" if text is None else "'" + text.replace("'", "''") + "'"
+
+
+def format_array(values: Iterable[str | None]) -> str:
+    return "{" + ",".join("NULL" if value is None else '"' + re.sub(r'(["\\])', r"\\\1", value) + '"'
+                          for value in values) + "}"
+
+
+def widen_type_names(sql: str) -> str:
+    return re.sub(r"(?i)\b(integer|int)\b", "bigint", sql)
 
 
 _JSON_VALUES = (

@@ -3,11 +3,14 @@
 from differential.expressions import Scope
 from differential.queries import QueryGenerator
 from differential.schema import TABLES, VALUE_COLUMNS, Column, make_insert, qualify_columns
-from differential.syntax import Case, Node, Part, Statement, concatenate, join_parts, make_optional
+from differential.syntax import (Case, Node, Part, Statement, concatenate, join_parts, make_declaration,
+                                 make_optional)
 from differential.values import SORTABLE_TYPES
 
-_DECLARATIONS = {"int": ["INT4", "INT8", "INT2"], "numeric": ["NUMERIC(5)", "DECIMAL(15,4)", "NUMERIC(3,3)"],
-                 "text": ["VARCHAR", "CHARACTER VARYING(3)"], "float": ["FLOAT"], "time": ["TIME(0)"],
+_DECLARATIONS = {"int": ["INT4", "INT8", "INT2"],
+                 "numeric": ["NUMERIC(5)", "DECIMAL(15,4)", "NUMERIC(3,3)", "NUMERIC(38,12)"],
+                 "text": ["VARCHAR", "CHARACTER VARYING(3)", "CHAR(3)"], "float": ["FLOAT"],
+                 "time": ["TIME(0)"],
                  "timestamp": ["TIMESTAMP(0)"], "timestamptz": ["TIMESTAMP(2) WITH TIME ZONE"]}
 
 
@@ -30,7 +33,7 @@ class WriteGenerator(QueryGenerator):
                                                      make_optional(", ", item)))
         tables = ["parent", "child"] if table in ("parent", "child") else [table]
         undo_script = "; ".join([f"DELETE FROM {name}" for name in reversed(tables)]
-                                + list(map(make_insert, tables))) if self.draw(0.15) else ""
+                                + list(map(make_insert, tables))) if self.draw(0.3) else ""
         queries = [f"SELECT id, {_join_names(columns)} FROM {table}",
                    *(f"SELECT * FROM {name}" for name in tables)]
         return Case(tuple(map(Statement, (write, *map(concatenate, queries)))), True, undo_script,
@@ -43,7 +46,8 @@ class WriteGenerator(QueryGenerator):
         first, second, third = columns
         definitions = [self._define_column(column) for column in columns]
         has_generated_column = self.draw(0.3)
-        generated = make_optional(f", {third.name} {third.declaration} GENERATED ALWAYS AS (",
+        generated = make_optional(f", {third.name} ", make_declaration(third.declaration),
+                                  " GENERATED ALWAYS AS (",
                                   self.make_key(third.type_name, columns[:2]), ") STORED")
         trees = [concatenate(
             "CREATE TABLE created (id BIGINT PRIMARY KEY, ", definitions[0], ", ", definitions[1],
@@ -73,7 +77,8 @@ class WriteGenerator(QueryGenerator):
         declaration = self.random.choice([column.declaration, *_DECLARATIONS.get(column.type_name, [])])
         default = make_optional(" DEFAULT (", self.make_expression(column.type_name, [], self.draw(0.3)), ")",
                                 " NOT NULL" * self.draw(0.3))
-        return concatenate(f"{column.name} {declaration}", default if self.draw(0.6) else "")
+        return concatenate(make_declaration(f"{column.name} {declaration}"), default
+                           if self.draw(0.6) else "")
 
     def _make_value(self, column: Column, scope: Scope) -> Part:
         if self.draw(0.05):

@@ -1,0 +1,39 @@
+# The differential tester missed the bugs of 2843095
+
+- Found by: a review of weakened checks (a model). A million generated statements had shown no difference, while independent testers found dozens by reading.
+- Cause: The tables had at most 12 rows, fixed indexes and no statistics, and all aliases were unique. Several excuses covered more than their reason.
+- Fix: Eight subjects with several statements in each case, the types `REAL`, `NUMERIC(22,6)` and `CHAR(8)`, and narrower excuses: see
+  [differential-tests.md](../docs/differential-tests.md). A quotient or an average of `NUMERIC` needed no tolerance at all.
+- Test: `test_excuse_covers_only_its_reason` and `test_finds_the_bugs_of_release_2843095` in `tests/differential`.
+
+## Runs on 2843095
+
+The generator holds no known case, but it was tuned between these runs with the known bugs in mind.
+
+| Seed, and the change before it | Cases | Statements | Silent differences | False errors | First found |
+| --- | ---: | ---: | ---: | ---: | --- |
+| 1, `plans` | 1,500 | | | | nothing: reducing the failures passed a timeout of 200 s |
+| 1, reduce only the failing statement | 1,000 | 13,171 | 4 | 773 | `DISTINCT` after `ANALYZE`; column names of `VALUES` |
+| 2, each case favors a few features | 2,400 | 46,533 | 27 | 1,653 | `DISTINCT` with `FILTER`; row `IN` in a `RIGHT JOIN` |
+| 3, conditions that follow an index | 3,000 | 55,151 | 30 | 1,184 | NULL keys in a `LEFT JOIN`; an `UPDATE` that sees its changes |
+| 4, skewed values, varied table sizes | 6,000 | 110,699 | 76 | 2,008 | `UNION ALL` before a `FULL JOIN`; row `IN` with `LIMIT`, and on a `DESC` index |
+| 6, the other new subjects but `edges` | 1,200 | 16,962 | 61 | 194 | aliases in `RETURNING`; captured tables and outer references; changed views and triggers; arguments of calls and jobs; prepared writes; foreign keys |
+
+Two of the differences of seed 1, and one of seed 4, were PostgreSQL's failure to plan a `FULL JOIN`. No reduced case was identified as the row `IN`
+on an inner join's column, or as one of the bugs that SQLite's trunk had fixed. The tester has one node, so it cannot see a description from a stale schema.
+
+## Runs on later commits
+
+The known bugs were being fixed meanwhile.
+
+| Commit, seed | Subjects | Cases | Failures | Causes |
+| --- | --- | ---: | ---: | --- |
+| b3be0c0, 1 | new, in five short runs | 440 | 23 | known bugs; `JSON UNIQUE`; an unused `WITH` query |
+| b3be0c0, 1 | earlier | 16,000 | 7 | array casts; [casts of `CHAR(n)`](bug-char-cast-drops-padding.md); one overflow that the tester misjudged |
+| 4e36547, 2 | `plans`, `edges`, `names` | 1,500 | 3 | `DISTINCT` in a recursive term; [an aggregate of the written table](bug-aggregate-of-written-table.md) |
+| 2db5262, 5 | the other new ones | 3,000 | 96 | arguments of calls and jobs; the open bugs |
+| f364ca2, 11 | all | 24,000 | 92 | casts of `CHAR(n)`; the open bugs |
+| with both fixes, 12 | `plans`, `edges`, `names`, `calls`, `casts`, `text` | 4,000 | 0 | |
+
+`OPEN_BUGS` in the test file has a case for each open bug. No fix of them has been tried. One more is in `tests/drivers/agreement/foreign_keys.sql`:
+deleting a `NUMERIC` key gives a false 23503 if a child refers to another key that is the same double.
