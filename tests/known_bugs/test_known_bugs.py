@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 DIRECTORY = Path(__file__).parent
-SUPPORT_MODULES = {"common", "other_cpu", "restart_replay", "sql_cases", "wire"}
+SUPPORT_MODULES = {"common"}
 SCRIPTS = sorted(path for path in DIRECTORY.glob("*/*.py") if path.stem not in SUPPORT_MODULES)
 
 
