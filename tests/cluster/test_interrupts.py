@@ -52,3 +52,9 @@ def test_timeout_stops_the_wait_for_sequence_values(start_cluster):
             cluster.control(f"kill {other_node.name}")
         with expect_sqlstate("57014"):
             connection.execute("INSERT INTO receipts DEFAULT VALUES")
+
+
+def test_timeout_stops_the_conversion_of_an_array(connection):
+    connection.execute("SET statement_timeout = 200")
+    with expect_sqlstate("57014"):
+        connection.execute("SELECT %s::numeric[] IS NULL", ["{" + ",".join(["1e1960"] * 6000) + "}"])

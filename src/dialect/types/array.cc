@@ -8,6 +8,8 @@
 #include "base/error.h"
 #include "base/limits.h"
 #include "base/sqlstate.h"
+#include "dialect/execution_host.h"
+#include "dialect/memory_size.h"
 #include "dialect/syntax/ascii.h"
 #include "dialect/types/conversion.h"
 #include "dialect/types/wire_format.h"
@@ -84,7 +86,18 @@ std::vector<Value> parse_array(std::string_view text, Type element_type) {
   if (!elements) throw_invalid_input(text, get_array_type(element_type));
   check_array_size(elements->size());
   const DeclaredType type{.type = element_type, .is_exact = element_type == Type::kNumeric};
-  for (Value& element : *elements) convert_value(element, type);
+  // A short NUMERIC such as 1e1960 is slow to convert, and grows to thousands of bytes.
+  constexpr size_t kBytesBetweenChecks = 64 * kKiB;
+  size_t byte_count = 0;
+  size_t checked_bytes = 0;
+  for (Value& element : *elements) {
+    convert_value(element, type);
+    byte_count += sizeof element + count_content_bytes({&element, 1});
+    if (byte_count - checked_bytes < kBytesBetweenChecks) continue;
+    checked_bytes = byte_count;
+    ExecutionHost::reserve_memory(byte_count);
+    ExecutionHost::check_interrupt();
+  }
   return std::move(*elements);
 }
 
