@@ -34,6 +34,7 @@ The known bugs were being fixed meanwhile.
 | 2db5262, 5 | the other new ones | 3,000 | 96 | arguments of calls and jobs; the open bugs |
 | f364ca2, 11 | all | 24,000 | 92 | casts of `CHAR(n)`; the open bugs |
 | with both fixes, 12 | `plans`, `edges`, `names`, `calls`, `casts`, `text` | 4,000 | 0 | |
+| 116b21c, 13 | the same but `text`, and the earlier queries, writes and definitions | 14,000 | 0 | |
 
 `OPEN_BUGS` in the test file has a case for each open bug. No fix of them has been tried. One more is in `tests/drivers/agreement/foreign_keys.sql`:
 deleting a `NUMERIC` key gives a false 23503 if a child refers to another key that is the same double.
