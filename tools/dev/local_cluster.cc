@@ -16,6 +16,7 @@ namespace quorate::dev {
 namespace {
 
 constexpr int kMaxPortAttemptCount = 100;
+constexpr const char* kLoopbackHost = "127.0.0.1";
 
 // Returns a port below the ephemeral ones. A reservation does not keep a UDP socket from getting one of
 // those.
@@ -125,7 +126,35 @@ LocalCluster::LocalCluster(const LocalClusterOptions& options)
   start_nodes("all");
 }
 
+// A member is a name at a peer address, so a node with data must keep that address. Returns them by name.
+std::map<std::string, Address> LocalCluster::reserve_previous_peer_addresses() {
+  std::map<std::string, Address> addresses;
+  if (!std::filesystem::exists(get_config_path()) || !std::filesystem::exists(directory_ / "a1.log"))
+    return addresses;
+  for (const NodeConfig& node : load_cluster_config(get_config_path()).nodes) {
+    if (!std::filesystem::exists(directory_ / node.name)) continue;
+    if ((node.peer_address.host == kLoopbackHost) == is_emulated()) {
+      throw std::runtime_error(fmt::format(
+          "the cluster in {} was created {} --no-emulation; do the same, or choose another --directory",
+          directory_.string(), is_emulated() ? "with" : "without"));
+    }
+    addresses[node.name] = is_emulated() ? node.peer_address
+                                         : reserve_address(/*use_free_port=*/false, node.peer_address.port,
+                                                           "the data in --directory needs this peer port");
+  }
+  return addresses;
+}
+
 ClusterConfig LocalCluster::make_config(const LocalClusterOptions& options) {
+  const std::map<std::string, Address> previous_addresses = reserve_previous_peer_addresses();
+  const auto reserve_new_address = [&](size_t default_port) {
+    return reserve_address(options.use_free_ports, default_port, "--free-ports picks others");
+  };
+  const auto choose_peer_address = [&](const std::string& name, size_t index) {
+    if (previous_addresses.contains(name)) return previous_addresses.at(name);
+    return is_emulated() ? Address{emulator::Network::get_host_address(index), kFirstPeerPort}
+                         : reserve_new_address(kFirstPeerPort + index);
+  };
   ClusterConfig config{.name = options.name, .preferred_master_site = options.preferred_master_site};
   config.memory_limit_bytes = options.memory_limit_bytes.value_or(config.memory_limit_bytes);
   config.log_retention_bytes = options.log_retention_bytes.value_or(config.log_retention_bytes);
@@ -135,21 +164,20 @@ ClusterConfig LocalCluster::make_config(const LocalClusterOptions& options) {
     const std::string site = make_site_name(site_index);
     const size_t index_in_site = std::ranges::count(config.nodes, site, &NodeConfig::site);
     const size_t index = config.nodes.size();
-    config.nodes.push_back(
-        {.name = fmt::format("{}{}", site, index_in_site + 1),
-         .site = site,
-         .sql_address = reserve_address(options, kFirstSqlPort + index),
-         .peer_address = is_emulated() ? Address{emulator::Network::get_host_address(index), kFirstPeerPort}
-                                       : reserve_address(options, kFirstPeerPort + index),
-         .http_address = reserve_address(options, kFirstHttpPort + index),
-         .is_voter = index_in_site < options.sites[site_index].voter_count});
+    const std::string name = fmt::format("{}{}", site, index_in_site + 1);
+    config.nodes.push_back({.name = name,
+                            .site = site,
+                            .sql_address = reserve_new_address(kFirstSqlPort + index),
+                            .peer_address = choose_peer_address(name, index),
+                            .http_address = reserve_new_address(kFirstHttpPort + index),
+                            .is_voter = index_in_site < options.sites[site_index].voter_count});
   }
   return config;
 }
 
 // Binds a socket that never listens. The node can bind the same port with SO_REUSEADDR, but the kernel
 // gives it to no one else, even while the node is down.
-Address LocalCluster::reserve_address(const LocalClusterOptions& options, size_t default_port) {
+Address LocalCluster::reserve_address(bool use_free_port, size_t default_port, std::string_view remedy) {
   const int reservation =
       port_reservations_.emplace_back(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket").get_number();
   const auto allow_reuse = [&] {
@@ -158,16 +186,16 @@ Address LocalCluster::reserve_address(const LocalClusterOptions& options, size_t
                       "setsockopt");
   };
   // Without SO_REUSEADDR, bind fails on a port that another cluster has reserved.
-  if (!options.use_free_ports) allow_reuse();
+  if (!use_free_port) allow_reuse();
   for (int attempt_count = 1;; ++attempt_count) {
-    const uint16_t port = options.use_free_ports ? draw_port() : default_port;
+    const uint16_t port = use_free_port ? draw_port() : default_port;
     const sockaddr_in address{
         .sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
     const int result = bind(reservation, reinterpret_cast<const sockaddr*>(&address), sizeof(address));
-    if (result != 0 && options.use_free_ports && attempt_count < kMaxPortAttemptCount) continue;
-    check_system_call(result, fmt::format("cannot use port {} (--free-ports picks others)", port));
+    if (result != 0 && use_free_port && attempt_count < kMaxPortAttemptCount) continue;
+    check_system_call(result, fmt::format("cannot use port {} ({})", port, remedy));
     allow_reuse();
-    return {"127.0.0.1", port};
+    return {kLoopbackHost, port};
   }
 }
 

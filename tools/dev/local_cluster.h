@@ -5,6 +5,7 @@
 
 #include <chrono>
 #include <filesystem>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -113,7 +114,8 @@ class LocalCluster {
 
  private:
   ClusterConfig make_config(const LocalClusterOptions& options);
-  Address reserve_address(const LocalClusterOptions& options, size_t default_port);
+  std::map<std::string, Address> reserve_previous_peer_addresses();
+  Address reserve_address(bool use_free_port, size_t default_port, std::string_view remedy);
   void set_initial_link_conditions(const LocalClusterOptions& options);
   size_t get_node_index(const std::string& node) const;
   std::vector<size_t> get_node_indexes(const std::string& target) const;
