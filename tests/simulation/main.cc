@@ -24,7 +24,9 @@ struct Totals {
     const std::lock_guard lock(mutex);
     if (result.violation) fmt::print("seed {}: {}", seed, *result.violation);
     if (result.has_exceeded_fault_model) fmt::print("seed {}: left the fault model\n", seed);
+    if (result.excused_phase_count > 0) fmt::print("seed {}: a second recovery excused a phase\n", seed);
     std::fflush(stdout);
+    sum.excused_phase_count += result.excused_phase_count;
     sum.longest_resume_time = std::max(sum.longest_resume_time, result.longest_resume_time);
     failure_count += result.violation ? 1 : 0;
     exceeded_count += result.has_exceeded_fault_model ? 1 : 0;
@@ -72,8 +74,9 @@ int main(int argc, char** argv) {
       });
     }
   }
-  fmt::print("{} seeds: {} failed, {} left the fault model, {} forced votes\n", seed_count,
-             totals.failure_count, totals.exceeded_count, totals.forced_count);
+  fmt::print("{} seeds: {} failed, {} left the fault model, {} forced votes, {} excused phases\n", seed_count,
+             totals.failure_count, totals.exceeded_count, totals.forced_count,
+             totals.sum.excused_phase_count);
   fmt::print("{} events, {} commits, {} masterships, {} snapshots ({} optional), {} dropped commands\n",
              totals.sum.event_count, totals.sum.commit_count, totals.sum.mastership_count,
              totals.sum.snapshot_count, totals.sum.optional_snapshot_count, totals.sum.dropped_command_count);

@@ -108,7 +108,7 @@ void Node::start_process() {
 void Node::kill_process() {
   process_.reset();
   ++process_count_;
-  is_paused_ = has_recovered_ = false;
+  is_paused_ = has_recovered_ = is_recovering_again_ = false;
 }
 
 void Node::lose_power() {
@@ -179,10 +179,10 @@ void Node::process_output() {
 
   // A peer that knew a start before the rollback may reveal it late. The node then recovers again.
   if (has_restored_disk_ && !core.get_alarm() && !core.get_restart_state().is_recovered)
-    has_recovered_ = false;
+    is_recovering_again_ |= std::exchange(has_recovered_, false);
   if (!has_recovered_ && core.get_role() != consensus::Role::kRecovering) {
     has_recovered_ = has_ever_recovered_ = true;
-    has_bad_disk_ = has_undetectable_rollback_ = false;
+    has_bad_disk_ = has_undetectable_rollback_ = is_recovering_again_ = false;
     if (is_checked) environment_.checker.on_recovered(*this, commit_index_at_start_);
   }
   consider_optional_snapshot();

@@ -83,6 +83,8 @@ class Node {
   std::optional<LogPosition> get_refused_command() const;
   // Since the last fault that ended its process. The restart that installs a snapshot is no fault.
   bool has_recovered() const { return has_recovered_; }
+  // It had recovered in this run, and then learned that its disk is an old copy.
+  bool is_recovering_again() const { return is_recovering_again_; }
   bool has_ever_recovered() const { return has_ever_recovered_; }
   bool has_bad_disk() const { return has_bad_disk_; }
   bool has_undetectable_rollback() const { return has_undetectable_rollback_; }
@@ -147,6 +149,7 @@ class Node {
   // For the checker.
   Index commit_index_at_start_;  // The cluster's.
   bool has_recovered_ = false;
+  bool is_recovering_again_ = false;
   bool has_ever_recovered_ = false;
   bool has_bad_disk_ = true;
   bool has_restored_disk_ = false;  // Ever.

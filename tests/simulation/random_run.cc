@@ -117,15 +117,18 @@ void check_liveness(Cluster& cluster, FaultInjector& injector) {
 }
 
 // Whether some quorum's voters all reach each other, are healthy and have recovered. With `must_be_current`,
-// they must also have no backlog to replay.
-bool has_healthy_quorum(Cluster& cluster, const consensus::Membership& membership, bool must_be_current) {
+// they must also have no backlog to replay. With `counts_second_recovery`, a node that recovers again counts
+// as recovered.
+bool has_healthy_quorum(Cluster& cluster, const consensus::Membership& membership, bool must_be_current,
+                        bool counts_second_recovery = false) {
   std::vector<NodeId> candidates;
   for (const consensus::Member& member : membership.members) {
     const Node& node = *cluster.environment.nodes.at(member.id);
     const bool is_current = !node.has_role(consensus::Role::kRecovering) &&
                             node.get_applied_index() + kMaxCurrentLagCount >= cluster.get_commit_index();
-    if (member.is_voter() && node.has_recovered() && node.conditions.is_healthy &&
-        !node.conditions.is_disk_hung && (is_current || !must_be_current)) {
+    const bool has_recovered = node.has_recovered() || (counts_second_recovery && node.is_recovering_again());
+    if (member.is_voter() && has_recovered && node.conditions.is_healthy && !node.conditions.is_disk_hung &&
+        (is_current || !must_be_current)) {
       candidates.push_back(member.id);
     }
   }
@@ -144,8 +147,8 @@ bool has_healthy_quorum(Cluster& cluster, const consensus::Membership& membershi
   return false;
 }
 
-// Requires progress while faults last. Returns the longest wait for a commit that kResumeTimeout applied to.
-Duration run_phases(Cluster& cluster, FaultInjector& injector, size_t phase_count) {
+// Requires progress while faults last. Sets longest_resume_time and excused_phase_count of `result`.
+void run_phases(Cluster& cluster, FaultInjector& injector, size_t phase_count, RunResult& result) {
   Scheduler& scheduler = cluster.environment.scheduler;
   cluster.run_for(std::max(cluster.environment.network.get_disorder_end() - cluster.get_time(), Duration()));
   if (!cluster.commit_write(kLivenessTimeout)) throw PromiseViolation("no commit without any fault");
@@ -153,10 +156,13 @@ Duration run_phases(Cluster& cluster, FaultInjector& injector, size_t phase_coun
   // Returns false if the quorum has lost a node that had to recover again.
   const auto expect_commit = [&](Duration timeout, std::string_view quorum_state) {
     if (cluster.commit_write(timeout)) return true;
-    if (!has_healthy_quorum(cluster, membership, /*must_be_current=*/false)) return false;
+    if (!has_healthy_quorum(cluster, membership, /*must_be_current=*/false) &&
+        has_healthy_quorum(cluster, membership, /*must_be_current=*/false, /*counts_second_recovery=*/true)) {
+      ++result.excused_phase_count;
+      return false;
+    }
     throw PromiseViolation(fmt::format("no commit although a connected, healthy quorum {}", quorum_state));
   };
-  Duration longest_wait{};
   cluster.set_write_load(30ms);
   for (size_t phase = 0; phase < phase_count; ++phase) {
     injector.start_phase();
@@ -164,7 +170,7 @@ Duration run_phases(Cluster& cluster, FaultInjector& injector, size_t phase_coun
       const TimePoint start = cluster.get_time();
       if (has_healthy_quorum(cluster, membership, /*must_be_current=*/true)) {
         if (expect_commit(kResumeTimeout, "is current"))
-          longest_wait = std::max(longest_wait, cluster.get_time() - start);
+          result.longest_resume_time = std::max(result.longest_resume_time, cluster.get_time() - start);
       } else if (has_healthy_quorum(cluster, membership, /*must_be_current=*/false)) {
         expect_commit(kLivenessTimeout, "could catch up");
       } else {
@@ -174,7 +180,6 @@ Duration run_phases(Cluster& cluster, FaultInjector& injector, size_t phase_coun
     cluster.run_for(scheduler.draw_duration(0ms, 400ms));
   }
   cluster.set_write_load(0ms);
-  return longest_wait;
 }
 
 }  // namespace
@@ -192,7 +197,7 @@ RunResult run_random_simulation(uint64_t seed, const RunOptions& options) {
     cluster.start_processes(layout);
     run_with_faults(cluster, injector);
     check_liveness(cluster, injector);
-    result.longest_resume_time = run_phases(cluster, injector, options.phase_count);
+    run_phases(cluster, injector, options.phase_count, result);
     check_liveness(cluster, injector);
     if (cluster.environment.scheduler.draw_chance(0.3)) {
       injector.wipe_many_disks();

@@ -22,6 +22,8 @@ struct RunResult {
   uint64_t snapshot_count = 0;
   uint64_t optional_snapshot_count = 0;
   uint64_t dropped_command_count = 0;
+  // Phases without a commit, because the healthy quorum needed a node that then had to recover again.
+  uint64_t excused_phase_count = 0;
   bool has_forced_votes = false;
   Duration longest_resume_time{};  // From a fault that left a healthy, current quorum to the next commit.
 

@@ -9,16 +9,19 @@ constexpr uint64_t kSeedCount = 320;
 
 TEST(RandomRunTest, KeepsThePromisesAndResumes) {
   uint64_t verdict_count = 0;
+  uint64_t excused_phase_count = 0;
   uint64_t optional_snapshot_count = 0;
   for (uint64_t seed = 0; seed < kSeedCount; ++seed) {
     const RunResult result = run_random_simulation(seed);
     ASSERT_FALSE(result.violation) << "replay with: simulate --trace --seed " << seed << "\n"
                                    << *result.violation;
     verdict_count += result.has_exceeded_fault_model ? 0 : 1;
+    excused_phase_count += result.excused_phase_count;
     optional_snapshot_count += result.optional_snapshot_count;
   }
   EXPECT_GT(verdict_count, kSeedCount * 9 / 10);
   EXPECT_GT(optional_snapshot_count, 0);
+  EXPECT_LE(excused_phase_count, 1);
 }
 
 TEST(RandomRunTest, SeedDeterminesTheRun) {
