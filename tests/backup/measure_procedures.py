@@ -50,12 +50,11 @@ class Operator:
 
     @contextlib.contextmanager
     def _run_load(self, seconds: int) -> Iterator[None]:
-        """After the block, `quorate bench` finishes and checks every answer on every node."""
+        """The load must outlast the block. `quorate bench` then checks every answer on every node."""
         bench = self._start_load(seconds)
         start_time = time.monotonic()
         yield
-        if time.monotonic() - start_time > seconds - WARM_UP_S:
-            print("  the load ended before the procedure; raise --seconds")
+        assert time.monotonic() - start_time < seconds - WARM_UP_S, "the load has ended; raise --seconds"
         assert bench.wait() == 0, (self._directory / "bench.log").read_text()
         phase = json.loads((self._directory / "bench.json").read_text())["phases"][-1]
         gap_ms = max(site["longest_gap_ms"] for site in phase["sites"].values())

@@ -168,6 +168,7 @@ def test_node_that_is_far_behind_refuses_clients_instead_of_holding_them(start_c
                 client.execute(statement)
         limit_bandwidth(cluster, 0)
         cluster.wait_for_master()
-        # If its replay is slow, c1 takes a snapshot. That restarts it, and so closes the connection.
+        # Under a sanitizer its replay is slow, so c1 may take a snapshot. That closes the connection.
+        assert count_snapshots(node) == 0 or has_sanitizer(cluster.get_process_id(node))
         with node.connect() if count_snapshots(node) else client as reader:
             assert reader.execute("SELECT count(*) FROM items").fetchall() == [(count,)]
