@@ -117,7 +117,9 @@ void Core::Components::dispatch_any_term(NodeId from, Message& message) {
             peers.on_ping(from, ping);
             if (!ping.is_reply) recovery.on_ping(from);
           },
-          [&](StaleIncarnation& notice) { context.merge_incarnation({context.self, notice.latest}); },
+          [&](StaleIncarnation& notice) {
+            context.merge_incarnation({context.self, notice.latest});
+          },
           [&](RecoveryRequest&) { recovery.on_request(from, message.incarnation); },
           [&](RecoveryReply& reply) { recovery.on_reply(from, message.incarnation, std::move(reply)); },
           [&](FetchRequest& request) { fetch_server.on_request(from, std::move(request)); },
@@ -343,6 +345,10 @@ void Core::on_log_read(Index first_index, std::vector<Batch> batches) {
 
 void Core::set_healthy(bool is_healthy) {
   components_->context.is_healthy = is_healthy;
+}
+
+void Core::set_page_read_wait(Duration wait) {
+  components_->context.log_health.set_page_read_wait(wait);
 }
 
 ReadId Core::request_read_index() {

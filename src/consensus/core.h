@@ -55,6 +55,8 @@ class Core {
   // Whether the sequencer and the executor respond; a long command is healthy. An unhealthy node hands
   // over its mastership and seeks none. The core detects a hung log by itself.
   void set_healthy(bool is_healthy);
+  // Call every few milliseconds, with the age of the oldest unfinished read of a page by an execution.
+  void set_page_read_wait(Duration wait);
 
   // Returns an ID, greater than all earlier ones, that a later ReadIndexReady covers. The core retries
   // across masters without limit, so the caller applies its own timeout.

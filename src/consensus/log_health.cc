@@ -3,11 +3,11 @@
 #include <algorithm>
 #include <utility>
 
-#include "consensus/timing.h"
-
 namespace quorate::consensus {
 
 void LogHealth::update(const LocalLog& log, TimePoint now) {
+  update_page_reads(now);
+  update_backlog(log, now);
   update_time_ = now;
   const Duration duration = now - flush_start_time_;
   const bool is_slow_flush =
@@ -26,8 +26,26 @@ void LogHealth::update(const LocalLog& log, TimePoint now) {
   is_hung_ = now - flush_start_time_ > kFlushTimeout + get_transfer_allowance(flush_bytes_);
 }
 
+void LogHealth::update_page_reads(TimePoint now) {
+  const Duration step = std::min(now - update_time_, kMaxTickStep);
+  slow_read_time_ += page_read_wait_ > kSlowPageReadTime ? step : -step;
+  slow_read_time_ = std::clamp(slow_read_time_, Duration(), kSlowDiskPeriod);
+  if (slow_read_time_ == kSlowDiskPeriod) slow_end_ = now + kSlowDiskHoldPeriod;
+}
+
+void LogHealth::update_backlog(const LocalLog& log, TimePoint now) {
+  const bool is_late = now - commit_sample_time_ > kMaxVoteLag;
+  if (log.get_voted_index() < sampled_commit_index_) {
+    has_backlog_ |= is_late;
+    return;
+  }
+  sampled_commit_index_ = log.get_commit_index();
+  commit_sample_time_ = now;
+  has_backlog_ = is_late && log.get_voted_index() < sampled_commit_index_;
+}
+
 bool LogHealth::may_be_slow() const {
-  return is_slow() || slow_time_ >= kSlowDiskPeriod / 2;
+  return is_slow() || std::max(slow_time_, slow_read_time_) >= kSlowDiskPeriod / 2;
 }
 
 }  // namespace quorate::consensus

@@ -125,7 +125,8 @@ std::optional<uint64_t> PeerMonitor::compute_placement_cost_us() const {
   const auto& preferred_site = context_.options.preferred_master_site;
   if (preferred_site && *preferred_site != own_config_.site) cost += kUnpreferredSitePenalty;
   const LogHealth& health = context_.log_health;
-  if (context_.master == context_.self ? health.is_slow() : health.may_be_slow()) cost += kSlowDiskPenalty;
+  if (context_.master == context_.self ? health.is_slow() : health.may_be_slow() || health.has_backlog())
+    cost += kSlowDiskPenalty;
   if (context_.log.get_refusal()) cost += kRefusalPenalty;
   return to_microseconds(cost);
 }

@@ -57,8 +57,10 @@ constexpr Duration kPlacementHoldPeriod = 750ms;  // A successor must stay bette
 constexpr Duration kPlacementCooldown = 10s;      // After a handover.
 
 // Slow disks.
-constexpr Duration kSlowFlushTime = 50ms;      // More than a far quorum costs.
-constexpr Duration kSlowDiskPeriod = 3s;       // Of slow flushes, after which a master hands over.
+constexpr Duration kSlowFlushTime = 50ms;  // More than a far quorum costs.
+constexpr Duration kSlowPageReadTime = 50ms;
+constexpr Duration kMaxVoteLag = 1s;           // Behind commits. A slower voter campaigns last.
+constexpr Duration kSlowDiskPeriod = 3s;       // Of slow flushes or reads, after which a master hands over.
 constexpr Duration kSlowDiskHoldPeriod = 60s;  // Without such a period, after which it may return.
 
 // The extra time that timeouts allow for sending or flushing `byte_count`, at 80 Mbit/s.

@@ -68,8 +68,12 @@ void Engine::mark_irreproducible(CommandId command) {
 }
 
 Duration Engine::get_longest_disk_wait() {
-  return std::max({replica_.get_checkpointer().get_disk_wait(), replayer_.get_longest_wait(),
-                   master_ ? master_->get_longest_disk_wait() : Duration{}});
+  return std::max(
+      {replica_.get_checkpointer().get_disk_wait(), replayer_.get_longest_wait(), get_longest_read_wait()});
+}
+
+Duration Engine::get_longest_read_wait() const {
+  return std::max(replayer_.get_longest_read_wait(), master_ ? master_->get_longest_disk_wait() : Duration{});
 }
 
 int64_t Engine::get_expiry_time_ms() const {

@@ -66,6 +66,8 @@ class Engine {
 
   // The longest that a checkpoint or a master's worker has now been waiting for the disk.
   Duration get_longest_disk_wait();
+  // The longest that a worker has now been waiting for one read of a page.
+  Duration get_longest_read_wait() const;
 
  private:
   int64_t get_expiry_time_ms() const;

@@ -50,6 +50,7 @@ class Replayer {
   bool is_refusing() const;
   // How long a worker has now waited for the disk, or the next entry for memory or temporary space.
   Duration get_longest_wait() const;
+  Duration get_longest_read_wait() const { return workers_.get_longest_wait(); }
   std::vector<CommandId> list_slow_preparations() const { return preparer_.list_slow_preparations(); }
 
  private:
