@@ -18,7 +18,38 @@ ConflictTable::Watch::~Watch() {
 }
 
 bool ConflictTable::may_be_written_after(Resource resource, Index index) const {
+  for (const std::weak_ptr<TrackedWrites>& tracker : trackers_) {
+    const std::shared_ptr<TrackedWrites> tracked_writes = tracker.lock();
+    if (!tracked_writes) continue;
+    const auto found = tracked_writes->find(resource);
+    if (found != tracked_writes->end() && found->second <= index) return false;
+  }
   return !visit_writes(resource, index, [](size_t) { return false; });
+}
+
+void ConflictTable::track_writes(std::shared_ptr<TrackedWrites>& tracked_writes,
+                                 std::span<const Resource> resources, Index snapshot_index) {
+  if (!tracked_writes) {
+    tracked_writes = std::make_shared<TrackedWrites>();
+    trackers_.push_back(tracked_writes);
+  }
+  for (const Resource resource : resources) {
+    const Index last_write =
+        has_write_after({&resource, 1}, snapshot_index) ? get_last_write(resource) : snapshot_index;
+    tracked_writes->try_emplace(resource, last_write);
+  }
+}
+
+void ConflictTable::update_trackers(std::span<const Resource> resources, Index index) {
+  std::erase_if(trackers_, [&](const std::weak_ptr<TrackedWrites>& tracker) {
+    const std::shared_ptr<TrackedWrites> tracked_writes = tracker.lock();
+    if (!tracked_writes) return true;
+    for (const Resource resource : resources) {
+      if (const auto found = tracked_writes->find(resource); found != tracked_writes->end())
+        found->second = index;
+    }
+    return false;
+  });
 }
 
 bool ConflictTable::visit_writes(Resource resource, Index index,

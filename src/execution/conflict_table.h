@@ -1,6 +1,7 @@
 // Optimistic concurrency control treats pages and records alike, as resources.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 #include <xxhash.h>
@@ -8,6 +9,7 @@
 #include <algorithm>
 #include <atomic>
 #include <deque>
+#include <memory>
 #include <mutex>
 #include <set>
 #include <span>
@@ -58,6 +60,9 @@ class ConflictTable {
     std::multiset<uint64_t>::iterator start_;
   };
 
+  // For each resource, an index that is not before its last write.
+  using TrackedWrites = absl::flat_hash_map<Resource, Index>;
+
   explicit ConflictTable(size_t max_history_bytes) : max_history_count_(max_history_bytes / sizeof(Write)) {}
 
   Index get_last_write(Resource resource) const { return slots_[get_slot(resource)]; }
@@ -68,12 +73,19 @@ class ConflictTable {
     });
   }
 
+  // Adds `resources`, which were read at `snapshot_index`, to `tracked_writes`, which is created if it is
+  // null. For as long as it exists, later writes to other resources of their slots cause no conflict, even
+  // past the history's limit.
+  void track_writes(std::shared_ptr<TrackedWrites>& tracked_writes, std::span<const Resource> resources,
+                    Index snapshot_index);
+
   // The pages that were allocated after `index` by a write to one of `resources`, or to a page so
   // allocated. Page splits have moved rows of `resources` there.
   std::vector<Resource> find_split_pages(std::span<const Resource> resources, Index index) const;
 
   void record_writes(std::span<const Resource> resources, std::span<const storage::PageNumber> new_pages,
                      Index index) {
+    if (!trackers_.empty()) update_trackers(resources, index);
     if (oldest_watched_position_.load(std::memory_order_relaxed) != kNoPosition || !history_.empty()) {
       return record_history(resources, new_pages, index);
     }
@@ -101,6 +113,7 @@ class ConflictTable {
   }
 
   bool may_be_written_after(Resource resource, Index index) const;
+  void update_trackers(std::span<const Resource> resources, Index index);
   // Calls `visitor` with the offset in `history_` of each write to `resource` after `index`, until it returns
   // false. Returns true if it has seen them all, which requires that the history reaches back far enough.
   bool visit_writes(Resource resource, Index index, absl::FunctionRef<bool(size_t)> visitor) const;
@@ -113,6 +126,8 @@ class ConflictTable {
   std::deque<Write> history_;  // If not empty, has all writes from the index of its front on.
   std::vector<uint32_t> last_positions_ = std::vector<uint32_t>(slots_.size());  // By slot, modulo 2^32.
   std::atomic<uint64_t> end_position_ = 0;
+
+  std::vector<std::weak_ptr<TrackedWrites>> trackers_;
 
   std::mutex watch_mutex_;
   std::multiset<uint64_t> watched_positions_;

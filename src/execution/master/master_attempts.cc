@@ -29,11 +29,14 @@ constexpr Duration kCrashPollInterval = milliseconds(20);
 struct AttemptPostponed : AttemptAbandoned {};
 struct AttemptStale : AttemptAbandoned {};
 
+void check_interruption(const CommandQueue::Lane& lane, TimePoint now) {
+  if (lane.is_interrupted(now))
+    throw SqlException(lane.is_cancelled() ? make_cancellation_error() : make_timeout_error());
+}
+
 void check_limits(const CommandQueue::Lane& lane, TimePoint started_at, TimePoint now) {
-  const TimePoint deadline = lane.get_current_task().deadline;
-  if (lane.is_cancelled()) throw SqlException(make_cancellation_error());
-  if (now > deadline) throw SqlException(make_timeout_error());
-  check_default_time_limit(deadline, now - started_at);
+  check_interruption(lane, now);
+  check_default_time_limit(lane.get_current_task().deadline, now - started_at);
 }
 
 void count_conflict() {
@@ -107,7 +110,9 @@ Master::Action Master::execute_and_sequence(Run& run, TimePoint started_at) {
   if (action != Action::kWaitForFollowers) return action;
   announce_if_needed(run);
   wait_for_followers(run);
-  return sequence_attempt(run, attempt, outcome, Clock::now());
+  const TimePoint wait_ended_at = Clock::now();
+  if (has_limits) check_interruption(run.lane, wait_ended_at);
+  return sequence_attempt(run, attempt, outcome, wait_ended_at);
 }
 
 Attempt Master::execute_work(const Task& task, const Work& work, RecordingEnvironment& environment) {

@@ -71,6 +71,7 @@ class CommandQueue {
     Task& get_current_task() const { return *current_task_; }
     size_t get_class_index() const { return class_index_; }
     bool is_cancelled() const { return current_task_->id.number <= cancelled_through_; }
+    bool is_interrupted(TimePoint now) const { return is_cancelled() || now >= current_task_->deadline; }
 
    private:
     friend CommandQueue;

@@ -1,11 +1,6 @@
 #include "execution/scheduler/long_task_limit.h"
 
 namespace quorate::execution {
-namespace {
-
-constexpr Duration kScanInterval = std::chrono::milliseconds(20);
-
-}  // namespace
 
 bool LongTaskLimit::has_free_permit(size_t class_index) const {
   const Class& target = classes_[class_index];
@@ -62,13 +57,10 @@ void LongTaskLimit::postpone_until_alone(CommandQueue::Lane& lane) {
   resume_waiters(lane.get_class_index());
 }
 
-void LongTaskLimit::resume_tasks(TimePoint now) {
-  resume_waiters(CommandQueue::kJobClassIndex);
-  if (now < next_scan_at_) return;
-  next_scan_at_ = now + kScanInterval;
+void LongTaskLimit::resume_interrupted_tasks(TimePoint now) {
   for (Class& target : classes_) {
     std::erase_if(target.waiters, [&](CommandQueue::Lane* lane) {
-      if (!lane->is_cancelled() && now <= lane->get_current_task().deadline) return false;
+      if (!lane->is_interrupted(now)) return false;
       queue_.unpark(*lane);
       return true;
     });

@@ -25,9 +25,10 @@ class LongTaskLimit {
   bool is_alone(const CommandQueue::Lane& lane) const {
     return classes_[lane.get_class_index()].sole_lane == &lane;
   }
-  // Resumes the tasks that can have a permit by now, and those that are cancelled or past their deadline, so
-  // that they can fail. Call often.
-  void resume_tasks(TimePoint now);
+  // Resumes the jobs that can have a permit by now. Call often.
+  void resume_jobs() { resume_waiters(CommandQueue::kJobClassIndex); }
+  // Resumes the tasks that are cancelled or past their deadline, so that they can fail.
+  void resume_interrupted_tasks(TimePoint now);
 
  private:
   struct Class {
@@ -45,7 +46,6 @@ class LongTaskLimit {
 
   CommandQueue& queue_;
   std::array<Class, CommandQueue::kClassCount> classes_;
-  TimePoint next_scan_at_;
 };
 
 }  // namespace quorate::execution

@@ -1,5 +1,6 @@
 #include "execution/scheduler/reservations.h"
 
+#include <algorithm>
 #include <ranges>
 
 namespace quorate::execution {
@@ -10,11 +11,18 @@ uint64_t Reservations::assign_ticket(Task& task) {
 }
 
 void Reservations::reserve(Task& task, std::span<const Resource> resources, Index snapshot_index) {
-  absl::flat_hash_set<Resource>& reserved = reservations_[assign_ticket(task)].resources;
+  Reservation& reservation = reservations_[assign_ticket(task)];
+  absl::flat_hash_set<Resource>& reserved = reservation.resources;
   reserved.insert(resources.begin(), resources.end());
   if (!task.long_task) return;
   const std::vector<Resource> split_pages = conflicts_.find_split_pages(resources, snapshot_index);
   reserved.insert(split_pages.begin(), split_pages.end());
+  conflicts_.track_writes(reservation.tracked_writes, resources, snapshot_index);
+  conflicts_.track_writes(reservation.tracked_writes, split_pages, snapshot_index);
+}
+
+void Reservations::reserve_btrees(Task& task) {
+  reservations_[assign_ticket(task)].has_btrees = true;
 }
 
 void Reservations::reserve_everything(Task& task) {
@@ -38,11 +46,17 @@ void Reservations::release(const Task& task) {
   for (const auto& [ticket, lane] : std::views::reverse(short_tasks)) queue_.unpark(*lane);
 }
 
-uint64_t Reservations::find_blocking_ticket(const Task& task, std::span<const Resource> write_set) const {
+uint64_t Reservations::find_blocking_ticket(const Task& task, std::span<const Resource> read_set,
+                                            std::span<const Resource> write_set) const {
   for (const auto& [ticket, reservation] : reservations_) {
     if (task.reservation_ticket != 0 && ticket >= task.reservation_ticket) break;
     for (const Resource resource : write_set) {
       if (reservation.has_everything || reservation.resources.contains(resource)) return ticket;
+    }
+    if (!reservation.has_btrees || std::ranges::none_of(write_set, is_page)) continue;
+    for (const Resource resource : read_set) {
+      if (is_page(resource) && resource != kSchemaResource && reservation.resources.contains(resource))
+        return ticket;
     }
   }
   return 0;
@@ -53,6 +67,20 @@ void Reservations::park(CommandQueue::Lane& lane, uint64_t blocking_ticket) {
   queue_.park(lane);
   Waiters& waiters = waiters_[blocking_ticket];
   (task.long_task ? waiters.long_tasks : waiters.short_tasks).emplace(assign_ticket(task), &lane);
+}
+
+void Reservations::resume_interrupted_tasks(TimePoint now) {
+  const auto try_resume = [&](const LanesByTicket::value_type& waiter) {
+    CommandQueue::Lane& lane = *waiter.second;
+    if (!lane.is_interrupted(now)) return false;
+    lane.get_current_task().parked_read_set.clear();  // A failure needs no reservation or announcement.
+    queue_.unpark(lane);
+    return true;
+  };
+  for (auto& [ticket, waiters] : waiters_) {
+    std::erase_if(waiters.short_tasks, try_resume);
+    std::erase_if(waiters.long_tasks, try_resume);
+  }
 }
 
 }  // namespace quorate::execution

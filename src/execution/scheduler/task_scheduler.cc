@@ -11,11 +11,14 @@ using std::chrono::milliseconds;
 // After this many conflicts a task reserves what it read, and after the second count, everything.
 constexpr int kConflictsBeforeReservation = 4;
 constexpr int kConflictsBeforeExclusion = 8;
+// A long task would stop all writes for long, so until this count it reserves only its b-trees instead.
+constexpr int kLongTaskConflictsBeforeExclusion = 16;
 // A task this long reserves after its first conflict.
 constexpr Duration kExpensiveAttemptTime = milliseconds(2);
 // A task that has read and written this many resources is long.
 constexpr size_t kLongTaskResourceCount = 512;
 constexpr uint64_t kAttemptsPerAdaptation = 256;
+constexpr Duration kInterruptScanInterval = milliseconds(20);
 
 constexpr Duration kMinAnnouncedExecutionTime = milliseconds(3);
 // Of the master's execution time, what followers get: without a report, and while one of them keeps
@@ -38,6 +41,13 @@ constexpr Duration kMaxJobDeferral = milliseconds(10'000);
 bool must_defer_job(const Task& task, const Error& error) {
   return error.sqlstate == sqlstate::kBusy || error.sqlstate == sqlstate::kCannotConnectNow ||
          sql::is_resource_failure(error) || is_failure(decode<Work>(task.work));
+}
+
+// Returns whether `run` was waiting for followers.
+bool end_follower_wait(TaskScheduler::Run& run, TimePoint now) {
+  const std::optional<TimePoint> wait_started_at = std::exchange(run.wait_started_at, std::nullopt);
+  if (wait_started_at) run.follower_wait += now - *wait_started_at;
+  return wait_started_at.has_value();
 }
 
 }  // namespace
@@ -64,7 +74,11 @@ void TaskScheduler::tick(TimePoint now, uint64_t unapplied_entry_count, int64_t 
   queue_.set_backlog(unapplied_entry_count, pending_job_count);
   while (!deferred_lanes_.empty() && deferred_lanes_.begin()->first <= now)
     queue_.unpark(*deferred_lanes_.extract(deferred_lanes_.begin()).mapped());
-  long_tasks_.resume_tasks(now);
+  long_tasks_.resume_jobs();
+  if (now < next_interrupt_scan_at_) return;
+  next_interrupt_scan_at_ = now + kInterruptScanInterval;
+  long_tasks_.resume_interrupted_tasks(now);
+  reservations_.resume_interrupted_tasks(now);
 }
 
 std::optional<TaskScheduler::Run> TaskScheduler::start_task(TimePoint now) {
@@ -80,9 +94,7 @@ std::optional<TaskScheduler::Run> TaskScheduler::start_task(TimePoint now) {
 }
 
 TaskScheduler::Action TaskScheduler::finish_attempt(Run& run, const AttemptOutcome& outcome, TimePoint now) {
-  if (const std::optional<TimePoint> wait_started_at = std::exchange(run.wait_started_at, std::nullopt)) {
-    run.follower_wait += now - *wait_started_at;
-  } else {
+  if (!end_follower_wait(run, now)) {
     run.pending_job_delta = outcome.pending_job_delta;
     if (queue_.must_throttle(run.lane, run.pending_job_delta)) {
       end_run(run);
@@ -101,7 +113,9 @@ TaskScheduler::Action TaskScheduler::finish_attempt(Run& run, const AttemptOutco
 }
 
 TaskScheduler::Action TaskScheduler::validate_attempt(Run& run, const AttemptOutcome& outcome) {
-  if (const uint64_t ticket = reservations_.find_blocking_ticket(run.task, outcome.write_set); ticket != 0) {
+  if (const uint64_t ticket =
+          reservations_.find_blocking_ticket(run.task, outcome.read_set, outcome.write_set);
+      ticket != 0) {
     run.task.parked_read_set.assign(outcome.read_set.begin(), outcome.read_set.end());
     run.task.parked_snapshot_index = outcome.snapshot_index;
     end_run(run);
@@ -118,7 +132,12 @@ void TaskScheduler::reserve_after_conflict(Run& run, std::span<const Resource> r
                                            bool is_expensive) {
   if (++run.conflict_count < kConflictsBeforeReservation && !is_expensive) return;
   reservations_.reserve(run.task, read_set, snapshot_index);
-  if (run.conflict_count >= kConflictsBeforeExclusion) reservations_.reserve_everything(run.task);
+  if (run.conflict_count < kConflictsBeforeExclusion) return;
+  if (run.task.long_task && run.conflict_count < kLongTaskConflictsBeforeExclusion) {
+    reservations_.reserve_btrees(run.task);
+  } else {
+    reservations_.reserve_everything(run.task);
+  }
 }
 
 // An announcement doubles a task's latency, which only pays if there are short tasks to protect.
@@ -157,7 +176,7 @@ void TaskScheduler::request_announcement(Run& run, TimePoint now) {
   run.task.long_task->announced_at = now;
 }
 
-// A deadline or a cancellation only ends the wait, since the attempt is finished.
+// A deadline or a cancellation ends the wait, and the worker then fails the attempt.
 TimePoint TaskScheduler::get_wait_end(const Run& run) const {
   if (run.lane.is_cancelled()) return run.started_at;
   const LongTask& long_task = *run.task.long_task;
@@ -199,6 +218,7 @@ void TaskScheduler::fail_stale_attempt(Run& run, std::span<const Resource> read_
 }
 
 TaskScheduler::Action TaskScheduler::fail_attempt(Run& run, const Error& error, TimePoint now) {
+  end_follower_wait(run, now);
   // Jobs that each fit a memory pool, but not together, would otherwise fail each other for ever.
   if (run.task.is_job() && error.sqlstate == sqlstate::kBusy && !long_tasks_.is_alone(run.lane)) {
     reservations_.release(run.task);

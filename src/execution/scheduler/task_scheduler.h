@@ -52,7 +52,7 @@ class TaskScheduler {
   enum class Action {
     kInstall,           // Install the attempt before any other call, then call finish_task.
     kExecute,           // Execute another attempt.
-    kWaitForFollowers,  // Keep the attempt until get_wait_end, then call finish_attempt again.
+    kWaitForFollowers,  // Keep the attempt until get_wait_end, then call finish_attempt or fail_attempt.
     kStop,              // The task will start again later.
   };
 
@@ -105,6 +105,7 @@ class TaskScheduler {
   std::multimap<TimePoint, CommandQueue::Lane*> deferred_lanes_;
   std::map<CommandId, TimePoint> report_times_;  // Of record_preparations.
   Index last_short_index_;
+  TimePoint next_interrupt_scan_at_;
 
   size_t concurrency_ = options_.max_concurrency;
   uint64_t attempt_count_ = 0;

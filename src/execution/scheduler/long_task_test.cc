@@ -1,0 +1,96 @@
+// A long task stops only the writes to what it reads, and a task that waits for it can still be interrupted.
+#include <gtest/gtest.h>
+
+#include "execution/scheduler/task_scheduler.h"
+
+namespace quorate::execution {
+namespace {
+
+using Action = TaskScheduler::Action;
+using Resources = std::vector<Resource>;
+using std::chrono::seconds;
+
+constexpr Resource kRootPage = 10;
+constexpr Resource kOtherPage = 500;
+constexpr Resource kSlotPeriod = Resource{1} << 20;
+
+struct LongTaskTest : testing::Test {
+  TaskScheduler::Run start_command(uint64_t number, TimePoint deadline = TimePoint::max()) {
+    scheduler.submit({.id = {{1}, number},
+                      .connection_id = number,
+                      .deadline = deadline,
+                      .work = encode(Work(sql::Command{}))});
+    return scheduler.start_task(now).value();
+  }
+
+  TaskScheduler::Run start_long_command() {
+    TaskScheduler::Run run = start_command(1);
+    EXPECT_TRUE(scheduler.try_continue_long_attempt(run));
+    return run;
+  }
+
+  Action finish_attempt(TaskScheduler::Run& run, const Resources& read_set, const Resources& write_set,
+                        Duration execution_time = {}) {
+    return scheduler.finish_attempt(run,
+                                    {.read_set = read_set,
+                                     .write_set = write_set,
+                                     .is_valid = true,
+                                     .execution_time = execution_time,
+                                     .reusable_inputs = &reusable_inputs},
+                                    now);
+  }
+
+  ConflictTable conflicts{kKiB};
+  TaskScheduler scheduler{conflicts, {.max_queued_bytes = kMiB}};
+  ReusableInputs reusable_inputs;
+  TimePoint now = Clock::now();
+};
+
+TEST_F(LongTaskTest, ParkedTaskResumesAtItsDeadlineOrCancellation) {
+  TaskScheduler::Run long_run = start_long_command();
+  scheduler.fail_stale_attempt(long_run, Resources{kRootPage}, {});
+  for (const uint64_t number : {2, 3}) {
+    TaskScheduler::Run run = start_command(number, number == 2 ? now + seconds(1) : TimePoint::max());
+    ASSERT_EQ(finish_attempt(run, {kRootPage}, {kRootPage}), Action::kStop);
+  }
+  scheduler.tick(now, 0, 0);
+  EXPECT_FALSE(scheduler.start_task(now));
+  scheduler.tick(now += seconds(2), 0, 0);
+  EXPECT_EQ(scheduler.start_task(now).value().task.id.number, 2);
+  EXPECT_FALSE(scheduler.start_task(now));
+  scheduler.cancel({1}, 3);
+  scheduler.tick(now += seconds(1), 0, 0);
+  EXPECT_EQ(scheduler.start_task(now).value().task.id.number, 3);
+}
+
+TEST_F(LongTaskTest, ReservedResourcesHaveNoFalseConflictPastTheHistory) {
+  TaskScheduler::Run run = start_long_command();
+  const Resources read_set{kRootPage};
+  scheduler.fail_stale_attempt(run, read_set, {});
+  for (Index index{1}; index < Index{1000}; ++index)
+    conflicts.record_writes(Resources{kRootPage + kSlotPeriod}, {}, index);
+  EXPECT_FALSE(conflicts.has_write_after(read_set, {}));
+  conflicts.record_writes(read_set, {}, Index{1000});
+  EXPECT_TRUE(conflicts.has_write_after(read_set, Index{999}));
+}
+
+TEST_F(LongTaskTest, ReservationHidesNoEarlierWrite) {
+  TaskScheduler::Run run = start_long_command();
+  const Resources read_set{kRootPage};
+  conflicts.record_writes(read_set, {}, Index{1});
+  scheduler.fail_stale_attempt(run, read_set, {});
+  EXPECT_TRUE(conflicts.has_write_after(read_set, {}));
+}
+
+TEST_F(LongTaskTest, RepeatedlyStaleScanStopsOnlyTheWritersOfItsBtree) {
+  TaskScheduler::Run long_run = start_long_command();
+  for (Resource leaf_page = 20; leaf_page < 28; ++leaf_page)
+    scheduler.fail_stale_attempt(long_run, Resources{kSchemaResource, kRootPage, leaf_page}, {});
+  TaskScheduler::Run related_run = start_command(2);
+  EXPECT_EQ(finish_attempt(related_run, {kSchemaResource, kRootPage, 99}, {99}), Action::kStop);
+  TaskScheduler::Run unrelated_run = start_command(3);
+  EXPECT_EQ(finish_attempt(unrelated_run, {kSchemaResource, kOtherPage}, {kOtherPage}), Action::kInstall);
+}
+
+}  // namespace
+}  // namespace quorate::execution
