@@ -7,3 +7,4 @@
 - Cost: Above a `memory_limit` of 12 GiB, large writes get 53000 sooner.
 - Test: `test_large_writes_never_overflow_the_link_to_the_master` in `tests/cluster/test_stalled_requests.py`.
   It first forbade any overflow, and failed on a busy machine after an election: each term sends the writes again, and the one closure that discards the obsolete copies is intended. It now allows one for each new term, and none otherwise.
+  An independent tester (a model) showed that counting log lines was too weak, since they are rate-limited. It counts connections.

@@ -121,7 +121,7 @@ def test_node_that_is_behind_does_not_accept_a_replaced_password(start_cluster):
     process_id = cluster.get_process_id(follower)
     os.kill(process_id, signal.SIGSTOP)
     try:
-        for _ in range(10):
+        for _ in range(20):
             master.query(f"UPDATE totals SET amount = (SELECT count(*) FROM ({make_series(2_000_000)}) s)")
         master.query("ALTER USER clerk PASSWORD 'new'")
     finally:

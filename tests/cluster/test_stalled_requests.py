@@ -12,6 +12,7 @@ from support.disk_faults import DiskFaults
 from support.waiting import TIMEOUT_SCALE, wait_until
 
 THREE_NODES = ("a1", "b1", "c1")
+ESCALATION_CONNECTIONS = 'quorate_peer_connections_total(?=.*"escalation")'  # A pattern for get_metric.
 TIMEOUT_S = 40 * TIMEOUT_SCALE
 
 
@@ -95,7 +96,8 @@ def test_large_writes_never_overflow_the_link_to_the_master(start_cluster):
     master, node = cluster.wait_for_master_in("a"), cluster.get_node("b1")
     node.query("CREATE TABLE items (size INTEGER)")
     value = os.urandom(16 << 20)
-    first_term = node.get_status()["term"]
+    first_term, first_count = node.get_status()["term"], node.get_metric(ESCALATION_CONNECTIONS)
+    assert first_count > 0
 
     def send_write(connection):
         with connection, contextlib.suppress(psycopg.errors.InsufficientResources):
@@ -109,4 +111,4 @@ def test_large_writes_never_overflow_the_link_to_the_master(start_cluster):
     assert master.query("SELECT count(*) FROM items") == [(commit_count,)]
     assert commit_count > 0
     # A new term sends the writes again behind their obsolete copies, which closing the link discards.
-    assert node.read_log().count("exceeds the limits") <= node.get_status()["term"] - first_term
+    assert node.get_metric(ESCALATION_CONNECTIONS) - first_count <= node.get_status()["term"] - first_term
