@@ -117,8 +117,8 @@ void Resolver::compare_rows(Expression& comparison, const Scope& scope) {
     std::vector<Expression*> fields(rows.size());
     std::ranges::transform(rows, fields.begin(), [&](const auto& row) { return row[index]; });
     infer_field_types(comparison, fields);
-    if (const std::string range = format_local_time_range(comparison); !range.empty())
-      rewriter_.wrap_range(comparison.range, "(", range + ")");
+    const std::string range = format_local_time_range(comparison) + format_integer_range(comparison, scope);
+    if (!range.empty()) rewriter_.wrap_range(comparison.range, "(", range + ")");
     coercer_.unify_operands(fields, comparison.token_index);
     if (comparison.query == nullptr) order_untyped_parameters(comparison, fields);
   }

@@ -116,6 +116,10 @@ class Resolver {
   // text_resolver.cc
   void type_pattern(Expression& expression);
 
+  // integer_range.cc
+  // Returns conditions, each preceded by AND, that `comparison` implies for an integer column and a double.
+  std::string format_integer_range(const Expression& comparison, const Scope& scope);
+
   // local_time_range.cc
   // Returns conditions, each preceded by AND, that `comparison` implies and an index can serve.
   std::string format_local_time_range(const Expression& comparison);

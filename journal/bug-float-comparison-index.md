@@ -1,0 +1,10 @@
+# An integer column lost its index against a computed double
+
+- **Found by:** an independent tester of the SQL fixes (a model).
+- **Symptom:** `created > date_part('epoch', now()) - 3600` scanned the table, unlike in 2843095. The rows were right.
+- **Cause:** The column is rounded to a double, as in PostgreSQL, and that conversion hides its indexes.
+- **Fix:** In `WHERE` and `ON`, `integer_range.cc` adds a slightly wider range on the unconverted column. It uses only `min` and `max`, so stored
+  views need no new function. The first attempt also changed the predicate of `ON CONFLICT`, which then matched no partial index.
+- **Cost:** The double is computed up to five times.
+- **Open:** A double from a subquery, a `CASE`, a volatile call, an `IN` list, an array or `USING` still scans, as in PostgreSQL.
+- **Test:** `tests/drivers/test_implicit_conversions.py` for the plans, and `tests/drivers/agreement/float_comparisons.sql` for the rows.

@@ -1,0 +1,23 @@
+"""An integer column keeps its index against a double, and SQLite's date functions read CURRENT_TIME."""
+
+import pytest
+
+
+@pytest.mark.parametrize("condition", [
+    "amount = floor(5.5::float8)", "floor(5.5::float8) = amount", "amount < date_part('epoch', now()) - 3600",
+    "amount BETWEEN sqrt(16::float8) AND sqrt(36::float8)"])
+def test_index_serves_comparison_with_double(connection, unique_name, condition):
+    connection.execute(f"""
+        CREATE TABLE {unique_name} (name TEXT, amount BIGINT);
+        CREATE INDEX {unique_name}_index ON {unique_name} (amount);
+        INSERT INTO {unique_name} VALUES ('small', 5), ('large', 9007199254740993)""")
+    query = f"SELECT name FROM {unique_name} WHERE {condition}"
+    assert connection.execute(query).fetchall() == [("small",)]
+    assert connection.execute(f"EXPLAIN QUERY PLAN {query}").fetchall()[0][3].startswith("SEARCH")
+
+
+@pytest.mark.parametrize("zone", ["UTC", "America/New_York", "Asia/Kolkata"])
+def test_sqlite_date_function_reads_current_time(connection, zone):
+    connection.execute(f"SET TIME ZONE '{zone}'")
+    query = "SELECT strftime('%H:%M', CURRENT_TIME) = strftime('%H:%M', CURRENT_TIMESTAMP)"
+    assert connection.execute(query).fetchone() == (True,)
