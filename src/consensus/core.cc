@@ -351,6 +351,10 @@ void Core::set_page_read_wait(Duration wait) {
   components_->context.log_health.set_page_read_wait(wait);
 }
 
+void Core::report_slow_disk() {
+  components_->context.log_health.mark_slow(components_->context.now);
+}
+
 ReadId Core::request_read_index() {
   return components_->read_client.add_read();
 }

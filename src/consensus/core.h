@@ -57,6 +57,8 @@ class Core {
   void set_healthy(bool is_healthy);
   // Call every few milliseconds, with the age of the oldest unfinished read of a page by an execution.
   void set_page_read_wait(Duration wait);
+  // For kSlowDiskHoldPeriod, any voter with a fast disk is better placed.
+  void report_slow_disk();
 
   // Returns an ID, greater than all earlier ones, that a later ReadIndexReady covers. The core retries
   // across masters without limit, so the caller applies its own timeout.

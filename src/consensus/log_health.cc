@@ -18,7 +18,7 @@ void LogHealth::update(const LocalLog& log, TimePoint now) {
     // One stall alone does not make a disk slow.
     slow_time_ += is_slow_flush ? std::min(duration, kSlowDiskPeriod / 3) : -duration;
     slow_time_ = std::clamp(slow_time_, Duration(), kSlowDiskPeriod);
-    if (is_slow_flush && slow_time_ == kSlowDiskPeriod) slow_end_ = now + kSlowDiskHoldPeriod;
+    if (is_slow_flush && slow_time_ == kSlowDiskPeriod) mark_slow(now);
     flush_start_time_ = now;
   }
   // A flush of one large batch takes long. A queue of small ones is no excuse.
@@ -30,7 +30,7 @@ void LogHealth::update_page_reads(TimePoint now) {
   const Duration step = std::min(now - update_time_, kMaxTickStep);
   slow_read_time_ += page_read_wait_ > kSlowPageReadTime ? step : -step;
   slow_read_time_ = std::clamp(slow_read_time_, Duration(), kSlowDiskPeriod);
-  if (slow_read_time_ == kSlowDiskPeriod) slow_end_ = now + kSlowDiskHoldPeriod;
+  if (slow_read_time_ == kSlowDiskPeriod) mark_slow(now);
 }
 
 void LogHealth::update_backlog(const LocalLog& log, TimePoint now) {

@@ -12,6 +12,7 @@ class LogHealth {
   // Call after each group of inputs.
   void update(const LocalLog& log, TimePoint now);
   void set_page_read_wait(Duration wait) { page_read_wait_ = wait; }
+  void mark_slow(TimePoint now) { slow_end_ = now + kSlowDiskHoldPeriod; }
 
   // One flush or page read has taken longer than kFlushTimeout.
   bool is_hung() const { return is_hung_ || page_read_wait_ > kFlushTimeout; }

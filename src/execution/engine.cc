@@ -68,8 +68,9 @@ void Engine::mark_irreproducible(CommandId command) {
 }
 
 Duration Engine::get_longest_disk_wait() {
-  return std::max(
-      {replica_.get_checkpointer().get_disk_wait(), replayer_.get_longest_wait(), get_longest_read_wait()});
+  const bool needs_checkpoint = master_ || replica_.is_backlogged();
+  return std::max({needs_checkpoint ? replica_.get_checkpointer().get_disk_wait() : Duration{},
+                   replayer_.get_longest_wait(), get_longest_read_wait()});
 }
 
 Duration Engine::get_longest_read_wait() const {

@@ -64,7 +64,8 @@ class Engine {
   void set_quorum_time_ms(int64_t time_ms) { quorum_time_ms_ = time_ms; }
   Master* find_master() { return master_.get(); }
 
-  // The longest that a checkpoint or a master's worker has now been waiting for the disk.
+  // The longest that a worker or a checkpoint has now been waiting for the disk. A follower's checkpoint
+  // counts only once replay waits for it, since a quorum may need the follower's votes.
   Duration get_longest_disk_wait();
   // The longest that a worker has now been waiting for one read of a page.
   Duration get_longest_read_wait() const;

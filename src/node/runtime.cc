@@ -180,6 +180,8 @@ void Runtime::sample_status(TimePoint now) {
   admission.set_latency_floor(monitor_.estimate_latency_floor(consensus_->get_core()));
   admission.set_origin_count(
       std::ranges::count_if(consensus_->get_core().get_membership().members, &consensus::Member::is_voter));
+  if (!monitor_.is_healthy(now, engine_.get_replica().get_checkpointer().get_disk_wait()))
+    consensus_->use_core().report_slow_disk();
   consensus_->use_core().set_page_read_wait(engine_.get_longest_read_wait());
   consensus_->use_core().set_healthy(!storage::is_awaiting_repair() &&
                                      monitor_.is_healthy(now, engine_.get_longest_disk_wait()));
