@@ -117,9 +117,7 @@ void Core::Components::dispatch_any_term(NodeId from, Message& message) {
             peers.on_ping(from, ping);
             if (!ping.is_reply) recovery.on_ping(from);
           },
-          [&](StaleIncarnation& notice) {
-            context.merge_incarnation({context.self, notice.latest});
-          },
+          [&](StaleIncarnation& notice) { context.merge_incarnation({context.self, notice.latest}); },
           [&](RecoveryRequest&) { recovery.on_request(from, message.incarnation); },
           [&](RecoveryReply& reply) { recovery.on_reply(from, message.incarnation, std::move(reply)); },
           [&](FetchRequest& request) { fetch_server.on_request(from, std::move(request)); },

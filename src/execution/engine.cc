@@ -26,6 +26,7 @@ Engine::Engine(FileSystem& file_system, Options options)
 
 // The master uses the replica, whose apply thread uses `master_`.
 Engine::~Engine() {
+  if (master_call_.valid()) master_call_.wait();
   const std::lock_guard lock(master_mutex_);
   master_.reset();
 }
@@ -42,6 +43,27 @@ std::vector<Engine::Event> Engine::take_events() {
 void Engine::poll() {
   replayer_.poll();
   if (master_) master_->poll();
+}
+
+bool Engine::is_master_call_running() const {
+  return master_call_.valid() && master_call_.wait_for(Duration{}) != std::future_status::ready;
+}
+
+bool Engine::try_pause_master() {
+  if (!master_) return true;
+  if (!master_call_.valid()) master_call_ = std::async(std::launch::async, &Master::pause, master_.get());
+  if (is_master_call_running()) return false;
+  master_call_.get();
+  return true;
+}
+
+bool Engine::try_suspend() {
+  if (is_master_call_running()) return false;
+  if (master_call_.valid()) master_call_.get();
+  if (!master_) return replayer_.try_pause();
+  const std::lock_guard lock(master_mutex_);
+  master_call_ = std::async(std::launch::async, [master = std::move(master_)]() mutable { master.reset(); });
+  return false;
 }
 
 void Engine::discard_after(Index index) {

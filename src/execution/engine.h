@@ -1,5 +1,7 @@
 #pragma once
 
+#include <future>
+
 #include "base/mailbox.h"
 #include "execution/master/master.h"
 #include "execution/master/request_retention.h"
@@ -54,6 +56,11 @@ class Engine {
   std::vector<CommandId> list_slow_preparations() const { return replayer_.list_slow_preparations(); }
   // Ends any mastership, and drops what lies after `index`. Events from before may still be taken.
   void discard_after(Index index);
+  // Ends any mastership, and suspends replay until discard_after. Never waits: repeat it until it returns
+  // true. Then discard_after does not wait either.
+  bool try_suspend();
+  // Like Master::pause, but never waits: repeat it until it returns true, or call try_suspend.
+  bool try_pause_master();
 
   // Returns the master of `term`, and creates it paused if there is none. It may resume once the
   // replayer has installed the whole log.
@@ -71,6 +78,7 @@ class Engine {
   Duration get_longest_read_wait() const;
 
  private:
+  bool is_master_call_running() const;
   int64_t get_expiry_time_ms() const;
   void push_event(Event event);
   void report_applied(Index index, const std::vector<sql::PendingJobHeader>& pending_jobs);
@@ -86,6 +94,7 @@ class Engine {
   RequestReclaimer reclaimer_{replica_};
   const CrashHistory crashes_;
   Replayer replayer_;
+  std::future<void> master_call_;  // Pauses or destroys a master, and so waits for its threads.
 };
 
 }  // namespace quorate::execution

@@ -93,6 +93,12 @@ void WorkerPool::pause() {
   all_idle_.wait(lock, [&] { return idle_workers_.size() == workers_.size(); });
 }
 
+bool WorkerPool::try_pause() {
+  const std::lock_guard lock(mutex_);
+  is_paused_ = true;
+  return idle_workers_.size() == workers_.size();
+}
+
 void WorkerPool::resume() {
   is_paused_ = false;
   wake_workers();

@@ -51,6 +51,8 @@ class WorkerPool {
 
   // Waits until no task runs. A task should end early once is_paused.
   void pause();
+  // Like pause, but returns false instead of waiting.
+  bool try_pause();
   void resume();
   bool is_paused() const { return is_paused_.load(std::memory_order_relaxed); }
 

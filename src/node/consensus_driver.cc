@@ -19,7 +19,9 @@ using transport::Channel;
 
 // A node that does not vote shares a flush among the batches of this long.
 constexpr Duration kNonVoterFlushInterval = std::chrono::milliseconds(3);
-constexpr Duration kHungStateWriteDuration = std::chrono::seconds(1);
+// A node that holds the core's output for longer stops serving.
+constexpr Duration kHeldOutputTimeout = std::chrono::seconds(1);
+constexpr Duration kWorkerPollInterval = std::chrono::microseconds(200);
 
 consensus::Options make_core_options(const ClusterConfig& config, const NodeConfig& self) {
   std::random_device random;
@@ -35,6 +37,11 @@ consensus::Options make_core_options(const ClusterConfig& config, const NodeConf
 consensus::InitialState add_restart_state(consensus::InitialState state) {
   state.restart_state = take_restart_state();
   return state;
+}
+
+bool discards_execution(const consensus::Action& action) {
+  return std::holds_alternative<consensus::TruncateLog>(action) ||
+         std::holds_alternative<consensus::StopSequencer>(action);
 }
 
 }  // namespace
@@ -62,7 +69,7 @@ consensus::Core& ConsensusDriver::use_core() {
 // A message may truncate the log, so the core must not get one ahead of its held output.
 void ConsensusDriver::receive_message(NodeId peer, std::string_view message) {
   if (!held_output_) return use_core().step(peer, consensus::decode_message(message));
-  if (is_state_write_hung()) return report_connected(peer);  // Bounds the memory.
+  if (is_output_overdue()) return report_connected(peer);  // Bounds the memory.
   held_messages_.emplace_back(peer, consensus::decode_message(message));
 }
 
@@ -73,12 +80,13 @@ void ConsensusDriver::report_connected(NodeId peer) {
 
 TimePoint ConsensusDriver::process_output_if_due(TimePoint now) {
   for (const auto& [epoch, position] : flushes_.take_all()) use_core().on_flushed(epoch, position);
-  if (held_output_ && !release_held_output()) return TimePoint::max();
-  if (!has_input_ && now < core_.get_wake_time()) return core_.get_wake_time();
-  has_input_ = false;
-  core_.tick(Clock::now());
-  process_output();
-  return has_input_ ? now : core_.get_wake_time();
+  if (!held_output_ || release_held_output()) {
+    finish_pause_if_idle();
+    if (has_input_ || now >= core_.get_wake_time()) process_output();
+  }
+  if (held_output_) return now + (is_output_overdue() ? consensus::kTickInterval : kWorkerPollInterval);
+  if (has_input_) return now;
+  return is_pausing_ ? std::min(now + kWorkerPollInterval, core_.get_wake_time()) : core_.get_wake_time();
 }
 
 void ConsensusDriver::trim_log() {
@@ -106,14 +114,15 @@ void ConsensusDriver::prepare_restart() {
 }
 
 void ConsensusDriver::process_output() {
-  consensus::Output output = core_.take_output();
-  if (output.durable_state) return store_durable_state(std::move(output));
-  perform_output(output);
+  has_input_ = false;
+  held_at_ = Clock::now();
+  core_.tick(held_at_);
+  held_output_ = core_.take_output();
+  if (held_output_->durable_state) store_durable_state();
+  release_held_output();
 }
 
-void ConsensusDriver::store_durable_state(consensus::Output output) {
-  held_output_ = std::move(output);
-  held_at_ = Clock::now();
+void ConsensusDriver::store_durable_state() {
   is_state_stored_ = false;
   state_thread_ = start_thread("consensus_state", [this] {
     parts_.directory.write_consensus_state(*held_output_->durable_state);
@@ -123,30 +132,43 @@ void ConsensusDriver::store_durable_state(consensus::Output output) {
   });
 }
 
-// Returns false while the state is not stored.
+// Returns false while a part of the output must wait.
 bool ConsensusDriver::release_held_output() {
-  if (!is_state_stored_) {
-    if (is_state_write_hung()) parts_.writes.set_target(std::nullopt);
+  if (!is_state_stored_ || !perform_output(*held_output_)) {
+    if (is_output_overdue()) parts_.writes.set_target(std::nullopt);
     return false;
   }
-  perform_output(*std::exchange(held_output_, std::nullopt));
+  held_output_.reset();
   for (auto& [peer, message] : std::exchange(held_messages_, {})) use_core().step(peer, std::move(message));
   for (const NodeId peer : std::exchange(reconnected_peers_, {})) use_core().on_peer_connected(peer);
   return true;
 }
 
-bool ConsensusDriver::is_state_write_hung() const {
-  return held_output_ && Clock::now() - held_at_ > kHungStateWriteDuration;
+bool ConsensusDriver::is_output_overdue() const {
+  return held_output_ && Clock::now() - held_at_ > kHeldOutputTimeout;
 }
 
-void ConsensusDriver::perform_output(const consensus::Output& output) {
-  for (const auto& [peer, message] : output.messages) send_message(peer, message);
+// Returns false if an action must wait for a worker. `output` then has that action and the later ones.
+bool ConsensusDriver::perform_output(consensus::Output& output) {
+  for (const auto& [peer, message] : std::exchange(output.messages, {})) send_message(peer, message);
   update_vote_gate();
-  for (const consensus::Action& action : output.actions) {
-    std::visit([this](const auto& alternative) { perform_action(alternative); }, action);
+  for (auto action = output.actions.begin(); action != output.actions.end(); ++action) {
+    if (discards_execution(*action) && !parts_.engine.try_suspend()) {
+      output.actions.erase(output.actions.begin(), action);
+      return false;
+    }
+    std::visit([this](const auto& alternative) { perform_action(alternative); }, *action);
   }
   resume_master_if_ready();
   update_clients();
+  return true;
+}
+
+void ConsensusDriver::finish_pause_if_idle() {
+  if (!is_pausing_ || !parts_.engine.try_pause_master()) return;
+  is_pausing_ = false;
+  process_engine_events(parts_.engine.take_events());
+  use_core().on_sequencer_paused(master_term_);
 }
 
 void ConsensusDriver::send_message(NodeId peer, const consensus::Message& message) {
@@ -223,6 +245,7 @@ void ConsensusDriver::handle_event(const execution::Replayer::Refusal& refusal) 
 // The engine is quiet above `index` afterwards, so taking its events here leaves no stale one.
 void ConsensusDriver::discard_executed_after(Index index) {
   parts_.engine.discard_after(index);
+  is_pausing_ = false;
   resume_index_.reset();
   std::vector<execution::Engine::Event> events = parts_.engine.take_events();
   std::erase_if(events, [&](const execution::Engine::Event& event) {
@@ -294,9 +317,8 @@ void ConsensusDriver::perform_action(const consensus::StartSequencer& action) {
 
 void ConsensusDriver::perform_action(const consensus::PauseSequencer&) {
   resume_index_.reset();
-  if (execution::Master* master = parts_.engine.find_master()) master->pause();
-  process_engine_events(parts_.engine.take_events());
-  use_core().on_sequencer_paused(master_term_);
+  is_pausing_ = true;
+  finish_pause_if_idle();
 }
 
 void ConsensusDriver::perform_action(const consensus::StopSequencer& action) {

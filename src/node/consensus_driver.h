@@ -15,8 +15,9 @@
 namespace quorate::node {
 
 // Feeds the consensus core, and carries out its actions on the log, the engine, the peers and this
-// node's waiting clients. It runs on the network thread. While another thread stores a term or a vote, the
-// core's output and the peers' messages wait.
+// node's waiting clients. It runs on the network thread, and waits for no disk and no worker. While another
+// thread stores a term or a vote, or workers finish before a discard, it holds the rest of the core's output
+// and the peers' messages.
 class ConsensusDriver {
  public:
   struct Parts {
@@ -63,10 +64,11 @@ class ConsensusDriver {
 
  private:
   void process_output();
-  void store_durable_state(consensus::Output output);
+  void store_durable_state();
   bool release_held_output();
-  bool is_state_write_hung() const;
-  void perform_output(const consensus::Output& output);
+  bool is_output_overdue() const;
+  bool perform_output(consensus::Output& output);
+  void finish_pause_if_idle();
   void send_message(NodeId peer, const consensus::Message& message);
   void update_vote_gate();
   void update_clients();
@@ -101,17 +103,18 @@ class ConsensusDriver {
   LogPosition executed_;               // Its term is 0 from a truncation until the next batch has executed.
   Term master_term_;                   // Of the engine's Master, if it has one.
   std::optional<Index> resume_index_;  // The Master resumes once this index has executed.
+  bool is_pausing_ = false;            // The core awaits on_sequencer_paused.
   Term term_after_drop_;               // The last term that opened by dropping a refused command.
   Index trimmed_index_;
   // The master drops a removed node's writes, and this node may learn of that only with its return.
   bool must_resend_writes_ = false;
   bool needs_snapshot_ = false;  // The node is about to restart, so no write would get its outcome.
 
-  std::optional<consensus::Output> held_output_;  // Until its durable state is stored.
+  std::optional<consensus::Output> held_output_;  // The part that has not been performed.
   TimePoint held_at_;
   std::vector<std::pair<NodeId, consensus::Message>> held_messages_;
   std::set<NodeId> reconnected_peers_;  // Meanwhile. Also those whose messages were dropped.
-  std::atomic<bool> is_state_stored_ = false;
+  std::atomic<bool> is_state_stored_ = true;
   std::jthread state_thread_;
 };
 

@@ -112,3 +112,25 @@ def test_large_writes_never_overflow_the_link_to_the_master(start_cluster):
     assert commit_count > 0
     # A new term sends the writes again behind their obsolete copies, which closing the link discards.
     assert node.get_metric(ESCALATION_CONNECTIONS) - first_count <= node.get_status()["term"] - first_term
+
+
+def test_master_whose_page_reads_hang_resigns_and_answers_its_clients(deploy, tmp_path):
+    deployment = deploy(*THREE_NODES)
+    deployment.set_keys(preferred_master_site="a")
+    master, follower, _ = deployment.nodes
+    faults = DiskFaults(tmp_path / "faults")
+    deployment.start_nodes()
+    master.query("CREATE TABLE items (id INTEGER PRIMARY KEY, amount INTEGER, padding BYTEA)")
+    master.query("INSERT INTO items VALUES " + ", ".join(f"({key}, 0, zeroblob(3000))" for key in range(200)))
+    deployment.stop_node(master)  # Empties its page cache.
+    deployment.start_node(master, env=faults.environment)
+    wait_until(master.is_healthy, "a1 serves", TIMEOUT_S)
+    wait_until(lambda: master.get_status()["role"] == "master", "a1 is master", TIMEOUT_S)
+    with master.connect(options="-c statement_timeout=2000") as connection, follower.connect() as writer:
+        with faults.hang_calls("read", "*/database.sqlite"):
+            assert wait_for_sqlstate(writer, "UPDATE items SET amount = amount + 1 WHERE id = 100") is None
+            wait_until(lambda: master.get_status()["role"] != "master" and not master.is_healthy(),
+                       "a1 reports that it has resigned and cannot serve", TIMEOUT_S)
+            assert wait_for_sqlstate(connection, "DELETE FROM items") in ("57P03", "57014")
+    deployment.run_command("status", "--wait-seconds", 60)
+    assert master.query("SELECT count(*), sum(amount) FROM items") == [(200, 1)]

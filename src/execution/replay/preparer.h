@@ -29,6 +29,8 @@ class Preparer {
   std::unique_ptr<Attempt> take_valid_attempt(Preparation& preparation, const WorkerPool& calling_pool);
   // Destroys the attempts of all work whose own entry has not been matched, and stops all others.
   void cancel_all();
+  // Pauses until cancel_all. Returns whether that would now return without waiting.
+  bool try_pause() { return workers_.try_pause(); }
   // Call about every millisecond.
   void poll();
   // See Engine.

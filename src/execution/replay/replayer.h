@@ -42,6 +42,8 @@ class Replayer {
   void push(Batch batch);
   // Drops all batches after `index`, here and in the replica.
   void discard_after(Index index);
+  // Pauses until discard_after. Returns whether that would now return without waiting.
+  bool try_pause() { return workers_.try_pause() && preparer_.try_pause(); }
   // Call about every millisecond.
   void poll();
 
