@@ -6,6 +6,9 @@ namespace quorate::consensus {
 namespace {
 
 constexpr Duration kMaxTimerJitter = 20ms;
+// Candidates that do not reach each other have the same rank. After a split vote, their next starts must
+// differ by more than a round trip.
+constexpr Duration kMaxRetryJitter = 300ms;
 // Covers the better candidate's pre-vote and the arrival of its vote request.
 constexpr Duration kYieldPeriod = 150ms;
 // A vote waits for flushes, so on a slow disk it can outlast the timeout in every term. After this many terms
@@ -144,6 +147,7 @@ void Election::start_phase(Phase phase) {
     context_.enter_term(context_.durable.term + 1);
     context_.durable.voted_for = context_.self;
     ++masterless_term_count_;
+    timer_jitter_ = context_.get_random_duration(kMaxRetryJitter);
     yield_end_ = {};
     yielded_to_.clear();
   }
