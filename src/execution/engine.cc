@@ -80,6 +80,7 @@ Master& Engine::open_master(Term term) {
   master_ = std::make_unique<Master>(
       replica_, crashes_,
       Master::Options{term, origin_, irreproducible_commands_, [this] { return get_expiry_time_ms(); },
+                      [this] { return has_followers_.load(); },
                       [this](ExecutedBatch sealed) { push_event(Sealed{std::move(sealed)}); }});
   return *master_;
 }

@@ -69,6 +69,8 @@ class Engine {
   void mark_irreproducible(CommandId command);
   // Request IDs expire by the earlier of this time and the master's clock.
   void set_quorum_time_ms(int64_t time_ms) { quorum_time_ms_ = time_ms; }
+  // Whether the cluster has another member, for which a master must announce long tasks.
+  void set_has_followers(bool has_followers) { has_followers_ = has_followers; }
   Master* find_master() { return master_.get(); }
 
   // The longest that a worker or a checkpoint has now been waiting for the disk. A follower's checkpoint
@@ -87,6 +89,7 @@ class Engine {
   const OriginId origin_;
   Mailbox<Event> events_;
   std::atomic<int64_t> quorum_time_ms_ = 0;
+  std::atomic<bool> has_followers_ = true;
   std::mutex master_mutex_;  // The apply thread uses the next two.
   std::set<CommandId> irreproducible_commands_;
   std::unique_ptr<Master> master_;

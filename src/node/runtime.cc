@@ -175,6 +175,7 @@ void Runtime::sample_status(TimePoint now) {
                   writes_.get_tracker().has_master() && !is_stopping_, now);
   if (!consensus_) return;
   engine_.set_quorum_time_ms(static_cast<int64_t>(consensus_->get_core().get_quorum_time_ms()));
+  engine_.set_has_followers(consensus_->get_core().get_membership().members.size() > 1);
   gateway_.get_cluster_changes().advance_changes(consensus_->use_core(), now);
   Admission& admission = writes_.get_tracker().get_admission();
   admission.set_latency_floor(monitor_.estimate_latency_floor(consensus_->get_core()));

@@ -27,8 +27,9 @@ Master::Master(Replica& replica, const CrashHistory& crashes, Options options)
     : replica_(replica),
       crashes_(crashes),
       get_expiry_time_ms_(std::move(options.get_expiry_time_ms)),
-      scheduler_(replica.get_conflicts(), {get_memory_shares().master_queue_bytes, get_default_concurrency(),
-                                           std::move(options.irreproducible_commands)}),
+      scheduler_(replica.get_conflicts(),
+                 {get_memory_shares().master_queue_bytes, get_default_concurrency(),
+                  std::move(options.irreproducible_commands), std::move(options.has_followers)}),
       sequencer_(replica, options.term, options.origin, std::move(options.on_sealed)),
       workers_({.thread_name = "execute",
                 .max_thread_count = CommandQueue::kMaxRunningCount + 1,  // One can always seal.

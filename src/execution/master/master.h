@@ -23,6 +23,8 @@ class Master {
     std::set<CommandId> irreproducible_commands;
     // Request IDs from before this time may expire. Called on the workers.
     std::function<int64_t()> get_expiry_time_ms;
+    // See TaskScheduler.
+    std::function<bool()> has_followers;
     // See Sequencer.
     std::function<void(ExecutedBatch)> on_sealed;
   };

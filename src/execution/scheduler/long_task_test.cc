@@ -40,8 +40,10 @@ struct LongTaskTest : testing::Test {
                                     now);
   }
 
+  bool has_followers = true;
   ConflictTable conflicts{kKiB};
-  TaskScheduler scheduler{conflicts, {.max_queued_bytes = kMiB}};
+  TaskScheduler scheduler{conflicts,
+                          {.max_queued_bytes = kMiB, .has_followers = [this] { return has_followers; }}};
   ReusableInputs reusable_inputs;
   TimePoint now = Clock::now();
 };
@@ -61,6 +63,20 @@ TEST_F(LongTaskTest, ParkedTaskResumesAtItsDeadlineOrCancellation) {
   scheduler.cancel({1}, 3);
   scheduler.tick(now += seconds(1), 0, 0);
   EXPECT_EQ(scheduler.start_task(now).value().task.id.number, 3);
+}
+
+TEST_F(LongTaskTest, IdleMasterAnnouncesALongTask) {
+  TaskScheduler::Run run = start_long_command();
+  EXPECT_EQ(finish_attempt(run, {kRootPage}, {kRootPage}, seconds(1)), Action::kWaitForFollowers);
+  EXPECT_TRUE(run.must_announce);
+}
+
+TEST_F(LongTaskTest, MasterWithoutFollowersDoesNotWait) {
+  has_followers = false;
+  TaskScheduler::Run run = start_long_command();
+  TaskScheduler::Run short_run = start_command(2);
+  scheduler.finish_task(short_run, Index{1}, now);
+  EXPECT_EQ(finish_attempt(run, {kRootPage}, {kRootPage}, seconds(1)), Action::kInstall);
 }
 
 TEST_F(LongTaskTest, ReservedResourcesHaveNoFalseConflictPastTheHistory) {

@@ -21,6 +21,7 @@ constexpr uint64_t kAttemptsPerAdaptation = 256;
 constexpr Duration kInterruptScanInterval = milliseconds(20);
 
 constexpr Duration kMinAnnouncedExecutionTime = milliseconds(3);
+constexpr Duration kMinIdleAnnouncedExecutionTime = milliseconds(500);  // If no short task ran meanwhile.
 // Of the master's execution time, what followers get: without a report, and while one of them keeps
 // reporting.
 constexpr int kMinFollowerTimePercent = 125;
@@ -140,10 +141,13 @@ void TaskScheduler::reserve_after_conflict(Run& run, std::span<const Resource> r
   }
 }
 
-// An announcement doubles a task's latency, which only pays if there are short tasks to protect.
+// An announcement adds to a task's latency, which only pays if there are short tasks to protect. They may
+// also arrive while followers execute the task.
 bool TaskScheduler::should_announce(const Task& task, const AttemptOutcome& outcome) const {
-  return task.long_task && (task.long_task->inputs || (outcome.execution_time >= kMinAnnouncedExecutionTime &&
-                                                       last_short_index_ > outcome.snapshot_index));
+  if (!task.long_task) return false;
+  if (task.long_task->inputs) return true;
+  if (last_short_index_ > outcome.snapshot_index) return outcome.execution_time >= kMinAnnouncedExecutionTime;
+  return outcome.execution_time >= kMinIdleAnnouncedExecutionTime && options_.has_followers();
 }
 
 // Followers install in log order, so work that they first saw in its own entry would delay every later vote
@@ -162,7 +166,7 @@ TaskScheduler::Action TaskScheduler::prepare_followers(Run& run, const AttemptOu
   task.long_task->reusable_inputs = *outcome.reusable_inputs;
   task.long_task->execution_time = outcome.execution_time;
   const Action action = validate_attempt(run, outcome);
-  if (action == Action::kStop) return action;
+  if (action == Action::kStop || (action == Action::kInstall && !options_.has_followers())) return action;
   reservations_.reserve(task, outcome.read_set, outcome.snapshot_index);
   // After a conflict, followers execute it beside the next attempt.
   if (!is_announced || action == Action::kExecute) request_announcement(run, now);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <set>
 
 #include "execution/scheduler/long_task_limit.h"
@@ -21,6 +22,8 @@ class TaskScheduler {
     size_t max_concurrency = 1;
     // Commands that followers could not reproduce in an earlier term. They fail without running.
     std::set<CommandId> irreproducible_commands;
+    // Whether another node executes the log. Called for long tasks only.
+    std::function<bool()> has_followers = [] { return true; };
   };
 
   struct Run {
