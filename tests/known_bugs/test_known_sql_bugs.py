@@ -6,6 +6,7 @@ import psycopg
 import pytest
 
 from support.database_file import replace_stored_text
+from support.protocol import SYNC, Client, make_message, open_session_socket
 from support.sql import expect_sqlstate
 
 pytestmark = [pytest.mark.known_bug, pytest.mark.xfail(reason="known issue", strict=True)]
@@ -40,6 +41,15 @@ def test_setval_checks_the_range_of_the_sequence(connection, sequence):
 def test_array_in_brackets_is_refused(connection):
     with expect_sqlstate("22P02"):
         connection.execute("SELECT '[1,2]'::int[]")
+
+
+def test_cursor_that_is_never_fetched_fails_no_write(cluster, table):
+    parse = make_message(b"P", f"\0SELECT 1 / count(*) FROM {table}".encode() + bytes(3))
+    with open_session_socket(cluster.nodes[0].connection_string) as session_socket:
+        client = Client(session_socket)
+        client.run_simple_query(["BEGIN"])
+        client.send_packet(parse + make_message(b"B", b"cursor" + bytes(8)) + SYNC)
+        assert client.run_simple_query([f"DELETE FROM {table}"])[-1] == ("Z", b"T")
 
 
 def test_rename_passes_a_view_with_a_parenthesized_join(start_cluster):
