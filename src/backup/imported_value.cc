@@ -34,8 +34,10 @@ bool is_other_spelling(const Value& original, const Value& converted, const sql:
                sql::parse_datetime(std::get<std::string>(converted), Type::kTimestampTz);
   }
   if (type == Type::kNumeric) {
-    return sql::Decimal::convert_from_value(original).convert_to_value() ==
-           sql::Decimal::convert_from_value(converted).convert_to_value();
+    // Decimal would round a double to 15 digits, so it gets the shortest text that identifies the double.
+    const auto* real = std::get_if<double>(&original);
+    return sql::Decimal::convert_from_value(real != nullptr ? Value(fmt::to_string(*real)) : original) ==
+           sql::Decimal::convert_from_value(converted);
   }
   // A CHAR(n) is shown with its padding, and a JSONB in its normal form.
   if (text != nullptr && ((type == Type::kChar && declared.length > 0) || type == Type::kJsonb)) return true;

@@ -64,6 +64,13 @@ def test_definition_that_would_change_is_refused(tmp_path, script, expected_mess
     assert expected_message in import_script(tmp_path, script, expected_exit_code=1)
 
 
+@pytest.mark.parametrize("column_type, value", [("DECIMAL(18,2)", "12345678901234.56"),
+                                                ("NUMERIC", "1799476262.123456")])
+def test_number_that_would_be_rounded_is_refused(tmp_path, column_type, value):
+    script = f"CREATE TABLE t (amount {column_type}); INSERT INTO t VALUES ({value})"
+    assert "the value would change" in import_script(tmp_path, script, expected_exit_code=1)
+
+
 def test_database_file_of_a_node_is_refused(deploy, tmp_path):
     deployment = deploy()
     deployment.start_nodes()
