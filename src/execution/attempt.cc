@@ -15,6 +15,10 @@ sql::Execution execute_work(const Work& work, storage::PageTransaction& pages,
           [&](const RunJob& job) {
             return executor.execute_job(pages, environment, job.job_id, job.failure);
           },
+          [&](const RunEarlierJob& earlier) {
+            return executor.execute_job(pages, environment, earlier.job.job_id, earlier.job.failure,
+                                        /*is_from_earlier_release=*/true);
+          },
           [&](const ReserveSequence& reservation) {
             sql::Execution execution;
             execution.result.statements.emplace_back().values.emplace_back(

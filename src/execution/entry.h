@@ -30,6 +30,11 @@ struct RunJob {
   std::optional<Error> failure;  // Set if the master could not finish the call.
 };
 
+// A job that an earlier release ran. Only the conversion of its log makes one.
+struct RunEarlierJob {
+  RunJob job;
+};
+
 // Draws `count` consecutive values for interactive blocks. The result is the last of them.
 struct ReserveSequence {
   std::string name;
@@ -55,7 +60,8 @@ struct AdvanceRequestHorizon {
 };
 constexpr CommandId kRequestHorizonId{{}, std::numeric_limits<uint64_t>::max()};
 
-using Work = std::variant<sql::Command, RunJob, ReserveSequence, Reject, Announce, AdvanceRequestHorizon>;
+using Work = std::variant<sql::Command, RunJob, ReserveSequence, Reject, Announce, AdvanceRequestHorizon,
+                          RunEarlierJob>;
 
 // The decoding of a Work, in memory that the thread's previous one has left. Throws DecodeError.
 class DecodedWork {

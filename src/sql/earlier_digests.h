@@ -1,5 +1,6 @@
 // The digest of a schema change covers the translated text of every definition, which differs between
-// releases. So the log of an earlier release can only show whether such a command succeeded.
+// releases. So the log of an earlier release can only show whether such a command succeeded. That suffices
+// unless it calls a random or math function or nextval(), whose results may differ too.
 #pragma once
 
 #include <vector>

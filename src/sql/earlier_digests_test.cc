@@ -19,5 +19,20 @@ TEST(EarlierDigestsTest, ListHasTheDigestOfAFailureButNotThatOfTheSuccess) {
   EXPECT_THAT(list_failure_digests(success.result), testing::Not(testing::Contains(success.digest)));
 }
 
+TEST(EarlierDigestsTest, SchemaChangeThatCallsAChangedFunctionNeedsItsExactDigest) {
+  for (const auto& [expression, is_accepted] : {std::pair("upper('a')", true),
+                                                {"gen_random_uuid()", false},
+                                                {"nextval('t_id_seq')", false},
+                                                {"exp(0.3::float8)", false}}) {
+    const Execution execution = TestDatabase().execute(
+        {.user = "admin",
+         .statements = {{"CREATE TABLE t (id SERIAL PRIMARY KEY, a TEXT)"},
+                        {fmt::format("INSERT INTO t (a) VALUES ({}::text)", expression)}},
+         .user_generation = std::nullopt});
+    ASSERT_FALSE(execution.result.error) << expression;
+    EXPECT_EQ(execution.is_earlier_schema_change, is_accepted) << expression;
+  }
+}
+
 }  // namespace
 }  // namespace quorate::sql

@@ -111,7 +111,7 @@ void Executor::release_idle_sessions() {
   }
 }
 
-void Executor::set_in_use(bool Executor::* is_in_use, bool value) {
+void Executor::set_in_use(bool Executor::*is_in_use, bool value) {
   const std::lock_guard lock(use_mutex_);
   this->*is_in_use = value;
   was_used_ = true;
@@ -129,12 +129,12 @@ Execution Executor::execute_command(storage::PageTransaction& pages, Environment
 }
 
 Execution Executor::execute_job(storage::PageTransaction& pages, Environment& environment, int64_t job_id,
-                                const std::optional<Error>& failure) {
+                                const std::optional<Error>& failure, bool is_from_earlier_release) {
   set_in_use(&Executor::is_in_command_, true);
   const absl::Cleanup end_use = [&] { set_in_use(&Executor::is_in_command_, false); };
   Session& session = begin_transaction(unjournaled_session_, JournalMode::kOff, pages, environment);
   const absl::Cleanup end = [&] { session.end_transaction(); };
-  return call_session(session, &Session::execute_job, job_id, failure);
+  return call_session(session, &Session::execute_job, job_id, failure, is_from_earlier_release);
 }
 
 void Executor::begin_local(storage::PageTransaction& pages, Environment& environment) {

@@ -46,7 +46,7 @@ class Executor {
   // Calls a pending job's procedure and records the job as committed or failed. With `failure`, records
   // that error without the call. Has no effect if the job is not pending. The result holds no rows.
   Execution execute_job(storage::PageTransaction& pages, Environment& environment, int64_t job_id,
-                        const std::optional<Error>& failure);
+                        const std::optional<Error>& failure, bool is_from_earlier_release = false);
 
   // A local transaction serves a read or an interactive block. Its writes stay in the overlay of
   // `pages`, which like `environment` must stay alive until end_local. Its methods throw SqlException.
@@ -69,7 +69,7 @@ class Executor {
 
  private:
   // While `is_in_use` is set, release_idle_sessions leaves the sessions alone.
-  void set_in_use(bool Executor::* is_in_use, bool value);
+  void set_in_use(bool Executor::*is_in_use, bool value);
 
   std::mutex use_mutex_;  // Guards the three flags.
   bool is_in_command_ = false;

@@ -25,7 +25,7 @@ class Session {
   size_t get_max_working_memory_bytes() const { return max_working_memory_bytes_; }
 
   Execution execute_command(const Command& command);
-  Execution execute_job(int64_t job_id, const std::optional<Error>& failure);
+  Execution execute_job(int64_t job_id, const std::optional<Error>& failure, bool is_from_earlier_release);
 
   StatementDescription describe_local(const std::string& text, const std::vector<Type>& parameter_types);
   StatementResult read_local(const std::string& user, const Statement& statement);
@@ -49,6 +49,7 @@ class Session {
   void run_savepoint_statement(const ParsedStatement& parsed);
 
   void roll_back_pages();
+  bool has_called_changed_function() const;
   Execution finish_execution(CommandResult result);
 
   TransactionContext context_;
@@ -64,6 +65,7 @@ class Session {
   bool has_begun_local_block_ = false;
   std::vector<Savepoint> savepoints_;
   // A failed statement is not undone on its own, so nothing but ROLLBACK TO may follow it.
+  uint64_t initial_rounded_call_count_ = 0;
   bool has_failed_statement_ = false;
 };
 

@@ -57,17 +57,19 @@ sql::Command convert_command(const EarlierCommand<EarlierStatement>& earlier) {
 template <typename EarlierStatement>
 std::string convert_work(std::string_view encoded_work, bool is_announced) {
   using execution::Work;
-  return std::visit(Overloaded{[](const EarlierCommand<EarlierStatement>& command) {
-                                 return encode(Work(convert_command(command)));
-                               },
-                               [&](const execution::Announce& announcement) {
-                                 if (is_announced) throw DecodeError("an announcement announces another");
-                                 const std::string work =
-                                     convert_work<EarlierStatement>(announcement.work, /*is_announced=*/true);
-                                 return encode(Work(execution::Announce{announcement.id, work}));
-                               },
-                               [](const auto& work) { return encode(Work(work)); }},
-                    decode<EarlierWork<EarlierStatement>>(encoded_work));
+  return std::visit(
+      Overloaded{[](const EarlierCommand<EarlierStatement>& command) {
+                   return encode(Work(convert_command(command)));
+                 },
+                 [&](const execution::Announce& announcement) {
+                   if (is_announced) throw DecodeError("an announcement announces another");
+                   const std::string work =
+                       convert_work<EarlierStatement>(announcement.work, /*is_announced=*/true);
+                   return encode(Work(execution::Announce{announcement.id, work}));
+                 },
+                 [](const execution::RunJob& job) { return encode(Work(execution::RunEarlierJob{job})); },
+                 [](const auto& work) { return encode(Work(work)); }},
+      decode<EarlierWork<EarlierStatement>>(encoded_work));
 }
 
 }  // namespace

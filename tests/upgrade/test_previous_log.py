@@ -1,0 +1,59 @@
+"""The log of a crashed node of 2843095 is replayed with the rows that it acknowledged, or is refused."""
+
+import os
+from pathlib import Path
+
+import pytest
+
+from support.waiting import wait_until
+
+pytestmark = pytest.mark.skipif("QUORATE_PREVIOUS_BINARY" not in os.environ,
+                                reason="needs QUORATE_PREVIOUS_BINARY")
+
+QUERY = "SELECT * FROM accounts ORDER BY name"
+OLD_ACCOUNTS = "CREATE TABLE old_accounts (name TEXT); INSERT INTO old_accounts VALUES ('c'), ('a'), ('b')"
+DEFINITIONS = """CREATE TABLE accounts (id SERIAL PRIMARY KEY, name TEXT, code TEXT);
+    CREATE TABLE audit (id SERIAL PRIMARY KEY, name TEXT);
+    CREATE VIEW names AS SELECT upper(name) AS name FROM accounts;
+    CREATE TRIGGER log_account AFTER INSERT ON accounts BEGIN
+        INSERT INTO audit (name) VALUES (NEW.name); END"""
+
+
+def crash_previous_release(deploy, scripts):
+    """Returns the deployment, and the rows of QUERY before the crash."""
+    deployment = deploy()
+    deployment.start_nodes(Path(os.environ["QUORATE_PREVIOUS_BINARY"]))
+    [node] = deployment.nodes
+    for script in scripts:
+        node.query(script)
+    rows = wait_until(lambda: node.query(QUERY), "accounts has rows")
+    deployment.kill_node(node)
+    return deployment, rows
+
+
+@pytest.mark.parametrize("insertion", ["VALUES ('c'), ('a')", "SELECT name FROM old_accounts ORDER BY name"])
+def test_migration_with_serial_keys_is_replayed(deploy, insertion):
+    deployment, expected_rows = crash_previous_release(
+        deploy, [OLD_ACCOUNTS, f"BEGIN; {DEFINITIONS}; INSERT INTO accounts (name) {insertion}; COMMIT"])
+    deployment.start_nodes()
+    assert deployment.nodes[0].query(QUERY) == expected_rows
+
+
+@pytest.mark.parametrize("call", ["gen_random_uuid()", "nextval('accounts_id_seq')"])
+def test_migration_whose_rows_would_differ_is_refused(deploy, call):
+    insertion = f"INSERT INTO accounts (name, code) SELECT name, {call}::text FROM old_accounts ORDER BY name"
+    deployment, _ = crash_previous_release(
+        deploy, [OLD_ACCOUNTS, f"BEGIN; {DEFINITIONS}; {insertion}; COMMIT"])
+    [node] = deployment.nodes
+    assert deployment.start_node(node).wait(30) != 0
+    assert "cannot reproduce" in node.read_log()
+
+
+def test_job_that_enqueues_a_numeric_argument_is_replayed(deploy):
+    deployment, expected_rows = crash_previous_release(deploy, [
+        "CREATE TABLE accounts (name TEXT, amount NUMERIC(12,2))",
+        "CREATE PROCEDURE pay(amount NUMERIC(12,2)) AS $$ INSERT INTO accounts VALUES ('a', :amount); $$",
+        "CREATE PROCEDURE approve(amount NUMERIC(12,2)) AS $$ SELECT enqueue('pay', :amount); $$",
+        "SELECT enqueue('approve', 19.90)"])
+    deployment.start_nodes()
+    assert deployment.nodes[0].query(QUERY) == expected_rows
