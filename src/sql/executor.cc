@@ -111,7 +111,7 @@ void Executor::release_idle_sessions() {
   }
 }
 
-void Executor::set_in_use(bool Executor::*is_in_use, bool value) {
+void Executor::set_in_use(bool Executor::* is_in_use, bool value) {
   const std::lock_guard lock(use_mutex_);
   this->*is_in_use = value;
   was_used_ = true;

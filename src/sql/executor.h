@@ -69,7 +69,7 @@ class Executor {
 
  private:
   // While `is_in_use` is set, release_idle_sessions leaves the sessions alone.
-  void set_in_use(bool Executor::*is_in_use, bool value);
+  void set_in_use(bool Executor::* is_in_use, bool value);
 
   std::mutex use_mutex_;  // Guards the three flags.
   bool is_in_command_ = false;

@@ -73,6 +73,9 @@ std::optional<std::string> restore_call(std::string_view name, const Arguments& 
       {"match", "({} ~ {})"},       {"match_any_case", "({} ~* {})"}};
   if (name == "date" && arguments == Arguments{"now()"}) return "CURRENT_DATE";
   if (name == "current_user") return "current_user";
+  // With one argument, it would have PostgreSQL's meaning.
+  if (equals_ignoring_case(name, "json_each") && arguments.size() == 1)
+    return fmt::format("{}({}, '$')", name, arguments[0]);
   if (Token{.text = name}.is_any({"substr", "substring"})) return restore_substring(arguments);
   if (!consume_prefix(name, "quorate_")) return std::nullopt;
   if (arguments.size() == 2) {
