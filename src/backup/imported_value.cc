@@ -34,10 +34,13 @@ bool is_other_spelling(const Value& original, const Value& converted, const sql:
                sql::parse_datetime(std::get<std::string>(converted), Type::kTimestampTz);
   }
   if (type == Type::kNumeric) {
-    // Decimal would round a double to 15 digits, so it gets the shortest text that identifies the double.
+    const auto stored = sql::Decimal::convert_from_value(converted);
+    if (sql::Decimal::convert_from_value(original) != stored) return false;
     const auto* real = std::get_if<double>(&original);
-    return sql::Decimal::convert_from_value(real != nullptr ? Value(fmt::to_string(*real)) : original) ==
-           sql::Decimal::convert_from_value(converted);
+    if (real == nullptr) return true;
+    // That compared 15 digits. Later ones count as rounding error only if they are beyond the declared scale.
+    const auto exact = sql::Decimal::convert_from_value(fmt::to_string(*real));
+    return (declared.length > 0 ? exact.round_to_scale(declared.scale) : exact) == stored;
   }
   // A CHAR(n) is shown with its padding, and a JSONB in its normal form.
   if (text != nullptr && ((type == Type::kChar && declared.length > 0) || type == Type::kJsonb)) return true;
