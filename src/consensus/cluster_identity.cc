@@ -14,14 +14,20 @@ bool ClusterIdentity::admit_message(NodeId from, const Message& message) {
   }
   const bool is_first_refusal = std::exchange(other_ids[from], id) != id;
   if (can_become(id, own_id)) return true;
+  const bool is_from_master = std::holds_alternative<Heartbeat>(message.body);
+  if (!is_provisional(id)) {
+    context_.other_cluster_contact_time = context_.now;
+    context_.has_heard_other_master |= is_from_master;
+  }
 
   if (can_become(own_id, id)) {
     // A node with an intact disk and no final ID took part in the formation, and only missed the first
-    // commit.
+    // commit. If its log has another ID, that one may have committed, and the sender changed clusters.
+    const ClusterId logged_id = context_.log.get_memberships().get_latest().cluster_id;
     const bool is_founder =
-        !context_.durable.is_disk_suspect && context_.get_quorum().find_member(from) != nullptr;
-    const bool is_in_own_log = context_.log.get_memberships().get_latest().cluster_id == id;
-    const bool is_from_master = std::holds_alternative<Heartbeat>(message.body);
+        !context_.durable.is_disk_suspect && context_.get_quorum().find_member(from) != nullptr &&
+        (is_provisional(logged_id) || context_.now - start_time_ >= kLoggedClusterIdHoldPeriod);
+    const bool is_in_own_log = logged_id == id;
     if (is_prevailing(id) || is_founder || is_in_own_log || (is_from_master && is_vouched_for(id)))
       own_id = id;
     return own_id == id;

@@ -19,6 +19,7 @@ class ClusterIdentity {
   bool is_vouched_for(ClusterId id) const;
 
   Context& context_;
+  const TimePoint start_time_ = context_.now;
 };
 
 }  // namespace quorate::consensus

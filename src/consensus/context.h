@@ -68,6 +68,8 @@ struct Context {
   std::optional<Index> missing_index;             // An index that no peer's log could supply.
   bool is_fetching_snapshot = false;              // It needs one, and a peer can supply it.
   std::map<NodeId, ClusterId> other_cluster_ids;  // Of the peers whose last message had another ID.
+  TimePoint other_cluster_contact_time;           // Of the last message that had another, final ID.
+  bool has_heard_other_master = false;            // Such a message was a heartbeat.
 
   // A commit of this node that the cluster lacks. The node then only answers pings, and changes no data.
   std::optional<LogPosition> conflicting_commit;

@@ -54,7 +54,7 @@ RestartState Recovery::get_restart_state() const {
 // The sender takes this node for a member, so it may know a later membership than the log and the cluster
 // file.
 void Recovery::on_ping(NodeId from) {
-  if (context_.is_recovered || context_.conflicting_commit) return;
+  if ((context_.is_recovered && !has_lost_sole_voter()) || context_.conflicting_commit) return;
   if (std::ranges::count(peers_.get_peer_ids(), from) == 0) context_.send_message(from, RecoveryRequest{});
 }
 
@@ -76,6 +76,9 @@ void Recovery::on_request(NodeId from, Incarnation incarnation) {
 }
 
 void Recovery::on_reply(NodeId from, Incarnation incarnation, RecoveryReply reply) {
+  // Recovery takes its peers from the most recent log, and so dials the new address.
+  if (context_.is_recovered && reply.requester == context_.incarnation && has_sole_voter_moved(from, reply))
+    return restart();
   if (context_.is_recovered || reply.requester != context_.incarnation) return;
   context_.merge_incarnations(reply.incarnations);
   if (is_in_same_outage(reply)) {
@@ -84,6 +87,26 @@ void Recovery::on_reply(NodeId from, Incarnation incarnation, RecoveryReply repl
     recovered_peers_.insert(from);
   }
   responses_[from] = {incarnation, context_.now, std::move(reply)};
+}
+
+// Whether this node is a non-voter, and its cluster's only voter is silent.
+bool Recovery::has_lost_sole_voter() const {
+  const Quorum& quorum = context_.get_quorum();
+  return quorum.get_voters().size() == 1 && !quorum.has_voter(context_.self) &&
+         quorum.find_member(context_.self) != nullptr &&
+         !context_.has_heard_master_within(kMasterSilenceTimeout);
+}
+
+// Whether `reply` is from that voter, at another peer_address. See readdress_sole_voter.
+bool Recovery::has_sole_voter_moved(NodeId from, const RecoveryReply& reply) const {
+  if (!has_lost_sole_voter() || !reply.is_recovered || reply.memberships.empty()) return false;
+  const Quorum& quorum = context_.get_quorum();
+  const Member& voter = *quorum.find_member(*quorum.get_voters().begin());
+  const Membership& membership = reply.memberships.back();
+  return voter.id != from && membership.has_voter(from) &&
+         membership.find_member(from)->config.name == voter.config.name &&
+         membership.find_member(context_.self) != nullptr &&
+         is_more_recent(reply.log_end, context_.log.get_end());
 }
 
 void Recovery::restart() {
@@ -168,8 +191,9 @@ std::optional<std::string> Recovery::get_wait_reason() const {
   if (namesake == nullptr) return "it has not been added to the cluster";
   if (namesake->id != context_.self) {
     return fmt::format(
-        "the member {} has the peer_address {}, not {}; to change an address, remove the node and add it "
-        "again",
+        "the member {} has the peer_address {}, not {}; restore that address, or see \"Change peer "
+        "addresses\" in "
+        "docs/operations.md",
         namesake->config.name, format_address(namesake->config.peer_address),
         format_address(context_.options.get_own_config().peer_address));
   }
@@ -190,10 +214,18 @@ std::optional<std::string> Recovery::get_wait_reason() const {
     return fmt::format("a backup was restored on {}, but not on {}; run `quorate restore` for every node",
                        fmt::join(restored_names, ", "), fmt::join(empty_names, ", "));
   }
-  if (silent_names.empty() && has_heard_of_cluster()) {
-    return "a running cluster has this node as a member, but none of its nodes is in this node's cluster "
-           "file; "
-           "install the current cluster file, or stop that cluster to form a new one";
+  const auto is_listed_in_formed_cluster = [&](const auto& entry) {
+    return !is_provisional(entry.second) && membership.find_member(entry.first) != nullptr;
+  };
+  if (has_heard_of_cluster() && (silent_names.empty() || std::ranges::none_of(context_.other_cluster_ids,
+                                                                              is_listed_in_formed_cluster))) {
+    return fmt::format(
+        "{}a running cluster has this node as a member, but no node that made contact has its name and "
+        "peer_address in this node's cluster file; install the current cluster file, or stop that cluster{} "
+        "to "
+        "form a new one",
+        silent_names.empty() ? "" : fmt::format("it waits for {}; ", fmt::join(silent_names, ", ")),
+        context_.has_heard_other_master ? " and restart this node" : "");
   }
   if (silent_names.empty() && context_.has_member_marker && context_.durable.cluster_id == ClusterId()) {
     return "its data directory is empty, but has held a cluster's data; mount its disk or restore a backup, "
@@ -299,9 +331,12 @@ bool Recovery::has_lost_commits(NodeId id) const {
   return reply != nullptr && reply->has_lost_commits;
 }
 
-// Whether this node has no cluster ID, and a node of a formed cluster has contacted it.
+// Whether this node has no cluster ID, and a node of a formed cluster has contacted it. A master's contact
+// never expires, since its cluster may continue to commit behind a partition.
 bool Recovery::has_heard_of_cluster() const {
-  return context_.durable.cluster_id == ClusterId() &&
+  const bool is_contact_valid = context_.has_heard_other_master ||
+                                context_.now - context_.other_cluster_contact_time < kClusterContactTimeout;
+  return context_.durable.cluster_id == ClusterId() && is_contact_valid &&
          std::ranges::any_of(context_.other_cluster_ids,
                              [](const auto& entry) { return !is_provisional(entry.second); });
 }

@@ -50,6 +50,8 @@ class Recovery {
   std::optional<NodeId> find_most_recent_peer() const;
   LogPosition get_most_recent_end() const;
   bool has_lost_commits(NodeId id) const;
+  bool has_lost_sole_voter() const;
+  bool has_sole_voter_moved(NodeId from, const RecoveryReply& reply) const;
   bool has_heard_of_cluster() const;
   bool is_cluster_new() const;
   bool has_recovered_voter() const;

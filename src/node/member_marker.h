@@ -7,9 +7,9 @@
 
 namespace quorate::node {
 
-// An empty file in ClusterConfig::marker_directory, which records that a data directory has held a cluster's
-// data. It outlasts a missing mount, and so tells that from a first start. Its name depends on the
-// directory's path and the cluster's secret, so a change of either is a first start.
+// A file in ClusterConfig::marker_directory, which records that a data directory has held a cluster's
+// data, and on which file system. It outlasts a missing mount, and so tells that from a first start. Its name
+// depends on the directory's path and the cluster's secret, so a change of either is a first start.
 class MemberMarker {
  public:
   MemberMarker(const ClusterConfig& config, const std::string& node_name,
@@ -19,8 +19,13 @@ class MemberMarker {
   std::optional<std::filesystem::path> find_file() const;
   // Logs a warning if the file cannot be created.
   void create_file() const;
+  // Removes the file if the data directory exists, is empty, and is on the recorded file system, which rules
+  // out a missing mount. Must precede DataDirectory, which creates a missing directory and files in it.
+  // Logs a warning on failure.
+  void remove_file_if_wiped() const;
 
  private:
+  const std::filesystem::path data_directory_;
   std::vector<std::filesystem::path> paths_;  // For the secret, then for any accepted secret.
 };
 

@@ -4,6 +4,7 @@
 #include "execution/crash_guard.h"
 #include "node/environment_check.h"
 #include "node/failure_handler.h"
+#include "node/member_marker.h"
 #include "node/runtime.h"
 #include "node/upgrade/directory_upgrade.h"
 #include "storage/damage_state.h"
@@ -24,6 +25,7 @@ Node::Node(const ClusterConfig& config, const std::string& node_name,
     handle_failure(error);
   };
   try {
+    MemberMarker(config, node_name, data_directory).remove_file_if_wiped();
     directory_ = std::make_unique<DataDirectory>(get_posix_file_system(), data_directory, config.name,
                                                  config.get_node(node_name).name);
   } catch (const StorageError& error) {

@@ -6,7 +6,10 @@ import os
 import re
 import shutil
 import signal
+import tempfile
 import time
+
+import pytest
 
 from support.administration import reserve_port
 from support.waiting import wait_until
@@ -26,7 +29,11 @@ def test_nodes_without_their_disks_form_no_new_cluster(deploy):
     for node in deployment.nodes:
         deployment.kill_node(node)
         node.data_directory.rename(directory / f"{node.name}.disk")
-        node.data_directory.mkdir()
+    # The second start finds the directories that the first has created.
+    for node in deployment.nodes:
+        deployment.start_node(node)
+        wait_until(node.get_status, f"{node.name} answers")
+        deployment.kill_node(node)
     for node in deployment.nodes:
         deployment.start_node(node)
     for node in deployment.nodes:
@@ -56,6 +63,42 @@ def test_new_cluster_forms_once_the_marker_is_deleted(deploy):
     deployment.stop_node(node)
     marker.unlink()
     deployment.start_nodes()
+
+
+def test_emptied_directories_form_a_new_cluster(deploy):
+    deployment = deploy("a1", "b1", "c1")
+    deployment.start_nodes()
+    deployment.nodes[0].query("CREATE TABLE receipts (id INTEGER)")
+    directory = deployment.config_file.parent
+    wait_until(lambda: len(list(directory.glob("*.member"))) == 3, "every node has a marker")
+    for node in deployment.nodes:
+        deployment.kill_node(node)
+        shutil.rmtree(node.data_directory)
+        node.data_directory.mkdir()
+    (deployment.nodes[1].data_directory / "lost+found").mkdir()
+    deployment.start_node(deployment.nodes[0])
+    wait_for_reason(deployment.nodes[0], "it waits for b1, c1")
+    deployment.kill_node(deployment.nodes[0])
+    deployment.start_nodes()
+    deployment.nodes[0].query("CREATE TABLE receipts (id INTEGER)")
+
+
+def test_empty_directory_on_another_file_system_forms_no_new_cluster(deploy):
+    deployment = deploy()
+    [node] = deployment.nodes
+    deployment.start_nodes()
+    directory = deployment.config_file.parent
+    [marker] = wait_until(lambda: list(directory.glob("*.member")), "the node has a marker")
+    deployment.stop_node(node)
+    shutil.rmtree(node.data_directory)
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as mount_point:
+        if os.statvfs(mount_point).f_fsid == os.statvfs(marker).f_fsid:
+            pytest.skip("/dev/shm has the f_fsid of the test's directory")
+        node.data_directory.symlink_to(mount_point)
+        deployment.start_node(node)
+        wait_for_reason(node, "mount its disk")
+        deployment.kill_node(node)
+    assert marker.exists()
 
 
 def test_last_write_before_an_idle_period_raises_the_conflict_alarm(deploy):
@@ -134,6 +177,76 @@ def test_sole_voter_moves_to_another_address_and_grows(deploy):
     addition.nodes[0].query("INSERT INTO receipts VALUES (1)")
 
 
+def change_peer_addresses(deployment, names):
+    """Gives each node in `names` a new peer port in the cluster file."""
+    header, *tables = split_tables(deployment)
+    for index, node in enumerate(deployment.nodes):
+        if node.name in names:
+            line = f'peer_address = "127.0.0.1:{reserve_port(deployment)}"'
+            tables[index] = re.sub("peer_address = .*", line, tables[index])
+    deployment.config_file.write_text("".join([header, *tables]))
+
+
+def test_running_non_voter_follows_a_sole_voter_to_another_address(deploy):
+    deployment = deploy("a1", "a2")
+    voter, non_voter = deployment.nodes
+    text = re.sub("(allow_single_site|voter) = .*", "", deployment.config_file.read_text())
+    deployment.config_file.write_text(f"allow_single_site = true\n{text}\nvoter = false\n")
+    deployment.start_nodes()
+    non_voter.query("CREATE TABLE receipts (id INTEGER)")
+    deployment.stop_node(voter)
+    change_peer_addresses(deployment, ["a1"])
+    deployment.start_node(voter)
+    wait_until(voter.is_healthy, "a1 serves")
+    voter.query("INSERT INTO receipts VALUES (1)")
+    index = voter.get_status()["commit_index"]
+    wait_until(lambda: non_voter.get_status()["commit_index"] >= index and non_voter.is_healthy(),
+               "a2 follows")
+    non_voter.query("INSERT INTO receipts VALUES (2)")
+
+
+def test_all_peer_addresses_change_through_a_backup(deploy, tmp_path):
+    deployment = deploy("a1", "b1", "c1")
+    deployment.start_nodes()
+    deployment.nodes[0].query("CREATE TABLE receipts (id INTEGER); INSERT INTO receipts VALUES (1)")
+    for node in deployment.nodes:
+        deployment.stop_node(node)
+    change_peer_addresses(deployment, ["a1", "b1", "c1"])
+    for node in deployment.nodes:
+        deployment.start_node(node)
+        wait_for_reason(node, "Change peer addresses")
+        deployment.stop_node(node)
+    backup = tmp_path / "backup"
+    deployment.run_command("backup", "--node", "a1", "--data-dir", deployment.nodes[0].data_directory,
+                           "--output", backup)
+    for node in deployment.nodes:
+        shutil.rmtree(node.data_directory)
+        deployment.run_command("restore", "--input", backup, "--node", node.name,
+                               "--data-dir", node.data_directory)
+    deployment.start_nodes()
+    assert deployment.nodes[1].query("SELECT id FROM receipts") == [(1,)]
+
+
+def test_contact_from_a_node_without_a_master_expires(deploy):
+    deployment = deploy("a1", "b1")
+    wiped, survivor = deployment.nodes
+    deployment.start_nodes()
+    wiped.query("CREATE TABLE receipts (id INTEGER)")
+    for node in deployment.nodes:
+        deployment.kill_node(node)
+    deployment.start_node(survivor)
+    wait_for_reason(survivor, "it waits for a1")
+    shutil.rmtree(wiped.data_directory)
+    wiped.data_directory.mkdir()
+    text = "".join(split_tables(deployment)[:2])
+    deployment.config_file.write_text(text.replace("allow_single_site = false", "allow_single_site = true"))
+    deployment.start_node(wiped)
+    wait_for_reason(wiped, "stop that cluster to form a new one")
+    deployment.kill_node(survivor)
+    wait_until(wiped.is_healthy, "a1 forms a cluster")
+    wiped.query("CREATE TABLE receipts (id INTEGER)")
+
+
 def test_old_cluster_neither_stops_nor_captures_a_node_that_changed_clusters(deploy):
     """Both clusters have the same secret and node names, and share the host of c1."""
     old, new = deploy("a1", "b1", "c1"), deploy("a1", "b1", "c1")
@@ -160,6 +273,7 @@ def test_old_cluster_neither_stops_nor_captures_a_node_that_changed_clusters(dep
             stack.callback(os.kill, new.get_process_id(node), signal.SIGCONT)
         new.start_node(shared)
         wait_for_reason(shared, "it waits for a1, b1")
+        wait_for_reason(shared, "install the current cluster file")
         time.sleep(2)
     wait_until(shared.is_healthy, "c1 has joined")
     assert shared.query("SELECT id FROM only_in_new") == [(1,)]

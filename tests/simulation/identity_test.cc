@@ -153,6 +153,44 @@ TEST_F(IdentityTest, EmptyNodeWithTheFirstClusterFileFormsNoSecondCluster) {
   expect_convergence();
 }
 
+// The sender is a listed node that has joined another cluster.
+TEST_F(IdentityTest, FounderPrefersTheClusterIdOfItsOwnLog) {
+  cluster_.emplace(1, "a1 b1 c1");
+  get_network().should_drop = [](NodeId, NodeId, const Message& message) {
+    return !consensus::is_provisional(message.cluster_id) || message.committed.index > Index();
+  };
+  cluster_->start_processes("a1 b1 c1");
+  Node* founder = nullptr;
+  ASSERT_TRUE(cluster_->run_until(
+      [&] {
+        for (Node* node : cluster_->get_all_nodes()) {
+          if (node->has_recovered() && node->get_core().get_flushed_index() > Index() &&
+              consensus::is_provisional(node->get_core().get_cluster_id()))
+            founder = node;
+        }
+        return founder != nullptr;
+      },
+      5s));
+  const NodeId sender = get_node(founder == &get_node("a1") ? "b1" : "a1").get_id();
+  Message message{};
+  message.cluster_id = consensus::make_final_id({}, 12345);
+  message.body = consensus::Ping{};
+  founder->run_input([&](consensus::Core& core) { core.step(sender, message); });
+  ASSERT_NE(founder->get_core().get_cluster_id(), message.cluster_id);
+  get_network().should_drop = [](NodeId, NodeId, const Message&) { return false; };
+  expect_convergence();
+}
+
+TEST_F(IdentityTest, ContactFromAMasterDoesNotExpire) {
+  form_cluster("a1");
+  grow_cluster("b1 c1");
+  wipe_and_restart("a1");
+  cluster_->run_for(5s);
+  cluster_->kill_processes("b1 c1");
+  cluster_->run_for(2 * consensus::kClusterContactTimeout);
+  EXPECT_THAT(get_node("a1").get_core().get_wait_reason(), Optional(HasSubstr("restart this node")));
+}
+
 // Site a holds commits that sites b and c lack. Either side may have the higher term.
 TEST_F(IdentityTest, SideWithoutAQuorumYieldsAfterSeveralResumptions) {
   for (uint64_t seed = 1; seed <= 8; ++seed) {

@@ -230,7 +230,9 @@ UpgradeResult upgrade_directory(const ClusterConfig& config, const NodeConfig& s
     report_at = Clock::now() + kWaitReportInterval;
     spdlog::warn(
         "the data is from an earlier release; waiting for the other nodes to start this release, "
-        "to learn which checkpoint holds all commits. If they cannot start: {}",
+        "to learn which checkpoint holds all commits. Every peer_address must be the one that its node "
+        "joined "
+        "with. If they cannot start: {}",
         kRemedy);
   }
 }

@@ -1,0 +1,13 @@
+# The advice for changed peer addresses was missing, or could not be followed
+
+**Found by** an independent tester of the consensus fixes (a model).
+
+**Symptom.** After all addresses had changed, each node advised its removal, which needs a master. An empty node whose file had its peers' earlier addresses said only that it waits for them.
+
+**Cause.** A member is identified by its name and address. The hint about an outdated file required that no listed node be silent.
+
+**Fix.** Both wait reasons name a remedy, and operations.md has a procedure through a backup. The wait of an upgrade mentions addresses.
+
+**Cost.** Neither cluster resumes without the operator. To the empty node, its peers look exactly like an earlier cluster that still lists it, which it must not join.
+
+**Test.** `test_all_peer_addresses_change_through_a_backup`, `test_old_cluster_neither_stops_nor_captures_a_node_that_changed_clusters`.
