@@ -156,7 +156,7 @@ def test_archiver_follows_the_cluster_through_failures(deploy, tmp_path):
     assert restore_numbers(deploy, history, "--until-index", index) == 3
 
 
-def test_archiver_continues_after_the_log_was_trimmed(deploy, tmp_path):
+def test_archiver_continues_after_the_log_was_trimmed(deploy, tmp_path, capsys):
     deployment = deploy()
     deployment.config_file.write_text('log_retention = "1MiB"\n' + deployment.config_file.read_text())
     deployment.start_nodes()
@@ -170,5 +170,6 @@ def test_archiver_continues_after_the_log_was_trimmed(deploy, tmp_path):
     deployment.run_command("backup", "--output", tmp_path / "new")  # Its checkpoint trims the log.
     with deployment.run_archiver(archive, expected_exit_code=1):
         node.query("INSERT INTO numbers VALUES (1)")
+    assert "the archive has a gap; take a new backup" in capsys.readouterr().out  # run_archiver prints stderr.
     assert "has a gap" in get_refusal(deploy, SimpleNamespace(backup=tmp_path / "old", archive=archive))
     assert restore_numbers(deploy, SimpleNamespace(backup=tmp_path / "new", archive=archive)) == 1

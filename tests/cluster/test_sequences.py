@@ -52,7 +52,13 @@ def test_rollback_keeps_the_effect_of_setval(start_cluster):
         connection.execute("BEGIN; SELECT setval('t_id_seq', 100)")
         assert connection.execute("INSERT INTO t DEFAULT VALUES RETURNING id").fetchall() == [(101,)]
         connection.execute("ROLLBACK")
-        assert 101 < draw_value() < 200  # The follower has cached the values after 101.
+        values = [101, draw_value()]
+        assert 101 < values[1] < 200  # The follower has cached the values after 101.
+        connection.execute("BEGIN")
+        for _ in range(100):
+            values += [connection.execute("SELECT nextval('t_id_seq')").fetchone()[0], draw_value()]
+        connection.execute("COMMIT")
+        assert min(values) == 101 and len(set(values)) == len(values)
 
         connection.execute("BEGIN; SELECT setval('t_id_seq', 1, false); ROLLBACK")
         assert draw_value() == 1
