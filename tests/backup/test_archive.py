@@ -170,6 +170,6 @@ def test_archiver_continues_after_the_log_was_trimmed(deploy, tmp_path, capsys):
     deployment.run_command("backup", "--output", tmp_path / "new")  # Its checkpoint trims the log.
     with deployment.run_archiver(archive, expected_exit_code=1):
         node.query("INSERT INTO numbers VALUES (1)")
-    assert "the archive has a gap; take a new backup" in capsys.readouterr().out  # run_archiver prints stderr.
+    assert "the archive has a gap; take a new backup" in capsys.readouterr().out
     assert "has a gap" in get_refusal(deploy, SimpleNamespace(backup=tmp_path / "old", archive=archive))
     assert restore_numbers(deploy, SimpleNamespace(backup=tmp_path / "new", archive=archive)) == 1

@@ -85,9 +85,10 @@ class Deployment(contextlib.ExitStack):
         return process
 
     @contextlib.contextmanager
-    def run_archiver(self, directory: Path, expected_exit_code: int = 0) -> Iterator["subprocess.Popen[str]"]:
+    def run_archiver(self, directory: Path, expected_exit_code: int = 0,
+                     binary: Path = BINARY) -> Iterator["subprocess.Popen[str]"]:
         """Archives the log during the block, and up to its end."""
-        command = [str(BINARY), "archive", "--config", str(self.config_file), "--output", str(directory)]
+        command = [str(binary), "archive", "--config", str(self.config_file), "--output", str(directory)]
         with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
             try:
                 assert process.stderr is not None
