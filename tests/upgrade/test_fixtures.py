@@ -2,6 +2,7 @@
 
 import hashlib
 import os
+import re
 import shutil
 import subprocess
 import time
@@ -82,7 +83,9 @@ def test_cluster_stopped_at_different_indexes_opens_whole(fixture_cluster):
     deployment.start_nodes()
     assert "receiving a snapshot" in deployment.nodes[0].read_log()
     # Three logs have index 177, so it may have committed if another site's disks were rolled back.
-    assert "executing the earlier release's log from index 177 to 177" in deployment.nodes[-1].read_log()
+    logs = "".join(node.read_log() for node in deployment.nodes)
+    executed_ranges = re.findall(r"executing the earlier release's log from index (\d+ to \d+)", logs)
+    assert set(executed_ranges) == {"177 to 177"}
     assert not any("which never committed" in node.read_log() for node in deployment.nodes)
     check_upgrade_database(deployment.nodes[0], has_pending_job=True)
 

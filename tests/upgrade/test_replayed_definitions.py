@@ -7,6 +7,8 @@ from pathlib import Path
 import pytest
 
 from support.cluster import BINARY
+from support.upgrade_database import deploy_fixture_cluster
+from support.waiting import wait_until
 
 pytestmark = pytest.mark.skipif("QUORATE_PREVIOUS_BINARY" not in os.environ,
                                 reason="needs QUORATE_PREVIOUS_BINARY")
@@ -18,6 +20,38 @@ QUERY = "SELECT id FROM large_receipts"
 
 def get_previous_binary():
     return Path(os.environ["QUORATE_PREVIOUS_BINARY"])
+
+
+def wait_for_rows(nodes, query, expected_rows):
+    for node in nodes:
+        wait_until(lambda: node.is_healthy() and node.query(query) == expected_rows,
+                   f"{query} gives {expected_rows}")
+
+
+@pytest.mark.parametrize("has_later_write", [True, False])
+def test_replicas_with_different_checkpoints_get_the_same_definitions(tmp_path, has_later_write):
+    with deploy_fixture_cluster(tmp_path) as deployment:
+        deployment.start_nodes(get_previous_binary())
+        first = deployment.nodes[0]
+        for statement in (CREATE_TABLE, CREATE_VIEW, "INSERT INTO receipts VALUES (1, 20)"):
+            first.query(statement)
+        wait_for_rows(deployment.nodes, QUERY, [(1,)])
+        for node in deployment.nodes[::2]:
+            deployment.stop_node(node)  # Writes a checkpoint.
+            deployment.start_node(node, get_previous_binary())
+            wait_until(node.is_healthy, "the restarted node serves")
+        if has_later_write:
+            first.query("INSERT INTO receipts VALUES (2, 10)")
+            wait_for_rows(deployment.nodes, "SELECT count(*) FROM receipts", [(2,)])
+        for node in deployment.nodes:
+            deployment.kill_node(node)
+
+        deployment.start_nodes()
+        deployment.run_command("verify")
+        first.query("CREATE TABLE notes (note TEXT)")
+        wait_for_rows(deployment.nodes, QUERY, [(1,)])
+        wait_for_rows(deployment.nodes, "SELECT count(*) FROM receipts", [(1 + has_later_write,)])
+        assert not any("other effects" in node.read_log() for node in deployment.nodes)
 
 
 def test_archive_with_a_view_continues_across_the_upgrade(deploy, tmp_path):

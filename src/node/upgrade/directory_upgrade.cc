@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <set>
+
 #include "base/compression.h"
 #include "consensus/log_shape.h"
 #include "node/log_replay.h"
@@ -37,6 +39,25 @@ std::pair<NodeId, CheckpointMetadata> find_latest_checkpoint(const TailReports& 
   return {id, report.own_checkpoint};
 }
 
+// Returns the nodes that are to execute the log through `end`, or none if all that hold it have failed.
+//
+// A replayed definition gets this release's translation, while one in a checkpoint keeps its text. So only
+// nodes with the same checkpoint index reach the same state. Voters come first, because the other nodes would
+// not wait for a non-voter that is restarting.
+std::set<NodeId> select_folding_nodes(const consensus::Membership& membership, const TailReports& reports,
+                                      LogPosition end) {
+  std::map<std::pair<bool, Index>, std::set<NodeId>> nodes_by_rank;
+  for (const auto& entry : reports) {
+    const TailReport& report = entry.second;
+    if (report.history_end != end || report.has_failed_replay) continue;
+    const bool is_voter = std::ranges::any_of(membership.members, [&](const consensus::Member& member) {
+      return member.id == entry.first && member.is_voter();
+    });
+    nodes_by_rank[{is_voter, report.own_checkpoint.position.index}].insert(entry.first);
+  }
+  return nodes_by_rank.empty() ? std::set<NodeId>() : nodes_by_rank.rbegin()->second;
+}
+
 class DirectoryUpgrade {
  public:
   DirectoryUpgrade(const ClusterConfig& config, const NodeConfig& self, const DataDirectory& directory,
@@ -64,15 +85,15 @@ class DirectoryUpgrade {
     reports = collect_reports(latest);
     if (!may_have_committed(membership, reports)) {
       if (latest.position == checkpoint_.position) return upgrade_in_place();
-      if (!try_fold(latest.position) && !(is_source_upgraded && receive_snapshot(source_id, latest)))
-        return std::nullopt;
+      // A fold from this older checkpoint could give other definitions than the source has.
+      if (!is_source_upgraded || !receive_snapshot(source_id, latest)) return std::nullopt;
       truncate_tail(latest);
       return install_incoming_state();
     }
     if (is_source_upgraded || !have_all_voters_reported(membership, reports) ||
         find_latest_checkpoint(reports).first != source_id)
       return std::nullopt;
-    return commit_most_recent_log(reports);
+    return commit_most_recent_log(membership, reports);
   }
 
  private:
@@ -87,9 +108,10 @@ class DirectoryUpgrade {
     return UpgradeResult::kRestartRequired;
   }
 
-  // The most recent log of all holds every commit, and any master could commit the rest of it. The nodes that
-  // have it execute it, and the others wait for them.
-  std::optional<UpgradeResult> commit_most_recent_log(const TailReports& reports) {
+  // The most recent log of all holds every commit, and any master could commit the rest of it. The nodes of
+  // select_folding_nodes execute it, and the others wait for their snapshot.
+  std::optional<UpgradeResult> commit_most_recent_log(const consensus::Membership& checkpoint_membership,
+                                                      const TailReports& reports) {
     LogPosition end;
     for (const auto& [id, report] : reports) {
       if (consensus::is_more_recent(report.history_end, end)) end = report.history_end;
@@ -102,11 +124,9 @@ class DirectoryUpgrade {
       if (!have_all_voters_reported(membership, reports)) return std::nullopt;
     }
     if (end == checkpoint_.position) return upgrade_in_place();
-    if (try_fold(end)) return install_incoming_state();
-    if (std::ranges::any_of(reports, [&](const auto& entry) {
-          return entry.second.history_end == end && !entry.second.has_failed_replay;
-        }))
-      return std::nullopt;
+    const std::set<NodeId> folding_nodes = select_folding_nodes(checkpoint_membership, reports, end);
+    if (folding_nodes.contains(make_node_id(self_)) && try_fold(end)) return install_incoming_state();
+    if (!folding_nodes.empty()) return std::nullopt;
     if (reports.size() > 1) std::this_thread::sleep_for(kExitDelay);
     throw ConfigError(fmt::format(
         "this release cannot reproduce the earlier release's log up to index {}. {}", end.index, kRemedy));
