@@ -9,4 +9,8 @@
 **Fix.** If the cluster has another member, a task of 500 ms or more is always announced. Cost: it takes at least 2.25 execution times instead of about 2, and its text
 is in the log twice. A shorter task can still delay later writes by its execution time.
 
-**Tests.** `LongTaskTest.IdleMasterAnnouncesALongTask` and `LongTaskTest.MasterWithoutFollowersDoesNotWait`.
+**Tests.** `LongTaskTest.IdleMasterAnnouncesALongTask`, `IdleMasterWithoutFollowersDoesNotWait` and `BusyMasterWithoutFollowersAnnouncesALongTask`.
+
+**A sole node.** The first version of this fix also stopped a sole node from announcing a valid attempt while other commands commit. Two testers' scripts for parked jobs,
+which wait for `quorate_announcements_total` on a sole node, could then not run. A sole node now announces and waits in that case again, as in 2843095.
+Cost: it waits for 1.25 execution times although no follower needs them.

@@ -13,6 +13,12 @@ constexpr Duration kMaxPriorityDebt = std::chrono::milliseconds(2);
 constexpr Duration kMaxCredit = std::chrono::milliseconds(2);
 // Closed connections are never reported, so the set of job producers is emptied at this size.
 constexpr size_t kMaxJobProducerCount = 100'000;
+constexpr size_t kQueuedBytesPerReserveByte = 16;
+
+size_t get_task_class_index(const Task& task) {
+  return task.is_job() ? CommandQueue::kJobClassIndex
+                       : static_cast<size_t>(std::min(task.priority, Priority::kLow));
+}
 
 size_t get_task_bytes(const Task& task) {
   return task.is_job() ? 0 : sizeof task + task.work.size();
@@ -24,8 +30,17 @@ std::pair<OriginId, uint64_t> get_lane_key(const Task& task) {
 
 }  // namespace
 
+bool CommandQueue::has_room(const Task& command, size_t max_bytes) const {
+  if (queued_bytes_ <= max_bytes) return true;
+  const Class& target = classes_[get_task_class_index(command)];
+  const size_t used_bytes =
+      lanes_.contains(get_lane_key(command)) ? target.queued_bytes : target.current_task_bytes;
+  return used_bytes + get_task_bytes(command) <= max_bytes / kQueuedBytesPerReserveByte;
+}
+
 void CommandQueue::push(Task task) {
   queued_bytes_ += get_task_bytes(task);
+  classes_[get_task_class_index(task)].queued_bytes += get_task_bytes(task);
   ++task_count_;
   Lane& lane = lanes_[get_lane_key(task)];
   lane.tasks_.push_back(std::move(task));
@@ -58,6 +73,8 @@ CommandQueue::Lane* CommandQueue::pop() {
 
 void CommandQueue::finish(Lane& lane, Usage usage) {
   queued_bytes_ -= lane.current_task_bytes_;
+  classes_[lane.class_index_].queued_bytes -= lane.current_task_bytes_;
+  classes_[lane.class_index_].current_task_bytes -= lane.current_task_bytes_;
   --task_count_;
   const auto key = get_lane_key(lane.tasks_.front());
   lane.tasks_.pop_front();
@@ -125,15 +142,36 @@ void CommandQueue::set_backlog(uint64_t unapplied_entry_count, int64_t pending_j
 
 void CommandQueue::cancel(OriginId origin, uint64_t connection_id) {
   const auto found = lanes_.find({origin, connection_id});
-  if (found != lanes_.end()) found->second.cancelled_through_ = found->second.tasks_.back().id.number;
+  if (found == lanes_.end()) return;
+  found->second.cancelled_through_ = found->second.tasks_.back().id.number;
+  first_interruption_at_ = TimePoint::min();
+}
+
+void CommandQueue::resume_interrupted_tasks(TimePoint now) {
+  if (now < first_interruption_at_) return;
+  first_interruption_at_ = TimePoint::max();
+  for (Class& target : classes_) {
+    const auto try_resume = [&](Lane* lane) {
+      if (!lane->is_interrupted(now)) {
+        first_interruption_at_ = std::min(first_interruption_at_, lane->current_task_->deadline);
+        return false;
+      }
+      target.ready_lanes[static_cast<size_t>(ProducerKind::kNone)].push_back(lane->current_task_->id.origin,
+                                                                             *lane);
+      return true;
+    };
+    for (const ProducerKind kind : {ProducerKind::kSmall, ProducerKind::kBulk})
+      target.ready_lanes[static_cast<size_t>(kind)].remove_if(try_resume);
+  }
+  update_ready_count();
 }
 
 void CommandQueue::start_current_task(Lane& lane) {
   Task& task = lane.tasks_.front();
   lane.current_task_ = &task;
   lane.current_task_bytes_ = get_task_bytes(task);
-  lane.class_index_ =
-      task.is_job() ? kJobClassIndex : static_cast<size_t>(std::min(task.priority, Priority::kLow));
+  lane.class_index_ = get_task_class_index(task);
+  classes_[lane.class_index_].current_task_bytes += lane.current_task_bytes_;
   const auto producer =
       job_producers_.empty() ? job_producers_.end() : job_producers_.find(get_lane_key(task));
   lane.producer_kind_ = producer == job_producers_.end() ? ProducerKind::kNone : producer->second;
@@ -146,6 +184,10 @@ void CommandQueue::make_ready(Lane& lane, Turn turn) {
   if (target.ready_count++ == 0) target.virtual_time = std::max(target.virtual_time, virtual_time_);
   const OriginId origin = lane.current_task_->id.origin;
   if (turn == Turn::kLast) {
+    if (lane.producer_kind_ != ProducerKind::kNone) {
+      first_interruption_at_ = std::min(
+          first_interruption_at_, lane.is_cancelled() ? TimePoint::min() : lane.current_task_->deadline);
+    }
     return target.ready_lanes[static_cast<size_t>(lane.producer_kind_)].push_back(origin, lane);
   }
   // Other parked lanes wait for this one, so no debt may delay it.

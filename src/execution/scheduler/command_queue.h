@@ -17,8 +17,8 @@ namespace quorate::execution {
 // The master's waiting commands and jobs. A connection's tasks form a lane and run one at a time, in
 // order. The priorities and the jobs are classes of lanes, which share the execution time by weight. Within a
 // class, origins take turns, and so do an origin's lanes. Lanes that add to an excessive job backlog also
-// wait for JobThrottle. Every operation takes constant time. Not thread-safe, except that the worker of a
-// lane may read its current task and is_cancelled.
+// wait for JobThrottle. Each operation on a lane takes constant time. Not thread-safe, except that the worker
+// of a lane may read its current task and is_cancelled.
 class CommandQueue {
  public:
   class Lane;
@@ -37,6 +37,10 @@ class CommandQueue {
     int64_t pending_job_delta = 0;
   };
 
+  // Whether a queue that is full past `max_bytes` may take the command. So that a few connections cannot get
+  // all others refused, each priority has two reserves past that: for any command, and for a connection's
+  // first.
+  bool has_room(const Task& command, size_t max_bytes) const;
   void push(Task task);
   // Returns a lane whose current task the caller must run, or null. The caller then passes the lane to
   // finish, requeue, throttle or park.
@@ -57,6 +61,9 @@ class CommandQueue {
 
   // Marks the tasks that the connection has pushed so far as cancelled.
   void cancel(OriginId origin, uint64_t connection_id);
+  // Exempts the tasks that are cancelled or past their deadline from JobThrottle, so that they can fail. If
+  // there may be one, it visits all lanes that are subject to JobThrottle.
+  void resume_interrupted_tasks(TimePoint now);
 
   // Lanes that could run now.
   size_t get_ready_count() const { return ready_count_; }
@@ -94,7 +101,9 @@ class CommandQueue {
     size_t unparked_count = 0;  // Of the ready lanes.
     size_t running_count = 0;
     size_t parked_count = 0;
-    Duration virtual_time{};  // Execution time divided by weight.
+    size_t queued_bytes = 0;
+    size_t current_task_bytes = 0;  // Of its lanes.
+    Duration virtual_time{};        // Execution time divided by weight.
   };
 
   void start_current_task(Lane& lane);
@@ -112,6 +121,9 @@ class CommandQueue {
   // Connections whose last command added to an excessive job backlog. Their next one probably does too, so it
   // waits before it runs, and need not run twice.
   absl::flat_hash_map<std::pair<OriginId, uint64_t>, ProducerKind> job_producers_;
+
+  // No ready lane that is subject to JobThrottle is interrupted before this time.
+  TimePoint first_interruption_at_ = TimePoint::max();
 
   size_t ready_count_ = 0;
   size_t task_count_ = 0;

@@ -91,5 +91,28 @@ TEST_F(JobProgressTest, ParkedJobsNeitherFillTheQueueNorThrottleCommands) {
   for (int job = 0; job < 10; ++job) EXPECT_TRUE(scheduler.start_task(now).value().task.is_job());
 }
 
+TEST_F(JobProgressTest, ThrottledCommandResumesAtItsDeadlineOrCancellation) {
+  const auto advance_time = [&](Duration duration) {
+    scheduler.tick(now += duration, 0, 2 * limits::kJobBacklogLimitCount);
+  };
+  advance_time({});
+  for (uint64_t number = 1; number <= 4; ++number) {
+    scheduler.submit({.id = {{1}, number}, .connection_id = number, .deadline = now + seconds(number)});
+    TaskScheduler::Run run = scheduler.start_task(now).value();
+    ASSERT_EQ(scheduler.finish_attempt(run, {.is_valid = true, .pending_job_delta = 1}, now),
+              number == 1 ? Action::kInstall : Action::kStop);
+    if (number == 1) scheduler.finish_task(run, Index{1}, now);
+  }
+  advance_time(seconds(1));
+  for (const uint64_t number : {2, 3}) {
+    EXPECT_FALSE(scheduler.start_task(now));
+    advance_time(seconds(1));
+    EXPECT_EQ(scheduler.start_task(now).value().task.id.number, number);
+  }
+  scheduler.cancel({1}, 4);
+  advance_time(std::chrono::milliseconds(100));
+  EXPECT_EQ(scheduler.start_task(now).value().task.id.number, 4);
+}
+
 }  // namespace
 }  // namespace quorate::execution

@@ -29,6 +29,12 @@ class LaneRotation {
     return lane;
   }
 
+  // Removes the lanes for which `should_remove`, called once for each Lane*, returns true.
+  template <typename Predicate>
+  void remove_if(Predicate should_remove) {
+    for (OriginQueue& queue : origins_) size_ -= std::erase_if(queue.lanes, should_remove);
+  }
+
  private:
   struct OriginQueue {
     OriginId origin;

@@ -71,12 +71,19 @@ TEST_F(LongTaskTest, IdleMasterAnnouncesALongTask) {
   EXPECT_TRUE(run.must_announce);
 }
 
-TEST_F(LongTaskTest, MasterWithoutFollowersDoesNotWait) {
+TEST_F(LongTaskTest, IdleMasterWithoutFollowersDoesNotWait) {
+  has_followers = false;
+  TaskScheduler::Run run = start_long_command();
+  EXPECT_EQ(finish_attempt(run, {kRootPage}, {kRootPage}, seconds(1)), Action::kInstall);
+}
+
+TEST_F(LongTaskTest, BusyMasterWithoutFollowersAnnouncesALongTask) {
   has_followers = false;
   TaskScheduler::Run run = start_long_command();
   TaskScheduler::Run short_run = start_command(2);
   scheduler.finish_task(short_run, Index{1}, now);
-  EXPECT_EQ(finish_attempt(run, {kRootPage}, {kRootPage}, seconds(1)), Action::kInstall);
+  EXPECT_EQ(finish_attempt(run, {kRootPage}, {kRootPage}, seconds(1)), Action::kWaitForFollowers);
+  EXPECT_TRUE(run.must_announce);
 }
 
 TEST_F(LongTaskTest, ReservedResourcesHaveNoFalseConflictPastTheHistory) {

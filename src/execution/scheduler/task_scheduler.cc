@@ -60,7 +60,7 @@ void TaskScheduler::submit(Task task) {
   if (options_.irreproducible_commands.contains(task.id)) {
     task.replace_with_failure({sqlstate::kInternalError, "the other nodes could not reproduce the command"});
     if (task.is_job()) options_.irreproducible_commands.erase(task.id);  // `retry_job` keeps the ID.
-  } else if (!task.is_job() && queue_.get_queued_bytes() > options_.max_queued_bytes) {
+  } else if (!task.is_job() && !queue_.has_room(task, options_.max_queued_bytes)) {
     task.replace_with_failure({sqlstate::kBusy, "the master's queue is full", "retry_after_ms=500"});
   }
   queue_.push(std::move(task));
@@ -78,6 +78,7 @@ void TaskScheduler::tick(TimePoint now, uint64_t unapplied_entry_count, int64_t 
   long_tasks_.resume_jobs();
   if (now < next_interrupt_scan_at_) return;
   next_interrupt_scan_at_ = now + kInterruptScanInterval;
+  queue_.resume_interrupted_tasks(now);
   long_tasks_.resume_interrupted_tasks(now);
   reservations_.resume_interrupted_tasks(now);
 }
@@ -166,7 +167,7 @@ TaskScheduler::Action TaskScheduler::prepare_followers(Run& run, const AttemptOu
   task.long_task->reusable_inputs = *outcome.reusable_inputs;
   task.long_task->execution_time = outcome.execution_time;
   const Action action = validate_attempt(run, outcome);
-  if (action == Action::kStop || (action == Action::kInstall && !options_.has_followers())) return action;
+  if (action == Action::kStop) return action;
   reservations_.reserve(task, outcome.read_set, outcome.snapshot_index);
   // After a conflict, followers execute it beside the next attempt.
   if (!is_announced || action == Action::kExecute) request_announcement(run, now);
