@@ -8,7 +8,6 @@
   names each command that differs. A copy that may lack a write exits with 1.
 - Rejected: logging each entry's effects, which would add every changed row to the log and to the links between sites. Accepting differences
   without an operator would silently change acknowledged results.
-- Cost: A salvaged command keeps its new effects, and one that asks for inputs that the log lacks is omitted. `pending_job_count` is off
-  afterwards if such a command queued other jobs than on its master.
+- Cost: A salvaged command keeps its new effects, and one that asks for inputs that the log lacks is omitted.
 - Test: `tests/cluster/test_irreproducible_entry.py`. `src/sql/cold_replay_test.cc` searches for further triggers: it finds the stale
   row violation when that is put back, and found nothing in 316 other logs.

@@ -3,6 +3,6 @@
 - Found by: the developer who merged the fixes of name binding (a model).
 - Symptom: A crashed directory of 2843095 whose log held `CREATE TRIGGER` was refused by the upgrade. An archive would have been too.
 - Cause: The digest of a schema change covers the translated text of every definition, and the translator now emits other names.
-- Fix: In an upgrade or restore, such a command is accepted if it succeeds, unless the logged digest is one that a failure would have given. Without that test, a `DROP TABLE` that the earlier release had refused could take effect. Keeping the earlier translator was rejected, since every later correction would need a second path.
-- Cost: The rows that such a command changes are not compared. So it must not call a changed function: see bug-migrated-rows-in-earlier-log.md. Those of all other commands are.
+- Fix: A view or trigger from that log gets the spelling of 2843095. If the text still differs, a command of only definitions is accepted if it succeeds, unless the logged digest is one that a failure would have given. Without that test, a `DROP TABLE` that the earlier release had refused could take effect.
+- Cost: Six places of the translator have a second path. See bug-migrated-rows-in-earlier-log.md.
 - Test: `test_log_with_schema_changes_is_replayed` in `tests/upgrade/test_payload_version_3.py`; `src/sql/earlier_digests_test.cc`.

@@ -52,8 +52,11 @@ Attempt::Attempt(storage::PageStore& page_store, const Work& work, EntryEnvironm
     records.request_horizon_ms = advance->time_ms;
   result = std::move(execution.result);
   std::copy_n(execution.digest.begin(), digest.size(), digest.begin());
-  if (execution.is_earlier_schema_change && !result.error)
+  if (const auto* command = std::get_if<sql::Command>(&work); execution.is_earlier_schema_change &&
+                                                              !result.error && command != nullptr &&
+                                                              sql::has_only_definitions(*command)) {
     failure_digests = sql::list_failure_digests(result);
+  }
 
   // A freed page needs no entry: every path to it goes through a written page.
   for (const storage::PageWrite& write : pages.written) write_set.push_back(write.number);

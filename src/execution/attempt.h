@@ -20,7 +20,7 @@ struct Attempt {
   Attempt(const Attempt&) = delete;
   ~Attempt();
 
-  // Whether the work is a schema change that has succeeded both here and in the earlier release that logged
+  // Whether the work has only definitions, and has succeeded both here and in the earlier release that logged
   // it.
   bool repeats_earlier_schema_change(const ShortDigest& logged_digest) const;
 
@@ -33,7 +33,7 @@ struct Attempt {
   RecordChanges records;
   sql::CommandResult result;
   ShortDigest digest{};
-  // Set if the work is a schema change of an earlier release, and has succeeded. See sql/earlier_digests.h.
+  // Set if the work has only definitions of an earlier release, and has succeeded. See earlier_digests.h.
   std::vector<sql::Digest> failure_digests;
 };
 

@@ -1,6 +1,8 @@
 #include "sql/earlier_digests.h"
 
+#include "dialect/syntax/table_names.h"
 #include "sql/hasher.h"
+#include "sql/schema/schema_change.h"
 
 namespace quorate::sql {
 namespace {
@@ -16,7 +18,27 @@ constexpr std::string_view kSqlstates[] = {
     "42P08", "42P10", "42P16", "42P17", "42P18", "42P19", "42P20", "54000", "55000", "55P02", "P0001",
     "XX000", "XX001", "XX002", "28000"};
 
+bool is_definition(const Statement& statement) {
+  const StatementPlan plan(statement.text, statement.parameter_types);
+  using enum StatementKind;
+  const ParsedStatement& parsed = plan.get_parsed();
+  if (std::ranges::count(std::array{kRead, kWrite, kCall, kCopyFrom, kCopyTo}, parsed.kind) != 0)
+    return false;
+  // The existing rows take the default of an added column.
+  const auto is_default = [](const Token& token, const Token&) { return token.is("DEFAULT"); };
+  return !is_create_table_as(plan) &&
+         (parsed.verb != "ALTER TABLE" || !has_token(statement.text, is_default));
+}
+
 }  // namespace
+
+bool has_only_definitions(const Command& command) {
+  try {
+    return std::ranges::all_of(command.statements, is_definition);
+  } catch (const SqlException&) {
+    return false;  // A block can recover from a syntax error.
+  }
+}
 
 std::vector<Digest> list_failure_digests(const CommandResult& result) {
   std::vector<Digest> digests;

@@ -1,6 +1,6 @@
-// The digest of a schema change covers the translated text of every definition, which differs between
-// releases. So the log of an earlier release can only show whether such a command succeeded. That suffices
-// unless it calls a random or math function or nextval(), whose results may differ too.
+// The digest of an earlier release's schema change covers the translated text of every definition. The
+// translator repeats that text, except for the rare expressions whose translation it has corrected. After one
+// of those, the log can only show whether a schema change succeeded, which suffices if it computes no rows.
 #pragma once
 
 #include <vector>
@@ -8,6 +8,9 @@
 #include "dialect/command.h"
 
 namespace quorate::sql {
+
+// Whether no statement of `command` can read or compute the values of a row.
+bool has_only_definitions(const Command& command);
 
 // Returns each digest that the command would have if it had failed, after some of the results in `result`.
 std::vector<Digest> list_failure_digests(const CommandResult& result);

@@ -19,18 +19,17 @@ TEST(EarlierDigestsTest, ListHasTheDigestOfAFailureButNotThatOfTheSuccess) {
   EXPECT_THAT(list_failure_digests(success.result), testing::Not(testing::Contains(success.digest)));
 }
 
-TEST(EarlierDigestsTest, SchemaChangeThatCallsAChangedFunctionNeedsItsExactDigest) {
-  for (const auto& [expression, is_accepted] : {std::pair("upper('a')", true),
-                                                {"gen_random_uuid()", false},
-                                                {"nextval('t_id_seq')", false},
-                                                {"exp(0.3::float8)", false}}) {
-    const Execution execution = TestDatabase().execute(
-        {.user = "admin",
-         .statements = {{"CREATE TABLE t (id SERIAL PRIMARY KEY, a TEXT)"},
-                        {fmt::format("INSERT INTO t (a) VALUES ({}::text)", expression)}},
-         .user_generation = std::nullopt});
-    ASSERT_FALSE(execution.result.error) << expression;
-    EXPECT_EQ(execution.is_earlier_schema_change, is_accepted) << expression;
+TEST(EarlierDigestsTest, CommandThatComputesRowsNeedsItsExactDigest) {
+  for (const auto& [text, expected] : {std::pair("CREATE VIEW v AS SELECT a FROM t", true),
+                                       {"ALTER TABLE t ADD b INT", true},
+                                       {"SAVEPOINT s", true},
+                                       {"ALTER TABLE t ADD b INT DEFAULT 1", false},
+                                       {"CREATE TABLE u AS SELECT 1", false},
+                                       {"DELETE FROM t WHERE false", false},
+                                       {"SELECT * FROM v", false},
+                                       {"CALL p()", false}}) {
+    EXPECT_EQ(has_only_definitions({"admin", {{"CREATE TABLE t (a INT DEFAULT 1)"}, {text}}}), expected)
+        << text;
   }
 }
 

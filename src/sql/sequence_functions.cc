@@ -38,7 +38,6 @@ int64_t draw_value(TransactionContext& context, const std::string& first_counter
 
 Value draw_named_value(TransactionContext& context, std::span<Value> arguments) {
   const std::string& first_counter = context.schema.get_sequence(get_text(arguments[0])).counter;
-  context.sequences.has_called_nextval = true;
   if (!context.inputs.is_recording()) return draw_value(context, first_counter);
   const SequenceState& state = get_state(context, first_counter);
   // A cached value may be below keys that were issued earlier, so setval must not start from it.

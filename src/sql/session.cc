@@ -5,7 +5,6 @@
 #include <ranges>
 
 #include "base/check.h"
-#include "base/math/rounded_functions.h"
 #include "base/metrics.h"
 #include "base/sqlstate.h"
 #include "dialect/memory_size.h"
@@ -83,7 +82,6 @@ void Session::begin_transaction(storage::PageTransaction& pages, Environment& en
   context_.write_check_count = 0;
   context_.is_from_earlier_release = false;
   context_.sequences = {};
-  initial_rounded_call_count_ = get_rounded_call_count();
   reset_function_state(context_);
   runner_.forget_request();
   retry_guard_.reset();
@@ -297,18 +295,10 @@ void Session::roll_back_pages() {
   context_.effects.clear();
 }
 
-// Whether the transaction has used a result that may differ in release 2843095, which ordered volatile calls
-// otherwise and took math functions from libm.
-bool Session::has_called_changed_function() const {
-  return context_.inputs.has_used_random_bytes() || context_.sequences.has_called_nextval ||
-         get_rounded_call_count() != initial_rounded_call_count_;
-}
-
 Execution Session::finish_execution(CommandResult result) {
   Execution execution{.result = std::move(result),
                       .pending_job_delta = context_.records.get_pending_job_delta()};
-  execution.is_earlier_schema_change =
-      context_.is_from_earlier_release && context_.connection.has_run_ddl() && !has_called_changed_function();
+  execution.is_earlier_schema_change = context_.is_from_earlier_release && context_.connection.has_run_ddl();
   execution.records = context_.records.take_writes();
   execution.pages = call_external([&] { return pages_->take_changes(); });
   execution.pages.changes_schema |= context_.connection.has_run_ddl() && !execution.pages.written.empty();

@@ -49,7 +49,6 @@ class Session {
   void run_savepoint_statement(const ParsedStatement& parsed);
 
   void roll_back_pages();
-  bool has_called_changed_function() const;
   Execution finish_execution(CommandResult result);
 
   TransactionContext context_;
@@ -65,7 +64,6 @@ class Session {
   bool has_begun_local_block_ = false;
   std::vector<Savepoint> savepoints_;
   // A failed statement is not undone on its own, so nothing but ROLLBACK TO may follow it.
-  uint64_t initial_rounded_call_count_ = 0;
   bool has_failed_statement_ = false;
 };
 

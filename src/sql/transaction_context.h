@@ -10,8 +10,7 @@ namespace quorate::sql {
 
 // What a transaction has done to sequences. See sequence_functions.h.
 struct SequenceProgress {
-  bool calls_setval = false;        // The running statement does.
-  bool has_called_nextval = false;  // The default of a SERIAL or identity column does not count.
+  bool calls_setval = false;  // The running statement does.
   // What the running statement has passed to setval, and what the earlier ones have stored.
   SequenceChanges changed;
   SequenceChanges stored;

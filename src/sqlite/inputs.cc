@@ -24,7 +24,6 @@ void Inputs::reset(Environment* environment) {
   environment_ = environment;
   time_us_.reset();
   transaction_generator_.reset();
-  has_used_random_bytes_ = false;
   end_statement();
 }
 
@@ -57,7 +56,6 @@ int64_t Inputs::get_time_us() {
 }
 
 void Inputs::fill_random_bytes(std::span<uint8_t> output) {
-  has_used_random_bytes_ = true;
   if (recording_ && !statement_generator_) {
     RandomSeed& seed = recording_->random_seed.emplace();
     get_transaction_generator().fill_bytes(seed);

@@ -28,7 +28,6 @@ class Inputs {
   // Constant within a transaction.
   int64_t get_time_us();
   void fill_random_bytes(std::span<uint8_t> output);
-  bool has_used_random_bytes() const { return has_used_random_bytes_; }
   int64_t draw_sequence_value(std::string_view name);
   SequenceRange discard_cached_values(std::string_view name);
   // Adds `value` to the expectation of a recorded statement.
@@ -56,7 +55,6 @@ class Inputs {
   Environment* environment_ = nullptr;
   std::optional<int64_t> time_us_;
   std::optional<RandomGenerator> transaction_generator_;
-  bool has_used_random_bytes_ = false;
 
   Expectation* recording_ = nullptr;
   bool is_replaying_ = false;

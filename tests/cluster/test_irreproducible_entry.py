@@ -31,6 +31,8 @@ def crash_after(deploy, defective_mpfr, monkeypatch):
         for number in range(NOTE_COUNT - 1):
             node.query("INSERT INTO notes (body) VALUES (%s)", str(number))
         assert node.query(LAST_INSERT) == [(NOTE_COUNT,)]
+        wait_until(lambda: not node.query("SELECT 1 FROM quorate_jobs WHERE state = 'pending'"),
+                   "no job is pending")
         for node in deployment.nodes:
             deployment.kill_node(node)
         return deployment
@@ -84,3 +86,12 @@ def test_copy_that_omits_committed_writes_fails(crash_after, tmp_path, subcomman
     output = copy_stopped_node(crash_after(INSERT_COSINE), subcommand, tmp_path / "output")
     assert "may lack acknowledged writes" in output and "ends before it" in output
     assert (tmp_path / "output").exists() == (subcommand == "export")
+
+
+def test_salvage_counts_the_jobs_that_it_has_queued(crash_after, deploy, tmp_path):
+    deployment = crash_after("""CREATE PROCEDURE do_nothing() AS $$ SELECT 1; $$;
+                                SELECT enqueue('do_nothing') WHERE 1 / (cos(0::float8) - 1) <> 0""")
+    copy_stopped_node(deployment, "backup", tmp_path / "backup", "--salvage")
+    node = deploy().start_from_backup(tmp_path / "backup")
+    assert node.query("SELECT count(*) FROM quorate_jobs WHERE state = 'pending'") == [(0,)]
+    assert node.get_status()["pending_job_count"] == 0

@@ -15,6 +15,13 @@ OLD_ACCOUNTS = "CREATE TABLE old_accounts (name TEXT); INSERT INTO old_accounts 
 DEFINITIONS = """CREATE TABLE accounts (id SERIAL PRIMARY KEY, name TEXT, code TEXT);
     CREATE TABLE audit (id SERIAL PRIMARY KEY, name TEXT);
     CREATE VIEW names AS SELECT upper(name) AS name FROM accounts;
+    CREATE VIEW newest AS WITH codes AS (SELECT * FROM public.accounts) SELECT name, random() FROM
+        (SELECT name FROM codes WHERE id = (SELECT max(id) FROM codes));
+    CREATE TABLE totals (account_count BIGINT, amount NUMERIC(12,2));
+    CREATE PROCEDURE pay(amount NUMERIC(12,2)) AS $$ SELECT :amount; $$;
+    CREATE TRIGGER count_account AFTER INSERT ON accounts BEGIN
+        INSERT INTO totals VALUES (0, 1.50); UPDATE totals SET account_count = account_count + 1;
+        SELECT enqueue('pay', amount) FROM totals; END;
     CREATE TRIGGER log_account AFTER INSERT ON accounts BEGIN
         INSERT INTO audit (name) VALUES (NEW.name); END"""
 
@@ -39,7 +46,8 @@ def test_migration_with_serial_keys_is_replayed(deploy, insertion):
     assert deployment.nodes[0].query(QUERY) == expected_rows
 
 
-@pytest.mark.parametrize("call", ["gen_random_uuid()", "nextval('accounts_id_seq')"])
+@pytest.mark.parametrize("call", ["gen_random_uuid()", "nextval('accounts_id_seq')",
+                                  "'a'::char(3)::bytea"])
 def test_migration_whose_rows_would_differ_is_refused(deploy, call):
     insertion = f"INSERT INTO accounts (name, code) SELECT name, {call}::text FROM old_accounts ORDER BY name"
     deployment, _ = crash_previous_release(

@@ -13,8 +13,9 @@ from support.waiting import wait_until
 pytestmark = pytest.mark.skipif("QUORATE_PREVIOUS_BINARY" not in os.environ,
                                 reason="needs QUORATE_PREVIOUS_BINARY")
 
-CREATE_TABLE = "CREATE TABLE receipts (id INTEGER PRIMARY KEY, amount NUMERIC(12,2))"
-CREATE_VIEW = "CREATE VIEW large_receipts AS SELECT id, amount FROM receipts WHERE amount > 15"
+CREATE_TABLE = "CREATE TABLE receipts (id INTEGER PRIMARY KEY, amount FLOAT)"
+# The comparison of an integer with a float has a new translation.
+CREATE_VIEW = "CREATE VIEW large_receipts AS SELECT id, amount FROM receipts WHERE amount - 14 > id"
 QUERY = "SELECT id FROM large_receipts"
 
 
@@ -68,5 +69,29 @@ def test_archive_with_a_view_continues_across_the_upgrade(deploy, tmp_path):
     deployment.start_nodes(BINARY)
     with deployment.run_archiver(archive):
         node.query("CREATE TABLE notes (note TEXT)")
-        node.query("INSERT INTO receipts VALUES (1, 20)")
+        node.query("ALTER TABLE receipts RENAME TO expenses")
+        node.query("INSERT INTO expenses VALUES (1, 20)")
     assert deploy().start_from_backup(backup, "--archive", archive).query(QUERY) == [(1,)]
+
+
+def test_late_non_voter_gets_the_same_definitions(deploy):
+    deployment = deploy("a1", "b1", "c1", "d1")
+    *voters, non_voter = deployment.nodes
+    with deployment.config_file.open("a") as file:
+        file.write("voter = false\n")
+    deployment.start_nodes(get_previous_binary())
+    for statement in (CREATE_TABLE, CREATE_VIEW, "INSERT INTO receipts VALUES (1, 20)"):
+        non_voter.query(statement)
+    wait_for_rows(deployment.nodes, QUERY, [(1,)])
+    deployment.stop_node(non_voter)
+    for node in voters:
+        deployment.kill_node(node)
+
+    for node in voters:
+        deployment.start_node(node)
+    wait_until(lambda: any("executing the earlier release's log" in node.read_log() for node in voters),
+               "a voter executes its log")
+    deployment.start_node(non_voter)
+    wait_for_rows(deployment.nodes, QUERY, [(1,)])
+    query = "SELECT sql FROM sqlite_schema"
+    assert all(node.query(query) == non_voter.query(query) for node in voters)

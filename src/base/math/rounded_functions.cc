@@ -1,6 +1,4 @@
 // The correctly rounded functions of portable_math.h. Their results do not depend on MPFR's version.
-#include "base/math/rounded_functions.h"
-
 #include <mpfr.h>
 
 #include <limits>
@@ -10,8 +8,6 @@
 namespace {
 
 using Limits = std::numeric_limits<double>;
-
-thread_local uint64_t call_count = 0;
 
 // Gives MPFR the exponent range of a double on this thread, and frees its cached constants at the end.
 struct ThreadState {
@@ -41,7 +37,6 @@ class Number {
 
 template <typename Function, typename... Doubles>
 double evaluate_function(Function function, Doubles... arguments) {
-  ++call_count;
   Number result(0);
   const int rounding_direction = function(result.get(), Number(arguments).get()..., MPFR_RNDN);
   mpfr_subnormalize(result.get(), rounding_direction, MPFR_RNDN);
@@ -49,10 +44,6 @@ double evaluate_function(Function function, Doubles... arguments) {
 }
 
 }  // namespace
-
-uint64_t quorate::get_rounded_call_count() {
-  return call_count;
-}
 
 double quorate_exp(double x) {
   return evaluate_function(mpfr_exp, x);

@@ -189,8 +189,11 @@ void Resolver::apply_signature(Expression& call, const std::string& name, const 
     rewriter_.wrap_range(call.operands.front().range, quote_literal(collation->name) + ",", "");
   }
   rewrite_call(call, sql, rewriter_);
-  if (signature.has_trait(kMayOverflow))
-    rewriter_.wrap_range(call.range, fmt::format("quorate_int{}(", get_type_size(call.get_type())), ")");
+  if (!signature.has_trait(kMayOverflow)) return;
+  // An empty wrap still affects the spaces of the text.
+  if (&call == unchecked_operation_ && call.get_type() == kInt8)
+    return rewriter_.wrap_range(call.range, "", "");
+  rewriter_.wrap_range(call.range, fmt::format("quorate_int{}(", get_type_size(call.get_type())), ")");
 }
 
 // Types the calls that no signature describes. Returns false for any other.
@@ -261,23 +264,29 @@ void Resolver::type_enqueue(Expression& call) {
   const auto* text = name.constant ? std::get_if<std::string>(&*name.constant) : nullptr;
   const ProcedureDetails* procedure = text != nullptr ? context_.schema.find_procedure(*text) : nullptr;
   // A later procedure cannot take dates or timestamps from a stored call: see check_new_procedure.
-  if (is_stored_ && text != nullptr && procedure == nullptr && context_.typing == Typing::kStrict &&
+  if (is_stored_ && text != nullptr && procedure == nullptr && has_current_rules() &&
       std::ranges::count(call.operands, kTimestampTz, &Expression::get_type) != 0) {
     cursor_.throw_error(call.token_index, sqlstate::kUndefinedFunction,
                         fmt::format("procedure {} does not exist", quote_for_message(*text)),
                         "Create the procedure first.");
   }
   if (procedure != nullptr && procedure->parameters.size() + 1 != call.operands.size()) procedure = nullptr;
+  if (context_.schema.is_from_earlier_release()) {  // It applied only the time zone.
+    for (size_t index = 1; procedure != nullptr && index < call.operands.size(); ++index) {
+      Expression& argument = call.operands[index];
+      const DeclaredType& type = procedure->parameters[index - 1].type;
+      coercer_.suggest_type(argument, type);
+      if (is_zone_dependent(argument.get_type(), type.type)) coercer_.cast_to(argument, {type.type});
+    }
+    return;
+  }
   std::vector<Type> types;
   bool needs_types = false;
   for (Expression& argument : std::span(call.operands).subspan(1)) {
     const DeclaredType* target = procedure != nullptr ? &procedure->parameters[types.size()].type : nullptr;
     const Type source = prepare_call_argument(argument, target);
-    // An earlier release applied only the time zone.
-    const bool is_used = !context_.schema.is_from_earlier_release() ||
-                         (target != nullptr && is_zone_dependent(source, target->type));
-    types.push_back(is_used ? source : kUnknown);
-    needs_types |= types.back() != kUnknown && (target == nullptr || source != target->type);
+    types.push_back(source);
+    needs_types |= source != kUnknown && (target == nullptr || source != target->type);
   }
   if (needs_types)
     rewriter_.wrap_range(name.range, fmt::format("CAST('{}' || (", format_type_prefix(types)), ") AS BLOB)");

@@ -191,7 +191,7 @@ void Resolver::resolve_column(Expression& expression, const Scope& scope) {
   // SQLite could take a bare name for a result column's alias, for a column of a table outside the join, or
   // for one that is added later.
   const Clause clause = scope.progress.clause;
-  const bool may_be_captured = is_stored_ || has_hidden_json_columns_ || match.scope != &scope ||
+  const bool may_be_captured = qualifies_all_names() || has_hidden_json_columns_ || match.scope != &scope ||
                                clause == Clause::kJoinCondition || clause == Clause::kOrderBy;
   if ((qualifier.empty() ? may_be_captured : !match.source->sql_name.empty()) ||
       !match.column->substitute.empty()) {

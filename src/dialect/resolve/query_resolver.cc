@@ -116,7 +116,7 @@ ResolvedColumns Resolver::resolve_query(Query& query, const Scope& outer, const 
     write_outputs(block_outputs[index], use.is_table && index == 0 ? &result.columns : nullptr);
   }
   // SQLite would name a column of VALUES after a reference in the first row.
-  for (size_t index = 0; use.is_table && index < result.columns.size(); ++index) {
+  for (size_t index = 0; use.is_table && !has_earlier_spelling() && index < result.columns.size(); ++index) {
     const OutputColumn& output = block_outputs.front()[index];
     if (output.item == nullptr && !output.expression->constant && output.expression->parameter_number == 0)
       rewriter_.wrap_range(output.expression->range, "+(", ")");
@@ -134,8 +134,10 @@ ResolvedColumns Resolver::resolve_query(Query& query, const Scope& outer, const 
         std::ranges::none_of(block_outputs, [&](const auto& outputs) { return outputs[index].has_effect; });
   }
   // An OFFSET keeps SQLite from flattening VALUES into the right side of a LEFT JOIN, where it loses the
-  // matches after an unmatched row.
-  if (use.is_table && !is_recursive && last.rows.size() > 1)
+  // matches after an unmatched row. 2843095 also gave one to a query with a volatile call.
+  const bool had_offset =
+      has_earlier_spelling() && call_counts_.volatile_count != earlier_counts.volatile_count;
+  if (use.is_table && !is_recursive && (last.rows.size() > 1 || had_offset))
     rewriter_.wrap_range(query.range, "SELECT * FROM (", ") LIMIT -1 OFFSET 0");
   query.first_column_name = result.columns.front().name;
   return std::move(result.columns);

@@ -79,6 +79,10 @@ class Resolver {
   bool has_current_rules() const {
     return context_.typing == Typing::kStrict && !context_.schema.is_from_earlier_release();
   }
+  // A view or trigger from the log of 2843095 needs the text that this release stored, which digests cover.
+  bool has_earlier_spelling() const { return is_stored_ && context_.schema.is_from_earlier_release(); }
+  // Whether the translation must bind the same names after later schema changes.
+  bool qualifies_all_names() const { return is_stored_ && !has_earlier_spelling(); }
 
   // expression_resolver.cc
   void resolve_expression(Expression& expression, const Scope& scope);
@@ -251,6 +255,7 @@ class Resolver {
   ExpansionMeter expansion_;
   CallCounts call_counts_;
   std::deque<Expression> placeholders_;
+  const Expression* unchecked_operation_ = nullptr;  // See resolve_assignments.
 };
 
 }  // namespace quorate::sql

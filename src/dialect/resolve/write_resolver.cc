@@ -82,7 +82,7 @@ ResolvedColumns Resolver::resolve_write(Write& write, const Scope& outer) {
 
   if (write.source != nullptr) {
     const std::vector<TableColumn> targets = get_target_columns(table, write.columns);
-    if (is_stored_ && write.columns.empty()) write_column_list(write, targets);
+    if (qualifies_all_names() && write.columns.empty()) write_column_list(write, targets);
     QueryBlock& first_block = write.source->blocks.front();
     if (write.source->blocks.size() == 1 && write.source->common_tables.empty() &&
         !first_block.rows.empty() && first_block.range.end == write.source->range.end) {
@@ -146,7 +146,15 @@ void Resolver::write_column_list(const Write& write, std::span<const TableColumn
 // be converted to that of another.
 void Resolver::resolve_assignments(std::vector<Assignment>& assignments, const Table& table,
                                    const Scope& scope) {
-  for (Assignment& assignment : assignments) resolve_row(get_assigned_values(assignment), scope);
+  for (Assignment& assignment : assignments) {
+    // 2843095 left an overflow in a 64-bit column to the check of each written row.
+    if (has_earlier_spelling() && table.view_sql.empty() &&
+        get_target_columns(table, assignment.columns).front().type.type == Type::kInt8) {
+      unchecked_operation_ = &skip_parentheses(assignment.value);
+    }
+    resolve_row(get_assigned_values(assignment), scope);
+    unchecked_operation_ = nullptr;
+  }
   for (Assignment& assignment : assignments) {
     const std::vector<TableColumn> targets = get_target_columns(table, assignment.columns);
     const std::span<Expression> row = get_assigned_values(assignment);

@@ -35,4 +35,13 @@ std::unique_ptr<Attempt> make_empty_attempt(Replica& replica) {
   return std::make_unique<Attempt>(replica.get_pages(), Announce{}, environment, SIZE_MAX);
 }
 
+int64_t count_pending_job_delta(const RecordState& records, std::span<const storage::RecordWrite> writes) {
+  int64_t delta = 0;
+  for (const storage::RecordWrite& write : writes) {
+    if (write.key.starts_with(sql::kPendingJobKind))
+      delta += int64_t{write.value.has_value()} - int64_t{records.read_record(write.key).has_value()};
+  }
+  return delta;
+}
+
 }  // namespace quorate::execution

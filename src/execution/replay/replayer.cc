@@ -311,6 +311,10 @@ Replayer::Outcome Replayer::install_entry(Slot& slot) {
     handlers_.on_difference(describe_difference(slot.index, slot.entry, attempt.get()));
     if (!attempt) attempt = make_empty_attempt(replica_);
   }
+  if (handlers_.on_difference) {
+    attempt->records.pending_job_delta =
+        count_pending_job_delta(replica_.get_records(), attempt->records.writes);
+  }
   replica_.install(*attempt);
   if (slot.entry.id == kAnnouncementId) preparer_.start(slot.preparation, slot.get_position());
   ExecutedBatch& executed = slot.batch->executed;

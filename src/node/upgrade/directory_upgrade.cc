@@ -41,7 +41,7 @@ std::pair<NodeId, CheckpointMetadata> find_latest_checkpoint(const TailReports& 
 
 // Returns the nodes that are to execute the log through `end`, or none if all that hold it have failed.
 //
-// A replayed definition gets this release's translation, while one in a checkpoint keeps its text. So only
+// A replayed definition may get this release's translation, while one in a checkpoint keeps its text. So only
 // nodes with the same checkpoint index reach the same state. Voters come first, because the other nodes would
 // not wait for a non-voter that is restarting.
 std::set<NodeId> select_folding_nodes(const consensus::Membership& membership, const TailReports& reports,
@@ -125,7 +125,9 @@ class DirectoryUpgrade {
     }
     if (end == checkpoint_.position) return upgrade_in_place();
     const std::set<NodeId> folding_nodes = select_folding_nodes(checkpoint_membership, reports, end);
-    if (folding_nodes.contains(make_node_id(self_)) && try_fold(end)) return install_incoming_state();
+    const bool is_node_absent = reports.size() < config_.nodes.size();
+    if (folding_nodes.contains(make_node_id(self_)) && try_fold(end, is_node_absent))
+      return install_incoming_state();
     if (!folding_nodes.empty()) return std::nullopt;
     if (reports.size() > 1) std::this_thread::sleep_for(kExitDelay);
     throw ConfigError(fmt::format(
@@ -133,18 +135,24 @@ class DirectoryUpgrade {
   }
 
   // Returns whether the incoming path holds the state of `position`.
-  bool try_fold(LogPosition position) {
+  //
+  // An absent non-voter may have the log's definitions in its checkpoint, where they keep their text. So a
+  // replay that changes such a text must wait for it.
+  bool try_fold(LogPosition position, bool is_node_absent) {
+    if (is_node_absent && needs_all_nodes_) return false;
     if (has_failed_replay_ || !has_position(log_, checkpoint_.position) || !has_position(log_, position))
       return false;
     spdlog::warn("executing the earlier release's log from index {} to {}, on a copy of the state",
                  checkpoint_.position.index + 1, position.index);
     try {
-      fold_log(directory_, log_, position.index);
+      fold_log(directory_, log_, position.index, /*accepts_new_translations=*/!is_node_absent);
+      return true;
     } catch (const std::runtime_error& error) {
       spdlog::warn("{}", error.what());
-      has_failed_replay_ = true;
+      needs_all_nodes_ = true;
+      has_failed_replay_ = !is_node_absent;
+      return false;
     }
-    return !has_failed_replay_;
   }
 
   consensus::Membership get_membership(const CheckpointMetadata& checkpoint) const {
@@ -225,6 +233,7 @@ class DirectoryUpgrade {
   const bool has_lost_data_;
   const std::optional<consensus::Membership> logged_membership_;
   std::atomic<bool> has_failed_replay_ = false;
+  bool needs_all_nodes_ = false;
   RpcHost host_;
 };
 

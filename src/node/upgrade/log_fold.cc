@@ -43,7 +43,8 @@ void replay_log(const storage::Log& log, Index last_index, OfflineReplica& repli
   replica.finish_replay();
 }
 
-void fold_log(const DataDirectory& directory, const storage::Log& log, Index last_index) {
+void fold_log(const DataDirectory& directory, const storage::Log& log, Index last_index,
+              bool accepts_new_translations) {
   const fs::path path = directory.get_incoming_path();
   fs::remove_all(path);
   absl::Cleanup remove_copy = [&] {
@@ -51,7 +52,7 @@ void fold_log(const DataDirectory& directory, const storage::Log& log, Index las
     fs::remove_all(path, ignored);
   };
   copy_state(directory.get_state_path(), path);
-  OfflineReplica replica(path, [](Index) {});
+  OfflineReplica replica(path, [](Index) {}, std::nullopt, accepts_new_translations);
   replay_log(log, last_index, replica);
   replica.write_checkpoint();
   std::move(remove_copy).Cancel();

@@ -13,7 +13,8 @@ void copy_state(const std::filesystem::path& state_directory, const std::filesys
 void replay_log(const storage::Log& log, Index last_index, OfflineReplica& replica);
 
 // Writes the upgraded state of `last_index` to the incoming path of `directory`. Throws ReplayError or
-// StorageError, and then leaves no file.
-void fold_log(const DataDirectory& directory, const storage::Log& log, Index last_index);
+// StorageError, and then leaves no file. See OfflineReplica for `accepts_new_translations`.
+void fold_log(const DataDirectory& directory, const storage::Log& log, Index last_index,
+              bool accepts_new_translations);
 
 }  // namespace quorate::node

@@ -28,10 +28,11 @@ Batch truncate_batch(Batch batch, Index last_index) {
 }  // namespace
 
 OfflineReplica::OfflineReplica(std::filesystem::path directory, std::function<void(Index)> on_replayed,
-                               std::optional<Engine::Salvage> salvage)
+                               std::optional<Engine::Salvage> salvage, bool accepts_new_translations)
     : directory_(std::move(directory)),
       on_replayed_(std::move(on_replayed)),
       salvage_(std::move(salvage)),
+      accepts_new_translations_(accepts_new_translations),
       initial_semantics_(read_checkpoint_metadata(directory_).semantics),
       needs_migration_(is_from_earlier_release({.semantics = initial_semantics_})) {
   open_engine();
@@ -49,7 +50,8 @@ void OfflineReplica::open_engine() {
                       .on_applied = [](Index) {},
                       .salvage = salvage_,
                       .accepts_new_translations =
-                          !needs_migration_ || initial_semantics_.version >= kFirstTypedPayloadVersion});
+                          accepts_new_translations_ &&
+                          (!needs_migration_ || initial_semantics_.version >= kFirstTypedPayloadVersion)});
   position_ = replayed_position_ = engine_->get_replica().get_pages().get_checkpoint_metadata().position;
 }
 

@@ -16,9 +16,11 @@ class ReplayError : public std::runtime_error {
 // migrated it. The result of a migration depends on the rows.
 class OfflineReplica {
  public:
-  // `on_replayed` gets the last index of each batch that was reproduced, and may throw.
+  // `on_replayed` gets the last index of each batch that was reproduced, and may throw. Without
+  // `accepts_new_translations`, each definition must get the text that the earlier release stored.
   OfflineReplica(std::filesystem::path directory, std::function<void(Index)> on_replayed,
-                 std::optional<execution::Engine::Salvage> salvage = std::nullopt);
+                 std::optional<execution::Engine::Salvage> salvage = std::nullopt,
+                 bool accepts_new_translations = true);
 
   // The end of the last batch that was passed, or else the checkpoint.
   LogPosition get_position() const { return position_; }
@@ -45,6 +47,7 @@ class OfflineReplica {
   const std::filesystem::path directory_;
   const std::function<void(Index)> on_replayed_;
   const std::optional<execution::Engine::Salvage> salvage_;
+  const bool accepts_new_translations_;
   const Semantics initial_semantics_;  // Of the checkpoint before any migration.
   bool needs_migration_;
   std::optional<execution::Engine> engine_;

@@ -1,7 +1,5 @@
 #include "sql/schema/schema_change.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include "base/sqlstate.h"
 #include "dialect/syntax/token_cursor.h"
 #include "dialect/types/conversion.h"
@@ -68,16 +66,14 @@ void alter_table(TransactionContext& context, CompiledStatement& statement, cons
   }
 }
 
-// Leaves out the SQL of unchanged objects: a restore translates those that an earlier release's archive
-// creates, while the upgraded cluster kept their text. An earlier release's digest covers all SQL.
-void add_schema_effects(TransactionContext& context, std::span<const SchemaObject> old_objects,
+// Covers the statement instead of the objects' SQL: a restore may give those that an earlier release's
+// archive creates another translation than the upgraded cluster has. An earlier release's digest covers all
+// SQL.
+void add_schema_effects(TransactionContext& context, const CompiledStatement& statement,
                         std::span<const SchemaObject> objects) {
-  absl::flat_hash_set<std::string_view> omitted_sql;
-  if (!context.is_from_earlier_release) {
-    for (const SchemaObject& object : old_objects) omitted_sql.insert(object.sql);
-  }
+  if (!context.is_from_earlier_release) context.effects.add_values(statement.get_translation().text);
   for (SchemaObject object : objects) {
-    if (omitted_sql.contains(object.sql)) object.sql.clear();
+    if (!context.is_from_earlier_release) object.sql.clear();
     context.effects.add_values(object);
   }
 }
@@ -98,7 +94,7 @@ bool run_ddl(TransactionContext& context, StatementPlan& plan, std::span<const V
   check_dropped_columns(context);
   context.rows.begin_statement();
   const std::vector<SchemaObject> objects = context.schema.list_objects();
-  add_schema_effects(context, old_objects, objects);
+  add_schema_effects(context, statement, objects);
   const bool has_created = verb.starts_with("CREATE") && objects.size() > old_objects.size();
   if (has_created) {
     const SchemaObject& created = objects[old_objects.size()];
