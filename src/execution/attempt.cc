@@ -61,10 +61,12 @@ Attempt::Attempt(storage::PageStore& page_store, const Work& work, EntryEnvironm
   // A freed page needs no entry: every path to it goes through a written page.
   for (const storage::PageWrite& write : pages.written) write_set.push_back(write.number);
   if (pages.changes_schema) write_set.push_back(kSchemaResource);
-  for (const storage::RecordWrite& write : records.writes) {
+  for (char last_kind = 0; const storage::RecordWrite& write : records.writes) {
     write_set.push_back(make_record_resource(write.key));
-    write_set.push_back(make_record_kind_resource(write.key));
+    if (std::exchange(last_kind, write.key[0]) != write.key[0])
+      write_set.push_back(make_record_kind_resource(write.key));
   }
+  records.prepare_bulk_writes();
 }
 
 bool Attempt::repeats_earlier_schema_change(const ShortDigest& logged_digest) const {

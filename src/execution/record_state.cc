@@ -10,6 +10,8 @@ namespace {
 
 constexpr std::string_view kPendingJobCountKey = "mpending_job_count";
 constexpr std::string_view kRequestHorizonKey = "mrequest_horizon_ms";
+// Fewer writes share a segment with other entries, since each segment adds to the cost of a lookup.
+constexpr size_t kMinBulkWriteCount = 100'000;
 
 std::string make_sequence_key(std::string_view name) {
   return 's' + std::string(name);
@@ -27,7 +29,23 @@ size_t count_large_entry_bytes(std::span<const storage::RecordWrite> writes) {
   return bytes > kMaxOrdinaryBytes ? bytes : 0;
 }
 
+std::vector<sql::PendingJobHeader> list_pending_jobs(std::span<const storage::RecordWrite> writes) {
+  std::vector<sql::PendingJobHeader> jobs;
+  for (const storage::RecordWrite& write : writes) {
+    if (write.value && write.key.starts_with(sql::kPendingJobKind))
+      jobs.push_back(sql::decode_pending_job_header(write.key, *write.value));
+  }
+  return jobs;
+}
+
 }  // namespace
+
+void RecordChanges::prepare_bulk_writes() {
+  if (writes.size() < kMinBulkWriteCount) return;
+  prepared_writes =
+      std::make_unique<PreparedWrites>(storage::WriteSegment(writes), list_pending_jobs(writes));
+  writes = std::vector<storage::RecordWrite>();
+}
 
 RecordState::RecordState(storage::RecordStore& store)
     : store_(store),
@@ -65,10 +83,12 @@ int64_t RecordState::draw_sequence_values(std::string_view name, int64_t count) 
 
 void RecordState::install(Index index, RecordChanges changes) {
   if (index <= initial_index_) return;
-  UnappliedEntry entry{index, count_large_entry_bytes(changes.writes), changes.pending_job_delta};
-  for (const storage::RecordWrite& write : changes.writes) {
-    if (write.value && write.key.starts_with(sql::kPendingJobKind))
-      entry.pending_jobs.push_back(sql::decode_pending_job_header(write.key, *write.value));
+  UnappliedEntry entry{index, count_large_entry_bytes(changes.writes), changes.pending_job_delta,
+                       list_pending_jobs(changes.writes)};
+  if (changes.prepared_writes) {
+    entry.bytes = changes.prepared_writes->segment.get_bytes();
+    entry.pending_jobs = std::move(changes.prepared_writes->pending_jobs);
+    store_.install(index, std::move(changes.prepared_writes->segment));
   }
   add_counter_writes(changes);
   store_.install(index, changes.writes);

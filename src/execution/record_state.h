@@ -9,6 +9,7 @@
 #include "base/adaptive_mutex.h"
 #include "sql/jobs/job_record.h"
 #include "storage/records/record_store.h"
+#include "storage/records/write_segment.h"
 
 namespace quorate::execution {
 
@@ -17,12 +18,23 @@ struct DrawnValue {
   int64_t value = 0;
 };
 
+// Writes in a form that RecordState installs in constant time.
+struct PreparedWrites {
+  storage::WriteSegment segment;
+  std::vector<sql::PendingJobHeader> pending_jobs;
+};
+
 // What one entry did outside the pages.
 struct RecordChanges {
   std::vector<storage::RecordWrite> writes;
   std::vector<DrawnValue> drawn_values;  // The highest of each sequence.
   int64_t pending_job_delta = 0;
-  int64_t request_horizon_ms = 0;  // No effect unless it is above the current one.
+  int64_t request_horizon_ms = 0;                   // No effect unless it is above the current one.
+  std::unique_ptr<PreparedWrites> prepared_writes;  // If it is set, `writes` is empty.
+
+  // Moves `writes` to `prepared_writes` if they are very many. Every later entry waits for an installation,
+  // so the thread that has executed this one calls it first.
+  void prepare_bulk_writes();
 };
 
 // The records and sequences as of the last installed entry. Thread-safe, except that install and

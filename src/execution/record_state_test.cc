@@ -37,6 +37,32 @@ TEST(RecordState, JobThatFinishesDuringAScanStaysFinished) {
   }
 }
 
+TEST(RecordState, BulkWritesArePreparedBeforeTheirInstallation) {
+  constexpr int64_t kJobCount = 100'000;
+  const TemporaryDirectory directory;
+  storage::RecordStore store(directory.get_path(), 16 * kMiB);
+  RecordState records(store);
+  const auto install_jobs = [&](int64_t first_job_id) {
+    RecordChanges changes{.pending_job_delta = kJobCount};
+    for (int64_t job_id = first_job_id; job_id < first_job_id + kJobCount; ++job_id)
+      changes.writes.push_back({sql::make_pending_job_key(job_id), sql::encode_job({})});
+    changes.prepare_bulk_writes();
+    EXPECT_TRUE(changes.writes.empty());
+    records.install({2}, std::move(changes));
+    EXPECT_GT(records.get_unapplied_bytes(), kJobCount);
+  };
+  install_jobs(1);
+  records.discard_after({1});
+  install_jobs(2);
+  EXPECT_FALSE(records.read_record(sql::make_pending_job_key(1)));
+  EXPECT_TRUE(records.read_record(sql::make_pending_job_key(2)));
+  EXPECT_TRUE(records.apply_through({1}).empty());
+  EXPECT_TRUE(records.load_pending_jobs(1, 1).empty());
+  EXPECT_EQ(records.apply_through({2}).size(), kJobCount);
+  EXPECT_EQ(records.load_pending_jobs(1, 2 * kJobCount).size(), kJobCount);
+  EXPECT_EQ(records.get_unapplied_bytes(), 0);
+}
+
 TEST(RecordState, CountersFollowDiscardsAndSurviveARestart) {
   const TemporaryDirectory directory;
   const auto make_changes = [](int64_t value) {

@@ -172,11 +172,7 @@ def test_job_that_would_exceed_the_backlog_bound_fails(start_cluster):
     node.query("SELECT enqueue('multiply')")
     wait_until(lambda: node.get_status().get("pending_job_count", 0) > 995_000, "the backlog is full",
                timeout_s=240 * TIMEOUT_SCALE)
-
-    def list_errors():
-        with contextlib.suppress(psycopg.errors.CannotConnectNow):  # The node is still applying the backlog.
-            return node.query("SELECT error FROM quorate_jobs WHERE state = 'failed' LIMIT 1")
-
-    [(error,)] = wait_until(list_errors, "a job fails")
+    query = "SELECT error FROM quorate_jobs WHERE state = 'failed' LIMIT 1"
+    [(error,)] = wait_until(lambda: node.query(query), "a job fails")
     assert error.startswith("54000") and "limit of 1000000 pending jobs" in error
     assert node.get_status()["pending_job_count"] < 1_500_000

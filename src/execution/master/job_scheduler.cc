@@ -49,7 +49,7 @@ JobScheduler::~JobScheduler() {
 }
 
 void JobScheduler::add_pending_jobs(const std::vector<sql::PendingJobHeader>& jobs) {
-  for (const sql::PendingJobHeader& job : jobs) events_.push(job);
+  events_.push(jobs);
 }
 
 void JobScheduler::release_job(int64_t job_id) {
@@ -61,7 +61,8 @@ void JobScheduler::process_events() {
     if (const auto* released = std::get_if<Released>(&event)) {
       window_.erase(released->job_id);
     } else {
-      admit_job(std::get<sql::PendingJobHeader>(event));
+      for (const sql::PendingJobHeader& job : std::get<std::vector<sql::PendingJobHeader>>(event))
+        admit_job(job);
     }
   }
 }

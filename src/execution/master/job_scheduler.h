@@ -69,7 +69,7 @@ class JobScheduler {
   RecordState& records_;
   const std::atomic<size_t>& parked_count_;
   const StartJobs start_jobs_;
-  Mailbox<std::variant<sql::PendingJobHeader, Released>> events_;
+  Mailbox<std::variant<std::vector<sql::PendingJobHeader>, Released>> events_;
 
   // Every pending job with an ID below the cursor is in the window, in `events_`, or in a range to rescan.
   int64_t cursor_ = 0;

@@ -14,7 +14,7 @@ namespace quorate::storage {
 struct BufferedWrite {
   static constexpr uint32_t kDeletion = std::numeric_limits<uint32_t>::max();
 
-  Index index;
+  Index index;                              // See also WriteSegment::get_min_index.
   const BufferedWrite* previous = nullptr;  // The preceding write to the key in the same segment.
   uint32_t key_bytes = 0;
   uint32_t value_bytes = 0;  // Or kDeletion.

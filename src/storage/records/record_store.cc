@@ -13,6 +13,7 @@
 #include "storage/records/record_database.h"
 #include "storage/records/record_store_options.h"
 #include "storage/records/write_buffer.h"
+#include "storage/records/write_segment.h"
 
 namespace quorate::storage {
 namespace {
@@ -122,7 +123,7 @@ struct RecordStore::State {
   Wakeup flush_wakeup;
   std::jthread flush_thread = start_thread("record_flush", [this] {
     while (flush_wakeup.wait()) {
-      if (buffer.get_storable_bytes(applied_index) > 0) flush_commits();
+      if (buffer.get_storable_bytes(applied_index).total > 0) flush_commits();
     }
   });
 };
@@ -190,18 +191,24 @@ void RecordStore::install(Index index, std::span<const RecordWrite> writes) {
   if (!writes.empty()) state_->buffer.add_writes(index, writes);
 }
 
+void RecordStore::install(Index index, WriteSegment writes) {
+  state_->buffer.add_segment(index, std::move(writes));
+}
+
 void RecordStore::discard_after(Index index) {
   state_->buffer.discard_after(index);
 }
 
 void RecordStore::commit(Index index) {
   const Index previous_index = state_->applied_index.exchange(index);
-  if (state_->buffer.get_storable_bytes(index) == 0) return;
+  if (state_->buffer.get_storable_bytes(index).total == 0) return;
   state_->flush_wakeup.notify();
   std::unique_lock lock(state_->mutex);
   state_->writes_stored.wait(lock, [&] {
-    return state_->buffer.get_storable_bytes(previous_index) <=
-           kMaxStorableSegmentCount * state_->segment_bytes;
+    const size_t max_bytes = kMaxStorableSegmentCount * state_->segment_bytes;
+    const WriteBuffer::SegmentBytes bytes = state_->buffer.get_storable_bytes(previous_index);
+    // One entry can pass the limit alone. Its flush takes seconds, which must not stop later commits.
+    return bytes.total - (bytes.largest > max_bytes ? bytes.largest : 0) <= max_bytes;
   });
 }
 

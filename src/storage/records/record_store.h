@@ -16,6 +16,8 @@
 
 namespace quorate::storage {
 
+class WriteSegment;
+
 constexpr uint32_t kRecordStoreFormatVersion = 1;
 
 // The first byte of a key is its kind, a printable character. Records of this kind, the request IDs,
@@ -59,6 +61,8 @@ class RecordStore : public RecordReader {
 
   // Atomically adds `writes`, in order. `index` is above all that are installed. Does no I/O.
   void install(Index index, std::span<const RecordWrite> writes);
+  // The same in constant time, for writes that the caller has already copied and indexed.
+  void install(Index index, WriteSegment writes);
   // `index` is at or above that of any commit.
   void discard_after(Index index);
   // Commits the writes up to `index`. Blocks while the flushes are far behind. One thread at a time.

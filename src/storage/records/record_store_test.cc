@@ -18,6 +18,7 @@
 #include "storage/records/record_database.h"
 #include "storage/records/record_store_options.h"
 #include "storage/records/scan_page.h"
+#include "storage/records/write_segment.h"
 
 namespace quorate::storage {
 namespace {
@@ -179,6 +180,10 @@ TEST_F(RecordStoreTest, EveryViewMatchesAnOrderedMapThroughDiscardsAndRestarts) 
         model.erase(write.key);
         if (random() % 3 != 0)
           write.value = model[write.key] = std::string(random() % 3 * 9, "xyz"[step % 3]);
+      }
+      if (step % 7 == 0 && !writes.empty()) {
+        store.install({models.size() - 1}, WriteSegment(std::span(writes).first(writes.size() - 1)));
+        writes.erase(writes.begin(), writes.end() - 1);
       }
       store.install({models.size() - 1}, writes);
 

@@ -15,6 +15,7 @@ namespace {
 // Bounds of the keys that one step of a scan takes from a segment. Many may be deletions.
 constexpr size_t kMinPageKeyCount = 64;
 constexpr size_t kMaxPageKeyCount = 1024;
+constexpr size_t kMaxCopiedCount = 4096;  // Of a segment's writes, for each use of the lock.
 
 struct KeyLess {
   using is_transparent = void;
@@ -27,7 +28,7 @@ struct KeyLess {
 }  // namespace
 
 struct WriteBuffer::Segment : WriteSegment {
-  using WriteSegment::WriteSegment;
+  explicit Segment(WriteSegment writes) : WriteSegment(std::move(writes)) {}
 
   struct SortedKind {
     size_t end_position = 0;  // The writes before it are in `last_writes`.
@@ -50,13 +51,20 @@ struct WriteBuffer::Page {
 void WriteBuffer::add_writes(Index index, std::span<const RecordWrite> writes) {
   const std::lock_guard lock(mutex_);
   if (segments_.empty() || segments_.back()->is_full())
-    segments_.push_back(std::make_shared<Segment>(segment_bytes_));
+    segments_.push_back(std::make_shared<Segment>(WriteSegment(segment_bytes_)));
   for (const RecordWrite& write : writes) segments_.back()->add_write(index, write);
+}
+
+void WriteBuffer::add_segment(Index index, WriteSegment writes) {
+  writes.set_min_index(index);
+  const std::lock_guard lock(mutex_);
+  segments_.push_back(std::make_shared<Segment>(std::move(writes)));
 }
 
 void WriteBuffer::discard_after(Index index) {
   const std::lock_guard scan_lock(scan_mutex_);
   const std::lock_guard lock(mutex_);
+  std::erase_if(segments_, [&](const auto& segment) { return segment->get_min_index() > index; });
   for (const std::shared_ptr<Segment>& segment : segments_) {
     if (segment->get_last_index() <= index) continue;
     segment->discard_after(index);
@@ -69,6 +77,7 @@ std::optional<WriteBuffer::RecordValue> WriteBuffer::find_record(std::string_vie
   const std::lock_guard lock(mutex_);
   for (const std::shared_ptr<Segment>& segment : segments_) segment->prefetch_key(key);
   for (const std::shared_ptr<Segment>& segment : std::views::reverse(segments_)) {
+    if (segment->get_min_index() > max_index) continue;
     if (const BufferedWrite* write = segment->find_write(key, max_index))
       return std::make_optional<RecordValue>(write->get_value());
   }
@@ -100,22 +109,22 @@ std::vector<Record> WriteBuffer::scan_records(std::string_view begin, std::strin
   return records;
 }
 
-size_t WriteBuffer::get_storable_bytes(Index max_index) const {
+WriteBuffer::SegmentBytes WriteBuffer::get_storable_bytes(Index max_index) const {
   const std::lock_guard lock(mutex_);
-  size_t byte_count = 0;
+  SegmentBytes bytes;
   for (const std::shared_ptr<Segment>& segment : segments_) {
     if (segment->is_full() && !segment->is_stored() && segment->get_last_index() <= max_index)
-      byte_count += segment->get_bytes();
+      bytes = {bytes.total + segment->get_bytes(), std::max(bytes.largest, segment->get_bytes())};
   }
-  return byte_count;
+  return bytes;
 }
 
 WriteBuffer::WriteList WriteBuffer::list_unstored_writes(Index max_index) const {
-  constexpr size_t kMaxCopiedCount = 4096;  // For each use of the lock.
   WriteList list;
   std::unique_lock lock(mutex_);
   size_t write_count = 0;
   for (const std::shared_ptr<Segment>& segment : segments_) {
+    if (segment->get_min_index() > max_index) continue;
     const auto unstored = segment->get_writes().subspan(segment->stored_count);
     const size_t count =
         std::ranges::upper_bound(unstored, max_index, {}, &BufferedWrite::index) - unstored.begin();
@@ -164,6 +173,7 @@ WriteBuffer::Page WriteBuffer::read_page(std::string_view begin, std::string_vie
     page.segments = segments_;
   }
   for (const std::shared_ptr<Segment>& segment : std::views::reverse(page.segments)) {
+    if (segment->get_min_index() > max_index) continue;
     sort_new_keys(*segment, kind);
     const auto& last_writes = segment->sorted_kinds[kind].last_writes;
     size_t key_count = 0;
@@ -185,9 +195,10 @@ WriteBuffer::Page WriteBuffer::read_page(std::string_view begin, std::string_vie
 void WriteBuffer::sort_new_keys(Segment& segment, char kind) const {
   auto& [end_position, last_writes] = segment.sorted_kinds[kind];
   std::vector<const BufferedWrite*> writes;
-  {
+  for (bool has_more = true; has_more;) {
     const std::lock_guard lock(mutex_);
-    const std::string_view kinds = segment.get_kinds();
+    const std::string_view kinds = segment.get_kinds().substr(0, end_position + kMaxCopiedCount);
+    has_more = kinds.size() < segment.get_kinds().size();
     for (size_t position = end_position; (position = kinds.find(kind, position)) != kinds.npos; ++position)
       writes.push_back(segment.get_writes()[position]);
     end_position = kinds.size();

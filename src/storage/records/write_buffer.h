@@ -11,6 +11,8 @@
 
 namespace quorate::storage {
 
+class WriteSegment;
+
 // The most recent writes to records, committed or not, each with its log index. They stay until RocksDB has
 // them and their memory is needed, so a reader that looks here first and in RocksDB afterwards misses none.
 // Thread-safe. See journal/record-buffer.md.
@@ -30,11 +32,17 @@ class WriteBuffer {
     std::vector<std::pair<std::shared_ptr<Segment>, size_t>> segments;
   };
 
+  struct SegmentBytes {
+    size_t total = 0;
+    size_t largest = 0;
+  };
+
   // Memory is allocated and released in segments of about `segment_bytes`.
   explicit WriteBuffer(size_t segment_bytes) : segment_bytes_(segment_bytes) {}
 
   // `index` must not be below that of the last writes.
   void add_writes(Index index, std::span<const RecordWrite> writes);
+  void add_segment(Index index, WriteSegment writes);
   // No later write may have been listed by list_unstored_writes.
   void discard_after(Index index);
 
@@ -45,8 +53,8 @@ class WriteBuffer {
   std::vector<Record> scan_records(std::string_view begin, std::string_view end, size_t max_count,
                                    Index max_index, Scan scan_stored) const;
 
-  // The size of the full segments that end at or below `max_index`, and are not stored yet.
-  size_t get_storable_bytes(Index max_index) const;
+  // Of the full segments that end at or below `max_index`, and are not stored yet.
+  SegmentBytes get_storable_bytes(Index max_index) const;
 
   // These three have one caller at a time.
   WriteList list_unstored_writes(Index max_index) const;

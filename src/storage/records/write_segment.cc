@@ -22,6 +22,12 @@ WriteSegment::WriteSegment(size_t capacity_bytes)
   last_writes_.reserve(2 * capacity_count_);  // In a fuller table, an absent key costs several cache misses.
 }
 
+WriteSegment::WriteSegment(std::span<const RecordWrite> writes) : capacity_bytes_(0), capacity_count_(0) {
+  writes_.reserve(writes.size());
+  last_writes_.reserve(writes.size());
+  for (const RecordWrite& write : writes) add_write(Index(), write);
+}
+
 void WriteSegment::add_write(Index index, const RecordWrite& write) {
   const std::string_view key = write.key;
   const std::string_view value = write.value ? *write.value : std::string_view();

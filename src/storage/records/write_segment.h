@@ -15,6 +15,13 @@ class WriteSegment {
  public:
   // `capacity_bytes` only decides is_full: a full segment takes more writes.
   explicit WriteSegment(size_t capacity_bytes);
+  // A full segment with the writes of one entry, whose index set_min_index supplies later.
+  explicit WriteSegment(std::span<const RecordWrite> writes);
+
+  // Every write counts as having at least this index. Callers pass no lower one to the methods below, and
+  // ignore the segment instead.
+  Index get_min_index() const { return min_index_; }
+  void set_min_index(Index index) { min_index_ = last_index_ = index; }
 
   // `index` must not be below that of the last write.
   void add_write(Index index, const RecordWrite& write);
@@ -51,6 +58,7 @@ class WriteSegment {
   const size_t capacity_bytes_;
   const size_t capacity_count_;  // Up to it, no container grows.
   size_t byte_count_ = 0;
+  Index min_index_;
   Index last_index_;
   std::span<char> free_bytes_;  // In one of `chunks_`.
   std::vector<std::unique_ptr<char[]>> chunks_;
