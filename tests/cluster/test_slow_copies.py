@@ -2,6 +2,7 @@
 
 import os
 import random
+import signal
 import subprocess
 
 from support.cluster import BINARY
@@ -86,3 +87,24 @@ def test_non_voter_moves_to_another_source_if_a_log_hangs(start_cluster):
             wait_until(lambda: node.get_status()["applied_index"] >= commit_index, "c3 has caught up")
             assert node.query("SELECT count(*) FROM items") == [(20 * round_count,)]
         wait_until(lambda: cluster.get_node(name).get_status()["can_vote"], f"{name} votes again")
+
+
+def test_peers_keep_their_logs_while_a_node_installs_a_snapshot(start_cluster):
+    cluster = start_cluster("--layout", "1,1,1", "--log-retention", "1MiB", "--preferred-master-site", "a")
+    master, node = cluster.wait_for_master_in("a"), cluster.get_node("c1")
+    create_accounts(master)
+    for command in ("stop all", "start all", "wait all", "wipe c1", "start c1"):
+        cluster.control(command)
+    process_id = cluster.get_process_id(node)
+    wait_until(lambda: "received a snapshot" in node.read_log(), "the transfer has ended", TIMEOUT_S)
+    os.kill(process_id, signal.SIGSTOP)
+    try:
+        for _ in range(140):  # More than two log segments.
+            master.query("DELETE FROM accounts WHERE id = 0 AND padding = %b", os.urandom(1 << 20))
+        index = master.get_status()["commit_index"]
+        wait_until(lambda: all(peer.get_status().get("checkpoint_index", 0) >= index
+                               for peer in cluster.nodes[:2]), "a1 and b1 have checkpoints", TIMEOUT_S)
+    finally:
+        os.kill(process_id, signal.SIGCONT)
+    wait_until(lambda: node.get_status().get("commit_index", 0) >= index, "c1 has caught up", TIMEOUT_S)
+    assert node.read_log().count("no log reaches back") == 1

@@ -29,7 +29,7 @@ class SnapshotClient {
     std::function<void(uint64_t)> on_progress = [](uint64_t) {};
     // Whether a copy takes the source's damaged pages as damaged, instead of throwing DamagedSourceError.
     bool accepts_damaged_pages = false;
-    // Called repeatedly with an index at which the copy stays, so that it needs the log after it.
+    // Called repeatedly with the lowest index at which the copy can end. It may need the log after that.
     std::function<void(Index)> on_log_needed = [](Index) {};
   };
 

@@ -60,7 +60,8 @@ storage::DatabaseChunk SnapshotReceiver::receive_pages(storage::DatabaseCopyTarg
     auto [is_in_window, chunk, spooled_index] =
         client_.wait_for_reply<protocol::ReadPages>(std::move(replies.front()));
     replies.pop_front();
-    if (spooled_index) client_.report_needed_log(*spooled_index);
+    // The master trims its log up to its own checkpoint, which may be later than the source's.
+    client_.report_needed_log(spooled_index.value_or(min_index_));
     if (chunk && chunk->manifest) return std::move(*chunk);
     if (chunk) {
       if (!chunk->damaged_pages.empty() && !client_.accepts_damaged_pages()) {
