@@ -31,9 +31,9 @@ def query_until_available(node, statement):
     return wait_until(try_query, f"{node.name} answers")[0]
 
 
-def stop_loaded_nodes(deploy):
+def stop_loaded_nodes(deploy, names=THREE_NODES):
     """Returns the deployment and the result of QUERY."""
-    deployment = deploy(*THREE_NODES)
+    deployment = deploy(*names)
     deployment.start_nodes()
     deployment.nodes[0].query(SCHEMA)
     expected_rows = [node.query(QUERY) for node in deployment.nodes][0]
@@ -58,9 +58,10 @@ def zero_page(node, tree_name, page_type, position):
 @pytest.mark.parametrize("pages", [
     [("items", "leaf", 3), ("items", "leaf", 4), ("items", "leaf", 900)],
     [("items", "internal", 1), ("sqlite_autoindex_items%", "internal", 0), ("items", "overflow", 80)],
-], ids=["leaves", "other_types"])
+    [("items", "leaf", 3), ("items", "leaf", 900)],
+], ids=["leaves", "other_types", "two_voters"])
 def test_nodes_with_different_damaged_pages_all_end_intact(deploy, tmp_path, pages, has_writes):
-    deployment, expected_rows = stop_loaded_nodes(deploy)
+    deployment, expected_rows = stop_loaded_nodes(deploy, THREE_NODES[:len(pages)])
     for node, page in zip(deployment.nodes, pages):
         zero_page(node, *page)
     deployment.start_nodes()

@@ -97,7 +97,9 @@ void SnapshotFetcher::repair_damage() {
   const bool is_log_kept = storage::is_awaiting_repair();
   const Index min_index = query_core(&Core::get_commit_index);
   std::this_thread::sleep_for(kRetryDelay);
-  if (const Sources sources = find_sources(min_index); sources.intact) {
+  Sources sources = find_sources(min_index);
+  sources.damaged.push_back(RpcEndpoint::kSelf);  // It may have the pages that every peer lacks.
+  if (sources.intact) {
     failed_search_count_ = 0;
     storage::set_is_repair_possible(true);
     if (!is_log_kept) return;
