@@ -104,6 +104,20 @@ std::unique_ptr<node::Node> start_node(const ClusterConfig& config, const ServeO
   return node;
 }
 
+// Revokes the access of other users to `paths`. Fails on a read-only mount, or for another owner's file.
+void restrict_secret_files(const std::vector<std::string>& paths) {
+  std::vector<std::string> outcomes;
+  for (const std::string& path : paths) {
+    std::error_code error;
+    std::filesystem::permissions(path, std::filesystem::perms::others_all,
+                                 std::filesystem::perm_options::remove, error);
+    outcomes.push_back(error ? fmt::format("run chmod o-rwx on {} ({})", path, error.message())
+                             : fmt::format("revoked their access to {}", path));
+  }
+  if (!outcomes.empty())
+    spdlog::warn("secret files were readable by all users: {}", fmt::join(outcomes, "; "));
+}
+
 [[noreturn]] void run_node(const ServeOptions& options, char** arguments) {
   umask(S_IRWXG | S_IRWXO);  // RocksDB creates its files readable by all.
   ClusterConfig config = load_cluster_config(options.config_path);
@@ -114,10 +128,7 @@ std::unique_ptr<node::Node> start_node(const ClusterConfig& config, const ServeO
         0UL);
   const TerminationSignals signals;
   start_logging();
-  if (!config.world_readable_files.empty()) {
-    spdlog::warn("secret files are readable by all users; run chmod o-rwx on {}",
-                 fmt::join(config.world_readable_files, ", "));
-  }
+  restrict_secret_files(config.world_readable_files);
   Restarter restarter(arguments, signals);
 
   std::unique_ptr<node::Node> node;

@@ -115,3 +115,4 @@ def test_world_readable_secrets_get_one_warning():
         wait_until(lambda: node.read_log().count("serves SQL") == 2, "the node has started again")
         warnings = [line for line in node.read_log().splitlines() if "readable by all users" in line]
         assert len(warnings) == 1 and all(str(path) in warnings[0] for path in paths)
+        assert [stat.S_IMODE(path.stat().st_mode) for path in paths] == [0o640] * 3
