@@ -11,3 +11,11 @@
 **Cost.** Neither cluster resumes without the operator. To the empty node, its peers look exactly like an earlier cluster that still lists it, which it must not join.
 
 **Test.** `test_all_peer_addresses_change_through_a_backup`, `test_old_cluster_neither_stops_nor_captures_a_node_that_changed_clusters`.
+
+## A new disk rejoins
+
+**Fix.** The membership marker records the cluster's ID and the cluster files that it has had. An empty node with such a file takes that ID from any sender, unless a listed node has another. It then learns its peers from their replies.
+
+**What cannot be fixed.** A new machine has no marker. Its listed peers are silent, and unlisted nodes claim it. That is also what it sees when an [earlier cluster](bug-old-cluster-captures-node.md) claims it while its real peers are paused, and joining then loses writes. So it waits for the current cluster file.
+
+**Test.** `test_empty_node_with_an_outdated_cluster_file_rejoins`. Expected to fail: `test_new_machine_with_an_outdated_cluster_file_rejoins`.

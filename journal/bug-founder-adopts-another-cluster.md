@@ -6,8 +6,11 @@
 
 **Cause.** It had not stored that its first batch had committed. As a founder it took any listed node's ID, although its log had another.
 
-**Fix.** For 6 s after its start, a founder whose log has an ID takes no other from a single follower. The other founders resume in that time.
+**First fix.** For 6 s after its start, a founder whose log had an ID took no other from a single follower. That left out a founder with an empty log, and one whose own peers stayed down for longer.
 
-**Cost.** After a crash during the formation, a bare majority may resume 6 s later. A founder whose own peers stay down for longer can still adopt the other ID.
+**Fix.** An empty directory draws 32 random bits, and its first recovery adopts those of the other founders. They become the upper half of the cluster ID. A founder refuses every ID with another upper half, without any timeout.
+A hash of the cluster file was rejected: it would not tell apart two clusters that were formed in turn from one file.
 
-**Test.** `IdentityTest.FounderPrefersTheClusterIdOfItsOwnLog`.
+**Cost.** One field in the consensus state and in the recovery reply. By reasoning, founders can disagree if the first listed node is wiped within a second of the formation. One that also misses the first batch then exits with "belongs to another cluster", and needs an empty directory.
+
+**Test.** `IdentityTest.FounderPrefersTheClusterIdOfItsOwnLog`, `FounderThatWasKilledJoinsNoOtherCluster`.

@@ -20,16 +20,13 @@ bool ClusterIdentity::admit_message(NodeId from, const Message& message) {
     context_.has_heard_other_master |= is_from_master;
   }
 
-  if (can_become(own_id, id)) {
+  if (can_become(own_id, id) && can_become(get_formation_id(), id)) {
     // A node with an intact disk and no final ID took part in the formation, and only missed the first
-    // commit. If its log has another ID, that one may have committed, and the sender changed clusters.
-    const ClusterId logged_id = context_.log.get_memberships().get_latest().cluster_id;
+    // commit.
     const bool is_founder =
-        !context_.durable.is_disk_suspect && context_.get_quorum().find_member(from) != nullptr &&
-        (is_provisional(logged_id) || context_.now - start_time_ >= kLoggedClusterIdHoldPeriod);
-    const bool is_in_own_log = logged_id == id;
-    if (is_prevailing(id) || is_founder || is_in_own_log || (is_from_master && is_vouched_for(id)))
-      own_id = id;
+        !context_.durable.is_disk_suspect && context_.get_quorum().find_member(from) != nullptr;
+    const bool is_in_own_log = context_.log.get_memberships().get_latest().cluster_id == id;
+    if (is_prevailing(id) || is_founder || is_in_own_log || is_vouched_for(id, is_from_master)) own_id = id;
     return own_id == id;
   }
   if (!is_first_refusal) return false;
@@ -47,6 +44,12 @@ bool ClusterIdentity::admit_message(NodeId from, const Message& message) {
   return false;
 }
 
+ClusterId ClusterIdentity::get_formation_id() const {
+  const ClusterId logged_id = context_.log.get_memberships().get_latest().cluster_id;
+  if (logged_id != ClusterId()) return {logged_id.value & kRestoreHashMask};
+  return context_.durable.is_disk_suspect ? ClusterId() : context_.durable.formation_id;
+}
+
 // One peer may have been started on the wrong directory. A set that intersects every quorum is the cluster.
 bool ClusterIdentity::is_prevailing(ClusterId id) const {
   const auto has_id = [&](NodeId voter) {
@@ -60,14 +63,14 @@ bool ClusterIdentity::is_prevailing(ClusterId id) const {
              : Quorum({make_membership(context_.options.nodes)}).is_blocked(has_id);
 }
 
-// An earlier cluster may list this node too. So a node of this node's own list must have `id`, and none
-// another.
-bool ClusterIdentity::is_vouched_for(ClusterId id) const {
-  bool has_witness = false;
+// An earlier cluster may list this node too. So the marker or a node of this node's own list must have `id`,
+// and no such node another.
+bool ClusterIdentity::is_vouched_for(ClusterId id, bool is_from_master) const {
+  bool has_witness = id == context_.marker_cluster_id;
   for (const auto& [peer, peer_id] : context_.other_cluster_ids) {
     if (context_.get_quorum().find_member(peer) == nullptr) continue;
     if (peer_id != id && !can_become(peer_id, id)) return false;
-    has_witness |= peer_id == id;
+    has_witness |= is_from_master && peer_id == id;
   }
   return has_witness;
 }

@@ -15,11 +15,12 @@ class ClusterIdentity {
  private:
   // Whether the nodes that have `id` intersect every quorum.
   bool is_prevailing(ClusterId id) const;
-  // Whether a master's heartbeat suffices to adopt its `id`.
-  bool is_vouched_for(ClusterId id) const;
+  // Whether one message suffices to adopt its `id`.
+  bool is_vouched_for(ClusterId id, bool is_from_master) const;
+  // The upper half of every ID that this node's formation can choose, or 0 if it has taken part in none.
+  ClusterId get_formation_id() const;
 
   Context& context_;
-  const TimePoint start_time_ = context_.now;
 };
 
 }  // namespace quorate::consensus

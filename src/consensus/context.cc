@@ -15,7 +15,8 @@ bool detect_lost_commits(const InitialState& state) {
 }
 
 DurableState restore_durable_state(const Options& options, const InitialState& state) {
-  DurableState durable = state.durable_state.value_or(DurableState{.node_name = options.node_name});
+  DurableState durable = state.durable_state.value_or(
+      DurableState{.node_name = options.node_name, .formation_id = make_restored_id(options.random_seed)});
   if (durable.node_name != options.node_name) {
     throw ConfigError(fmt::format(R"(the data directory belongs to node "{}", not to "{}")",
                                   durable.node_name, options.node_name));
@@ -34,6 +35,7 @@ Context::Context(Options core_options, const InitialState& state)
       random(options.random_seed),
       had_lost_commits(detect_lost_commits(state)),
       has_member_marker(state.has_member_marker),
+      marker_cluster_id(state.marker_cluster_id),
       durable(restore_durable_state(options, state)),
       log(options, state, output.actions) {}
 

@@ -39,6 +39,9 @@ struct DurableState {
   // The log was empty at a start, and no recovery has completed since. What it holds now is an arbitrary
   // prefix of the cluster's log, and no copy of what this node has voted for.
   bool is_log_partial = false;
+  // The upper half of the ID of a cluster that this node helps to form. An empty directory draws one, and its
+  // first recovery adopts that of the other founders.
+  ClusterId formation_id;
 
   bool operator==(const DurableState&) const = default;
 };

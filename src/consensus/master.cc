@@ -45,6 +45,7 @@ void Master::announce_term() {
 void Master::append_membership(Membership membership, std::optional<LogPosition> dropped_command) {
   LocalLog& log = context_.log;
   ClusterId cluster_id = log.get_memberships().get_latest().cluster_id;
+  if (cluster_id == ClusterId()) cluster_id = context_.durable.formation_id;
   if (is_provisional(cluster_id)) cluster_id = make_final_id(cluster_id, context_.random());
   const Index index = log.get_end().index + 1;
   log.append_batch(

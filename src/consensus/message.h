@@ -73,6 +73,7 @@ struct RecoveryReply {
   std::vector<NodeIncarnation> incarnations;
   bool is_log_partial = false;     // See DurableState.
   bool has_skipped_terms = false;  // In its last recovery.
+  ClusterId formation_id;          // See DurableState.
 };
 
 // ---- Elections. A pre-vote asks about the term after the header's, and changes no durable state.

@@ -67,6 +67,7 @@ struct InitialState {
   bool has_installed_snapshot = false;  // At this start.
   std::optional<RestartState> restart_state;
   bool has_member_marker = false;  // A record outside the directory shows that it has held commits.
+  ClusterId marker_cluster_id;     // That record's, if it was written under this cluster file. Otherwise 0.
   LogPosition idle_commit;         // A commit that the log may not record, or that it lacks.
   // As storage::Log reports it. An empty log starts and ends at the checkpoint.
   LogShape log;

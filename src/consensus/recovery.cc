@@ -72,7 +72,8 @@ void Recovery::on_request(NodeId from, Incarnation incarnation) {
                     .memberships = context_.get_quorum().get_memberships(),
                     .incarnations = context_.durable.incarnations,
                     .is_log_partial = context_.durable.is_log_partial,
-                    .has_skipped_terms = has_skipped_terms_});
+                    .has_skipped_terms = has_skipped_terms_,
+                    .formation_id = context_.durable.formation_id});
 }
 
 void Recovery::on_reply(NodeId from, Incarnation incarnation, RecoveryReply reply) {
@@ -228,9 +229,9 @@ std::optional<std::string> Recovery::get_wait_reason() const {
         context_.has_heard_other_master ? " and restart this node" : "");
   }
   if (silent_names.empty() && context_.has_member_marker && context_.durable.cluster_id == ClusterId()) {
-    return "its data directory is empty, but has held a cluster's data; mount its disk or restore a backup, "
-           "or "
-           "delete every node's *.member file and restart to form a new cluster";
+    return "its data directory is empty, but has held a cluster's data; mount its disk, install the current "
+           "cluster file or restore a backup, or delete every node's *.member file and restart to form a new "
+           "cluster";
   }
   if (silent_names.empty() && !damaged_names.empty()) {
     return fmt::format(
@@ -253,7 +254,18 @@ std::optional<std::string> Recovery::get_wait_reason() const {
                          : "; if they are lost for good, stop all other voters, then start them again");
 }
 
+// Founders agree on the ID of the first listed node. One that has recovered before passes it on, since that
+// node's disk may have been replaced.
+void Recovery::adopt_formation_id() {
+  const auto has_adopted = [](const auto& entry) { return !entry.second.reply.is_log_partial; };
+  const auto founder = std::ranges::find_if(responses_, has_adopted);
+  const RecoveryReply* reply =
+      find_reply(founder != responses_.end() ? founder->first : get_memberships().front().members.front().id);
+  if (reply != nullptr) context_.durable.formation_id = reply->formation_id;
+}
+
 void Recovery::complete() {
+  if (context_.durable.is_log_partial) adopt_formation_id();
   for (const auto& [id, response] : responses_) {
     peer_commit_index_ = std::max(peer_commit_index_, response.reply.commit_index);
     trusted_peers_[id] = response.incarnation;
@@ -485,8 +497,11 @@ const std::vector<Membership>& Recovery::get_memberships() const {
 }
 
 std::optional<NodeId> Recovery::get_log_source() const {
-  if (!target_ || !is_more_recent(*target_, context_.log.get_end())) return std::nullopt;
-  return find_most_recent_peer();
+  // Survivors that are too few to recover still converge, so that a backup of any one has all their commits.
+  const bool needs_log =
+      target_ ? is_more_recent(*target_, context_.log.get_end())
+              : !context_.durable.is_disk_suspect && context_.now - start_time_ >= kMasterSilenceTimeout;
+  return needs_log ? find_most_recent_peer() : std::nullopt;
 }
 
 }  // namespace quorate::consensus

@@ -28,7 +28,7 @@ class Recovery {
 
   // The memberships of the most recent log known, this node's included.
   const std::vector<Membership>& get_memberships() const;
-  // Returns the peer with the most recent log, if recovery waits only for that log.
+  // Returns the peer with the most recent log, if this node should fetch that log.
   std::optional<NodeId> get_log_source() const;
   // Tells an operator why the replies do not suffice. nullopt once they do.
   std::optional<std::string> get_wait_reason() const;
@@ -71,6 +71,7 @@ class Recovery {
   bool has_enough_replies() const;
   bool may_trust_disks();
   void update_target();
+  void adopt_formation_id();
   void complete();
   void record_resumption();
 

@@ -34,9 +34,6 @@ constexpr Duration kDiskTrustDelay = 3s;  // How long recovery waits for a missi
 constexpr Duration kDiscoveryPeriod = 500ms;
 // How long a message from a formed cluster's node, other than its master, prevents a formation.
 constexpr Duration kClusterContactTimeout = 5 * kRemoteNonVoterPingInterval;
-// After its start, a founder whose log has a cluster ID takes no other from a single follower for this long.
-// That suffices for the other founders to resume and commit the logged one.
-constexpr Duration kLoggedClusterIdHoldPeriod = 2 * kDiskTrustDelay;
 // If a trusted disk was an old copy after all, the absent nodes hold commits of terms that nobody here
 // knows, possibly after a skip of their own. Skipping a random multiple of the gap keeps positions unique, so
 // that the absent nodes can detect the conflict.

@@ -1,11 +1,16 @@
 #include "node/member_marker.h"
 
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <xxhash.h>
 
 #include <algorithm>
+#include <fstream>
 
+#include "base/codec.h"
 #include "base/error.h"
 #include "base/file.h"
 
@@ -15,38 +20,83 @@ namespace fs = std::filesystem;
 
 namespace {
 
-constexpr uint32_t kMarkerVersion = 1;
+constexpr uint32_t kMarkerVersion = 2;
+// A hard link to the marker, in the data directory. The link count then tells a move from a deletion.
+constexpr const char* kLinkName = "member";
 
-std::string get_file_system_id(const fs::path& path) {
-  struct statvfs status{};
-  if (statvfs(path.c_str(), &status) != 0)
-    throw StorageError(fmt::format("statvfs of {} failed", path.string()));
-  return std::to_string(status.f_fsid);
+struct MarkerRecord {
+  std::string mount;  // See describe_mount.
+  consensus::ClusterId cluster_id;
+  std::vector<NodeId> peer_voter_ids;  // Sorted.
+  Index growth_index;                  // A log that ends before it may lack the addition of a voter.
+  // The sorted IDs of each cluster file that the node has served with, and of each membership.
+  std::vector<std::vector<NodeId>> cluster_files;
+
+  bool has_cluster_file(const std::vector<NodeId>& ids) const {
+    return std::ranges::count(cluster_files, ids) > 0;
+  }
+  bool operator==(const MarkerRecord&) const = default;
+};
+
+// Returns the f_fsid, the source directory and the mount point of the mount that holds `path`, or that would
+// hold it once it is created.
+std::string describe_mount(fs::path path) {
+  while (!fs::exists(path)) path = path.parent_path();
+  struct statvfs file_system{};
+  struct statx status{};
+  if (statvfs(path.c_str(), &file_system) != 0 ||
+      statx(AT_FDCWD, path.c_str(), 0, STATX_MNT_ID, &status) != 0)
+    throw StorageError(fmt::format("cannot stat {}", path.string()));
+  std::ifstream mounts("/proc/self/mountinfo");
+  for (std::string line; std::getline(mounts, line);) {
+    const std::vector<std::string> fields = absl::StrSplit(line, ' ');
+    if (fields.at(0) == std::to_string(status.stx_mnt_id))
+      return fmt::format("{} {} {}", file_system.f_fsid, fields.at(3), fields.at(4));
+  }
+  throw StorageError(fmt::format("/proc/self/mountinfo lacks the mount of {}", path.string()));
 }
 
-// Returns nullopt if the marker is missing or corrupt.
-std::optional<std::string> read_file_system_id(const fs::path& marker_path) {
+// Returns nullopt if the marker is missing or unreadable.
+std::optional<MarkerRecord> read_record(const fs::path& path) {
   try {
-    return read_checked_file(get_posix_file_system(), marker_path, kMarkerVersion);
-  } catch (const CorruptionError&) {
+    const auto bytes = read_checked_file(get_posix_file_system(), path, kMarkerVersion);
+    return bytes ? std::optional(decode<MarkerRecord>(*bytes)) : std::nullopt;
+  } catch (const StorageError&) {
     return std::nullopt;
   }
 }
 
-bool is_empty_directory(const fs::path& path) {
-  return fs::is_directory(path) &&
-         std::ranges::all_of(fs::directory_iterator(path), [](const fs::directory_entry& entry) {
-           return entry.path().filename() == "lost+found";
-         });
+// The file at `path` has a link in the directory of `link_path` at every step, unless that is on another
+// mount.
+void write_record(const fs::path& path, const MarkerRecord& record, const fs::path& link_path) {
+  FileSystem& file_system = get_posix_file_system();
+  const fs::path new_path = path.string() + ".new";
+  const fs::path new_link_path = link_path.string() + ".new";
+  write_checked_file(file_system, new_path, kMarkerVersion, encode(record));
+  std::error_code ignored;
+  fs::remove(new_link_path, ignored);
+  fs::create_hard_link(new_path, new_link_path, ignored);
+  file_system.flush_directory(link_path.parent_path());
+  file_system.rename_file(new_path, path);
+  file_system.flush_directory(path.parent_path());
+  fs::rename(new_link_path, link_path, ignored);
+}
+
+bool is_missing_or_empty(const fs::path& path) {
+  const auto is_lost_and_found = [](const fs::path& entry) { return entry.filename() == "lost+found"; };
+  return !fs::exists(path) ||
+         (fs::is_directory(path) && std::ranges::all_of(fs::directory_iterator(path), is_lost_and_found));
 }
 
 }  // namespace
 
 MemberMarker::MemberMarker(const ClusterConfig& config, const std::string& node_name,
                            const fs::path& data_directory)
-    : data_directory_(data_directory) {
+    : node_name_(node_name), data_directory_(fs::absolute(data_directory)) {
+  for (const NodeConfig& node : config.nodes) listed_ids_.push_back(make_node_id(node));
+  std::ranges::sort(listed_ids_);
   // Symbolic links stay unresolved, since their targets may be on the missing disk.
-  const std::string directory = (fs::absolute(data_directory) / "").lexically_normal().string();
+  const std::string directory = (data_directory_ / "").lexically_normal().string();
   const auto add_path = [&](const std::string& secret) {
     const std::string key = directory + secret;
     paths_.push_back(config.marker_directory /
@@ -56,17 +106,51 @@ MemberMarker::MemberMarker(const ClusterConfig& config, const std::string& node_
   if (config.accepted_secret) add_path(*config.accepted_secret);
 }
 
-std::optional<fs::path> MemberMarker::find_file() const {
+void MemberMarker::amend_initial_state(consensus::InitialState& state) const {
   const auto path = std::ranges::find_if(paths_, [](const fs::path& entry) { return fs::exists(entry); });
-  return path == paths_.end() ? std::nullopt : std::optional(*path);
+  if (path == paths_.end()) return;
+  state.has_member_marker = true;
+  const MarkerRecord record = read_record(*path).value_or(MarkerRecord());
+  if (state.log.end == LogPosition()) {
+    spdlog::info("the data directory is empty, but {} exists, so this node forms no new cluster",
+                 path->string());
+    // Another cluster file may be meant for another cluster.
+    if (record.has_cluster_file(listed_ids_)) state.marker_cluster_id = record.cluster_id;
+  } else if (state.durable_state && state.durable_state->cluster_id == record.cluster_id &&
+             state.log.end.index < record.growth_index) {
+    spdlog::warn(
+        "the log ends at index {}, but {} records a new voter at index {}; this node catches up before it "
+        "votes. To accept the loss of the later commits instead, delete that file and restart",
+        state.log.end.index, path->string(), record.growth_index);
+    state.has_lost_commits = true;
+  }
 }
 
-void MemberMarker::create_file() const {
+void MemberMarker::record_membership(consensus::ClusterId cluster_id, const consensus::Membership& membership,
+                                     Index flushed_index) const {
+  std::vector<NodeId> voter_ids;
+  std::vector<NodeId> member_ids;
+  for (const consensus::Member& member : membership.members) {
+    member_ids.push_back(member.id);
+    if (member.is_voter() && member.config.name != node_name_) voter_ids.push_back(member.id);
+  }
+  std::ranges::sort(voter_ids);
+  std::ranges::sort(member_ids);
   const fs::path& path = paths_.front();
+  const std::optional<MarkerRecord> stored = read_record(path);
+  // During a rotation, the record continues that of the other secret.
+  MarkerRecord record = stored ? *stored : read_record(paths_.back()).value_or(MarkerRecord());
+  if (record.cluster_id != cluster_id) record = {.cluster_id = cluster_id, .peer_voter_ids = voter_ids};
+  if (!std::ranges::includes(record.peer_voter_ids, voter_ids)) record.growth_index = flushed_index;
+  record.peer_voter_ids = std::move(voter_ids);
+  for (const std::vector<NodeId>& ids : {listed_ids_, member_ids}) {
+    if (!record.has_cluster_file(ids)) record.cluster_files.push_back(ids);
+  }
   try {
-    const std::string id = get_file_system_id(data_directory_);
-    if (read_file_system_id(path) != id)
-      write_checked_file(get_posix_file_system(), path, kMarkerVersion, id);
+    record.mount = describe_mount(data_directory_);
+    if (std::error_code ignored;
+        record != stored || !fs::equivalent(path, data_directory_ / kLinkName, ignored))
+      write_record(path, record, data_directory_ / kLinkName);
   } catch (const StorageError& error) {
     spdlog::warn(
         "{}; if all nodes start without their data disks, they will form a new cluster. Pass --marker-dir a "
@@ -76,14 +160,21 @@ void MemberMarker::create_file() const {
 }
 
 void MemberMarker::remove_file_if_wiped() const {
-  if (!is_empty_directory(data_directory_)) return;
+  if (!is_missing_or_empty(data_directory_)) return;
   FileSystem& file_system = get_posix_file_system();
   try {
     for (const fs::path& path : paths_) {
-      if (read_file_system_id(path) != get_file_system_id(data_directory_)) continue;
+      const std::optional<MarkerRecord> record = read_record(path);
+      if (!record || record->mount != describe_mount(data_directory_) || fs::hard_link_count(path) > 1)
+        continue;
+      // A formation would not ask the voters that were added since this cluster file.
+      if (record->has_cluster_file(listed_ids_) &&
+          !std::ranges::includes(listed_ids_, record->peer_voter_ids))
+        continue;
       file_system.remove_file(path);
       file_system.flush_directory(path.parent_path());
-      spdlog::info("data directory {} was emptied; removed {}", data_directory_.string(), path.string());
+      spdlog::info("data directory {} was emptied or deleted; removed {}", data_directory_.string(),
+                   path.string());
     }
   } catch (const StorageError& error) {
     spdlog::warn("{}; this node forms no new cluster while its *.member file exists", error.what());

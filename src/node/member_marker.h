@@ -4,28 +4,33 @@
 #include <vector>
 
 #include "base/cluster_config.h"
+#include "consensus/options.h"
 
 namespace quorate::node {
 
-// A file in ClusterConfig::marker_directory, which records that a data directory has held a cluster's
-// data, and on which file system. It outlasts a missing mount, and so tells that from a first start. Its name
-// depends on the directory's path and the cluster's secret, so a change of either is a first start.
+// A file in ClusterConfig::marker_directory, which records that a data directory has held a cluster's data,
+// on which mount, and with which voters. It outlasts a missing mount and a rollback of the directory, and so
+// tells them from a first start and a restart. Its name depends on the directory's path and the cluster's
+// secret, so a change of either is a first start.
 class MemberMarker {
  public:
   MemberMarker(const ClusterConfig& config, const std::string& node_name,
                const std::filesystem::path& data_directory);
 
-  // Returns the file's path if it exists.
-  std::optional<std::filesystem::path> find_file() const;
-  // Logs a warning if the file cannot be created.
-  void create_file() const;
-  // Removes the file if the data directory exists, is empty, and is on the recorded file system, which rules
-  // out a missing mount. Must precede DataDirectory, which creates a missing directory and files in it.
-  // Logs a warning on failure.
+  // Adds what the file proves to `state`, whose log and durable_state must be set.
+  void amend_initial_state(consensus::InitialState& state) const;
+  // Creates or updates the file. `membership` has committed at or before `flushed_index`. Logs a warning on
+  // failure.
+  void record_membership(consensus::ClusterId cluster_id, const consensus::Membership& membership,
+                         Index flushed_index) const;
+  // Removes the file if the data directory was emptied or deleted, unless the cluster file is outdated. Must
+  // precede DataDirectory, which creates a missing directory and files in it. Logs a warning on failure.
   void remove_file_if_wiped() const;
 
  private:
+  const std::string node_name_;
   const std::filesystem::path data_directory_;
+  std::vector<NodeId> listed_ids_;            // Of the cluster file, sorted.
   std::vector<std::filesystem::path> paths_;  // For the secret, then for any accepted secret.
 };
 

@@ -128,12 +128,7 @@ void Runtime::continue_replay() {
   state.has_lost_commits = directory_.has_lost_commits();
   state.has_installed_snapshot = directory_.has_installed_snapshot();
   state.idle_commit = idle_commit_file_.read_position();
-  if (const auto marker = member_marker_.find_file()) {
-    state.has_member_marker = true;
-    if (state.log.end == LogPosition())
-      spdlog::info("the data directory is empty, but {} exists, so this node forms no new cluster",
-                   marker->string());
-  }
+  member_marker_.amend_initial_state(state);
   spdlog::info("replayed the log to index {}", engine_.get_replica().get_installed_index());
   consensus_.emplace(
       ConsensusDriver::Parts{config_, self_, network_, disk_, directory_, log_, engine_, transport_, writes_,
@@ -201,10 +196,15 @@ void Runtime::set_can_serve_reads(bool can_serve) {
 void Runtime::record_commits(TimePoint now) {
   const consensus::Core& core = consensus_->get_core();
   idle_commit_file_.sample_position(core.get_committed(), now);
-  // With a marker and an empty log, a crash would block the cluster's formation.
-  if (std::min(core.get_commit_index(), core.get_flushed_index()) > Index() &&
-      !std::exchange(has_posted_member_marker_, true))
-    boost::asio::post(disk_, [this] { member_marker_.create_file(); });
+  // With a marker and an empty log, a crash would block the cluster's formation. A node that catches up
+  // passes through obsolete memberships.
+  const Index index = std::min(core.get_commit_index(), core.get_flushed_index());
+  if (index == Index() || !core.can_serve_reads() || consensus::is_provisional(core.get_cluster_id()) ||
+      marked_membership_ == core.get_committed_membership())
+    return;
+  marked_membership_ = core.get_committed_membership();
+  boost::asio::post(disk_, [this, cluster_id = core.get_cluster_id(), membership = marked_membership_,
+                            index] { member_marker_.record_membership(cluster_id, membership, index); });
 }
 
 void Runtime::remove_recovered_files() {

@@ -67,7 +67,7 @@ class Runtime {
   LagDetector lag_;
   VoteGate vote_gate_;
   const MemberMarker member_marker_{config_, self_.name, directory_.get_log_path().parent_path()};
-  bool has_posted_member_marker_ = false;
+  consensus::Membership marked_membership_;  // The last one that was passed to member_marker_.
   IdleCommitFile idle_commit_file_{directory_.get_file_system(),
                                    directory_.get_log_path().parent_path() / "committed", disk_};
 

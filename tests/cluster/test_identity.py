@@ -6,18 +6,15 @@ import os
 import re
 import shutil
 import signal
+import sqlite3
 import tempfile
 import time
 
 import pytest
 
 from support.administration import reserve_port
+from support.membership import share_secret, split_tables, wait_for_reason
 from support.waiting import wait_until
-
-
-def wait_for_reason(node, text):
-    wait_until(lambda: text in ((node.get_status() or {}).get("wait_reason") or ""),
-               f"{node.name} reports {text}")
 
 
 def test_nodes_without_their_disks_form_no_new_cluster(deploy):
@@ -56,7 +53,7 @@ def test_new_cluster_forms_once_the_marker_is_deleted(deploy):
     directory = deployment.config_file.parent
     [marker] = wait_until(lambda: list(directory.glob("*.member")), "the node has a marker")
     deployment.stop_node(node)
-    shutil.rmtree(node.data_directory)
+    node.data_directory.rename(directory / "disk")
     deployment.start_node(node)
     wait_for_reason(node, "mount its disk")
     assert str(marker) in node.read_log()
@@ -101,7 +98,7 @@ def test_empty_directory_on_another_file_system_forms_no_new_cluster(deploy):
     assert marker.exists()
 
 
-def test_last_write_before_an_idle_period_raises_the_conflict_alarm(deploy):
+def test_last_write_before_an_idle_period_raises_the_conflict_alarm(deploy, tmp_path):
     deployment = deploy("a1", "b1", "c1")
     a1, b1, c1 = deployment.nodes
     deployment.start_nodes()
@@ -132,14 +129,12 @@ def test_last_write_before_an_idle_period_raises_the_conflict_alarm(deploy):
     alarm = wait_until(lambda: (a1.get_status() or {}).get("alarm"), "a1 raises the alarm")
     assert f"up to index {written_index} " in alarm
 
-
-def split_tables(deployment):
-    """Returns the top-level keys of the cluster file, then each node's table."""
-    return re.split(r"(?=\[\[nodes\]\])", deployment.config_file.read_text())
-
-
-def share_secret(source, target):
-    shutil.copy(source.config_file.with_name("cluster.secret"), target.config_file.parent)
+    deployment.kill_node(a1)
+    moved_directory = a1.data_directory.rename(tmp_path / "conflicting")
+    exported = tmp_path / "exported.sqlite"
+    deployment.run_command("export", "--node", "a1", "--data-dir", moved_directory, "--output", exported)
+    with contextlib.closing(sqlite3.connect(exported)) as database:
+        assert database.execute("SELECT id FROM receipts").fetchall() == [(1,)]
 
 
 def test_removed_node_does_not_act_as_the_member_that_took_its_name(deploy):

@@ -181,6 +181,33 @@ TEST_F(IdentityTest, FounderPrefersTheClusterIdOfItsOwnLog) {
   expect_convergence();
 }
 
+// The founder's log is empty, or has the first batch. Its only running peer has joined another cluster.
+TEST_F(IdentityTest, FounderThatWasKilledJoinsNoOtherCluster) {
+  for (const Index flushed_index : {Index(), Index{1}}) {
+    cluster_.emplace(1, "a1 b1 c1");
+    cluster_->start_processes("a1 b1 c1");
+    Node& founder = get_node("a1");
+    get_network().should_drop = [&](NodeId, NodeId to, const Message& message) {
+      return to != founder.get_id() && has_body<consensus::Append>(message);
+    };
+    ASSERT_TRUE(cluster_->run_until(
+        [&] { return founder.has_recovered() && founder.get_core().get_flushed_index() == flushed_index; },
+        5s));
+    cluster_->kill_processes("a1 b1 c1");
+    cluster_->run_for(1s);
+    founder.start_process();
+    cluster_->run_for(20s);
+    ASSERT_EQ(founder.get_core().get_cluster_id(), consensus::ClusterId());
+    Message message{};
+    message.cluster_id = consensus::make_final_id({}, 12345);
+    message.body = consensus::Ping{};
+    founder.run_input([&](consensus::Core& core) { core.step(get_node("b1").get_id(), message); });
+    ASSERT_EQ(founder.get_core().get_cluster_id(), consensus::ClusterId());
+    get_network().should_drop = nullptr;
+    start_and_settle("b1 c1");
+  }
+}
+
 TEST_F(IdentityTest, ContactFromAMasterDoesNotExpire) {
   form_cluster("a1");
   grow_cluster("b1 c1");

@@ -37,6 +37,24 @@ TEST_F(ResumptionTest, OnlyConnectedVoterFetchesTheMostRecentLog) {
   EXPECT_TRUE(cluster_->commit_write(3s)) << cluster_->describe_nodes();
 }
 
+TEST_F(ResumptionTest, SurvivorsWithoutAQuorumConvergeOnTheMostRecentLog) {
+  form_cluster();
+  move_mastership("a1");
+  cluster_->isolate_nodes("a1 a2");
+  for (int count = 0; count < 10; ++count) ASSERT_TRUE(get_node("a1").submit_write(0));
+  cluster_->run_for(2s);
+  ASSERT_TRUE(cluster_->commit_write(3s));
+  cluster_->run_for(1s);
+  cluster_->kill_processes("b1 b2 c2");
+  restart_processes("a1 a2");
+  get_network().heal_all_links();
+  cluster_->run_for(3s);
+  for (const Node* node : cluster_->get_nodes("a1 a2")) {
+    EXPECT_TRUE(node->has_flushed(get_node("c1").get_core().get_committed()));
+    EXPECT_FALSE(node->has_recovered());
+  }
+}
+
 // The process waits for two flushes of its vote before it answers.
 TEST_F(ResumptionTest, ElectionOutlastsASlowVoter) {
   form_cluster();
