@@ -1,0 +1,76 @@
+"""The README's known issues of identity, recovery and trust. Each test states the ideal behavior."""
+
+import shutil
+
+import pytest
+
+from support.membership import add_nodes, wait_for_marker
+from support.waiting import wait_until
+
+pytestmark = [pytest.mark.known_bug, pytest.mark.xfail(reason="known issue")]
+OBSERVATION_S = 8
+
+
+def replace_machine(deployment, node):
+    deployment.kill_node(node)
+    wait_for_marker(deployment, node).unlink()
+    shutil.rmtree(node.data_directory)
+
+
+@pytest.mark.parametrize("has_old_copy", [False, True])
+def test_new_machine_with_an_outdated_cluster_file_does_not_commit_alone(deploy, tmp_path, has_old_copy):
+    deployment, addition = deploy("a1"), deploy("b1", "c1")
+    [node] = deployment.nodes
+    deployment.start_nodes()
+    deployment.stop_node(node)
+    copy = shutil.copytree(node.data_directory, tmp_path / "copy")
+    deployment.start_nodes()
+    add_nodes(deployment, addition)
+    for peer in addition.nodes:
+        addition.kill_node(peer)
+    replace_machine(deployment, node)
+    if has_old_copy:
+        copy.rename(node.data_directory)
+    deployment.start_node(node)
+    with pytest.raises(TimeoutError):
+        wait_until(node.is_healthy, "a1 serves alone", OBSERVATION_S)
+
+
+def test_new_machine_with_an_outdated_cluster_file_rejoins(deploy):
+    deployment, addition = deploy("a1"), deploy("b1", "c1")
+    [node] = deployment.nodes
+    deployment.start_nodes()
+    add_nodes(deployment, addition)
+    replace_machine(deployment, node)
+    deployment.start_node(node)
+    wait_until(lambda: node.is_healthy() and len(node.get_status()["members"]) == 3, "a1 has joined",
+               OBSERVATION_S)
+
+
+def test_two_voters_restart_together_while_a_site_is_down(deploy):
+    deployment = deploy("a1", "a2", "b1", "b2", "c1", "c2")
+    deployment.start_nodes()
+    for node in deployment.nodes[2:]:
+        deployment.kill_node(node)
+    for node in deployment.nodes[2:4]:
+        deployment.start_node(node)
+    wait_until(deployment.nodes[2].is_healthy, "b1 serves", OBSERVATION_S)
+
+
+def test_restart_after_a_crash_needs_no_replay(deploy):
+    deployment = deploy()
+    [node] = deployment.nodes
+    deployment.start_nodes()
+    with node.connect() as connection:
+        connection.execute("CREATE TABLE receipts (id INTEGER)")
+        index = int(connection.info.parameter_status("quorate.commit_index"))
+    deployment.kill_node(node)
+    deployment.start_node(node)
+    assert wait_until(node.get_status, "a1 answers")["checkpoint_index"] >= index
+
+
+def test_peer_secret_alone_cannot_copy_the_database(deploy, tmp_path):
+    deployment = deploy()
+    deployment.start_nodes()
+    deployment.config_file.with_name("admin.password").write_text("another password")
+    deployment.run_command("backup", "--output", tmp_path / "backup", expected_exit_code=1)
