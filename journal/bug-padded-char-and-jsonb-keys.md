@@ -12,6 +12,6 @@ The import erased an unknown type name, and with it the affinity under which the
 affinity under the name `ANY`. An upgrade from either release strips `CHAR` values and defaults, and adds the collation. If primary keys would become
 equal, it leaves them and warns. Columns that are already stored keep their 15 digits and their sign of zero: changing that rewrites whole tables.
 
-**Cost.** An upgrade scans each table with a `CHAR` column, and holds the changed pages in memory.
+**Cost.** An upgrade scans each table with a `CHAR` column.
 
 **Test.** tests/backup/test_imported_keys.py, and the tests of `CHAR` and `JSONB` in tests/upgrade/test_definitions.py.

@@ -7,6 +7,10 @@
 **Cause.** The rebuild of the index threw to the node's start, which treats damage as fatal.
 
 **Fix.** In an upgrade from 2843095, or after a change of libraries, the step fails with a warning and the damage is reported, so a peer's state
-replaces this one if there is any. The upgrade from 279b3df still stops: a skipped definition would differ between the nodes.
+replaces this one if there is any. The upgrade from 279b3df starts again, after a scan for the tables with damage. Their indexes and
+generated columns get the earlier `lower` and `upper`, so that they match the stored entries, and no new query uses them.
 
-**Test.** `test_damaged_page_under_an_expression_index_fails_only_its_statements` in tests/upgrade/test_requests_and_damage.py.
+**Cost.** That scan reads the whole database. Such a table's definitions differ from an intact peer's until its snapshot arrives.
+
+**Test.** `test_damaged_page_under_an_expression_index_fails_only_its_statements` and
+`test_upgrade_from_279b3df_migrates_all_but_the_damaged_table` in tests/upgrade/test_requests_and_damage.py.

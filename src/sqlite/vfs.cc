@@ -123,6 +123,12 @@ int open_file(sqlite3_vfs* base, const char* name, sqlite3_file* file, int flags
   auto& vfs = *static_cast<PageVfs*>(base);
   // Temporary files are the ones without a name.
   if (name == nullptr) return open_temporary_file(*vfs.default_vfs, file, flags, output_flags);
+  // Only an upgrade keeps its rollback journal in a file, and no crash needs that.
+  if ((flags & SQLITE_OPEN_MAIN_JOURNAL) != 0) {
+    flags = (flags & ~SQLITE_OPEN_MAIN_JOURNAL) | SQLITE_OPEN_TEMP_JOURNAL | SQLITE_OPEN_EXCLUSIVE |
+            SQLITE_OPEN_DELETEONCLOSE;
+    return open_temporary_file(*vfs.default_vfs, file, flags, output_flags);
+  }
   file->pMethods = nullptr;
   if ((flags & SQLITE_OPEN_MAIN_DB) == 0 || name != vfs.name) return SQLITE_CANTOPEN;
   new (file) DatabaseFile{{&kDatabaseMethods}, &vfs};

@@ -7,12 +7,13 @@ namespace {
 
 using storage::PageTransaction;
 
-constexpr size_t kPageCacheBytes = 256 * kMiB;
+constexpr size_t kPageCacheBytes = 96 * kMiB;
 
 }  // namespace
 
 OfflinePageStore::OfflinePageStore(const std::filesystem::path& state_directory)
-    : pages_(get_posix_file_system(),
+    : spill_file_(state_directory),
+      pages_(get_posix_file_system(),
              {.directory = state_directory / execution::kPagesDirectoryName, .cache_bytes = kPageCacheBytes}),
       index_(get_checkpoint_metadata().position.index) {}
 
@@ -33,7 +34,10 @@ bool OfflinePageStore::is_checkpoint_due() const {
 void OfflinePageStore::write_checkpoint(storage::CheckpointMetadata metadata) {
   commit_changes({});  // Each checkpoint needs its own version of the pages.
   pages_.begin_checkpoint(std::move(metadata));
-  pages_.write_checkpoint(storage::skip_pacing);
+  pages_.write_checkpoint([this](size_t byte_count) {
+    spill_file_.count_access(byte_count);
+    return storage::skip_pacing(byte_count);
+  });
 }
 
 void OfflinePageStore::commit_changes(storage::PageChanges changes) {

@@ -1,10 +1,12 @@
 #pragma once
 
+#include "storage/pages/page_spill_file.h"
 #include "storage/pages/page_transaction.h"
 
 namespace quorate::node {
 
-// Changes the pages of a state directory that no node has open, without a log. Not thread-safe.
+// Changes the pages of a state directory that no node has open, without a log. The changes need not fit in
+// memory. One thread must create, use and destroy it, and use no other page store meanwhile.
 class OfflinePageStore {
  public:
   using Transaction = absl::FunctionRef<storage::PageChanges(storage::PageTransaction&)>;
@@ -22,6 +24,7 @@ class OfflinePageStore {
  private:
   void commit_changes(storage::PageChanges changes);
 
+  storage::PageSpillFile spill_file_;
   storage::PageStore pages_;
   Index index_;
 };

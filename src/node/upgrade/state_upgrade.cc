@@ -14,6 +14,20 @@ namespace {
 constexpr const char* kLibraryChangeFileName = "library_change";
 constexpr uint32_t kLibraryChangeVersion = 1;
 
+// A definition must not be migrated twice, so all changes are left to one checkpoint.
+std::vector<std::string> migrate_definitions(std::optional<OfflinePageStore>& pages,
+                                             const std::filesystem::path& state_directory) {
+  const auto run_transaction = [&](OfflinePageStore::Transaction execute) {
+    pages->run_transaction(execute);
+  };
+  try {
+    return sql::migrate_schema(run_transaction, /*has_damage=*/false);
+  } catch (const CorruptionError&) {
+    pages.emplace(state_directory);  // Discards the changes.
+    return sql::migrate_schema(run_transaction, /*has_damage=*/true);
+  }
+}
+
 }  // namespace
 
 storage::CheckpointMetadata read_checkpoint_metadata(const std::filesystem::path& state_directory) {
@@ -36,13 +50,13 @@ void upgrade_state(const std::filesystem::path& state_directory) {
         fmt::format("{} is from a later release: it has {}", state_directory.string(), differences));
   }
 
-  OfflinePageStore pages(state_directory);
+  std::optional<OfflinePageStore> pages(state_directory);
   std::vector<std::string> warnings;
   if (checkpoint.semantics.version >= kFirstTypedPayloadVersion) {
     spdlog::warn("rebuilding expression and partial indexes, because the checkpoint has {}", differences);
     const auto run_transaction = [&](OfflinePageStore::Transaction execute) {
-      pages.run_transaction(execute);
-      if (pages.is_checkpoint_due()) pages.write_checkpoint(checkpoint);
+      pages->run_transaction(execute);
+      if (pages->is_checkpoint_due()) pages->write_checkpoint(checkpoint);
     };
     warnings = sql::rebuild_computed_indexes(run_transaction);
     // Only a change of release happens at the same log position on all nodes.
@@ -52,8 +66,7 @@ void upgrade_state(const std::filesystem::path& state_directory) {
     spdlog::warn("upgrading an earlier release's definitions and indexes, at index {}",
                  checkpoint.position.index);
     try {
-      // A definition must not be migrated twice, so all changes go into one checkpoint.
-      warnings = sql::migrate_schema(std::bind_front(&OfflinePageStore::run_transaction, &pages));
+      warnings = migrate_definitions(pages, state_directory);
     } catch (const sql::MigrationError& error) {
       throw ConfigError(fmt::format(
           "this release cannot keep the meaning of {}. The data is unchanged: correct or drop them with the "
@@ -63,7 +76,7 @@ void upgrade_state(const std::filesystem::path& state_directory) {
   }
   for (const std::string& warning : warnings) spdlog::warn("{}", warning);
   checkpoint.semantics = semantics;
-  pages.write_checkpoint(std::move(checkpoint));
+  pages->write_checkpoint(std::move(checkpoint));
 }
 
 void record_library_change(const std::filesystem::path& state_directory) {

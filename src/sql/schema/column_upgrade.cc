@@ -203,11 +203,12 @@ std::vector<std::string> refresh_generated_columns(TransactionContext& context, 
   return warnings;
 }
 
-std::vector<std::string> strip_char_values(TransactionContext& context) {
+std::vector<std::string> strip_char_values(TransactionContext& context,
+                                           const std::set<std::string>& skipped_tables) {
   std::vector<std::string> warnings;
   std::vector<std::pair<std::string, std::string>> changed_columns;
   for (const SchemaObject& table : context.schema.list_objects()) {
-    if (table.type != "table") continue;
+    if (table.type != "table" || skipped_tables.contains(table.name)) continue;
     for (const TableColumn& column : std::vector(context.schema.find_table(table.name)->columns)) {
       if (column.type.type != Type::kChar || column.is_generated) continue;
       const std::string name = quote_identifier(column.name);

@@ -1,6 +1,8 @@
 // Brings a table's stored values to the form that this release's writes and comparisons expect.
 #pragma once
 
+#include <set>
+
 #include "sql/transaction_context.h"
 
 namespace quorate::sql {
@@ -16,8 +18,9 @@ bool changes_foreign_key(TransactionContext& context, const std::string& table, 
 // Recomputes the stored generated columns, and builds the indexes of virtual ones.
 std::vector<std::string> refresh_generated_columns(TransactionContext& context, const std::string& table);
 
-// Removes the trailing spaces of the CHAR values of all tables. A second call changes nothing.
-std::vector<std::string> strip_char_values(TransactionContext& context);
+// Removes the trailing spaces of the CHAR values of all but `skipped_tables`. A second call changes nothing.
+std::vector<std::string> strip_char_values(TransactionContext& context,
+                                           const std::set<std::string>& skipped_tables);
 
 // Removes the trailing spaces of CHAR defaults, and gives JSONB columns the collation by which they compare
 // by value. A second call changes nothing.

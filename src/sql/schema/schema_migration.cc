@@ -103,8 +103,18 @@ class SchemaMigration {
     return std::move(warnings_);
   }
 
-  std::vector<std::string> migrate_objects() {
-    const std::vector<SchemaObject> objects = list_affected_objects();
+  std::vector<std::string> migrate_objects(bool has_damage) {
+    std::vector<SchemaObject> objects = list_affected_objects();
+    if (has_damage) {
+      find_damaged_tables();
+      const auto is_damaged = [&](const SchemaObject& object) {
+        return object.type != "trigger" && damaged_tables_.contains(object.table_name);
+      };
+      for (const SchemaObject& object : objects) {
+        if (is_damaged(object)) migrate_without_rows(object);
+      }
+      std::erase_if(objects, is_damaged);
+    }
     const auto list_of_type = [&](std::string_view type) {
       return std::views::filter(objects, [type](const SchemaObject& object) { return object.type == type; });
     };
@@ -158,12 +168,48 @@ class SchemaMigration {
     return !context.connection.run_query(kQuery, {index.name, index.table_name, kVirtualColumn}).empty();
   }
 
+  // Reads every page of every table and index.
+  void find_damaged_tables() {
+    for (const SchemaObject& table : list_affected_objects()) {
+      if (table.type != "table") continue;
+      try {
+        run_step([&](TransactionContext& context) {
+          context.connection.run_query("SELECT count(*) FROM pragma_quick_check(?1)", {table.name});
+        });
+      } catch (const CorruptionError& damage) {
+        storage::report_damage(damage);
+        damaged_tables_.insert(table.name);
+      } catch (const SqlException&) {
+        continue;  // A virtual column fails. SQLite evaluates those after it has read the pages.
+      }
+    }
+  }
+
+  // The index entries and generated values of a damaged table cannot be computed again, so their expressions
+  // keep the earlier meaning. No new statement has that spelling, and so none takes them for its own.
+  void migrate_without_rows(const SchemaObject& object) {
+    if (object.sql.empty()) return;
+    std::string sql = object.type == "index" ? keep_ascii_case_mapping(object.sql) : object.sql;
+    if (object.type == "table") {
+      const std::vector<TableExpression> expressions = list_table_expressions(sql);
+      for (const auto& [keyword, column, offset, size] : std::views::reverse(expressions)) {
+        if (keyword == "AS") sql.replace(offset, size, keep_ascii_case_mapping(sql.substr(offset, size)));
+      }
+      warn_of_kept_text(object, "its indexes and generated columns", {.message = "it has a damaged page"});
+    }
+    run_step([&](TransactionContext& context) { store_definition(context, object, sql); });
+    if (object.type != "table") return;
+    for (const bool are_checks : {false, true}) migrate_expressions(object, are_checks);
+  }
+
   void migrate_expressions(const SchemaObject& table, bool are_checks) {
     std::string original_sql;
     run_step([&](TransactionContext& context) { original_sql = load_table_object(context, table.name).sql; });
     std::string sql = original_sql;
+    const bool is_damaged = damaged_tables_.contains(table.name);
     for (const TableExpression& expression : list_table_expressions(original_sql)) {
-      if (are_checks != (expression.keyword == "CHECK")) continue;
+      if (are_checks != (expression.keyword == "CHECK") || (is_damaged && expression.keyword == "AS"))
+        continue;
       const std::string stored_text = original_sql.substr(expression.offset, expression.size);
       std::string new_sql = sql;
       bool keeps_key = false;
@@ -171,7 +217,7 @@ class SchemaMigration {
         std::string text = translate_table_expression(context, *context.schema.find_table(table.name),
                                                       expression, stored_text);
         // The same text may have another meaning, as with LIKE.
-        if (are_checks) check_rows(context, table.name, text);
+        if (are_checks && !is_damaged) check_rows(context, table.name, text);
         if (expression.keyword == "AS") {
           const std::string legacy_text = keep_ascii_case_mapping(stored_text);
           keeps_key = changes_foreign_key(context, table.name, expression.column, legacy_text, text);
@@ -223,14 +269,22 @@ class SchemaMigration {
   }
 
   void normalize_tables() {
-    if (const auto error = try_reporting_step(strip_char_values)) {
+    const auto strip_values = [&](TransactionContext& context) {
+      return strip_char_values(context, damaged_tables_);
+    };
+    std::optional<Error> strip_error = try_reporting_step(strip_values);
+    if (strip_error && strip_error->sqlstate == sqlstate::kDataCorrupted) {
+      find_damaged_tables();
+      strip_error = try_reporting_step(strip_values);
+    }
+    if (strip_error) {
       warnings_.push_back(
           fmt::format("CHAR values keep their trailing spaces, so comparisons miss them; correct the keys "
                       "and apply rtrim: {}",
-                      error->message));
+                      strip_error->message));
     }
     for (const SchemaObject& table : list_affected_objects()) {
-      if (table.type != "table") continue;
+      if (table.type != "table" || damaged_tables_.contains(table.name)) continue;
       if (const auto error = try_reporting_step([&](TransactionContext& context) {
             return normalize_column_definitions(context, table.name);
           })) {
@@ -328,6 +382,7 @@ class SchemaMigration {
       sqlite3_db_config(handle, SQLITE_DBCONFIG_ENABLE_TRIGGER, 0, nullptr);
       sqlite3_db_config(handle, SQLITE_DBCONFIG_ENABLE_FKEY, 0, nullptr);
       context.connection.run_query("PRAGMA ignore_check_constraints = ON");
+      context.connection.run_query("PRAGMA journal_mode = DELETE");  // It may be as large as an index.
       context.connection.begin_transaction();
       step(context);
       context.connection.commit_transaction();
@@ -341,13 +396,14 @@ class SchemaMigration {
   const bool tolerates_damage_;
   std::vector<std::string> warnings_;
   std::vector<std::string> refusals_;
+  std::set<std::string> damaged_tables_;
   std::set<std::pair<std::string, std::string>> failing_objects_;  // Their types and names.
 };
 
 }  // namespace
 
-std::vector<std::string> migrate_schema(TransactionRunner run_transaction) {
-  return SchemaMigration(run_transaction, /*tolerates_damage=*/false).migrate_objects();
+std::vector<std::string> migrate_schema(TransactionRunner run_transaction, bool has_damage) {
+  return SchemaMigration(run_transaction, /*tolerates_damage=*/false).migrate_objects(has_damage);
 }
 
 std::vector<std::string> normalize_columns(TransactionRunner run_transaction) {

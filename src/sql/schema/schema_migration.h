@@ -27,7 +27,10 @@ using TransactionRunner =
 // and computes their values again. A clause of a table, or an index, keeps its text if the dialect now
 // refuses it or the rows contradict its new meaning. Throws MigrationError, which names them all, if a
 // working view or trigger has no translation, or if generated values cannot be stored.
-std::vector<std::string> migrate_schema(TransactionRunner run_transaction);
+//
+// Throws CorruptionError at a damaged page. With `has_damage`, it first reads all pages, and then leaves the
+// rows, indexes and generated columns of each damaged table as they are.
+std::vector<std::string> migrate_schema(TransactionRunner run_transaction, bool has_damage);
 
 // Brings the CHAR and JSONB columns that release 279b3df or an import created to the form of new ones. A
 // second call changes nothing. The indexes must be current.

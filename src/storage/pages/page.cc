@@ -7,6 +7,7 @@
 #include <deque>
 #include <mutex>
 #include <new>
+#include <utility>
 
 #include "base/adaptive_mutex.h"
 #include "base/types.h"
@@ -22,11 +23,18 @@ constexpr size_t kFirstBufferIndex = (kSlabPageCount * kPageAnnotationBytes - 1)
 constexpr size_t kTransferCount = 32;  // Buffers moved between a thread and the pool at a time.
 constexpr size_t kMinSpareCount = 2 * kSlabPageCount;
 
+}  // namespace
+
 // Buffers move between threads all the time: workers allocate them, and the collector or another worker
 // frees them. A general allocator would keep the freed ones in the allocating thread's heap.
 class BufferPool {
  public:
+  explicit BufferPool(std::function<void*()> allocate_slab,
+                      std::function<void(size_t)> on_allocation = nullptr)
+      : allocate_slab_(std::move(allocate_slab)), on_allocation_(std::move(on_allocation)) {}
+
   void take_buffers(std::vector<PageBytes*>& output) {
+    if (on_allocation_) on_allocation_(kTransferCount * kPageBytes);
     const std::scoped_lock lock(mutex_);
     if (spare_.empty() && nonresident_.empty()) add_slab();
     move_buffers(spare_.empty() ? nonresident_ : spare_, output, kTransferCount);
@@ -58,24 +66,34 @@ class BufferPool {
   }
 
   void add_slab() {
-    auto* slab = static_cast<PageBytes*>(::operator new(kSlabBytes, std::align_val_t{kSlabAlignment}));
+    auto* slab = static_cast<PageBytes*>(allocate_slab_());
     for (size_t index = kFirstBufferIndex; index < kSlabPageCount; ++index) spare_.push_back(slab + index);
   }
 
+  const std::function<void*()> allocate_slab_;
+  const std::function<void(size_t)> on_allocation_;
   AdaptiveMutex mutex_;
   std::deque<PageBytes*> spare_;
   std::deque<PageBytes*> nonresident_;  // Given back to the kernel.
 };
 
+namespace {
+
 // Never destroyed, because threads may outlive static objects.
 BufferPool& get_pool() {
-  static auto* const pool = new BufferPool;
+  static auto* const pool =
+      new BufferPool([] { return ::operator new(kSlabBytes, std::align_val_t{kSlabAlignment}); });
   return *pool;
 }
 
 struct ThreadBuffers {
-  ~ThreadBuffers() { get_pool().return_buffers(buffers, buffers.size()); }
+  ~ThreadBuffers() { pool->return_buffers(buffers, buffers.size()); }
 
+  void set_pool(BufferPool& new_pool) {
+    std::exchange(pool, &new_pool)->return_buffers(buffers, buffers.size());
+  }
+
+  BufferPool* pool = &get_pool();
   std::vector<PageBytes*> buffers;
 };
 
@@ -83,9 +101,19 @@ thread_local ThreadBuffers thread_buffers;
 
 }  // namespace
 
+ScopedBufferPool::ScopedBufferPool(std::function<void*()> allocate_slab,
+                                   std::function<void(size_t)> on_allocation)
+    : pool_(std::make_unique<BufferPool>(std::move(allocate_slab), std::move(on_allocation))) {
+  thread_buffers.set_pool(*pool_);
+}
+
+ScopedBufferPool::~ScopedBufferPool() {
+  thread_buffers.set_pool(get_pool());
+}
+
 PageBuffer allocate_page_buffer() {
   std::vector<PageBytes*>& buffers = thread_buffers.buffers;
-  if (buffers.empty()) get_pool().take_buffers(buffers);
+  if (buffers.empty()) thread_buffers.pool->take_buffers(buffers);
   PageBuffer buffer(buffers.back());
   buffers.pop_back();
   return buffer;
@@ -94,7 +122,7 @@ PageBuffer allocate_page_buffer() {
 void PageBufferDeleter::operator()(PageBytes* page) const {
   std::vector<PageBytes*>& buffers = thread_buffers.buffers;
   buffers.push_back(page);
-  if (buffers.size() >= 2 * kTransferCount) get_pool().return_buffers(buffers, kTransferCount);
+  if (buffers.size() >= 2 * kTransferCount) thread_buffers.pool->return_buffers(buffers, kTransferCount);
 }
 
 ContentId generate_content_id() {

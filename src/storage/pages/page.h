@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <span>
 #include <vector>
@@ -31,6 +32,22 @@ PageBuffer allocate_page_buffer();
 // Gives a few free buffers back to the kernel, if the pool has 4 MiB more than `max_spare_count`.
 // Returns whether it found any.
 bool trim_spare_page_buffers(size_t max_spare_count);
+
+class BufferPool;
+
+// Replaces the process-wide pool for its thread. Meanwhile, that thread must free exactly the buffers that it
+// allocates. Scopes do not nest.
+class ScopedBufferPool {
+ public:
+  // `allocate_slab` returns kSlabAlignment bytes with that alignment, which outlive the scope.
+  // `on_allocation` gets the bytes of each group of buffers that is allocated.
+  ScopedBufferPool(std::function<void*()> allocate_slab, std::function<void(size_t)> on_allocation);
+  ScopedBufferPool(const ScopedBufferPool&) = delete;
+  ~ScopedBufferPool();
+
+ private:
+  std::unique_ptr<BufferPool> pool_;
+};
 
 // Each buffer comes with kPageAnnotationBytes of uninitialized memory for its owner's bookkeeping. Either
 // address is computed from the other, so the CPU can load both at once.
