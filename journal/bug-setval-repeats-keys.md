@@ -17,6 +17,4 @@ ones, so `setval(s, 1, false)` could not have been kept.
 
 **Cost.** One more commit for each statement's `setval` in a block. A rollback can leave a gap of the cached values.
 
-**Open.** `setval` has no effect if its own statement fails, or a command that the master ran whole: a failed command has no effect.
-
 **Test.** `tests/cluster/test_sequences.py`: `test_setval_in_a_block_takes_effect_at_once`, `test_setval_does_not_start_from_an_old_cached_value`.

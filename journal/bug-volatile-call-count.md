@@ -18,6 +18,9 @@ The rewrite that moves a call above the sort was compared on 6,000 generated que
 
 **Cost.** A few rare forms give 0A000 (docs/sql.md). A stored view or trigger that already has one is not refused. Only the preparation of a statement with a volatile call takes longer.
 
-**Open.** `nextval` is not called for the rows that `OFFSET` skips, and is called once, not twice, as the subject of `BETWEEN`.
+**OFFSET.** The fix's developer found that `nextval` was not called for the rows that `OFFSET` skips. `patches/sqlite/volatile-offset.patch` computes those rows
+if the select list has `nextval` or `fail`, and a sort below it then keeps all rows. Random functions are left alone, because their skipped calls do not show.
+
+**Open.** `nextval` is called once as the subject of `BETWEEN`, which PostgreSQL expands to two comparisons. No fix was tried.
 
 **Test.** `src/sql/volatile_call_test.cc`, and the patch's checks.

@@ -52,7 +52,7 @@ int main(int argc, char** argv) {
   sqlite3_open(":memory:", &database);
   sqlite3_create_function(database, "run_sql", 1, SQLITE_UTF8, NULL, run_sql, NULL, NULL);
   sqlite3_create_function(database, "count_progress", 1, SQLITE_UTF8, NULL, count_progress, NULL, NULL);
-  const int volatile_flag = 0x10000000;  // From volatile-calls.patch.
+  const int volatile_flag = 0x30000000;  // From volatile-calls.patch and volatile-offset.patch.
   sqlite3_create_function(database, "count_call", 0, SQLITE_UTF8 | volatile_flag, NULL, count_call, NULL, NULL);
   const int result = sqlite3_exec(database, argv[1], check_row, &row_count, NULL);
   if (result != SQLITE_OK && result != SQLITE_ABORT) fprintf(stderr, "%s\n", sqlite3_errmsg(database));

@@ -53,6 +53,7 @@ class RecordingEnvironment final : public EntryEnvironment {
                        absl::FunctionRef<void()> check_interrupt)
       : EntryEnvironment(check_interrupt), records_(records), reusable_inputs_(reusable_inputs) {}
 
+  bool is_first_execution() const override { return true; }
   int64_t get_time_us() override;
   sql::RandomSeed get_random_seed() override;
   std::optional<std::string> read_record(std::string_view key) override;

@@ -17,8 +17,8 @@ class Session;
 // the same one, page numbers aside.
 struct Execution {
   CommandResult result;
-  Digest digest{};  // Of changed rows, schema changes, `records` and `result`.
-  storage::PageChanges pages;
+  Digest digest{};             // Of changed rows, schema changes, `records` and `result`.
+  storage::PageChanges pages;  // If `result` is an error, only those of setval.
   // To be applied even if `result` is an error: they then record a failed job or a refused request.
   std::vector<storage::RecordWrite> records;
   int64_t pending_job_delta = 0;

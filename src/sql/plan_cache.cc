@@ -146,6 +146,11 @@ CompiledStatement& ProcedurePlan::compile_statement(TransactionContext& context,
   }
 }
 
+std::vector<Column> ProcedurePlan::describe_result(TransactionContext& context) {
+  if (statements_.empty()) return {};
+  return compile_statement(context, statements_.size() - 1).get_translation().columns;
+}
+
 PlanCache::PlanCache() : statements_(kStatementCapacity), procedures_(kProcedureCapacity) {}
 
 std::shared_ptr<StatementPlan> PlanCache::get_statement_plan(const std::string& text,

@@ -89,6 +89,7 @@ class ProcedurePlan {
   const ProcedureDetails& get_details() const { return details_; }
 
   CompiledStatement& compile_statement(TransactionContext& context, size_t index);
+  std::vector<Column> describe_result(TransactionContext& context);
 
  private:
   ProcedureDetails details_;

@@ -2,6 +2,7 @@
 
 #include "base/sqlstate.h"
 #include "dialect/types/call_argument.h"
+#include "sql/request_ids/former_procedures.h"
 #include "sql/schema/dropped_columns.h"
 #include "sqlite/authorizer.h"
 
@@ -66,6 +67,7 @@ void create_procedure(TransactionContext& context, std::string_view text, const 
   }
   check_procedure_syntax(context, procedure);
   check_new_procedure(context, procedure);
+  retain_procedure_definition(context, procedure.name);
   context.connection.run_query(fmt::format(
       "CREATE TABLE IF NOT EXISTS {} (name TEXT PRIMARY KEY, definition TEXT NOT NULL) WITHOUT ROWID",
       kProcedureTable));
@@ -76,6 +78,7 @@ void create_procedure(TransactionContext& context, std::string_view text, const 
 void drop_procedure(TransactionContext& context, const ProcedureDetails& procedure) {
   if (procedure.if_exists && context.schema.find_procedure(procedure.name) == nullptr) return;
   record_dropped_procedure(context, context.schema.get_procedure(procedure.name));
+  retain_procedure_definition(context, procedure.name);
   context.connection.run_query(fmt::format("DELETE FROM {} WHERE name = ?1", kProcedureTable),
                                {context.schema.get_procedure(procedure.name).name});
 }

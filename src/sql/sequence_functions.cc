@@ -12,6 +12,10 @@ namespace {
 
 // An expectation names the state that setval replaced as "!<first counter> <counter>", with its offset.
 constexpr std::string_view kReplacedStatePrefix = "!";
+// The preconditions of an update: a state, in the same form, that must still be current, and the key of a
+// request ID that must not have committed.
+constexpr std::string_view kRequiredStatePrefix = "^";
+constexpr std::string_view kUnusedRequestPrefix = "#";
 
 const SequenceState& get_state(TransactionContext& context, const std::string& first_counter) {
   for (const SequenceChanges* states : {&context.sequences.changed, &context.sequences.replayed}) {
@@ -20,7 +24,12 @@ const SequenceState& get_state(TransactionContext& context, const std::string& f
   return context.schema.get_sequence_state(first_counter);
 }
 
-int64_t draw_value(TransactionContext& context, const std::string& first_counter) {
+int64_t get_max_value(const TransactionContext& context, const ColumnSequence& sequence) {
+  return context.is_from_earlier_release ? INT64_MAX : sequence.max_value;
+}
+
+int64_t draw_value(TransactionContext& context, const std::string& first_counter,
+                   int64_t max_value = INT64_MAX) {
   context.check_may_write("nextval()", Role::kReadWrite);
   if (!is_sequence_name(first_counter)) {
     throw SqlException(sqlstate::kUndefinedTable,
@@ -29,7 +38,8 @@ int64_t draw_value(TransactionContext& context, const std::string& first_counter
   context.has_drawn_serial_key = true;
   const SequenceState& state = get_state(context, first_counter);
   int64_t value = 0;
-  if (__builtin_add_overflow(state.offset, context.inputs.draw_sequence_value(state.counter), &value)) {
+  if (__builtin_add_overflow(state.offset, context.inputs.draw_sequence_value(state.counter), &value) ||
+      value > max_value) {
     throw SqlException(sqlstate::kSequenceGeneratorLimitExceeded,
                        "nextval: reached maximum value of the sequence");
   }
@@ -37,15 +47,17 @@ int64_t draw_value(TransactionContext& context, const std::string& first_counter
 }
 
 Value draw_named_value(TransactionContext& context, std::span<Value> arguments) {
-  const std::string& first_counter = context.schema.get_sequence(get_text(arguments[0])).counter;
-  if (!context.inputs.is_recording()) return draw_value(context, first_counter);
+  const ColumnSequence& sequence = context.schema.get_sequence(get_text(arguments[0]));
+  const std::string& first_counter = sequence.counter;
+  const int64_t max_value = get_max_value(context, sequence);
+  if (!context.inputs.is_recording()) return draw_value(context, first_counter, max_value);
   const SequenceState& state = get_state(context, first_counter);
   // A cached value may be below keys that were issued earlier, so setval must not start from it.
   if (context.sequences.calls_setval) {
     context.inputs.discard_cached_values(state.counter);
     context.sequences.cached_values.erase(state.counter);
   }
-  const int64_t value = draw_value(context, first_counter);
+  const int64_t value = draw_value(context, first_counter, max_value);
   if (!context.sequences.calls_setval) context.sequences.cached_values[state.counter] = value - state.offset;
   return value;
 }
@@ -65,14 +77,38 @@ void check_cached_value(TransactionContext& context, const SequenceState& state,
 }
 
 // The expectation makes the master choose the counter of `state`, which has not been drawn from yet.
-Statement make_update(const std::string& first_counter, const SequenceState& state) {
+Statement make_update(const SequenceProgress& sequences, const std::string& first_counter,
+                      const SequenceState& state) {
+  std::vector<SequenceValue> entries = {get_sequence_name_draw(state.counter),
+                                        {fmt::format("{}{} {}", kRequiredStatePrefix, first_counter,
+                                                     sequences.replaced_counters.at(first_counter))}};
+  for (const std::string& key : {sequences.block_request_key, sequences.last_request_key}) {
+    if (!key.empty()) entries.push_back({std::string(kUnusedRequestPrefix) + key});
+  }
   const int64_t value = std::max<int64_t>(state.offset, 1);
   Hasher hasher;
   hasher.add_result({.tag = "SELECT 1", .columns = {{"setval", Type::kInt8}}, .values = {value}});
   return {.text = "SELECT setval($1, $2, $3)",
           .parameters = {first_counter, value, int64_t{state.offset != 0}},
-          .expectation = Expectation{.sequence_values = {get_sequence_name_draw(state.counter)},
-                                     .result_digest = hasher.take_digest()}};
+          .expectation =
+              Expectation{.sequence_values = std::move(entries), .result_digest = hasher.take_digest()}};
+}
+
+// `entry_name` is that of any sequence value of an expectation.
+void check_update_precondition(TransactionContext& context, std::string_view entry_name) {
+  const auto throw_conflict = [](std::string message) {
+    throw SqlException(Error{.sqlstate = sqlstate::kSerializationFailure,
+                             .message = std::move(message),
+                             .hint = "Retry the transaction."});
+  };
+  if (consume_prefix(entry_name, kRequiredStatePrefix)) {
+    const auto [first_counter, counter] = split_once(entry_name, ' ');
+    const ColumnSequence& sequence = context.schema.get_sequence(std::string(first_counter));
+    if (context.schema.get_sequence_state(sequence.counter).counter != counter)
+      throw_conflict("a concurrent transaction has called setval for the same sequence");
+  } else if (consume_prefix(entry_name, kUnusedRequestPrefix) && context.records.read_record(entry_name)) {
+    throw_conflict("another attempt with the same request ID has committed");
+  }
 }
 
 void write_states(TransactionContext& context, const SequenceChanges& states) {
@@ -95,7 +131,7 @@ Value set_value(TransactionContext& context, std::span<Value> arguments) {
   const ColumnSequence& sequence = context.schema.get_sequence(get_text(arguments[0]));
   convert_value(arguments[1], Type::kInt8);
   const int64_t value = std::get<int64_t>(arguments[1]);
-  if (value < 1) {
+  if (value < 1 || value > get_max_value(context, sequence)) {
     throw SqlException(
         sqlstate::kNumericValueOutOfRange,
         fmt::format("setval: value {} is out of bounds for sequence \"{}\"", value, sequence.name));
@@ -105,9 +141,12 @@ Value set_value(TransactionContext& context, std::span<Value> arguments) {
   if (context.inputs.is_recording()) {
     const SequenceState& replaced = get_state(context, sequence.counter);
     check_cached_value(context, replaced, value);
+    if (!context.sequences.changed.contains(sequence.counter))
+      context.sequences.replaced_counters[sequence.counter] = replaced.counter;
     context.inputs.record_value(
         {fmt::format("{}{} {}", kReplacedStatePrefix, sequence.counter, replaced.counter), replaced.offset});
   }
+  if (context.inputs.is_replaying()) --context.sequences.remaining_call_counts[sequence.counter];
   context.sequences.changed[sequence.counter] = {context.schema.make_sequence_name(),
                                                  is_called ? value : value - 1};
   return value;
@@ -152,18 +191,34 @@ void register_sequence_functions(TransactionContext& context) {
 }
 
 void store_changed_sequences(TransactionContext& context) {
+  write_states(context, accept_changed_sequences(context));
+}
+
+SequenceChanges accept_changed_sequences(TransactionContext& context) {
   SequenceProgress& sequences = context.sequences;
   SequenceChanges new_states;
   for (const auto& [first_counter, state] : std::exchange(sequences.changed, {})) {
     if (context.inputs.is_replaying() && sequences.replayed.contains(first_counter)) {
       sequences.replayed[first_counter] = state;
+      // Only an update proves that the state which it replaced was current, and the last state has none.
+      if (sequences.remaining_call_counts[first_counter] <= 0) sequences.replayed.erase(first_counter);
       continue;
     }
     sequences.replayed.erase(first_counter);
     sequences.stored[first_counter] = new_states[first_counter] = state;
-    if (context.inputs.is_recording()) sequences.updates.push_back(make_update(first_counter, state));
+    if (context.inputs.is_recording())
+      sequences.updates.push_back(make_update(sequences, first_counter, state));
   }
-  write_states(context, new_states);
+  return new_states;
+}
+
+void commit_sequences_after_rollback(TransactionContext& context) {
+  context.connection.begin_transaction();
+  context.rows.begin_statement();
+  std::erase_if(context.sequences.stored,
+                [&](const auto& entry) { return !find_sequence(context.schema, entry.first); });
+  restore_changed_sequences(context);
+  context.connection.commit_transaction();
 }
 
 void restore_changed_sequences(TransactionContext& context) {
@@ -177,12 +232,14 @@ std::vector<Statement> list_sequence_updates(const TransactionContext& context) 
 void prepare_sequence_replay(TransactionContext& context, std::span<const Statement> statements) {
   SequenceChanges& replayed = context.sequences.replayed;
   for (const Statement& statement : statements) {
-    if (!statement.expectation) continue;
+    if (!statement.expectation || statement.expectation->result_digest == Digest{}) continue;
     for (const SequenceValue& entry : statement.expectation->sequence_values) {
       std::string_view name = entry.sequence_name;
+      check_update_precondition(context, name);
       if (!consume_prefix(name, kReplacedStatePrefix)) continue;
       const auto [first_counter, counter] = split_once(name, ' ');
       replayed.try_emplace(std::string(first_counter), std::string(counter), entry.value);
+      ++context.sequences.remaining_call_counts[std::string(first_counter)];
     }
   }
   // A sequence that the block creates gets its state only from the replay.

@@ -18,11 +18,18 @@ void register_sequence_functions(TransactionContext& context);
 // Stores `context.sequences.changed`. Call it when the statement that called setval has ended.
 void store_changed_sequences(TransactionContext& context);
 
+// The part of that which writes nothing, for a statement that has failed. Returns the states to be stored.
+SequenceChanges accept_changed_sequences(TransactionContext& context);
+
+// Keeps the effect of setval although its command or job has failed, in a new SQLite transaction.
+void commit_sequences_after_rollback(TransactionContext& context);
+
 // As in PostgreSQL, ROLLBACK TO keeps the effect of setval. Call it afterwards.
 void restore_changed_sequences(TransactionContext& context);
 
 // A statement for each change that the local block has made, to be committed before the client sees the
-// result. It fails with 40001 if the sequence is not committed: the block has created it.
+// result. It fails with 42P01 if the block has created the sequence, and with 40001 if another setval or
+// the block's request ID has committed meanwhile.
 std::vector<Statement> list_sequence_updates(const TransactionContext& context);
 
 // Makes the replay of a block draw from the counters that the block saw, and not repeat those statements.

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <bit>
 #include <ranges>
 
 #include "base/check.h"
@@ -9,6 +10,7 @@
 #include "base/sqlstate.h"
 #include "dialect/memory_size.h"
 #include "sql/jobs/jobs.h"
+#include "sql/request_ids/former_procedures.h"
 #include "sql/sequence_functions.h"
 #include "sql/sql_functions.h"
 #include "sql/statement_statistics.h"
@@ -44,6 +46,25 @@ Digest hash_sqlstate(const Error& error) {
   return hasher.take_digest();
 }
 
+// Only the master compares the text of an error, which may quote a value or a line number. An expectation
+// holds its hash as its last sequence value.
+SequenceValue hash_message(const Error& error) {
+  Hasher hasher;
+  hasher.add_values(error.message, error.detail);
+  return {"?", std::bit_cast<std::array<int64_t, 2>>(hasher.take_digest())[0] & INT64_MAX};
+}
+
+bool has_expected_message(const Expectation& expectation, const Error& error) {
+  return !expectation.sequence_values.empty() &&
+         expectation.sequence_values.back().value == hash_message(error).value;
+}
+
+Error make_serialization_error() {
+  return {.sqlstate = sqlstate::kSerializationFailure,
+          .message = "could not serialize access due to a concurrent transaction",
+          .hint = "The transaction might succeed if retried."};
+}
+
 SqlException make_failed_transaction_error() {
   return {sqlstate::kInFailedSqlTransaction,
           "current transaction is aborted, commands ignored until end of transaction block"};
@@ -72,6 +93,7 @@ void Session::begin_transaction(storage::PageTransaction& pages, Environment& en
   QUORATE_CHECK(pages_ == nullptr);
   pages_ = &pages;
   max_working_memory_bytes_ = environment.get_max_working_memory_bytes();
+  is_first_execution_ = environment.is_first_execution();
   context_.connection.attach(pages);
   context_.inputs.reset(&environment);
   context_.records.reset(&environment);
@@ -135,6 +157,8 @@ Execution Session::execute_command(const Command& command) {
       result.error = make_request_reused_error().get_error();
     }
     context_.records.discard_writes();
+    // A retry changes nothing.
+    if (result.error->sqlstate != sqlstate::kRequestIdReused) keep_sequence_changes();
     if (!command.is_block && command.statements.size() == 1 && is_final_error(*result.error)) {
       runner_.record_request_error(*result.error);
     }
@@ -180,7 +204,7 @@ StatementResult Session::run_block_statement(const Statement& statement) {
     run_savepoint_statement(parsed);
     result.tag = parsed.verb;
   } else if (parsed.kind == StatementKind::kSet && setting->name == kBlockRequestIdSetting) {
-    check_block_request_id(setting->value.value_or(""));
+    context_.sequences.block_request_key = check_block_request_id(setting->value.value_or(""));
     result.tag = parsed.verb;
   } else {
     retry_guard_.begin_statement(parsed);
@@ -207,19 +231,19 @@ StatementResult Session::verify_statement(const Statement& statement, bool is_in
     result = run_block_statement(statement);
     digest = hash_result(result);
   } catch (const SqlException& exception) {
+    if (!context_.is_from_earlier_release) accept_changed_sequences(context_);
     digest = hash_sqlstate(exception.get_error());
     if (digest != expectation.result_digest) digest = hash_error(exception.get_error());
     // A retry would get these errors too, so they are no serialization failure.
     const bool is_newly_reused =
         digest != expectation.result_digest && exception.get_error().sqlstate == sqlstate::kRequestIdReused;
     if (is_newly_reused || (!is_in_block && is_final_error(exception.get_error()))) throw;
+    if (digest == expectation.result_digest && is_first_execution_ &&
+        !has_expected_message(expectation, exception.get_error()))
+      throw NondeterministicError{make_serialization_error()};
   }
   context_.result_bytes = earlier_result_bytes;
-  if (digest != expectation.result_digest) {
-    throw SqlException(Error{.sqlstate = sqlstate::kSerializationFailure,
-                             .message = "could not serialize access due to a concurrent transaction",
-                             .hint = "The transaction might succeed if retried."});
-  }
+  if (digest != expectation.result_digest) throw SqlException(make_serialization_error());
   return {std::move(result.tag)};
 }
 
@@ -283,6 +307,7 @@ Execution Session::execute_job(int64_t job_id, const std::optional<Error>& failu
       job->error = exception.get_error();
       roll_back_pages();
       context_.records.roll_back_to(started);
+      keep_sequence_changes();
     }
   }
   finish_job(context_.records, job_id, *job);
@@ -293,6 +318,16 @@ void Session::roll_back_pages() {
   context_.connection.roll_back_transaction();
   pages_->drop_overlay();
   context_.effects.clear();
+}
+
+void Session::keep_sequence_changes() {
+  accept_changed_sequences(context_);
+  if (context_.sequences.stored.empty() || context_.is_from_earlier_release) return;
+  // Without a journal, only this discards the changed pages that SQLite has cached.
+  context_.connection.detach();
+  context_.connection.attach(*pages_);
+  runner_.clear_caches();
+  commit_sequences_after_rollback(context_);
 }
 
 Execution Session::finish_execution(CommandResult result) {
@@ -317,7 +352,15 @@ Execution Session::finish_execution(CommandResult result) {
 
 StatementDescription Session::describe_local(const std::string& text,
                                              const std::vector<Type>& parameter_types) {
-  return runner_.describe_statement(*plans_.get_statement_plan(text, parameter_types));
+  const std::shared_ptr<StatementPlan> plan = plans_.get_statement_plan(text, parameter_types);
+  try {
+    return runner_.describe_statement(*plan);
+  } catch (const SqlException& exception) {
+    if (exception.get_error().sqlstate != sqlstate::kUndefinedFunction) throw;
+    std::optional<StatementDescription> description = describe_former_call(context_, *plan);
+    if (!description) throw;
+    return std::move(*description);
+  }
 }
 
 StatementResult Session::read_local(const std::string& user, const Statement& statement) {
@@ -348,6 +391,8 @@ StatementResult Session::execute_local(const std::string& user, Statement& state
   }
   context_.inputs.record_statement(expectation);
   const absl::Cleanup end_statement = [&] { context_.inputs.end_statement(); };
+  SequenceChanges earlier_states = context_.sequences.stored;
+  const size_t earlier_update_count = context_.sequences.updates.size();
   try {
     StatementResult result = run_block_statement(statement);
     expectation.result_digest = hash_result(result);
@@ -355,6 +400,14 @@ StatementResult Session::execute_local(const std::string& user, Statement& state
     return result;
   } catch (const SqlException& exception) {
     expectation.result_digest = hash_error(exception.get_error());
+    expectation.sequence_values.push_back(hash_message(exception.get_error()));
+    accept_changed_sequences(context_);
+    throw;
+  } catch (...) {
+    // The master will skip the statement, as if it had been stopped before its first call of setval.
+    context_.sequences.changed.clear();
+    context_.sequences.stored = std::move(earlier_states);
+    context_.sequences.updates.resize(earlier_update_count);
     throw;
   }
 }

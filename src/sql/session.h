@@ -49,6 +49,7 @@ class Session {
   void run_savepoint_statement(const ParsedStatement& parsed);
 
   void roll_back_pages();
+  void keep_sequence_changes();  // Call after roll_back_pages.
   Execution finish_execution(CommandResult result);
 
   TransactionContext context_;
@@ -61,6 +62,7 @@ class Session {
 
   storage::PageTransaction* pages_ = nullptr;
   size_t max_working_memory_bytes_ = 0;
+  bool is_first_execution_ = false;
   bool has_begun_local_block_ = false;
   std::vector<Savepoint> savepoints_;
   // A failed statement is not undone on its own, so nothing but ROLLBACK TO may follow it.

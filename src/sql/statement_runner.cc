@@ -85,12 +85,7 @@ StatementDescription StatementRunner::describe_statement(StatementPlan& plan) {
   const Translation& translation = plan.compile(context_).get_translation();
   if (!plan.get_literals().empty()) return {{}, translation.columns};
   if (parsed.kind != StatementKind::kCall) return {translation.parameter_types, translation.columns};
-
-  const std::shared_ptr<ProcedurePlan> procedure = get_called_procedure(plan);
-  const size_t statement_count = procedure->get_details().statements.size();
-  if (statement_count == 0) return {translation.parameter_types};
-  return {translation.parameter_types,
-          procedure->compile_statement(context_, statement_count - 1).get_translation().columns};
+  return {translation.parameter_types, get_called_procedure(plan)->describe_result(context_)};
 }
 
 StatementResult StatementRunner::run_statement(StatementPlan& plan, const Statement& statement) {
@@ -113,6 +108,7 @@ StatementResult StatementRunner::run_request(StatementPlan& plan, const Statemen
     return repeat_first_result(plan, statement, decode_request_record(*record));
   }
   context_.check_may_write("a statement with a request ID", Role::kReadWrite);
+  if (context_.inputs.is_recording()) context_.sequences.last_request_key = key;
 
   convert_arguments(plan, statement);
   const auto version =

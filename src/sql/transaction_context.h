@@ -16,6 +16,11 @@ struct SequenceProgress {
   SequenceChanges stored;
   // While a block is replayed: the states that it saw, of the sequences whose changes are already committed.
   SequenceChanges replayed;
+  std::map<std::string, int64_t> remaining_call_counts;  // Of setval in that block, by sequence.
+  // In a block, for the preconditions of `updates`: the counters that `changed` replaces, and request IDs.
+  std::map<std::string, std::string> replaced_counters;
+  std::string block_request_key;
+  std::string last_request_key;
   // In a block: by counter, the last value that nextval took from the node's cache.
   std::map<std::string, int64_t> cached_values;
   std::vector<Statement> updates;

@@ -60,6 +60,23 @@ TEST_F(VolatileCallTest, RunsAfterOrderByAndLimit) {
   EXPECT_EQ(database_.run_for_error("SELECT fail(id) FROM t ORDER BY due LIMIT 1").message, "4");
 }
 
+TEST_F(VolatileCallTest, RunsForTheRowsThatOffsetSkips) {
+  expect_rows({
+      {"SELECT @, id FROM t OFFSET 2", "3|3;4|4"},
+      {"SELECT @, id FROM t ORDER BY id LIMIT 1 OFFSET 2", "3|3"},
+      {"SELECT @, id FROM t ORDER BY due LIMIT 2 OFFSET 1", "2|3;3|2"},
+      {"SELECT @ AS n FROM t ORDER BY n DESC OFFSET 3", "1"},
+      {"SELECT @, team FROM t GROUP BY team ORDER BY min(due) OFFSET 2", "3|1"},
+      {"SELECT @, count(*) FROM t OFFSET 1", ""},
+      {"SELECT @, rank() OVER (ORDER BY due) FROM t OFFSET 3", "4|4"},
+      {"SELECT @ FROM t UNION ALL SELECT @ FROM t LIMIT 2 OFFSET 5", "6;7"},
+      {"SELECT (SELECT @ FROM t ORDER BY due LIMIT 1 OFFSET 1)", "2"},
+      {"SELECT (SELECT @ FROM t LIMIT 1 OFFSET 9), @", "NULL|5"},
+      {"SELECT sum(n) FROM (SELECT @ AS n FROM t ORDER BY due OFFSET 2) s", "7"},
+      {"SELECT n FROM t LEFT JOIN (SELECT @ AS n FROM t OFFSET 9) s ON true WHERE id = 1", "NULL"},
+  });
+}
+
 TEST_F(VolatileCallTest, RunsForAColumnThatNothingReads) {
   database_.run_all({"CREATE VIEW queued AS SELECT id, enqueue('send', id) AS job_id FROM t",
                      "CREATE VIEW once AS SELECT enqueue('send', 9)"});

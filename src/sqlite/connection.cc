@@ -193,6 +193,8 @@ void Connection::register_function(const char* name, int argument_count, int fla
   functions_.push_back({this, std::move(function)});
   constexpr int kSqliteVolatile = 0x10000000;  // From patches/sqlite/volatile-calls.patch.
   if (get_function_volatility(name) != Volatility::kNone) flags |= kSqliteVolatile;
+  constexpr int kSqliteCounted = 0x20000000;  // From patches/sqlite/volatile-offset.patch.
+  if (name == std::string_view("nextval") || name == std::string_view("fail")) flags |= kSqliteCounted;
   check_result(sqlite3_create_function(get_handle(), name, argument_count, SQLITE_UTF8 | flags,
                                        &functions_.back(), call_function, nullptr, nullptr));
 }

@@ -37,6 +37,9 @@ class Environment {
   // Called every few thousand virtual machine steps. Throws SqlException to stop the execution.
   virtual void check_interrupt() = 0;
 
+  // Whether the execution is the master's, which may still reject the command for a reason of its own.
+  virtual bool is_first_execution() const { return false; }
+
   // An import creates tables in any order, and its definitions were written for SQLite.
   virtual bool is_import() const { return false; }
 

@@ -77,6 +77,26 @@ def test_binary_parameter_keeps_its_described_type(cluster, unique_name):
     assert asyncio.run(insert_after_migration()) == datetime.datetime(2026, 1, 1, 10)
 
 
+def test_text_parameter_keeps_its_inferred_type(connection, unique_name):
+    connection.execute(f"CREATE TABLE {unique_name} (at TIMESTAMPTZ)")
+    connection.pgconn.prepare(b"s", f"INSERT INTO {unique_name} VALUES ($1)".encode())
+    connection.pgconn.exec_(f"DROP TABLE {unique_name}; CREATE TABLE {unique_name} (at TEXT)".encode())
+    connection.pgconn.exec_prepared(b"s", [b"2025-01-01"])
+    assert connection.execute(f"SELECT at FROM {unique_name}").fetchall() == [("2025-01-01 00:00:00+00",)]
+
+
+def test_inferred_type_covers_an_acknowledged_migration(start_cluster):
+    cluster = start_cluster("--layout", "1,1,1", "--preferred-master-site", "a", "--far-round-trip-ms", "200")
+    master = cluster.wait_for_master_in("a")
+    with cluster.get_node("c1").connect() as far_client, master.connect() as near_client:
+        far_client.execute("CREATE TABLE t (code INT)")
+        near_client.execute("DROP TABLE t; CREATE TABLE t (code TEXT)")
+        far_client.pgconn.prepare(b"s", b"INSERT INTO t VALUES ($1)")
+        for _ in range(2):
+            far_client.pgconn.exec_prepared(b"s", [b"007"])
+    assert master.query("SELECT * FROM t") == [("007",)] * 2
+
+
 def test_retry_gets_its_first_row_after_a_column_was_added(cluster, connection, table):
     async def insert_row():
         client = await connect_asyncpg(cluster.nodes[-1])
@@ -86,6 +106,22 @@ def test_retry_gets_its_first_row_after_a_column_was_added(cluster, connection, 
     assert asyncio.run(insert_row()) == (1, "x")
     connection.execute(f"ALTER TABLE {table} ADD COLUMN note TEXT")
     assert asyncio.run(insert_row()) == (1, "x", None)
+
+
+@pytest.mark.parametrize("change", ["DROP PROCEDURE {}",
+                                    "CREATE OR REPLACE PROCEDURE {}(a TEXT, b TEXT) AS $$ SELECT :a, :b $$"])
+def test_described_retry_outlasts_its_procedure(cluster, connection, table, change):
+    async def call_procedure(request_id):
+        client = await connect_asyncpg(cluster.nodes[-1])
+        return await client.fetchval(f"CALL {table}($1) WITH (request_id = $2)", 5, request_id)
+
+    connection.execute(f"CREATE PROCEDURE {table}(id INT) AS $$ "
+                       f"INSERT INTO {table} VALUES (:id, 'x') RETURNING id $$")
+    assert asyncio.run(call_procedure(table)) == 5
+    connection.execute(change.format(table))
+    assert asyncio.run(call_procedure(table)) == 5
+    with pytest.raises(asyncpg.UndefinedFunctionError):
+        asyncio.run(call_procedure(f"{table}-new"))
 
 
 def test_retry_of_a_migration_gets_its_first_results(client, table):
@@ -214,6 +250,19 @@ def test_cursor_has_the_rows_as_of_its_opening(cluster, connection, table):
 
     assert asyncio.run(drain_table()) == [(1,)]
     assert list_ids(connection, table) == []
+
+
+@pytest.mark.parametrize("is_fetched", [False, True])
+def test_error_of_a_cursor_comes_with_its_first_fetch(client, connection, table, is_fetched):
+    client.run_simple_query(["BEGIN"])
+    client.send_packet(make_parse(f"SELECT 1 / count(*) FROM {table}")
+                       + make_message(b"B", b"cursor" + bytes(8)) + SYNC)
+    assert list_errors(client.run_simple_query([f"INSERT INTO {table} VALUES (1, 'x')"])) == []
+    if is_fetched:
+        replies = client.send_packet(make_message(b"E", b"cursor" + bytes(5)) + SYNC)
+        assert replies == [("22012", b""), ("Z", b"E")]
+    assert list_errors(client.run_simple_query(["COMMIT"])) == []
+    assert list_ids(connection, table) == ([] if is_fetched else [1])
 
 
 def test_read_only_block_stays_read_only(connection, table):

@@ -1,6 +1,9 @@
 """setval and nextval, although each node caches blocks of values."""
 
+import pytest
+
 from support.sql import expect_sqlstate
+from support.waiting import wait_until
 
 
 def insert_in_block(node):
@@ -101,6 +104,7 @@ def test_setval_in_a_block_takes_effect_at_once(start_cluster):
         connection.execute("SELECT setval('t_id_seq', max(id) + 1000) FROM t")
         connection.execute("SELECT setval('t_id_seq', 2000)")
         assert connection.execute("INSERT INTO t DEFAULT VALUES RETURNING id").fetchall() == [(2001,)]
+        connection.execute("SELECT setval('t_id_seq', 2500)")
         master.query("SELECT setval('t_id_seq', 3000)")
     assert master.query("SELECT id FROM t WHERE id > 302 ORDER BY id") == [(first_key,), (2001,)]
     assert insert_row() == 3001
@@ -138,3 +142,99 @@ def test_setval_does_not_start_from_an_old_cached_value(start_cluster):
     first_key = reserve_keys()
     assert first_key > highest_key
     assert node.query("SELECT nextval('t_id_seq')") == [(first_key + 50,)]
+
+
+@pytest.fixture
+def sequence(connection, unique_name):
+    connection.execute(f"CREATE TABLE {unique_name} (id SMALLSERIAL, note TEXT)")
+    return f"'{unique_name}_id_seq'"
+
+
+def fetch_next_value(connection, sequence):
+    return connection.execute(f"SELECT nextval({sequence})").fetchone()[0]
+
+
+@pytest.mark.parametrize("command", [
+    "SELECT 1 / (setval({sequence}, 5000) - 5000)",
+    "{insert}; SELECT setval({sequence}, 5000); SELECT 1 / 0",
+    "BEGIN; SELECT setval({sequence}, 5000); {replace}; SELECT 1 / 0; COMMIT"])
+def test_setval_outlasts_its_failed_command(cluster, connection, unique_name, sequence, command):
+    with expect_sqlstate("22012"):
+        connection.execute(command.format(
+            sequence=sequence, insert=f"INSERT INTO {unique_name} (note) VALUES (hex(zeroblob(500000)))",
+            replace=f"DROP TABLE {unique_name}; CREATE TABLE {unique_name} (id SERIAL); "
+                    f"SELECT setval({sequence}, 7)"))
+    connection.execute("ROLLBACK")
+    assert fetch_next_value(connection, sequence) == 5001
+    assert cluster.query_replicas(f"SELECT id FROM {unique_name}") == []
+
+
+@pytest.mark.parametrize("is_resumed", [False, True])
+def test_setval_outlasts_its_failed_statement_in_a_block(connection, sequence, is_resumed):
+    connection.execute("BEGIN; SAVEPOINT s")
+    with expect_sqlstate("22012"):
+        connection.execute(f"SELECT 1 / (setval({sequence}, 5000) - 5000)")
+    connection.execute("ROLLBACK TO s" if is_resumed else "ROLLBACK")
+    assert fetch_next_value(connection, sequence) == 5001
+    connection.execute("COMMIT")
+    assert fetch_next_value(connection, sequence) > 5001
+
+
+def test_setval_outlasts_its_failed_job(connection, unique_name, sequence):
+    connection.execute(f"CREATE PROCEDURE {unique_name}() AS $$ "
+                       f"SELECT setval({sequence}, 50); SELECT 1 / 0 $$")
+    job_id = connection.execute(f"SELECT enqueue('{unique_name}')").fetchone()[0]
+    wait_until(lambda: connection.execute(f"SELECT job_state({job_id})").fetchone() == ("failed",),
+               "the job has failed")
+    assert fetch_next_value(connection, sequence) == 51
+
+
+def test_refused_retry_does_not_repeat_setval(connection, unique_name, sequence):
+    batch = (f"SELECT setval({sequence}, 50); "
+             f"INSERT INTO {unique_name} DEFAULT VALUES WITH (request_id = '{unique_name}')")
+    connection.execute(batch)
+    with expect_sqlstate("22023"):
+        connection.execute(batch)
+    assert fetch_next_value(connection, sequence) == 52
+
+
+def test_sequence_has_the_range_of_its_column(connection, sequence):
+    with expect_sqlstate("22003"):
+        connection.execute(f"SELECT setval({sequence}, 32768)")
+    connection.execute(f"SELECT setval({sequence}, 32767, false)")
+    assert fetch_next_value(connection, sequence) == 32767
+    with expect_sqlstate("2200H"):
+        fetch_next_value(connection, sequence)
+
+
+def test_setval_does_not_start_from_a_replaced_counter(cluster, connection, sequence):
+    reservation = f"SELECT setval({sequence}, nextval({sequence}) + 49)"
+    connection.execute("BEGIN; SELECT 1")
+    cluster.nodes[0].query(f"{reservation}; {reservation}")
+    with expect_sqlstate("40001"):
+        connection.execute(reservation)
+    connection.execute("ROLLBACK")
+    assert fetch_next_value(connection, sequence) == 101
+
+
+def test_block_does_not_commit_keys_of_a_replaced_counter(cluster, connection, unique_name, sequence):
+    connection.execute(f"BEGIN; SELECT setval({sequence}, 50)")
+    cluster.nodes[0].query(f"SELECT setval({sequence}, nextval({sequence}) + 49)")
+    connection.execute(f"INSERT INTO {unique_name} DEFAULT VALUES RETURNING id")
+    with expect_sqlstate("40001"):
+        connection.execute("COMMIT")
+
+
+@pytest.mark.parametrize("form",
+                         ["{} WITH (request_id = '{}')", "SET LOCAL quorate.request_id = '{1}'; {0}"])
+def test_retry_on_an_old_snapshot_does_not_repeat_setval(cluster, connection, unique_name, sequence, form):
+    request = form.format(f"CALL {unique_name}()", unique_name)
+    connection.execute(f"CREATE PROCEDURE {unique_name}() AS $$ SELECT setval({sequence}, 50) $$")
+    with cluster.nodes[0].connect() as first_client:
+        first_client.execute(f"BEGIN; {request}")
+        connection.execute("BEGIN; SELECT 1")
+        first_client.execute("COMMIT")
+        assert fetch_next_value(first_client, sequence) == 51
+        with expect_sqlstate("40001"):
+            connection.execute(request)
+        assert fetch_next_value(first_client, sequence) == 52

@@ -1,5 +1,6 @@
 """A session commits what it reports, once, and runs each statement with the settings that preceded it."""
 
+import contextlib
 import time
 
 import psycopg
@@ -101,6 +102,31 @@ def test_commit_compares_the_message_of_fail(cluster, connection, items):
     connection.execute(f"ROLLBACK TO s; INSERT INTO {items} VALUES (100, 5)")
     with cluster.nodes[0].connect() as writer:
         writer.execute(f"UPDATE {items} SET amount = 2")
+    with pytest.raises(errors.SerializationFailure):
+        connection.execute("COMMIT")
+
+
+@pytest.mark.parametrize("new_key, expected_count", [(1, 2), (3, 1)])
+def test_commit_compares_the_line_of_a_failed_copy(cluster, connection, table, new_key, expected_count):
+    connection.execute(f"INSERT INTO {table} VALUES (1, 'x')")
+    connection.execute("BEGIN; SAVEPOINT s")
+    with pytest.raises(errors.UniqueViolation, match="line 1"):
+        with connection.cursor().copy(f"COPY {table} FROM STDIN") as copy:
+            copy.write("1\ta\n2\tb\n3\tc\n")
+    connection.execute(f"ROLLBACK TO s; INSERT INTO {table} VALUES (100, 'line 1')")
+    cluster.nodes[0].query(f"UPDATE {table} SET id = {new_key}")
+    with contextlib.suppress(errors.SerializationFailure):
+        connection.execute("COMMIT")
+    assert count_rows(connection, table) == expected_count
+
+
+def test_commit_compares_the_value_that_an_error_quotes(cluster, connection, table):
+    connection.execute(f"INSERT INTO {table} VALUES (1, 'old')")
+    connection.execute("BEGIN; SAVEPOINT s")
+    with pytest.raises(errors.InvalidTextRepresentation, match="old"):
+        connection.execute(f"SELECT value::int FROM {table}")
+    connection.execute(f"ROLLBACK TO s; INSERT INTO {table} VALUES (2, 'old')")
+    cluster.nodes[0].query(f"UPDATE {table} SET value = 'new'")
     with pytest.raises(errors.SerializationFailure):
         connection.execute("COMMIT")
 

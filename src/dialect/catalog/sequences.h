@@ -10,6 +10,7 @@ struct ColumnSequence {
   std::string counter;     // From Schema::make_sequence_name.
   std::string name;        // PostgreSQL's, such as t_id_seq, in lower case.
   bool is_always = false;  // The column is GENERATED ALWAYS AS IDENTITY.
+  int64_t max_value = INT64_MAX;
 };
 
 std::optional<ColumnSequence> find_column_sequence(std::string_view table, const TableColumn& column);

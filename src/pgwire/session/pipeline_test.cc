@@ -22,7 +22,7 @@ TEST_F(PipelineTest, SubmitsWritesAtOnceAndRepliesInOrder) {
   ASSERT_EQ(database.writes.size(), 3);
   EXPECT_EQ(database.writes[1].request.command.statements.at(0).parameters, std::vector<sql::Value>{"2"});
   EXPECT_FALSE(database.writes[1].request.command.is_block);
-  EXPECT_EQ(database.snapshots.size(), 1);
+  EXPECT_EQ(database.snapshots.size(), 2);  // The description and the read barrier of the Parse.
 
   database.finish_write(2);
   database.fail_write(1, sqlstate::kBusy);

@@ -38,8 +38,9 @@ struct Portal {
 
   // The rest changes as replies are rendered.
   std::optional<sql::StatementResult> result;
-  bool shows_commit_index = false;        // The one value of `result` is filled in at that time.
-  bool is_described_from_result = false;  // Otherwise the client expects the statement's columns.
+  std::shared_ptr<const Error> query_error;  // Of a cursor whose query ran before its first Execute.
+  bool shows_commit_index = false;           // The one value of `result` is filled in at that time.
+  bool is_described_from_result = false;     // Otherwise the client expects the statement's columns.
   size_t sent_row_count = 0;
   size_t estimated_bytes = 0;  // Of `parameters`, and later of `result`.
 };

@@ -27,20 +27,28 @@ bool can_be_cancelled(StatementKind kind, TransactionStatus status) {
          (kind == StatementKind::kCommit && status == TransactionStatus::kInBlock);
 }
 
+// A cursor has the rows as of its Bind, so its query runs before the next statement that may change them.
+bool may_change_cursor_rows(StatementKind kind) {
+  return (is_executor_statement(kind) || is_savepoint_statement(kind)) && kind != StatementKind::kRead &&
+         kind != StatementKind::kRollbackTo;
+}
+
 }  // namespace
 
 Task<> PortalRunner::execute(std::shared_ptr<Portal> portal, size_t max_row_count) {
   const sql::ParsedStatement& parsed = portal->statement->parsed;
   check_transaction_accepts(transaction_, parsed.kind);
+  if (!portal->has_started && must_run_open_queries(parsed.kind))
+    return run_open_queries_and_execute(std::move(portal), max_row_count);
   std::optional<size_t> statement_index;
   if (std::exchange(portal->has_started, true)) {
+    if (portal->query_error) throw SqlException(*portal->query_error);
     // The slot continues from the rows that the first execution returns.
     const PreparedStatement& statement = *portal->statement;
     if (statement.is_described && !statement.description_error && statement.description.columns.empty() &&
         parsed.kind != StatementKind::kEmpty)
       throw SqlException(sqlstate::kObjectNotInPrerequisiteState, "portal cannot be run again");
   } else if (is_savepoint_statement(parsed.kind)) {
-    start_open_queries(parsed.kind);
     return transaction_.run_savepoint_statement(std::move(portal));
   } else if (messages_.is_message_cancelled() && can_be_cancelled(parsed.kind, transaction_.get_status())) {
     throw SqlException(execution::make_cancellation_error());
@@ -94,9 +102,25 @@ Task<> PortalRunner::wait_and_execute(std::shared_ptr<Portal> portal, size_t max
   context_.pipeline.get_open_reply().add_execution(std::move(portal), max_row_count, statement_index);
 }
 
-// A cursor has the rows as of its Bind, so its query runs before the next statement that may change them.
+bool PortalRunner::must_run_open_queries(StatementKind next_kind) const {
+  return (transaction_.get_status() == TransactionStatus::kInBlock || transaction_.has_snapshot()) &&
+         may_change_cursor_rows(next_kind) && !context_.portals.list_unstarted_queries().empty();
+}
+
+Task<> PortalRunner::run_open_queries_and_execute(std::shared_ptr<Portal> portal, size_t max_row_count) {
+  if (must_confirm_login(StatementKind::kRead)) co_await confirm_login(StatementKind::kRead);
+  co_await transaction_.finish_deferred_work();
+  for (const std::shared_ptr<Portal>& cursor : context_.portals.list_unstarted_queries()) {
+    cursor->has_started = true;
+    sql::Statement query = take_statement(*cursor);
+    co_await transaction_.run_cursor_query(cursor, std::move(query));
+  }
+  co_await execute(std::move(portal), max_row_count);
+}
+
+// For a batch, which would be exposed to 40001 if these queries ran on this node.
 void PortalRunner::start_open_queries(StatementKind next_kind) {
-  if (next_kind == StatementKind::kRead || next_kind == StatementKind::kRollbackTo) return;
+  if (!may_change_cursor_rows(next_kind)) return;
   for (std::shared_ptr<Portal>& portal : context_.portals.list_unstarted_queries()) {
     portal->has_started = true;
     const size_t index = transaction_.defer_statement(take_statement(*portal), portal->statement->parsed);

@@ -18,6 +18,8 @@ class PortalRunner {
  private:
   bool must_wait(const sql::ParsedStatement& parsed);
   Task<> wait_and_execute(std::shared_ptr<Portal> portal, size_t max_row_count);
+  bool must_run_open_queries(sql::StatementKind next_kind) const;
+  Task<> run_open_queries_and_execute(std::shared_ptr<Portal> portal, size_t max_row_count);
   void start_open_queries(sql::StatementKind next_kind);
   sql::Statement take_statement(Portal& portal) const;
   bool needs_current_account(sql::StatementKind kind) const;

@@ -1,7 +1,10 @@
 #include "pgwire/session/statement_table.h"
 
+#include <ranges>
+
 #include "base/memory/memory_shares.h"
 #include "dialect/syntax_check.h"
+#include "dialect/types/conversion.h"
 #include "pgwire/protocol/bind_message.h"
 #include "pgwire/session/session_statements.h"
 
@@ -25,6 +28,33 @@ void merge_declared_types(PreparedStatement& statement) {
   for (size_t index = 0; index < declared_types.size(); ++index) {
     if (declared_types[index] != sql::Type::kUnknown) types[index] = declared_types[index];
   }
+}
+
+// Whether the parameter's type is inferred, and decides how its text is read.
+bool has_inferred_conversion(const PreparedStatement& statement, size_t index) {
+  const std::vector<sql::Type>& declared_types = statement.declared_types;
+  const sql::Type type = statement.description.parameter_types[index];
+  return (index >= declared_types.size() || declared_types[index] == sql::Type::kUnknown) &&
+         type != sql::Type::kUnknown && !sql::is_text_type(type);
+}
+
+bool has_inferred_conversion(const PreparedStatement& statement) {
+  return needs_schema(statement.parsed) &&
+         std::ranges::any_of(std::views::iota(size_t{0}, statement.description.parameter_types.size()),
+                             [&](size_t index) { return has_inferred_conversion(statement, index); });
+}
+
+// Returns `known`, with a declaration for each parameter whose type `current` infers otherwise.
+StatementPointer declare_changed_types(const PreparedStatement& known, const PreparedStatement& current) {
+  auto statement = std::make_shared<PreparedStatement>(known);
+  const std::vector<sql::Type>& types = known.description.parameter_types;
+  for (size_t index = 0; index < types.size(); ++index) {
+    if (!has_inferred_conversion(known, index) || types[index] == current.description.parameter_types[index])
+      continue;
+    statement->declared_types.resize(types.size());
+    statement->declared_types[index] = types[index];
+  }
+  return statement;
 }
 
 }  // namespace
@@ -72,6 +102,14 @@ Task<> StatementTable::prepare(std::string_view name, std::string_view text,
 
   Entry entry{.schema = get_schema_state(), .command_number = context_.command_count};
   entry.statement = co_await describe(text, std::move(declared_types), /*can_postpone=*/true);
+  if (!name.empty() && has_inferred_conversion(*entry.statement)) {
+    co_await wait_for_current_schema(entry.statement->parsed.kind);
+    entry.has_final_types = true;
+    if (is_outdated(entry)) {
+      entry.schema = get_schema_state();
+      entry.statement = co_await describe(text, entry.statement->declared_types, /*can_postpone=*/true);
+    }
+  }
   entry.bytes = name.size() + entry.statement->estimate_bytes();
   append_empty_message(context_.get_output(), EmptyMessage::kParseComplete);
   entry.is_skipped = make_skip_flag();
@@ -99,16 +137,20 @@ bool StatementTable::needs_validation(const Entry& entry) const {
   return is_outdated(entry) || !entry.statement->is_described || may_be_skipped(entry);
 }
 
+Task<> StatementTable::wait_for_current_schema(StatementKind kind) {
+  if (transaction_.has_snapshot()) co_return;
+  node::SnapshotRequest request = context_.make_snapshot_request();
+  request.is_linearizable |= kind != StatementKind::kRead && !context_.settings.get_values().is_read_only();
+  co_await context_.client.run_once(std::move(request),
+                                    [](node::LocalTransaction& /*transaction*/) { return true; });
+}
+
 Task<> StatementTable::use_for_describe(std::string_view name, Callback<const StatementPointer&> use) {
   const Entry& entry = get_entry(name);
-  const sql::ParsedStatement& parsed = entry.statement->parsed;
   // The client will encode its values by the described types, so this node's own schema may be too old.
-  if (!entry.is_used && needs_schema(parsed) && !transaction_.has_snapshot()) {
-    node::SnapshotRequest request = context_.make_snapshot_request();
-    request.is_linearizable |=
-        parsed.kind != StatementKind::kRead && !context_.settings.get_values().is_read_only();
-    co_await context_.client.run_once(std::move(request),
-                                      [](node::LocalTransaction& /*transaction*/) { return true; });
+  if (!entry.is_used && !entry.has_final_types && needs_schema(entry.statement->parsed)) {
+    co_await wait_for_current_schema(entry.statement->parsed.kind);
+    get_entry(name).has_final_types = true;
   }
   co_await validate_and_use(name, std::nullopt, std::move(use));
 }
@@ -127,9 +169,10 @@ Task<> StatementTable::validate_and_use(std::string_view name, std::optional<Mes
     // Otherwise the parameter types stay as the client knows them.
     if (!is_known_to_client && (name.empty() || !bind_message || !known->is_described)) {
       entry.statement = current;
-    } else if (current->is_described && !current->description_error &&
-               current->description.columns != known->description.columns) {
-      throw_result_type_changed();
+    } else if (current->is_described && !current->description_error) {
+      if (current->description.columns != known->description.columns) throw_result_type_changed();
+      if (entry.has_final_types && current->description.parameter_types != known->description.parameter_types)
+        entry.statement = declare_changed_types(*known, *current);
     }
     entry.schema = schema;
   }

@@ -58,6 +58,8 @@ class StatementTable {
     uint64_t command_number = 0;  // SessionContext::command_count at the Parse.
     size_t bytes = 0;
     bool is_used = false;  // Whether it has been described or bound, so that the client may know its columns.
+    // Whether its parameter types come from a schema that was current. They then outlast a schema change.
+    bool has_final_types = false;
 
     bool was_skipped() const { return is_skipped && *is_skipped; }
   };
@@ -79,6 +81,8 @@ class StatementTable {
   bool is_outdated(const Entry& entry) const;
   bool may_be_skipped(const Entry& entry) const;
   bool needs_validation(const Entry& entry) const;
+  // Waits until this node has every schema change that a statement of `kind` would see.
+  Task<> wait_for_current_schema(sql::StatementKind kind);
   Task<> validate_and_use(std::string_view name, std::optional<MessageReader> bind_message,
                           Callback<const StatementPointer&> use);
   // With `can_postpone`, it runs no deferred statement, and so may leave the result undescribed.

@@ -1,5 +1,7 @@
 #include "pgwire/session/transaction.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/memory/memory_pool.h"
 #include "execution/interrupt_errors.h"
 #include "sql/request_ids/request_record.h"
@@ -11,6 +13,7 @@ using sql::StatementKind;
 
 // How often a request may fail locally and then succeed on the master before the client gets 40001.
 constexpr int kMaxFlushAttemptCount = 16;
+constexpr std::string_view kCursorSavepointName = "quorate_cursor";
 
 bool is_schema_change(StatementKind kind) {
   return kind == StatementKind::kDdl || kind == StatementKind::kCreateProcedure ||
@@ -120,16 +123,19 @@ void Transaction::roll_back() {
 // As in PostgreSQL, setval takes effect at once, whatever becomes of its transaction. See
 // sequence_functions.h.
 Task<> Transaction::commit_sequence_updates(LocalRunResult& result) {
+  // A retry changes nothing. If ROLLBACK TO resumes the block, its run has these updates too.
+  if (result.command.error && result.command.error->sqlstate == sqlstate::kRequestIdReused) co_return;
   while (state_.sequence_update_count < result.sequence_updates.size()) {
     node::WriteRequest request{.command = {.user = context_.user}, .deadline = context_.make_deadline()};
     request.command.statements.push_back(std::move(result.sequence_updates[state_.sequence_update_count++]));
     const node::WriteOutcome written = co_await context_.client.execute_write(std::move(request));
     result.commit_index = std::max(result.commit_index, written.commit_index);
     const std::optional<Error>& error = written.result.error;
-    if (!error || error->sqlstate == sqlstate::kSerializationFailure) continue;
+    if (!error || error->sqlstate == sqlstate::kUndefinedTable) continue;
     // The block has used the new state, so not even ROLLBACK TO may resume it.
     state_.savepoints.clear();
-    throw SqlException(Error{error->sqlstate, "could not commit setval: " + error->message, error->detail});
+    throw SqlException(
+        Error{error->sqlstate, "could not commit setval: " + error->message, error->detail, error->hint});
   }
 }
 
@@ -188,6 +194,35 @@ Task<> Transaction::run_savepoint_statement(std::shared_ptr<Portal> portal) {
     state_.status = TransactionStatus::kInBlock;
     if (state_.has_ddl) ++context_.ddl_count;
   }
+}
+
+Task<> Transaction::run_cursor_savepoint_statement(std::string_view verb) {
+  const std::string text = fmt::format("{} {}", verb, kCursorSavepointName);
+  defer_statement({.text = text}, sql::parse_statement(text));
+  co_await run_deferred_statements(/*ends_with_savepoint=*/true);
+}
+
+Task<> Transaction::run_cursor_query(std::shared_ptr<Portal> portal, sql::Statement query) {
+  co_await run_cursor_savepoint_statement("SAVEPOINT");
+  state_.savepoints.push_back({.settings = context_.settings.get_state(),
+                               .statement_text = fmt::format("SAVEPOINT {}", kCursorSavepointName)});
+  const absl::Cleanup remove_savepoint = [this] {
+    if (!state_.savepoints.empty()) state_.savepoints.pop_back();
+  };
+  const size_t index = defer_statement(std::move(query), portal->statement->parsed);
+  context_.pipeline.get_open_reply().add_start(portal, index);
+  try {
+    co_await run_deferred_statements();
+  } catch (const SqlException& exception) {
+    if (is_retry_error(exception.get_error())) throw;
+    portal->query_error = std::make_shared<Error>(exception.get_error());
+  }
+  try {
+    if (portal->query_error) co_await run_cursor_savepoint_statement("ROLLBACK TO");
+  } catch (const SqlException&) {
+    throw SqlException(*portal->query_error);  // It has rolled back the whole transaction.
+  }
+  co_await run_cursor_savepoint_statement("RELEASE");
 }
 
 Task<> Transaction::finish_deferred_work() {

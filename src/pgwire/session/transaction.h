@@ -55,6 +55,9 @@ class Transaction {
   // Runs SAVEPOINT, RELEASE or ROLLBACK TO.
   Task<> run_savepoint_statement(std::shared_ptr<Portal> portal);
 
+  // Runs `query` for a portal that has had no Execute. The portal keeps its result or its error for then.
+  Task<> run_cursor_query(std::shared_ptr<Portal> portal, sql::Statement query);
+
   // Finishes the deferred work and renders the open reply.
   Task<> finish_deferred_work();
   // The same for a Flush that the client waits for.
@@ -110,6 +113,7 @@ class Transaction {
   bool check_needs_master(const sql::ParsedStatement& parsed);
   void check_request_id_is_used() const;
   Task<> run_deferred_statements(bool ends_with_savepoint = false);
+  Task<> run_cursor_savepoint_statement(std::string_view verb);
   node::SnapshotRequest make_snapshot_request() const;
   bool may_snapshot_be_stale() const;
   Task<> refresh_snapshot(node::SnapshotRequest request);

@@ -1,0 +1,67 @@
+#include "sql/request_ids/former_procedures.h"
+
+#include "base/sqlstate.h"
+#include "dialect/syntax/tokenizer.h"
+#include "sqlite/authorizer.h"
+
+namespace quorate::sql {
+namespace {
+
+constexpr std::string_view kFormerProcedureTable = "quorate_internal_former_procedures";
+
+// `schema` with `procedure` in place of the one that has its name.
+class SchemaWithProcedure final : public Schema {
+ public:
+  SchemaWithProcedure(Schema& schema, const ProcedureDetails& procedure)
+      : schema_(schema), procedure_(procedure) {}
+
+  const Table* find_table(std::string_view name) override { return schema_.find_table(name); }
+  const ProcedureDetails* find_procedure(std::string_view name) override {
+    return equals_ignoring_case(name, procedure_.name) ? &procedure_ : schema_.find_procedure(name);
+  }
+  std::vector<SchemaObject> list_objects() override { return schema_.list_objects(); }
+  std::string make_sequence_name() override { return schema_.make_sequence_name(); }
+
+ private:
+  Schema& schema_;
+  const ProcedureDetails& procedure_;
+};
+
+}  // namespace
+
+void retain_procedure_definition(TransactionContext& context, const std::string& name) {
+  const ProcedureDetails* procedure = context.schema.find_procedure(name);
+  if (procedure == nullptr || context.is_from_earlier_release) return;
+  context.connection.run_query(
+      fmt::format("CREATE TABLE IF NOT EXISTS {} (name TEXT, parameter_count INTEGER, "
+                  "definition TEXT NOT NULL, PRIMARY KEY (name, parameter_count)) WITHOUT ROWID",
+                  kFormerProcedureTable));
+  context.connection.run_query(
+      fmt::format("REPLACE INTO {} SELECT name, ?2, definition FROM {} WHERE name = ?1",
+                  kFormerProcedureTable, kProcedureTable),
+      {procedure->name, std::ssize(procedure->parameters)});
+}
+
+std::optional<StatementDescription> describe_former_call(TransactionContext& context,
+                                                         const StatementPlan& plan) {
+  const ParsedStatement& parsed = plan.get_parsed();
+  if (parsed.kind != StatementKind::kCall || !parsed.request_id ||
+      context.schema.find_table(kFormerProcedureTable) == nullptr)
+    return std::nullopt;
+  for (const Row& row : context.connection.run_query(
+           fmt::format("SELECT definition FROM {} WHERE name = ?1", kFormerProcedureTable),
+           {std::get<ProcedureDetails>(parsed.details).name})) {
+    ProcedurePlan procedure(std::get<ProcedureDetails>(parse_statement(get_text(row[0])).details));
+    SchemaWithProcedure schema(context.schema, procedure.get_details());
+    try {
+      return StatementDescription{
+          translate_statement(plan.get_text(), parsed, schema, plan.get_declared_types()).parameter_types,
+          procedure.describe_result(context)};
+    } catch (const SqlException& exception) {
+      if (exception.get_error().sqlstate != sqlstate::kUndefinedFunction) throw;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace quorate::sql
