@@ -148,7 +148,8 @@ void Master::promote_learner() {
   const Membership& current = context_.get_quorum().get_memberships().front();
   const auto learner = std::ranges::find_if(current.members, [&](const Member& member) {
     const Progress* follower = replicator_.find_follower(member.id);
-    return member.is_learner && follower != nullptr && follower->is_caught_up(context_.now);
+    return member.is_learner && follower != nullptr && !follower->acknowledgement.refusal &&
+           follower->is_caught_up(context_.now);
   });
   if (learner == current.members.end()) return;
   next_membership_ = current;

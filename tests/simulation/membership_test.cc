@@ -37,6 +37,20 @@ TEST_F(MembershipTest, NewVoterIsALearnerUntilItHasCaughtUp) {
   EXPECT_TRUE(d1.has_role(Role::kFollower));
 }
 
+TEST_F(MembershipTest, LearnerThatHasRefusedABatchIsPromotedOnlyAfterItsSnapshot) {
+  form_cluster("a1");
+  Node& b1 = cluster_->add_machine("b1");
+  cluster_->environment.snapshot_bytes = 200 * kMiB;
+  cluster_->environment.should_refuse = [&](const Node& node, const Batch&) {
+    return &node == &b1 && node.get_snapshot_count() == 0;
+  };
+  complete_change(AddNode{b1.get_config()});
+  b1.start_process();
+  ASSERT_TRUE(cluster_->run_until(
+      [&] { return get_node("a1").get_core().get_membership().has_voter(b1.get_id()); }, 30s));
+  EXPECT_EQ(b1.get_refused_command(), std::nullopt);
+}
+
 TEST_F(MembershipTest, NonVoterServesOnlyWhileItIsAMember) {
   form_cluster();
   Node& replica = cluster_->add_machine("bn1");
