@@ -169,7 +169,7 @@ void Recovery::update_target() {
     return entry.second.reply.has_skipped_terms && is_in_same_outage(entry.second.reply);
   };
   must_skip_terms_ = is_trusted ? std::ranges::none_of(responses_, has_skipped)
-                                : !has_recovered_voter() && may_lack_commits_of_absent_member();
+                                : !has_recovered_voter() && may_fork_history();
 
   if (!target_ && is_trusted) {
     context_.output.actions.emplace_back(
@@ -320,11 +320,13 @@ std::vector<std::string> Recovery::list_silent_witnesses() const {
   return names;
 }
 
-// Whether the voters resume from disks that may all be old copies, without a member that may hold more.
-bool Recovery::may_lack_commits_of_absent_member() const {
+// Whether the voters resume from disks that may all be old copies, and their later history may exist
+// elsewhere: on an absent member or, if a disk is known to be a copy, on a later member, in an archive or in
+// a backup.
+bool Recovery::may_fork_history() const {
   return !is_provisional(context_.durable.cluster_id) && !is_confirmed_by_peers() &&
          std::ranges::any_of(get_memberships().back().members, [&](const Member& member) {
-           return get_disk_state(member.id) == DiskState::kUnknown;
+           return get_disk_state(member.id) <= DiskState::kSuspect;
          });
 }
 

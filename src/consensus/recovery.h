@@ -59,7 +59,7 @@ class Recovery {
   bool is_discovering() const { return context_.now - start_time_ < kDiscoveryPeriod; }
   bool may_have_grown() const;
   std::vector<std::string> list_silent_witnesses() const;
-  bool may_lack_commits_of_absent_member() const;
+  bool may_fork_history() const;
   bool is_undisputed_member() const;
   DiskState get_disk_state(NodeId id) const;
   bool can_restore_own_state(const Membership& membership) const;

@@ -20,7 +20,7 @@ namespace fs = std::filesystem;
 
 namespace {
 
-constexpr uint32_t kMarkerVersion = 2;
+constexpr uint32_t kMarkerVersion = 1;
 // A hard link to the marker, in the data directory. The link count then tells a move from a deletion.
 constexpr const char* kLinkName = "member";
 
@@ -28,7 +28,10 @@ struct MarkerRecord {
   std::string mount;  // See describe_mount.
   consensus::ClusterId cluster_id;
   std::vector<NodeId> peer_voter_ids;  // Sorted.
-  Index growth_index;                  // A log that ends before it may lack the addition of a voter.
+  bool spans_two_sites = false;
+  // A log that ends before it may lack the addition of a voter to a single site. See
+  // Recovery::may_have_grown.
+  Index growth_index;
   // The sorted IDs of each cluster file that the node has served with, and of each membership.
   std::vector<std::vector<NodeId>> cluster_files;
 
@@ -61,7 +64,7 @@ std::optional<MarkerRecord> read_record(const fs::path& path) {
   try {
     const auto bytes = read_checked_file(get_posix_file_system(), path, kMarkerVersion);
     return bytes ? std::optional(decode<MarkerRecord>(*bytes)) : std::nullopt;
-  } catch (const StorageError&) {
+  } catch (const std::runtime_error&) {  // StorageError or DecodeError.
     return std::nullopt;
   }
 }
@@ -141,7 +144,9 @@ void MemberMarker::record_membership(consensus::ClusterId cluster_id, const cons
   // During a rotation, the record continues that of the other secret.
   MarkerRecord record = stored ? *stored : read_record(paths_.back()).value_or(MarkerRecord());
   if (record.cluster_id != cluster_id) record = {.cluster_id = cluster_id, .peer_voter_ids = voter_ids};
-  if (!std::ranges::includes(record.peer_voter_ids, voter_ids)) record.growth_index = flushed_index;
+  if (!record.spans_two_sites && !std::ranges::includes(record.peer_voter_ids, voter_ids))
+    record.growth_index = flushed_index;
+  record.spans_two_sites = membership.spans_two_sites();
   record.peer_voter_ids = std::move(voter_ids);
   for (const std::vector<NodeId>& ids : {listed_ids_, member_ids}) {
     if (!record.has_cluster_file(ids)) record.cluster_files.push_back(ids);

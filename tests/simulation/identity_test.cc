@@ -264,6 +264,27 @@ TEST_F(IdentityTest, NonVoterDetectsThatTheVotersResumedFromCopies) {
   EXPECT_THAT(get_node("an1").get_core().get_alarm(), Optional(HasSubstr("commits that the cluster lacks")));
 }
 
+TEST_F(IdentityTest, LaterMemberDetectsThatTheClusterResumedFromCopies) {
+  for (const std::string_view names : {"a1", "a1 b1 c1"}) {
+    form_cluster(names);
+    cluster_->kill_processes(names);
+    const Index common_index = cluster_->get_commit_index();
+    const DiskCopies copies = copy_disks(names);
+    start_and_settle(names);
+    grow_cluster("d1");
+    commit_writes(5);
+    cluster_->kill_processes("d1");
+    restore_disks(copies, /*is_detectable=*/true);
+    cluster_->environment.checker.discard_commits_after(common_index);
+    cluster_->start_processes(names);
+    commit_writes(20);
+    get_node("d1").is_checked = false;
+    cluster_->start_processes("d1");
+    cluster_->run_for(3s);
+    EXPECT_THAT(get_node("d1").get_core().get_alarm(), Optional(HasSubstr("commits that the cluster lacks")));
+  }
+}
+
 // The copy is undetectable and the other voters are unreachable, so a1 commits alone. It alone must stop.
 TEST_F(IdentityTest, FormerSoleVoterDoesNotExcludeTheQuorum) {
   form_cluster("a1");
