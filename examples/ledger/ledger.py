@@ -1,10 +1,11 @@
 """The ledger's operations. Each is idempotent, so ClusterClient may repeat it after any failure."""
 
+import re
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Optional
 
-from psycopg import sql
+from psycopg import DataError, sql
 
 from cluster_client import Connection
 
@@ -32,13 +33,30 @@ def add_receipt(connection: Connection, receipt: Receipt, request_id: str) -> di
     return {"id": receipt_id, "commit_index": get_commit_index(connection)}
 
 
+def read_delimiter(csv_data: bytes) -> str:
+    """Returns the delimiter of the header line. Spreadsheets choose it by the locale."""
+    if not csv_data:
+        raise DataError("the file is empty: expected the header user_id,amount_cents,merchant")
+    match = re.match(rb"[^,;\t\r\n]*([,;\t])( ?)", csv_data)
+    if match and match[2]:
+        raise DataError("line 1: spaces after the delimiter would be part of each merchant; remove them")
+    return match[1].decode() if match else ","
+
+
+def remove_trailing_empty_rows(csv_data: bytes, delimiter: str) -> bytes:
+    content_bytes = len(csv_data.rstrip(f" \r\n{delimiter}".encode()))
+    line_break = re.compile(rb"[\r\n]").search(csv_data, content_bytes)
+    return csv_data[:line_break.start()] if line_break and content_bytes else csv_data
+
+
 def upload_receipts(connection: Connection, csv_data: bytes, request_id: str) -> dict[str, int]:
     """Loads all rows or none. The server parses the CSV, and low priority lets single receipts go first."""
-    statement = sql.SQL("COPY receipts (user_id, amount_cents, merchant) FROM STDIN "
-                        "WITH (FORMAT csv, HEADER MATCH, priority 'low', request_id {})").format(request_id)
+    delimiter = read_delimiter(csv_data)
+    statement = sql.SQL("COPY receipts (user_id, amount_cents, merchant) FROM STDIN WITH (FORMAT csv, "
+                        "HEADER MATCH, DELIMITER {}, priority 'low', request_id {})")
     with connection.cursor() as cursor:
-        with cursor.copy(statement) as copy:
-            copy.write(csv_data)
+        with cursor.copy(statement.format(delimiter, request_id)) as copy:
+            copy.write(remove_trailing_empty_rows(csv_data, delimiter))
         return {"row_count": cursor.rowcount, "commit_index": get_commit_index(connection)}
 
 

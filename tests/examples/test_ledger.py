@@ -131,12 +131,22 @@ def test_invalid_requests_store_nothing(cluster):
             (("/receipts", format_receipt(1, 1)), 400, "Idempotency-Key"),
             (("/uploads", CSV_HEADER + "1,5,a\r\n1,$12.50,b\r\n", "dollars"), 400, "line 3"),
             (("/uploads", "amount_cents,user_id,merchant\n1,1,a\n", "swapped"), 400, "line 1"),
+            (("/uploads", "user_id, amount_cents, merchant\n1, 1, a\n", "spaces"), 400, "spaces"),
+            (("/uploads", "", "empty"), 400, "empty"),
             (("/total?user_id=x",), 400, "user_id"),
             (("/other",), 404, "/total"),
         ]:
             status, document = service.send_request(*request)
             assert status == expected_status and expected_text in document["error"], document
         assert service.read_total(1) == (1, 100)
+
+
+def test_upload_accepts_what_spreadsheets_save(cluster):
+    with run_service(cluster, cluster.nodes) as service:
+        for index, delimiter in enumerate(",;\t"):
+            body = (CSV_HEADER + "2,5,007 \r\n,,\r\n\r\n").replace(",", delimiter)
+            service.fetch_result("/uploads", body, f"delimiter-{index}")
+    assert cluster.nodes[0].query("SELECT merchant FROM receipts WHERE user_id = 2") == [("007 ",)] * 3
 
 
 def test_paused_node_is_left_for_another(start_cluster):
