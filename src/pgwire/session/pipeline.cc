@@ -164,9 +164,15 @@ void Pipeline::finish_open_reply(TransactionStatus status) {
   queue_.back().ready_status = status;
 }
 
+// Behind a connection pooler, each command may come from another client. So an unchanged index is sent too.
+void Pipeline::record_commit_index(Index commit_index) {
+  commit_index_ = std::max(commit_index_, commit_index);
+  must_report_commit_index_ |= commit_index != Index{};
+}
+
 void Pipeline::resolve_open_reply(Outcome outcome, Index commit_index) {
   QUORATE_CHECK(queue_.empty());
-  commit_index_ = std::max(commit_index_, commit_index);
+  record_commit_index(commit_index);
   Reply reply = std::exchange(open_reply_, {});
   if (auto error = reply.render(std::move(outcome), commit_index_, output_, memory_)) {
     throw SqlException(std::move(*error));
@@ -216,7 +222,7 @@ bool Pipeline::render_finished_replies() {
 }
 
 void Pipeline::render_entry(Entry& entry) {
-  commit_index_ = std::max(commit_index_, entry.commit_index);
+  record_commit_index(entry.commit_index);
   const bool is_committed_write = entry.is_write && !entry.result->error;
   Outcome outcome{.result = std::move(*entry.result), .is_committed_write = is_committed_write};
   if (const auto error = entry.reply.render(std::move(outcome), commit_index_, output_, memory_)) {
@@ -225,7 +231,7 @@ void Pipeline::render_entry(Entry& entry) {
   if (entry.is_write) count_write();
   if (entry.start_time) observe_latency(entry.is_write, *entry.start_time);
   if (!entry.ready_status) return;
-  if (std::exchange(reported_commit_index_, commit_index_) != commit_index_) {
+  if (std::exchange(must_report_commit_index_, false)) {
     append_parameter_status(output_, kCommitIndexSetting, fmt::format_int(commit_index_.value).c_str());
   }
   append_ready_for_query(output_, *entry.ready_status);

@@ -85,6 +85,7 @@ class Pipeline {
   void start_read(Entry& entry, node::SnapshotRequest snapshot);
   bool restart_read_if_needed(Entry& entry);
   bool can_add_output() const;
+  void record_commit_index(Index commit_index);
   void render_entry(Entry& entry);
 
   DatabaseClient& client_;
@@ -99,7 +100,7 @@ class Pipeline {
   // Of reads that have run and are not rendered yet. Reader threads add to it.
   std::shared_ptr<std::atomic<size_t>> read_result_bytes_ = std::make_shared<std::atomic<size_t>>(0);
   Index commit_index_;
-  std::optional<Index> reported_commit_index_;
+  bool must_report_commit_index_ = true;
   std::string output_;
   size_t sent_bytes_ = 0;
 };

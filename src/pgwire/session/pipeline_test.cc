@@ -32,6 +32,15 @@ TEST_F(PipelineTest, SubmitsWritesAtOnceAndRepliesInOrder) {
   EXPECT_EQ(parameters["quorate.commit_index"], "3");
 }
 
+TEST_F(PipelineTest, EachReadReportsItsCommitIndex) {
+  query("SELECT 1");
+  for (const char* text : {"SELECT 1", "BEGIN; SELECT 1"}) {
+    parameters.clear();
+    query(text);
+    EXPECT_TRUE(parameters.contains("quorate.commit_index")) << text;
+  }
+}
+
 TEST_F(PipelineTest, ReadWaitsForEarlierWritesAndHidesLaterOnes) {
   database.holds_snapshots = true;
   send(make_query("DELETE FROM t") + make_query("SELECT 1") + make_query("DELETE FROM t"));
