@@ -44,6 +44,10 @@ bool discards_execution(const consensus::Action& action) {
          std::holds_alternative<consensus::StopSequencer>(action);
 }
 
+bool starts_sequencer(const consensus::Action& action) {
+  return std::holds_alternative<consensus::StartSequencer>(action);
+}
+
 }  // namespace
 
 ConsensusDriver::ConsensusDriver(Parts parts, const consensus::InitialState& state)
@@ -150,7 +154,13 @@ bool ConsensusDriver::is_output_overdue() const {
 
 // Returns false if an action must wait for a worker. `output` then has that action and the later ones.
 bool ConsensusDriver::perform_output(consensus::Output& output) {
-  for (const auto& [peer, message] : std::exchange(output.messages, {})) send_message(peer, message);
+  const auto send_messages = [&] {
+    for (const auto& [peer, message] : std::exchange(output.messages, {})) send_message(peer, message);
+  };
+  // Followers escalate once for each term, so a term is not announced while its sequencer's start may wait.
+  if (std::ranges::none_of(output.actions, discards_execution) ||
+      std::ranges::none_of(output.actions, starts_sequencer))
+    send_messages();
   update_vote_gate();
   for (auto action = output.actions.begin(); action != output.actions.end(); ++action) {
     if (discards_execution(*action) && !parts_.engine.try_suspend()) {
@@ -159,6 +169,7 @@ bool ConsensusDriver::perform_output(consensus::Output& output) {
     }
     std::visit([this](const auto& alternative) { perform_action(alternative); }, *action);
   }
+  send_messages();
   resume_master_if_ready();
   update_clients();
   return true;

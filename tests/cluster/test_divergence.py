@@ -1,14 +1,18 @@
 """A row that differs on one node, in a page with a valid checksum. Load checks the other answers."""
 
 import contextlib
+import subprocess
 import threading
+import time
 
 import psycopg
 import pytest
 
+from support.cluster import BINARY
 from support.database_file import replace_stored_text
+from support.disk_faults import DiskFaults
 from support.load import FailoverClient, Load
-from support.sql import expect_sqlstate
+from support.sql import expect_sqlstate, make_series
 from support.waiting import wait_until
 
 ORIGINAL_VALUE = "original-value"
@@ -88,3 +92,50 @@ def test_command_that_no_node_can_reproduce_fails_alone(cluster):
         load.wait_for_progress()
     for node in cluster.nodes:
         assert node.query("SELECT value FROM accounts") == [(get_altered_value(node),)]
+
+
+def test_successor_with_a_busy_worker_loses_no_escalation(deploy, tmp_path):
+    deployment = deploy("a1", "b1", "c1")
+    master, successor, origin = deployment.nodes
+    deployment.start_nodes()
+    master.query(f"""CREATE TABLE accounts AS SELECT 'original' || '-value' AS value;
+                     CREATE TABLE totals (total INTEGER);
+                     CREATE TABLE numbers AS {make_series(5000)}""")
+    for node in deployment.nodes:
+        node.query("SELECT total FROM totals")
+    for node in deployment.nodes:
+        deployment.stop_node(node)
+    replace_stored_text(master, ORIGINAL_VALUE, get_altered_value(master))
+    faults = DiskFaults(tmp_path / "faults")
+    # Each node ranks itself by its own cluster file, so only the origin is badly placed.
+    for node, site in zip(deployment.nodes, "aba"):
+        deployment.set_keys(preferred_master_site=site)
+        deployment.start_node(node, env=faults.environment if node is successor else None)
+        wait_until(node.get_status, f"{node.name} has read the cluster file")
+    deployment.run_command("status", "--wait-seconds", 60)
+    transfer = [BINARY, "transfer-master", "--config", deployment.config_file, "--to", "a1"]
+    wait_until(lambda: subprocess.run(transfer).returncode == 0, "a1 is the master")
+    successor.query("SELECT value, (SELECT count(*) FROM totals) FROM accounts")
+    term = wait_until(origin.get_status, "c1 answers")["term"]
+    with origin.connect() as connection:
+        handle = connection.pgconn
+        with faults.hang_calls("read", "*/database.sqlite"):
+            handle.enter_pipeline_mode()
+            # The refused command is slow, so that a second worker starts the next one.
+            series = make_series(200_000)
+            refused = f"UPDATE accounts SET value = value || (SELECT max(i) FROM ({series}) AS n)"
+            for statement in (refused, "INSERT INTO totals SELECT sum(i) FROM numbers"):
+                handle.send_query_params(statement.encode(), [])
+                handle.pipeline_sync()
+            # These waits only make the defect likely. The assertion holds for any timing.
+            with contextlib.suppress(TimeoutError):
+                wait_until(lambda: origin.get_status().get("term", term) > term, "the master resigns", 5)
+            time.sleep(0.1)
+        connection.close()
+
+    def try_write():
+        with contextlib.suppress(psycopg.OperationalError), origin.connect(
+                options="-c statement_timeout=2000") as writer:
+            return writer.execute("INSERT INTO totals VALUES (0)").rowcount
+
+    wait_until(try_write, "a write at the origin commits")
