@@ -301,6 +301,7 @@ Execution Session::execute_job(int64_t job_id, const std::optional<Error>& failu
     context_.connection.begin_transaction();
     try {
       set_user(job->call.user);
+      if (job->is_unprivileged.value) context_.role = std::min(context_.role, Role::kReadWrite);
       runner_.run_job_call(job->call.procedure, job->call.arguments);
       context_.connection.commit_transaction();
     } catch (const SqlException& exception) {

@@ -49,7 +49,8 @@ std::string make_unique_job_key(const JobCall& call) {
 std::string encode_job(const Job& job) {
   std::string value = encode(kFormatVersion);
   encode_to(value, job);
-  if (!job.unique_key.value.empty()) encode_to(value, job.unique_key.value);
+  if (!job.unique_key.value.empty() || job.is_unprivileged.value) encode_to(value, job.unique_key.value);
+  if (job.is_unprivileged.value) encode_to(value, true);
   return value;
 }
 
@@ -64,6 +65,7 @@ Job decode_job(std::string_view value) {
   Decoder decoder = open_job(value);
   Job job = decoder.read<Job>();
   if (!decoder.is_at_end()) decoder.read_into(job.unique_key.value);
+  if (!decoder.is_at_end()) decoder.read_into(job.is_unprivileged.value);
   return job;
 }
 

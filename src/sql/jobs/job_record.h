@@ -40,8 +40,10 @@ struct Job {
   JobCall call;
   std::optional<Error> error;
   // Of a unique job whose key is not make_unique_job_key(call), since it omits the scales of NUMERIC
-  // arguments. Unless it is empty, it follows the other fields.
+  // arguments. It follows the other fields, unless it is empty and ends the record.
   Unencoded<std::string> unique_key;
+  // The job runs without the role admin, which its user lacked when it was queued. If true, it comes last.
+  Unencoded<bool> is_unprivileged{};
 };
 
 std::string make_job_key(char kind, int64_t job_id);

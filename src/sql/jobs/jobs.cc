@@ -26,11 +26,16 @@ std::string get_unique_key(const Job& job) {
   return job.unique_key.value.empty() ? make_unique_job_key(job.call) : job.unique_key.value;
 }
 
+bool is_user_unprivileged(const TransactionContext& context) {
+  return context.role != Role::kAdmin && !context.is_from_earlier_release;
+}
+
 // `unique_key` is empty unless the job is unique.
-void write_pending_job(TransactionContext& context, int64_t job_id, JobCall call,
+void write_pending_job(TransactionContext& context, int64_t job_id, JobCall call, bool is_unprivileged,
                        const std::string& unique_key = {}) {
   Job job{context.inputs.get_time_us(), !unique_key.empty(), std::move(call)};
   if (job.is_unique && unique_key != get_unique_key(job)) job.unique_key.value = unique_key;
+  job.is_unprivileged.value = is_unprivileged;
   std::string record = encode_job(job);
   if (record.size() > limits::kMaxJobBytes) throw SqlException(make_job_size_error("call"));
   MemoryBudget::charge_bytes(kJobOverheadBytes + kStoredJobCopyCount * record.size());
@@ -54,7 +59,7 @@ int64_t write_unique_job(TransactionContext& context, int64_t job_id, const std:
     context.records.write_record(make_pending_job_key(*holder_id), encode_job(*holder));
   }
   context.records.write_record(unique_key, encode(job_id));
-  write_pending_job(context, job_id, std::move(call), unique_key);
+  write_pending_job(context, job_id, std::move(call), is_user_unprivileged(context), unique_key);
   return job_id;
 }
 
@@ -116,7 +121,7 @@ Value enqueue_job(TransactionContext& context, std::span<Value> arguments, bool 
     return enqueue_unique_job(context, unique_key, std::move(call));
   }
   const int64_t job_id = context.inputs.draw_sequence_value(kJobSequence);
-  write_pending_job(context, job_id, std::move(call));
+  write_pending_job(context, job_id, std::move(call), is_user_unprivileged(context));
   return job_id;
 }
 
@@ -147,7 +152,7 @@ Value resolve_failed_job(TransactionContext& context, std::optional<int64_t> job
   if (job.call.user != context.user) context.check_may_write("a change of another user's job", Role::kAdmin);
   context.records.write_record(std::move(key), std::nullopt);
   // Another job may hold the unique key by now.
-  if (should_retry) write_pending_job(context, *job_id, std::move(job.call));
+  if (should_retry) write_pending_job(context, *job_id, std::move(job.call), job.is_unprivileged.value);
   return int64_t{1};
 }
 
