@@ -12,6 +12,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr Duration kSourceBarrierTimeout = std::chrono::seconds(30);
+
 Index copy_running_node(const ClusterConfig& config, const CopyOptions& options, const fs::path& directory) {
   const std::string& node_name = options.node_name;
   ClusterClient cluster(config);
@@ -22,6 +24,13 @@ Index copy_running_node(const ClusterConfig& config, const CopyOptions& options,
   for (auto source = sources.begin();; ++source) {
     const bool is_last = source + 1 == sources.end();
     report_step("copying node {}", source->name);
+    // A commit index alone would not show that the node has the master's history.
+    if (!cluster.find_read_index({*source}, kSourceBarrierTimeout)) {
+      throw node::TransferError(
+          fmt::format("node {} cannot confirm that it has the cluster's commits: it is behind, cut off or of "
+                      "another history",
+                      source->name));
+    }
     try {
       NodeCopy copy(cluster, *source, directory, min_index,
                     {.max_bytes_per_second = options.max_bytes_per_second,
@@ -45,7 +54,7 @@ CopyResult copy_stopped_node(const ClusterConfig& config, const CopyOptions& opt
   std::vector<std::string> losses;
   if (log.has_lost_batches())
     losses.push_back(fmt::format("the log is damaged after index {}", log.get_end().index));
-  if (data_directory.has_lost_commits() || log.get_end() == LogPosition())
+  if (data_directory.has_lost_commits() || (log.get_end() == LogPosition() && !data_directory.is_first_log()))
     losses.emplace_back("the node has lost data or has no log");
   report_step("copying {}", data_directory.get_state_path().string());
   node::copy_state(data_directory.get_state_path(), directory);

@@ -178,11 +178,13 @@ void DataDirectory::record_log_damage(const storage::Log& log) const {
   quarantine_.copy_files(paths, name);
 }
 
-void DataDirectory::record_empty_log() const {
+bool DataDirectory::is_first_log() const {
   const std::optional<consensus::DurableState> state = read_consensus_state();
-  const bool is_first_log =
-      state && (!state->has_held_commits || consensus::is_provisional(state->cluster_id));
-  if (is_first_log || has_lost_commits()) return;
+  return state && (!state->has_held_commits || consensus::is_provisional(state->cluster_id));
+}
+
+void DataDirectory::record_empty_log() const {
+  if (is_first_log() || has_lost_commits()) return;
   spdlog::error("{} has lost its segments, and any commits after the checkpoint", get_log_path().string());
   storage::count_damage();
   mark_commit_loss();

@@ -52,7 +52,9 @@ class DataDirectory {
   // Marks both kinds of loss and keeps the damaged segments, once for each damage. Call it before `log`
   // changes.
   void record_log_damage(const storage::Log& log) const;
-  // Marks both kinds of loss, unless this node's log has never held a commit. Call it before an empty log is
+  // Whether this node's log has never held a commit, as after a restore.
+  bool is_first_log() const;
+  // Marks both kinds of loss, unless is_first_log. Call it before an empty log is
   // reset to the checkpoint.
   void record_empty_log() const;
   // Copies the batches after `index`, if any, into quarantine.

@@ -75,3 +75,39 @@ def test_uncommitted_tail_is_neither_joined_to_an_archive_nor_chosen_as_survivor
                                                       tmp_path / "archive", expected_exit_code=1)
     node = restored.start_from_backup(tmp_path / "current", "--archive", tmp_path / "archive")
     assert node.query("SELECT value FROM numbers ORDER BY value") == [(value,) for value in range(20)]
+
+
+def test_node_with_a_discarded_history_is_not_copied(deploy, tmp_path):
+    deployment = deploy("a1", "b1", "c1", "d1")
+    *voters, non_voter = deployment.nodes
+    with deployment.config_file.open("a") as file:
+        file.write("voter = false\n")
+    deployment.start_nodes()
+    non_voter.query("CREATE TABLE numbers (value INTEGER)")
+    for node in deployment.nodes:
+        deployment.stop_node(node)
+        shutil.copytree(node.data_directory, tmp_path / node.name)
+    deployment.start_nodes()
+    insert_numbers(non_voter, range(50))
+    for node in deployment.nodes:
+        deployment.stop_node(node)
+    for node in voters:
+        shutil.rmtree(node.data_directory)
+        (tmp_path / node.name).rename(node.data_directory)
+        deployment.start_node(node)
+    wait_until(lambda: all(node.is_healthy() for node in voters), "the voters serve")
+    insert_numbers(voters[0], [-1])
+    deployment.start_node(non_voter)
+    wait_until(lambda: (non_voter.get_status() or {}).get("alarm"), "the non-voter raises an alarm")
+    assert "another history" in deployment.run_command("backup", "--node", non_voter.name, "--output",
+                                                       tmp_path / "backup", expected_exit_code=1)
+
+
+def test_restored_directory_is_copied_before_its_first_start(deploy, tmp_path):
+    deployment, restored = deploy(), deploy()
+    deployment.start_nodes()
+    deployment.nodes[0].query("CREATE TABLE numbers AS SELECT 1 AS value")
+    deployment.run_command("backup", "--output", tmp_path / "first")
+    restored.restore_node(restored.nodes[0], tmp_path / "first")
+    back_up_stopped_node(restored, restored.nodes[0], tmp_path / "second")
+    assert deploy().start_from_backup(tmp_path / "second").query("SELECT * FROM numbers") == [(1,)]

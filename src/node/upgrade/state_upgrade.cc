@@ -58,10 +58,9 @@ void upgrade_state(const std::filesystem::path& state_directory) {
       pages->run_transaction(execute);
       if (pages->is_checkpoint_due()) pages->write_checkpoint(checkpoint);
     };
-    warnings = sql::rebuild_computed_indexes(run_transaction);
     // Only a change of release happens at the same log position on all nodes.
-    if (is_from_earlier_release(checkpoint))
-      std::ranges::move(sql::normalize_columns(run_transaction), std::back_inserter(warnings));
+    warnings = is_from_earlier_release(checkpoint) ? sql::refresh_stored_values(run_transaction)
+                                                   : sql::rebuild_computed_indexes(run_transaction);
   } else if (checkpoint.position.index != Index()) {
     spdlog::warn("upgrading an earlier release's definitions and indexes, at index {}",
                  checkpoint.position.index);

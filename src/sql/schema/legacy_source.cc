@@ -66,11 +66,20 @@ std::string restore_json_key(const Token& key) {
 std::optional<std::string> restore_call(std::string_view name, const Arguments& arguments,
                                         bool restores_scales) {
   static const std::map<std::string_view, std::string_view> kBinaryForms = {
-      {"add", "({} + {})"},         {"subtract", "({} - {})"},
-      {"multiply", "({} * {})"},    {"divide", "(CAST({} AS numeric) / {})"},
-      {"modulo", "({} % {})"},      {"add_days", "({} + {})"},
-      {"add_to_days", "({} + {})"}, {"subtract_dates", "({} - {})"},
-      {"match", "({} ~ {})"},       {"match_any_case", "({} ~* {})"}};
+      {"add", "({} + {})"},
+      {"subtract", "({} - {})"},
+      {"multiply", "({} * {})"},
+      {"divide", "(CAST({} AS numeric) / {})"},
+      {"modulo", "({} % {})"},
+      {"add_days", "({} + {})"},
+      {"add_to_days", "({} + {})"},
+      {"subtract_dates", "({} - {})"},
+      {"float_add", "(({}) + ({}))"},
+      {"float_subtract", "(({}) - ({}))"},
+      {"float_multiply", "(({}) * ({}))"},
+      {"float_divide", "(({}) / ({}))"},
+      {"match", "({} ~ {})"},
+      {"match_any_case", "({} ~* {})"}};
   if (name == "date" && arguments == Arguments{"now()"}) return "CURRENT_DATE";
   if (name == "current_user") return "current_user";
   // With one argument, it would have PostgreSQL's meaning.
@@ -89,6 +98,7 @@ std::optional<std::string> restore_call(std::string_view name, const Arguments& 
   if (arguments.size() == 3 && name == "add_interval")
     return fmt::format("({} {} {}::interval)", arguments[0], arguments[2] == "1" ? '+' : '-', arguments[1]);
   if (arguments.size() == 1 && name == "fold_case") return arguments[0];
+  if (arguments.size() == 1 && name == "int8") return fmt::format("({})", arguments[0]);
   if (Token{.text = name}.is_any({"round", "sum", "avg", "concat", "concat_ws", "left", "right"}))
     return fmt::format("{}({})", name, fmt::join(arguments, ", "));
   return std::nullopt;
@@ -161,7 +171,30 @@ class SourceRestorer {
   const bool restores_scales_;
 };
 
+// Returns the tokens of `text` without parentheses and casts of a column from int8 to float8, and the count
+// of those casts.
+std::pair<std::vector<std::string_view>, size_t> remove_float_casts(std::string_view text) {
+  std::vector<std::string_view> tokens;
+  size_t cast_count = 0;
+  for (TokenCursor cursor(text); !cursor.is_at_end();) {
+    if (tokens.size() >= 2 && tokens.end()[-2] == "quorate_cast" &&
+        cursor.accept_sequence({",", "20", ",", "701", ",", "-", "1", ",", "-", "1"})) {
+      tokens.erase(tokens.end() - 2);
+      ++cast_count;
+    } else if (const Token& token = cursor.read_token(); !token.is_any({"(", ")"})) {
+      tokens.push_back(token.text);
+    }
+  }
+  return {tokens, cast_count};
+}
+
 }  // namespace
+
+bool adds_only_float_casts(std::string_view stored_text, std::string_view new_text) {
+  const auto [stored_tokens, stored_cast_count] = remove_float_casts(stored_text);
+  const auto [new_tokens, new_cast_count] = remove_float_casts(new_text);
+  return new_cast_count > stored_cast_count && new_tokens == stored_tokens;
+}
 
 std::string restore_legacy_source(std::string_view stored_text, bool restores_scales) {
   return fmt::to_string(fmt::join(SourceRestorer(stored_text, restores_scales).restore_list(), ", "));

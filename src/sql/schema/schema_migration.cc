@@ -84,6 +84,10 @@ void compile_object(TransactionContext& context, const SchemaObject& object) {
   check_new_object(context, object);
 }
 
+bool is_unique_index(const SchemaObject& index) {
+  return index.sql.starts_with("CREATE UNIQUE");
+}
+
 class SchemaMigration {
  public:
   // With `tolerates_damage`, a damaged page fails only its step. It is reported, so a peer's state replaces
@@ -93,13 +97,26 @@ class SchemaMigration {
 
   std::vector<std::string> rebuild_indexes() {
     for (const SchemaObject& object : list_affected_objects()) {
-      if (object.type != "index") continue;
-      const std::string name = quote_identifier(object.name);
-      if (const auto error = try_step(
-              [&](TransactionContext& context) { context.connection.run_query("REINDEX main." + name); }))
-        warnings_.push_back(
-            fmt::format("index {} may be stale; correct its rows and run REINDEX: {}", name, error->message));
+      if (object.type == "index") warn_if_stale(object, try_reindex(object));
     }
+    return std::move(warnings_);
+  }
+
+  std::vector<std::string> refresh_values() {
+    const std::vector<SchemaObject> objects = list_affected_objects();
+    for (const SchemaObject& object : objects) {
+      // The index of a constraint is left to refresh_generated_columns.
+      if (object.type == "index" && !object.sql.empty()) refresh_index(object);
+    }
+    for (const SchemaObject& table : objects) {
+      if (table.type != "table") continue;
+      if (const auto error = try_reporting_step(
+              [&](TransactionContext& context) { return refresh_generated_columns(context, table.name); }))
+        warnings_.push_back(
+            fmt::format("the generated columns of table {} keep their values; create it again: {}",
+                        quote_identifier(table.name), error->message));
+    }
+    normalize_tables();
     return std::move(warnings_);
   }
 
@@ -140,11 +157,6 @@ class SchemaMigration {
     return std::move(warnings_);
   }
 
-  std::vector<std::string> normalize_all_columns() {
-    normalize_tables();
-    return std::move(warnings_);
-  }
-
  private:
   using Step = absl::FunctionRef<void(TransactionContext&)>;
 
@@ -166,6 +178,41 @@ class SchemaMigration {
         UNION ALL SELECT 1 FROM pragma_index_info(?1)
         WHERE name IS NULL OR name IN (SELECT name FROM pragma_table_xinfo(?2) WHERE hidden = ?3))";
     return !context.connection.run_query(kQuery, {index.name, index.table_name, kVirtualColumn}).empty();
+  }
+
+  std::optional<Error> try_reindex(const SchemaObject& index) {
+    return try_step([&](TransactionContext& context) {
+      context.connection.run_query("REINDEX main." + quote_identifier(index.name));
+    });
+  }
+
+  void warn_if_stale(const SchemaObject& index, const std::optional<Error>& error) {
+    if (!error) return;
+    warnings_.push_back(fmt::format("index {} may be stale; correct its rows and run REINDEX: {}",
+                                    quote_identifier(index.name), error->message));
+  }
+
+  // Stores the text of `index`, and computes its entries.
+  std::optional<Error> try_build_index(const SchemaObject& index) {
+    return try_reporting_step([&](TransactionContext& context) -> std::vector<std::string> {
+      if (is_unique_index(index)) {
+        const std::optional<std::string> warning = build_unique_index(context, index);
+        return warning ? std::vector{*warning} : std::vector<std::string>();
+      }
+      store_definition(context, index, index.sql);
+      context.connection.run_query("REINDEX main." + quote_identifier(index.name));
+      return {};
+    });
+  }
+
+  // A query or an upsert finds the index only if it has the same spelling.
+  void refresh_index(SchemaObject index) {
+    try_step([&](TransactionContext& context) {
+      std::string sql =
+          translate_definition(context, restore_legacy_source(index.sql, /*restores_scales=*/false));
+      if (adds_only_float_casts(index.sql, sql)) index.sql = std::move(sql);
+    });
+    warn_if_stale(index, try_build_index(index));
   }
 
   // Reads every page of every table and index.
@@ -240,27 +287,16 @@ class SchemaMigration {
 
   void migrate_index(const SchemaObject& index) {
     if (index.sql.empty()) return;  // That of a constraint is left to refresh_generated_columns.
-    const bool is_unique = index.sql.starts_with("CREATE UNIQUE");
-    const auto try_build = [&](bool translates) {
-      return try_reporting_step([&](TransactionContext& context) -> std::vector<std::string> {
-        SchemaObject built = index;
-        // A query uses the index only if it has the same spelling.
-        if (translates)
-          built.sql =
-              translate_definition(context, restore_legacy_source(index.sql, /*restores_scales=*/false));
-        if (is_unique) {
-          const std::optional<std::string> warning = build_unique_index(context, built);
-          return warning ? std::vector{*warning} : std::vector<std::string>();
-        }
-        store_definition(context, index, built.sql);
-        context.connection.run_query("REINDEX main." + quote_identifier(index.name));
-        return {};
-      });
-    };
-    const std::optional<Error> error = try_build(/*translates=*/true);
+    SchemaObject translated = index;
+    std::optional<Error> error = try_step([&](TransactionContext& context) {
+      // A query uses the index only if it has the same spelling.
+      translated.sql =
+          translate_definition(context, restore_legacy_source(index.sql, /*restores_scales=*/false));
+    });
+    if (!error) error = try_build_index(translated);
     if (!error) return;
-    if (!try_build(/*translates=*/false)) return warn_of_kept_text(index, "its definition", *error);
-    if (is_unique) return refuse_object(index, *error);
+    if (!try_build_index(index)) return warn_of_kept_text(index, "its definition", *error);
+    if (is_unique_index(index)) return refuse_object(index, *error);
     run_step([&](TransactionContext& context) {
       context.connection.run_query("DROP INDEX main." + quote_identifier(index.name));
     });
@@ -406,8 +442,8 @@ std::vector<std::string> migrate_schema(TransactionRunner run_transaction, bool 
   return SchemaMigration(run_transaction, /*tolerates_damage=*/false).migrate_objects(has_damage);
 }
 
-std::vector<std::string> normalize_columns(TransactionRunner run_transaction) {
-  return SchemaMigration(run_transaction, /*tolerates_damage=*/true).normalize_all_columns();
+std::vector<std::string> refresh_stored_values(TransactionRunner run_transaction) {
+  return SchemaMigration(run_transaction, /*tolerates_damage=*/true).refresh_values();
 }
 
 std::vector<std::string> rebuild_computed_indexes(TransactionRunner run_transaction) {

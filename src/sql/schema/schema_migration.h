@@ -32,12 +32,12 @@ using TransactionRunner =
 // rows, indexes and generated columns of each damaged table as they are.
 std::vector<std::string> migrate_schema(TransactionRunner run_transaction, bool has_damage);
 
-// Brings the CHAR and JSONB columns that release 279b3df or an import created to the form of new ones. A
-// second call changes nothing. The indexes must be current.
-std::vector<std::string> normalize_columns(TransactionRunner run_transaction);
+// Computes the indexes and generated columns of release 2843095 again, and brings the CHAR and JSONB columns
+// that 279b3df or an import created to the form of new ones. A second call changes no value.
+std::vector<std::string> refresh_stored_values(TransactionRunner run_transaction);
 
 // Rebuilds the indexes that hold computed values, and changes no definition. Returns a warning for each index
-// that keeps its entries, because its expression fails its keys are no longer unique, or a page is damaged.
+// that keeps its entries, because its expression fails, its keys are no longer unique, or a page is damaged.
 std::vector<std::string> rebuild_computed_indexes(TransactionRunner run_transaction);
 
 }  // namespace quorate::sql
