@@ -50,7 +50,10 @@ CopyResult copy_stopped_node(const ClusterConfig& config, const CopyOptions& opt
     throw ConfigError(fmt::format("{} is not a data directory", options.data_directory.string()));
   const node::DataDirectory data_directory(get_posix_file_system(), options.data_directory, config.name,
                                            options.node_name);
-  const storage::Log log(data_directory.get_file_system(), data_directory.get_log_path());
+  storage::Log log(data_directory.get_file_system(), data_directory.get_log_path());
+  const LogPosition checkpoint_position =
+      node::read_checkpoint_metadata(data_directory.get_state_path()).position;
+  if (node::has_position(log, checkpoint_position)) log.verify_batches_after(checkpoint_position.index);
   std::vector<std::string> losses;
   if (log.has_lost_batches())
     losses.push_back(fmt::format("the log is damaged after index {}", log.get_end().index));
@@ -71,7 +74,7 @@ CopyResult copy_stopped_node(const ClusterConfig& config, const CopyOptions& opt
       losses.push_back(fmt::format("the log starts at index {}, after the checkpoint at index {}",
                                    log.get_start().index, replica.get_position().index));
     } else if (node::has_position(log, replica.get_position())) {
-      node::replay_log(log, log.get_end().index, replica);
+      node::replay_log(node::make_batch_reader(log), log.get_end().index, replica);
     }
   } catch (const node::ReplayError& error) {
     if (!differences.empty())

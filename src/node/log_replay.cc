@@ -19,8 +19,9 @@ bool has_position(const storage::Log& log, LogPosition position) {
 
 LogReplay::LogReplay(storage::Log& log, execution::Engine& engine, const DataDirectory& directory)
     : log_(log), engine_(engine), state_directory_(directory.get_state_path()) {
-  if (log.has_lost_batches()) directory.record_log_damage(log);
   const storage::CheckpointMetadata checkpoint = engine.get_replica().get_pages().get_checkpoint_metadata();
+  if (has_position(log, checkpoint.position)) log.verify_batches_after(checkpoint.position.index);
+  if (log.has_lost_batches()) directory.record_log_damage(log);
   if (log.get_start().index > checkpoint.position.index) {
     throw CorruptionError(fmt::format("log starts at index {}, after the checkpoint at index {}",
                                       log.get_start().index, checkpoint.position.index));

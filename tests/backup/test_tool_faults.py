@@ -159,3 +159,28 @@ def test_export_has_every_intact_page_between_damaged_ones(deploy, tmp_path):
     with contextlib.closing(sqlite3.connect(tmp_path / "export")) as database:
         names = [name.encode() for name, in database.execute("SELECT substr(text, 1, 9) FROM notes")]
     assert sorted(names) == sorted(expected_names)
+
+
+def test_damage_in_an_older_log_segment_keeps_the_entries_before_it(deploy, tmp_path):
+    deployment = deploy()
+    [node] = deployment.nodes
+    deployment.start_nodes()
+    node.query("CREATE TABLE numbers (value INTEGER)")
+    marker = os.urandom(64)  # It survives the log's compression.
+    node.query("CREATE TABLE markers AS SELECT %s AS marker", os.urandom(2000) + marker)
+    deployment.kill_node(node)
+    deployment.start_nodes()  # Starts a new segment.
+    deployment.kill_node(node)
+    [path] = (path for path in (node.data_directory / "log").glob("*.log") if marker in path.read_bytes())
+    path.write_bytes(path.read_bytes().replace(marker, bytes(len(marker))))
+
+    assert "the log is damaged after" in deployment.run_command(
+        "backup", "--node", node.name, "--data-dir", node.data_directory, "--salvage", "--output",
+        tmp_path / "backup", expected_exit_code=1)
+    assert deploy().start_from_backup(tmp_path / "backup").query("SELECT * FROM numbers") == []
+    deployment.start_node(node)
+    wait_until(lambda: (node.get_status() or {}).get("wait_reason"), "the node waits")
+    deployment.stop_node(node)
+    (node.data_directory / "has_lost_commits").unlink()
+    deployment.start_nodes()
+    assert node.query("SELECT * FROM numbers") == []

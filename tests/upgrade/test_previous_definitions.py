@@ -10,7 +10,8 @@ from support.deployment import Deployment
 pytestmark = pytest.mark.skipif("QUORATE_PREVIOUS_BINARY" not in os.environ,
                                 reason="needs QUORATE_PREVIOUS_BINARY")
 
-PREDICATES = ["cents > cap", "cents > (cap + 1) * 0.5 AND user_id + 1 > 0", "cents BETWEEN cap / 2 AND cap * 9"]
+PREDICATES = ["cents > cap", "cents > (cap + 1) * 0.5 AND user_id + 1 > 0",
+              "cents BETWEEN cap / 2 AND cap * 9"]
 DEFINITIONS = """
     CREATE TABLE visits (id INTEGER PRIMARY KEY, user_id INTEGER, time_text TEXT,
                          month TEXT GENERATED ALWAYS AS (strftime('%Y-%m', time_text)) STORED);

@@ -76,6 +76,7 @@ class DirectoryUpgrade {
     TailReports reports = collect_reports(checkpoint_);
     const auto [source_id, latest] = find_latest_checkpoint(reports);
     const bool is_source_upgraded = !is_from_earlier_release(latest) && latest.position != LogPosition();
+    if (is_source_upgraded) check_history_not_forked(source_id, latest.position);
     // The first node to upgrade has allowed for disk faults.
     const auto may_have_committed =
         is_source_upgraded ? may_tail_have_committed : may_disk_faults_hide_commit;
@@ -97,6 +98,22 @@ class DirectoryUpgrade {
   }
 
  private:
+  // A fold includes uncommitted batches. If the other nodes then return to the earlier release, they may
+  // commit others in their place. Every later term's log would have `position` if that had committed.
+  void check_history_not_forked(NodeId upgraded_id, LogPosition position) const {
+    if (log_.get_end().term <= position.term || position.index <= checkpoint_.position.index ||
+        has_position(log_, position))
+      return;
+    const auto has_id = [&](const NodeConfig& node) { return make_node_id(node) == upgraded_id; };
+    throw ConfigError(fmt::format(
+        "node {} was upgraded at index {} of term {}, but this node has since run the earlier release "
+        "without it, "
+        "up to term {}. Nothing was changed. Move away the data directories of the nodes that were upgraded "
+        "first, and start this release on all nodes again",
+        std::ranges::find_if(config_.nodes, has_id)->name, position.index, position.term,
+        log_.get_end().term));
+  }
+
   UpgradeResult upgrade_in_place() {
     truncate_tail(checkpoint_);
     upgrade_state(directory_.get_state_path());
@@ -145,7 +162,8 @@ class DirectoryUpgrade {
     spdlog::warn("executing the earlier release's log from index {} to {}, on a copy of the state",
                  checkpoint_.position.index + 1, position.index);
     try {
-      fold_log(directory_, log_, position.index, /*accepts_new_translations=*/!is_node_absent);
+      fold_log(directory_, make_batch_reader(log_), position.index,
+               /*accepts_new_translations=*/!is_node_absent);
       return true;
     } catch (const std::runtime_error& error) {
       spdlog::warn("{}", error.what());
@@ -218,11 +236,34 @@ class DirectoryUpgrade {
                        checkpoint.position.index)
           .receive_snapshot();
       client.close_session();
+    } catch (const DamagedSourceError& error) {
+      spdlog::warn("the snapshot is interrupted: {}", error.what());
+      return try_fold_source_log(source_id, checkpoint.position.index);
     } catch (const TransferError& error) {
       spdlog::warn("the snapshot is interrupted: {}", error.what());
       return false;
     }
     return true;
+  }
+
+  // Reaches the state of a damaged source from this node's own checkpoint, which takes exact digests. Returns
+  // whether the incoming path holds that state.
+  bool try_fold_source_log(NodeId source_id, Index last_index) {
+    if (has_failed_replay_) return false;
+    spdlog::warn("executing the source's log from index {} to {}", checkpoint_.position.index + 1,
+                 last_index);
+    SnapshotClient client = host_.make_snapshot_client(source_id);
+    const auto read_batches = [&](Index index) {
+      return client.call_source(protocol::ReadLog{index}).batches;
+    };
+    try {
+      fold_log(directory_, read_batches, last_index, /*accepts_new_translations=*/false);
+      return true;
+    } catch (const std::runtime_error& error) {
+      spdlog::warn("{}", error.what());
+      has_failed_replay_ = dynamic_cast<const TransferError*>(&error) == nullptr;
+      return false;
+    }
   }
 
   const ClusterConfig& config_;

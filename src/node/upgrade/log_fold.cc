@@ -31,10 +31,14 @@ void copy_state(const fs::path& state_directory, const fs::path& output_director
   }
 }
 
-void replay_log(const storage::Log& log, Index last_index, OfflineReplica& replica) {
+BatchReader make_batch_reader(const storage::Log& log) {
+  return [&log](Index first_index) { return log.read_batches(first_index, kMiB); };
+}
+
+void replay_log(const BatchReader& read_batches, Index last_index, OfflineReplica& replica) {
   while (replica.get_position().index < last_index) {
     const Index first_index = replica.get_position().index + 1;
-    std::vector<Batch> batches = log.read_batches(first_index, kMiB);
+    std::vector<Batch> batches = read_batches(first_index);
     if (batches.empty()) throw CorruptionError(fmt::format("log lacks the batch at index {}", first_index));
     for (Batch& batch : batches) {
       if (batch.first_index <= last_index) replica.replay_batch(std::move(batch));
@@ -43,7 +47,7 @@ void replay_log(const storage::Log& log, Index last_index, OfflineReplica& repli
   replica.finish_replay();
 }
 
-void fold_log(const DataDirectory& directory, const storage::Log& log, Index last_index,
+void fold_log(const DataDirectory& directory, const BatchReader& read_batches, Index last_index,
               bool accepts_new_translations) {
   const fs::path path = directory.get_incoming_path();
   fs::remove_all(path);
@@ -53,7 +57,7 @@ void fold_log(const DataDirectory& directory, const storage::Log& log, Index las
   };
   copy_state(directory.get_state_path(), path);
   OfflineReplica replica(path, [](Index) {}, std::nullopt, accepts_new_translations);
-  replay_log(log, last_index, replica);
+  replay_log(read_batches, last_index, replica);
   replica.write_checkpoint();
   std::move(remove_copy).Cancel();
 }

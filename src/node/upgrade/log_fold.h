@@ -9,12 +9,16 @@ namespace quorate::node {
 // Copies the pages and records of `state_directory` to `output_directory`, durably.
 void copy_state(const std::filesystem::path& state_directory, const std::filesystem::path& output_directory);
 
-// Executes `log` from the position of `replica` through `last_index`, which ends a batch. Throws ReplayError.
-void replay_log(const storage::Log& log, Index last_index, OfflineReplica& replica);
+// Returns some batches of a log, from the one that starts at the index, or none if the log lacks it.
+using BatchReader = std::function<std::vector<Batch>(Index)>;
+BatchReader make_batch_reader(const storage::Log& log);
+
+// Executes a log from the position of `replica` through `last_index`, which ends a batch. Throws ReplayError.
+void replay_log(const BatchReader& read_batches, Index last_index, OfflineReplica& replica);
 
 // Writes the upgraded state of `last_index` to the incoming path of `directory`. Throws ReplayError or
 // StorageError, and then leaves no file. See OfflineReplica for `accepts_new_translations`.
-void fold_log(const DataDirectory& directory, const storage::Log& log, Index last_index,
+void fold_log(const DataDirectory& directory, const BatchReader& read_batches, Index last_index,
               bool accepts_new_translations);
 
 }  // namespace quorate::node

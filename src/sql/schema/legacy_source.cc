@@ -177,8 +177,7 @@ std::pair<std::vector<std::string_view>, size_t> remove_float_casts(std::string_
   std::vector<std::string_view> tokens;
   size_t cast_count = 0;
   for (TokenCursor cursor(text); !cursor.is_at_end();) {
-    if (tokens.size() >= 2 && tokens.end()[-2] == "quorate_cast" &&
-        cursor.accept_sequence({",", "20", ",", "701", ",", "-", "1", ",", "-", "1"})) {
+    if (tokens.size() >= 2 && tokens.end()[-2] == "CAST" && cursor.accept_sequence({"AS", "REAL"})) {
       tokens.erase(tokens.end() - 2);
       ++cast_count;
     } else if (const Token& token = cursor.read_token(); !token.is_any({"(", ")"})) {

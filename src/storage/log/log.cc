@@ -1,5 +1,7 @@
 #include "storage/log/log.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "base/codec.h"
@@ -114,6 +116,26 @@ std::vector<std::filesystem::path> Log::list_damaged_files() const {
   if (!layout_.segments.empty()) paths.push_back(pool_.get_path(layout_.segments.back().id));
   for (const SegmentId id : damage_evidence_ids_) paths.push_back(pool_.get_path(id));
   return paths;
+}
+
+void Log::verify_batches_after(Index index) {
+  for (size_t max_bytes = kMaxFrameBytes;;) {
+    try {
+      const std::vector<Batch> batches = read_batches(index + 1, max_bytes);
+      if (batches.empty()) return;
+      index = batches.back().last_index;
+    } catch (const CorruptionError& error) {
+      if (std::exchange(max_bytes, max_bytes / 2) > 0) continue;  // Narrows down the damage.
+      spdlog::warn("the log may have lost flushed batches: {}", error.what());
+      break;
+    }
+  }
+  has_lost_batches_ = true;
+  const std::lock_guard lock(mutex_);
+  for (const LogLayout::Segment& segment : layout_.segments) {
+    if (segment.start.index >= index) damage_evidence_ids_.push_back(segment.id);
+  }
+  layout_.truncate_after(index);
 }
 
 void Log::append(std::span<const Batch> batches) {

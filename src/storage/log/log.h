@@ -39,6 +39,10 @@ class Log {
   // been modified.
   std::vector<std::filesystem::path> list_damaged_files() const;
 
+  // Reads the batches after `index`, which ends a batch, and ends the log before any damage among them, as
+  // recovery does in the last segment. Writes nothing. Requires that the log has not been modified.
+  void verify_batches_after(Index index);
+
   // Writes and flushes `batches`, which continue the log. A crash may leave a prefix of them.
   void append(std::span<const Batch> batches);
   // Durably removes the batches after `index`, which is a batch's last index or the start.

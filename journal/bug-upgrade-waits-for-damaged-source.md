@@ -1,0 +1,8 @@
+# One damaged page blocked the upgrade of six nodes
+
+- Found by: a third independent tester of the operator's tools (a model).
+- Symptom: After a power loss, the only node with the longest log had a damaged cold page. The others retried its snapshot for ever.
+- Cause: No other node could reach that position.
+- Fix: They execute the source's log on their own checkpoints, with exact digests. The source then repairs itself from them.
+- Cost: They still wait if that log is trimmed or a definition gets another text.
+- Test: `test_damaged_page_of_the_master_is_repaired` in `tests/upgrade/test_faults.py`.
