@@ -55,11 +55,20 @@ sqlite3_value* get_changed_value(sqlite3* handle, decltype(sqlite3_preupdate_new
 
 }  // namespace
 
-RowObserver::RowObserver(Connection& connection, Hasher& effects)
-    : connection_(connection), effects_(effects), tracker_(connection) {
+RowObserver::RowObserver(Connection& connection, Hasher& effects, const bool& is_from_earlier_release)
+    : connection_(connection),
+      effects_(effects),
+      is_from_earlier_release_(is_from_earlier_release),
+      tracker_(connection) {
   sqlite3_preupdate_hook(connection.get_handle(), on_change, this);
   connection.register_function(kRowidExhaustedFunction, 0, 0,
                                [](auto) -> Value { throw make_rowid_exhausted_error(); });
+  connection.register_function(kIgnoredDefaultFunction, 0, 0, [](auto) -> Value {
+    throw SqlException(
+        Error{.sqlstate = sqlstate::kFeatureNotSupported,
+              .message = "an INTEGER PRIMARY KEY that an earlier release created cannot take its DEFAULT",
+              .hint = "List the column with the value DEFAULT, or create the table again."});
+  });
 }
 
 void RowObserver::begin_statement(TrackingOptions tracking) {
@@ -88,6 +97,7 @@ void RowObserver::on_change(void* observer, sqlite3* handle, int operation, cons
   auto& self = *static_cast<RowObserver*>(observer);
   self.connection_.guard_callback([&] {
     const TableLayout& layout = self.get_layout(table);
+    self.is_update_ = operation == SQLITE_UPDATE;
     self.effects_.add_values(operation, layout.name);
     if (layout.has_rowid) {
       self.effects_.add_values(int64_t{old_rowid}, int64_t{new_rowid});
@@ -116,6 +126,7 @@ const RowObserver::TableLayout& RowObserver::get_layout(const char* table) {
                         table_index++, std::get<int64_t>(row[kColumnKeyRank]) != 0};
     if (std::get<int64_t>(row[kColumnHidden]) == kVirtualColumn) continue;
     if (column.is_key && !has_key_index) layout.rowid_alias_index = layout.columns.size();
+    column.uncast_key = find_uncast_key(connection_, layout.name, column.name, column.type);
     layout.columns.push_back(std::move(column));
   }
   return layouts_.emplace(table, std::move(layout)).first->second;
@@ -161,6 +172,7 @@ void RowObserver::observe_value(const TableLayout& layout, const StoredColumn& c
   if (violation_) return;
   try {
     check_value_fits(value, column.type);
+    if (column.uncast_key && !is_from_earlier_release_) check_uncast_key(column, value);
   } catch (const SqlException& exception) {
     violation_ = exception.get_error();
     violation_->message = fmt::format("column \"{}\": {}", column.name, violation_->message);
@@ -168,6 +180,15 @@ void RowObserver::observe_value(const TableLayout& layout, const StoredColumn& c
     violation_->column = column.name;
   }
   hash_value(value);
+}
+
+void RowObserver::check_uncast_key(const StoredColumn& column, sqlite3_value* value) {
+  sqlite3* handle = connection_.get_handle();
+  Value new_value = copy_value(value);
+  if (is_update_ &&
+      new_value == copy_value(get_changed_value(handle, sqlite3_preupdate_old, column.table_index)))
+    return;
+  column.uncast_key->check_value(std::move(new_value), is_update_ && sqlite3_preupdate_depth(handle) > 0);
 }
 
 void RowObserver::hash_value(sqlite3_value* value) {

@@ -5,16 +5,20 @@
 #include "dialect/types/types.h"
 #include "sql/hasher.h"
 #include "sql/writes/change_tracker.h"
+#include "sql/writes/uncast_keys.h"
 #include "sqlite/connection.h"
 
 namespace quorate::sql {
+
+// The SQL function that the triggers of guard_ignored_default call. It throws 0A000.
+inline constexpr const char* kIgnoredDefaultFunction = "quorate_fail_ignored_default";
 
 // Sees each changed row through SQLite's pre-update hook. Adds it to the digest of effects, and checks
 // that its values fit their columns, as the last defence behind the conversions that translation adds.
 class RowObserver {
  public:
   // Must be constructed before any write is prepared: SQLite compiles the hook into statements.
-  RowObserver(Connection& connection, Hasher& effects);
+  RowObserver(Connection& connection, Hasher& effects, const bool& is_from_earlier_release);
   RowObserver(const RowObserver&) = delete;
   RowObserver& operator=(const RowObserver&) = delete;
 
@@ -36,6 +40,7 @@ class RowObserver {
     DeclaredType type;
     int table_index = 0;  // Counts virtual generated columns too.
     bool is_key = false;
+    std::optional<UncastKey> uncast_key;
   };
 
   struct TableLayout {
@@ -54,13 +59,16 @@ class RowObserver {
   void observe_new_values(const TableLayout& layout);
   void observe_new_rowid(const TableLayout& layout, int64_t rowid);
   void observe_value(const TableLayout& layout, const StoredColumn& column, sqlite3_value* value);
+  void check_uncast_key(const StoredColumn& column, sqlite3_value* value);
   void hash_value(sqlite3_value* value);
   void create_rowid_trigger(const TableLayout& layout);
 
   Connection& connection_;
   Hasher& effects_;
+  const bool& is_from_earlier_release_;
   ChangeTracker tracker_;
   absl::node_hash_map<std::string, TableLayout> layouts_;
+  bool is_update_ = false;  // The change that is being observed.
   std::optional<Error> violation_;
   std::vector<const TableLayout*> tables_at_max_rowid_;  // Those that this statement took there.
 };

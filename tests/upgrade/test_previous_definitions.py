@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 
 from support.deployment import Deployment
+from support.sql import expect_sqlstate
 
 pytestmark = pytest.mark.skipif("QUORATE_PREVIOUS_BINARY" not in os.environ,
                                 reason="needs QUORATE_PREVIOUS_BINARY")
@@ -18,6 +19,14 @@ DEFINITIONS = """
     CREATE UNIQUE INDEX daily_visits ON visits (user_id, strftime('%d', time_text));
     INSERT INTO visits VALUES (1, 1, '2026-01-02 10:00:00+00'), (2, 1, '2026-01-02 11:00:00+00'),
                               (3, 2, '2026-01-02 12:00:00+00');
+    CREATE TABLE settings (id INTEGER PRIMARY KEY DEFAULT 7, theme TEXT);
+    CREATE TABLE notes (id INTEGER PRIMARY KEY DEFAULT NULL, body TEXT);
+    CREATE TRIGGER set_theme AFTER UPDATE ON notes BEGIN INSERT INTO settings (theme) VALUES (NEW.body); END;
+    CREATE TABLE prices (amount NUMERIC(12,2) UNIQUE, code TEXT UNIQUE, rate NUMERIC UNIQUE);
+    CREATE TABLE orders (amount NUMERIC REFERENCES prices (amount) ON UPDATE CASCADE,
+                         code CHAR(4) REFERENCES prices (code) ON UPDATE CASCADE,
+                         rate NUMERIC(20,3) REFERENCES prices (rate) ON UPDATE CASCADE);
+    INSERT INTO prices VALUES (1.50, 'a', 1.5); INSERT INTO orders VALUES (1.5, 'a', 1.5);
 """ + "".join(f"""
     CREATE TABLE claims_{number} (user_id INTEGER, cents INTEGER, cap FLOAT8);
     CREATE UNIQUE INDEX by_user_{number} ON claims_{number} (user_id) WHERE {predicate};
@@ -52,3 +61,28 @@ def test_index_with_newly_equal_keys_is_rebuilt(connection):
 
 def test_generated_column_is_recomputed(connection):
     assert connection.execute("SELECT DISTINCT month FROM visits").fetchall() == [("2026-01",)]
+
+
+def test_key_takes_its_default_or_gives_an_error(connection):
+    assert connection.execute("INSERT INTO notes (body) VALUES ('a') RETURNING id").fetchall() == [(1,)]
+    for statement in ("INSERT INTO settings (theme) VALUES ('a')", "UPDATE notes SET body = 'b'"):
+        with expect_sqlstate("0A000"):
+            connection.execute(statement)
+    assert connection.execute("INSERT INTO settings VALUES (DEFAULT, 'a') RETURNING id").fetchall() == [(7,)]
+    connection.execute("""INSERT INTO settings VALUES (7, 'b') ON CONFLICT (id) DO UPDATE SET theme = 'b';
+                          DROP TRIGGER set_theme; ALTER TABLE settings RENAME TO old_settings;
+                          ALTER TABLE old_settings RENAME id TO old_id;
+                          CREATE TABLE settings (id INTEGER PRIMARY KEY DEFAULT 7, theme TEXT);
+                          INSERT INTO settings (theme) SELECT theme FROM old_settings;
+                          DROP TABLE old_settings""")
+
+
+@pytest.mark.parametrize("statement, sqlstate", [
+    ("INSERT INTO orders (amount) VALUES (1.50000000000000000001)", "0A000"),
+    ("UPDATE prices SET amount = 2.50", "0A000"),
+    ("UPDATE prices SET code = 'b '", "0A000"),
+    ("UPDATE prices SET rate = 2.5", "42804")])
+def test_foreign_key_refuses_a_value_that_needs_a_cast(connection, statement, sqlstate):
+    connection.execute("INSERT INTO orders (amount) VALUES (1.5); UPDATE prices SET code = 'c'")
+    with expect_sqlstate(sqlstate):
+        connection.execute(statement)

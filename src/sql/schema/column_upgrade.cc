@@ -5,9 +5,11 @@
 #include "base/sqlstate.h"
 #include "dialect/resolve/scope.h"
 #include "dialect/syntax/rewriter.h"
+#include "dialect/syntax/table_names.h"
 #include "sql/schema/duplicate_exemption.h"
 #include "sql/schema/stored_definition.h"
 #include "sql/schema/table_expressions.h"
+#include "sqlite/authorizer.h"
 
 namespace quorate::sql {
 namespace {
@@ -244,6 +246,24 @@ std::vector<std::string> normalize_column_definitions(TransactionContext& contex
     rebuild_indexes(context, table,
                     "part.coll = 'quorate_jsonb' OR list.partial OR part.name IS NULL AND part.key");
   });
+}
+
+std::vector<std::string> guard_ignored_default(TransactionContext& context, const std::string& table) {
+  const std::vector<TableColumn> columns = context.schema.find_table(table)->columns;
+  const auto key = std::ranges::find_if(columns, [](const TableColumn& column) {
+    const auto is_value = [](const Token& token, const Token&) { return !token.is_any({"(", "NULL", ")"}); };
+    return !column.rowid_table.empty() && has_token(column.default_expression, is_value);
+  });
+  if (key == columns.end()) return {};
+  // In a BEFORE INSERT trigger, a rowid that is yet to be assigned reads as -1.
+  context.connection.run_query(fmt::format(
+      "CREATE TRIGGER IF NOT EXISTS {} BEFORE INSERT ON {} WHEN NEW.{} = -1 BEGIN SELECT {}(); END",
+      quote_identifier(fmt::format("{}default_{}", kInternalPrefix, table)), quote_identifier(table),
+      quote_identifier(key->name), kIgnoredDefaultFunction));
+  return {
+      fmt::format("column {} of table {} has ignored its DEFAULT, so an INSERT that omits it now fails; "
+                  "create the table again",
+                  quote_identifier(key->name), quote_identifier(table))};
 }
 
 }  // namespace quorate::sql

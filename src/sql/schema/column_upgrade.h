@@ -26,4 +26,8 @@ std::vector<std::string> strip_char_values(TransactionContext& context,
 // by value. A second call changes nothing.
 std::vector<std::string> normalize_column_definitions(TransactionContext& context, const std::string& table);
 
+// SQLite ignores the DEFAULT of an INTEGER PRIMARY KEY that is the rowid. If `table` has one, adds a trigger
+// that refuses each INSERT without a key. A second call changes nothing.
+std::vector<std::string> guard_ignored_default(TransactionContext& context, const std::string& table);
+
 }  // namespace quorate::sql

@@ -320,7 +320,11 @@ class SchemaMigration {
                       strip_error->message));
     }
     for (const SchemaObject& table : list_affected_objects()) {
-      if (table.type != "table" || damaged_tables_.contains(table.name)) continue;
+      if (table.type != "table") continue;
+      run_step([&](TransactionContext& context) {
+        std::ranges::move(guard_ignored_default(context, table.name), std::back_inserter(warnings_));
+      });
+      if (damaged_tables_.contains(table.name)) continue;
       if (const auto error = try_reporting_step([&](TransactionContext& context) {
             return normalize_column_definitions(context, table.name);
           })) {

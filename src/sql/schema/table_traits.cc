@@ -13,6 +13,25 @@ bool is_action(const Value& clause) {
   return get_text(clause) != "NO ACTION" && get_text(clause) != "RESTRICT";
 }
 
+std::vector<std::string> load_key_columns(Connection& connection, const std::string& table) {
+  const std::vector<Row> columns = run_pragma(connection, "table_xinfo", table);
+  if (run_pragma(connection, "index_info", table).empty()) {
+    for (const char* name : {"_rowid_", "rowid", "oid"}) {
+      const auto has_name = [&](const Row& row) {
+        return equals_ignoring_case(get_text(row[kColumnName]), name);
+      };
+      if (std::ranges::none_of(columns, has_name)) return {name};
+    }
+  }
+  std::vector<std::string> names;
+  for (const Row& row : columns) {
+    if (std::get<int64_t>(row[kColumnKeyRank]) != 0) names.push_back(get_text(row[kColumnName]));
+  }
+  return names;
+}
+
+}  // namespace
+
 std::vector<ForeignKey> load_foreign_keys(Connection& connection, const std::string& table) {
   std::vector<ForeignKey> keys;
   for (const Row& row : run_pragma(connection, "foreign_key_list", table)) {
@@ -39,25 +58,6 @@ std::vector<ForeignKey> load_foreign_keys(Connection& connection, const std::str
   }
   return keys;
 }
-
-std::vector<std::string> load_key_columns(Connection& connection, const std::string& table) {
-  const std::vector<Row> columns = run_pragma(connection, "table_xinfo", table);
-  if (run_pragma(connection, "index_info", table).empty()) {
-    for (const char* name : {"_rowid_", "rowid", "oid"}) {
-      const auto has_name = [&](const Row& row) {
-        return equals_ignoring_case(get_text(row[kColumnName]), name);
-      };
-      if (std::ranges::none_of(columns, has_name)) return {name};
-    }
-  }
-  std::vector<std::string> names;
-  for (const Row& row : columns) {
-    if (std::get<int64_t>(row[kColumnKeyRank]) != 0) names.push_back(get_text(row[kColumnName]));
-  }
-  return names;
-}
-
-}  // namespace
 
 TableTraits load_table_traits(Connection& connection, const std::string& table) {
   TableTraits traits{.key_columns = load_key_columns(connection, table),

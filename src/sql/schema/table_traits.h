@@ -29,6 +29,7 @@ struct TableTraits {
   bool may_skip_rows = false;     // A trigger has RAISE(IGNORE).
 };
 
+std::vector<ForeignKey> load_foreign_keys(Connection& connection, const std::string& table);
 TableTraits load_table_traits(Connection& connection, const std::string& table);
 
 // Whether `text` has the keyword REPLACE, rather than the function.
