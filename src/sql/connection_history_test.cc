@@ -68,6 +68,13 @@ TEST_F(ConnectionHistoryTest, TypeViolationDoesNotOutliveCommand) {
   EXPECT_EQ(run_batch({"CREATE PROCEDURE p() AS $$ SELECT 1 $$"}), "CREATE PROCEDURE");
 }
 
+TEST_F(ConnectionHistoryTest, SchemaChangeDoesNotSeeCachedViewColumns) {
+  run_batch({"CREATE INDEX by_body ON notes (body)",
+             "CREATE VIEW bodies AS SELECT body FROM notes INDEXED BY by_body"});
+  run_batch({"INSERT INTO notes SELECT * FROM bodies"});
+  run_batch({"/* migration */ DROP INDEX by_body", "SELECT name FROM pragma_table_info('bodies')"});
+}
+
 TEST_F(ConnectionHistoryTest, DropDoesNotExposeEarlierChangeCount) {
   run_batch({"CREATE VIEW bodies AS SELECT body FROM notes"});
   for (const char* text : {"DROP TABLE entries", "DROP VIEW bodies"}) {

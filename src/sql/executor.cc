@@ -7,6 +7,7 @@
 
 #include "base/crash_state.h"
 #include "dialect/execution_host.h"
+#include "dialect/syntax/tokenizer.h"
 #include "sql/local_failure.h"
 #include "sql/sequence_functions.h"
 #include "sql/session.h"
@@ -86,6 +87,17 @@ bool may_be_savepoint_statement(const Statement& statement) {
                               [&](const char* verb) { return absl::StartsWithIgnoreCase(text, verb); });
 }
 
+bool is_schema_change(const Statement& statement) {
+  try {
+    Tokenizer tokenizer(statement.text);
+    Token token = tokenizer.read_token();
+    while (token.is(";")) token = tokenizer.read_token();
+    return token.is_any({"CREATE", "DROP", "ALTER"});
+  } catch (const SqlException&) {
+    return false;  // Its execution reports the error.
+  }
+}
+
 }  // namespace
 
 Executor::Executor() {
@@ -121,6 +133,11 @@ Execution Executor::execute_command(storage::PageTransaction& pages, Environment
                                     const Command& command) {
   set_in_use(&Executor::is_in_command_, true);
   const absl::Cleanup end_use = [&] { set_in_use(&Executor::is_in_command_, false); };
+  // SQLite keeps what it has derived from the schema, such as a view's columns, across some schema changes.
+  if (std::ranges::any_of(command.statements, is_schema_change)) {
+    unjournaled_session_.reset();
+    if (!is_in_local_transaction_) journaled_session_.reset();
+  }
   Session& session = command.is_block && std::ranges::any_of(command.statements, may_be_savepoint_statement)
                          ? begin_transaction(journaled_session_, JournalMode::kMemory, pages, environment)
                          : begin_transaction(unjournaled_session_, JournalMode::kOff, pages, environment);

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
+
 #include "base/sqlstate.h"
 #include "dialect/resolve/scope.h"
 #include "sqlite/authorizer.h"
@@ -12,6 +14,8 @@ namespace {
 
 // An expectation names the state that setval replaced as "!<first counter> <counter>", with its offset.
 constexpr std::string_view kReplacedStatePrefix = "!";
+// It names the call itself as "+<first counter>", with the new offset.
+constexpr std::string_view kCallPrefix = "+";
 // The preconditions of an update: a state, in the same form, that must still be current, and the key of a
 // request ID that must not have committed.
 constexpr std::string_view kRequiredStatePrefix = "^";
@@ -80,6 +84,7 @@ void check_cached_value(TransactionContext& context, const SequenceState& state,
 Statement make_update(const SequenceProgress& sequences, const std::string& first_counter,
                       const SequenceState& state) {
   std::vector<SequenceValue> entries = {get_sequence_name_draw(state.counter),
+                                        {std::string(kCallPrefix) + first_counter, state.offset},
                                         {fmt::format("{}{} {}", kRequiredStatePrefix, first_counter,
                                                      sequences.replaced_counters.at(first_counter))}};
   for (const std::string& key : {sequences.block_request_key, sequences.last_request_key}) {
@@ -138,6 +143,7 @@ Value set_value(TransactionContext& context, std::span<Value> arguments) {
   }
   if (arguments.size() == 3) convert_value(arguments[2], Type::kBoolean);
   const bool is_called = arguments.size() == 2 || std::get<int64_t>(arguments[2]) != 0;
+  const SequenceValue call{std::string(kCallPrefix) + sequence.counter, is_called ? value : value - 1};
   if (context.inputs.is_recording()) {
     const SequenceState& replaced = get_state(context, sequence.counter);
     check_cached_value(context, replaced, value);
@@ -145,10 +151,12 @@ Value set_value(TransactionContext& context, std::span<Value> arguments) {
       context.sequences.replaced_counters[sequence.counter] = replaced.counter;
     context.inputs.record_value(
         {fmt::format("{}{} {}", kReplacedStatePrefix, sequence.counter, replaced.counter), replaced.offset});
+    context.inputs.record_value(call);
+  } else if (context.inputs.is_replaying()) {
+    --context.sequences.remaining_call_counts[sequence.counter];
+    context.sequences.replayed_calls.push_back(call);
   }
-  if (context.inputs.is_replaying()) --context.sequences.remaining_call_counts[sequence.counter];
-  context.sequences.changed[sequence.counter] = {context.schema.make_sequence_name(),
-                                                 is_called ? value : value - 1};
+  context.sequences.changed[sequence.counter] = {context.schema.make_sequence_name(), call.value};
   return value;
 }
 
@@ -227,6 +235,19 @@ void restore_changed_sequences(TransactionContext& context) {
 
 std::vector<Statement> list_sequence_updates(const TransactionContext& context) {
   return context.sequences.updates;
+}
+
+bool finish_sequence_replay(TransactionContext& context, const Expectation& expectation) {
+  const std::vector<SequenceValue> calls = std::exchange(context.sequences.replayed_calls, {});
+  const auto is_call = [](const SequenceValue& entry) {
+    return entry.sequence_name.starts_with(kCallPrefix);
+  };
+  const auto get_fields = [](const SequenceValue& entry) {
+    return std::tie(entry.sequence_name, entry.value);
+  };
+  return context.is_from_earlier_release ||
+         std::ranges::equal(calls, expectation.sequence_values | std::views::filter(is_call), {}, get_fields,
+                            get_fields);
 }
 
 void prepare_sequence_replay(TransactionContext& context, std::span<const Statement> statements) {

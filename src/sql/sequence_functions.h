@@ -34,5 +34,7 @@ std::vector<Statement> list_sequence_updates(const TransactionContext& context);
 
 // Makes the replay of a block draw from the counters that the block saw, and not repeat those statements.
 void prepare_sequence_replay(TransactionContext& context, std::span<const Statement> statements);
+// Call after each replayed statement. Returns whether it has called setval as it did in the block.
+bool finish_sequence_replay(TransactionContext& context, const Expectation& expectation);
 
 }  // namespace quorate::sql

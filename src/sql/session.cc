@@ -157,8 +157,11 @@ Execution Session::execute_command(const Command& command) {
       result.error = make_request_reused_error().get_error();
     }
     context_.records.discard_writes();
-    // A retry changes nothing.
-    if (result.error->sqlstate != sqlstate::kRequestIdReused) keep_sequence_changes();
+    // A retry changes nothing, and neither does the replay of what a block has done.
+    const size_t failed_index = result.statements.size();
+    const bool has_replay_failed =
+        failed_index < command.statements.size() && command.statements[failed_index].expectation;
+    if (result.error->sqlstate != sqlstate::kRequestIdReused && !has_replay_failed) keep_sequence_changes();
     if (!command.is_block && command.statements.size() == 1 && is_final_error(*result.error)) {
       runner_.record_request_error(*result.error);
     }
@@ -243,7 +246,8 @@ StatementResult Session::verify_statement(const Statement& statement, bool is_in
       throw NondeterministicError{make_serialization_error()};
   }
   context_.result_bytes = earlier_result_bytes;
-  if (digest != expectation.result_digest) throw SqlException(make_serialization_error());
+  if (!finish_sequence_replay(context_, expectation) || digest != expectation.result_digest)
+    throw SqlException(make_serialization_error());
   return {std::move(result.tag)};
 }
 

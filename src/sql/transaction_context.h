@@ -17,6 +17,7 @@ struct SequenceProgress {
   // While a block is replayed: the states that it saw, of the sequences whose changes are already committed.
   SequenceChanges replayed;
   std::map<std::string, int64_t> remaining_call_counts;  // Of setval in that block, by sequence.
+  std::vector<SequenceValue> replayed_calls;             // Of setval in the running statement.
   // In a block, for the preconditions of `updates`: the counters that `changed` replaces, and request IDs.
   std::map<std::string, std::string> replaced_counters;
   std::string block_request_key;

@@ -238,3 +238,16 @@ def test_retry_on_an_old_snapshot_does_not_repeat_setval(cluster, connection, un
         with expect_sqlstate("40001"):
             connection.execute(request)
         assert fetch_next_value(first_client, sequence) == 52
+
+
+@pytest.mark.parametrize("first_value, expected_value", [(None, 1), (10, 11)])
+def test_commit_compares_the_calls_of_setval(cluster, connection, unique_name, sequence, first_value,
+                                             expected_value):
+    connection.execute(f"CREATE TABLE {unique_name}_source (id INT); CREATE PROCEDURE {unique_name}() AS $$ "
+                       f"SELECT setval({sequence}, id) FROM {unique_name}_source; SELECT 1 $$")
+    connection.execute(f"INSERT INTO {unique_name}_source VALUES (%s)", [first_value])
+    connection.execute(f"BEGIN; CALL {unique_name}()")
+    cluster.nodes[0].query(f"UPDATE {unique_name}_source SET id = 20")
+    with expect_sqlstate("40001"):
+        connection.execute("COMMIT")
+    assert fetch_next_value(connection, sequence) == expected_value
