@@ -5,6 +5,7 @@
 - **Cause:** The column is rounded to a double, as in PostgreSQL, and that conversion hides its indexes.
 - **Fix:** In `WHERE` and `ON`, `integer_range.cc` adds a slightly wider range on the unconverted column. It uses only `min` and `max`, so stored
   views need no new function. The first attempt also changed the predicate of `ON CONFLICT`, which then matched no partial index.
-- **Cost:** The double is computed up to five times.
-- **Open:** A double from a subquery, a `CASE`, a volatile call, an `IN` list, an array or `USING` still scans, as in PostgreSQL.
+- **Second fix:** A range needs copies of the double, so subqueries, `CASE`, lists and arrays still scanned. An inequality now compares with the lowest or
+  highest integer that rounds to the double, and a membership test with all of them. The range remains for a simple equality and for `USING`.
+- **Cost:** In a simple equality, the double is computed up to five times. An exported view compares without rounding. Compared rows still scan, as in PostgreSQL.
 - **Test:** `tests/drivers/test_implicit_conversions.py` for the plans, and `tests/drivers/agreement/float_comparisons.sql` for the rows.

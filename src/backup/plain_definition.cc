@@ -76,6 +76,8 @@ std::optional<std::string_view> find_unchecked_form(std::string_view function_na
       {"quorate_integer_divide", "(({}) / ({}))"},
       {"quorate_integer_modulo", "(({}) % ({}))"},
       {"quorate_float", "CAST({} AS REAL)"},
+      {"quorate_float_bound", "({})"},
+      {"quorate_float_integers", "json_array({})"},
       {"quorate_float_add", "(({}) + ({}))"},
       {"quorate_float_subtract", "(({}) - ({}))"},
       {"quorate_float_multiply", "(({}) * ({}))"},

@@ -92,6 +92,7 @@ Translation translate_body(std::string_view text, const ParsedStatement& parsed,
   if (parsed.kind == StatementKind::kDdl) {
     resolver.translate_definition();
     translation.table_definition = std::move(context.table_definition);
+    translation.has_outdated_insert = context.has_outdated_insert;
   } else if (auto arguments = resolver.translate_call(std::get<ProcedureDetails>(parsed.details).name)) {
     translation.call_arguments = std::move(*arguments);
     return translation;

@@ -49,6 +49,9 @@ struct Translation {
   // Of CREATE TABLE AS: an untranslated CREATE TABLE with the query's columns. `text` is then the INSERT of
   // its rows, which can be prepared only once the table exists.
   std::string table_definition;
+  // Of a stored trigger that is translated again: an INSERT without a column list lacks a conversion for a
+  // column of its *, or selects a fixed number of columns that its table does not have.
+  bool has_outdated_insert = false;
   std::vector<SourceMapping> source_map;
 };
 

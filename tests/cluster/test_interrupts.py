@@ -58,3 +58,13 @@ def test_timeout_stops_the_conversion_of_an_array(connection):
     connection.execute("SET statement_timeout = 200")
     with expect_sqlstate("57014"):
         connection.execute("SELECT %s::numeric[] IS NULL", ["{" + ",".join(["1e1960"] * 6000) + "}"])
+
+
+@pytest.mark.parametrize("pattern", ["[0-7].{250}z", "[0-7](.{50}){5,}z", "[0-7]" + "." * 250 + "z"],
+                         ids=["bound", "nested bounds", "long pattern"])
+def test_match_that_could_outlast_a_timeout_is_refused(connection, pattern):
+    query = "SELECT hex(randomblob(%s)) ~ %s"
+    assert connection.execute(query, [1000, pattern]).fetchone() == (False,)
+    assert connection.execute(query, [1_000_000, r"^\w+@\w+\.(com|org)$"]).fetchone() == (False,)
+    with expect_sqlstate("54000"):
+        connection.execute(query, [1_000_000, pattern])

@@ -22,10 +22,6 @@ CASE_COUNT = 500  # Of each subject.
 SCRIPT_CASE_COUNT = 120  # Of each subject whose cases have many statements.
 # Each pattern matches the reduced cases of one open bug. The case beside it must show that bug.
 OPEN_BUGS = {
-    r"JSON UNIQUE\)  -- PostgreSQL: data type json has no": "CREATE TABLE a (code JSON UNIQUE)",
-    r"RENAME COLUMN (\w+) TO \1  -- PostgreSQL: column": "ALTER TABLE plain RENAME COLUMN u TO u",
-    r"(VIEW|TRIGGER) .*WITH .* -- PostgreSQL: cannot drop column":
-        "CREATE VIEW a AS WITH unused AS (SELECT u FROM plain) SELECT 1; ALTER TABLE plain DROP COLUMN u",
     r"CHAR\(8\) UNIQUE.* (TEXT|VARCHAR\(8\)) REFERENCES .* '\)  -- FOREIGN KEY":
         "CREATE TABLE a (code CHAR(8) UNIQUE); CREATE TABLE b (code TEXT REFERENCES a (code)); "
         "INSERT INTO a VALUES ('x '); INSERT INTO b VALUES ('x ')",

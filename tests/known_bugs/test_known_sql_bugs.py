@@ -6,21 +6,8 @@ import psycopg
 import pytest
 
 from support.database_file import replace_stored_text
-from support.sql import expect_sqlstate
 
 pytestmark = [pytest.mark.known_bug, pytest.mark.xfail(reason="known issue", strict=True)]
-
-
-def test_array_in_brackets_is_refused(connection):
-    with expect_sqlstate("22P02"):
-        connection.execute("SELECT '[1,2]'::int[]")
-
-
-def test_rename_passes_a_view_with_a_parenthesized_join(start_cluster):
-    start_cluster("--layout", "1").wait_for_master().query("""
-        CREATE TABLE a (i INT); CREATE TABLE b (j INT); CREATE TABLE c (k INT, q INT); CREATE TABLE d (x INT);
-        CREATE VIEW v AS SELECT q FROM a LEFT JOIN (b JOIN c ON j = k) ON i = j;
-        ALTER TABLE d RENAME TO e""")
 
 
 def test_row_that_was_altered_under_a_valid_checksum_is_not_served(start_cluster):

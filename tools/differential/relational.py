@@ -47,7 +47,7 @@ class Scope:
 
     def can_omit_alias(self, field: Field) -> bool:
         matches = [item for item in self.fields if item[1] == field[1]]
-        if field[1] in self.ambiguous_names:
+        if field[1] in self.ambiguous_names or field[0] == "new":
             return False
         return matches == [field] if matches or not self.outer else self.outer.can_omit_alias(field)
 

@@ -30,6 +30,9 @@ inline const std::string& get_text_argument(Value& argument) {
 // Throws SqlException for an overflow or a NaN.
 double add_floats(double left, double right);
 
+// The lowest or highest integer that rounds to `real` if several do, and otherwise `real`.
+Value get_integer_bound(double real, bool is_upper);
+
 [[noreturn]] void throw_negative_row_count(bool is_limit);
 
 // Ignores NULLs.

@@ -1,4 +1,6 @@
 // Checked arithmetic on doubles. SQLite's own overflows to infinity, and gives NULL outside a domain.
+#include <fmt/format.h>
+
 #include <cmath>
 
 #include "base/error.h"
@@ -76,9 +78,37 @@ double check_integer_key(double real) {
             .hint = "Cast the parameter to bigint, or the column to double precision."});
 }
 
+// The lowest or highest integer that rounds to `real`, for which is_inexact_integer must hold.
+int64_t find_rounding_bound(double real, bool is_upper) {
+  const int64_t step = is_upper ? 1 : -1;
+  int64_t bound = real == 0x1p63 ? INT64_MAX : static_cast<int64_t>(real);
+  while (bound != (is_upper ? INT64_MAX : INT64_MIN) && static_cast<double>(bound + step) == real)
+    bound += step;
+  return bound;
+}
+
+Value call_integer_bound(Arguments arguments) {
+  return get_integer_bound(get_float_argument(arguments[0]), get_integer_argument(arguments[1]) != 0);
+}
+
+// A JSON array of the integers that round to a double. It is never empty, because NULL IN () is false.
+Value list_rounding_integers(Arguments arguments) {
+  if (arguments[0] == Value()) return "[null]";
+  const double real = get_float_argument(arguments[0]);
+  if (real != std::trunc(real) || std::abs(real) > 0x1p63) return "[0.5]";
+  if (!is_inexact_integer(real)) return fmt::format("[{}]", static_cast<int64_t>(real));
+  const int64_t last = find_rounding_bound(real, /*is_upper=*/true);
+  std::string text = "[";
+  for (int64_t integer = find_rounding_bound(real, /*is_upper=*/false); integer != last; ++integer)
+    text += fmt::format("{},", integer);
+  return text + fmt::format("{}]", last);
+}
+
 constexpr auto kFunctions = std::to_array<ScalarFunction>({
     {"quorate_float", 1, call_strict<parse_float>},
     {"quorate_float_key", 1, call_strict<call_unary<check_integer_key>>},
+    {"quorate_float_bound", 2, call_strict<call_integer_bound>},
+    {"quorate_float_integers", 1, list_rounding_integers},
     {"quorate_float_add", 2, call_strict<call_binary<add_floats>>},
     {"quorate_float_subtract", 2, call_strict<call_binary<subtract_floats>>},
     {"quorate_float_multiply", 2, call_strict<call_binary<multiply_floats>>},
@@ -100,6 +130,10 @@ constexpr auto kFunctions = std::to_array<ScalarFunction>({
 });
 
 }  // namespace
+
+Value get_integer_bound(double real, bool is_upper) {
+  return is_inexact_integer(real) ? Value(find_rounding_bound(real, is_upper)) : Value(real);
+}
 
 double add_floats(double left, double right) {
   return check_result(left + right, std::isinf(left) || std::isinf(right));

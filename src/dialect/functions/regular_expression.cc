@@ -24,6 +24,7 @@ namespace {
 using icu::UnicodeSet;
 
 constexpr int kMaxRepetitionCount = 255;  // PostgreSQL's.
+constexpr size_t kStepsBetweenInterruptChecks = 1'000'000;
 // Most patterns get this much memory, so that the cache holds many of them.
 constexpr size_t kSmallProgramBytes = 512 * kKiB;
 constexpr int kMaxSmallInstructionCount = 4096;
@@ -90,6 +91,9 @@ class PatternTranslator {
     return std::move(output_);
   }
 
+  // After translate_pattern: the characters and classes, each counted as often as a bound repeats it.
+  size_t get_atom_count() const { return atom_counts_.front(); }
+
  private:
   bool accept_text(std::string_view prefix) { return consume_prefix(rest_, prefix); }
 
@@ -121,6 +125,8 @@ class PatternTranslator {
         throw_invalid_pattern("invalid repetition count");
       }
       output_ += fmt::format("{{{}{}{}}}", min_count, comma, max_count);
+      const int copy_count = std::max(max_count.empty() ? min_count : std::stoi(max_count), 1);
+      atom_counts_.back() += operand_atom_count_ * (copy_count - 1);
     } else {
       return false;
     }
@@ -140,6 +146,15 @@ class PatternTranslator {
       if (translation.starts_with('\\') && !is_subject_ascii_)
         throw_unsupported_syntax("on text that is not ASCII, a word boundary");
       output_ += translation;
+      if (source.starts_with('(')) {
+        atom_counts_.push_back(0);
+      } else if (source == ")" && atom_counts_.size() > 1) {
+        const size_t atom_count = atom_counts_.back();
+        atom_counts_.pop_back();
+        count_operand(atom_count);
+      } else if (source != "|") {
+        count_operand(1);
+      }
       return source == ")" || source == ".";
     }
     UnicodeSet set;
@@ -150,7 +165,13 @@ class PatternTranslator {
       add_range(set, character, character);
     }
     append_set(set);
+    count_operand(1);
     return true;
+  }
+
+  void count_operand(size_t atom_count) {
+    operand_atom_count_ = atom_count;
+    atom_counts_.back() += atom_count;
   }
 
   UnicodeSet read_bracket_expression() {
@@ -240,6 +261,8 @@ class PatternTranslator {
   bool ignores_case_;
   bool is_subject_ascii_;
   std::string output_;
+  std::vector<size_t> atom_counts_ = {0};  // Of the pattern, and of each open group.
+  size_t operand_atom_count_ = 0;          // Of what a quantifier would repeat.
 };
 
 struct CompiledPattern {
@@ -255,6 +278,7 @@ struct CompiledPattern {
   bool ignores_case;
   bool is_subject_ascii;
   std::unique_ptr<RE2> program;
+  size_t atom_count;
 };
 
 // The recently used patterns of all threads, within 1/32 of memory_limit. Thread-safe.
@@ -301,8 +325,8 @@ std::shared_ptr<CompiledPattern> compile_pattern(std::string_view pattern, bool 
         sqlstate::kProgramLimitExceeded,
         fmt::format("regular expression exceeds the limit of {} bytes", limits::kMaxPatternBytes));
   }
-  const std::string translation =
-      PatternTranslator(pattern, ignores_case, is_subject_ascii).translate_pattern();
+  PatternTranslator translator(pattern, ignores_case, is_subject_ascii);
+  const std::string translation = translator.translate_pattern();
   std::unique_ptr<RE2> program;
   if (translation.size() < kSmallProgramBytes / 8) program = compile_program(translation, kSmallProgramBytes);
   // A program that fills its memory leaves none for the automaton, and matches slowly.
@@ -313,7 +337,7 @@ std::shared_ptr<CompiledPattern> compile_pattern(std::string_view pattern, bool 
   // RE2's message ends with a part of the translation.
   if (!program->ok()) throw_invalid_pattern(split_once(program->error(), ':').first);
   auto compiled = std::make_shared<CompiledPattern>(std::string(pattern), ignores_case, is_subject_ascii,
-                                                    std::move(program));
+                                                    std::move(program), translator.get_atom_count());
   cache.add_pattern(compiled);
   return compiled;
 }
@@ -322,7 +346,20 @@ std::shared_ptr<CompiledPattern> compile_pattern(std::string_view pattern, bool 
 
 bool match_regular_expression(std::string_view subject, std::string_view pattern, bool ignores_case) {
   const bool is_subject_ascii = std::ranges::all_of(subject, absl::ascii_isascii);
-  return RE2::PartialMatch(subject, *compile_pattern(pattern, ignores_case, is_subject_ascii)->program);
+  const std::shared_ptr<CompiledPattern> compiled = compile_pattern(pattern, ignores_case, is_subject_ascii);
+  // RE2 cannot be interrupted. At worst, it advances each atom over each byte.
+  const size_t step_count = subject.size() * compiled->atom_count;
+  if (step_count > limits::kMaxRegularExpressionSteps) {
+    throw SqlException(Error{
+        .sqlstate = sqlstate::kProgramLimitExceeded,
+        .message = fmt::format("matching {} bytes with a regular expression of {} atoms exceeds the limit of "
+                               "{} for their product",
+                               subject.size(), compiled->atom_count, limits::kMaxRegularExpressionSteps),
+        .hint = "Split the text or the pattern."});
+  }
+  const bool is_match = RE2::PartialMatch(subject, *compiled->program);
+  if (step_count > kStepsBetweenInterruptChecks) ExecutionHost::check_interrupt();
+  return is_match;
 }
 
 }  // namespace quorate::sql

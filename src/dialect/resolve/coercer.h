@@ -106,6 +106,10 @@ DeclaredType choose_declared_type(Type signature_type, std::span<Expression* con
 // The name of the expression's type in an error message.
 std::string describe_type(const Expression& expression);
 
+// Whether is_inexact_integer may hold for a double. False for a bare parameter, which is checked when it is
+// used.
+bool may_be_inexact_integer(const Expression* operand);
+
 // The value of an integer constant.
 std::optional<int64_t> get_integer_constant(const Expression& expression);
 

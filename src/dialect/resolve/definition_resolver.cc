@@ -113,6 +113,9 @@ void Resolver::translate_create_view() {
   ViewSummary summary;
   summary.expansion =
       expansion_.measure_part([&] { summary.columns = resolve_query(query, {}, {.is_table = true}); });
+  if (has_earlier_spelling()) {
+    for (ResolvedColumn& column : summary.columns) column.folding = Folding::kNone;
+  }
   summary.expansion.depth += parser_.get_window_count();
   rewriter_.replace_token(query.range.begin - 1, "AS " + format_view_summary(summary));
 }

@@ -4,6 +4,7 @@
 #include "base/limits.h"
 #include "base/sqlstate.h"
 #include "dialect/functions/text.h"
+#include "dialect/resolve/folding.h"
 #include "dialect/resolve/grouping.h"
 #include "dialect/resolve/resolver.h"
 #include "dialect/types/conversion.h"
@@ -13,14 +14,6 @@ namespace {
 
 // Bounds the memory of the placeholders that each * expands to.
 constexpr size_t kPlaceholderNodeCount = 4;
-
-// Whether PostgreSQL's planner may find the value without a row.
-bool may_be_constant(const Expression& expression) {
-  if (expression.kind == ExpressionKind::kColumn || expression.query != nullptr) return false;
-  return expression.kind == ExpressionKind::kLogical
-             ? std::ranges::any_of(expression.operands, may_be_constant)
-             : std::ranges::all_of(expression.operands, may_be_constant);
-}
 
 bool has_collated_operand(const Expression& expression) {
   const auto is_collated = [](const Expression& operand) {
@@ -67,7 +60,11 @@ void Resolver::refuse_interval(const Expression& interval) const {
 
 void Resolver::resolve_argument(Expression& expression, const Scope& scope) {
   const ExpansionMeter::Level level(expansion_);
+  const size_t earlier_aggregate_count = scope.progress.aggregate_count;
   resolve_by_kind(expression, scope);
+  if (expression.kind != ExpressionKind::kFunction ||
+      scope.progress.aggregate_count == earlier_aggregate_count)
+    expression.folding = find_folding(expression, cursor_.get_token(expression.token_index));
   expression.type.typing = std::max(expression.type.typing, context_.typing);
   // In SQLite, an operand's collation would also apply to all enclosing expressions.
   if (has_collated_operand(expression)) rewriter_.wrap_range(expression.range, "(", ") COLLATE BINARY");
@@ -201,6 +198,7 @@ void Resolver::resolve_column(Expression& expression, const Scope& scope) {
 
 void Resolver::refer_to_column(Expression& reference, const ColumnMatch& match) {
   reference.type = match.column->type;
+  reference.folding = match.column->folding;
   reference.identity = match.column->get_identity();
   expansion_.add_copy(match.column->expansion);
   BlockProgress& progress = match.scope->progress;
@@ -322,8 +320,7 @@ void Resolver::resolve_case(Expression& expression, const Scope& scope) {
       results, [](const Expression* result) { return result->type.modifier != TypeModifier(); });
   expression.type = coercer_.unify_values(results, "CASE");
   if (!has_else) expression.type.modifier = {};
-  if (has_modifier && expression.type.modifier == TypeModifier() &&
-      (is_simple ? may_be_constant(subject) : std::ranges::any_of(expression.clauses, may_be_constant))) {
+  if (has_modifier && expression.type.modifier == TypeModifier() && has_constant_condition(expression)) {
     expression.type.modifier = kUndecidedModifier;
   }
   expression.type.is_not_null = false;

@@ -43,7 +43,8 @@ Source merge_sources(std::span<const Source> sources, std::string alias) {
                                 .type = column.type,
                                 .expansion = column.expansion,
                                 .substitute = source.format_reference(column),
-                                .is_beside_effect = column.is_beside_effect});
+                                .is_beside_effect = column.is_beside_effect,
+                                .folding = column.folding});
     }
   }
   return merged;

@@ -1,5 +1,5 @@
 // PostgreSQL compares an integer with a double by rounding the former, which hides its column's indexes.
-// An additional range on the unconverted column, wider than the rounding error, lets SQLite use them.
+// Here the double is instead replaced by the integers that round to it, or a range is added.
 #include <fmt/format.h>
 
 #include "dialect/resolve/resolver.h"
@@ -27,38 +27,80 @@ bool is_integer_column(const Expression& operand) {
          operand.type.is_strict();
 }
 
-// A constant or a bare parameter needs no range: see Coercer::convert_float_operands.
-bool is_computed_float(const Expression& operand) {
-  return is_float_type(operand.get_type()) && operand.type.is_strict() && !operand.constant &&
-         operand.parameter_number == 0;
+// Coercer::convert_float_operands leaves the column unconverted for any other double.
+bool is_computed_float(const Expression* operand) {
+  return is_float_type(operand->get_type()) && operand->type.is_strict() && may_be_inexact_integer(operand);
+}
+
+bool is_strict_number(const Expression* operand) {
+  return operand->is_flexible || (is_number_type(operand->get_type()) && operand->type.is_strict());
 }
 
 }  // namespace
 
-std::string Resolver::format_integer_range(const Expression& comparison, const Scope& scope) {
-  if (scope.progress.clause != Clause::kWhere && scope.progress.clause != Clause::kJoinCondition) return "";
-  // The predicate of ON CONFLICT must equal that of its partial index, which has no range.
-  if (std::ranges::count(scope.sources, "excluded", &Source::name) != 0) return "";
-  const std::vector<Expression>& operands = comparison.operands;
-  if (operands.size() < 2) return "";
-  const bool is_column_first = is_integer_column(operands.front());
-  const Expression& column = is_column_first ? operands.front() : operands.back();
-  if (!is_integer_column(column)) return "";
+std::string Resolver::format_integer_range(const Expression& left, const Expression& right) {
+  const Expression& column = is_integer_column(left) ? left : right;
+  const Expression& value = is_integer_column(left) ? right : left;
+  if (!is_integer_column(column) || !is_computed_float(&value)) return "";
+  // The relative rounding error is at most 2^-53. The sign of the value decides which product is larger.
+  return fmt::format(" AND {0} >= min({1}) AND {0} <= max({1})", rewriter_.render_range(column.range),
+                     fmt::format("({0}) * 0.999999999999999, ({0}) * 1.000000000000001",
+                                 rewriter_.render_range(value.range)));
+}
+
+bool Resolver::unify_with_integer_column(const Expression& comparison, std::span<Expression* const> operands,
+                                         const Scope& scope) {
+  const auto unify_operands = [&] {
+    coercer_.unify_operands(operands, comparison.token_index);
+    return false;
+  };
   const Token& symbol = cursor_.get_token(comparison.token_index);
-  const bool has_both_bounds =
-      symbol.is("=") || (is_column_first && cursor_.get_token(column.range.end).is("BETWEEN"));
-  std::string conditions;
-  for (const bool is_upper : {false, true}) {
-    const Expression& bound = operands[!is_column_first ? 0 : is_upper ? operands.size() - 1 : 1];
-    const bool applies = has_both_bounds || (is_upper == is_column_first ? symbol.is_any({"<", "<="})
-                                                                         : symbol.is_any({">", ">="}));
-    if (!applies || !is_computed_float(bound) || !is_repeatable(bound, cursor_)) continue;
-    // The relative rounding error is at most 2^-53. The sign of the bound decides which product is larger.
-    conditions += fmt::format(" AND {0} {1}(({2}) * 0.999999999999999, ({2}) * 1.000000000000001)",
-                              rewriter_.render_range(column.range), is_upper ? "<= max" : ">= min",
-                              rewriter_.render_range(bound.range));
+  const bool is_membership = comparison.kind != ExpressionKind::kComparison || symbol.is("IN");
+  const bool is_column_first = is_membership || symbol.is("BETWEEN") || is_integer_column(*operands.front());
+  Expression& column = *(is_column_first ? operands.front() : operands.back());
+  const std::span<Expression* const> values = operands.subspan(is_column_first ? 1 : 0, operands.size() - 1);
+  // The predicate of ON CONFLICT must equal that of its partial index.
+  if (!is_integer_column(column) || std::ranges::none_of(values, is_computed_float) ||
+      !std::ranges::all_of(values, is_strict_number) ||
+      (scope.progress.clause != Clause::kWhere && scope.progress.clause != Clause::kJoinCondition) ||
+      std::ranges::count(scope.sources, "excluded", &Source::name) != 0) {
+    return unify_operands();
   }
-  return conditions;
+  if (symbol.is_any({"<", "<=", ">", ">=", "BETWEEN"})) {
+    for (Expression* value : values) {
+      const bool is_upper =
+          symbol.is("BETWEEN") ? value == values.back() : symbol.is_any({"<=", ">"}) == is_column_first;
+      if (is_float_type(value->get_type()))
+        coercer_.wrap_value(*value, "quorate_float_bound(", fmt::format(", {:d})", is_upper),
+                            {{Type::kInt8}});
+    }
+    return unify_operands();
+  }
+  if (!symbol.is_any({"=", "IN"})) return unify_operands();
+  if (!is_membership && is_repeatable(*values.front(), cursor_)) {
+    rewriter_.wrap_range(comparison.range, "(", format_integer_range(column, *values.front()) + ")");
+    return unify_operands();
+  }
+  // A subquery would make the call once, instead of once for each row.
+  if (draws_value(comparison, cursor_)) return unify_operands();
+  // Declared as a double, the column is not converted.
+  column.type.declared = {Type::kFloat8};
+  unify_operands();
+  for (Expression* value : values)
+    coercer_.wrap_value(*value, "quorate_float_integers(", ")", {{Type::kJson}});
+  if (is_membership) return true;
+  const std::string column_text = rewriter_.render_range(column.range);
+  rewriter_.erase_range(column.range);
+  rewriter_.replace_token(comparison.token_index, "");
+  select_listed_integers(values);
+  rewriter_.wrap_range(values.front()->range, column_text + " IN (", ")");
+  return false;
+}
+
+void Resolver::select_listed_integers(std::span<Expression* const> arrays) {
+  for (const Expression* array : arrays) rewriter_.wrap_range(array->range, "(", ")");
+  rewriter_.wrap_range({arrays.front()->range.begin, arrays.back()->range.end}, "SELECT value FROM (VALUES ",
+                       "), json_each(column1)");
 }
 
 }  // namespace quorate::sql

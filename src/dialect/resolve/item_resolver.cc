@@ -48,13 +48,14 @@ void Resolver::expand_star(ResultItem& item, const Scope& scope, std::vector<Out
   const size_t first_index = outputs.size();
   for (const Source& source : scope.sources) {
     if (item.name ? !equals_ignoring_case(*item.name, source.name) : source.needs_qualifier) continue;
+    const bool may_be_displaced = qualifies_all_names() && outputs.size() != first_index;
     for (const ResolvedColumn& column : source.columns) {
       if (column.is_hidden || (column.is_merged && !item.name)) continue;
       expansion_.add_star_column(source.name.size() + column.name.size());
       Expression& reference = make_placeholder({}, source.format_reference(column));
       refer_to_column(reference, {&scope, &source, &column});
       outputs.push_back({column.name, &reference, &item, column.expansion,
-                         !column.substitute.empty() || !source.sql_name.empty()});
+                         !column.substitute.empty() || !source.sql_name.empty() || may_be_displaced});
     }
     if (item.name) break;
   }
@@ -81,9 +82,9 @@ void Resolver::write_outputs(const std::vector<OutputColumn>& outputs, const Res
       rewriter_.wrap_range(range, "", alias);
       continue;
     }
-    // A view keeps its columns when its tables get more.
-    is_star_changed |=
-        is_view_ || output.is_substituted || name != output.name || rewriter_.is_wrapped(range);
+    // A view keeps its columns when its tables get more. In a trigger, only the last columns may grow.
+    is_star_changed |= is_view_ || (qualifies_all_names() && output.item != outputs.back().item) ||
+                       output.is_substituted || name != output.name || rewriter_.is_wrapped(range);
     star_items.push_back(rewriter_.render_range(range) + alias);
     if (index + 1 < outputs.size() && outputs[index + 1].item == output.item) continue;
     if (std::exchange(is_star_changed, false))

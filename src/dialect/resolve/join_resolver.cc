@@ -10,7 +10,10 @@ namespace {
 
 void allow_nulls(std::span<Source> sources) {
   for (Source& source : sources) {
-    for (ResolvedColumn& column : source.columns) column.type.is_not_null = false;
+    for (ResolvedColumn& column : source.columns) {
+      column.type.is_not_null = false;
+      column.folding = Folding::kNone;
+    }
   }
 }
 
@@ -62,9 +65,10 @@ void Resolver::resolve_join(Join& join, Scope& scope) {
     for (const ColumnMatch& input : inputs) check_filtered_column(*input.column, join.range.begin);
     merged.columns.push_back(merge_join_columns(join, inputs));
     const std::array<Expression*, 2> operands = make_join_operands(inputs);
+    const std::string range = format_integer_range(*operands[0], *operands[1]);
     coercer_.unify_operands(operands, join.range.begin);
     equalities.push_back(rewriter_.render_range(operands[0]->range) + " = " +
-                         rewriter_.render_range(operands[1]->range));
+                         rewriter_.render_range(operands[1]->range) + range);
   }
   if (join.preserves_left) allow_nulls(right);
   if (join.preserves_right) allow_nulls(left);

@@ -16,8 +16,8 @@ bool is_untyped_null(const Expression* expression) {
   return expression->is_flexible && expression->constant == Value();
 }
 
-// Whether `expression` makes a volatile call outside any subquery. `fail` returns no value, so it does not
-// count.
+}  // namespace
+
 bool draws_value(const Expression& expression, const TokenCursor& cursor) {
   if (expression.kind == ExpressionKind::kFunction) {
     const std::string name = to_lower(unquote_token(cursor.get_token(expression.token_index)));
@@ -27,8 +27,6 @@ bool draws_value(const Expression& expression, const TokenCursor& cursor) {
   return std::ranges::any_of(expression.operands, is_drawing) ||
          std::ranges::any_of(expression.clauses, is_drawing);
 }
-
-}  // namespace
 
 void Resolver::resolve_predicate(Expression& expression, const Scope& scope) {
   switch (expression.kind) {
@@ -117,9 +115,16 @@ void Resolver::compare_rows(Expression& comparison, const Scope& scope) {
     std::vector<Expression*> fields(rows.size());
     std::ranges::transform(rows, fields.begin(), [&](const auto& row) { return row[index]; });
     infer_field_types(comparison, fields);
-    const std::string range = format_local_time_range(comparison) + format_integer_range(comparison, scope);
+    const std::string range = format_local_time_range(comparison);
     if (!range.empty()) rewriter_.wrap_range(comparison.range, "(", range + ")");
-    coercer_.unify_operands(fields, comparison.token_index);
+    if (has_rows) {
+      coercer_.unify_operands(fields, comparison.token_index);
+    } else if (unify_with_integer_column(comparison, fields, scope)) {
+      if (comparison.query == nullptr) return select_listed_integers(std::span(fields).subspan(1));
+      rewriter_.wrap_range(fields.back()->range, "", " AS elements");
+      select_subquery_fields(*comparison.query, rows.back(), RowCount::kAny);
+      return rewriter_.wrap_range(comparison.query->range, "SELECT value FROM (", "), json_each(elements)");
+    }
     if (comparison.query == nullptr) order_untyped_parameters(comparison, fields);
   }
   for (size_t index = 0; has_rows && index < comparison.operands.size(); ++index) {
@@ -175,11 +180,13 @@ void Resolver::resolve_in_array(Expression& expression, const Scope& scope) {
   Expression& element = make_placeholder({}, "value");
   coercer_.cast_to(element, {takes_left_type ? left.get_type() : element_type});
   element.type.typing = context_.typing;
-  coercer_.unify_operands(std::array{&left, &element}, expression.token_index);
+  const bool has_integer_arrays = unify_with_integer_column(expression, std::array{&left, &element}, scope);
+  if (has_integer_arrays) rewriter_.wrap_range(element.range, "", " AS elements");
   // A NULL array compares as one NULL element. The inner SELECT keeps json_each's columns out of its scope.
   rewriter_.wrap_range(array.range,
                        fmt::format("SELECT {} FROM (SELECT coalesce(", rewriter_.render_range(element.range)),
                        ", '[null]') AS elements), json_each(elements)");
+  if (has_integer_arrays) rewriter_.wrap_range(array.range, "SELECT value FROM (", "), json_each(elements)");
 }
 
 void Resolver::resolve_array_constructor(Expression& expression, const Scope& scope) {
@@ -195,7 +202,8 @@ void Resolver::resolve_array_constructor(Expression& expression, const Scope& sc
     if (has_cast) coercer_.cast_to(*element, {get_element_type(type.type), type.length, type.scale});
   }
   operands.insert(operands.begin(), &expression.operands.front());
-  coercer_.unify_operands(operands, expression.token_index);
+  if (unify_with_integer_column(expression, operands, scope))
+    select_listed_integers(std::span(operands).subspan(1));
   rewriter_.erase_range({array.range.begin, constructor.range.begin + 2});
   rewriter_.erase_range({constructor.range.end - 1, array.range.end});
 }

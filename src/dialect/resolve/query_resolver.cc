@@ -30,6 +30,12 @@ ResolvedColumns name_columns(const std::vector<OutputColumn>& outputs) {
   return columns;
 }
 
+// Whether PostgreSQL's planner may replace the references to a subquery's columns by their expressions.
+bool may_be_inlined(const QueryBlock& block) {
+  return !block.is_distinct && block.terms.empty() && block.ordering_terms.empty() && !block.limit &&
+         !block.offset;
+}
+
 // Whether the recursive term, which was translated for values of `first`, would misread those of `overall`.
 bool changes_recursive_type(const ValueType& first, const ValueType& overall) {
   if (overall.is_untyped()) return !first.is_stored_form;
@@ -246,6 +252,8 @@ ResolvedColumns Resolver::fix_recursive_columns(const Query& query, QueryResult&
 void Resolver::unify_columns(const Query& query, const QueryUse& use, QueryResult& result) {
   for (size_t index = 0; index < result.columns.size(); ++index) {
     const std::vector<Expression*>& values = result.values[index];
+    if (values.size() == 1 && may_be_inlined(query.blocks.front()))
+      result.columns[index].folding = values.front()->folding;
     if (query.blocks.size() == 1 && index < use.suggested_types.size()) {
       coercer_.suggest_type(*values.front(), use.suggested_types[index]);
       result.columns[index].type = values.front()->type;
@@ -267,8 +275,9 @@ void Resolver::select_subquery_fields(const Query& query, std::span<Expression* 
                                       RowCount row_count) {
   const bool needs_check = row_count == RowCount::kAtMostOne && !query.has_at_most_one_row;
   std::vector<std::string> items;
-  bool is_changed =
-      row_count == RowCount::kAny && !fields.front()->type.is_not_null && may_probe_descending_index(query);
+  // A trigger's table may be created again without NOT NULL.
+  const bool may_be_null = !fields.front()->type.is_not_null || (qualifies_all_names() && !is_view_);
+  bool is_changed = row_count == RowCount::kAny && may_be_null && may_probe_descending_index(query);
   for (const Expression* field : fields) {
     if (needs_check) rewriter_.wrap_range(field->range, "quorate_single(", ")");
     is_changed |= rewriter_.is_wrapped(field->range);

@@ -25,10 +25,15 @@ struct ResolverContext {
   // See Translation.
   std::vector<Type> argument_types;
   std::string table_definition;
+  bool has_outdated_insert = false;
   // The first token of a recursive query and the index of a number column whose type its recursion changes.
   // Resolution adds one when it fails for that reason, and gives those that it is given SQLite's rules.
   std::set<std::pair<uint32_t, size_t>> untyped_recursive_columns;
 };
+
+// Whether `expression` makes a volatile call outside any subquery. `fail` returns no value, so it does not
+// count.
+bool draws_value(const Expression& expression, const TokenCursor& cursor);
 
 // Parses one statement, resolves its names and types, and rewrites it for SQLite. Errors are SqlException.
 class Resolver {
@@ -121,8 +126,14 @@ class Resolver {
   void type_pattern(Expression& expression);
 
   // integer_range.cc
-  // Returns conditions, each preceded by AND, that `comparison` implies for an integer column and a double.
-  std::string format_integer_range(const Expression& comparison, const Scope& scope);
+  // Returns conditions, each preceded by AND, that the equality of an integer column and a double implies.
+  std::string format_integer_range(const Expression& left, const Expression& right);
+  // Like Coercer::unify_operands, but an integer column keeps its indexes against doubles. Returns true if
+  // the operands after the first have become JSON arrays, whose elements the column must be compared with.
+  bool unify_with_integer_column(const Expression& comparison, std::span<Expression* const> operands,
+                                 const Scope& scope);
+  // Turns a list of such `arrays` into a query of their elements.
+  void select_listed_integers(std::span<Expression* const> arrays);
 
   // local_time_range.cc
   // Returns conditions, each preceded by AND, that `comparison` implies and an index can serve.
@@ -214,14 +225,17 @@ class Resolver {
   ResolvedColumns resolve_data_statement(const Scope& outer);
   ResolvedColumns resolve_write(Write& write, const Scope& outer);
   ResolvedColumns resolve_returning(Write& write, const Scope& scope);
+  bool is_insert_outdated(const Query& source, std::span<Expression* const> fields,
+                          size_t target_count) const;
   void write_column_list(const Write& write, std::span<const TableColumn> targets);
   std::vector<TableColumn> get_target_columns(const Table& table, const std::vector<std::string>& names);
   void assign_column(Expression& value, const DeclaredType& target);
   void resolve_assignments(std::vector<Assignment>& assignments, const Table& table, const Scope& scope);
   void resolve_row(std::span<Expression> row, const Scope& scope);
   void assign_row(std::span<Expression> row, std::span<const TableColumn> targets);
-  void assign_query(Query& query, std::span<const TableColumn> targets, const Scope& scope,
-                    RowCount row_count);
+  // Returns the query's fields.
+  std::vector<Expression*> assign_query(Query& query, std::span<const TableColumn> targets,
+                                        const Scope& scope, RowCount row_count);
 
   // definition_resolver.cc
   TableReference parse_new_name();

@@ -23,6 +23,7 @@ struct ResolvedColumn {
   std::string substitute;  // The translation of each reference, if SQLite does not know the column by `name`.
   const ResolvedColumn* origin = nullptr;  // Of a column of USING: the input column that it always equals.
   bool is_beside_effect = false;  // Another column of its subquery or view has an effect for each row.
+  Folding folding = Folding::kNone;
 
   size_t get_identity() const {
     return origin != nullptr ? origin->get_identity() : reinterpret_cast<size_t>(this);
@@ -51,7 +52,7 @@ struct OutputColumn {
   Expression* expression;
   ResultItem* item = nullptr;  // Null in VALUES.
   Expansion expansion;
-  bool is_substituted = false;  // A column of * that has a ResolvedColumn::substitute.
+  bool is_substituted = false;  // A column of * that must be spelled out.
   bool has_effect = false;
 };
 

@@ -47,12 +47,28 @@ void check_actions(const TokenCursor& cursor, const TableDefinition& table, cons
 }
 
 // SQLite applies the clause to the table's latest foreign key, wherever it stands.
-void check_deferrable_clauses(const TokenCursor& cursor, const TableDefinition& table) {
+void check_deferrable_clauses(const TokenCursor& cursor, Rewriter& rewriter, const TableDefinition& table) {
   for (uint32_t index = 1; index < cursor.get_token_count(); ++index) {
-    if (!cursor.get_token(index).is("DEFERRABLE") || cursor.get_token(index - 1).is("NOT")) continue;
-    const auto precedes_clause = [&](const Constraint& key) { return key.references_range.end == index; };
-    if (std::ranges::none_of(table.constraints, precedes_clause))
+    if (!cursor.get_token(index).is("DEFERRABLE")) continue;
+    const uint32_t begin = cursor.get_token(index - 1).is("NOT") ? index - 1 : index;
+    const auto precedes_clause = [&](const Constraint& key) { return key.references_range.end == begin; };
+    if (std::ranges::any_of(table.constraints, precedes_clause)) continue;
+    if (begin == index)
       cursor.throw_error(index, sqlstate::kSyntaxError, "DEFERRABLE must directly follow a foreign key");
+    rewriter.erase_range({begin, index + (cursor.get_token(index + 1).is("INITIALLY") ? 3 : 1)});
+  }
+}
+
+void check_key_types(const TableDefinition& table, const Constraint& key) {
+  if (key.kind != ConstraintKind::kPrimaryKey && key.kind != ConstraintKind::kUnique) return;
+  for (const std::string& name : key.columns) {
+    const ColumnDefinition* column = find_by_name(table.columns, name);
+    if (column == nullptr || column->type.type != Type::kJson) continue;
+    throw SqlException(Error{
+        .sqlstate = sqlstate::kUndefinedObject,
+        .message = fmt::format("column {} cannot be in a key, because type json has no comparison operator",
+                               quote_for_message(name)),
+        .hint = "Declare it as JSONB."});
   }
 }
 
@@ -66,14 +82,17 @@ bool reads_column(const Expression& expression, const TokenCursor& cursor, std::
 
 }  // namespace
 
-void check_table_syntax(const TokenCursor& cursor, const TableDefinition& table) {
+void check_table_syntax(const TokenCursor& cursor, Rewriter& rewriter, const TableDefinition& table) {
   for (const ColumnDefinition& column : table.columns) {
     if (const uint32_t name_index = column.type_range.begin - 1; cursor.get_token(name_index).is("LIKE"))
       cursor.throw_unsupported(name_index, "LIKE in a table's definition", "List the columns.");
     check_single_type(cursor, column.type_range);
   }
-  for (const Constraint& constraint : table.constraints) check_actions(cursor, table, constraint);
-  check_deferrable_clauses(cursor, table);
+  for (const Constraint& constraint : table.constraints) {
+    check_actions(cursor, table, constraint);
+    check_key_types(table, constraint);
+  }
+  check_deferrable_clauses(cursor, rewriter, table);
 }
 
 void check_column_drop(Schema& schema, const std::string& table_name, const std::string& column_name) {

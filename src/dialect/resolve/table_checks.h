@@ -7,8 +7,9 @@
 
 namespace quorate::sql {
 
-// `table` is parsed from the CREATE TABLE or ADD COLUMN statement in `cursor`.
-void check_table_syntax(const TokenCursor& cursor, const TableDefinition& table);
+// `table` is parsed from the CREATE TABLE or ADD COLUMN statement in `cursor`. Erases each NOT DEFERRABLE
+// that belongs to no foreign key.
+void check_table_syntax(const TokenCursor& cursor, Rewriter& rewriter, const TableDefinition& table);
 
 // SQLite drops each CHECK that is written beside a dropped column, even if it is about other columns.
 void check_column_drop(Schema& schema, const std::string& table_name, const std::string& column_name);

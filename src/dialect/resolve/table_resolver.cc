@@ -118,7 +118,9 @@ void Resolver::translate_create_table_as(const std::string& table_name) {
                           fmt::format("column {} specified more than once", quote_for_message(column.name)));
     }
     if (column.type.modifier == kUndecidedModifier) {
-      cursor_.throw_unsupported(query_begin, "CREATE TABLE AS of a CASE with a constant condition", kHint);
+      cursor_.throw_unsupported(
+          query_begin,
+          "CREATE TABLE AS of a CASE or COALESCE whose precision or length depends on a constant", kHint);
     }
     const DeclaredType type = choose_column_type(column.type);
     if (type.type == Type::kChar && type.length != column.type.modifier.length)
@@ -175,7 +177,7 @@ void Resolver::translate_columns(TableDefinition& table, Source source) {
                               .type = {column.type, !column.type.is_exact},
                               .is_generated = column.generated_value.has_value()});
   }
-  if (has_current_rules()) check_table_syntax(cursor_, table);
+  if (has_current_rules()) check_table_syntax(cursor_, rewriter_, table);
   const Scope scope{.sources = {std::move(source)}};
   for (ColumnDefinition& column : table.columns) {
     translate_column_type(scope.sources.front().name, column, is_in_primary_key(table, column));

@@ -79,16 +79,7 @@ std::optional<DeclaredType> find_identical_type(Values values) {
   return type;
 }
 
-// PostgreSQL creates a table from the planned query, whose COALESCE has lost the arguments that cannot be
-// its result.
-TypeModifier find_common_modifier(Values all_values, bool is_coalesce) {
-  const Type type = choose_common_type(all_values).type.type;
-  std::vector<const Expression*> values;
-  for (const Expression* value : all_values) {
-    if (is_coalesce && is_null_constant(value)) continue;
-    values.push_back(value);
-    if (is_coalesce && value->constant) break;
-  }
+TypeModifier find_common_modifier(Values values, Type type) {
   if (values.empty()) return {};
   const auto is_undecided = [](const Expression* value) {
     return value->type.modifier == kUndecidedModifier;
@@ -98,6 +89,30 @@ TypeModifier find_common_modifier(Values all_values, bool is_coalesce) {
     return value->get_type() == type && value->type.modifier == values.front()->type.modifier;
   };
   return std::ranges::all_of(values, matches_first) ? values.front()->type.modifier : TypeModifier();
+}
+
+// PostgreSQL creates a table from the planned query, whose COALESCE has lost the arguments that cannot be
+// its result.
+TypeModifier find_coalesce_modifier(Values arguments, Type type) {
+  std::vector<Expression*> values;
+  for (Expression* argument : arguments) {
+    if (is_null_constant(argument)) continue;
+    values.push_back(argument);
+    if (argument->constant) break;
+  }
+  const TypeModifier modifier = find_common_modifier(values, type);
+  if (modifier != TypeModifier()) return modifier;
+  // Looks for a modifier that the arguments would have in common after further folding.
+  std::optional<TypeModifier> remaining_modifier;
+  for (const Expression* value : values) {
+    const TypeModifier next = value->get_type() == type ? value->type.modifier : TypeModifier();
+    const bool is_common = next != TypeModifier() && remaining_modifier.value_or(next) == next;
+    if (is_common && value->folding != Folding::kNone) return kUndecidedModifier;
+    if (value->folding == Folding::kAnyValue) continue;
+    if (!is_common) return {};
+    remaining_modifier = next;
+  }
+  return remaining_modifier ? kUndecidedModifier : TypeModifier();
 }
 
 // The scale with which the stored forms of all NUMERIC values but NULLs are shown, if there is one.
@@ -122,6 +137,12 @@ DeclaredType choose_declared_type(Type signature_type, Values values) {
   return is_narrow ? DeclaredType{kInt4} : kIntegerType;
 }
 
+bool may_be_inexact_integer(const Expression* operand) {
+  if (!operand->constant) return operand->parameter_number == 0;
+  const auto* real = std::get_if<double>(&*operand->constant);
+  return real != nullptr && is_inexact_integer(*real);
+}
+
 // A flexible value still takes the `type` of the typed ones, if it can.
 void Coercer::expose_all(Values values, const DeclaredType& type) {
   for (Expression* value : values) {
@@ -132,7 +153,9 @@ void Coercer::expose_all(Values values, const DeclaredType& type) {
 
 ValueType Coercer::unify_values(Values values, std::string_view construct) {
   if (values.size() == 1 && !values.front()->is_flexible) return values.front()->type;
-  const TypeModifier modifier = find_common_modifier(values, construct == "COALESCE");
+  const Type type = choose_common_type(values).type.type;
+  const TypeModifier modifier =
+      construct == "COALESCE" ? find_coalesce_modifier(values, type) : find_common_modifier(values, type);
   ValueType result = convert_to_common_type(values, construct);
   result.modifier = modifier;
   // The rows of VALUES are unified again with the other operands of a set operation.
@@ -243,12 +266,7 @@ void Coercer::convert_float_operands(Values operands, const DeclaredType& type) 
     (is_column && operand->get_type() == kInt8 ? columns : others).push_back(operand);
   }
   if (columns.empty()) return;
-  const auto needs_rounding = [](const Expression* operand) {
-    if (!operand->constant) return operand->parameter_number == 0;
-    const auto* real = std::get_if<double>(&*operand->constant);
-    return real != nullptr && is_inexact_integer(*real);
-  };
-  if (std::ranges::any_of(others, needs_rounding)) {
+  if (std::ranges::any_of(others, may_be_inexact_integer)) {
     for (Expression* column : columns) convert_to(*column, type, CastContext::kImplicit);
     return;
   }

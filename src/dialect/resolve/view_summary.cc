@@ -30,6 +30,7 @@ std::string format_view_summary(const ViewSummary& summary) {
                     declared.length, declared.scale, declared.resolves_as_int4, is_stored_form,
                     static_cast<int>(typing), is_inexact, is_not_null, modifier.length, modifier.scale,
                     column.expansion.node_count, column.expansion.depth);
+    if (column.folding != Folding::kNone) text += fmt::format(" = {}", static_cast<int>(column.folding));
   }
   return text + " */";
 }
@@ -48,6 +49,10 @@ std::optional<ViewSummary> parse_view_summary(std::string_view view_sql) {
   ViewSummary summary;
   if (!(input >> summary.expansion.node_count >> summary.expansion.depth)) return std::nullopt;
   for (char separator = 0; input >> separator;) {
+    if (int folding_number = 0; separator == '=' && !summary.columns.empty() && input >> folding_number) {
+      summary.columns.back().folding = static_cast<Folding>(folding_number);
+      continue;
+    }
     ResolvedColumn& column = summary.columns.emplace_back();
     auto& [declared, is_stored_form, typing, is_inexact, is_not_null, modifier] = column.type;
     uint32_t oid = 0;

@@ -8,7 +8,7 @@ namespace quorate::sql {
 
 struct ViewSummary {
   Expansion expansion;
-  ResolvedColumns columns;  // Only their types and expansions are recorded.
+  ResolvedColumns columns;  // Only their types, expansions and foldings are recorded.
 };
 
 std::string format_view_summary(const ViewSummary& summary);

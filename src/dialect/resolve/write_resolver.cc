@@ -53,6 +53,10 @@ std::span<Expression> get_assigned_values(Assignment& assignment) {
   return value.kind == ExpressionKind::kRow ? std::span(value.operands) : std::span(&value, 1);
 }
 
+bool is_star(const ResultItem& item) {
+  return !item.expression;
+}
+
 }  // namespace
 
 ResolvedColumns Resolver::translate_data_statement() {
@@ -94,7 +98,10 @@ ResolvedColumns Resolver::resolve_write(Write& write, const Scope& outer) {
       }
     } else {
       if (!write.overrides_identity) check_identity_values(targets, {});
-      assign_query(*write.source, targets, statement_scope, RowCount::kAny);
+      const std::vector<Expression*> fields =
+          assign_query(*write.source, targets, statement_scope, RowCount::kAny);
+      context_.has_outdated_insert |=
+          is_stored_ && write.columns.empty() && is_insert_outdated(*write.source, fields, targets.size());
       // SQLite needs a WHERE between a FROM and ON CONFLICT.
       if (write.has_upsert) rewriter_.wrap_range(write.source->range, "SELECT * FROM (", ") WHERE 1");
     }
@@ -132,9 +139,19 @@ ResolvedColumns Resolver::resolve_returning(Write& write, const Scope& scope) {
   return columns;
 }
 
+// See Translation::has_outdated_insert. A * may be too short or too long between two ADD COLUMN statements.
+bool Resolver::is_insert_outdated(const Query& source, std::span<Expression* const> fields,
+                                  size_t target_count) const {
+  const std::vector<ResultItem>& items = source.blocks.front().items;
+  const auto star = std::ranges::find_if(items, is_star);
+  if (fields.size() != target_count) return star == items.end();
+  return star != items.end() &&
+         std::ranges::any_of(fields.subspan(star - items.begin()),
+                             [&](const Expression* field) { return rewriter_.is_wrapped(field->range); });
+}
+
 // Keeps a trigger's INSERT valid when its table gets another column. One that selects * follows its source.
 void Resolver::write_column_list(const Write& write, std::span<const TableColumn> targets) {
-  const auto is_star = [](const ResultItem& item) { return !item.expression; };
   if (std::ranges::any_of(write.source->blocks.front().items, is_star)) return;
   std::vector<std::string> names;
   std::ranges::transform(targets, std::back_inserter(names), &TableColumn::name);
@@ -237,18 +254,19 @@ void Resolver::assign_row(std::span<Expression> row, std::span<const TableColumn
 }
 
 // The conversions go around the query, so that its DISTINCT, GROUP BY and ORDER BY see the original values.
-void Resolver::assign_query(Query& query, std::span<const TableColumn> targets, const Scope& scope,
-                            RowCount row_count) {
+std::vector<Expression*> Resolver::assign_query(Query& query, std::span<const TableColumn> targets,
+                                                const Scope& scope, RowCount row_count) {
   std::vector<DeclaredType> types(targets.size());
   std::ranges::transform(targets, types.begin(), &TableColumn::type);
-  const std::vector<Expression*> fields = resolve_subquery_fields(query, scope, std::move(types));
-  if (fields.size() != targets.size()) return;  // SQLite reports it.
+  std::vector<Expression*> fields = resolve_subquery_fields(query, scope, std::move(types));
+  if (fields.size() != targets.size()) return fields;  // SQLite reports it.
   for (size_t index = 0; index < fields.size(); ++index) {
     coercer_.assign_to(*fields[index], targets[index].type);
     if (auto [prefix, suffix] = format_null_key_check(targets[index]); !is_stored_ && !prefix.empty())
       rewriter_.wrap_range(fields[index]->range, std::move(prefix), std::move(suffix));
   }
   select_subquery_fields(query, fields, row_count);
+  return fields;
 }
 
 std::optional<std::vector<Operand>> Resolver::translate_call(const std::string& procedure_name) {

@@ -131,6 +131,8 @@ std::optional<std::vector<Value>> convert_literals(std::vector<Value> literals,
     for (size_t index = 0; index < literals.size(); ++index) {
       // Beside an untyped value, an untyped parameter may be read as a number, and a string may not.
       if (translation.parameter_types[index] == Type::kUnknown) return std::nullopt;
+      if (const auto* text = std::get_if<std::string>(&literals[index]))
+        check_array_input(*text, translation.parameter_types[index]);
       convert_parameter_value(literals[index], translation.parameter_types[index]);
     }
     for (const auto& [number, target] : translation.parameter_assignments) {

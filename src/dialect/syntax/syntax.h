@@ -40,6 +40,9 @@ enum class ExpressionKind : uint8_t {
   kExists,
 };
 
+// The constant to which PostgreSQL's planner may reduce an expression.
+enum class Folding : uint8_t { kNone, kNotNull, kAnyValue };
+
 struct Expression {
   ExpressionKind kind = ExpressionKind::kLiteral;
   bool needs_parentheses = false;  // SQLite's precedence could bind its operands differently.
@@ -59,6 +62,7 @@ struct Expression {
   bool is_flexible = false;
   bool is_collated = false;    // Coercer::make_comparable has given it a collation.
   bool reads_own_row = false;  // Of a compared operand: it refers to a column of its own query block.
+  Folding folding = Folding::kNone;
   uint32_t parameter_number = 0;
   std::optional<Value> constant;
   // Equal for expressions of one query block that compute the same value. Set for a column reference; see

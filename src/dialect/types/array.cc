@@ -72,6 +72,15 @@ std::optional<std::vector<Value>> parse_array_literal(std::string_view text) {
 
 }  // namespace
 
+bool resembles_stored_array(std::string_view text) {
+  return strip_leading_whitespace(text).starts_with('[');
+}
+
+void check_array_input(std::string_view text, Type type) {
+  if (resembles_stored_array(text) && get_element_type(type) != Type::kUnknown)
+    throw_invalid_input(text, type);
+}
+
 void check_array_size(size_t element_count) {
   if (element_count > limits::kMaxArrayElements) {
     throw SqlException(sqlstate::kProgramLimitExceeded,
@@ -82,7 +91,7 @@ void check_array_size(size_t element_count) {
 std::vector<Value> parse_array(std::string_view text, Type element_type) {
   text = strip_whitespace(text);
   std::optional<std::vector<Value>> elements =
-      text.starts_with('[') ? parse_stored_array(text) : parse_array_literal(text);
+      resembles_stored_array(text) ? parse_stored_array(text) : parse_array_literal(text);
   if (!elements) throw_invalid_input(text, get_array_type(element_type));
   check_array_size(elements->size());
   const DeclaredType type{.type = element_type, .is_exact = element_type == Type::kNumeric};

@@ -223,6 +223,7 @@ void convert_elements(Value& value, Type source, const DeclaredType& target, Tim
                       decltype(assign_value) convert) {
   if (std::holds_alternative<Null>(value)) return;
   if (get_element_type(source) == Type::kUnknown) {
+    if (is_text_type(source)) check_array_input(get_text(value, target.type), target.type);
     prepare_source(value, source, target, zone);
     convert_value(value, target);
     source = target.type;

@@ -1,6 +1,7 @@
 #include "pgwire/protocol/bind_message.h"
 
 #include "dialect/memory_size.h"
+#include "dialect/syntax/table_names.h"
 #include "dialect/types/conversion.h"
 #include "dialect/types/wire_format.h"
 #include "pgwire/errors.h"
@@ -33,6 +34,7 @@ sql::Value read_parameter(MessageReader& reader, sql::Type type, bool is_binary)
   if (is_binary) return sql::decode_binary_parameter(bytes, type);
   // The executor converts text, because `type` may come from an outdated schema.
   sql::check_utf8(bytes);
+  sql::check_array_input(bytes, type);
   return std::string(bytes);
 }
 
@@ -62,7 +64,14 @@ bool needs_description(MessageReader reader, const PreparedStatement& statement)
     const int32_t size = reader.read_int32();
     if (size == -1) continue;
     if (formats.is_binary(index) && types[index] == sql::Type::kUnknown) return true;
-    reader.read_bytes(static_cast<uint32_t>(size));
+    const std::string_view bytes = reader.read_bytes(static_cast<uint32_t>(size));
+    // The executor could not tell this text from a binary array.
+    if (types[index] == sql::Type::kUnknown && sql::resembles_stored_array(bytes) &&
+        sql::has_token(statement.text, [](const sql::Token& token, const sql::Token&) {
+          return token.is_any({"ANY", "SOME", "ALL", "["});
+        })) {
+      return true;
+    }
   }
   return read_formats(reader).binary_flags.size() > 1;
 }

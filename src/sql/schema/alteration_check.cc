@@ -5,6 +5,7 @@
 #include "base/sqlstate.h"
 #include "dialect/resolve/scope.h"
 #include "dialect/syntax/token_cursor.h"
+#include "dialect/translator.h"
 #include "sql/schema/definition_checks.h"
 
 namespace quorate::sql {
@@ -18,6 +19,15 @@ std::optional<std::vector<ColumnAccess>> find_column_accesses(TransactionContext
   } catch (const SqlException& exception) {
     if (!std::string_view(exception.get_error().sqlstate).starts_with("42")) throw;
     return std::nullopt;
+  }
+}
+
+bool has_outdated_insert(Schema& schema, const SchemaObject& trigger) {
+  try {
+    return translate_statement(trigger.sql, parse_statement(trigger.sql), schema, {}, Typing::kLoose)
+        .has_outdated_insert;
+  } catch (const SqlException&) {
+    return false;  // As when a table that it names has been dropped.
   }
 }
 
@@ -35,12 +45,19 @@ AlterationCheck::AlterationCheck(TransactionContext& context, SchemaObject table
   const Token& action = cursor.read_token();
   const bool renames_table = cursor.accept_token("TO");
   cursor.accept_token("COLUMN");
+  const bool was_quoted = cursor.peek_token().kind != TokenKind::kWord;
   const std::string name = read_name();
   if (renames_table) {
     new_table_name_ = name;
   } else if (cursor.accept_token("TO")) {
     old_column_name_ = name;
+    const bool is_quoted = cursor.peek_token().kind != TokenKind::kWord;
     new_column_name_ = read_name();
+    if ((is_quoted ? new_column_name_ : to_lower(new_column_name_)) == (was_quoted ? name : to_lower(name)) &&
+        find_by_name(context.schema.find_table(table_.name)->columns, name) != nullptr) {
+      throw SqlException(sqlstate::kDuplicateColumn,
+                         fmt::format(R"(column "{}" of relation "{}" already exists)", name, table_.name));
+    }
   } else if (action.is("ADD")) {
     new_column_name_ = name;
   }
@@ -49,7 +66,12 @@ AlterationCheck::AlterationCheck(TransactionContext& context, SchemaObject table
                                      : renames_table   ? name
                                                        : new_column_name_;
   for (SchemaObject& object : context.schema.list_objects()) {
-    if (!mentions_name(object, critical_name)) continue;
+    if (action.is("ADD") && object.type == "trigger" && contains_character(object.sql, '*') &&
+        mentions_name(object, table_.name) && !has_outdated_insert(context.schema, object)) {
+      triggers_.push_back(object);
+    }
+    if (!mentions_name(object, critical_name) && !(renames_table && mentions_name(object, table_.name)))
+      continue;
     if (auto accesses = find_column_accesses(context, object))
       dependents_.push_back({std::move(object), std::move(*accesses)});
   }
@@ -97,21 +119,27 @@ std::optional<std::vector<ColumnAccess>> AlterationCheck::list_later_accesses(
 
 void AlterationCheck::check_result() const {
   if (new_column_name_.empty() && new_table_name_ == table_.name) return;
+  for (const SchemaObject& trigger : triggers_) {
+    if (has_outdated_insert(context_.schema, trigger)) throw_changed_meaning(trigger);
+  }
   const auto is_same = [](const ColumnAccess& left, const ColumnAccess& right) {
     return equals_ignoring_case(left.table, right.table) && equals_ignoring_case(left.column, right.column);
   };
   for (const Dependent& dependent : dependents_) {
     const std::optional<std::vector<ColumnAccess>> accesses = list_later_accesses(dependent);
-    if (accesses && std::ranges::equal(*accesses, dependent.accesses, is_same)) continue;
-    const SchemaObject& object = dependent.object;
-    throw SqlException(Error{
-        .sqlstate = kDependentObjectsStillExist,
-        .message = fmt::format(R"(the name "{}" would change the meaning of {} "{}")",
-                               new_column_name_.empty() ? new_table_name_ : new_column_name_, object.type,
-                               object.name),
-        .hint =
-            fmt::format(R"(Drop {} "{}" first, and create it again afterwards.)", object.type, object.name)});
+    if (!accesses || !std::ranges::equal(*accesses, dependent.accesses, is_same))
+      throw_changed_meaning(dependent.object);
   }
+}
+
+void AlterationCheck::throw_changed_meaning(const SchemaObject& object) const {
+  throw SqlException(Error{
+      .sqlstate = kDependentObjectsStillExist,
+      .message = fmt::format(R"(the name "{}" would change the meaning of {} "{}")",
+                             new_column_name_.empty() ? new_table_name_ : new_column_name_, object.type,
+                             object.name),
+      .hint =
+          fmt::format(R"(Drop {} "{}" first, and create it again afterwards.)", object.type, object.name)});
 }
 
 }  // namespace quorate::sql

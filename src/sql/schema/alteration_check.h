@@ -22,6 +22,7 @@ class AlterationCheck {
   };
 
   void check_dropped_column(const std::string& column) const;
+  [[noreturn]] void throw_changed_meaning(const SchemaObject& object) const;
   // The accesses of `dependent` under their earlier names, or nothing if it no longer compiles.
   std::optional<std::vector<ColumnAccess>> list_later_accesses(const Dependent& dependent) const;
 
@@ -31,6 +32,7 @@ class AlterationCheck {
   std::string old_column_name_;  // Empty unless a column is renamed.
   std::string new_column_name_;  // Empty unless one is renamed or added.
   std::vector<Dependent> dependents_;
+  std::vector<SchemaObject> triggers_;  // Those in which an added column may extend a *.
 };
 
 }  // namespace quorate::sql

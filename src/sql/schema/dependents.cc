@@ -1,5 +1,6 @@
 #include "sql/schema/dependents.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/ranges.h>
 
 #include "dialect/syntax/table_names.h"
@@ -50,10 +51,20 @@ bool mentions_name(const SchemaObject& object, std::string_view name) {
 }
 
 std::vector<ColumnAccess> list_column_accesses(TransactionContext& context, const SchemaObject& object) {
+  // EXPLAIN reports unused WITH queries and parenthesized joins exactly: see patches/sqlite.
   if (object.type == "view")
-    return context.connection.list_nested_accesses("SELECT * FROM " + quote_identifier(object.name));
-  return context.connection.list_nested_accesses(
-      format_firing_statement(object, *context.schema.find_table(object.table_name)));
+    return context.connection.list_nested_accesses("EXPLAIN SELECT * FROM " + quote_identifier(object.name));
+  const std::string statement =
+      format_firing_statement(object, *context.schema.find_table(object.table_name));
+  // SQLite would report the columns that its foreign key checks read as the trigger's.
+  sqlite3* handle = context.connection.get_handle();
+  int enforces_foreign_keys = 0;
+  sqlite3_db_config(handle, SQLITE_DBCONFIG_ENABLE_FKEY, -1, &enforces_foreign_keys);
+  sqlite3_db_config(handle, SQLITE_DBCONFIG_ENABLE_FKEY, 0, nullptr);
+  const absl::Cleanup restore = [&] {
+    sqlite3_db_config(handle, SQLITE_DBCONFIG_ENABLE_FKEY, enforces_foreign_keys, nullptr);
+  };
+  return context.connection.list_nested_accesses("EXPLAIN " + statement);
 }
 
 TriggerTargets find_trigger_targets(const SchemaObject& object, std::string_view table) {

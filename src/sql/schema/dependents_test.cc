@@ -123,6 +123,83 @@ TEST_F(DependentsTest, RecreatedTableKeepsTheDefaultsAndPositionsThatATriggerUse
                   {"CREATE TABLE audit (a TEXT, b TEXT)", "CREATE TABLE"}});
 }
 
+TEST_F(DependentsTest, ParenthesizedJoinSurvivesRenames) {
+  store_definition(
+      "CREATE VIEW notes AS SELECT name, cards.user_id, u.id FROM events "
+      "RIGHT JOIN (users u JOIN cards ON user_id = u.id) ON events.id = u.id");
+  create_trigger(
+      "UPDATE events SET id = -user_id FROM users, cards WHERE user_id = users.id AND name = 'bob'");
+  database_.run_all({"ALTER TABLE users RENAME name TO login", "ALTER TABLE cards RENAME user_id TO owner",
+                     "ALTER TABLE cards RENAME TO badges", "ALTER TABLE users RENAME TO people",
+                     "ALTER TABLE badges DROP note", "INSERT INTO events (id) VALUES (1)"});
+  expect_results({{"SELECT * FROM notes", "ann|1|1;bob|2|2"},
+                  {"SELECT id FROM events", "-2"},
+                  {"ALTER TABLE people DROP login", "2BP01"}});
+}
+
+TEST_F(DependentsTest, StarInATriggerTakesOnlyColumnsThatNeedNoConversion) {
+  database_.run_all({"CREATE TABLE history (id INT, paid_at TIMESTAMPTZ)"});
+  create_trigger("INSERT INTO history SELECT * FROM events WHERE id = new.id + 0 AND true");
+  expect_results({{"ALTER TABLE events ADD is_paid BOOLEAN", "ALTER TABLE"},
+                  {"ALTER TABLE history ADD is_paid TEXT", "2BP01"},
+                  {"ALTER TABLE history ADD is_paid BOOLEAN", "ALTER TABLE"},
+                  {"INSERT INTO events VALUES (1, NULL, true)", "INSERT 0 1"},
+                  {"SELECT id FROM history WHERE is_paid", "1"},
+                  {"CREATE TABLE texts (id TEXT, paid_at TEXT, is_paid TEXT)", "CREATE TABLE"}});
+  create_trigger("INSERT INTO texts SELECT * FROM events");
+  expect_results({{"ALTER TABLE texts ADD note TEXT", "2BP01"}});
+}
+
+TEST_F(DependentsTest, AddedColumnCapturesNoNameThroughAStar) {
+  create_trigger(
+      "INSERT INTO cards (note) SELECT name FROM (SELECT e.*, name FROM events e JOIN users u ON u.id = "
+      "e.id) q "
+      "UNION ALL SELECT name FROM (SELECT * FROM events, (SELECT 'x' AS name) n) q");
+  database_.run_all(
+      {"ALTER TABLE events ADD name TEXT DEFAULT 'event'", "INSERT INTO events (id) VALUES (1)"});
+  expect_results({{"SELECT note FROM cards WHERE user_id IS NULL", "ann;x"}});
+}
+
+TEST_F(DependentsTest, RecreatedTableKeepsNotNullOnASortKey) {
+  database_.run_all({"CREATE TABLE bills (due DATE NOT NULL, amount INT NOT NULL)"});
+  create_trigger("SELECT due FROM bills ORDER BY due LIMIT 1");
+  expect_results({{"DROP TABLE bills", "DROP TABLE"},
+                  {"CREATE TABLE bills (due DATE, amount INT)", "2BP01"},
+                  {"CREATE TABLE bills (due DATE NOT NULL, amount INT)", "CREATE TABLE"}});
+}
+
+TEST_F(DependentsTest, DropRunsNoActionOfASelfReference) {
+  for (const std::string action : {"CASCADE", "SET NULL", "RESTRICT"}) {
+    database_.run_all(
+        {"CREATE TABLE tree (id INT PRIMARY KEY, parent INT REFERENCES tree ON DELETE " + action + ")",
+         "INSERT INTO tree VALUES (1, NULL), (2, 1), (3, 3)",
+         "CREATE TRIGGER on_update AFTER UPDATE ON tree BEGIN DELETE FROM users; END"});
+    if (action == "SET NULL") expect_results({{"TRUNCATE tree", "0A000"}});
+    database_.run_all(
+        {"CREATE TRIGGER on_delete AFTER DELETE ON tree BEGIN DELETE FROM users; END", "DROP TABLE tree"});
+    EXPECT_EQ(database_.run("SELECT count(*) FROM users"), "2") << action;
+  }
+}
+
+TEST_F(DependentsTest, ForeignKeyCheckIsNoDependency) {
+  database_.run_all(
+      {"CREATE TABLE audit (id INT)", "CREATE TABLE fees (id INT, card INT REFERENCES cards (user_id))"});
+  create_trigger("INSERT INTO audit (id) VALUES (1); INSERT INTO cards (user_id) SELECT id FROM fees");
+  expect_results({{"ALTER TABLE audit ADD user_id INT REFERENCES cards (user_id)", "ALTER TABLE"},
+                  {"ALTER TABLE fees DROP card", "ALTER TABLE"},
+                  {"INSERT INTO audit VALUES (1, 9)", "23503"}});
+}
+
+TEST_F(DependentsTest, RebuiltTableTakesTheNameThatATriggerUses) {
+  create_trigger("INSERT INTO cards (user_id) VALUES (new.id)");
+  database_.run_all(
+      {"CREATE TABLE rebuilt (user_id INT)", "CREATE TABLE texts (user_id TEXT)", "DROP TABLE cards"});
+  expect_results({{"ALTER TABLE texts RENAME TO cards", "2BP01"},
+                  {"ALTER TABLE rebuilt RENAME TO cards", "ALTER TABLE"},
+                  {"INSERT INTO events (id) VALUES (3)", "INSERT 0 1"},
+                  {"SELECT * FROM cards", "3"}});
+}
+
 TEST_F(DependentsTest, EnqueuedProcedureKeepsItsParameterTypes) {
   const auto define = [](const char* type) {
     return fmt::format("CREATE OR REPLACE PROCEDURE note(value {}) AS $$ SELECT 1 $$", type);

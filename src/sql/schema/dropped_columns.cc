@@ -19,6 +19,7 @@ constexpr std::string_view kUnknownColumns = "*";
 // Prefixes of a recorded name. Names are in lower case, so none has one of its own.
 constexpr std::string_view kDefaultPrefix = "DEFAULT ";
 constexpr std::string_view kPositionPrefix = "POSITION ";
+constexpr std::string_view kNullabilityPrefix = "NULLABILITY ";
 constexpr std::string_view kProcedurePrefix = "PROCEDURE ";
 
 using ColumnTypes = std::map<std::string, std::string>;  // Type names by lower-case column name.
@@ -39,13 +40,15 @@ ColumnTypes get_column_types(Schema& schema, const std::string& relation) {
   return types;
 }
 
-// The default and the position of each column of `relation`, under names with their prefixes.
+// The default, the position and the nullability of each column of `relation`, under names with their
+// prefixes.
 ColumnTypes get_column_properties(Schema& schema, const std::string& relation) {
   ColumnTypes properties;
   int position = 0;
   for (const TableColumn& column : schema.find_table(relation)->columns) {
-    if (column.is_generated) continue;
     const std::string name = to_lower(column.name);
+    properties[std::string(kNullabilityPrefix) + name] = column.is_not_null ? "NOT NULL" : "";
+    if (column.is_generated) continue;
     properties[std::string(kDefaultPrefix) + name] = column.default_expression;
     properties[std::string(kPositionPrefix) + name] = std::to_string(++position);
   }
@@ -60,13 +63,22 @@ bool may_contain_default(const SchemaObject& trigger, const std::string& text) {
   });
 }
 
+// A translation omits NULLS LAST for a NOT NULL column.
+bool may_assume_not_null(const SchemaObject& trigger, std::string_view column) {
+  return (mentions_name(trigger, column) || contains_character(trigger.sql, '*')) &&
+         has_token(trigger.sql,
+                   [](const Token& token, const Token& next) { return token.is("ORDER") && next.is("BY"); });
+}
+
 // What `dependent` relies on, other than types.
 ColumnTypes list_used_properties(Schema& schema, const std::string& relation, const SchemaObject& dependent) {
   const TriggerTargets targets = find_trigger_targets(dependent, relation);
-  if (!targets.is_written) return {};
   ColumnTypes properties = get_column_properties(schema, relation);
   std::erase_if(properties, [&](const auto& property) {
     std::string_view name = property.first;
+    if (consume_prefix(name, kNullabilityPrefix))
+      return property.second.empty() || !may_assume_not_null(dependent, name);
+    if (!targets.is_written) return true;
     if (!consume_prefix(name, kDefaultPrefix)) return !targets.has_positional_insert;
     return !(targets.has_positional_insert || mentions_name(dependent, name)) ||
            !may_contain_default(dependent, property.second);
@@ -111,6 +123,9 @@ std::string make_procedure_key(const ProcedureDetails& procedure) {
 
 std::string describe_change(const std::string& relation, std::string_view name, const std::string& old_value,
                             const std::string& new_value) {
+  if (consume_prefix(name, kNullabilityPrefix))
+    return fmt::format("column {} of {} must stay NOT NULL", quote_identifier(name),
+                       quote_identifier(relation));
   const bool is_default = consume_prefix(name, kDefaultPrefix);
   const bool is_position = consume_prefix(name, kPositionPrefix);
   return fmt::format("column {} of {} cannot change {}", quote_identifier(name), quote_identifier(relation),

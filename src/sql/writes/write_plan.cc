@@ -246,6 +246,14 @@ void check_truncate(SchemaCache& schema, const std::string& table) {
     throw SqlException(sqlstate::kWrongObjectType, fmt::format("\"{}\" is not a table", table));
   if (traits.has_delete_trigger)
     throw_unsupported("TRUNCATE of a table with a DELETE trigger", "Use DELETE, which runs the trigger.");
+  const auto updates_own_rows = [&](const ForeignKey& key) {
+    return key.has_delete_action && !key.cascades_delete && equals_ignoring_case(key.parent, table);
+  };
+  if (traits.has_trigger && std::ranges::any_of(traits.foreign_keys, updates_own_rows) &&
+      !schema.is_from_earlier_release()) {
+    throw_unsupported("TRUNCATE of a table that has a trigger and refers to itself with ON DELETE SET",
+                      "Use DELETE, which runs the action and its triggers.");
+  }
   if (const std::vector<std::string> children = schema.list_referring_tables(table); !children.empty()) {
     throw SqlException(Error{.sqlstate = sqlstate::kFeatureNotSupported,
                              .message = "cannot truncate a table referenced in a foreign key constraint",

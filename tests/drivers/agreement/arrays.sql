@@ -17,3 +17,10 @@ SELECT '{100}'::numeric(3,2)[];
 -- expect: answer or refusal
 SELECT '{1}'::int[] || '{2}';
 SELECT s || '{b}'::text[] FROM t;
+
+-- expect: error
+SELECT '[1,2]'::int[];
+SELECT ('[' || id || ']')::int[] FROM t;
+SELECT id FROM t WHERE id = ANY(' [1,2]');
+SELECT id FROM t WHERE id = ANY($1) \bind '[1,2]';
+UPDATE t SET i = 0 WHERE id = ANY($1) \bind '[1,2]';
