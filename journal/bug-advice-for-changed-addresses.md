@@ -19,3 +19,8 @@
 **What cannot be fixed.** A new machine has no marker. Its listed peers are silent, and unlisted nodes claim it. That is also what it sees when an [earlier cluster](bug-old-cluster-captures-node.md) claims it while its real peers are paused, and joining then loses writes. So it waits for the current cluster file.
 
 **Test.** `test_empty_node_with_an_outdated_cluster_file_rejoins`. Expected to fail: `test_new_machine_with_an_outdated_cluster_file_rejoins`.
+
+## An empty voter waited for a node that was running
+
+An independent tester of the operator's tools (a model) emptied a sole voter's directory. The node said that it waited for its non-voter, which was up, but whose cluster ID it could not adopt.
+The wait reason now names the nodes that have data, and the procedure. `IdentityTest.EmptyVoterNamesTheOnlyNodeWithData` checks it.

@@ -218,8 +218,15 @@ std::optional<std::string> Recovery::get_wait_reason() const {
   const auto is_listed_in_formed_cluster = [&](const auto& entry) {
     return !is_provisional(entry.second) && membership.find_member(entry.first) != nullptr;
   };
-  if (has_heard_of_cluster() && (silent_names.empty() || std::ranges::none_of(context_.other_cluster_ids,
-                                                                              is_listed_in_formed_cluster))) {
+  const size_t formed_count = std::ranges::count_if(context_.other_cluster_ids, is_listed_in_formed_cluster);
+  // These nodes answer, but are too few for this one to adopt their cluster ID.
+  if (has_heard_of_cluster() && formed_count > 0 && formed_count == silent_names.size()) {
+    return fmt::format(
+        "the cluster's data is only on {}; mount the other disks, or see \"Lose a majority\" in "
+        "docs/operations.md",
+        fmt::join(silent_names, ", "));
+  }
+  if (has_heard_of_cluster() && (silent_names.empty() || formed_count == 0)) {
     return fmt::format(
         "{}a running cluster has this node as a member, but no node that made contact has its name and "
         "peer_address in this node's cluster file; install the current cluster file, or stop that cluster{} "

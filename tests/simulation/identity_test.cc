@@ -208,6 +208,13 @@ TEST_F(IdentityTest, FounderThatWasKilledJoinsNoOtherCluster) {
   }
 }
 
+TEST_F(IdentityTest, EmptyVoterNamesTheOnlyNodeWithData) {
+  form_cluster("a1 an1");
+  wipe_and_restart("a1");
+  cluster_->run_for(5s);
+  EXPECT_THAT(get_node("a1").get_core().get_wait_reason(), Optional(HasSubstr("data is only on an1")));
+}
+
 TEST_F(IdentityTest, ContactFromAMasterDoesNotExpire) {
   form_cluster("a1");
   grow_cluster("b1 c1");
