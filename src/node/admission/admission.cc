@@ -72,6 +72,11 @@ void Admission::record_commit(Priority priority, TimePoint submitted_at, Index i
   target.publish_window();
 }
 
+void Admission::record_retry(Priority priority, TimePoint now) {
+  PriorityClass& target = get_class(priority);
+  if (target.window.record_retry(target.outstanding_count, now)) target.publish_window();
+}
+
 void Admission::check_backlogs(TimePoint now) {
   if (busy_connection_count_ >= kMinContendingConnectionCount) contended_until_ = now + kContentionHoldPeriod;
   is_contended_ = now < contended_until_;

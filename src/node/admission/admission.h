@@ -24,6 +24,8 @@ class Admission {
   void release_write(Priority priority) { --get_class(priority).outstanding_count; }
 
   void record_commit(Priority priority, TimePoint submitted_at, Index index, TimePoint now);
+  // A client has resent a write that is still outstanding.
+  void record_retry(Priority priority, TimePoint now);
   // An upper estimate of a write's latency when no queue delays it.
   void set_latency_floor(Duration floor) { latency_floor_ = floor; }
   // The nodes that are each due an equal share of the log.

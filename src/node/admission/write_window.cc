@@ -29,6 +29,9 @@ constexpr size_t kMinBacklogWriteCount = 256;
 constexpr Duration kBacklogPeriod = milliseconds(100);
 constexpr int kMinExcessivePeriodCount = 2;
 constexpr double kPeakRateDecay = 0.995;  // In each period.
+// Clients that time out multiply the load. So a backlog starts the window at once if the retries of one
+// period are this share of it.
+constexpr size_t kMinStormRetryPercent = 10;
 // The window is removed after this long without a refusal.
 constexpr Duration kRecoveryDuration = milliseconds(500);
 
@@ -82,6 +85,17 @@ bool WriteWindow::record_completion(const Completion& completion) {
   return true;
 }
 
+bool WriteWindow::record_retry(size_t outstanding_count, TimePoint now) {
+  const bool is_storm =
+      ++period_.retry_count * 100 >= outstanding_count * kMinStormRetryPercent &&
+      outstanding_count >= kMinBacklogWriteCount &&
+      static_cast<double>(outstanding_count) > peak_rate_ * Seconds(kOverloadDrainTime).count();
+  if (size_ || !is_storm) return false;
+  restart_measurement(now);
+  start_window(peak_rate_, now);
+  return true;
+}
+
 bool WriteWindow::check_backlog(size_t outstanding_count, TimePoint now) {
   if (now - period_.start < kBacklogPeriod) return false;
   const BacklogPeriod period = std::exchange(period_, {now, outstanding_count});
@@ -93,7 +107,7 @@ bool WriteWindow::check_backlog(size_t outstanding_count, TimePoint now) {
       static_cast<double>(outstanding_count) > peak_rate_ * kMaxBacklogDrainTime.count();
   excessive_period_count_ = is_excessive && !size_ ? excessive_period_count_ + 1 : 0;
   if (excessive_period_count_ < kMinExcessivePeriodCount) return false;
-  round_ = {now, round_.start_index, round_.first_refusal_count};
+  restart_measurement(now);
   start_window(peak_rate_, now);
   return true;
 }

@@ -26,6 +26,9 @@ class WriteWindow {
 
   // Returns whether the results of the getters may have changed.
   bool record_completion(const Completion& completion);
+  // Call when a client has resent a write that is still outstanding. Returns whether it has started the
+  // window.
+  bool record_retry(size_t outstanding_count, TimePoint now);
   // Starts the window in a flood that leaves too few completions to measure a latency. Call every few
   // milliseconds while there is a master. Returns whether it has started the window.
   bool check_backlog(size_t outstanding_count, TimePoint now);
@@ -67,6 +70,7 @@ class WriteWindow {
     TimePoint start;
     size_t first_outstanding_count = 0;
     size_t completion_count = 0;
+    size_t retry_count = 0;
   };
 
   void start_window(double completion_rate, TimePoint now);

@@ -41,7 +41,9 @@ void WriteTracker::submit(SubmittedWrite write, TimePoint now) {
   if (std::optional<SubmittedWrite> retry = retries_.take_retry(write.connection_id)) {
     track_write(std::move(*retry));
   }
-  if (!retries_.try_join(write)) track_write(std::move(write));
+  const Priority priority = write.priority;
+  if (!retries_.try_join(write)) return track_write(std::move(write));
+  if (has_master()) admission_.record_retry(priority, now);
 }
 
 // Deep pipelines may fill the share, so a light connection's small write may pass it. Each priority may go

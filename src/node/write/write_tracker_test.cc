@@ -146,6 +146,19 @@ TEST_F(WriteTrackerTest, RetryJoinsTheAttemptInFlight) {
   EXPECT_THAT(outcomes_, ElementsAre(Pair(1, "ok"), Pair(2, "ok")));
 }
 
+TEST_F(WriteTrackerTest, RetriesOfABacklogStartTheWindowAtOnce) {
+  constexpr ConnectionId kWriteCount = 300;
+  const auto submit_writes = [&](ConnectionId begin_id, ConnectionId end_id) {
+    for (ConnectionId id = begin_id; id < end_id; ++id)
+      submit({.connection_id = id, .work = std::to_string(id % kWriteCount), .is_idempotent = true});
+  };
+  start_term(1);
+  submit_writes(0, kWriteCount);
+  advance_time(milliseconds(100));
+  submit_writes(kWriteCount, kWriteCount * 10 / 9 + 1);  // The last makes the retries a tenth of all writes.
+  EXPECT_TRUE(tracker_.get_admission().admit_write(Priority::kNormal, 0));
+}
+
 TEST_F(WriteTrackerTest, EqualWriteWithoutRequestIdExecutesAgain) {
   submit_attempt_and_retry(/*is_idempotent=*/false);
   EXPECT_THAT(executed_numbers_, ElementsAre(1, 2));
