@@ -91,6 +91,8 @@ Translation translate_body(std::string_view text, const ParsedStatement& parsed,
   Resolver resolver(text, context);
   if (parsed.kind == StatementKind::kDdl) {
     resolver.translate_definition();
+    if (context.is_skipped) return {.is_skipped = true};
+    translation.dropped_index_names = std::move(context.dropped_index_names);
     translation.table_definition = std::move(context.table_definition);
     translation.has_outdated_insert = context.has_outdated_insert;
   } else if (auto arguments = resolver.translate_call(std::get<ProcedureDetails>(parsed.details).name)) {

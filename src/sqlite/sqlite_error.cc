@@ -22,7 +22,11 @@ struct MessagePattern {
   std::string_view prefix;
   std::string_view infix;
   const char* sqlstate;
+  const char* hint = "";
 };
+
+constexpr const char* kRebuildHint =
+    "Create a new table, copy the rows, drop the old table and rename the new one.";
 
 constexpr MessagePattern kMessagePatterns[] = {
     {"near \"", "", sqlstate::kSyntaxError},
@@ -69,7 +73,18 @@ constexpr MessagePattern kMessagePatterns[] = {
     {"parser stack overflow", "", sqlstate::kProgramLimitExceeded},
     {"LIKE or GLOB pattern too complex", "", sqlstate::kProgramLimitExceeded},
     {"Cannot add a NOT NULL column", "", sqlstate::kNotNullViolation},
-    {"Cannot add a ", "", sqlstate::kFeatureNotSupported},
+    {"Cannot add a UNIQUE column", "", sqlstate::kFeatureNotSupported,
+     "Add the column without UNIQUE, then CREATE UNIQUE INDEX on it."},
+    {"Cannot add a ", " default", sqlstate::kFeatureNotSupported,
+     "The table has rows. Add the column without a default and UPDATE them, or copy them to a new table that "
+     "has the column."},
+    {"Cannot add a ", "", sqlstate::kFeatureNotSupported, kRebuildHint},
+    // The digests in earlier releases' logs cover the SQLSTATE of the following errors.
+    {"cannot add a STORED column", "", sqlstate::kSyntaxErrorOrAccessRuleViolation, kRebuildHint},
+    {"cannot drop ", " column: ", sqlstate::kSyntaxErrorOrAccessRuleViolation, kRebuildHint},
+    {"error in table ", " after drop column", sqlstate::kSyntaxErrorOrAccessRuleViolation, kRebuildHint},
+    {"unsupported use of NULLS ", "", sqlstate::kSyntaxErrorOrAccessRuleViolation,
+     "Define the index without NULLS FIRST or NULLS LAST. A query can still use either."},
 };
 
 Error classify_message(std::string_view message) {
@@ -81,7 +96,7 @@ Error classify_message(std::string_view message) {
   }
   for (const MessagePattern& pattern : kMessagePatterns) {
     if (message.starts_with(pattern.prefix) && message.find(pattern.infix) != std::string_view::npos) {
-      return {pattern.sqlstate, std::string(message)};
+      return {.sqlstate = pattern.sqlstate, .message = std::string(message), .hint = pattern.hint};
     }
   }
   return {sqlstate::kSyntaxErrorOrAccessRuleViolation, std::string(message)};

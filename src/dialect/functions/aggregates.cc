@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 #include <numeric>
+#include <set>
 
 #include "base/error.h"
 #include "base/limits.h"
@@ -84,6 +85,12 @@ class FloatSum final : public Aggregate {
   std::deque<double> frame_;
 };
 
+void check_value_size(size_t byte_count) {
+  if (byte_count > limits::kMaxValueBytes)
+    throw SqlException(sqlstate::kProgramLimitExceeded,
+                       fmt::format("a value exceeds the limit of {} bytes", limits::kMaxValueBytes));
+}
+
 // As a window function, SQLite's group_concat returns a NUL character in place of an empty text.
 class WindowConcatenation final : public Aggregate {
  public:
@@ -95,9 +102,7 @@ class WindowConcatenation final : public Aggregate {
     value_offsets_.push_back(removed_size_ + text_.size());
     text_ += get_text_argument(arguments[0]);
     remove_prefix();
-    if (text_.size() > limits::kMaxValueBytes)
-      throw SqlException(sqlstate::kProgramLimitExceeded,
-                         fmt::format("a value exceeds the limit of {} bytes", limits::kMaxValueBytes));
+    check_value_size(text_.size());
   }
 
   void remove_row(Arguments arguments) override {
@@ -120,6 +125,46 @@ class WindowConcatenation final : public Aggregate {
   std::string text_;
   size_t removed_size_ = 0;
   std::deque<size_t> value_offsets_;  // They count the removed bytes too.
+};
+
+// string_agg(DISTINCT value, separator). As in PostgreSQL, the distinct pairs are sorted.
+class DistinctConcatenation final : public Aggregate {
+ public:
+  void add_row(Arguments arguments) override {
+    if (std::holds_alternative<Null>(arguments[0])) return;
+    const bool has_null_separator = std::holds_alternative<Null>(arguments[1]);
+    Row row{get_text_argument(arguments[0]), has_null_separator,
+            has_null_separator ? "" : get_text_argument(arguments[1])};
+    if (rows_.insert(std::move(row)).second) held_bytes_ += kNodeBytes + count_content_bytes(arguments);
+  }
+
+  void remove_row(Arguments /*arguments*/) override {
+    throw SqlException(sqlstate::kFeatureNotSupported, "DISTINCT in a window function is not supported");
+  }
+
+  Value compute_result() override {
+    if (rows_.empty()) return {};
+    std::string text = rows_.begin()->value;
+    for (auto row = std::next(rows_.begin()); row != rows_.end(); ++row)
+      check_value_size(text.append(row->separator).append(row->value).size());
+    return text;
+  }
+
+  size_t get_held_bytes() const override { return held_bytes_; }
+
+ private:
+  struct Row {
+    std::string value;
+    bool has_null_separator;
+    std::string separator;
+
+    auto operator<=>(const Row&) const = default;
+  };
+
+  static constexpr size_t kNodeBytes = sizeof(Row) + 4 * sizeof(void*);
+
+  std::set<Row> rows_;
+  size_t held_bytes_ = 0;
 };
 
 // The value of a scalar subquery.
@@ -153,6 +198,7 @@ constexpr auto kFunctions = std::to_array<AggregateFunction>({
     {"quorate_float_avg_window", 1, create_state<FloatSum<Statistic::kAverage, true>>},
     {"group_concat_window", 1, create_state<WindowConcatenation>},
     {"group_concat_window", 2, create_state<WindowConcatenation>},
+    {"quorate_distinct_string_agg", 2, create_state<DistinctConcatenation>},
     {"quorate_single", 1, create_state<SingleValue>},
     // Definitions that earlier releases stored call these.
     {"quorate_sum", 1, create_state<NumericSum<Statistic::kSum, true>>},

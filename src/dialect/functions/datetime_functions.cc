@@ -7,6 +7,7 @@
 #include "dialect/functions/arguments.h"
 #include "dialect/syntax/ascii.h"
 #include "dialect/types/calendar.h"
+#include "dialect/types/conversion.h"
 
 namespace quorate::sql {
 namespace {
@@ -108,6 +109,14 @@ Value get_local_bound(Arguments arguments) {
   return bound.starts_with("10000") ? "9999-12-31 24:00:00" : std::move(bound);
 }
 
+// nullif of a DATE or TIMESTAMP, and a TIMESTAMPTZ.
+Value compute_local_nullif(Arguments arguments) {
+  if (arguments[0] == Value() || arguments[1] == Value()) return arguments[0];
+  Value instant = arguments[0];
+  cast_value(instant, Type::kTimestamp, {Type::kTimestampTz}, get_session_time_zone());
+  return get_time_argument(instant) == get_time_argument(arguments[1]) ? Value() : arguments[0];
+}
+
 constexpr bool kUsesTimeZone = true;
 
 constexpr auto kFunctions = std::to_array<ScalarFunction>({
@@ -123,6 +132,7 @@ constexpr auto kFunctions = std::to_array<ScalarFunction>({
     {"quorate_extract_date", 2, call_strict<extract_date_field>},
     {"quorate_local_add_interval", 3, call_strict<shift_time<get_session_time_zone>>, kUsesTimeZone},
     {"quorate_local_bound", 2, call_strict<get_local_bound>, kUsesTimeZone},
+    {"quorate_local_nullif", 2, compute_local_nullif, kUsesTimeZone},
     {"quorate_local_date_trunc", 2, call_strict<truncate_timestamp<get_session_time_zone>>, kUsesTimeZone},
     {"quorate_local_date_part", 2, call_strict<extract_double<get_session_time_zone>>, kUsesTimeZone},
     {"quorate_local_extract", 2, call_strict<extract_numeric<get_session_time_zone>>, kUsesTimeZone},

@@ -50,6 +50,23 @@ std::string format_offset_call(const Expression& call, std::string_view name) {
                      call.operands.size() == 3 ? ", iif(({1}) IS NULL, NULL, {2})" : "");
 }
 
+// SQLite evaluates a window function's arguments also for the rows that its FILTER excludes. Returns the
+// number of copies of the condition.
+size_t guard_window_arguments(const Expression& call, Rewriter& rewriter) {
+  size_t copy_count = 0;
+  for (const Expression& argument : call.operands) {
+    const Expression& inner = skip_parentheses(argument);
+    const TokenRange range =
+        (inner.kind == ExpressionKind::kCollation ? inner.operands.front() : argument).range;
+    // Only a call or a subquery can fail or have an effect.
+    if (argument.constant || !contains_character(rewriter.render_range(range), '(')) continue;
+    rewriter.wrap_range(
+        range, fmt::format("CASE WHEN {} THEN ", rewriter.render_range(call.clauses.front().range)), " END");
+    ++copy_count;
+  }
+  return copy_count;
+}
+
 }  // namespace
 
 void Resolver::resolve_call(Expression& call, const Scope& scope) {
@@ -60,7 +77,13 @@ void Resolver::resolve_call(Expression& call, const Scope& scope) {
       may_aggregate || call.window != nullptr ? std::optional(ProgressSnapshot(scope)) : std::nullopt;
   const CallCounts earlier_counts = call_counts_;
   for (Expression& argument : call.operands) resolve_argument(argument, scope);
-  for (Expression& filter : call.clauses) resolve_condition(filter, scope, "FILTER");
+  for (Expression& filter : call.clauses) {
+    const size_t earlier_volatile_count = call_counts_.volatile_count;
+    const Expansion size = expansion_.measure_part([&] { resolve_condition(filter, scope, "FILTER"); });
+    if (call.window != nullptr && call_counts_.volatile_count == earlier_volatile_count &&
+        has_current_rules())
+      expansion_.add_copy({guard_window_arguments(call, rewriter_) * size.node_count, size.depth + 1});
+  }
   if (call.window != nullptr) resolve_window(*call.window, scope);
   // SQLite has only these for booleans, and release 279b3df stored them so.
   if (context_.typing != Typing::kStrict && (name == "min" || name == "max") && call.operands.size() == 1 &&
@@ -181,6 +204,9 @@ void Resolver::apply_signature(Expression& call, const std::string& name, const 
   std::string sql(signature.local_sql.empty() || coercer_.runs_in_utc() ? signature.sql
                                                                         : signature.local_sql);
   if (call.window != nullptr && signature.has_trait(kHasWindowVariant)) sql += "_window";
+  // SQLite allows DISTINCT only with one argument, and does not sort the values.
+  if (name == "string_agg" && call.is_distinct && !context_.schema.is_from_earlier_release())
+    sql = "quorate_distinct_string_agg({0}, {1})";
   if (name == "lag" || name == "lead") sql = format_offset_call(call, name);
   // SQLite passes collations only to its own functions.
   if (const Collation* collation = find_collation(call.type);
@@ -230,6 +256,13 @@ void Resolver::type_nullif(Expression& call) {
     for (Expression* operand : operands) coercer_.cast_to_unbounded_char(*operand);
   }
   const DeclaredType own_type = value.type.declared;
+  // A conversion to TIMESTAMPTZ and back would shift a local time that the zone skips.
+  if ((own_type.type == kTimestamp || own_type.type == kDate) && has_type(kTimestampTz) &&
+      !coercer_.runs_in_utc() && !context_.schema.is_from_earlier_release()) {
+    call.type = value.type;
+    call.type.is_not_null = false;
+    return rewrite_call(call, "quorate_local_nullif", rewriter_);
+  }
   call.type = coercer_.unify_values(operands, "NULLIF");
   call.type.is_not_null = false;
   if (!call.type.is_stored_form || call.type.declared == kPaddedCharType)

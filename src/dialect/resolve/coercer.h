@@ -69,6 +69,8 @@ class Coercer {
   void infer_in_pairs(std::span<Expression* const> operands);
   // Gives the flexible operands after the first the common type of all, if there is one.
   void infer_common_type(std::span<Expression* const> operands);
+  // Converts the operands after the first to CHAR if that is one, and from CHAR if it is other text.
+  void convert_text_items(std::span<Expression* const> operands);
   // Makes SQLite compare, sort and group the values of `expression` as PostgreSQL does.
   void make_comparable(Expression& expression);
 
@@ -86,7 +88,7 @@ class Coercer {
 
   // unification.cc
   ValueType convert_to_common_type(std::span<Expression* const> values, std::string_view construct);
-  Type prepare_text_operands(std::span<Expression* const> operands);
+  Type prepare_text_operands(std::span<Expression* const> operands, uint32_t token_index);
   void convert_float_operands(std::span<Expression* const> operands, const DeclaredType& type);
   void align_numeric_forms(std::span<Expression* const> operands);
   void expose_all(std::span<Expression* const> values, const DeclaredType& type);

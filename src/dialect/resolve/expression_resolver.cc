@@ -214,11 +214,12 @@ void Resolver::resolve_sqlite_name(Expression& expression, const Scope& scope) {
   for (const Scope* owner = &scope; owner != nullptr; owner = owner->parent) {
     const OutputColumn* output = qualifier.empty() ? find_by_name(owner->outputs, name) : nullptr;
     if (output == nullptr || output->item == nullptr || !output->item->name) continue;
-    if (find_volatility(cursor_.get_text(output->expression->range), context_.schema) != Volatility::kNone) {
-      cursor_.throw_unsupported(expression.range.begin,
-                                "the alias of a volatile result column in an expression",
-                                "Compute the column in a subquery.");
-    }
+    // As in SQLite, the copy is evaluated on its own.
+    const Volatility volatility =
+        find_volatility(cursor_.get_text(output->expression->range), context_.schema);
+    if (volatility == Volatility::kEffect)
+      refuse_effect(expression.range.begin, "through a result column's alias");
+    record_volatile_call(volatility, expression.range.begin, scope);
     coercer_.suggest_type(*output->expression, {Type::kText});
     expansion_.add_copy(output->expansion);
     expression.type = output->expression->type;

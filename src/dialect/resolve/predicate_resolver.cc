@@ -42,7 +42,7 @@ void Resolver::resolve_predicate(Expression& expression, const Scope& scope) {
       return resolve_in_array(expression, scope);
     case ExpressionKind::kExists: {
       const size_t earlier_effect_count = call_counts_.count_effects();
-      resolve_query(*expression.query, scope, {});
+      resolve_query(*expression.query, scope, {.is_existence_test = true});
       if (call_counts_.count_effects() != earlier_effect_count)
         refuse_effect(expression.range.begin, "in EXISTS");
       // SQLite ignores DISTINCT in EXISTS, even before an OFFSET.
@@ -85,6 +85,7 @@ void Resolver::infer_field_types(const Expression& comparison, std::span<Express
     std::vector<Expression*> constants = {fields.front()};
     std::remove_copy_if(fields.begin() + 1, fields.end(), std::back_inserter(constants),
                         [](const Expression* field) { return field->reads_own_row; });
+    if (constants.size() > 2 && has_current_rules()) coercer_.convert_text_items(constants);
     if (constants.size() == fields.size()) return;
     if (constants.size() > 2) coercer_.infer_common_type(constants);
   }

@@ -16,20 +16,6 @@ constexpr size_t kQueryNodeCount = 50;
 // SQLite recurses once for each operand of a set operation.
 constexpr size_t kSetOperandsPerLevel = 3;
 
-// SQLite would make a repeated name unique with a suffix that may be random.
-ResolvedColumns name_columns(const std::vector<OutputColumn>& outputs) {
-  ResolvedColumns columns;
-  absl::flat_hash_set<std::string> used_names;
-  for (const OutputColumn& output : outputs) {
-    std::string sql_name = output.name;
-    // SQLite gives no column the name of a boolean literal.
-    while (Token{.text = sql_name}.is_any({"true", "false"}) || !used_names.insert(to_lower(sql_name)).second)
-      sql_name += fmt::format(":{}", columns.size());
-    columns.push_back({.name = output.name, .sql_name = std::move(sql_name)});
-  }
-  return columns;
-}
-
 // Whether PostgreSQL's planner may replace the references to a subquery's columns by their expressions.
 bool may_be_inlined(const QueryBlock& block) {
   return !block.is_distinct && block.terms.empty() && block.ordering_terms.empty() && !block.limit &&
@@ -63,6 +49,20 @@ void check_recursive_types(const Query& query, const ResolvedColumns& fixed, con
 
 }  // namespace
 
+// SQLite would make a repeated name unique with a suffix that may be random.
+ResolvedColumns Resolver::name_columns(const std::vector<OutputColumn>& outputs) {
+  ResolvedColumns columns;
+  absl::flat_hash_set<std::string> used_names;
+  for (const OutputColumn& output : outputs) {
+    std::string sql_name = output.name;
+    // SQLite gives no column the name of a boolean literal.
+    while (Token{.text = sql_name}.is_any({"true", "false"}) || !used_names.insert(to_lower(sql_name)).second)
+      sql_name += fmt::format(":{}", columns.size());
+    columns.push_back({.name = output.name, .sql_name = std::move(sql_name)});
+  }
+  return columns;
+}
+
 void Resolver::QueryResult::add_row(const std::vector<OutputColumn>& outputs) {
   if (columns.empty()) {
     check_column_count(outputs.size());
@@ -90,10 +90,21 @@ ResolvedColumns Resolver::resolve_query(Query& query, const Scope& outer, const 
   const CallCounts earlier_counts = call_counts_;
   const size_t earlier_node_count = expansion_.get_node_count();
   QueryResult result;
-  std::vector<std::vector<OutputColumn>> block_outputs;
   for (QueryBlock& block : query.blocks) {
-    block_outputs.push_back(block.rows.empty() ? resolve_select(query, block, query_scope, result)
-                                               : resolve_values(block, query_scope, result));
+    if (block.items.empty() && block.rows.empty() &&
+        !(use.is_existence_test && query.blocks.size() == 1 && has_current_rules())) {
+      cursor_.throw_error(block.range.begin, sqlstate::kSyntaxError,
+                          "an empty select list is supported only in EXISTS (SELECT FROM ...)",
+                          "Write SELECT 1.");
+    }
+    std::vector<OutputColumn> outputs = block.rows.empty() ? resolve_select(query, block, query_scope, result)
+                                                           : resolve_values(block, query_scope, result);
+    result.parts.push_back({.range = block.range,
+                            .set_operator = block.set_operator,
+                            .is_distinct = block.is_distinct,
+                            .has_group_keys = !block.terms.empty(),
+                            .row_count = std::max<size_t>(block.rows.size(), 1),
+                            .outputs = std::move(outputs)});
     // SQLite runs the recursive term once for each row, and PostgreSQL once for all rows of an iteration.
     if (use.common_table != nullptr && use.common_table->columns && block.is_distinct &&
         block.set_operator == SetOperator::kUnionAll && has_current_rules()) {
@@ -108,25 +119,13 @@ ResolvedColumns Resolver::resolve_query(Query& query, const Scope& outer, const 
         coercer_.unify_values(values, "UNION");
     }
   }
-  unify_columns(query, use, result);
   const bool is_recursive = use.common_table != nullptr && use.common_table->columns;
+  if (!is_recursive) isolate_set_operands(result);
+  unify_columns(query, use, result);
   if (is_recursive) check_recursive_types(query, *use.common_table->columns, result.columns, context_);
   QueryBlock& last = query.blocks.back();
   if (query.blocks.size() > 1 || !last.rows.empty()) resolve_result_ordering(last, result);
-  bool is_compared = false;
-  for (size_t index = query.blocks.size(); index-- > 0;) {
-    is_compared |= query.blocks[index].set_operator != SetOperator::kUnionAll;
-    for (const OutputColumn& output : block_outputs[index]) {
-      if (is_compared || query.blocks[index].is_distinct) coercer_.make_comparable(*output.expression);
-    }
-    write_outputs(block_outputs[index], use.is_table && index == 0 ? &result.columns : nullptr);
-  }
-  // SQLite would name a column of VALUES after a reference in the first row.
-  for (size_t index = 0; use.is_table && !has_earlier_spelling() && index < result.columns.size(); ++index) {
-    const OutputColumn& output = block_outputs.front()[index];
-    if (output.item == nullptr && !output.expression->constant && output.expression->parameter_number == 0)
-      rewriter_.wrap_range(output.expression->range, "+(", ")");
-  }
+  write_parts(result.parts, use.is_table ? &result.columns : nullptr);
   resolve_limits(last, query_scope);
   const bool has_effect = call_counts_.effect_count != earlier_counts.effect_count || result.has_eager_effect;
   if (has_effect) check_effect_query(query, result.has_eager_effect);
@@ -136,8 +135,7 @@ ResolvedColumns Resolver::resolve_query(Query& query, const Scope& outer, const 
   query.has_at_most_one_row |= last.limit && get_integer_constant(*last.limit).value_or(2) <= 1;
   const bool may_take_condition = !last.limit && !query.has_at_most_one_row && use.common_table == nullptr;
   for (size_t index = 0; has_effect && may_take_condition && index < result.columns.size(); ++index) {
-    result.columns[index].is_beside_effect =
-        std::ranges::none_of(block_outputs, [&](const auto& outputs) { return outputs[index].has_effect; });
+    result.columns[index].is_beside_effect = !has_column_effect(result.parts, index);
   }
   // An OFFSET keeps SQLite from flattening VALUES into the right side of a LEFT JOIN, where it loses the
   // matches after an unmatched row. 2843095 also gave one to a query with a volatile call.
@@ -187,8 +185,11 @@ std::vector<OutputColumn> Resolver::resolve_select(Query& query, QueryBlock& blo
 
   const bool is_grouped = !keys.empty() || block.having || scope.progress.aggregate_count != 0;
   if (is_grouped && context_.typing == Typing::kStrict) check_grouping(scope, keys, cursor_);
-  if (is_grouped && keys.empty() && item_aggregate_count == 0) {
-    // Without GROUP BY, SQLite groups only if a result column has an aggregate.
+  // Without GROUP BY, SQLite groups only if a result column has an aggregate.
+  if (block.items.empty()) {
+    rewriter_.replace_token(block.range.begin, is_grouped ? "SELECT count(*)" : "SELECT 1");
+    scope.outputs.push_back({.expression = &make_placeholder({kIntegerType}, "")});
+  } else if (is_grouped && keys.empty() && item_aggregate_count == 0) {
     Expression& value = *scope.outputs.front().expression;
     if (value.constant != Value()) coercer_.suggest_type(value, {Type::kText});
     rewriter_.wrap_range(value.range, "iif(count(*) >= 0,", ", NULL)");
@@ -230,6 +231,7 @@ std::vector<OutputColumn> Resolver::resolve_values(QueryBlock& block, const Scop
 
 // The types of a recursive query are those of its non-recursive term, in forms that hold any later value.
 ResolvedColumns Resolver::fix_recursive_columns(const Query& query, QueryResult& result) {
+  isolate_set_operands(result);
   ResolvedColumns columns = result.columns;
   for (size_t index = 0; index < columns.size(); ++index) {
     for (Expression* value : result.values[index]) {

@@ -26,6 +26,8 @@ struct ResolverContext {
   std::vector<Type> argument_types;
   std::string table_definition;
   bool has_outdated_insert = false;
+  bool is_skipped = false;
+  std::vector<std::string> dropped_index_names;
   // The first token of a recursive query and the index of a number column whose type its recursion changes.
   // Resolution adds one when it fails for that reason, and gives those that it is given SQLite's rules.
   std::set<std::pair<uint32_t, size_t>> untyped_recursive_columns;
@@ -55,12 +57,27 @@ class Resolver {
     std::vector<DeclaredType> suggested_types;  // For flexible result columns.
     bool is_table = false;                      // Its columns are referred to by name.
     CommonTableState* common_table = nullptr;   // The one that the query defines.
+    bool is_existence_test = false;
   };
+
+  // One SELECT or VALUES of a query's translation: a block, or a SELECT from a subquery of adjacent blocks.
+  struct QueryPart {
+    TokenRange range;
+    SetOperator set_operator = SetOperator::kUnionAll;
+    bool is_distinct = false;
+    bool has_group_keys = false;
+    size_t row_count = 1;  // In QueryResult::values.
+    std::vector<OutputColumn> outputs;
+    std::unique_ptr<ResultItem> star;  // The select list around a subquery.
+  };
+
+  struct SetOperand;
 
   // The result columns of the blocks of a query that are resolved so far.
   struct QueryResult {
     ResolvedColumns columns;
     std::vector<std::vector<Expression*>> values;  // By column.
+    std::vector<QueryPart> parts;
     std::optional<OrderedScan> ordered_scan;
     bool has_eager_effect = false;  // See BlockProgress.
 
@@ -169,6 +186,7 @@ class Resolver {
   void check_effect_query(const Query& query, bool has_eager_effect) const;
 
   // query_resolver.cc
+  static ResolvedColumns name_columns(const std::vector<OutputColumn>& outputs);
   ResolvedColumns resolve_query(Query& query, const Scope& outer, const QueryUse& use);
   std::vector<OutputColumn> resolve_select(Query& query, QueryBlock& block, const Scope& outer,
                                            QueryResult& result);
@@ -180,6 +198,15 @@ class Resolver {
                                                    std::vector<DeclaredType> suggested_types = {});
   void select_subquery_fields(const Query& query, std::span<Expression* const> fields, RowCount row_count);
   bool may_probe_descending_index(const Query& query) const;
+
+  // set_operand_resolver.cc
+  // Call it before the columns of `result` are unified.
+  void isolate_set_operands(QueryResult& result);
+  void append_set_operand(SetOperand& left, SetOperand right);
+  void convert_to_subquery(SetOperand& operand, std::span<const Type> outer_types);
+  static bool has_column_effect(std::span<const QueryPart> parts, size_t column_index);
+  // Completes the select lists. With `columns`, gives each result column its sql_name.
+  void write_parts(std::span<const QueryPart> parts, const ResolvedColumns* columns);
 
   // item_resolver.cc
   Expansion resolve_output(Expression& value, const Scope& scope);
@@ -224,6 +251,7 @@ class Resolver {
   // write_resolver.cc
   ResolvedColumns resolve_data_statement(const Scope& outer);
   ResolvedColumns resolve_write(Write& write, const Scope& outer);
+  void resolve_inserted_rows(Write& write, const Table& table, const Scope& scope);
   ResolvedColumns resolve_returning(Write& write, const Scope& scope);
   bool is_insert_outdated(const Query& source, std::span<Expression* const> fields,
                           size_t target_count) const;
@@ -233,9 +261,10 @@ class Resolver {
   void resolve_assignments(std::vector<Assignment>& assignments, const Table& table, const Scope& scope);
   void resolve_row(std::span<Expression> row, const Scope& scope);
   void assign_row(std::span<Expression> row, std::span<const TableColumn> targets);
-  // Returns the query's fields.
-  std::vector<Expression*> assign_query(Query& query, std::span<const TableColumn> targets,
-                                        const Scope& scope, RowCount row_count);
+  std::vector<Expression*> resolve_assigned_fields(Query& query, std::span<const TableColumn> targets,
+                                                   const Scope& scope);
+  void assign_query(const Query& query, std::span<Expression* const> fields,
+                    std::span<const TableColumn> targets, RowCount row_count);
 
   // definition_resolver.cc
   TableReference parse_new_name();

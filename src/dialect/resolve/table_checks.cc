@@ -118,4 +118,25 @@ void check_column_drop(Schema& schema, const std::string& table_name, const std:
   }
 }
 
+std::vector<std::string> list_column_indexes(Schema& schema, const std::string& table_name,
+                                             const std::string& column_name) {
+  std::vector<std::string> index_names;
+  for (const SchemaObject& object : schema.list_objects()) {
+    if (object.type != "index" || object.sql.empty() || !equals_ignoring_case(object.table_name, table_name))
+      continue;
+    TokenCursor cursor(object.sql);
+    Rewriter rewriter(cursor);
+    Parser parser(cursor, rewriter);
+    while (!cursor.accept_token("(")) cursor.read_token();
+    std::vector<Expression> expressions;
+    parser.parse_ordering_terms(expressions);
+    if (cursor.accept_sequence({")", "WHERE"})) expressions.push_back(parser.parse_expression());
+    if (std::ranges::any_of(expressions, [&](const Expression& expression) {
+          return reads_column(expression, cursor, column_name);
+        }))
+      index_names.push_back(object.name);
+  }
+  return index_names;
+}
+
 }  // namespace quorate::sql

@@ -14,4 +14,8 @@ void check_table_syntax(const TokenCursor& cursor, Rewriter& rewriter, const Tab
 // SQLite drops each CHECK that is written beside a dropped column, even if it is about other columns.
 void check_column_drop(Schema& schema, const std::string& table_name, const std::string& column_name);
 
+// The names of the indexes whose key or predicate reads the column, other than those of constraints.
+std::vector<std::string> list_column_indexes(Schema& schema, const std::string& table_name,
+                                             const std::string& column_name);
+
 }  // namespace quorate::sql

@@ -8,6 +8,7 @@
 #include "dialect/resolve/resolver.h"
 #include "dialect/resolve/stored_expression.h"
 #include "dialect/resolve/table_checks.h"
+#include "dialect/syntax/table_names.h"
 #include "dialect/types/conversion.h"
 
 namespace quorate::sql {
@@ -23,6 +24,14 @@ bool is_in_primary_key(const TableDefinition& table, const ColumnDefinition& col
              return equals_ignoring_case(name, column.name);
            });
   });
+}
+
+// DEFAULT NULL equals no default, and SQLite's AUTOINCREMENT overrides any.
+bool uses_key_default(const TokenCursor& cursor, const ColumnDefinition& key) {
+  if (!key.default_value) return false;
+  const auto is_autoincrement = [](const Token& token, const Token&) { return token.is("AUTOINCREMENT"); };
+  return !equals_ignoring_case(cursor.get_text(skip_parentheses(*key.default_value).range), "NULL") &&
+         !has_token(cursor.get_text({0, cursor.get_token_count()}), is_autoincrement);
 }
 
 // SQLite takes any words for a type, so a misspelled constraint or a missing comma would become part of one.
@@ -155,16 +164,28 @@ void Resolver::translate_alter_table() {
     }
     return check_name_unreserved(new_name);
   }
-  if (has_current_rules() && cursor_.accept_token("DROP")) {
-    cursor_.accept_token("COLUMN");
-    return check_column_drop(context_.schema, name.name, cursor_.read_name());
-  }
-  if (!cursor_.accept_token("ADD")) return;
+  const bool is_drop = has_current_rules() && cursor_.accept_token("DROP");
+  if (!is_drop && !cursor_.accept_token("ADD")) return;
   cursor_.accept_token("COLUMN");
+  const uint32_t condition_index = cursor_.get_index();
+  const bool is_conditional =
+      has_current_rules() && (is_drop ? cursor_.accept_sequence({"IF", "EXISTS"})
+                                      : cursor_.accept_sequence({"IF", "NOT", "EXISTS"}));
+  rewriter_.erase_range(cursor_.get_range_from(condition_index));
   TableDefinition table;
-  parser_.parse_column_definition(table);
+  if (!is_drop) parser_.parse_column_definition(table);
+  const std::string column_name = is_drop ? cursor_.read_name() : table.columns.front().name;
   cursor_.expect_end();
-  translate_columns(table, get_source(name));
+  const Table& existing_table = get_table(name);
+  const bool has_column = find_by_name(existing_table.columns, column_name) != nullptr;
+  if (is_conditional && has_column != is_drop && existing_table.view_sql.empty()) {
+    context_.is_skipped = true;
+  } else if (!is_drop) {
+    translate_columns(table, get_source(name));
+  } else if (has_column) {
+    check_column_drop(context_.schema, name.name, column_name);
+    context_.dropped_index_names = list_column_indexes(context_.schema, name.name, column_name);
+  }
 }
 
 // `source` holds the columns that the table already has.
@@ -256,7 +277,8 @@ void Resolver::translate_column_type(std::string_view table, const ColumnDefinit
       first_word.is_any({"SERIAL", "BIGSERIAL", "SMALLSERIAL", "SERIAL2", "SERIAL4", "SERIAL8"});
   std::string constraints = (is_in_primary_key || has_sequence) && !column.is_not_null ? " NOT NULL" : "";
   // An INTEGER PRIMARY KEY is the rowid, which ignores its DEFAULT.
-  if (is_in_primary_key && column.default_value && first_word.is("INTEGER") && has_current_rules())
+  if (is_in_primary_key && first_word.is("INTEGER") && uses_key_default(cursor_, column) &&
+      has_current_rules())
     rewriter_.replace_range(range, "INT");
   if (has_sequence) {
     if (!is_integer_type(type.type) || column.default_value) {

@@ -68,6 +68,15 @@ Type choose_text_comparison(Values operands) {
   return has_type(kChar) && !has_type(kText) ? kChar : kText;
 }
 
+// Whether `operand` is a column, a parameter or a literal of the statement's text, with any casts.
+bool is_plain_operand(const Expression& operand, const TokenCursor& cursor) {
+  using enum ExpressionKind;
+  if (operand.kind == kCast || operand.kind == kParentheses)
+    return is_plain_operand(operand.operands.front(), cursor);
+  return operand.range.end <= cursor.get_token_count() &&
+         (operand.kind == kColumn || operand.kind == kParameter || operand.kind == kLiteral);
+}
+
 // The type with its modifiers, if all values but NULLs have the same.
 std::optional<DeclaredType> find_identical_type(Values values) {
   std::optional<DeclaredType> type;
@@ -221,7 +230,7 @@ void Coercer::unify_operands(Values operands, uint32_t token_index) {
                     symbol.kind == TokenKind::kOperator ? symbol.text : "=", describe_type(*common.mismatch)),
         "Cast one of the operands.");
   }
-  if (is_text_type(common.type.type)) common.type = {prepare_text_operands(operands)};
+  if (is_text_type(common.type.type)) common.type = {prepare_text_operands(operands, token_index)};
   if (is_float_type(common.type.type)) {
     convert_float_operands(operands, common.type);
   } else {
@@ -232,7 +241,7 @@ void Coercer::unify_operands(Values operands, uint32_t token_index) {
 }
 
 // PostgreSQL chooses between CHAR and TEXT for each pair. Returns the type in which all pairs compare so.
-Type Coercer::prepare_text_operands(Values operands) {
+Type Coercer::prepare_text_operands(Values operands, uint32_t token_index) {
   Expression* first = operands.front();
   std::vector<Expression*> char_operands;
   bool has_text_pair = false;
@@ -246,11 +255,22 @@ Type Coercer::prepare_text_operands(Values operands) {
   }
   if (char_operands.empty() || !has_text_pair) return choose_text_comparison(operands);
   const auto* text = first->constant ? std::get_if<std::string>(&*first->constant) : nullptr;
-  if (first->get_type() != kChar && (!first->constant || (text != nullptr && text->ends_with(' ')))) {
+  const bool may_end_in_space =
+      first->get_type() != kChar && (!first->constant || (text != nullptr && text->ends_with(' ')));
+  const bool is_range_test =
+      cursor_.get_token(token_index + (cursor_.get_token(token_index).is("NOT") ? 1 : 0)).is("BETWEEN");
+  if (may_end_in_space && (is_range_test || !is_plain_operand(*first, cursor_))) {
     cursor_.throw_unsupported(first->range.begin, "a comparison with both CHAR and other text values",
                               "Cast the first operand to text or to CHAR(n).");
   }
-  for (Expression* operand : char_operands) convert_to(*operand, {kChar}, CastContext::kImplicit);
+  for (Expression* operand : char_operands) {
+    convert_to(*operand, {kChar}, CastContext::kImplicit);
+    if (!may_end_in_space) continue;
+    // With the trailing spaces of `first`, the operand equals it as TEXT exactly if it does as CHAR.
+    wrap_value(*operand, "((",
+               fmt::format(") || substr({0}, length(rtrim({0})) + 1))", rewriter_.render_range(first->range)),
+               {{kText}});
+  }
   return kText;
 }
 
@@ -315,6 +335,18 @@ void Coercer::infer_common_type(Values operands) {
   const CommonType common = choose_common_type(operands);
   if (common.is_dynamic || common.mismatch != nullptr || is_text_type(common.type.type)) return;
   for (Expression* operand : operands.subspan(1)) suggest_type(*operand, common.type);
+}
+
+void Coercer::convert_text_items(Values operands) {
+  const auto is_text = [](const Expression* operand) {
+    return !operand->is_flexible && operand->type.is_strict() && is_text_type(operand->get_type());
+  };
+  if (!is_text(operands.front())) return;
+  const bool is_char = operands.front()->get_type() == kChar;
+  for (Expression* item : operands.subspan(1)) {
+    if (is_text(item) && item->get_type() == (is_char ? kText : kChar))
+      convert_to(*item, {is_char ? kChar : kText}, CastContext::kImplicit);
+  }
 }
 
 // A key orders like its exact value against any stored form, so a column stays as it is and keeps its

@@ -38,6 +38,12 @@ void check_generated_position(const TokenCursor& cursor, const Table& table,
   }
 }
 
+// Whether a row of `value_count` values, without a column list, leaves the later columns to their defaults.
+bool may_omit_columns(const Table& table, size_t value_count) {
+  return value_count != 0 &&
+         std::ranges::none_of(std::span(table.columns).first(value_count), &TableColumn::is_generated);
+}
+
 // The text before and after a value of `target`. SQLite would take a NULL in an INTEGER PRIMARY KEY for an
 // omitted key.
 std::pair<std::string, std::string> format_null_key_check(const TableColumn& target) {
@@ -84,28 +90,7 @@ ResolvedColumns Resolver::resolve_write(Write& write, const Scope& outer) {
     target.sql_name = write.target.name;
   }
 
-  if (write.source != nullptr) {
-    const std::vector<TableColumn> targets = get_target_columns(table, write.columns);
-    if (qualifies_all_names() && write.columns.empty()) write_column_list(write, targets);
-    QueryBlock& first_block = write.source->blocks.front();
-    if (write.source->blocks.size() == 1 && write.source->common_tables.empty() &&
-        !first_block.rows.empty() && first_block.range.end == write.source->range.end) {
-      for (std::vector<Expression>& row : first_block.rows) {
-        if (!write.overrides_identity) check_identity_values(targets, row);
-        if (write.columns.empty() && has_current_rules()) check_generated_position(cursor_, table, row);
-        resolve_row(row, statement_scope);
-        assign_row(row, targets);
-      }
-    } else {
-      if (!write.overrides_identity) check_identity_values(targets, {});
-      const std::vector<Expression*> fields =
-          assign_query(*write.source, targets, statement_scope, RowCount::kAny);
-      context_.has_outdated_insert |=
-          is_stored_ && write.columns.empty() && is_insert_outdated(*write.source, fields, targets.size());
-      // SQLite needs a WHERE between a FROM and ON CONFLICT.
-      if (write.has_upsert) rewriter_.wrap_range(write.source->range, "SELECT * FROM (", ") WHERE 1");
-    }
-  }
+  if (write.source != nullptr) resolve_inserted_rows(write, table, statement_scope);
 
   Scope scope{.parent = &statement_scope, .sources = {target}};
   if (write.has_upsert) scope.sources.push_back({"excluded", target.columns, true});
@@ -123,6 +108,40 @@ ResolvedColumns Resolver::resolve_write(Write& write, const Scope& outer) {
   return resolve_returning(write, scope);
 }
 
+void Resolver::resolve_inserted_rows(Write& write, const Table& table, const Scope& scope) {
+  Query& source = *write.source;
+  QueryBlock& first_block = source.blocks.front();
+  std::vector<TableColumn> targets = get_target_columns(table, write.columns);
+  const bool is_values = source.blocks.size() == 1 && source.common_tables.empty() &&
+                         !first_block.rows.empty() && first_block.range.end == source.range.end;
+  const std::vector<Expression*> fields =
+      is_values ? std::vector<Expression*>() : resolve_assigned_fields(source, targets, scope);
+  // A column list keeps a trigger's INSERT valid when its table gets another column. One that selects *
+  // follows its source.
+  if (write.columns.empty() && !(is_stored_ && std::ranges::any_of(first_block.items, is_star))) {
+    const size_t value_count = is_values ? first_block.rows.front().size() : fields.size();
+    const bool omits_columns =
+        value_count < targets.size() && may_omit_columns(table, value_count) && has_current_rules();
+    if (omits_columns) targets.resize(value_count);
+    if (omits_columns || qualifies_all_names()) write_column_list(write, targets);
+  }
+  if (is_values) {
+    for (std::vector<Expression>& row : first_block.rows) {
+      if (!write.overrides_identity) check_identity_values(targets, row);
+      if (write.columns.empty() && has_current_rules()) check_generated_position(cursor_, table, row);
+      resolve_row(row, scope);
+      assign_row(row, targets);
+    }
+    return;
+  }
+  if (!write.overrides_identity) check_identity_values(targets, {});
+  assign_query(source, fields, targets, RowCount::kAny);
+  context_.has_outdated_insert |=
+      is_stored_ && write.columns.empty() && is_insert_outdated(source, fields, targets.size());
+  // SQLite needs a WHERE between a FROM and ON CONFLICT.
+  if (write.has_upsert) rewriter_.wrap_range(source.range, "SELECT * FROM (", ") WHERE 1");
+}
+
 // `scope` is that of the write's other clauses. In RETURNING, SQLite knows only the target, by its table's
 // name.
 ResolvedColumns Resolver::resolve_returning(Write& write, const Scope& scope) {
@@ -136,6 +155,14 @@ ResolvedColumns Resolver::resolve_returning(Write& write, const Scope& scope) {
   ResolvedColumns columns;
   for (OutputColumn& output : resolve_items(write.block.items, returning_scope))
     columns.push_back({std::move(output.name), output.expression->type});
+  for (const ResultItem& item : write.block.items) {
+    if (!is_star(item) || !item.name || !has_current_rules()) continue;
+    if (find_by_name(sources, *item.name)->is_unreadable) {
+      cursor_.throw_unsupported(item.range.begin, "a table of UPDATE's FROM clause in RETURNING",
+                                "Read its columns in subqueries.");
+    }
+    rewriter_.replace_range(item.range, "*");
+  }
   return columns;
 }
 
@@ -150,9 +177,7 @@ bool Resolver::is_insert_outdated(const Query& source, std::span<Expression* con
                              [&](const Expression* field) { return rewriter_.is_wrapped(field->range); });
 }
 
-// Keeps a trigger's INSERT valid when its table gets another column. One that selects * follows its source.
 void Resolver::write_column_list(const Write& write, std::span<const TableColumn> targets) {
-  if (std::ranges::any_of(write.source->blocks.front().items, is_star)) return;
   std::vector<std::string> names;
   std::ranges::transform(targets, std::back_inserter(names), &TableColumn::name);
   const uint32_t end = std::max(write.target.name_range.end, write.target.alias_range.end);
@@ -176,7 +201,10 @@ void Resolver::resolve_assignments(std::vector<Assignment>& assignments, const T
     const std::vector<TableColumn> targets = get_target_columns(table, assignment.columns);
     const std::span<Expression> row = get_assigned_values(assignment);
     check_identity_values(targets, row);
-    if (row.empty()) assign_query(*assignment.value.query, targets, scope, RowCount::kAtMostOne);
+    if (row.empty()) {
+      Query& query = *assignment.value.query;
+      assign_query(query, resolve_assigned_fields(query, targets, scope), targets, RowCount::kAtMostOne);
+    }
     assign_row(row, targets);
   }
 }
@@ -253,20 +281,23 @@ void Resolver::assign_row(std::span<Expression> row, std::span<const TableColumn
   }
 }
 
-// The conversions go around the query, so that its DISTINCT, GROUP BY and ORDER BY see the original values.
-std::vector<Expression*> Resolver::assign_query(Query& query, std::span<const TableColumn> targets,
-                                                const Scope& scope, RowCount row_count) {
+std::vector<Expression*> Resolver::resolve_assigned_fields(Query& query, std::span<const TableColumn> targets,
+                                                           const Scope& scope) {
   std::vector<DeclaredType> types(targets.size());
   std::ranges::transform(targets, types.begin(), &TableColumn::type);
-  std::vector<Expression*> fields = resolve_subquery_fields(query, scope, std::move(types));
-  if (fields.size() != targets.size()) return fields;  // SQLite reports it.
+  return resolve_subquery_fields(query, scope, std::move(types));
+}
+
+// The conversions go around the query, so that its DISTINCT, GROUP BY and ORDER BY see the original values.
+void Resolver::assign_query(const Query& query, std::span<Expression* const> fields,
+                            std::span<const TableColumn> targets, RowCount row_count) {
+  if (fields.size() != targets.size()) return;  // SQLite reports it.
   for (size_t index = 0; index < fields.size(); ++index) {
     coercer_.assign_to(*fields[index], targets[index].type);
     if (auto [prefix, suffix] = format_null_key_check(targets[index]); !is_stored_ && !prefix.empty())
       rewriter_.wrap_range(fields[index]->range, std::move(prefix), std::move(suffix));
   }
   select_subquery_fields(query, fields, row_count);
-  return fields;
 }
 
 std::optional<std::vector<Operand>> Resolver::translate_call(const std::string& procedure_name) {

@@ -146,8 +146,7 @@ QueryBlock Parser::parse_query_block() {
   cursor_.expect_token("SELECT");
   refuse_keywords({"DISTINCT", "ON"}, "Use row_number() in a subquery.");
   block.is_distinct = cursor_.peek_token().is("DISTINCT");
-  cursor_.accept_any({"DISTINCT", "ALL"});
-  parse_result_items(block);
+  if (cursor_.accept_any({"DISTINCT", "ALL"}) || !cursor_.peek_token().is("FROM")) parse_result_items(block);
   if (cursor_.peek_token().is("INTO")) cursor_.throw_unsupported(cursor_.get_index(), "SELECT INTO");
   if (cursor_.accept_token("FROM")) parse_joins(block);
   parse_where(block);

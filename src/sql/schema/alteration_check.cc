@@ -45,6 +45,7 @@ AlterationCheck::AlterationCheck(TransactionContext& context, SchemaObject table
   const Token& action = cursor.read_token();
   const bool renames_table = cursor.accept_token("TO");
   cursor.accept_token("COLUMN");
+  if (!cursor.accept_sequence({"IF", "EXISTS"})) cursor.accept_sequence({"IF", "NOT", "EXISTS"});
   const bool was_quoted = cursor.peek_token().kind != TokenKind::kWord;
   const std::string name = read_name();
   if (renames_table) {

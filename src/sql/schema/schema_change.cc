@@ -82,6 +82,11 @@ void add_schema_effects(TransactionContext& context, const CompiledStatement& st
 bool run_ddl(TransactionContext& context, StatementPlan& plan, std::span<const Value> parameters) {
   const std::vector<SchemaObject> old_objects = context.schema.list_objects();
   CompiledStatement& statement = plan.compile(context);
+  if (statement.get_translation().is_skipped) return false;
+  for (const std::string& index_name : statement.get_translation().dropped_index_names) {
+    StatementPlan index_drop("DROP INDEX " + quote_identifier(index_name), {});
+    run_ddl(context, index_drop, {});
+  }
   const std::string& verb = plan.get_parsed().verb;
   if (const std::optional<SchemaObject> subject = find_subject(plan, old_objects)) {
     verb == "ALTER TABLE" ? alter_table(context, statement, *subject, plan.get_text())

@@ -88,3 +88,22 @@ CREATE VIEW c AS SELECT * FROM rates; ALTER TABLE rates ADD COLUMN fee INTEGER; 
 CREATE TABLE c (a INTEGER, UNIQUE NULLS NOT DISTINCT (a)); INSERT INTO c VALUES (NULL), (NULL);
 ALTER TABLE expenses DROP COLUMN cents;
 DROP TABLE expenses;
+
+-- expect: answer
+INSERT INTO w VALUES (1, 2.5, 1.005), (2, DEFAULT, $1) RETURNING * \bind '3';
+INSERT INTO w AS x SELECT id, n, '1.005' FROM t ON CONFLICT DO NOTHING RETURNING x.*;
+INSERT INTO users SELECT * FROM (VALUES (1, 'a'), (9, 'b')) q ON CONFLICT (id) DO UPDATE SET name = excluded.name RETURNING users.*, id;
+CREATE TABLE a (x INT, id INT GENERATED ALWAYS AS IDENTITY, y INT GENERATED ALWAYS AS (x + 1) STORED); INSERT INTO a VALUES (1); INSERT INTO a SELECT 2; SELECT x, y FROM a;
+UPDATE rates r SET rate = 2 FROM expenses e WHERE e.id = 1 AND e.currency = r.currency RETURNING 1, r.*;
+UPDATE users SET name = 'x' RETURNING users.*, (SELECT max(name) FROM users u);
+DELETE FROM users u WHERE id > 2 RETURNING u.*, (SELECT count(*) FROM users);
+SELECT id, EXISTS (SELECT FROM reports WHERE user_id = users.id), NOT EXISTS (SELECT FROM reports WHERE user_id = users.id HAVING count(*) > 1) FROM users;
+SELECT EXISTS (SELECT FROM expenses GROUP BY user_id OFFSET 4), EXISTS (SELECT FROM expenses ORDER BY user_id, spent_at LIMIT 1);
+
+-- expect: error
+INSERT INTO users VALUES (9);
+INSERT INTO w (id, i) VALUES (1);
+INSERT INTO w VALUES (1), (2, 3);
+INSERT INTO w VALUES (1, 2), (3);
+DELETE FROM w RETURNING t.*;
+SELECT EXISTS (SELECT FROM t ORDER BY 1);

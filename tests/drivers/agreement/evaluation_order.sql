@@ -1,0 +1,17 @@
+-- expect: answer
+SELECT id, sum(merchant::int) FILTER (WHERE merchant ~ '^[0-9]+$') OVER () FROM expenses;
+SELECT id, sum(cents / quantity) FILTER (WHERE quantity <> 0) OVER (ORDER BY id ROWS 1 PRECEDING) FROM expenses;
+SELECT id, max(round(amount / quantity, 3)) FILTER (WHERE amount * quantity > $1) OVER (ORDER BY id) FROM expenses \bind '0';
+SELECT id, string_agg((cents / quantity)::text, (1 / quantity)::text) FILTER (WHERE quantity <> 0) OVER (ORDER BY id) FROM expenses;
+SELECT quantity, count(sum(cents) / quantity) FILTER (WHERE quantity > (SELECT 0)) OVER () FROM expenses GROUP BY quantity;
+SELECT id, min(merchant::char(8)) FILTER (WHERE id > 1) OVER (), max(upper(merchant) COLLATE "C") FILTER (WHERE id > 1) OVER () FROM expenses;
+CREATE VIEW v AS SELECT id, sum(cents / quantity) FILTER (WHERE quantity <> 0) OVER () FROM expenses; ALTER TABLE expenses RENAME quantity TO units; SELECT * FROM v;
+SELECT id, quantity <> 0 AND cents / quantity > 100, quantity = 0 OR cents / quantity > 100 FROM expenses;
+SELECT id FROM expenses WHERE quantity = (SELECT min(quantity) FROM expenses) OR cents / quantity > 100;
+CREATE INDEX by_quantity ON expenses (report_id, quantity); SELECT id FROM expenses WHERE report_id = 12 AND cents > 0 AND 70 / quantity > 1;
+SET TIME ZONE 'America/New_York'; SELECT nullif(TIMESTAMP '2026-03-08 02:30', z), nullif(ts, z), nullif(d, z), nullif(z, ts), nullif(ts, ts::timestamptz), nullif(d, d::timestamptz) FROM t;
+SET TIME ZONE 'America/New_York'; SELECT nullif(TIMESTAMP '2026-03-08 02:30', TIMESTAMPTZ '2026-03-08 03:30');
+SET TIME ZONE 'Pacific/Apia'; SELECT nullif(DATE '2011-12-30', z) FROM t;
+SELECT string_agg(DISTINCT category, ', '), string_agg(DISTINCT currency, NULL), string_agg(DISTINCT currency, category) FROM expenses;
+SELECT user_id, string_agg(DISTINCT lower(merchant), $1) FILTER (WHERE id > 1) FROM expenses GROUP BY user_id \bind '/';
+CREATE VIEW v AS SELECT string_agg(DISTINCT c, ',') FROM t; SELECT * FROM v;
