@@ -10,4 +10,5 @@
 - **Limits:** a volatile `FILTER` condition cannot be repeated, so it guards no argument of a window function. As in PostgreSQL, a join or a correlated
   subquery can still reorder conditions.
 - **Cost:** a term with a call that an index covers now follows the table lookup of an earlier term. Not measured.
+  The patch also applies to a log of 2843095. A logged command that failed for such a call now succeeds, so that log needs a clean stop before the upgrade.
 - **Test:** `tests/drivers/agreement/evaluation_order.sql`, and the patch's checks.

@@ -23,3 +23,18 @@ def test_row_that_was_altered_under_a_valid_checksum_is_not_served(start_cluster
     cluster.wait_for_master()
     with contextlib.suppress(psycopg.OperationalError):
         assert node.query("SELECT value FROM t") == [("original",)]
+
+
+@pytest.mark.parametrize("statement", [
+    "ALTER TABLE filled ADD created_at TIMESTAMPTZ NOT NULL DEFAULT now()",
+    "ALTER TABLE filled ADD email TEXT UNIQUE",
+    "ALTER TABLE filled ADD parent_id INT DEFAULT 1 REFERENCES filled",
+    "ALTER TABLE filled DROP code",
+    "CREATE INDEX by_code ON filled (code DESC NULLS LAST)",
+])
+def test_schema_change_needs_no_rebuild(cluster, statement):
+    with psycopg.connect(cluster.nodes[0].connection_string) as connection:
+        connection.execute("CREATE TABLE filled (id INT PRIMARY KEY, code TEXT UNIQUE)")
+        connection.execute("INSERT INTO filled VALUES (1, 'a')")
+        connection.execute(statement)
+        connection.rollback()
