@@ -22,6 +22,9 @@ The master still reserves, validates and records each key, and logs each job's I
 
 **Cost.** The write buffer can hold two more segments while it flushes a large entry. If a second large entry commits before that flush ends, commits wait for it.
 
+**A regression**, found by an independent tester (a model): `backup --salvage` recounts an entry's jobs from its writes, and missed those of a prepared segment. The restored
+`pending_job_count` became negative. It now counts both: `test_salvage_counts_the_jobs_of_a_bulk_enqueue`.
+
 **Tests.** `test_commands_do_not_wait_for_the_flush_of_a_bulk_enqueue` in tests/cluster/test_record_store_stalls.py shows the second cause. The first shows only as time, so
 `RecordState.BulkWritesArePreparedBeforeTheirInstallation` and the record store's comparison with an ordered map check the new path's results.
 `test_job_that_would_exceed_the_backlog_bound_fails` no longer tolerates 57P03.

@@ -91,8 +91,7 @@ void Engine::mark_irreproducible(CommandId command) {
 }
 
 Duration Engine::get_longest_disk_wait() {
-  const bool needs_checkpoint = master_ || replica_.is_backlogged();
-  return std::max({needs_checkpoint ? replica_.get_checkpointer().get_disk_wait() : Duration{},
+  return std::max({replica_.is_backlogged() ? replica_.get_checkpointer().get_disk_wait() : Duration{},
                    replayer_.get_longest_wait(), get_longest_read_wait()});
 }
 

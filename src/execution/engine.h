@@ -73,8 +73,9 @@ class Engine {
   void set_has_followers(bool has_followers) { has_followers_ = has_followers; }
   Master* find_master() { return master_.get(); }
 
-  // The longest that a worker or a checkpoint has now been waiting for the disk. A follower's checkpoint
-  // counts only once replay waits for it, since a quorum may need the follower's votes.
+  // The longest that a worker or a checkpoint has now been waiting for the disk. A checkpoint
+  // counts only once execution waits for it, since a quorum may need this node. That holds in every role, or
+  // a master would resign, be healthy again, and win the next election.
   Duration get_longest_disk_wait();
   // The longest that a worker has now been waiting for one read of a page.
   Duration get_longest_read_wait() const;

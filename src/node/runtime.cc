@@ -234,7 +234,7 @@ void Runtime::receive_message(NodeId peer, Channel channel, std::string_view mes
       if (take_upstream_kind(message) == UpstreamKind::kConsensus)
         return receive_message(peer, Channel::kControl, message);
       worked_at_ = polled_at_;
-      if (consensus_->is_member(peer)) writes_.receive_escalation(message);
+      if (consensus_->is_member(peer)) writes_.receive_escalation(peer, message, consensus_->get_core());
       return;
     case Channel::kSnapshot:
       return rpc_.receive_message(peer, message);

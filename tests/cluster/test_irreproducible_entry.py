@@ -7,6 +7,7 @@ from contextlib import closing
 
 import pytest
 
+from support.sql import ENDLESS_QUERY, make_series
 from support.waiting import wait_until
 
 SCHEMA = """CREATE TABLE factors (id SERIAL PRIMARY KEY, value FLOAT);
@@ -86,6 +87,19 @@ def test_copy_that_omits_committed_writes_fails(crash_after, tmp_path, subcomman
     output = copy_stopped_node(crash_after(INSERT_COSINE), subcommand, tmp_path / "output")
     assert "may lack acknowledged writes" in output and "ends before it" in output
     assert (tmp_path / "output").exists() == (subcommand == "export")
+
+
+def test_salvage_counts_the_jobs_of_a_bulk_enqueue(deploy, tmp_path):
+    job_count = 100_000
+    deployment = deploy("a1")
+    deployment.start_nodes()
+    node = deployment.nodes[0]
+    node.query(f"CREATE PROCEDURE never_finish() AS $$ {ENDLESS_QUERY} $$")
+    node.query(f"SELECT count(enqueue('never_finish')) FROM ({make_series(job_count)})")
+    deployment.kill_node(node)
+    deployment.run_command("backup", "--node", node.name, "--data-dir", node.data_directory,
+                           "--output", tmp_path / "backup", "--salvage")
+    assert deploy().start_from_backup(tmp_path / "backup").get_status()["pending_job_count"] == job_count
 
 
 def test_salvage_counts_the_jobs_that_it_has_queued(crash_after, deploy, tmp_path):

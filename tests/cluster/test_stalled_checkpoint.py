@@ -1,4 +1,4 @@
-"""A follower whose checkpoint is stalled still votes."""
+"""A node whose checkpoint is stalled still votes, and causes no repeated elections."""
 
 import time
 
@@ -27,3 +27,19 @@ def test_follower_with_a_stalled_checkpoint_completes_a_quorum(deploy, tmp_path)
         wait_until(lambda: peer.get_status()["role"] == "master", "b1 is master", 20 * TIMEOUT_SCALE)
         peer.query("INSERT INTO items VALUES (1)")
         assert node.query("SELECT count(*) FROM items") == [(1,)]
+
+
+def test_sole_master_with_a_stalled_checkpoint_keeps_its_term(deploy, tmp_path):
+    deployment = deploy("a1")
+    [node] = deployment.nodes
+    faults = DiskFaults(tmp_path / "faults")
+    deployment.start_node(node, env=faults.environment)
+    deployment.run_command("status", "--wait-seconds", 60)
+    with faults.hang_calls("flush", "*/database.sqlite"):
+        node.query("CREATE TABLE items (id INTEGER)")
+        first_status = node.get_status()
+        time.sleep(STALL_DELAY_S)
+        node.query("INSERT INTO items VALUES (1)")
+        status = node.get_status()
+    assert status["checkpoint_index"] < first_status["commit_index"]
+    assert status["term"] < first_status["term"] + 10  # A slow flush of the log may cause an election too.

@@ -95,14 +95,16 @@ void Master::update_scheduler(TimePoint now) {
   if (input_task_count_.load() != 0) {
     input_task_count_ = 0;
     for (Input& input : inputs_.take_all()) {
-      std::visit(
-          Overloaded{
-              [&](std::vector<Task>& tasks) {
-                for (Task& task : tasks) scheduler_.submit(std::move(task));
-              },
-              [&](const Cancellation& target) { scheduler_.cancel(target.origin, target.connection_id); },
-              [&](const std::vector<CommandId>& ids) { scheduler_.record_preparations(ids, now); }},
-          input);
+      std::visit(Overloaded{[&](std::vector<Task>& tasks) {
+                              for (Task& task : tasks) scheduler_.submit(std::move(task));
+                            },
+                            [&](const Cancellation& target) {
+                              scheduler_.cancel(target.origin, target.connection_id);
+                            },
+                            [&](const std::vector<PreparationReport>& reports) {
+                              scheduler_.record_preparations(reports, now);
+                            }},
+                 input);
     }
   }
   if (now - ticked_at_.load(kRelaxed) < kTickInterval) return;

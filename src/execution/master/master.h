@@ -35,8 +35,7 @@ class Master {
   // These never wait for a worker. Call poll after a group of them, and about every millisecond.
   void submit(std::vector<Task> tasks);
   void cancel(OriginId origin, uint64_t connection_id) { push_input(Cancellation{origin, connection_id}, 1); }
-  // A follower is still executing these announced tasks.
-  void record_preparations(std::vector<CommandId> ids) { push_input(std::move(ids), 1); }
+  void record_preparations(std::vector<PreparationReport> reports) { push_input(std::move(reports), 1); }
   void poll();
 
   void add_pending_jobs(const std::vector<sql::PendingJobHeader>& jobs) { jobs_.add_pending_jobs(jobs); }
@@ -56,7 +55,7 @@ class Master {
     OriginId origin;
     uint64_t connection_id = 0;
   };
-  using Input = std::variant<std::vector<Task>, Cancellation, std::vector<CommandId>>;
+  using Input = std::variant<std::vector<Task>, Cancellation, std::vector<PreparationReport>>;
 
   // Calls `function` under `mutex_`.
   template <typename Function>

@@ -35,11 +35,16 @@ std::unique_ptr<Attempt> make_empty_attempt(Replica& replica) {
   return std::make_unique<Attempt>(replica.get_pages(), Announce{}, environment, SIZE_MAX);
 }
 
-int64_t count_pending_job_delta(const RecordState& records, std::span<const storage::RecordWrite> writes) {
+int64_t count_pending_job_delta(const RecordState& records, const RecordChanges& changes) {
   int64_t delta = 0;
-  for (const storage::RecordWrite& write : writes) {
-    if (write.key.starts_with(sql::kPendingJobKind))
-      delta += int64_t{write.value.has_value()} - int64_t{records.read_record(write.key).has_value()};
+  const auto count_write = [&](std::string_view key, bool has_value) {
+    if (key.starts_with(sql::kPendingJobKind))
+      delta += int64_t{has_value} - int64_t{records.read_record(key).has_value()};
+  };
+  for (const storage::RecordWrite& write : changes.writes) count_write(write.key, write.value.has_value());
+  if (changes.prepared_writes) {
+    for (const storage::BufferedWrite* write : changes.prepared_writes->segment.get_writes())
+      count_write(write->get_key(), write->get_value().has_value());
   }
   return delta;
 }

@@ -11,8 +11,8 @@ std::string describe_difference(Index index, const Entry& entry, const Attempt* 
 // Returns an attempt that has no effect, and can be installed as the next entry.
 std::unique_ptr<Attempt> make_empty_attempt(Replica& replica);
 
-// Returns by how much `writes` change the number of pending jobs in `records`. An execution's own count
+// Returns by how much `changes` change the number of pending jobs in `records`. An execution's own count
 // follows the logged inputs, which show the master's jobs.
-int64_t count_pending_job_delta(const RecordState& records, std::span<const storage::RecordWrite> writes);
+int64_t count_pending_job_delta(const RecordState& records, const RecordChanges& changes);
 
 }  // namespace quorate::execution

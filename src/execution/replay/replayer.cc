@@ -312,8 +312,7 @@ Replayer::Outcome Replayer::install_entry(Slot& slot) {
     if (!attempt) attempt = make_empty_attempt(replica_);
   }
   if (handlers_.on_difference) {
-    attempt->records.pending_job_delta =
-        count_pending_job_delta(replica_.get_records(), attempt->records.writes);
+    attempt->records.pending_job_delta = count_pending_job_delta(replica_.get_records(), attempt->records);
   }
   replica_.install(*attempt);
   if (slot.entry.id == kAnnouncementId) preparer_.start(slot.preparation, slot.get_position());

@@ -71,6 +71,19 @@ TEST_F(LongTaskTest, IdleMasterAnnouncesALongTask) {
   EXPECT_TRUE(run.must_announce);
 }
 
+TEST_F(LongTaskTest, OnlyAVoterThatAQuorumNeedsDelaysATaskToItsDeadline) {
+  const TimePoint deadline = now + seconds(3);
+  TaskScheduler::Run run = start_long_command();
+  run.task.deadline = deadline;
+  ASSERT_EQ(finish_attempt(run, {kRootPage}, {kRootPage}, seconds(1)), Action::kWaitForFollowers);
+  const TimePoint min_end = scheduler.get_wait_end(run);
+  scheduler.record_preparations(std::array{PreparationReport{run.task.id, false}}, deadline);
+  EXPECT_GT(scheduler.get_wait_end(run), min_end);
+  EXPECT_LT(scheduler.get_wait_end(run), deadline);
+  scheduler.record_preparations(std::array{PreparationReport{run.task.id, true}}, deadline);
+  EXPECT_EQ(scheduler.get_wait_end(run), deadline);
+}
+
 TEST_F(LongTaskTest, IdleMasterWithoutFollowersDoesNotWait) {
   has_followers = false;
   TaskScheduler::Run run = start_long_command();

@@ -47,6 +47,12 @@ struct Task {
   }
 };
 
+// A voter is still executing this announced task.
+struct PreparationReport {
+  CommandId id;
+  bool blocks_quorum = false;  // The reachable voters that are not executing it are no quorum.
+};
+
 inline bool is_failure(const Work& work) {
   const auto* job = std::get_if<RunJob>(&work);
   return std::holds_alternative<Reject>(work) || (job != nullptr && job->failure);

@@ -66,9 +66,9 @@ void TaskScheduler::submit(Task task) {
   queue_.push(std::move(task));
 }
 
-void TaskScheduler::record_preparations(std::span<const CommandId> ids, TimePoint now) {
+void TaskScheduler::record_preparations(std::span<const PreparationReport> reports, TimePoint now) {
   std::erase_if(report_times_, [&](const auto& report) { return now - report.second > kMaxReportAge; });
-  for (const CommandId id : ids) report_times_[id] = now;
+  for (const auto& [id, blocks_quorum] : reports) report_times_[{id, blocks_quorum}] = now;
 }
 
 void TaskScheduler::tick(TimePoint now, uint64_t unapplied_entry_count, int64_t pending_job_count) {
@@ -186,10 +186,16 @@ TimePoint TaskScheduler::get_wait_end(const Run& run) const {
   if (run.lane.is_cancelled()) return run.started_at;
   const LongTask& long_task = *run.task.long_task;
   const auto scale_execution_time = [&](int percent) { return long_task.execution_time * percent / 100; };
-  TimePoint end = long_task.announced_at + scale_execution_time(kMinFollowerTimePercent);
-  if (const auto report = report_times_.find(run.task.id); report != report_times_.end())
-    end = std::max(
-        end, report->second + std::max(kMinReportValidity, scale_execution_time(kReportValidityPercent)));
+  const TimePoint min_end = long_task.announced_at + scale_execution_time(kMinFollowerTimePercent);
+  const auto get_report_expiry = [&](bool blocks_quorum) {
+    const auto report = report_times_.find({run.task.id, blocks_quorum});
+    if (report == report_times_.end()) return min_end;
+    return report->second + std::max(kMinReportValidity, scale_execution_time(kReportValidityPercent));
+  };
+  // A voter that no quorum needs must not fail the task, so it gets only half of the time to the deadline.
+  const TimePoint end =
+      std::max({min_end, get_report_expiry(true),
+                std::min(get_report_expiry(false), min_end + (run.task.deadline - min_end) / 2)});
   return std::min(
       {end, run.task.deadline, long_task.announced_at + scale_execution_time(kMaxFollowerTimePercent)});
 }

@@ -63,8 +63,7 @@ class TaskScheduler {
 
   void submit(Task task);
   void cancel(OriginId origin, uint64_t connection_id) { queue_.cancel(origin, connection_id); }
-  // A follower is still executing these announced tasks.
-  void record_preparations(std::span<const CommandId> ids, TimePoint now);
+  void record_preparations(std::span<const PreparationReport> reports, TimePoint now);
   // Call about every millisecond.
   void tick(TimePoint now, uint64_t unapplied_entry_count, int64_t pending_job_count);
 
@@ -106,7 +105,7 @@ class TaskScheduler {
   Reservations reservations_{queue_, conflicts_};
   LongTaskLimit long_tasks_{queue_};
   std::multimap<TimePoint, CommandQueue::Lane*> deferred_lanes_;
-  std::map<CommandId, TimePoint> report_times_;  // Of record_preparations.
+  std::map<std::pair<CommandId, bool>, TimePoint> report_times_;  // By the fields of a PreparationReport.
   Index last_short_index_;
   TimePoint next_interrupt_scan_at_;
 

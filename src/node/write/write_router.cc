@@ -74,8 +74,16 @@ void WriteRouter::send_escalation(const Escalation& escalation) {
   transport_.send(target_->master, transport::Channel::kEscalation, message);
 }
 
-void WriteRouter::receive_escalation(std::string_view message) {
-  accept_escalation(decode<Escalation>(message));
+void WriteRouter::receive_escalation(NodeId peer, std::string_view message, const consensus::Core& core) {
+  const auto escalation = decode<Escalation>(message);
+  if (execution::Master* master = find_master_(escalation.term);
+      master != nullptr && !escalation.preparing_command_ids.empty()) {
+    const auto is_reachable = [&](NodeId node) { return node == self_ || core.get_round_trip(node); };
+    master->record_preparations(preparations_.record_report(peer, escalation.preparing_command_ids,
+                                                            consensus::Quorum({core.get_membership()}),
+                                                            is_reachable, Clock::now()));
+  }
+  accept_escalation(escalation);
 }
 
 // An escalation for an ended mastership needs no answer: its origin resends in the next term.
@@ -86,8 +94,6 @@ void WriteRouter::accept_escalation(const Escalation& escalation) {
   for (const ConnectionId connection_id : escalation.cancelled_connection_ids) {
     master->cancel(escalation.origin, connection_id);
   }
-  if (!escalation.preparing_command_ids.empty())
-    master->record_preparations(escalation.preparing_command_ids);
   master->submit(filter_.accept_writes(escalation, Clock::now()));
   master->poll();
 }

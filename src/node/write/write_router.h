@@ -3,6 +3,7 @@
 #include "consensus/core.h"
 #include "execution/engine.h"
 #include "node/pacer.h"
+#include "node/write/preparation_table.h"
 #include "node/write/write_tracker.h"
 #include "transport/transport.h"
 
@@ -36,7 +37,7 @@ class WriteRouter {
   void report_connected(NodeId peer);
   // Tells the master that this node is still executing those announced commands.
   void report_preparations(std::vector<execution::CommandId> ids);
-  void receive_escalation(std::string_view message);
+  void receive_escalation(NodeId peer, std::string_view message, const consensus::Core& core);
 
   WriteTracker& get_tracker() { return tracker_; }
 
@@ -59,6 +60,7 @@ class WriteRouter {
 
   Term filter_term_;
   EscalationFilter filter_;
+  PreparationTable preparations_;
 };
 
 }  // namespace quorate::node
