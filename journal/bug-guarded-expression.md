@@ -8,7 +8,7 @@
 - **Fix:** the translation repeats the `FILTER` condition in a `CASE` around each computed argument. `call-after-guard.patch` keeps a function call behind
   the operands that precede it.
 - **Limits:** a volatile `FILTER` condition cannot be repeated, so it guards no argument of a window function. As in PostgreSQL, a join or a correlated
-  subquery can still reorder conditions.
+  subquery can still reorder conditions. A guard does not protect a column that a subquery in `FROM` computes; PostgreSQL's does if it inlines that subquery.
 - **Cost:** a term with a call that an index covers now follows the table lookup of an earlier term. Not measured.
   The patch also applies to a log of 2843095. A logged command that failed for such a call now succeeds, so that log needs a clean stop before the upgrade.
 - **Test:** `tests/drivers/agreement/evaluation_order.sql`, and the patch's checks.

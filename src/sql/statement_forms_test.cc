@@ -56,6 +56,9 @@ TEST_F(StatementFormsTest, RefusalsNameAnAlternative) {
            {"ALTER TABLE t DROP code", "Create a new table"},
            {"ALTER TABLE t DROP b", "Create a new table"},
            {"CREATE INDEX by_a ON t (a DESC NULLS LAST)", "without NULLS"},
+           {"ALTER TABLE t ADD c INT, ADD d INT", "one statement for each action"},
+           {"ALTER TABLE t DROP a CASCADE", "drop dependent objects first"},
+           {"ALTER TABLE IF EXISTS t DROP a", "Omit IF EXISTS"},
            {"SELECT FROM t", "SELECT 1"},
            {"UPDATE t SET a = 1 FROM t u RETURNING u.*", "subqueries"},
        }) {

@@ -148,6 +148,8 @@ void Resolver::translate_create_table_as(const std::string& table_name) {
 }
 
 void Resolver::translate_alter_table() {
+  if (has_current_rules() && cursor_.accept_sequence({"IF", "EXISTS"}))
+    cursor_.throw_unsupported(cursor_.get_index() - 2, "ALTER TABLE IF EXISTS", "Omit IF EXISTS.");
   const TableReference name = parser_.parse_table_name();
   if (cursor_.peek_token().is("ALTER") ||
       cursor_.peek_token(1).is_any({"CONSTRAINT", "PRIMARY", "UNIQUE", "CHECK", "FOREIGN"})) {
@@ -175,6 +177,10 @@ void Resolver::translate_alter_table() {
   TableDefinition table;
   if (!is_drop) parser_.parse_column_definition(table);
   const std::string column_name = is_drop ? cursor_.read_name() : table.columns.front().name;
+  if (cursor_.peek_token().is_any({",", "CASCADE", "RESTRICT"}) && has_current_rules()) {
+    cursor_.throw_unsupported(cursor_.get_index(), "ALTER TABLE with several actions, CASCADE or RESTRICT",
+                              "Write one statement for each action, and drop dependent objects first.");
+  }
   cursor_.expect_end();
   const Table& existing_table = get_table(name);
   const bool has_column = find_by_name(existing_table.columns, column_name) != nullptr;
