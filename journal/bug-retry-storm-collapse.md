@@ -27,3 +27,5 @@ The window takes recurring stalls of 100 ms or more for a queue, and stays too s
 Another attempt measured the gaps between advances of the commit index, which a saturated bottleneck should not have, and held the target latency at 1.85 times
 the recurring gap. In the model, 59 of 60 seeds then kept their goodput. On the real cluster without stalls, the windows grew to 350 writes and the latency to over 500 ms,
 and 6 of 13 runs abandoned writes after the storm, against none of 18 with the earlier code. A larger window seems to cause longer gaps by itself. The change was not kept.
+
+`test_goodput_returns_unaided_after_a_retry_storm` still runs alone. It allows no election, and no write over 1 s after the storm, which one long stall of the host breaks.

@@ -1,7 +1,15 @@
 """Commands do not wait for the record store's background work."""
 
+import contextlib
+import stat
+import time
+import uuid
+from pathlib import Path
+
+from support.disk_faults import DiskFaults
 from support.processes import suspend_thread_at_file_open
 from support.sql import ENDLESS_QUERY, make_series
+from support.waiting import wait_until
 
 
 def test_commands_do_not_wait_for_the_flush_of_a_bulk_enqueue(start_cluster):
@@ -17,3 +25,35 @@ def test_commands_do_not_wait_for_the_flush_of_a_bulk_enqueue(start_cluster):
             client.execute("INSERT INTO events VALUES (1)")
             assert client.execute("SELECT count(*) FROM events").fetchall() == [(event_count,)]
         assert client.execute("SELECT count(*) FROM quorate_jobs").fetchall() == [(job_count,)]
+
+
+def is_reading_blob_file(process_id):
+    for link in Path(f"/proc/{process_id}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            if not link.lstat().st_mode & stat.S_IWUSR and link.readlink().suffix == ".blob":
+                return True
+    return False
+
+
+def test_hung_compaction_delays_neither_writes_nor_a_stop(deploy, tmp_path):
+    deployment = deploy("a1")
+    deployment.set_keys(memory_limit="256MiB", request_id_retention="1h")
+    [node] = deployment.nodes
+    faults = DiskFaults(tmp_path / "faults")
+    deployment.start_node(node, env=faults.environment)
+    deployment.run_command("status", "--wait-seconds", 60)
+    node.query("CREATE TABLE counters AS SELECT 0 AS value")
+
+    def record_large_result():
+        request_id = uuid.UUID(f"{int(time.time() * 1000):012x}7{uuid.uuid4().hex[13:]}")
+        node.query("UPDATE counters SET value = value + 1 RETURNING randomblob(500000)"
+                   f" WITH (request_id = '{request_id}')")
+
+    with faults.hang_calls("read", "*.blob"):
+        record_large_result()  # Advances the request horizon, which starts a compaction.
+        wait_until(lambda: is_reading_blob_file(deployment.get_process_id(node)), "a compaction has started")
+        for _ in range(60):  # Twice the record store's memory.
+            record_large_result()
+        assert node.query("SELECT value FROM counters") == [(61,)]
+        deployment.stop_node(node)
+    assert "must replay" not in node.read_log()

@@ -1,0 +1,12 @@
+# Compactions were suspected of delaying a stop and of stalling writes
+
+**Found by** a developer (a model), by reading: see [review.md](review.md) and [thread-sanitizer.md](thread-sanitizer.md). An independent tester (a model) could not reproduce either, and no code has changed.
+
+| suspicion | result |
+| --- | --- |
+| `~RequestReclaimer` waits for a compaction, and so would `SIGTERM`. | `serve` exits without destructors. With reads of tables delayed by 300 ms, a stop took 1.1 s, and 8.1 s in the tester's run. With only a compaction hung, a stop still completes its checkpoint. |
+| A compaction thread, at nice level 19, starves while others wait for it. | On one CPU beside 15 busy loops, 281 tables piled up. The longest gap in 24,834 writes was 0.1 s, and a stop took 2.8 s. |
+
+Such a thread can in principle be preempted while it holds RocksDB's mutex. No run has shown a stall from that.
+
+**Test.** `test_hung_compaction_delays_neither_writes_nor_a_stop` in tests/cluster/test_record_store_stalls.py replaces an expected failure that passed.
