@@ -294,8 +294,9 @@ void Resolver::resolve_cast(Expression& expression, const Scope& scope) {
 void Resolver::resolve_case(Expression& expression, const Scope& scope) {
   const bool is_simple = expression.kind == ExpressionKind::kSimpleCase;
   Expression& subject = expression.clauses.front();
+  Expansion subject_size;
   if (is_simple) {
-    resolve_expression(subject, scope);
+    subject_size = expansion_.measure_part([&] { resolve_expression(subject, scope); });
     coercer_.suggest_type(subject, {Type::kText});
   }
   // The order of resolution decides the type of a parameter that occurs twice.
@@ -312,7 +313,8 @@ void Resolver::resolve_case(Expression& expression, const Scope& scope) {
     }
     resolve_expression(result, scope);
   }
-  if (is_simple) coercer_.unify_operands(get_pointers(expression.clauses), expression.token_index);
+  if (is_simple && !split_simple_case(get_pointers(expression.clauses), subject_size.node_count))
+    coercer_.unify_operands(get_pointers(expression.clauses), expression.token_index);
   std::vector<Expression*> results = get_pointers(expression.operands);
   // Among types that convert to each other, that of ELSE is preferred.
   const bool has_else = cursor_.get_token(results.back()->range.begin - 1).is("ELSE");

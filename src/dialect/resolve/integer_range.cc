@@ -68,8 +68,8 @@ bool Resolver::unify_with_integer_column(const Expression& comparison, std::span
   }
   if (symbol.is_any({"<", "<=", ">", ">=", "BETWEEN"})) {
     for (Expression* value : values) {
-      const bool is_upper =
-          symbol.is("BETWEEN") ? value == values.back() : symbol.is_any({"<=", ">"}) == is_column_first;
+      const bool is_upper = symbol.is("BETWEEN") ? value == &comparison.operands.back()
+                                                 : symbol.is_any({"<=", ">"}) == is_column_first;
       if (is_float_type(value->get_type()))
         coercer_.wrap_value(*value, "quorate_float_bound(", fmt::format(", {:d})", is_upper),
                             {{Type::kInt8}});

@@ -98,9 +98,12 @@ void Resolver::infer_field_types(const Expression& comparison, std::span<Express
 void Resolver::compare_rows(Expression& comparison, const Scope& scope) {
   std::vector<std::vector<Expression*>> rows;
   const bool has_rows = std::ranges::any_of(comparison.operands, is_row);
+  const size_t earlier_node_count = expansion_.get_node_count();
+  size_t first_node_count = 0;
   for (Expression& operand : comparison.operands) {
     const size_t earlier_reference_count = scope.progress.reference_count;
     if (!has_rows) resolve_expression(operand, scope);
+    if (rows.empty()) first_node_count = expansion_.get_node_count() - earlier_node_count;
     operand.reads_own_row = scope.progress.reference_count != earlier_reference_count;
     rows.push_back(has_rows ? resolve_fields(operand, scope) : std::vector{&operand});
   }
@@ -119,7 +122,13 @@ void Resolver::compare_rows(Expression& comparison, const Scope& scope) {
     const std::string range = format_local_time_range(comparison);
     if (!range.empty()) rewriter_.wrap_range(comparison.range, "(", range + ")");
     if (has_rows) {
+      if (!is_text_type(fields.front()->get_type()) && has_mixed_pairs(fields)) {
+        cursor_.throw_unsupported(comparison.token_index, "comparing a field of a row in several types",
+                                  "Cast that field of the first row.");
+      }
       coercer_.unify_operands(fields, comparison.token_index);
+    } else if (split_comparison(comparison, fields, first_node_count, scope)) {
+      return;
     } else if (unify_with_integer_column(comparison, fields, scope)) {
       if (comparison.query == nullptr) return select_listed_integers(std::span(fields).subspan(1));
       rewriter_.wrap_range(fields.back()->range, "", " AS elements");

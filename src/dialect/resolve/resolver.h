@@ -139,6 +139,14 @@ class Resolver {
   void resolve_in_array(Expression& expression, const Scope& scope);
   void resolve_array_constructor(Expression& expression, const Scope& scope);
 
+  // pairwise_comparison.cc
+  bool has_mixed_pairs(std::span<Expression* const> operands) const;
+  void convert_array_items(std::span<Expression* const> operands);
+  // Each returns false if one type serves all pairs. The caller must then unify `operands`.
+  bool split_comparison(const Expression& comparison, std::span<Expression* const> operands,
+                        size_t first_node_count, const Scope& scope);
+  bool split_simple_case(std::span<Expression* const> operands, size_t subject_node_count);
+
   // text_resolver.cc
   void type_pattern(Expression& expression);
 
