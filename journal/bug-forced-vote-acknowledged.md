@@ -10,3 +10,5 @@
 - Cost: one more integer in each message, and a second count of the votes when the commit index moves; not measured. Such a write waits for the
   snapshots. If the only executing site is lost before then, no acknowledged write is lost, but the cluster waits for it or for a salvage.
 - Test: `tests/cluster/test_forced_votes.py`, `DivergenceTest.ForcedVotesAcknowledgeNoWrite`.
+- Second fix: A tester of client histories (a model) suspected that a block's retry gets 22023 from its node's snapshot just as early, and it did. The node now commits an empty command
+  before it sends that error, which costs one commit for each such retry. The test's case `wait_for_refused_retry` fails without it.

@@ -265,7 +265,8 @@ void Session::run_savepoint_statement(const ParsedStatement& parsed) {
   const std::string& name = std::get<NameDetails>(parsed.details).name;
   if (parsed.kind == StatementKind::kSavepoint) {
     connection.run_query(fmt::format("SAVEPOINT s{}", savepoints_.size()));
-    savepoints_.push_back({name, context_.records.make_savepoint(), retry_guard_.make_savepoint()});
+    savepoints_.push_back(
+        {name, context_.records.make_savepoint(), retry_guard_.make_savepoint(), context_.write_check_count});
     return;
   }
   const auto found = std::ranges::find(std::views::reverse(savepoints_), name, &Savepoint::name);
@@ -285,7 +286,10 @@ void Session::run_savepoint_statement(const ParsedStatement& parsed) {
   savepoints_.resize(depth + 1);
   // A statement that the master skips must leave no trace.
   context_.rows.begin_statement();
-  reset_function_state(context_);
+  if (context_.write_check_count != savepoints_.back().write_check_count ||
+      !context_.sequences.stored.empty() || context_.is_from_earlier_release) {
+    reset_function_state(context_);
+  }
   if (connection.has_run_ddl()) runner_.clear_caches();
   restore_changed_sequences(context_);
 }

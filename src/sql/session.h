@@ -38,6 +38,7 @@ class Session {
     std::string name;
     RecordOverlay::Savepoint records;
     size_t retry_guard = 0;
+    uint64_t write_check_count = 0;
   };
 
   void set_user(const std::string& user, std::optional<int64_t> generation = std::nullopt);

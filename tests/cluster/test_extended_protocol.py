@@ -265,6 +265,14 @@ def test_error_of_a_cursor_comes_with_its_first_fetch(client, connection, table,
     assert list_ids(connection, table) == ([] if is_fetched else [1])
 
 
+def test_error_of_a_cursor_keeps_the_last_rowid(client, connection, table):
+    client.run_simple_query(["BEGIN", f"INSERT INTO {table} VALUES (1, 'x')"])
+    client.send_packet(make_parse(f"SELECT 1 / (id - 1) FROM {table}")
+                       + make_message(b"B", b"cursor" + bytes(8)) + SYNC)
+    client.run_simple_query([f"INSERT INTO {table} VALUES (last_insert_rowid() + changes(), 'y')", "COMMIT"])
+    assert list_ids(connection, table) == [1, 2]
+
+
 def test_read_only_block_stays_read_only(connection, table):
     connection.execute(f"CREATE PROCEDURE {table}() AS $$ SELECT 1 $$; "
                        f"CREATE VIEW {table}_job AS SELECT enqueue('{table}')")

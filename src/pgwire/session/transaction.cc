@@ -123,8 +123,6 @@ void Transaction::roll_back() {
 // As in PostgreSQL, setval takes effect at once, whatever becomes of its transaction. See
 // sequence_functions.h.
 Task<> Transaction::commit_sequence_updates(LocalRunResult& result) {
-  // A retry changes nothing. If ROLLBACK TO resumes the block, its run has these updates too.
-  if (result.command.error && result.command.error->sqlstate == sqlstate::kRequestIdReused) co_return;
   while (state_.sequence_update_count < result.sequence_updates.size()) {
     node::WriteRequest request{.command = {.user = context_.user}, .deadline = context_.make_deadline()};
     request.command.statements.push_back(std::move(result.sequence_updates[state_.sequence_update_count++]));
@@ -137,6 +135,15 @@ Task<> Transaction::commit_sequence_updates(LocalRunResult& result) {
     throw SqlException(
         Error{error->sqlstate, "could not commit setval: " + error->message, error->detail, error->hint});
   }
+}
+
+// 22023 acknowledges the first attempt, which a snapshot can show before a quorum has executed it. The reply
+// to a later command waits for that.
+Task<> Transaction::confirm_first_attempt(LocalRunResult& result) {
+  node::WriteRequest request{.command = {.user = context_.user}, .deadline = context_.make_deadline()};
+  request.command.statements.emplace_back();
+  node::WriteOutcome written = co_await context_.client.execute_write(std::move(request));
+  if (written.result.error) result.command.error = std::move(written.result.error);
 }
 
 void Transaction::record_error() {
@@ -337,7 +344,12 @@ Task<LocalRunResult> Transaction::run_locally(LocalRun run, Index min_commit_ind
     result = co_await context_.client.run_local(state_.local, std::move(request), std::move(execute));
     state_.snapshot_index = result.commit_index;
     state_.has_used_snapshot |= has_queries;
-    co_await commit_sequence_updates(result);
+    if (result.command.error && result.command.error->sqlstate == sqlstate::kRequestIdReused) {
+      // A retry changes nothing. If ROLLBACK TO resumes the block, its run has the sequence updates too.
+      co_await confirm_first_attempt(result);
+    } else {
+      co_await commit_sequence_updates(result);
+    }
   } catch (const SqlException& exception) {
     result.command.statements.clear();
     result.command.error = exception.get_error();

@@ -119,6 +119,7 @@ class Transaction {
   Task<> refresh_snapshot(node::SnapshotRequest request);
   Task<LocalRunResult> run_locally(LocalRun run, Index min_commit_index);
   Task<> commit_sequence_updates(LocalRunResult& result);
+  Task<> confirm_first_attempt(LocalRunResult& result);
   void resolve_local_run(LocalRunResult result);
   void skip_begin_after_failure(const Outcome& outcome);
   bool is_single_request() const;
