@@ -103,3 +103,10 @@ with the fault episodes. At 9194d78 the record store's 16 tests passed under the
 - A pass at a lower load does not prove that load caused the failure. That matters most for the 57P03 and for `write_large_parameter`.
 - Compaction threads have a low CPU priority. One that is starved may delay the flush thread, and so all writes, as the suspended ones did. This has not been measured.
 - Two reports of the first attempt name SQLite's `unixOpen`. Their stacks were not read. The server's SQLite is no longer instrumented, so it will not report them again.
+
+## The end-to-end tests under the address sanitizer, at b885125
+
+No report from it or from the undefined-behavior sanitizer; 1,186 tests passed and two failed, on a saturated machine.
+
+- `test_plans_of_idle_connections_are_released` read a gauge that `MemoryGuard` sets, which does not run without jemalloc. It is now skipped under sanitizers.
+- `test_snapshot_over_a_narrow_link_ends_under_steady_writes` read from c1 as soon as that was healthy, and got the documented 57P03 of a node that is behind. It now also requires c1 to reach the master's index, and then compares as before.

@@ -19,9 +19,13 @@ def try_block(node):
 
 
 @pytest.fixture
-def node(start_cluster):
+def cluster(start_cluster):
+    return start_cluster("--layout", "1", "--no-emulation", "--memory-limit", f"{LIMIT_MIB}MiB")
+
+
+@pytest.fixture
+def node(cluster):
     """Checks after the test that the node stayed within its limit, and accepts a block."""
-    cluster = start_cluster("--layout", "1", "--no-emulation", "--memory-limit", f"{LIMIT_MIB}MiB")
     yield cluster.nodes[0]
     process_id = cluster.get_process_id(cluster.nodes[0])
     if not has_sanitizer(process_id):
@@ -57,7 +61,9 @@ def test_plans_of_many_large_writes(node):
     run_clients(node, 2, copy_wide_rows)
 
 
-def test_plans_of_idle_connections_are_released(node):
+def test_plans_of_idle_connections_are_released(cluster, node):
+    if has_sanitizer(cluster.get_process_id(node)):
+        pytest.skip("MemoryGuard needs the allocator that a sanitizer replaces")
     node.query("CREATE TABLE wide (" + ", ".join(f"c{index} INTEGER" for index in range(200)) + ")")
     with contextlib.ExitStack() as stack:
         for _ in range(24):

@@ -58,6 +58,9 @@ def test_snapshot_over_a_narrow_link_ends_under_steady_writes(start_cluster):
         cluster.control(command)
     update_accounts_until(master, node.is_healthy)
     assert "received a snapshot" in node.read_log()
+    # A node that has just started is healthy up to 2,000 entries behind.
+    index = master.get_status()["commit_index"]
+    wait_until(lambda: node.get_status().get("applied_index", 0) >= index, "c1 has caught up", TIMEOUT_S)
     assert cluster.query_replicas("SELECT count(*), sum(amount) % 200 FROM accounts") == [(ROW_COUNT, 0)]
 
 
