@@ -84,7 +84,7 @@ int64_t RecordState::draw_sequence_values(std::string_view name, int64_t count) 
 void RecordState::install(Index index, RecordChanges changes) {
   if (index <= initial_index_) return;
   UnappliedEntry entry{index, count_large_entry_bytes(changes.writes), changes.pending_job_delta,
-                       list_pending_jobs(changes.writes)};
+                       list_pending_jobs(changes.writes), request_horizon_ms_};
   if (changes.prepared_writes) {
     entry.bytes = changes.prepared_writes->segment.get_bytes();
     entry.pending_jobs = std::move(changes.prepared_writes->pending_jobs);
@@ -93,7 +93,9 @@ void RecordState::install(Index index, RecordChanges changes) {
   add_counter_writes(changes);
   store_.install(index, changes.writes);
 
-  if (entry.bytes == 0 && entry.pending_job_delta == 0 && entry.pending_jobs.empty()) return;
+  if (entry.bytes == 0 && entry.pending_job_delta == 0 && entry.pending_jobs.empty() &&
+      changes.request_horizon_ms == 0)
+    return;
   const std::lock_guard lock(mutex_);
   unapplied_bytes_ += entry.bytes;
   unapplied_.push_back(std::move(entry));
@@ -105,9 +107,9 @@ void RecordState::discard_after(Index index) {
   for (; !unapplied_.empty() && unapplied_.back().index > index; unapplied_.pop_back()) {
     unapplied_bytes_ -= unapplied_.back().bytes;
     installed_job_count_ -= unapplied_.back().pending_job_delta;
+    request_horizon_ms_ = unapplied_.back().previous_request_horizon_ms;
   }
   for (auto& [name, sequence] : sequences_) sequence.installed_value.reset();
-  request_horizon_ms_ = decode_counter(read_record(kRequestHorizonKey));
 }
 
 std::vector<sql::PendingJobHeader> RecordState::apply_through(Index index) {

@@ -55,7 +55,7 @@ class RecordState final : public storage::RecordReader {
 
   // Skips an entry that the store kept across a restart.
   void install(Index index, RecordChanges changes);
-  // `index` is at or above that of any apply_through, running or finished.
+  // `index` is at or above that of any apply_through, running or finished. Does no I/O.
   void discard_after(Index index);
   // Commits the entries up to `index`, and returns the jobs that they made pending.
   std::vector<sql::PendingJobHeader> apply_through(Index index);
@@ -77,6 +77,7 @@ class RecordState final : public storage::RecordReader {
     size_t bytes = 0;
     int64_t pending_job_delta = 0;
     std::vector<sql::PendingJobHeader> pending_jobs;
+    int64_t previous_request_horizon_ms = 0;
   };
   struct Sequence {
     int64_t drawn_value = 0;

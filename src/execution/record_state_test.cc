@@ -1,6 +1,7 @@
 #include "execution/record_state.h"
 
 #include <gtest/gtest.h>
+#include <rocksdb/perf_context.h>
 
 #include "base/temporary_directory.h"
 #include "base/thread.h"
@@ -61,6 +62,27 @@ TEST(RecordState, BulkWritesArePreparedBeforeTheirInstallation) {
   EXPECT_EQ(records.apply_through({2}).size(), kJobCount);
   EXPECT_EQ(records.load_pending_jobs(1, 2 * kJobCount).size(), kJobCount);
   EXPECT_EQ(records.get_unapplied_bytes(), 0);
+}
+
+// The network thread discards, and must not wait for the disk.
+TEST(RecordState, DiscardRestoresTheHorizonWithoutReadingTheDatabase) {
+  const TemporaryDirectory directory;
+  {
+    storage::RecordStore store(directory.get_path(), 16 * kMiB);
+    RecordState records(store);
+    records.install({1}, {.request_horizon_ms = 10});
+    records.apply_through({1});
+    store.flush();
+  }
+  storage::RecordStore store(directory.get_path(), 16 * kMiB);
+  RecordState records(store);
+  records.install({2}, {.request_horizon_ms = 20});
+  records.install({3}, {.request_horizon_ms = 30});
+  rocksdb::SetPerfLevel(rocksdb::kEnableCount);
+  rocksdb::get_perf_context()->Reset();
+  records.discard_after({1});
+  EXPECT_EQ(rocksdb::get_perf_context()->get_read_bytes, 0);
+  EXPECT_EQ(records.get_request_horizon_ms(), 10);
 }
 
 TEST(RecordState, CountersFollowDiscardsAndSurviveARestart) {
