@@ -5,5 +5,7 @@
 - Cause: SQLite compares and copies stored forms, without a cast. It checks no rows for an added column.
 - Fix: Such a pair of types is refused when the key is created. Existing keys stay as they are. An added generated column is checked.
   The tables of an existing or imported key between `TIMESTAMP` and `TIMESTAMPTZ` cannot be written outside UTC (`ExistingKeyIsWrittenOnlyInUtc`). Accepting new keys on those terms was tried and dropped: the error is more useful at the definition than at a later write. PostgreSQL's comparison in the session's zone would need a cast inside SQLite's key check.
-- Cost: A `NUMERIC` of more than 15 digits, or of no precision, can refer only to another such column. In the other direction, deleting a parent that equals a referenced one to 17 digits gives a needless 23503.
+- Second fix: The differential tester found a false 23503 from `TEXT` to `CHAR` and from `BIGINT` to `FLOAT`, and a tester one from 0.00001 to a `NUMERIC`. `foreign-key-cast.patch` now puts a cast inside SQLite's key check, with a range that keeps the child's index. That also allows keys from `TIMESTAMP` to `TIMESTAMPTZ` again, in any zone.
+  A row that was written in another zone can lack its parent, and its change would cancel a real violation in SQLite's counter. So a statement that can change such rows first scans the referring table, and gives 0A000 if it finds one.
+- Cost: That scan. A `NUMERIC` of more than 15 digits, or of no precision, can refer only to another such column.
 - Test: `tests/drivers/agreement/foreign_keys.sql` and `tests/cluster/test_added_foreign_key.py`.

@@ -9,8 +9,8 @@
 #include "sql/schema/constraint_names.h"
 #include "sql/schema/page_number_check.h"
 #include "sql/sequence_functions.h"
-#include "sql/writes/reference_check.h"
 #include "sql/writes/write_plan.h"
+#include "sql/writes/zone_dependent_keys.h"
 #include "sqlite/authorizer.h"
 #include "sqlite/memory_budget.h"
 #include "sqlite/nondeterministic_error.h"
@@ -80,6 +80,7 @@ void CompiledStatement::apply_write_plan() {
   if (verb_ == "TRUNCATE TABLE") check_truncate(context_.schema, prepared_.written_tables.front());
   const WritePlan plan = plan_write(context_.schema, translation_.text, prepared_.written_tables);
   tracking_ = plan.tracking;
+  orphan_queries_ = plan.orphan_queries;
   try {
     if (!plan.text.empty()) prepared_.handle = context_.connection.prepare_statement(plan.text).handle;
     if (!plan.result_query.empty())
@@ -125,6 +126,9 @@ uint64_t CompiledStatement::run(std::span<const Value> parameters, StatementResu
 
   context_.sequences.changed.clear();
   context_.sequences.calls_setval = calls_setval_;
+  for (const std::string& query : orphan_queries_) {
+    if (!context_.connection.run_query(query).empty()) throw_key_of_other_zone();
+  }
   context_.rows.begin_statement(tracking_);
   uint64_t row_count = run_to_end(result_query_ ? result_query_.get() : statement, parameters, result);
   // The rows of a replayed statement are dropped.
@@ -139,10 +143,6 @@ uint64_t CompiledStatement::run(std::span<const Value> parameters, StatementResu
     if (!result_query_) row_count = sqlite3_changes64(context_.connection.get_handle());
   }
   context_.rows.end_statement();
-  if (tracking_.lists_written_keys) {
-    for (const auto& [table, keys] : context_.rows.take_written_keys())
-      check_references(context_, table, keys);
-  }
   if (!context_.sequences.changed.empty()) store_changed_sequences(context_);
   return row_count;
 }

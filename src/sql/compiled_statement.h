@@ -32,6 +32,7 @@ class CompiledStatement {
   Translation translation_;
   PreparedStatement prepared_;
   StatementHandle result_query_;  // See WritePlan.
+  std::vector<std::string> orphan_queries_;
   TrackingOptions tracking_;
   bool skips_locked_rows_ = false;
   bool calls_setval_ = false;

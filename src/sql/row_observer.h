@@ -26,7 +26,6 @@ class RowObserver {
   // violation, and the caller must roll the statement back.
   void begin_statement(TrackingOptions tracking = {});
   void end_statement();
-  WrittenKeys take_written_keys() { return tracker_.take_written_keys(); }
 
   // Refuses a table whose rows the hook would misreport.
   void check_new_table(const std::string& name);

@@ -163,12 +163,10 @@ std::vector<Row> Connection::run_query(std::string_view text, const Row& paramet
 void Connection::begin_transaction() {
   // A statement left open would keep its pages pinned, and so hide reads from the read set.
   QUORATE_CHECK(sqlite3_txn_state(get_handle(), nullptr) == SQLITE_TXN_NONE);
-  commit_checks_.clear();
   run_to_completion(begin_.get());
 }
 
 void Connection::commit_transaction() {
-  for (const auto& [name, check] : commit_checks_) check();
   run_to_completion(commit_.get());
 }
 

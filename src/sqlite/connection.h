@@ -3,7 +3,6 @@
 #include <exception>
 #include <functional>
 #include <list>
-#include <map>
 #include <span>
 
 #include "dialect/types/value.h"
@@ -66,10 +65,6 @@ class Connection {
   bool is_in_transaction() const { return sqlite3_get_autocommit(get_handle()) == 0; }
   void begin_transaction();
   void commit_transaction();
-  // Makes commit_transaction call `check` first, which may throw. Replaces an earlier check of that `name`.
-  void add_commit_check(const std::string& name, std::function<void()> check) {
-    commit_checks_[name] = std::move(check);
-  }
   // Does nothing outside a transaction.
   void roll_back_transaction();
 
@@ -122,8 +117,7 @@ class Connection {
   std::exception_ptr callback_exception_;
   std::list<RegisteredFunction> functions_;
   std::vector<std::string> written_tables_;
-  std::vector<ColumnAccess>* accesses_ = nullptr;  // Set during list_nested_accesses.
-  std::map<std::string, std::function<void()>> commit_checks_;
+  std::vector<ColumnAccess>* accesses_ = nullptr;   // Set during list_nested_accesses.
   int report_count_ = 0;                            // Of progress, since the last interrupt check.
   std::optional<Duration> interrupt_check_due_at_;  // Set by a transaction's first report.
   bool is_running_ddl_ = false;

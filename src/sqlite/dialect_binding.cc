@@ -4,6 +4,7 @@
 #include "dialect/functions/aggregates.h"
 #include "dialect/functions/collations.h"
 #include "dialect/functions/functions.h"
+#include "dialect/functions/key_casts.h"
 #include "sqlite/memory_budget.h"
 #include "sqlite/sqlite_value.h"
 
@@ -92,6 +93,10 @@ int compare_texts(void* collation, int left_size, const void* left, int right_si
       {static_cast<const char*>(right), static_cast<size_t>(right_size)});
 }
 
+const char* find_declared_key_cast(const char* child_type, const char* parent_type) noexcept {
+  return find_key_cast(parse_declared_type(child_type), parse_declared_type(parent_type));
+}
+
 }  // namespace
 
 int bind_dialect(sqlite3* handle, std::exception_ptr* exception) {
@@ -116,7 +121,8 @@ int bind_dialect(sqlite3* handle, std::exception_ptr* exception) {
                                               const_cast<Collation*>(&collation), compare_texts);
     if (code != SQLITE_OK) return code;
   }
-  return SQLITE_OK;
+  return sqlite3_set_clientdata(handle, "find_key_cast", reinterpret_cast<void*>(find_declared_key_cast),
+                                nullptr);
 }
 
 void keep_current_exception(std::exception_ptr& kept) noexcept {

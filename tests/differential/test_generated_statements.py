@@ -20,15 +20,6 @@ from support.postgres import create_database
 SEED = 1
 CASE_COUNT = 500  # Of each subject.
 SCRIPT_CASE_COUNT = 120  # Of each subject whose cases have many statements.
-# Each pattern matches the reduced cases of one open bug. The case beside it must show that bug.
-OPEN_BUGS = {
-    r"CHAR\(8\) UNIQUE.* (TEXT|VARCHAR\(8\)) REFERENCES .* '\)  -- FOREIGN KEY":
-        "CREATE TABLE a (code CHAR(8) UNIQUE); CREATE TABLE b (code TEXT REFERENCES a (code)); "
-        "INSERT INTO a VALUES ('x '); INSERT INTO b VALUES ('x ')",
-    r"(REAL|PRECISION) UNIQUE.* BIGINT REFERENCES .*\d{16}'\)  -- FOREIGN KEY":
-        "CREATE TABLE a (code FLOAT UNIQUE); CREATE TABLE b (code BIGINT REFERENCES a (code)); "
-        "INSERT INTO a VALUES (9007199254740993); INSERT INTO b VALUES (9007199254740993)",
-}
 
 
 @pytest.fixture(scope="module")
@@ -47,9 +38,7 @@ def test_no_answer_differs_silently(oracle, subject):
     case_count = SCRIPT_CASE_COUNT if subject in SCRIPT_SUBJECTS else CASE_COUNT
     cases = [make_case(SEED, index, [subject]) for index in range(case_count)]
     report = run_cases(filter(oracle.can_judge, cases), oracle)
-    open_bug_count = sum(count for group, count in report.group_counts.items() if group.outcome in FAILURES
-                         and any(re.search(pattern, report.examples[group]) for pattern in OPEN_BUGS))
-    assert report.count_failures() == open_bug_count, report.format_groups()
+    assert report.count_failures() == 0, report.format_groups()
     # Refusing everything would also avoid silent differences. Most generated JSON operations are unsupported.
     agreement_count = report.outcome_counts[Outcome.AGREE]
     if subject in ("views", "triggers", "references"):  # Most of these have a statement that must fail.
@@ -57,10 +46,11 @@ def test_no_answer_differs_silently(oracle, subject):
     assert agreement_count > len(cases) / (10 if subject == "json" else 5), report.format_counts()
 
 
-@pytest.mark.xfail(reason="known issue")
-@pytest.mark.parametrize("script", OPEN_BUGS.values())
-def test_open_bug(oracle, script):
-    assert oracle.judge_case(parse_script(script)).outcome not in FAILURES
+def test_prepared_char_parameter_is_stripped_for_a_text_column(oracle):
+    insert = r"INSERT INTO a VALUES ($1) \bind 'x '"
+    script = (f"CREATE TABLE a (b CHAR(8)); {insert}; DROP TABLE a; "
+              f"CREATE TABLE a (b TEXT); {insert}; SELECT * FROM a")
+    assert oracle.judge_case(parse_script(script)).outcome == Outcome.AGREE
 
 
 @pytest.mark.skipif("QUORATE_PREVIOUS_BINARY" not in os.environ, reason="needs QUORATE_PREVIOUS_BINARY")

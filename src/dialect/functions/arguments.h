@@ -35,6 +35,10 @@ Value get_integer_bound(double real, bool is_upper);
 
 [[noreturn]] void throw_negative_row_count(bool is_limit);
 
+// Takes a TIMESTAMPTZ, and 1 for an upper bound of the local times that are not after it, or 0 for a lower
+// bound of those that are not before it.
+Value get_local_bound(Arguments arguments);
+
 // Ignores NULLs.
 std::string join_text_arguments(std::string_view separator, Arguments arguments);
 
@@ -52,5 +56,6 @@ std::span<const ScalarFunction> get_numeric_functions();
 std::span<const ScalarFunction> get_text_functions();
 std::span<const ScalarFunction> get_json_functions();
 std::span<const ScalarFunction> get_datetime_functions();
+std::span<const ScalarFunction> get_key_cast_functions();
 
 }  // namespace quorate::sql

@@ -95,20 +95,6 @@ Value extract_time_field(Arguments arguments) {
   return extract_field(arguments);
 }
 
-// Takes a TIMESTAMPTZ, and 1 for an upper bound of the local times that are not after it, or 0 for a lower
-// bound of those that are not before it.
-Value get_local_bound(Arguments arguments) {
-  const int64_t time_us = get_time_argument(arguments[0]);
-  const auto apply_offset_of = [&](int64_t day_count) {
-    const int64_t shift_us = day_count * kMicrosecondsPerDay;
-    return convert_to_local(time_us + shift_us, get_session_time_zone()) - shift_us;
-  };
-  const auto [lower_us, upper_us] =
-      std::minmax({apply_offset_of(-2), apply_offset_of(0), apply_offset_of(2)});
-  std::string bound = format_timestamp(get_integer_argument(arguments[1]) != 0 ? upper_us : lower_us);
-  return bound.starts_with("10000") ? "9999-12-31 24:00:00" : std::move(bound);
-}
-
 // nullif of a DATE or TIMESTAMP, and a TIMESTAMPTZ.
 Value compute_local_nullif(Arguments arguments) {
   if (arguments[0] == Value() || arguments[1] == Value()) return arguments[0];
@@ -139,6 +125,18 @@ constexpr auto kFunctions = std::to_array<ScalarFunction>({
 });
 
 }  // namespace
+
+Value get_local_bound(Arguments arguments) {
+  const int64_t time_us = get_time_argument(arguments[0]);
+  const auto apply_offset_of = [&](int64_t day_count) {
+    const int64_t shift_us = day_count * kMicrosecondsPerDay;
+    return convert_to_local(time_us + shift_us, get_session_time_zone()) - shift_us;
+  };
+  const auto [lower_us, upper_us] =
+      std::minmax({apply_offset_of(-2), apply_offset_of(0), apply_offset_of(2)});
+  std::string bound = format_timestamp(get_integer_argument(arguments[1]) != 0 ? upper_us : lower_us);
+  return bound.starts_with("10000") ? "9999-12-31 24:00:00" : std::move(bound);
+}
 
 std::span<const ScalarFunction> get_datetime_functions() {
   return kFunctions;

@@ -35,7 +35,7 @@ bool has_inferred_conversion(const PreparedStatement& statement, size_t index) {
   const std::vector<sql::Type>& declared_types = statement.declared_types;
   const sql::Type type = statement.description.parameter_types[index];
   return (index >= declared_types.size() || declared_types[index] == sql::Type::kUnknown) &&
-         type != sql::Type::kUnknown && !sql::is_text_type(type);
+         type != sql::Type::kUnknown && (type == sql::Type::kChar || !sql::is_text_type(type));
 }
 
 bool has_inferred_conversion(const PreparedStatement& statement) {

@@ -8,6 +8,7 @@
 #include "dialect/types/conversion.h"
 #include "sql/schema/dependents.h"
 #include "sql/schema/table_expressions.h"
+#include "sql/writes/zone_dependent_keys.h"
 
 namespace quorate::sql {
 namespace {
@@ -29,14 +30,13 @@ bool may_refer_to(Type child, Type parent) {
 // The pairs that may_refer_to allows, but for which SQLite would compare or copy a value without its cast.
 bool needs_key_cast(const DeclaredType& child, const DeclaredType& parent, const ForeignKey& key) {
   if (child.type == Type::kUnknown || parent.type == Type::kUnknown) return false;
-  if (is_zone_dependent(child.type, parent.type) || (child.is_exact && !parent.is_exact)) return true;
+  if (child.is_exact && !parent.is_exact) return true;
   if (!key.cascades_update) return false;
   if (child.type == Type::kChar) return parent.type != Type::kChar;
   return child.is_exact && child.length >= 0 && child.scale != parent.scale;
 }
 
-void check_key_types(const Table& child, const Table& parent, const ForeignKey& key,
-                     bool is_from_earlier_release) {
+void check_key_types(SchemaCache& schema, const Table& child, const Table& parent, const ForeignKey& key) {
   const std::vector<std::string>& parent_columns = key.parent_columns;
   for (size_t index = 0; index < std::min(key.columns.size(), parent_columns.size()); ++index) {
     const TableColumn& column = *find_by_name(child.columns, key.columns[index]);
@@ -47,7 +47,10 @@ void check_key_types(const Table& child, const Table& parent, const ForeignKey& 
                                      parent_columns[index]));
     }
     if (may_refer_to(column.type.type, parent_column->type.type)) {
-      if (is_from_earlier_release || !needs_key_cast(column.type, parent_column->type, key)) continue;
+      const bool is_refused = is_zone_dependent(column.type.type, parent_column->type.type)
+                                  ? needs_utc(schema, child.name, key)
+                                  : needs_key_cast(column.type, parent_column->type, key);
+      if (schema.is_from_earlier_release() || !is_refused) continue;
       throw SqlException(Error{
           .sqlstate = sqlstate::kFeatureNotSupported,
           .message = fmt::format("this foreign key from type {} to type {} is not supported",
@@ -170,7 +173,7 @@ void check_foreign_keys(TransactionContext& context, const std::string& table,
       throw SqlException(sqlstate::kUndefinedObject,
                          fmt::format("there is no primary key for referenced table \"{}\"", key.parent));
     }
-    check_key_types(*context.schema.find_table(table), *parent, key, context.is_from_earlier_release);
+    check_key_types(context.schema, *context.schema.find_table(table), *parent, key);
     if (has_parent_index(context, table, key)) continue;
     throw SqlException(
         sqlstate::kInvalidForeignKey,

@@ -181,6 +181,15 @@ TEST_F(DependentsTest, DropRunsNoActionOfASelfReference) {
   }
 }
 
+TEST_F(DependentsTest, WriteToAViewNeedsATriggerForItsOperation) {
+  database_.run_all({"CREATE VIEW names AS SELECT id, name FROM users",
+                     "CREATE TRIGGER on_rename INSTEAD OF UPDATE OF name ON names BEGIN SELECT 1; END"});
+  expect_results({{"INSERT INTO names VALUES (3, 'cy') RETURNING id", "42809"},
+                  {"UPDATE names SET id = 3 RETURNING id", "42809"},
+                  {"DELETE FROM names RETURNING id", "42809"},
+                  {"UPDATE names SET name = 'cy' WHERE id = 1 RETURNING id", "1"}});
+}
+
 TEST_F(DependentsTest, ForeignKeyCheckIsNoDependency) {
   database_.run_all(
       {"CREATE TABLE audit (id INT)", "CREATE TABLE fees (id INT, card INT REFERENCES cards (user_id))"});

@@ -36,13 +36,11 @@ std::vector<ForeignKey> load_foreign_keys(Connection& connection, const std::str
   std::vector<ForeignKey> keys;
   for (const Row& row : run_pragma(connection, "foreign_key_list", table)) {
     if (std::get<int64_t>(row[kColumnRank]) == 0) {
-      keys.push_back(
-          {.parent = get_text(row[kParentTable]),
-           .has_update_action = is_action(row[kOnUpdate]),
-           .has_delete_action = is_action(row[kOnDelete]),
-           .cascades_delete = get_text(row[kOnDelete]) == "CASCADE",
-           .cascades_update = get_text(row[kOnUpdate]) == "CASCADE",
-           .sets_null = get_text(row[kOnDelete]) == "SET NULL" || get_text(row[kOnUpdate]) == "SET NULL"});
+      keys.push_back({.parent = get_text(row[kParentTable]),
+                      .has_update_action = is_action(row[kOnUpdate]),
+                      .has_delete_action = is_action(row[kOnDelete]),
+                      .cascades_delete = get_text(row[kOnDelete]) == "CASCADE",
+                      .cascades_update = get_text(row[kOnUpdate]) == "CASCADE"});
     }
     keys.back().columns.push_back(get_text(row[kChildColumn]));
     if (row[kParentColumn] != Value()) keys.back().parent_columns.push_back(get_text(row[kParentColumn]));

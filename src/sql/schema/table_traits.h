@@ -13,7 +13,6 @@ struct ForeignKey {
   bool has_delete_action = false;
   bool cascades_delete = false;
   bool cascades_update = false;
-  bool sets_null = false;
 };
 
 // What can happen when a table or view is written.

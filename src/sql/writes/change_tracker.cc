@@ -33,7 +33,6 @@ void ChangeTracker::begin_statement(TrackingOptions options) {
   options_ = options;
   if (std::exchange(change_count_, 0) == 0) return;
   last_writes_.clear();
-  written_keys_.clear();
   written_target_rows_.clear();
   first_deletes_.clear();
 }
@@ -45,7 +44,6 @@ void ChangeTracker::track_change(Change change) {
     if (options_.guards_replace) first_deletes_.try_emplace(std::move(level), change_count_);
     return;
   }
-  if (options_.lists_written_keys) written_keys_[level.first].push_back(change.new_key);
   const auto first_delete = first_deletes_.extract(level);
   if (const auto last = last_writes_.find(hash_key(change.table, change.old_key));
       last != last_writes_.end() && last->second.depth > change.depth) {

@@ -24,13 +24,9 @@ struct TrackingOptions {
   bool guards_replace = false;
   // Refuses to update a row of the target that a foreign key action of the statement has already changed.
   bool guards_cascade = false;
-  bool lists_written_keys = false;  // For check_references.
 
   bool operator==(const TrackingOptions&) const = default;
 };
-
-// The keys of the inserted and updated rows, by table.
-using WrittenKeys = std::map<std::string, std::vector<Row>>;
 
 // Remembers the keys of the rows that one statement changes. A key is the rowid, or else the primary key.
 class ChangeTracker {
@@ -50,8 +46,6 @@ class ChangeTracker {
   void begin_statement(TrackingOptions options);
   bool is_tracking() const { return options_ != TrackingOptions(); }
 
-  WrittenKeys take_written_keys() { return std::exchange(written_keys_, {}); }
-
   // Throws 0A000 if a guard refuses the change.
   void track_change(Change change);
 
@@ -65,7 +59,6 @@ class ChangeTracker {
 
   TrackingOptions options_;
   Hasher hasher_;
-  WrittenKeys written_keys_;
   std::string target_;
   uint64_t change_count_ = 0;
   absl::flat_hash_map<Digest, LastWrite> last_writes_;

@@ -1,14 +1,17 @@
-// SQLite omits the foreign key check of a row if the trigger program that it compiled last is that key's SET
-// NULL action (isSetNullAction in fkey.c), even when the row is written by another part of the statement.
+// Checks of foreign keys that SQLite does not make.
 #pragma once
 
 #include "sql/transaction_context.h"
 
 namespace quorate::sql {
 
-// Throws 23503 if a row of `table` with one of `keys` lacks its parent. If the table has a deferred foreign
-// key, the commit throws instead.
-void check_references(TransactionContext& context, const std::string& table, std::span<const Row> keys);
+// The types of column `index` of a key of `table`, and of its parent column. kUnknown if that is missing.
+std::pair<DeclaredType, DeclaredType> get_key_types(Schema& schema, const std::string& table,
+                                                    const ForeignKey& key, size_t index);
+
+// A query that returns a row if any row lacks the parent of a checked key.
+std::string format_orphan_query(SchemaCache& schema, const std::string& table,
+                                const std::function<bool(const ForeignKey&)>& is_checked);
 
 // Throws 23503 if a row lacks the parent that `column` refers to. ADD COLUMN does not check that.
 void check_column_references(TransactionContext& context, const std::string& table,

@@ -5,7 +5,6 @@
 #include "base/sqlstate.h"
 #include "dialect/signatures/volatility.h"
 #include "dialect/syntax/table_names.h"
-#include "dialect/types/time_zone.h"
 #include "sql/writes/write_clauses.h"
 #include "sql/writes/zone_dependent_keys.h"
 
@@ -43,10 +42,14 @@ class WritePlanner {
                                return schema_.get_traits(table).may_replace_rows;
                              });
     plan_.tracking.guards_replace = may_replace && has_nested_writes();
-    plan_.tracking.lists_written_keys = may_omit_reference_check(may_replace);
-    if (traits_.is_view) return plan_;  // Only its triggers write, and they keep SQLite's meaning.
     is_append_only_ = clauses_.verb == WriteVerb::kInsert && !may_replace &&
                       std::ranges::none_of(clauses_.upserts, &UpsertClause::has_update);
+    for (const std::string& table : written_tables_) {
+      const auto may_change = [&](const ForeignKey& key) { return may_replace || may_repair_violation(key); };
+      std::ranges::move(check_zone_dependent_keys(schema_, table, may_change),
+                        std::back_inserter(plan_.orphan_queries));
+    }
+    if (traits_.is_view) return plan_;  // Only its triggers write, and they keep SQLite's meaning.
     if (clauses_.verb == WriteVerb::kInsert) plan_insert();
     if (clauses_.verb == WriteVerb::kUpdate) plan_update();
     if (clauses_.verb == WriteVerb::kDelete) plan_delete();
@@ -190,18 +193,12 @@ class WritePlanner {
                                [&](const std::string& name) { return written_tables_.contains(name); });
   }
 
-  // See reference_check.h. A plain write without triggers compiles its checks before its actions.
-  bool may_omit_reference_check(bool may_replace) {
-    bool writes_after_action =
-        may_replace || std::ranges::any_of(clauses_.upserts, &UpsertClause::has_update);
-    bool may_set_null = false;
-    for (const std::string& table : written_tables_) {
-      const TableTraits& traits = schema_.get_traits(table);
-      writes_after_action |= traits.has_trigger;
-      for (const ForeignKey& key : traits.foreign_keys)
-        may_set_null |= key.sets_null && written_tables_.contains(to_lower(key.parent));
-    }
-    return writes_after_action && may_set_null;
+  // Whether the statement may remove a child value of `key`, or add a parent value.
+  bool may_repair_violation(const ForeignKey& key) const {
+    if (has_nested_writes()) return true;
+    if (is_append_only_) return equals_ignoring_case(key.parent, target_) && !traits_.foreign_keys.empty();
+    return clauses_.verb != WriteVerb::kUpdate || names_column(clauses_.assignments, key) ||
+           names_column(clauses_.assignments, {.columns = key.parent_columns});
   }
 
   bool has_nested_writes() const {
@@ -234,9 +231,6 @@ class WritePlanner {
 
 WritePlan plan_write(SchemaCache& schema, std::string_view text,
                      std::span<const std::string> written_tables) {
-  if (!get_session_time_zone().is_utc()) {
-    for (const std::string& table : written_tables) check_no_zone_dependent_key(schema, table);
-  }
   return WritePlanner(schema, text, written_tables).make_plan();
 }
 

@@ -3,41 +3,61 @@
 #include <fmt/format.h>
 
 #include "base/sqlstate.h"
-#include "dialect/resolve/scope.h"
 #include "dialect/syntax/ascii.h"
+#include "dialect/types/time_zone.h"
+#include "sql/writes/reference_check.h"
 
 namespace quorate::sql {
 namespace {
 
-void check_key(SchemaCache& schema, const std::string& child_name, const ForeignKey& key) {
-  const Table* child = schema.find_table(child_name);
-  const Table* parent = schema.find_table(key.parent);
-  if (child == nullptr || parent == nullptr) return;
-  for (size_t index = 0; index < std::min(key.columns.size(), key.parent_columns.size()); ++index) {
-    const TableColumn* column = find_by_name(child->columns, key.columns[index]);
-    const TableColumn* parent_column = find_by_name(parent->columns, key.parent_columns[index]);
-    if (column == nullptr || parent_column == nullptr) continue;
-    if (!std::ranges::is_permutation(std::array{column->type.type, parent_column->type.type},
-                                     std::array{Type::kTimestamp, Type::kTimestampTz}))
-      continue;
-    throw SqlException(Error{
-        .sqlstate = sqlstate::kFeatureNotSupported,
-        .message = fmt::format(
-            R"(the foreign key from "{}" to "{}" joins TIMESTAMP and TIMESTAMPTZ, which is supported only in UTC)",
-            child->name, parent->name),
-        .hint = "Give both columns one type, or SET TIME ZONE 'UTC'."});
+bool joins_types(Schema& schema, const std::string& table, const ForeignKey& key, Type type,
+                 Type parent_type) {
+  for (size_t index = 0; index < key.columns.size(); ++index) {
+    const auto [child, parent] = get_key_types(schema, table, key, index);
+    if (child.type == type && parent.type == parent_type) return true;
   }
+  return false;
 }
 
 }  // namespace
 
-void check_no_zone_dependent_key(SchemaCache& schema, const std::string& table) {
-  for (const ForeignKey& key : schema.get_traits(table).foreign_keys) check_key(schema, table, key);
-  for (const std::string& child : schema.list_referring_tables(table)) {
+bool needs_utc(SchemaCache& schema, const std::string& table, const ForeignKey& key) {
+  // The zone can change between the statements that count a deferred key's violations.
+  return joins_types(schema, table, key, Type::kTimestampTz, Type::kTimestamp) ||
+         (joins_types(schema, table, key, Type::kTimestamp, Type::kTimestampTz) &&
+          (key.cascades_update || schema.get_traits(table).has_deferred_key));
+}
+
+std::vector<std::string> check_zone_dependent_keys(SchemaCache& schema, const std::string& table,
+                                                   const std::function<bool(const ForeignKey&)>& may_change) {
+  std::vector<std::string> queries;
+  std::vector<std::string> children = schema.list_referring_tables(table);
+  children.push_back(table);
+  for (const std::string& child : children) {
     for (const ForeignKey& key : schema.get_traits(child).foreign_keys) {
-      if (equals_ignoring_case(key.parent, table)) check_key(schema, child, key);
+      if (child != table && !equals_ignoring_case(key.parent, table)) continue;
+      if (needs_utc(schema, child, key)) {
+        if (get_session_time_zone().is_utc()) continue;
+        throw SqlException(Error{
+            .sqlstate = sqlstate::kFeatureNotSupported,
+            .message = fmt::format(
+                R"(the foreign key from "{}" to "{}" joins TIMESTAMP and TIMESTAMPTZ, which is supported only in UTC)",
+                child, key.parent),
+            .hint = "Give both columns one type, or SET TIME ZONE 'UTC'."});
+      }
+      if (joins_types(schema, child, key, Type::kTimestamp, Type::kTimestampTz) && may_change(key))
+        queries.push_back(
+            format_orphan_query(schema, child, [&](const ForeignKey& other) { return &other == &key; }));
     }
   }
+  return queries;
+}
+
+void throw_key_of_other_zone() {
+  throw SqlException(Error{
+      .sqlstate = sqlstate::kFeatureNotSupported,
+      .message = "a foreign key from TIMESTAMP to TIMESTAMPTZ has rows that lack a parent in this time zone",
+      .hint = "Use the time zone in which they were written, or give both columns one type."});
 }
 
 }  // namespace quorate::sql

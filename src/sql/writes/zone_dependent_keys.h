@@ -1,11 +1,23 @@
-// SQLite compares a foreign key between TIMESTAMP and TIMESTAMPTZ by the stored texts, which is right in UTC.
+// A foreign key between TIMESTAMP and TIMESTAMPTZ compares in the session's time zone. SQLite is given that
+// cast only from a child's TIMESTAMP, and not for ON UPDATE CASCADE.
 #pragma once
 
 #include "sql/schema/schema_cache.h"
 
 namespace quorate::sql {
 
-// Throws 0A000 if such a key leads from or to `table`.
-void check_no_zone_dependent_key(SchemaCache& schema, const std::string& table);
+// Whether `key` of `table` joins those two types in a way that is enforced correctly only in UTC.
+bool needs_utc(SchemaCache& schema, const std::string& table, const ForeignKey& key);
+
+// Call for each `table` that a statement writes. Throws 0A000 if a key from or to it needs another time zone.
+//
+// A row that was written in another zone may lack its parent in the session's. SQLite would count its change
+// as the repair of one of the statement's violations. So this returns the queries for such rows, for each key
+// that `may_change`.
+std::vector<std::string> check_zone_dependent_keys(SchemaCache& schema, const std::string& table,
+                                                   const std::function<bool(const ForeignKey&)>& may_change);
+
+// For a row that one of those queries has found.
+[[noreturn]] void throw_key_of_other_zone();
 
 }  // namespace quorate::sql

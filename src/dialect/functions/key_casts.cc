@@ -1,0 +1,82 @@
+#include "dialect/functions/key_casts.h"
+
+#include "dialect/functions/arguments.h"
+#include "dialect/syntax/ascii.h"
+#include "dialect/types/conversion.h"
+
+namespace quorate::sql {
+namespace {
+
+// Each function takes a child's value, or else a parent's value and -1 or 1 for a bound of its children.
+bool is_bound(Arguments arguments) {
+  return arguments.size() > 1;
+}
+
+bool is_upper_bound(Arguments arguments) {
+  return is_bound(arguments) && get_integer_argument(arguments[1]) > 0;
+}
+
+Value cast_char_key(Arguments arguments) {
+  std::string text = get_text_argument(arguments[0]);
+  text.resize(text.find_last_not_of(' ') + 1);
+  return is_upper_bound(arguments) ? text + "!" : text;  // It follows the space in ASCII.
+}
+
+Value cast_float_key(Arguments arguments) {
+  const double real = get_float_argument(arguments[0]);
+  return is_bound(arguments) ? get_integer_bound(real, is_upper_bound(arguments)) : real;
+}
+
+Value cast_numeric_key(Arguments arguments) {
+  convert_to_exact_numeric(arguments[0], 0);
+  if (!is_bound(arguments)) return std::move(arguments[0]);
+  const std::string& text = std::get<std::string>(arguments[0]);
+  const auto [whole, fraction] = split_once(text, '.');
+  if (int64_t integer = 0;
+      fraction.find_first_not_of('0') == std::string_view::npos && parse_number(whole, integer))
+    return integer;
+  double real = 0;
+  return parse_number(text, real) ? Value(real) : Value();
+}
+
+Value cast_timestamp_key(Arguments arguments) {
+  if (is_bound(arguments)) {
+    arguments[1] = int64_t{is_upper_bound(arguments)};
+    return get_local_bound(arguments);
+  }
+  assign_value(arguments[0], Type::kTimestamp, {Type::kTimestampTz}, get_session_time_zone());
+  return std::move(arguments[0]);
+}
+
+constexpr const char* kCharCast = "quorate_char_reference";
+constexpr const char* kFloatCast = "quorate_float_reference";
+constexpr const char* kNumericCast = "quorate_numeric_reference";
+constexpr const char* kTimestampCast = "quorate_local_reference";
+constexpr bool kUsesTimeZone = true;
+
+constexpr auto kFunctions = std::to_array<ScalarFunction>({
+    {kCharCast, 1, call_strict<cast_char_key>},
+    {kCharCast, 2, call_strict<cast_char_key>},
+    {kFloatCast, 1, call_strict<cast_float_key>},
+    {kFloatCast, 2, call_strict<cast_float_key>},
+    {kNumericCast, 1, call_strict<cast_numeric_key>},
+    {kNumericCast, 2, call_strict<cast_numeric_key>},
+    {kTimestampCast, 1, call_strict<cast_timestamp_key>, kUsesTimeZone},
+    {kTimestampCast, 2, call_strict<cast_timestamp_key>, kUsesTimeZone},
+});
+
+}  // namespace
+
+const char* find_key_cast(const DeclaredType& child, const DeclaredType& parent) {
+  if (parent.type == Type::kChar && child.type != Type::kChar && is_text_type(child.type)) return kCharCast;
+  if (is_float_type(parent.type) && child.type == Type::kInt8) return kFloatCast;
+  if (parent.is_exact && !child.is_exact && (is_integer_type(child.type) || child.type == Type::kNumeric))
+    return kNumericCast;
+  return parent.type == Type::kTimestampTz && child.type == Type::kTimestamp ? kTimestampCast : nullptr;
+}
+
+std::span<const ScalarFunction> get_key_cast_functions() {
+  return kFunctions;
+}
+
+}  // namespace quorate::sql

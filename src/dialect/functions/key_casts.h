@@ -1,0 +1,11 @@
+// The casts of a foreign key whose columns have different types: see patches/sqlite/foreign-key-cast.patch.
+#pragma once
+
+#include "dialect/types/types.h"
+
+namespace quorate::sql {
+
+// The SQL function that casts a value of `child` to `parent`, or null if their stored forms are compared.
+const char* find_key_cast(const DeclaredType& child, const DeclaredType& parent);
+
+}  // namespace quorate::sql
