@@ -17,9 +17,9 @@ Type merge_types(Type first, Type second) {
   return find_common_type(first, second).value_or(kUntyped);
 }
 
-// Whether distinct values of `source` can be equal as `target`.
-bool is_lossy_conversion(Type source, Type target) {
-  return (target == kChar && (source == kText || source == kVarchar)) ||
+// Whether distinct values of `source` can be equal as `target`, or the reverse.
+bool changes_equality(Type source, Type target) {
+  return (is_text_type(source) && is_text_type(target) && (source == kChar) != (target == kChar)) ||
          (is_float_type(target) && (is_integer_type(source) || source == kNumeric)) ||
          (target == kTimestampTz && (source == kTimestamp || source == kDate));
 }
@@ -69,8 +69,7 @@ void Resolver::append_set_operand(SetOperand& left, SetOperand right) {
   std::vector<Type> types(left.types.size());
   std::ranges::transform(left.types, right.types, types.begin(), merge_types);
   for (SetOperand* operand : {&left, &right}) {
-    if (operand->compares_rows &&
-        !std::ranges::equal(operand->types, types, std::not_fn(is_lossy_conversion)))
+    if (operand->compares_rows && !std::ranges::equal(operand->types, types, std::not_fn(changes_equality)))
       convert_to_subquery(*operand, types);
   }
   left.types = std::move(types);

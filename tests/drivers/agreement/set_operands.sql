@@ -14,3 +14,5 @@ SELECT DISTINCT n / 3, n, j FROM t WHERE id > $1 UNION SELECT r, r, j FROM t \bi
 SELECT id, (SELECT count(*) FROM (SELECT DISTINCT day FROM expenses WHERE user_id = users.id UNION ALL SELECT approved_at FROM reports) q) FROM users;
 DELETE FROM users WHERE (SELECT count(*) FROM (SELECT * FROM (SELECT DISTINCT report_id FROM expenses WHERE user_id = users.id) a UNION ALL SELECT * FROM (SELECT id FROM reports WHERE user_id = users.id) b) q) = 0 RETURNING id;
 SELECT id, (WITH own AS (SELECT id FROM reports WHERE user_id = users.id) SELECT count(*) FROM (SELECT id FROM own UNION ALL SELECT id FROM own) q) FROM users;
+SELECT 'x'::text UNION SELECT c::char(3) FROM t INTERSECT SELECT c || ' ' FROM t;
+SELECT c FROM t EXCEPT SELECT c::char(3) FROM t INTERSECT SELECT c || ' ' FROM t;
