@@ -30,6 +30,9 @@ struct ParameterColumn {
   std::string name;
 };
 
+// In a stored trigger, follows a spelled-out * whose rows DISTINCT or a set operation compares.
+inline constexpr std::string_view kComparedStarComment = " /* quorate_compared_star */";
+
 struct Translation {
   // One SQLite statement, without the options clause. Parameter n is ?n; some may not appear.
   std::string text;

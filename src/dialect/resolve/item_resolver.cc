@@ -68,7 +68,8 @@ void Resolver::expand_star(ResultItem& item, const Scope& scope, std::vector<Out
 }
 
 // Spells out each * that SQLite would expand differently. With `columns`, gives each output its sql_name.
-void Resolver::write_outputs(const std::vector<OutputColumn>& outputs, const ResolvedColumns* columns) {
+void Resolver::write_outputs(const std::vector<OutputColumn>& outputs, const ResolvedColumns* columns,
+                             bool is_compared) {
   std::vector<std::string> star_items;
   bool is_star_changed = false;
   for (size_t index = 0; index < outputs.size() && outputs[index].item != nullptr; ++index) {
@@ -87,6 +88,7 @@ void Resolver::write_outputs(const std::vector<OutputColumn>& outputs, const Res
                        output.is_substituted || name != output.name || rewriter_.is_wrapped(range);
     star_items.push_back(rewriter_.render_range(range) + alias);
     if (index + 1 < outputs.size() && outputs[index + 1].item == output.item) continue;
+    if (is_compared && qualifies_all_names() && !is_view_) star_items.back() += kComparedStarComment;
     if (std::exchange(is_star_changed, false))
       rewriter_.replace_range(output.item->range, fmt::to_string(fmt::join(star_items, ", ")));
     star_items.clear();

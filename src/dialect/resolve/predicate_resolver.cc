@@ -55,7 +55,7 @@ void Resolver::resolve_predicate(Expression& expression, const Scope& scope) {
       return coercer_.refuse_untyped_parameter(expression.operands.front());
     default:
       resolve_expressions(expression.operands, scope);
-      type_pattern(expression);
+      type_pattern(expression, scope);
   }
 }
 

@@ -279,7 +279,9 @@ void Resolver::select_subquery_fields(const Query& query, std::span<Expression* 
   std::vector<std::string> items;
   // A trigger's table may be created again without NOT NULL.
   const bool may_be_null = !fields.front()->type.is_not_null || (qualifies_all_names() && !is_view_);
-  bool is_changed = row_count == RowCount::kAny && may_be_null && may_probe_descending_index(query);
+  const bool is_probed =
+      row_count == RowCount::kAny || (row_count == RowCount::kAnyInserted && has_earlier_spelling());
+  bool is_changed = is_probed && may_be_null && may_probe_descending_index(query);
   for (const Expression* field : fields) {
     if (needs_check) rewriter_.wrap_range(field->range, "quorate_single(", ")");
     is_changed |= rewriter_.is_wrapped(field->range);

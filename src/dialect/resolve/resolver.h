@@ -93,7 +93,7 @@ class Resolver {
     size_t count_effects() const { return effect_count + effect_table_count; }
   };
 
-  enum class RowCount { kAny, kAtMostOne };
+  enum class RowCount { kAny, kAnyInserted, kAtMostOne };  // kAny is for the operand of IN.
 
   using JoinColumns = std::array<ColumnMatch, 2>;  // Of the left and the right side.
 
@@ -148,7 +148,7 @@ class Resolver {
   bool split_simple_case(std::span<Expression* const> operands, size_t subject_node_count);
 
   // text_resolver.cc
-  void type_pattern(Expression& expression);
+  void type_pattern(Expression& expression, const Scope& scope);
 
   // integer_range.cc
   // Returns conditions, each preceded by AND, that the equality of an integer column and a double implies.
@@ -220,7 +220,8 @@ class Resolver {
   Expansion resolve_output(Expression& value, const Scope& scope);
   std::vector<OutputColumn> resolve_items(std::vector<ResultItem>& items, const Scope& scope);
   void expand_star(ResultItem& item, const Scope& scope, std::vector<OutputColumn>& outputs);
-  void write_outputs(const std::vector<OutputColumn>& outputs, const ResolvedColumns* columns);
+  void write_outputs(const std::vector<OutputColumn>& outputs, const ResolvedColumns* columns,
+                     bool is_compared);
   std::string find_own_name(const Expression& expression, const Scope& scope) const;
   std::string get_column_name(const Expression& expression, const Scope& scope) const;
 

@@ -117,7 +117,7 @@ void Resolver::write_parts(std::span<const QueryPart> parts, const ResolvedColum
     for (const OutputColumn& output : part.outputs) {
       if (is_compared || part.is_distinct) coercer_.make_comparable(*output.expression);
     }
-    write_outputs(part.outputs, index == 0 ? columns : nullptr);
+    write_outputs(part.outputs, index == 0 ? columns : nullptr, is_compared || part.is_distinct);
     if (part.star != nullptr)
       rewriter_.wrap_range(part.range,
                            fmt::format("SELECT {} FROM (", rewriter_.render_range(part.star->range)), ")");

@@ -38,13 +38,15 @@ void add_prefix_range(const Expression& like, Rewriter& rewriter) {
 
 }  // namespace
 
-void Resolver::type_pattern(Expression& expression) {
+void Resolver::type_pattern(Expression& expression, const Scope& scope) {
   const Token& symbol = cursor_.get_token(expression.token_index);
   std::vector<Expression>& operands = expression.operands;
   const bool is_negated = symbol.text.starts_with('!') != cursor_.get_token(operands[0].range.end).is("NOT");
-  // A stored condition stays as it is written, so that queries imply it and plain SQLite can read it.
-  const bool has_range =
-      symbol.is("LIKE") && !is_negated && !coercer_.is_definition() && may_use_index(expression);
+  // A stored condition stays as it is written, so that queries imply it and plain SQLite can read it. So does
+  // the predicate of ON CONFLICT, which must equal that of its partial index.
+  const bool has_range = symbol.is("LIKE") && !is_negated && !coercer_.is_definition() &&
+                         may_use_index(expression) &&
+                         std::ranges::count(scope.sources, "excluded", &Source::name) == 0;
   const bool is_binary =
       symbol.is("LIKE") && std::ranges::count(operands, kBytea, &Expression::get_type) != 0;
   // PostgreSQL types a pattern and its escape character without regard to the subject.

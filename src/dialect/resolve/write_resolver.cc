@@ -129,13 +129,14 @@ void Resolver::resolve_inserted_rows(Write& write, const Table& table, const Sco
     for (std::vector<Expression>& row : first_block.rows) {
       if (!write.overrides_identity) check_identity_values(targets, row);
       if (write.columns.empty() && has_current_rules()) check_generated_position(cursor_, table, row);
+      context_.has_outdated_insert |= is_stored_ && write.columns.empty() && row.size() != targets.size();
       resolve_row(row, scope);
       assign_row(row, targets);
     }
     return;
   }
   if (!write.overrides_identity) check_identity_values(targets, {});
-  assign_query(source, fields, targets, RowCount::kAny);
+  assign_query(source, fields, targets, RowCount::kAnyInserted);
   context_.has_outdated_insert |=
       is_stored_ && write.columns.empty() && is_insert_outdated(source, fields, targets.size());
   // SQLite needs a WHERE between a FROM and ON CONFLICT.

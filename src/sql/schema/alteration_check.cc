@@ -22,15 +22,6 @@ std::optional<std::vector<ColumnAccess>> find_column_accesses(TransactionContext
   }
 }
 
-bool has_outdated_insert(Schema& schema, const SchemaObject& trigger) {
-  try {
-    return translate_statement(trigger.sql, parse_statement(trigger.sql), schema, {}, Typing::kLoose)
-        .has_outdated_insert;
-  } catch (const SqlException&) {
-    return false;  // As when a table that it names has been dropped.
-  }
-}
-
 }  // namespace
 
 AlterationCheck::AlterationCheck(TransactionContext& context, SchemaObject table, std::string_view text)
@@ -67,8 +58,8 @@ AlterationCheck::AlterationCheck(TransactionContext& context, SchemaObject table
                                      : renames_table   ? name
                                                        : new_column_name_;
   for (SchemaObject& object : context.schema.list_objects()) {
-    if (action.is("ADD") && object.type == "trigger" && contains_character(object.sql, '*') &&
-        mentions_name(object, table_.name) && !has_outdated_insert(context.schema, object)) {
+    if (action.is("ADD") && object.type == "trigger" && mentions_name(object, table_.name) &&
+        !has_outdated_insert(context.schema, object)) {
       triggers_.push_back(object);
     }
     if (!mentions_name(object, critical_name) && !(renames_table && mentions_name(object, table_.name)))
@@ -121,7 +112,9 @@ std::optional<std::vector<ColumnAccess>> AlterationCheck::list_later_accesses(
 void AlterationCheck::check_result() const {
   if (new_column_name_.empty() && new_table_name_ == table_.name) return;
   for (const SchemaObject& trigger : triggers_) {
-    if (has_outdated_insert(context_.schema, trigger)) throw_changed_meaning(trigger);
+    if (trigger.sql.find(kComparedStarComment) != std::string::npos ||
+        has_outdated_insert(context_.schema, trigger))
+      throw_changed_meaning(trigger);
   }
   const auto is_same = [](const ColumnAccess& left, const ColumnAccess& right) {
     return equals_ignoring_case(left.table, right.table) && equals_ignoring_case(left.column, right.column);

@@ -32,7 +32,7 @@ class AlterationCheck {
   std::string old_column_name_;  // Empty unless a column is renamed.
   std::string new_column_name_;  // Empty unless one is renamed or added.
   std::vector<Dependent> dependents_;
-  std::vector<SchemaObject> triggers_;  // Those in which an added column may extend a *.
+  std::vector<SchemaObject> triggers_;  // Those that an added column may outdate.
 };
 
 }  // namespace quorate::sql

@@ -5,6 +5,7 @@
 
 #include "dialect/syntax/table_names.h"
 #include "dialect/syntax/token_cursor.h"
+#include "dialect/translator.h"
 
 namespace quorate::sql {
 namespace {
@@ -65,6 +66,15 @@ std::vector<ColumnAccess> list_column_accesses(TransactionContext& context, cons
     sqlite3_db_config(handle, SQLITE_DBCONFIG_ENABLE_FKEY, enforces_foreign_keys, nullptr);
   };
   return context.connection.list_nested_accesses("EXPLAIN " + statement);
+}
+
+bool has_outdated_insert(Schema& schema, const SchemaObject& trigger) {
+  try {
+    return translate_statement(trigger.sql, parse_statement(trigger.sql), schema, {}, Typing::kLoose)
+        .has_outdated_insert;
+  } catch (const SqlException&) {
+    return false;  // As when a table that it names has been dropped.
+  }
 }
 
 TriggerTargets find_trigger_targets(const SchemaObject& object, std::string_view table) {

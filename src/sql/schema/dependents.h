@@ -20,6 +20,9 @@ bool mentions_name(const SchemaObject& object, std::string_view name);
 // it uses or fires, read and update. Throws if it cannot be compiled.
 std::vector<ColumnAccess> list_column_accesses(TransactionContext& context, const SchemaObject& object);
 
+// See Translation::has_outdated_insert.
+bool has_outdated_insert(Schema& schema, const SchemaObject& trigger);
+
 // The columns of a table that a trigger names outside expressions. Names are in lower case.
 struct TriggerTargets {
   std::set<std::string> columns;       // Of INSERT and of UPDATE OF.

@@ -190,6 +190,35 @@ TEST_F(DependentsTest, WriteToAViewNeedsATriggerForItsOperation) {
                   {"UPDATE names SET name = 'cy' WHERE id = 1 RETURNING id", "1"}});
 }
 
+TEST_F(DependentsTest, PositionalInsertInATriggerStaysValid) {
+  database_.run_all({"CREATE TABLE history (id INT, paid_at TIMESTAMPTZ)"});
+  create_trigger("INSERT INTO history SELECT * FROM events");
+  expect_results({{"ALTER TABLE events ADD seen_at TIMESTAMPTZ", "ALTER TABLE"},
+                  {"DROP TABLE history", "DROP TABLE"},
+                  {"CREATE TABLE history (id INT, paid_at TIMESTAMPTZ, seen_at TIMESTAMP)", "2BP01"},
+                  {"CREATE TABLE history (id INT, paid_at TIMESTAMPTZ)", "CREATE TABLE"},
+                  {"ALTER TABLE history ADD seen_at TIMESTAMPTZ", "ALTER TABLE"},
+                  {"INSERT INTO events (id) VALUES (1)", "INSERT 0 1"}});
+  store_definition(
+      "CREATE TRIGGER on_user AFTER INSERT ON users BEGIN INSERT INTO cards VALUES (1, 1, 'a'); END");
+  expect_results(
+      {{"ALTER TABLE cards ADD color TEXT", "2BP01"}, {"ALTER TABLE users ADD age INT", "ALTER TABLE"}});
+  create_trigger("SELECT count(*) FROM (SELECT DISTINCT *, 1 AS one FROM users) q");
+  expect_results({{"ALTER TABLE users ADD city TEXT", "2BP01"}});
+}
+
+TEST_F(DependentsTest, RecreatedViewKeepsNotNullOnASortKey) {
+  database_.run_all({"CREATE TABLE bills (due INT NOT NULL, paid INT)",
+                     "CREATE VIEW dues AS SELECT due, due AS other FROM bills",
+                     "CREATE VIEW ids AS SELECT id FROM users dues"});
+  create_trigger("SELECT ifnull(due, 0) * 2 FROM dues ORDER BY due LIMIT 1");
+  expect_results({{"DROP VIEW dues", "DROP VIEW"},
+                  {"CREATE VIEW dues AS SELECT paid AS due FROM bills", "2BP01"},
+                  {"CREATE VIEW dues AS SELECT due, paid AS other FROM bills", "CREATE VIEW"}});
+  // An alias is no dependency.
+  database_.run_all({"DROP TRIGGER on_event", "DROP VIEW dues", "CREATE TABLE dues (due TEXT)"});
+}
+
 TEST_F(DependentsTest, ForeignKeyCheckIsNoDependency) {
   database_.run_all(
       {"CREATE TABLE audit (id INT)", "CREATE TABLE fees (id INT, card INT REFERENCES cards (user_id))"});

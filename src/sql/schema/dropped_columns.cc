@@ -5,6 +5,7 @@
 #include <map>
 
 #include "dialect/resolve/scope.h"
+#include "dialect/resolve/view_summary.h"
 #include "dialect/syntax/table_names.h"
 #include "dialect/translator.h"
 #include "dialect/types/conversion.h"
@@ -15,6 +16,9 @@ namespace {
 constexpr std::string_view kDroppedColumnTable = "quorate_internal_dropped_columns";
 // The column name that is recorded for a view whose own table is missing. No later types match it.
 constexpr std::string_view kUnknownColumns = "*";
+
+// The column name that is recorded for a trigger for which has_outdated_insert must stay false.
+constexpr std::string_view kCurrentInserts = "INSERT";
 
 // Prefixes of a recorded name. Names are in lower case, so none has one of its own.
 constexpr std::string_view kDefaultPrefix = "DEFAULT ";
@@ -45,9 +49,16 @@ ColumnTypes get_column_types(Schema& schema, const std::string& relation) {
 ColumnTypes get_column_properties(Schema& schema, const std::string& relation) {
   ColumnTypes properties;
   int position = 0;
-  for (const TableColumn& column : schema.find_table(relation)->columns) {
+  const Table& table = *schema.find_table(relation);
+  const ResolvedColumns view_columns =
+      table.view_sql.empty() ? ResolvedColumns()
+                             : parse_view_summary(table.view_sql).value_or(ViewSummary()).columns;
+  for (size_t index = 0; index < table.columns.size(); ++index) {
+    const TableColumn& column = table.columns[index];
+    const bool is_not_null =
+        index < view_columns.size() ? view_columns[index].type.is_not_null : column.is_not_null;
     const std::string name = to_lower(column.name);
-    properties[std::string(kNullabilityPrefix) + name] = column.is_not_null ? "NOT NULL" : "";
+    properties[std::string(kNullabilityPrefix) + name] = is_not_null ? "NOT NULL" : "";
     if (column.is_generated) continue;
     properties[std::string(kDefaultPrefix) + name] = column.default_expression;
     properties[std::string(kPositionPrefix) + name] = std::to_string(++position);
@@ -65,7 +76,10 @@ bool may_contain_default(const SchemaObject& trigger, const std::string& text) {
 
 // A translation omits NULLS LAST for a NOT NULL column.
 bool may_assume_not_null(const SchemaObject& trigger, std::string_view column) {
-  return (mentions_name(trigger, column) || contains_character(trigger.sql, '*')) &&
+  const auto precedes_star = [](const Token& token, const Token& next) {
+    return token.is_any({"SELECT", "DISTINCT", "ALL", ",", "."}) && next.is("*");
+  };
+  return (mentions_name(trigger, column) || has_token(trigger.sql, precedes_star)) &&
          has_token(trigger.sql,
                    [](const Token& token, const Token& next) { return token.is("ORDER") && next.is("BY"); });
 }
@@ -151,15 +165,20 @@ void record_dropped_columns(TransactionContext& context, const std::string& rela
   if (find_by_name(dependents, relation) == nullptr) return;
   std::erase_if(dependents, [&](const SchemaObject& object) {
     // A relation's own triggers go with it.
-    return equals_ignoring_case(object.table_name, relation) || !mentions_name(object, relation);
+    return equals_ignoring_case(object.table_name, relation) || !mentions_name(object, relation) ||
+           (object.type == "view" && !context.is_from_earlier_release &&
+            !list_source_names(object.sql).contains(to_lower(relation)));
   });
   if (dependents.empty()) return;
   ColumnTypes types = get_column_types(context.schema, relation);
   if (types.empty()) types.emplace(kUnknownColumns, "");
   for (const SchemaObject& dependent : dependents) {
     ColumnTypes records = types;
-    if (!types.contains(std::string(kUnknownColumns)) && !context.is_from_earlier_release)
+    if (!types.contains(std::string(kUnknownColumns)) && !context.is_from_earlier_release) {
       records.merge(list_used_properties(context.schema, relation, dependent));
+      if (dependent.type == "trigger" && !has_outdated_insert(context.schema, dependent))
+        records.emplace(kCurrentInserts, "");
+    }
     for (const auto& [column, type] : records)
       write_record(context, to_lower(relation), column, dependent, type);
   }
@@ -220,6 +239,15 @@ void check_dropped_columns(TransactionContext& context) {
     if (get_text(row[1]) == kUnknownColumns && !relation->second.empty())
       throw_dependent_error(row,
                             fmt::format("{} cannot be created again", quote_identifier(relation->first)));
+    if (get_text(row[1]) == kCurrentInserts && !relation->second.empty()) {
+      for (const SchemaObject& object : context.schema.list_objects()) {
+        if (object.type == "trigger" && object.name == get_text(row[3]) &&
+            has_outdated_insert(context.schema, object))
+          throw_dependent_error(
+              row, fmt::format("{} cannot have these columns", quote_identifier(relation->first)));
+      }
+      relation->second.emplace(kCurrentInserts, "");  // The record is deleted below.
+    }
     const auto column = relation->second.find(get_text(row[1]));
     if (column == relation->second.end()) continue;
     if (column->second != get_text(row[4]))

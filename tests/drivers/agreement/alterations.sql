@@ -27,3 +27,6 @@ ALTER TABLE missing ADD COLUMN IF NOT EXISTS i INT;
 ALTER TABLE rates ADD COLUMN IF NOT EXISTS rate TEXT NOT NULL; ALTER TABLE rates ADD IF NOT EXISTS fee NUMERIC(4,2) DEFAULT 1; SELECT * FROM rates;
 ALTER TABLE rates DROP COLUMN IF EXISTS fee; ALTER TABLE rates DROP IF EXISTS rate; SELECT * FROM rates;
 CREATE INDEX a ON t (i, s); CREATE UNIQUE INDEX b ON t (lower(s)); CREATE INDEX c ON t (i) WHERE s > ''; CREATE INDEX s ON t (i) WHERE c <> 's'; ALTER TABLE t DROP s; SELECT relname::text FROM pg_class WHERE relname IN ('a', 'b', 'c', 's'); UPDATE t SET i = 1 RETURNING *;
+
+-- expect: answer
+CREATE UNIQUE INDEX pending ON w (i) WHERE s LIKE 'pend%'; INSERT INTO w (i, s) VALUES (1, 'pending'), (1, 'pending') ON CONFLICT (i) WHERE s LIKE 'pend%' DO NOTHING;
