@@ -109,4 +109,4 @@ with the fault episodes. At 9194d78 the record store's 16 tests passed under the
 No report from it or from the undefined-behavior sanitizer; 1,186 tests passed and two failed, on a saturated machine.
 
 - `test_plans_of_idle_connections_are_released` read a gauge that `MemoryGuard` sets, which does not run without jemalloc. It is now skipped under sanitizers.
-- `test_snapshot_over_a_narrow_link_ends_under_steady_writes` read from c1 as soon as that was healthy, and got the documented 57P03 of a node that is behind. It now also requires c1 to reach the master's index, and then compares as before.
+- `test_snapshot_over_a_narrow_link_ends_under_steady_writes` read from c1 as soon as that was healthy, and got the documented 57P03 of a node that is behind. It now writes until c1 is also within 100 entries, and then compares as before. A second reader (a model) rejected a first version that let c1 catch up without load.

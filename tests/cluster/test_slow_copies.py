@@ -56,11 +56,14 @@ def test_snapshot_over_a_narrow_link_ends_under_steady_writes(start_cluster):
     for command in ("stop all", "start all", "wait all", "wipe c1", "link a c --bandwidth-mbit 20",
                     "link b c --bandwidth-mbit 20", "start c1"):
         cluster.control(command)
-    update_accounts_until(master, node.is_healthy)
+
+    def has_caught_up():
+        """A node that has just started can be healthy up to 2,000 entries behind."""
+        commit_index = master.get_status()["commit_index"]
+        return node.get_status().get("applied_index", 0) >= commit_index - 100 and node.is_healthy()
+
+    update_accounts_until(master, has_caught_up)
     assert "received a snapshot" in node.read_log()
-    # A node that has just started is healthy up to 2,000 entries behind.
-    index = master.get_status()["commit_index"]
-    wait_until(lambda: node.get_status().get("applied_index", 0) >= index, "c1 has caught up", TIMEOUT_S)
     assert cluster.query_replicas("SELECT count(*), sum(amount) % 200 FROM accounts") == [(ROW_COUNT, 0)]
 
 
