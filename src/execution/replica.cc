@@ -127,7 +127,11 @@ bool Replica::is_backlogged() const {
       std::min(committed_index, last_batch_end_index_.load()) > get_applied_index()) {
     return true;
   }
-  // A checkpoint can cover only what is applied, which never ends inside a batch.
+  return is_awaiting_checkpoint();
+}
+
+// A checkpoint can cover only what is applied, which never ends inside a batch.
+bool Replica::is_awaiting_checkpoint() const {
   return get_applied_index() > checkpointer_.get_checkpoint_index() && is_page_cache_full();
 }
 

@@ -65,6 +65,7 @@ class Replica {
   Duration get_apply_cpu_time();
   // True while installing must wait for an apply or a checkpoint to free memory.
   bool is_backlogged() const;
+  bool is_awaiting_checkpoint() const;
   bool is_page_cache_full() const { return pages_.get_dirty_bytes() > options_.page_cache_bytes / 8 * 7; }
 
   // Records can survive a crash that later pages do not. Reads must wait for this index.

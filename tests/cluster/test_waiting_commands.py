@@ -4,6 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from support.processes import suspend_thread
 from support.sql import expect_sqlstate, make_series
 from support.waiting import TIMEOUT_SCALE, wait_until
 
@@ -55,3 +56,17 @@ def test_write_to_reserved_table_stops_at_its_timeout(master):
             writer.execute("UPDATE accounts SET balance = 1")
         insert.result()
     assert master.query("SELECT balance, total FROM accounts, reports") == [(0, ROW_COUNT)]
+
+
+def test_follower_keeps_an_announced_command_through_a_backlog_of_records(start_cluster):
+    cluster = start_cluster("--layout", "1,1,1", "--preferred-master-site", "a", "--memory-limit", "256MiB")
+    master, follower = cluster.wait_for_master_in("a"), cluster.get_node("c1")
+    master.query(f"{SCHEMA} CREATE PROCEDURE ignore_blob(contents BLOB) AS $$ SELECT 1 $$")
+    with master.connect() as connection, ThreadPoolExecutor() as executor:
+        insert = start_announced_insert(master, connection, executor)
+        with suspend_thread(cluster.get_process_id(follower), "apply"):
+            master.query("SELECT enqueue('ignore_blob', zeroblob(3000000))")
+            for _ in range(20):  # Outlasts the follower's link delay.
+                master.query("INSERT INTO events VALUES (1)")
+        insert.result()
+    wait_until(lambda: follower.get_metric("quorate_replay_prepared_total"), "c1 uses its preparation")

@@ -152,8 +152,8 @@ bool Preparer::run_task() {
 std::unique_ptr<Attempt> Preparer::execute_preparation(Preparation& preparation) {
   std::optional<ReplayingEnvironment> environment;
   const auto check_interrupt = [&] {
-    // A backlogged replica waits for a checkpoint, and that for this attempt's snapshot.
-    if (preparation.is_cancelled || workers_.is_paused() || replica_.is_backlogged() ||
+    // The checkpoint would wait for this attempt's snapshot.
+    if (preparation.is_cancelled || workers_.is_paused() || replica_.is_awaiting_checkpoint() ||
         is_awaited_and_stale(preparation, environment->get_transaction())) {
       throw AttemptAbandoned();
     }
