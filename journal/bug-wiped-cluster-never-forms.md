@@ -20,7 +20,8 @@
 **Fix.** The marker records the mount: its `f_fsid`, and its source directory and mount point from `/proc/self/mountinfo`. A missing directory has the mount of its nearest existing ancestor.
 An empty or missing directory on the recorded mount was wiped, with two exceptions:
 
-- It was renamed. The directory holds a hard link to the marker, so the link count shows that the data still exists.
+- It was renamed. The directory holds a hard link to an empty file beside the marker, so the link count shows that the data still exists.
+  At first the marker itself was linked. An independent tester of this fix (a model) copied an old directory over the data, which rolled the marker back too. `test_copy_of_a_former_sole_voter_waits_for_the_other_voters` covers that.
 - The cluster file is one that this cluster has had, and lacks a current voter. A formation would not ask that voter. A file that the cluster never had, as with new ports, is a first start.
 
 | rejected | because |

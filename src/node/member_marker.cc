@@ -21,8 +21,6 @@ namespace fs = std::filesystem;
 namespace {
 
 constexpr uint32_t kMarkerVersion = 1;
-// A hard link to the marker, in the data directory. The link count then tells a move from a deletion.
-constexpr const char* kLinkName = "member";
 
 struct MarkerRecord {
   std::string mount;  // See describe_mount.
@@ -69,20 +67,28 @@ std::optional<MarkerRecord> read_record(const fs::path& path) {
   }
 }
 
-// The file at `path` has a link in the directory of `link_path` at every step, unless that is on another
-// mount.
-void write_record(const fs::path& path, const MarkerRecord& record, const fs::path& link_path) {
-  FileSystem& file_system = get_posix_file_system();
-  const fs::path new_path = path.string() + ".new";
-  const fs::path new_link_path = link_path.string() + ".new";
-  write_checked_file(file_system, new_path, kMarkerVersion, encode(record));
+// An empty file with a hard link in the data directory, whose link count tells a move from a deletion. The
+// marker itself has none, since a copy over the directory would write through it.
+fs::path get_link_path(const fs::path& marker_path) {
+  return marker_path.string() + ".link";
+}
+
+// Creates no link if `data_directory` is on another mount than `link_path`.
+void link_into_directory(const fs::path& link_path, const fs::path& data_directory) {
+  const fs::path inner_path = data_directory / "member";
   std::error_code ignored;
-  fs::remove(new_link_path, ignored);
-  fs::create_hard_link(new_path, new_link_path, ignored);
+  if (fs::equivalent(link_path, inner_path, ignored)) return;
+  FileSystem& file_system = get_posix_file_system();
+  file_system.remove_file(inner_path);
+  file_system.remove_file(link_path);
+  file_system.open_file(link_path, Caching::kBuffered);
+  fs::create_hard_link(link_path, inner_path, ignored);
+  file_system.flush_directory(data_directory);
   file_system.flush_directory(link_path.parent_path());
-  file_system.rename_file(new_path, path);
-  file_system.flush_directory(path.parent_path());
-  fs::rename(new_link_path, link_path, ignored);
+}
+
+bool has_other_link(const fs::path& path) {
+  return fs::exists(path) && fs::hard_link_count(path) > 1;
 }
 
 bool is_missing_or_empty(const fs::path& path) {
@@ -153,9 +159,10 @@ void MemberMarker::record_membership(consensus::ClusterId cluster_id, const cons
   }
   try {
     record.mount = describe_mount(data_directory_);
-    if (std::error_code ignored;
-        record != stored || !fs::equivalent(path, data_directory_ / kLinkName, ignored))
-      write_record(path, record, data_directory_ / kLinkName);
+    link_into_directory(get_link_path(path), data_directory_);
+    if (record == stored) return;
+    write_checked_file(get_posix_file_system(), path, kMarkerVersion, encode(record));
+    spdlog::info("{} records {} other voters", path.string(), record.peer_voter_ids.size());
   } catch (const StorageError& error) {
     spdlog::warn(
         "{}; if all nodes start without their data disks, they will form a new cluster. Pass --marker-dir a "
@@ -170,13 +177,14 @@ void MemberMarker::remove_file_if_wiped() const {
   try {
     for (const fs::path& path : paths_) {
       const std::optional<MarkerRecord> record = read_record(path);
-      if (!record || record->mount != describe_mount(data_directory_) || fs::hard_link_count(path) > 1)
+      if (!record || record->mount != describe_mount(data_directory_) || has_other_link(get_link_path(path)))
         continue;
       // A formation would not ask the voters that were added since this cluster file.
       if (record->has_cluster_file(listed_ids_) &&
           !std::ranges::includes(listed_ids_, record->peer_voter_ids))
         continue;
       file_system.remove_file(path);
+      file_system.remove_file(get_link_path(path));
       file_system.flush_directory(path.parent_path());
       spdlog::info("data directory {} was emptied or deleted; removed {}", data_directory_.string(),
                    path.string());

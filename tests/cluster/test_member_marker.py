@@ -12,14 +12,13 @@ from support.waiting import wait_until
 CREATE_TABLE = "CREATE TABLE receipts (id INTEGER)"
 
 
-def kill_with_current_marker(deployment, node):
-    """A node links its marker into the data directory after each update, of which a start causes one."""
-    deployment.stop_node(node)
-    link = node.data_directory / "member"
-    link.unlink(missing_ok=True)
-    deployment.start_node(node)
-    wait_until(link.exists, f"{node.name} has updated its marker")
-    deployment.kill_node(node)
+def grow_sole_voter(deployment, addition):
+    """Returns once the sole voter's marker has recorded every added voter."""
+    [node] = deployment.nodes
+    marker = wait_for_marker(deployment, node)
+    add_nodes(deployment, addition)
+    wait_until(lambda: f"{marker} records {len(addition.nodes)} other voters" in node.read_log(),
+               "the marker is current")
 
 
 @pytest.mark.parametrize("names", [["a1"], ["a1", "b1", "c1"]], ids=len)
@@ -58,8 +57,8 @@ def test_missing_bind_mount_forms_no_new_cluster(deploy, tmp_path):
     assert node.query("SELECT id FROM receipts") == []
 
 
-@pytest.mark.parametrize("keeps_lock_inode", [False, True])
-def test_copy_of_a_former_sole_voter_waits_for_the_other_voters(deploy, tmp_path, keeps_lock_inode):
+@pytest.mark.parametrize("overwrites_files", [False, True])
+def test_copy_of_a_former_sole_voter_waits_for_the_other_voters(deploy, tmp_path, overwrites_files):
     deployment, addition = deploy("a1"), deploy("b1", "c1")
     [node] = deployment.nodes
     deployment.start_nodes()
@@ -68,16 +67,18 @@ def test_copy_of_a_former_sole_voter_waits_for_the_other_voters(deploy, tmp_path
     deployment.stop_node(node)
     copy = shutil.copytree(node.data_directory, tmp_path / "copy")
     deployment.start_nodes()
-    add_nodes(deployment, addition)
+    grow_sole_voter(deployment, addition)
     node.query("INSERT INTO receipts VALUES (1)")
-    kill_with_current_marker(deployment, node)
+    deployment.kill_node(node)
     for peer in addition.nodes:
         addition.kill_node(peer)
 
-    if keeps_lock_inode:
-        (node.data_directory / "lock").replace(copy / "lock")
-    shutil.rmtree(node.data_directory)
-    copy.rename(node.data_directory)
+    if overwrites_files:  # The lock file keeps its inode, so the directory does not show that it is a copy.
+        for name in ("log", "state"):
+            shutil.rmtree(node.data_directory / name)
+    else:
+        shutil.rmtree(node.data_directory)
+    shutil.copytree(copy, node.data_directory, dirs_exist_ok=True)
     deployment.start_node(node)
     wait_for_reason(node, "a1 lost data")
     addition.start_nodes()
@@ -89,9 +90,9 @@ def test_empty_node_with_an_outdated_cluster_file_rejoins(deploy):
     deployment, addition = deploy("a1"), deploy("b1", "c1")
     [node] = deployment.nodes
     deployment.start_nodes()
-    add_nodes(deployment, addition)
+    grow_sole_voter(deployment, addition)
     node.query(f"{CREATE_TABLE}; INSERT INTO receipts VALUES (1)")
-    kill_with_current_marker(deployment, node)
+    deployment.kill_node(node)
     for peer in addition.nodes:
         addition.kill_node(peer)
 
