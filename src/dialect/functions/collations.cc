@@ -36,12 +36,19 @@ int compare_jsonb(std::string_view left, std::string_view right) {
   return left == right ? 0 : make_total_jsonb_key(left).compare(make_total_jsonb_key(right));
 }
 
+int compare_padded_texts(std::string_view left, std::string_view right) {
+  return left.substr(0, left.find_last_not_of(' ') + 1)
+      .compare(right.substr(0, right.find_last_not_of(' ') + 1));
+}
+
 constexpr auto kCollations = std::to_array<Collation>({
     {"quorate_numeric", Type::kNumeric, compare_exact_numerics},
     {"quorate_jsonb", Type::kJsonb, compare_jsonb},
 });
 
 }  // namespace
+
+const Collation kPaddedCollation{"RTRIM", Type::kChar, compare_padded_texts};
 
 std::span<const Collation> get_collations() {
   return kCollations;

@@ -21,4 +21,7 @@ std::span<const Collation> get_collations();
 // Returns null if SQLite's own comparison is right for values of `type`.
 const Collation* find_collation(const ValueType& type);
 
+// Like SQLite's own RTRIM, so get_collations lacks it.
+extern const Collation kPaddedCollation;
+
 }  // namespace quorate::sql

@@ -53,11 +53,12 @@ Value choose_extreme(Arguments arguments) {
 // Likewise for texts in the collation that the first argument names.
 template <typename Comparison>
 Value choose_collated_extreme(Arguments arguments) {
-  const auto collation = std::ranges::find_if(get_collations(), [&](const Collation& candidate) {
+  const auto is_named = [&](const Collation& candidate) {
     return !arguments.empty() && arguments[0] == Value(candidate.name);
-  });
-  if (collation == get_collations().end())
-    throw SqlException(sqlstate::kUndefinedObject, "no such collation");
+  };
+  const auto found = std::ranges::find_if(get_collations(), is_named);
+  const Collation* collation = found != get_collations().end() ? &*found : &kPaddedCollation;
+  if (!is_named(*collation)) throw SqlException(sqlstate::kUndefinedObject, "no such collation");
   Value extreme;
   for (Value& argument : arguments.subspan(1)) {
     if (std::holds_alternative<Null>(argument)) continue;

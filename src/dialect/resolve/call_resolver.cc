@@ -209,7 +209,9 @@ void Resolver::apply_signature(Expression& call, const std::string& name, const 
     sql = "quorate_distinct_string_agg({0}, {1})";
   if (name == "lag" || name == "lead") sql = format_offset_call(call, name);
   // SQLite passes collations only to its own functions.
-  if (const Collation* collation = find_collation(call.type);
+  if (const Collation* collation = call.type.declared == kPaddedCharType && has_current_rules()
+                                       ? &kPaddedCollation
+                                       : find_collation(call.type);
       collation != nullptr && (name == "greatest" || name == "least")) {
     sql = "quorate_" + name;
     rewriter_.wrap_range(call.operands.front().range, quote_literal(collation->name) + ",", "");

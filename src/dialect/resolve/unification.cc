@@ -307,7 +307,7 @@ void Coercer::infer_consistent_parameter(Values operands) {
   Expression& first = *operands.front();
   if (!first.is_flexible || first.parameter_number == 0) return;
   for (const Expression* other : operands.subspan(1)) {
-    if (other->is_flexible || is_text_type(other->get_type())) {
+    if (other->is_flexible || other->get_type() == kText || other->get_type() == kVarchar) {
       infer_parameter(first, {kText});
     } else if (other->type.is_strict()) {
       infer_parameter(first, other->type.declared);
