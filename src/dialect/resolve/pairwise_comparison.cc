@@ -31,6 +31,29 @@ bool needs_own_type(const Expression& first, const Expression& other) {
   return may_be_rounded(first) && may_be_rounded(other);
 }
 
+// The type that a string literal takes in a comparison with `other`.
+Type get_literal_type(const Expression* other) {
+  return other->is_flexible || other->get_type() == kVarchar ? kText : other->get_type();
+}
+
+// Several items of IN that read no column of their query block form an array of one type.
+std::vector<Expression*> list_array_items(Operands operands) {
+  std::vector<Expression*> items;
+  std::ranges::remove_copy_if(operands.subspan(1), std::back_inserter(items), &Expression::reads_own_row);
+  if (items.size() < 2) items.clear();
+  return items;
+}
+
+// Whether the first operand is a string literal that takes several types.
+bool has_mixed_literal(Operands operands) {
+  const auto has_other_type = [&](const Expression* other) {
+    return get_literal_type(other) != get_literal_type(operands[1]);
+  };
+  return operands.front()->constant.value_or(Value()) != Value() &&
+         std::ranges::any_of(operands.subspan(1), has_other_type) &&
+         std::ranges::all_of(operands, [](const Expression* operand) { return operand->type.is_strict(); });
+}
+
 }  // namespace
 
 bool Resolver::has_mixed_pairs(Operands operands) const {
@@ -45,13 +68,11 @@ bool Resolver::has_mixed_pairs(Operands operands) const {
          !(first.get_type() == kTimestamp && coercer_.runs_in_utc()) && has_current_rules();
 }
 
-// Several items of IN that read no column of their query block form an array of one type.
 void Resolver::convert_array_items(Operands operands) {
-  std::vector<Expression*> items;
-  std::ranges::remove_copy_if(operands.subspan(1), std::back_inserter(items), &Expression::reads_own_row);
+  const std::vector<Expression*> items = list_array_items(operands);
   const auto lossy_item = std::ranges::find_if(
       items, [&](const Expression* item) { return needs_lossy_conversion(*operands.front(), *item); });
-  if (items.size() < 2 || lossy_item == items.end()) return;
+  if (lossy_item == items.end()) return;
   const DeclaredType type{(*lossy_item)->get_type()};
   for (Expression* item : items) {
     if (has_cast(get_signature_type(item->type.declared), type.type, CastContext::kImplicit))
@@ -61,19 +82,34 @@ void Resolver::convert_array_items(Operands operands) {
 
 bool Resolver::split_comparison(const Expression& comparison, Operands operands, size_t first_node_count,
                                 const Scope& scope) {
-  if (!has_mixed_pairs(operands)) return false;
-  const bool is_list = cursor_.get_token(operands[1]->range.end).is(",");
-  if (is_list) convert_array_items(operands);
-  if (!has_mixed_pairs(operands)) return false;
+  if (operands.size() < 3) return false;
   const Expression& first = *operands.front();
+  const bool is_list = cursor_.get_token(operands[1]->range.end).is(",");
+  if (first.is_flexible) {
+    if (!has_mixed_literal(operands) || !has_current_rules()) return false;
+    const std::vector<Expression*> items = is_list ? list_array_items(operands) : std::vector<Expression*>();
+    if (items.size() + 1 == operands.size()) return false;
+    if (!items.empty()) coercer_.unify_values(items, "IN");
+  } else {
+    if (is_list && has_mixed_pairs(operands)) convert_array_items(operands);
+    if (!has_mixed_pairs(operands)) return false;
+  }
+  const auto has_same_pair_type = [&](const Expression* left, const Expression* right) {
+    return first.is_flexible ? get_literal_type(left) == get_literal_type(right)
+                             : needs_lossy_conversion(first, *left) == needs_lossy_conversion(first, *right);
+  };
   const std::string first_text = "(" + rewriter_.render_range(first.range) + ")";
   rewriter_.overwrite_range(first.range, "");
   // Adjacent items of one type stay one list.
   for (size_t begin = 1, end = 1; begin < operands.size(); begin = end) {
     std::vector<Expression*> group = {&make_placeholder(first.type, first_text)};
     expansion_.add_copy({first_node_count});
-    while (end < operands.size() &&
-           needs_lossy_conversion(first, *operands[end]) == needs_lossy_conversion(first, *operands[begin]))
+    if (first.is_flexible) {
+      group.front()->kind = ExpressionKind::kLiteral;
+      group.front()->is_flexible = true;
+      group.front()->constant = first.constant;
+    }
+    while (end < operands.size() && has_same_pair_type(operands[begin], operands[end]))
       group.push_back(operands[end++]);
     if (unify_with_integer_column(comparison, group, scope))
       select_listed_integers(std::span(group).subspan(1));

@@ -118,6 +118,9 @@ void Resolver::compare_rows(Expression& comparison, const Scope& scope) {
   for (size_t index = 0; index < field_count; ++index) {
     std::vector<Expression*> fields(rows.size());
     std::ranges::transform(rows, fields.begin(), [&](const auto& row) { return row[index]; });
+    if (!has_rows && fields.front()->is_flexible &&
+        split_comparison(comparison, fields, first_node_count, scope))
+      return;
     infer_field_types(comparison, fields);
     const std::string range = format_local_time_range(comparison);
     if (!range.empty()) rewriter_.wrap_range(comparison.range, "(", range + ")");
@@ -205,7 +208,10 @@ void Resolver::resolve_array_constructor(Expression& expression, const Scope& sc
   Expression& constructor = has_cast ? array.operands.front() : array;
   resolve_expressions(constructor.operands, scope);
   std::vector<Expression*> operands = get_pointers(constructor.operands);
-  if (!has_cast && std::ranges::any_of(operands, &Expression::is_flexible))
+  // Only between CHAR and other text does the comparison depend on the type of the array.
+  const auto char_count = std::ranges::count(operands, Type::kChar, &Expression::get_type);
+  const bool has_mixed_text = char_count != 0 && char_count != std::ssize(operands) && has_current_rules();
+  if (!has_cast && (has_mixed_text || std::ranges::any_of(operands, &Expression::is_flexible)))
     coercer_.unify_values(operands, "ARRAY");
   for (Expression* element : operands) {
     const DeclaredType& type = array.type.declared;

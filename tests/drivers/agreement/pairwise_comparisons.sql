@@ -7,8 +7,13 @@ INSERT INTO w (id, i, r, n, c, ts) VALUES (1, 9007199254740992, 1e17, 0.1, 'a ',
 INSERT INTO w (id, i, r, n, c, ts) VALUES (1, 9007199254740992, 1e17, 0.1, 'a ', '2026-03-08 02:30'), (2, 9007199254740993, 9007199254740992, 1, 'b', '2026-03-08 03:30'), (3, NULL, 3, 3, NULL, NULL), (4, 4, NULL, NULL, 'a', '2026-03-08 03:00'); CREATE VIEW v AS SELECT id FROM w WHERE i IN (9007199254740993, r); ALTER TABLE w RENAME i TO m; SELECT * FROM v;
 INSERT INTO w (id, i, r, n, c, ts) VALUES (1, 9007199254740992, 1e17, 0.1, 'a ', '2026-03-08 02:30'), (2, 9007199254740993, 9007199254740992, 1, 'b', '2026-03-08 03:30'), (3, NULL, 3, 3, NULL, NULL), (4, 4, NULL, NULL, 'a', '2026-03-08 03:00'); SELECT id, c BETWEEN 'a ' AND 'a'::char(2), c NOT BETWEEN 'a'::char(2) AND 'a', coalesce(c, c) IN (k::char(2), 'b '), CASE coalesce(c, c) WHEN 'a' THEN 1 WHEN k::char(2) THEN 2 END FROM w;
 SET TIME ZONE 'America/New_York'; INSERT INTO w (id, i, r, n, c, ts) VALUES (1, 9007199254740992, 1e17, 0.1, 'a ', '2026-03-08 02:30'), (2, 9007199254740993, 9007199254740992, 1, 'b', '2026-03-08 03:30'), (3, NULL, 3, 3, NULL, NULL), (4, 4, NULL, NULL, 'a', '2026-03-08 03:00'); SELECT id FROM w WHERE ts BETWEEN '2026-03-08 03:00' AND TIMESTAMPTZ '2026-04-01'; SELECT id, ts IN ('2026-03-08 03:30', z), ts NOT BETWEEN TIMESTAMPTZ '2026-01-01' AND '2026-03-08 02:45' FROM w;
+CREATE TABLE p (c CHAR(3), v VARCHAR(4), s TEXT, d DATE, ts TIMESTAMP); INSERT INTO p VALUES ('b', 'a ', 'a', '2026-03-08', '2026-03-08 02:30'); SELECT 'a' = ANY(ARRAY[c, v]), 'b ' = ANY(ARRAY[s, c]), 'b ' <> ALL(ARRAY[v, c]), v = ANY(ARRAY[c, s]), s = ANY(ARRAY[c, v]) FROM p;
+CREATE TABLE p (c CHAR(3), v VARCHAR(4), s TEXT, d DATE, ts TIMESTAMP); INSERT INTO p VALUES ('b', 'a ', 'a', '2026-03-08', '2026-03-08 02:30'); SELECT 'b ' IN (c, 'z'), 'b ' NOT IN (s, c), ('b ') IN ('y', c, 'z'), 'a' IN (c, 'z'::char(2), 'a '), '2026-03-08 03:30' IN (ts, d), '2026-03-08 03:30' BETWEEN ts AND d FROM p;
+CREATE TABLE p (c CHAR(3), v VARCHAR(4), s TEXT, d DATE, ts TIMESTAMP); INSERT INTO p VALUES ('b', 'a ', 'a', '2026-03-08', '2026-03-08 02:30'); DELETE FROM p WHERE 'b ' IN (c, 'z') AND '2026-03-08 03:30' IN (ts, d, NULL) RETURNING s;
+SELECT id, '7' IN (id, i, n, r, s), '2' BETWEEN n AND r, '100' IN (r, 1, 2.5) FROM t;
 
 -- expect: error
+SELECT '2.5' IN (r, i) FROM t;
 SELECT i IN (id, r, s) FROM t;
 SELECT CASE i WHEN id THEN 1 WHEN r THEN 2 WHEN s THEN 3 END FROM t;
 
