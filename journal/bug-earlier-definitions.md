@@ -5,8 +5,9 @@
 - Cause: The corrections apply when a definition is translated, and the source of a stored one is gone.
 - Fix: The upgrade gives such a table an internal trigger that refuses an omitted key. The check of written rows refuses a key's value if its cast would matter, also in an imported table.
 - Rejected: Making the default apply. An imported `DEFAULT 0` has never applied, and `INSERT OR REPLACE` would start to overwrite one row.
+- Failed attempt: The first checks also refused cascades between equal scales, and the key of a `WITHOUT ROWID` table, as a tester of the fix showed.
 - Cost: An application that omits such a key fails until its table is created again. An explicit -1 is refused too. Each written value costs one more branch.
-- Test: The last two tests in `tests/upgrade/test_previous_definitions.py`.
+- Test: The last three tests in `tests/upgrade/test_previous_definitions.py`.
 
 ## Still open
 

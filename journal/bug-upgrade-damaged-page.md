@@ -10,7 +10,7 @@
 replaces this one if there is any. The upgrade from 279b3df starts again, after a scan for the tables with damage. Their indexes and
 generated columns get the earlier `lower` and `upper`, so that they match the stored entries, and no new query uses them.
 
-**Cost.** That scan reads the whole database. Such a table's definitions differ from an intact peer's until its snapshot arrives.
+**Cost.** That scan reads the whole database. A node with an intact peer [takes its snapshot instead](bug-damaged-node-skips-migration.md).
 
 **Test.** `test_damaged_page_under_an_expression_index_fails_only_its_statements` and
 `test_upgrade_from_279b3df_migrates_all_but_the_damaged_table` in tests/upgrade/test_requests_and_damage.py.

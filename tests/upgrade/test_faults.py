@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import shutil
 from pathlib import Path
 
@@ -30,7 +31,20 @@ def deployment(deploy):
     return deployment
 
 
-def test_second_attempt_keeps_the_writes_since_the_first(deployment):
+def start_previous_release(deployment, nodes):
+    for node in nodes:
+        deployment.start_node(node, PREVIOUS_BINARY)
+    wait_until(lambda: all(node.is_healthy() for node in nodes), "the nodes serve")
+
+
+def write_nothing(connection):
+    """Returns the index of the command."""
+    connection.execute("UPDATE notes SET body = body")
+    return int(connection.execute("SHOW quorate.commit_index").fetchone()[0])
+
+
+@pytest.mark.parametrize("has_equal_index", [False, True])
+def test_second_attempt_keeps_the_writes_since_the_first(deployment, has_equal_index):
     master = write_uncommitted_tail(deployment, UNCOMMITTED_WRITE, write_count=20)
     followers = [node for node in deployment.nodes if node is not master]
     for node in followers:
@@ -42,17 +56,26 @@ def test_second_attempt_keeps_the_writes_since_the_first(deployment):
         deployment.kill_node(node)
     for node in followers:
         (node.data_directory / "incoming").unlink()
-        deployment.start_node(node, PREVIOUS_BINARY)
-    wait_until(lambda: all(node.is_healthy() for node in followers), "the followers serve")
+    start_previous_release(deployment, followers)
+    upgraded_index = int(re.search(r"log from index \d+ to (\d+)", master.read_log())[1])
+    with followers[0].connect() as connection:
+        while has_equal_index and write_nothing(connection) < upgraded_index:
+            followers[1].query("SELECT * FROM notes")
+    followers[1].query("SELECT * FROM notes")
+    for node in sorted(followers, key=lambda node: node.get_status()["role"] == "master"):
+        deployment.stop_node(node)
+    start_previous_release(deployment, followers)
     followers[0].query("INSERT INTO receipts VALUES ('acknowledged')")
     for node in followers:
-        deployment.stop_node(node)
+        deployment.kill_node(node)
 
     deployment.start_node(master)
-    for node in followers:
-        assert deployment.start_node(node).wait(60) == 1
-        assert f"node {master.name} was upgraded" in node.read_log()
-    deployment.kill_node(master)
+    for node, process in [(node, deployment.start_node(node)) for node in followers]:
+        # After a late election, its checkpoint is past the master's, and needs no snapshot.
+        wait_until(lambda: process.poll() == 1 or (has_equal_index and node.get_status()), "the node decides")
+        assert has_equal_index or f"node {master.name} was upgraded" in node.read_log()
+    for node in deployment.nodes:
+        deployment.kill_node(node)
     shutil.rmtree(master.data_directory)
     deployment.start_nodes()
     assert master.query("SELECT * FROM receipts") == [("acknowledged",)]
@@ -74,3 +97,44 @@ def test_damaged_page_of_the_master_is_repaired(deployment):
     deployment.start_nodes()
     for node in deployment.nodes:
         wait_until(lambda: try_read_notes(node) == [("unread",)], f"{node.name} is intact")
+
+
+def restart_previous_release(deployment):
+    for node in deployment.nodes:
+        node.query("SELECT * FROM notes")
+    for node in deployment.nodes:
+        deployment.stop_node(node)
+    deployment.start_nodes(PREVIOUS_BINARY)
+
+
+def damage_page(node, marker):
+    path = find_database_file(node)
+    assert marker in path.read_bytes()
+    path.write_bytes(path.read_bytes().replace(marker, marker[::-1]))
+
+
+def test_followers_upgrade_if_the_master_cannot_execute_its_log(deployment):
+    deployment.nodes[0].query("INSERT INTO receipts VALUES ('first')")
+    restart_previous_release(deployment)
+    deployment.nodes[0].query("INSERT INTO receipts VALUES ('second')")
+    master = write_uncommitted_tail(deployment, UNCOMMITTED_WRITE, write_count=1)
+    damage_page(master, b"first")
+    deployment.start_nodes()
+    assert master.query("SELECT * FROM receipts") == [("first",), ("second",)]
+
+
+def test_node_that_cannot_migrate_a_table_serves_only_after_a_snapshot(deployment):
+    node = deployment.nodes[0]
+    with node.connect() as connection:
+        connection.execute("""CREATE TABLE visits (time_text TEXT,
+                                  year TEXT GENERATED ALWAYS AS (strftime('%Y', time_text)) STORED);
+                              CREATE INDEX by_year ON visits (year, upper('key' || time_text));
+                              INSERT INTO visits VALUES ('2026-01-02 10:00:00+00')""")
+    restart_previous_release(deployment)
+    for stopped_node in deployment.nodes:
+        deployment.stop_node(stopped_node)
+    damage_page(node, b"KEY2026")
+    node.log_file.write_text("")
+    deployment.start_nodes()
+    assert "receiving a snapshot" in node.read_log().partition("serves SQL")[0]
+    assert node.query("SELECT year FROM visits") == [("2026",)]

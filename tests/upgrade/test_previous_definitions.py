@@ -27,6 +27,8 @@ DEFINITIONS = """
                          code CHAR(4) REFERENCES prices (code) ON UPDATE CASCADE,
                          rate NUMERIC(20,3) REFERENCES prices (rate) ON UPDATE CASCADE);
     INSERT INTO prices VALUES (1.50, 'a', 1.5); INSERT INTO orders VALUES (1.5, 'a', 1.5);
+    CREATE TABLE levels (id INTEGER PRIMARY KEY DEFAULT -1, rank NUMERIC(10) UNIQUE) WITHOUT ROWID;
+    CREATE TABLE players (rank NUMERIC REFERENCES levels (rank) ON UPDATE CASCADE);
 """ + "".join(f"""
     CREATE TABLE claims_{number} (user_id INTEGER, cents INTEGER, cap FLOAT8);
     CREATE UNIQUE INDEX by_user_{number} ON claims_{number} (user_id) WHERE {predicate};
@@ -86,3 +88,9 @@ def test_foreign_key_refuses_a_value_that_needs_a_cast(connection, statement, sq
     connection.execute("INSERT INTO orders (amount) VALUES (1.5); UPDATE prices SET code = 'c'")
     with expect_sqlstate(sqlstate):
         connection.execute(statement)
+
+
+def test_keys_that_were_right_keep_working(connection):
+    connection.execute("""INSERT INTO levels (rank) VALUES (1); INSERT INTO players VALUES (1);
+                          UPDATE levels SET rank = 2""")
+    assert connection.execute("SELECT id, rank FROM levels NATURAL JOIN players").fetchall() == [(-1, 2)]

@@ -12,6 +12,7 @@
 #include "node/upgrade/log_fold.h"
 #include "node/upgrade/log_tail.h"
 #include "node/upgrade/state_upgrade.h"
+#include "storage/damage_state.h"
 
 namespace quorate::node {
 namespace {
@@ -58,6 +59,26 @@ std::set<NodeId> select_folding_nodes(const consensus::Membership& membership, c
   return nodes_by_rank.empty() ? std::set<NodeId>() : nodes_by_rank.rbegin()->second;
 }
 
+// Returns the end of the most recent log. Each commit is in two sites, so damaged nodes do not count while
+// all faults are in one.
+LogPosition find_history_end(const ClusterConfig& config, const consensus::Membership& membership,
+                             const TailReports& reports) {
+  std::set<std::string> faulty_sites;
+  for (const consensus::Member& member : membership.members) {
+    if (!member.is_voter()) continue;
+    const TailReport& report = reports.at(member.id);
+    if (report.is_damaged || report.is_unknown || report.has_lost_data)
+      faulty_sites.insert(member.config.site);
+  }
+  const bool ignores_damaged_nodes = !config.allow_single_site && faulty_sites.size() <= 1;
+  LogPosition end;
+  for (const auto& [id, report] : reports) {
+    if (!(report.is_damaged && ignores_damaged_nodes) && consensus::is_more_recent(report.history_end, end))
+      end = report.history_end;
+  }
+  return end;
+}
+
 class DirectoryUpgrade {
  public:
   DirectoryUpgrade(const ClusterConfig& config, const NodeConfig& self, const DataDirectory& directory,
@@ -80,12 +101,12 @@ class DirectoryUpgrade {
     // The first node to upgrade has allowed for disk faults.
     const auto may_have_committed =
         is_source_upgraded ? may_tail_have_committed : may_disk_faults_hide_commit;
-    if (!may_have_committed(get_membership(checkpoint_), reports)) return upgrade_in_place();
+    if (!may_have_committed(get_membership(checkpoint_), reports)) return upgrade_in_place(reports);
 
     const consensus::Membership membership = get_membership(latest);
     reports = collect_reports(latest);
     if (!may_have_committed(membership, reports)) {
-      if (latest.position == checkpoint_.position) return upgrade_in_place();
+      if (latest.position == checkpoint_.position) return upgrade_in_place(reports);
       // A fold from this older checkpoint could give other definitions than the source has.
       if (!is_source_upgraded || !receive_snapshot(source_id, latest)) return std::nullopt;
       truncate_tail(latest);
@@ -101,8 +122,8 @@ class DirectoryUpgrade {
   // A fold includes uncommitted batches. If the other nodes then return to the earlier release, they may
   // commit others in their place. Every later term's log would have `position` if that had committed.
   void check_history_not_forked(NodeId upgraded_id, LogPosition position) const {
-    if (log_.get_end().term <= position.term || position.index <= checkpoint_.position.index ||
-        has_position(log_, position))
+    if (log_.get_end().term <= position.term || position.index < checkpoint_.position.index ||
+        position == checkpoint_.position || has_position(log_, position))
       return;
     const auto has_id = [&](const NodeConfig& node) { return make_node_id(node) == upgraded_id; };
     throw ConfigError(fmt::format(
@@ -114,10 +135,33 @@ class DirectoryUpgrade {
         log_.get_end().term));
   }
 
-  UpgradeResult upgrade_in_place() {
+  // A migration that skips damaged tables would differ from the peers', so it waits until no node is intact.
+  std::optional<UpgradeResult> upgrade_in_place(const TailReports& reports) {
     truncate_tail(checkpoint_);
-    upgrade_state(directory_.get_state_path());
-    return UpgradeResult::kReady;
+    bool tolerates_damage = config_.nodes.size() == 1;
+    if (is_damaged_) {
+      for (const auto& [id, report] : reports) {
+        if (!is_from_earlier_release(report.own_checkpoint) && !damaged_source_ids_.contains(id) &&
+            report.own_checkpoint.position.index >= checkpoint_.position.index &&
+            receive_snapshot(id, report.own_checkpoint))
+          return install_incoming_state();
+      }
+      tolerates_damage = have_all_voters_reported(get_membership(checkpoint_), reports) &&
+                         std::ranges::all_of(reports, [&](const auto& entry) {
+                           return entry.second.is_damaged || damaged_source_ids_.contains(entry.first) ||
+                                  entry.second.own_checkpoint.position.index < checkpoint_.position.index;
+                         });
+    }
+    if (is_damaged_ && !tolerates_damage) return std::nullopt;
+    try {
+      upgrade_state(directory_.get_state_path(), tolerates_damage);
+      return UpgradeResult::kReady;
+    } catch (const CorruptionError& error) {
+      if (tolerates_damage) throw;
+      storage::report_damage(error);
+      is_damaged_ = has_failed_replay_ = true;
+      return std::nullopt;
+    }
   }
 
   UpgradeResult install_incoming_state() {
@@ -129,10 +173,7 @@ class DirectoryUpgrade {
   // select_folding_nodes execute it, and the others wait for their snapshot.
   std::optional<UpgradeResult> commit_most_recent_log(const consensus::Membership& checkpoint_membership,
                                                       const TailReports& reports) {
-    LogPosition end;
-    for (const auto& [id, report] : reports) {
-      if (consensus::is_more_recent(report.history_end, end)) end = report.history_end;
-    }
+    const LogPosition end = find_history_end(config_, checkpoint_membership, reports);
     // Voters that this log has added may have committed more without it.
     for (const auto& [id, report] : reports) {
       if (report.history_end != end || !report.logged_membership) continue;
@@ -140,7 +181,7 @@ class DirectoryUpgrade {
       consensus::readdress_sole_voter(membership, self_);
       if (!have_all_voters_reported(membership, reports)) return std::nullopt;
     }
-    if (end == checkpoint_.position) return upgrade_in_place();
+    if (end == checkpoint_.position) return upgrade_in_place(reports);
     const std::set<NodeId> folding_nodes = select_folding_nodes(checkpoint_membership, reports, end);
     const bool is_node_absent = reports.size() < config_.nodes.size();
     if (folding_nodes.contains(make_node_id(self_)) && try_fold(end, is_node_absent))
@@ -164,13 +205,22 @@ class DirectoryUpgrade {
     try {
       fold_log(directory_, make_batch_reader(log_), position.index,
                /*accepts_new_translations=*/!is_node_absent);
+      if (config_.nodes.size() > 1) discard_damaged_fold();
       return true;
     } catch (const std::runtime_error& error) {
       spdlog::warn("{}", error.what());
       needs_all_nodes_ = true;
-      has_failed_replay_ = !is_node_absent;
+      is_damaged_ = storage::has_damage() || dynamic_cast<const CorruptionError*>(&error) != nullptr;
+      has_failed_replay_ = is_damaged_ || !is_node_absent;
       return false;
     }
+  }
+
+  // Throws CorruptionError if the migration has skipped a damaged table.
+  void discard_damaged_fold() const {
+    if (!storage::has_damage()) return;
+    std::filesystem::remove_all(directory_.get_incoming_path());
+    throw CorruptionError("a damaged page prevents the upgrade of its table");
   }
 
   consensus::Membership get_membership(const CheckpointMetadata& checkpoint) const {
@@ -181,7 +231,12 @@ class DirectoryUpgrade {
   }
 
   TailReport make_report(const CheckpointMetadata& checkpoint) const {
-    return find_tail(log_, checkpoint, {checkpoint_, has_lost_data_, has_failed_replay_, logged_membership_});
+    return find_tail(log_, checkpoint,
+                     {.own_checkpoint = checkpoint_,
+                      .has_lost_data = has_lost_data_,
+                      .has_failed_replay = has_failed_replay_,
+                      .logged_membership = logged_membership_,
+                      .is_damaged = is_damaged_});
   }
 
   std::string answer_request(std::string_view encoded_request) const {
@@ -228,8 +283,9 @@ class DirectoryUpgrade {
   }
 
   bool receive_snapshot(NodeId source_id, const CheckpointMetadata& checkpoint) {
-    spdlog::warn("the checkpoint at index {} lacks commits of an earlier release; receiving a snapshot",
-                 checkpoint_.position.index);
+    spdlog::warn(
+        "the checkpoint at index {} is damaged or lacks commits of an earlier release; receiving a snapshot",
+        checkpoint_.position.index);
     try {
       SnapshotClient client = host_.make_snapshot_client(source_id);
       SnapshotReceiver(client, directory_.get_file_system(), directory_.get_incoming_path(),
@@ -238,6 +294,7 @@ class DirectoryUpgrade {
       client.close_session();
     } catch (const DamagedSourceError& error) {
       spdlog::warn("the snapshot is interrupted: {}", error.what());
+      damaged_source_ids_.insert(source_id);
       return try_fold_source_log(source_id, checkpoint.position.index);
     } catch (const TransferError& error) {
       spdlog::warn("the snapshot is interrupted: {}", error.what());
@@ -274,6 +331,8 @@ class DirectoryUpgrade {
   const bool has_lost_data_;
   const std::optional<consensus::Membership> logged_membership_;
   std::atomic<bool> has_failed_replay_ = false;
+  std::atomic<bool> is_damaged_ = false;
+  std::set<NodeId> damaged_source_ids_;
   bool needs_all_nodes_ = false;
   RpcHost host_;
 };

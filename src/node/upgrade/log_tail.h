@@ -25,6 +25,7 @@ struct TailReport {
   bool is_unknown = false;  // The log is damaged or starts later, or the node has no data.
   std::optional<LogPosition> tail_start;
   bool is_tail_committed = false;  // False if this node does not know.
+  bool is_damaged = false;         // Damage has stopped its replay or its migration.
 };
 
 using TailReports = std::map<NodeId, TailReport>;

@@ -7,6 +7,7 @@
 #include "node/upgrade/earlier_payload.h"
 #include "node/upgrade/offline_page_store.h"
 #include "sql/schema/schema_migration.h"
+#include "storage/damage_state.h"
 
 namespace quorate::node {
 namespace {
@@ -40,7 +41,7 @@ bool is_from_earlier_release(const storage::CheckpointMetadata& checkpoint) {
   return checkpoint.semantics.version < get_current_semantics().version;
 }
 
-void upgrade_state(const std::filesystem::path& state_directory) {
+void upgrade_state(const std::filesystem::path& state_directory, bool tolerates_damage) {
   storage::CheckpointMetadata checkpoint = read_checkpoint_metadata(state_directory);
   const Semantics& semantics = get_current_semantics();
   if (checkpoint.semantics == semantics) return;
@@ -73,6 +74,8 @@ void upgrade_state(const std::filesystem::path& state_directory) {
           error.what()));
     }
   }
+  if (!tolerates_damage && storage::has_damage())
+    throw CorruptionError("a damaged page prevents the upgrade of its table");
   for (const std::string& warning : warnings) spdlog::warn("{}", warning);
   checkpoint.semantics = semantics;
   pages->write_checkpoint(std::move(checkpoint));

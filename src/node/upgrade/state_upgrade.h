@@ -13,8 +13,9 @@ bool is_from_earlier_release(const storage::CheckpointMetadata& checkpoint);
 // Translates the definitions of 279b3df again, and rebuilds the indexes that other semantics computed.
 // Then records the current semantics in a checkpoint at the same log position, so a call after a crash
 // repeats the work. Does nothing if they are recorded already. Throws ConfigError for a later release's
-// state, and for definitions that cannot be translated.
-void upgrade_state(const std::filesystem::path& state_directory);
+// state, and for definitions that cannot be translated. A damaged page leaves its table with the earlier
+// values, or without `tolerates_damage` throws CorruptionError.
+void upgrade_state(const std::filesystem::path& state_directory, bool tolerates_damage = true);
 
 // upgrade_state replaces the record of the libraries under which the log after the checkpoint was written.
 // Called before it, this keeps their differences in a file, until that log has been reproduced.

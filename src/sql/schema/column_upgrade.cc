@@ -248,13 +248,14 @@ std::vector<std::string> normalize_column_definitions(TransactionContext& contex
   });
 }
 
+// Only a WITHOUT ROWID table has an index_info.
 std::vector<std::string> guard_ignored_default(TransactionContext& context, const std::string& table) {
   const std::vector<TableColumn> columns = context.schema.find_table(table)->columns;
   const auto key = std::ranges::find_if(columns, [](const TableColumn& column) {
     const auto is_value = [](const Token& token, const Token&) { return !token.is_any({"(", "NULL", ")"}); };
     return !column.rowid_table.empty() && has_token(column.default_expression, is_value);
   });
-  if (key == columns.end()) return {};
+  if (key == columns.end() || !run_pragma(context.connection, "index_info", table).empty()) return {};
   // In a BEFORE INSERT trigger, a rowid that is yet to be assigned reads as -1.
   context.connection.run_query(fmt::format(
       "CREATE TRIGGER IF NOT EXISTS {} BEFORE INSERT ON {} WHEN NEW.{} = -1 BEGIN SELECT {}(); END",

@@ -14,7 +14,7 @@ void UncastKey::check_value(Value value, bool is_nested_update) const {
   if (text == nullptr) return;
   if (type == Type::kChar) {
     if (!text->ends_with(' ')) return;
-  } else if (!is_nested_update || !cascades_update) {  // A cascade would lose the parent's scale.
+  } else if (!is_nested_update || std::ssize(split_once(*text, '.').second) >= cascaded_scale) {
     // The result is text if the parent's form cannot hold the value, and would match a rounded one.
     convert_value(value, Type::kNumeric);
     if (!std::holds_alternative<std::string>(value)) return;
@@ -37,7 +37,7 @@ std::optional<UncastKey> find_uncast_key(Connection& connection, const std::stri
       const DeclaredType parent = parse_declared_type(get_text(row[kColumnType]));
       if (type.is_exact ? is_number_type(parent.type) && !parent.is_exact
                         : key.cascades_update && parent.type != Type::kChar)
-        return UncastKey{table, column, type.type, key.cascades_update};
+        return UncastKey{table, column, type.type, key.cascades_update && type.length < 0 ? parent.scale : 0};
     }
   }
   return std::nullopt;

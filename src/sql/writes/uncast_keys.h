@@ -12,7 +12,7 @@ struct UncastKey {
   std::string table;
   std::string column;
   Type type = Type::kUnknown;
-  bool cascades_update = false;
+  int32_t cascaded_scale = 0;  // The fractional digits that a cascade must copy from the parent.
 
   // Throws 0A000 if the cast would matter for the column's new `value`. `is_nested_update` means that a key's
   // action or a trigger assigns it.
