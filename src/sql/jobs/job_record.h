@@ -18,7 +18,8 @@ namespace quorate::sql {
 constexpr char kPendingJobKind = 'p';    // The value is a Job.
 constexpr char kFailedJobKind = 'f';     // The value is a Job with its error.
 constexpr char kCommittedJobKind = 'c';  // The value is empty.
-// A pending job from enqueue_unique also has a record that maps its call to its ID.
+// A pending job from enqueue_unique also has a record that maps its call to its ID, which is followed by
+// `true` if Job::is_unprivileged holds.
 constexpr char kUniqueJobKind = 'u';
 
 // What the job scheduler needs of a pending job.

@@ -58,7 +58,9 @@ int64_t write_unique_job(TransactionContext& context, int64_t job_id, const std:
     holder->is_unique = false;
     context.records.write_record(make_pending_job_key(*holder_id), encode_job(*holder));
   }
-  context.records.write_record(unique_key, encode(job_id));
+  std::string record = encode(job_id);
+  if (is_user_unprivileged(context)) encode_to(record, true);
+  context.records.write_record(unique_key, std::move(record));
   write_pending_job(context, job_id, std::move(call), is_user_unprivileged(context), unique_key);
   return job_id;
 }
@@ -85,10 +87,12 @@ bool can_join_job(TransactionContext& context, int64_t job_id) {
 int64_t enqueue_unique_job(TransactionContext& context, const std::string& unique_key, JobCall call) {
   const std::optional<Inputs::Choice> returned = context.inputs.take_choice(unique_key);
   const std::optional<std::string> record = context.records.read_record(unique_key);
-  const std::optional<int64_t> pending_id = record ? std::optional(decode<int64_t>(*record)) : std::nullopt;
+  Decoder decoder(record ? std::string_view(*record) : std::string_view());
+  const std::optional<int64_t> pending_id = record ? std::optional(decoder.read<int64_t>()) : std::nullopt;
+  const bool has_lower_role = !decoder.is_at_end() && context.role == Role::kAdmin;
   if (returned && (pending_id ? pending_id != returned->value : !returned->is_drawn))
     return keep_returned_job(context, *returned, unique_key, std::move(call), pending_id);
-  const bool is_joined = pending_id && can_join_job(context, *pending_id);
+  const bool is_joined = pending_id && !has_lower_role && can_join_job(context, *pending_id);
   const int64_t job_id = returned    ? returned->value
                          : is_joined ? *pending_id
                                      : context.inputs.draw_sequence_value(kJobSequence);

@@ -91,6 +91,17 @@ TEST_F(JobTest, GainsNoRoleFromALaterUserOfTheSameName) {
   EXPECT_EQ(read("SELECT job_state(1), job_state(2), job_state(3)"), "failed|failed|committed");
 }
 
+TEST_F(JobTest, AdminJoinsNoJobFromBeforeThePromotion) {
+  run_all({"CREATE USER ann"});
+  const std::string calls = "SELECT enqueue_unique('put', 5), enqueue_unique('put', 5)";
+  user = "ann";
+  EXPECT_EQ(run(calls), "1|1");
+  user = "admin";
+  run_all({"ALTER USER ann ROLE admin"});
+  user = "ann";
+  EXPECT_EQ(run(calls), "2|2");
+}
+
 TEST_F(JobTest, UniqueJobComparesConvertedArguments) {
   EXPECT_EQ(run("SELECT enqueue_unique('put', 5), enqueue_unique('PUT', '5'), enqueue_unique('put', 6)"),
             "1|1|2");
