@@ -13,7 +13,7 @@ asks any node that pings it, waits for the cluster file's other voters, and neve
 the other history blocks its quorum, or has outgrown its single site.
 
 **Cost.** A single-site cluster starts 0.5 s later, or 3 s if its file lists a voter that is down and no member.
-An undetectable copy of a former sole voter that reaches nobody still commits alone, as it cannot differ from a restart. It stops on first contact, and the others go on.
+An undetectable copy of a former sole voter that reaches nobody still commits alone, unless [its marker](bug-former-sole-voter-commits-alone.md) is current. It stops on first contact, and the others go on.
 
 **Test.** `IdentityTest.PartialLogDoesNotReviveTheFirstMembership`, `CopyFromBeforeTheGrowthCatchesUp`, `DetectableCopyWaitsForTheVotersOfItsClusterFile`, `FormerSoleVoterDoesNotExcludeTheQuorum`.
-`RecoveryTest.SingleNodeFormsAndRestartsAtOnce` now allows the 0.5 s.
+`RecoveryTest.SingleNodeFormsAndRestartsAfterTheDiscoveryPeriod` allows the 0.5 s.

@@ -17,7 +17,8 @@ from support.membership import share_secret, split_tables, wait_for_reason
 from support.waiting import wait_until
 
 
-def test_nodes_without_their_disks_form_no_new_cluster(deploy):
+@pytest.mark.parametrize("has_mount_point", [False, True])
+def test_nodes_without_their_disks_form_no_new_cluster(deploy, has_mount_point):
     deployment = deploy("a1", "b1", "c1")
     deployment.start_nodes()
     deployment.nodes[0].query("CREATE TABLE receipts (id INTEGER); INSERT INTO receipts VALUES (1)")
@@ -26,6 +27,8 @@ def test_nodes_without_their_disks_form_no_new_cluster(deploy):
     for node in deployment.nodes:
         deployment.kill_node(node)
         node.data_directory.rename(directory / f"{node.name}.disk")
+        if has_mount_point:
+            node.data_directory.mkdir()
     # The second start finds the directories that the first has created.
     for node in deployment.nodes:
         deployment.start_node(node)

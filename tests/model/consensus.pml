@@ -88,6 +88,7 @@ byte restarted;
 byte faulted;   /* Recovering after a fault, which a restart for a snapshot is not. */
 byte in_outage; /* Recovering since a moment at which a quorum was. */
 byte bad_disks;
+byte bad_replies[VOTER_COUNT]; /* Those of `unconfirmed` that came from a bad disk. */
 byte proposed[MAX_TERM + 1];  /* The log of the master of each term. */
 byte committed[MAX_TERM + 1]; /* The same, once any node has taken it for committed. */
 
@@ -102,6 +103,7 @@ inline become(node, new_role) {
   role[node] = new_role;
   supporters[node] = 0;
   unconfirmed[node] = 0;
+  bad_replies[node] = 0;
   refusers[node] = 0;
   has_committed[node] = false
 }
@@ -351,7 +353,8 @@ inline hear_from_peer(peer) {
   :: else ->
      supporters[self] = supporters[self] | BIT(peer);
      unconfirmed[self] = unconfirmed[self] & ~BIT(peer)
-  fi
+  fi;
+  bad_replies[self] = (bad_replies[self] | bad_disks) & unconfirmed[self]
 }
 
 /* Recovery::can_restore_own_state. One unconfirmed disk may be bad together with this node's. */
@@ -361,17 +364,16 @@ inline hear_from_peer(peer) {
 #define COVERS(site) IS_BLOCKING(supporters[self] | ((unconfirmed[self] | BIT(self)) & ~SITE_OF(site * SITE_SIZE)))
 #define HAS_ENOUGH_REPLIES (CAN_RESTORE && COVERS(0) && COVERS(1) && COVERS(2))
 
-/* Recovery::has_all_lost_power. The replies that count are those of the voters that are reachable now.
-   A peer that has recovered says so in a reply, which also carries its recovered log. */
+/* Recovery::has_all_lost_power. The replies that count are those of the voters that are reachable now. */
 #define IN_SAME_OUTAGE(node) \
-  ((role[(node) % VOTER_COUNT] == RECOVERING || \
-    (HAS(outage_peers[(node) % VOTER_COUNT], self) && HAS(supporters[self], node))) << (node))
+  ((role[(node) % VOTER_COUNT] == RECOVERING || HAS(outage_peers[(node) % VOTER_COUNT], self)) << (node))
 #define SAME_OUTAGE (IN_SAME_OUTAGE(0) | IN_SAME_OUTAGE(1) | IN_SAME_OUTAGE(2) | IN_SAME_OUTAGE(3) | \
                      IN_SAME_OUTAGE(4) | IN_SAME_OUTAGE(5))
 #define REPLIED (supporters[self] | unconfirmed[self] | BIT(self))
 #define MAY_TRUST_DISKS (IS_QUORUM(REPLIED) && (REPLIED & ~SAME_OUTAGE) == 0)
-/* The fault model, in terms of the faults alone: a rollback in a quorum's outage is two lost sites. */
-#define EXCEEDS_FAULT_MODEL (HAS(in_outage, self) && bad_disks != 0)
+/* The fault model, in terms of the faults alone: a rollback in a quorum's outage is two lost sites.
+   A reply from the rolled-back disk outlasts that disk's recovery. */
+#define EXCEEDS_FAULT_MODEL (HAS(in_outage, self) && (bad_disks | bad_replies[self]) != 0)
 
 inline complete_recovery() {
   for (counter : 1 .. MAX_TERM) {
