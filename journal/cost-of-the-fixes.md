@@ -1,7 +1,15 @@
 # What did the fixes since 2843095 cost the burst?
 
-Little CPU time, and perhaps some steadiness. `quorate bench burst --seconds 30 --preferred-master-site a` ran three times on 2f98b7f, alternating with 2843095,
-on one 32-core machine. [docs/performance.md](../docs/performance.md#burst) has the figures.
+About 5% more CPU time a command. `quorate bench burst --seconds 30 --preferred-master-site a` ran three times on 0095340, alternating with 2843095,
+on one 32-core machine with at most 0.1 CPUs stolen. [docs/performance.md](../docs/performance.md#burst) has the figures.
+
+- The master took 79.6 to 79.9 µs a command against 75.2 to 76.2, and a follower 61 to 66 against 58 to 62.
+- The p99 in site a was 37, 24 and 26 ms against 94, 23 and 23. No run had a busy error; the worst of 2843095 had 866.
+- No fix was measured alone.
+
+## An earlier measurement, of 2f98b7f
+
+The goodput was 40,031, 40,024 and 39,605, with 0, 1,922 and 15,787 busy errors, and a p99 of 51, 93 and 213 ms in site a.
 
 - The master took 78 to 81 µs a command, and a follower 61 to 67. The one run of 2843095 that held the rate took 78, and 63 to 65.
 - The host stole 6 to 11 CPUs during the runs of 2843095, and 1 to 3 during the others. So the latencies cannot be compared.
