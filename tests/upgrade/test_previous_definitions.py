@@ -12,7 +12,7 @@ pytestmark = pytest.mark.skipif("QUORATE_PREVIOUS_BINARY" not in os.environ,
                                 reason="needs QUORATE_PREVIOUS_BINARY")
 
 PREDICATES = ["cents > cap", "cents > (cap + 1) * 0.5 AND user_id + 1 > 0",
-              "cents BETWEEN cap / 2 AND cap * 9"]
+              "cents BETWEEN cap / 2 AND cap * 9", "cents > cap AND rate > 1"]
 DEFINITIONS = """
     CREATE TABLE visits (id INTEGER PRIMARY KEY, user_id INTEGER, time_text TEXT,
                          month TEXT GENERATED ALWAYS AS (strftime('%Y-%m', time_text)) STORED);
@@ -30,9 +30,9 @@ DEFINITIONS = """
     CREATE TABLE levels (id INTEGER PRIMARY KEY DEFAULT -1, rank NUMERIC(10) UNIQUE) WITHOUT ROWID;
     CREATE TABLE players (rank NUMERIC REFERENCES levels (rank) ON UPDATE CASCADE);
 """ + "".join(f"""
-    CREATE TABLE claims_{number} (user_id INTEGER, cents INTEGER, cap FLOAT8);
+    CREATE TABLE claims_{number} (user_id INTEGER, cents INTEGER, cap FLOAT8, rate NUMERIC);
     CREATE UNIQUE INDEX by_user_{number} ON claims_{number} (user_id) WHERE {predicate};
-    INSERT INTO claims_{number} VALUES (1, 5, 2.5);""" for number, predicate in enumerate(PREDICATES))
+    INSERT INTO claims_{number} VALUES (1, 5, 2.5, 2);""" for number, predicate in enumerate(PREDICATES))
 
 
 @pytest.fixture(scope="module")
@@ -50,7 +50,7 @@ def connection(tmp_path_factory):
 
 @pytest.mark.parametrize("number, predicate", enumerate(PREDICATES))
 def test_upsert_finds_an_index_that_compares_an_integer_with_a_double(connection, number, predicate):
-    upsert = (f"INSERT INTO claims_{number} VALUES (1, 6, 2.5) ON CONFLICT (user_id) WHERE {predicate} "
+    upsert = (f"INSERT INTO claims_{number} VALUES (1, 6, 2.5, 2) ON CONFLICT (user_id) WHERE {predicate} "
               "DO UPDATE SET cents = 7 RETURNING cents")
     assert connection.execute(upsert).fetchall() == [(7,)]
 

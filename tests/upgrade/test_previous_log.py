@@ -57,6 +57,14 @@ def test_migration_whose_rows_would_differ_is_refused(deploy, call):
     assert "cannot reproduce" in node.read_log()
 
 
+def test_write_of_the_rowid_is_replayed(deploy):
+    deployment, expected_rows = crash_previous_release(deploy, [
+        "CREATE TABLE accounts (id INTEGER PRIMARY KEY, name TEXT)",
+        "INSERT INTO accounts (rowid, name) VALUES (5, 'a')"])
+    deployment.start_nodes()
+    assert deployment.nodes[0].query(QUERY) == expected_rows
+
+
 def test_job_that_enqueues_a_numeric_argument_is_replayed(deploy):
     deployment, expected_rows = crash_previous_release(deploy, [
         "CREATE TABLE accounts (name TEXT, amount NUMERIC(12,2))",

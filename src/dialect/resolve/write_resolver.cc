@@ -223,7 +223,7 @@ std::vector<TableColumn> Resolver::get_target_columns(const Table& table,
     const TableColumn* column = find_by_name(table.columns, name);
     // SQLite would write the INTEGER PRIMARY KEY, without that column's checks.
     const auto is_rowid = [](const TableColumn& other) { return !other.rowid_table.empty(); };
-    if (column == nullptr && context_.typing == Typing::kStrict &&
+    if (column == nullptr && has_current_rules() &&
         (equals_ignoring_case(name, "oid") || std::ranges::any_of(table.columns, is_rowid))) {
       throw SqlException(sqlstate::kUndefinedColumn,
                          fmt::format("column {} of relation {} does not exist", quote_for_message(name),

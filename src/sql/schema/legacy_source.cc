@@ -171,28 +171,36 @@ class SourceRestorer {
   const bool restores_scales_;
 };
 
-// Returns the tokens of `text` without parentheses and casts of a column from int8 to float8, and the count
-// of those casts.
-std::pair<std::vector<std::string_view>, size_t> remove_float_casts(std::string_view text) {
-  std::vector<std::string_view> tokens;
-  size_t cast_count = 0;
-  for (TokenCursor cursor(text); !cursor.is_at_end();) {
-    if (tokens.size() >= 2 && tokens.end()[-2] == "CAST" && cursor.accept_sequence({"AS", "REAL"})) {
-      tokens.erase(tokens.end() - 2);
-      ++cast_count;
-    } else if (const Token& token = cursor.read_token(); !token.is_any({"(", ")"})) {
-      tokens.push_back(token.text);
-    }
+bool is_cast_to_float(const TokenCursor& cursor, uint32_t index) {
+  return index >= 2 && cursor.get_token(index - 2).is("CAST") && cursor.get_token(index + 1).is("AS") &&
+         cursor.get_token(index + 2).is("REAL");
+}
+
+// Returns the token indexes of each identifier.
+std::map<std::string_view, std::vector<uint32_t>> find_identifiers(const TokenCursor& cursor) {
+  std::map<std::string_view, std::vector<uint32_t>> indexes;
+  for (uint32_t index = 0; index < cursor.get_token_count(); ++index) {
+    if (cursor.get_token(index).is_identifier()) indexes[cursor.get_token(index).text].push_back(index);
   }
-  return {tokens, cast_count};
+  return indexes;
 }
 
 }  // namespace
 
-bool adds_only_float_casts(std::string_view stored_text, std::string_view new_text) {
-  const auto [stored_tokens, stored_cast_count] = remove_float_casts(stored_text);
-  const auto [new_tokens, new_cast_count] = remove_float_casts(new_text);
-  return new_cast_count > stored_cast_count && new_tokens == stored_tokens;
+std::string copy_float_casts(std::string_view stored_text, std::string_view new_text) {
+  const TokenCursor stored_cursor(stored_text);
+  const TokenCursor new_cursor(new_text);
+  auto new_indexes = find_identifiers(new_cursor);
+  Rewriter rewriter(stored_cursor);
+  for (const auto& [name, indexes] : find_identifiers(stored_cursor)) {
+    if (new_indexes[name].size() != indexes.size()) continue;
+    for (size_t rank = 0; rank < indexes.size(); ++rank) {
+      if (is_cast_to_float(new_cursor, new_indexes[name][rank]) &&
+          !is_cast_to_float(stored_cursor, indexes[rank]))
+        rewriter.wrap_range({indexes[rank], indexes[rank] + 1}, "CAST(", " AS REAL)");
+    }
+  }
+  return rewriter.render_range({0, stored_cursor.get_token_count()});
 }
 
 std::string restore_legacy_source(std::string_view stored_text, bool restores_scales) {

@@ -11,9 +11,9 @@ namespace quorate::sql {
 // It also undoes the integer and floating-point arithmetic of 2843095.
 std::string restore_legacy_source(std::string_view stored_text, bool restores_scales = true);
 
-// Whether `new_text` differs from `stored_text` of release 2843095, and only by parentheses and by casts of
-// integer columns to float8. That release compared such a column without one.
-bool adds_only_float_casts(std::string_view stored_text, std::string_view new_text);
+// Returns `stored_text` of release 2843095 with the casts of integer columns to float8 that `new_text`, its
+// new translation, has. That release compared such a column without one. Other differences are ignored.
+std::string copy_float_casts(std::string_view stored_text, std::string_view new_text);
 
 // Returns `stored_text` with the lower and upper of that release, which mapped only ASCII letters.
 std::string keep_ascii_case_mapping(std::string_view stored_text);

@@ -208,9 +208,9 @@ class SchemaMigration {
   // A query or an upsert finds the index only if it has the same spelling.
   void refresh_index(SchemaObject index) {
     try_step([&](TransactionContext& context) {
-      std::string sql =
+      const std::string sql =
           translate_definition(context, restore_legacy_source(index.sql, /*restores_scales=*/false));
-      if (adds_only_float_casts(index.sql, sql)) index.sql = std::move(sql);
+      index.sql = copy_float_casts(index.sql, sql);
     });
     warn_if_stale(index, try_build_index(index));
   }
