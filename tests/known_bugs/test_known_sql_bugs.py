@@ -46,10 +46,3 @@ def test_deferred_restrict_lets_a_statement_delete_a_subtree(connection, unique_
             id INT PRIMARY KEY, parent INT REFERENCES {unique_name} ON DELETE RESTRICT
             DEFERRABLE INITIALLY DEFERRED);
         INSERT INTO {unique_name} VALUES (1, NULL), (2, 1); DELETE FROM {unique_name}""")
-
-
-def test_trigger_with_a_dropped_table_lets_another_table_change(start_cluster):
-    start_cluster("--layout", "1").wait_for_master().query("""
-        CREATE TABLE a (i INT); CREATE TABLE b (j INT); CREATE TABLE c (k INT, q INT);
-        CREATE TRIGGER g AFTER INSERT ON a BEGIN DELETE FROM b; END;
-        DROP TABLE b; ALTER TABLE c DROP COLUMN q""")

@@ -12,12 +12,18 @@ namespace quorate::sql {
 namespace {
 
 // Returns nothing if `object` does not compile, as when a table that it names has been dropped.
+// With `needs_tables`, throws in that case.
 std::optional<std::vector<ColumnAccess>> find_column_accesses(TransactionContext& context,
-                                                              const SchemaObject& object) {
+                                                              const SchemaObject& object,
+                                                              bool needs_tables = false) {
   try {
     return list_column_accesses(context, object);
   } catch (const SqlException& exception) {
     if (!std::string_view(exception.get_error().sqlstate).starts_with("42")) throw;
+    if (needs_tables && exception.get_error().sqlstate == sqlstate::kUndefinedTable) {
+      throw SqlException(sqlstate::kUndefinedTable, fmt::format(R"(error in {} "{}": {})", object.type,
+                                                                object.name, exception.get_error().message));
+    }
     return std::nullopt;
   }
 }
@@ -64,7 +70,7 @@ AlterationCheck::AlterationCheck(TransactionContext& context, SchemaObject table
     }
     if (!mentions_name(object, critical_name) && !(renames_table && mentions_name(object, table_.name)))
       continue;
-    if (auto accesses = find_column_accesses(context, object))
+    if (auto accesses = find_column_accesses(context, object, /*needs_tables=*/action.is("DROP")))
       dependents_.push_back({std::move(object), std::move(*accesses)});
   }
   if (action.is("DROP")) check_dropped_column(name);

@@ -233,6 +233,10 @@ TEST_F(DependentsTest, RebuiltTableTakesTheNameThatATriggerUses) {
   database_.run_all(
       {"CREATE TABLE rebuilt (user_id INT)", "CREATE TABLE texts (user_id TEXT)", "DROP TABLE cards"});
   expect_results({{"ALTER TABLE texts RENAME TO cards", "2BP01"},
+                  {"ALTER TABLE users RENAME name TO login", "ALTER TABLE"},
+                  {"ALTER TABLE users DROP login", "ALTER TABLE"},
+                  {"ALTER TABLE events DROP id", "42P01"},
+                  {"ALTER TABLE events RENAME id TO number", "42000"},
                   {"ALTER TABLE rebuilt RENAME TO cards", "ALTER TABLE"},
                   {"INSERT INTO events (id) VALUES (3)", "INSERT 0 1"},
                   {"SELECT * FROM cards", "3"}});
