@@ -9,4 +9,5 @@
 
 Such a thread can in principle be preempted while it holds RocksDB's mutex. No run has shown a stall from that.
 
-**Test.** `test_hung_compaction_delays_neither_writes_nor_a_stop` in tests/cluster/test_record_store_stalls.py replaces an expected failure that passed.
+**Tests.** `test_hung_compaction_delays_neither_writes_nor_a_stop` in tests/cluster/test_record_store_stalls.py and
+`test_writes_go_on_while_compactions_lack_cpu_time` in tests/cluster/test_commit_gaps.py replace an expected failure that passed. The second reports a gap of 3 s, or a stop of 9 s, as an xfail.
