@@ -8,4 +8,5 @@
 - **Second fix:** A range needs copies of the double, so subqueries, `CASE`, lists and arrays still scanned. An inequality now compares with the lowest or
   highest integer that rounds to the double, and a membership test with all of them. The range remains for a simple equality and for `USING`.
 - **Cost:** In a simple equality, the double is computed up to five times. An exported view compares without rounding. Compared rows still scan, as in PostgreSQL.
+  So does a list of over four values that reads a row: a tester found that building it for each row was 70 times slower than 2843095.
 - **Test:** `tests/drivers/test_implicit_conversions.py` for the plans, and `tests/drivers/agreement/float_comparisons.sql` for the rows.

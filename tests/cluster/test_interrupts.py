@@ -62,9 +62,19 @@ def test_timeout_stops_the_conversion_of_an_array(connection):
 
 @pytest.mark.parametrize("pattern", ["[0-7].{250}z", "[0-7](.{50}){5,}z", "[0-7]" + "." * 250 + "z"],
                          ids=["bound", "nested bounds", "long pattern"])
-def test_match_that_could_outlast_a_timeout_is_refused(connection, pattern):
+def test_timeout_stops_a_large_match(connection, pattern):
     query = "SELECT hex(randomblob(%s)) ~ %s"
     assert connection.execute(query, [1000, pattern]).fetchone() == (False,)
     assert connection.execute(query, [1_000_000, r"^\w+@\w+\.(com|org)$"]).fetchone() == (False,)
-    with expect_sqlstate("54000"):
+    connection.execute("SET statement_timeout = 200")
+    with expect_sqlstate("57014"):
         connection.execute(query, [1_000_000, pattern])
+
+
+@pytest.mark.parametrize("pattern", [
+    "|".join(f"merchant_name_{index}x" for index in range(200)), r"\y\w{1,64}@[a-z.]{1,255}$",
+    r"^(a )+\w{1,255}@.{1,99}"], ids=["alternatives", "address", "anchor"])
+def test_large_match_gives_its_answer(connection, pattern):
+    text = "a " * 500_000
+    arguments = [text, pattern, text + "merchant_name_7x@example.org", pattern]
+    assert connection.execute("SELECT %s ~ %s, %s ~ %s", arguments).fetchone() == (False, True)

@@ -46,3 +46,10 @@ def test_deferred_restrict_lets_a_statement_delete_a_subtree(connection, unique_
             id INT PRIMARY KEY, parent INT REFERENCES {unique_name} ON DELETE RESTRICT
             DEFERRABLE INITIALLY DEFERRED);
         INSERT INTO {unique_name} VALUES (1, NULL), (2, 1); DELETE FROM {unique_name}""")
+
+
+def test_rename_reaches_a_column_behind_the_star_of_a_trigger(start_cluster):
+    start_cluster("--layout", "1").wait_for_master().query("""
+        CREATE TABLE a (i INT);
+        CREATE TRIGGER g AFTER INSERT ON a BEGIN SELECT i FROM (SELECT * FROM a) q; END;
+        ALTER TABLE a RENAME i TO j""")

@@ -1,7 +1,9 @@
 // Translates PostgreSQL's regular expressions to RE2's. The two give different meanings to \b, \w, \x and
 // case-insensitivity, so every character and class becomes an explicit set of code points.
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 #include <re2/re2.h>
+#include <re2/set.h>
 #include <unicode/uchar.h>
 #include <unicode/uniset.h>
 
@@ -342,22 +344,41 @@ std::shared_ptr<CompiledPattern> compile_pattern(std::string_view pattern, bool 
   return compiled;
 }
 
+// A set matches only with RE2's automaton, whose time is linear between the resets of its state cache. Each
+// reset checks for an interrupt. The set is private, because that exception leaves it in an unknown state.
+bool match_interruptibly(std::string_view subject, const CompiledPattern& pattern) {
+  static thread_local bool is_matching = false;
+  re2::hooks::SetDFAStateCacheResetHook([](const re2::hooks::DFAStateCacheReset&) {
+    if (is_matching) ExecutionHost::check_interrupt();
+  });
+  ExecutionHost::reserve_memory(kLargeCompilationBytes);
+  RE2::Options options = pattern.program->options();
+  options.set_max_mem(limits::kMaxRegularExpressionBytes);
+  RE2::Set set(options, RE2::UNANCHORED);
+  if (set.Add(pattern.program->pattern(), nullptr) == 0 && set.Compile()) {
+    is_matching = true;
+    const absl::Cleanup end_match = [] { is_matching = false; };
+    RE2::Set::ErrorInfo error{};
+    const bool is_match = set.Match(subject, nullptr, &error);
+    if (error.kind == RE2::Set::kNoError) return is_match;
+  }
+  throw SqlException(
+      Error{.sqlstate = sqlstate::kProgramLimitExceeded,
+            .message = fmt::format("a regular expression of {} atoms is too large to match {} bytes",
+                                   pattern.atom_count, subject.size()),
+            .hint = "Split the text or the pattern."});
+}
+
 }  // namespace
 
 bool match_regular_expression(std::string_view subject, std::string_view pattern, bool ignores_case) {
   const bool is_subject_ascii = std::ranges::all_of(subject, absl::ascii_isascii);
   const std::shared_ptr<CompiledPattern> compiled = compile_pattern(pattern, ignores_case, is_subject_ascii);
-  // RE2 cannot be interrupted. At worst, it advances each atom over each byte.
+  // PartialMatch cannot be interrupted. At worst, it advances each atom over each byte.
   const size_t step_count = subject.size() * compiled->atom_count;
-  if (step_count > limits::kMaxRegularExpressionSteps) {
-    throw SqlException(Error{
-        .sqlstate = sqlstate::kProgramLimitExceeded,
-        .message = fmt::format("matching {} bytes with a regular expression of {} atoms exceeds the limit of "
-                               "{} for their product",
-                               subject.size(), compiled->atom_count, limits::kMaxRegularExpressionSteps),
-        .hint = "Split the text or the pattern."});
-  }
-  const bool is_match = RE2::PartialMatch(subject, *compiled->program);
+  const bool is_match = step_count > limits::kMaxRegularExpressionSteps
+                            ? match_interruptibly(subject, *compiled)
+                            : RE2::PartialMatch(subject, *compiled->program);
   if (step_count > kStepsBetweenInterruptChecks) ExecutionHost::check_interrupt();
   return is_match;
 }

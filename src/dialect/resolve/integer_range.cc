@@ -83,6 +83,10 @@ bool Resolver::unify_with_integer_column(const Expression& comparison, std::span
   }
   // A subquery would make the call once, instead of once for each row.
   if (draws_value(comparison, cursor_)) return unify_operands();
+  // A list that reads a row would be built again for each row.
+  constexpr size_t kMaxCorrelatedValueCount = 4;
+  if (values.size() > kMaxCorrelatedValueCount && std::ranges::any_of(values, &Expression::reads_own_row))
+    return unify_operands();
   // Declared as a double, the column is not converted.
   column.type.declared = {Type::kFloat8};
   unify_operands();

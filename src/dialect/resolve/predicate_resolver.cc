@@ -206,7 +206,11 @@ void Resolver::resolve_array_constructor(Expression& expression, const Scope& sc
   Expression& array = expression.operands[1];
   const bool has_cast = array.kind == ExpressionKind::kCast;
   Expression& constructor = has_cast ? array.operands.front() : array;
-  resolve_expressions(constructor.operands, scope);
+  for (Expression& element : constructor.operands) {
+    const size_t earlier_reference_count = scope.progress.reference_count;
+    resolve_expression(element, scope);
+    element.reads_own_row = scope.progress.reference_count != earlier_reference_count;
+  }
   std::vector<Expression*> operands = get_pointers(constructor.operands);
   // Only between CHAR and other text does the comparison depend on the type of the array.
   const auto char_count = std::ranges::count(operands, Type::kChar, &Expression::get_type);

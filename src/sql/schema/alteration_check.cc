@@ -4,6 +4,7 @@
 
 #include "base/sqlstate.h"
 #include "dialect/resolve/scope.h"
+#include "dialect/syntax/table_names.h"
 #include "dialect/syntax/token_cursor.h"
 #include "dialect/translator.h"
 #include "sql/schema/definition_checks.h"
@@ -118,7 +119,8 @@ std::optional<std::vector<ColumnAccess>> AlterationCheck::list_later_accesses(
 void AlterationCheck::check_result() const {
   if (new_column_name_.empty() && new_table_name_ == table_.name) return;
   for (const SchemaObject& trigger : triggers_) {
-    if (trigger.sql.find(kComparedStarComment) != std::string::npos ||
+    if ((trigger.sql.find(kComparedStarComment) != std::string::npos &&
+         list_source_names(trigger.sql).contains(to_lower(table_.name))) ||
         has_outdated_insert(context_.schema, trigger))
       throw_changed_meaning(trigger);
   }

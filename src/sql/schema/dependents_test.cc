@@ -204,7 +204,8 @@ TEST_F(DependentsTest, PositionalInsertInATriggerStaysValid) {
   expect_results(
       {{"ALTER TABLE cards ADD color TEXT", "2BP01"}, {"ALTER TABLE users ADD age INT", "ALTER TABLE"}});
   create_trigger("SELECT count(*) FROM (SELECT DISTINCT *, 1 AS one FROM users) q");
-  expect_results({{"ALTER TABLE users ADD city TEXT", "2BP01"}});
+  expect_results(
+      {{"ALTER TABLE users ADD city TEXT", "2BP01"}, {"ALTER TABLE events ADD city TEXT", "ALTER TABLE"}});
 }
 
 TEST_F(DependentsTest, RecreatedViewKeepsNotNullOnASortKey) {
