@@ -200,12 +200,15 @@ void register_sequence_functions(TransactionContext& context) {
 
 void store_changed_sequences(TransactionContext& context) {
   write_states(context, accept_changed_sequences(context));
+  // That write replaces SQLite's count, except in a replay, which must give the same result.
+  if (!context.is_from_earlier_release) context.has_change_count = false;
 }
 
 SequenceChanges accept_changed_sequences(TransactionContext& context) {
   SequenceProgress& sequences = context.sequences;
   SequenceChanges new_states;
   for (const auto& [first_counter, state] : std::exchange(sequences.changed, {})) {
+    sequences.has_called_setval = true;
     if (context.inputs.is_replaying() && sequences.replayed.contains(first_counter)) {
       sequences.replayed[first_counter] = state;
       // Only an update proves that the state which it replaced was current, and the last state has none.

@@ -287,7 +287,7 @@ void Session::run_savepoint_statement(const ParsedStatement& parsed) {
   // A statement that the master skips must leave no trace.
   context_.rows.begin_statement();
   if (context_.write_check_count != savepoints_.back().write_check_count ||
-      !context_.sequences.stored.empty() || context_.is_from_earlier_release) {
+      context_.sequences.has_called_setval || context_.is_from_earlier_release) {
     reset_function_state(context_);
   }
   if (connection.has_run_ddl()) runner_.clear_caches();

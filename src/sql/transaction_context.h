@@ -10,7 +10,8 @@ namespace quorate::sql {
 
 // What a transaction has done to sequences. See sequence_functions.h.
 struct SequenceProgress {
-  bool calls_setval = false;  // The running statement does.
+  bool calls_setval = false;       // The running statement does.
+  bool has_called_setval = false;  // An earlier one did.
   // What the running statement has passed to setval, and what the earlier ones have stored.
   SequenceChanges changed;
   SequenceChanges stored;

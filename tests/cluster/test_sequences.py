@@ -251,3 +251,17 @@ def test_commit_compares_the_calls_of_setval(cluster, connection, unique_name, s
     with expect_sqlstate("40001"):
         connection.execute("COMMIT")
     assert fetch_next_value(connection, sequence) == expected_value
+
+
+def test_setval_does_not_replace_the_change_count(connection, unique_name, sequence):
+    with expect_sqlstate("55000"):
+        connection.execute(f"DELETE FROM {unique_name}; SELECT setval({sequence}, 5); SELECT changes()")
+
+
+def test_commit_repeats_the_reset_of_counters_after_setval(connection, table, unique_name):
+    connection.execute(f"CREATE TABLE {unique_name}_keys (id SERIAL)")
+    connection.execute(f"BEGIN; SELECT setval('{unique_name}_keys_id_seq', 5); "
+                       f"INSERT INTO {table} VALUES (1, 'x'); SAVEPOINT s; ROLLBACK TO s")
+    with expect_sqlstate("55000"):
+        connection.execute("SELECT last_insert_rowid()")
+    connection.execute("ROLLBACK TO s; COMMIT")
