@@ -24,3 +24,13 @@ def test_sqlite_date_function_reads_current_time(connection, zone):
     connection.execute(f"SET TIME ZONE '{zone}'")
     query = "SELECT strftime('%H:%M', CURRENT_TIME) = strftime('%H:%M', CURRENT_TIMESTAMP)"
     assert connection.execute(query).fetchone() == (True,)
+
+
+def test_composite_key_with_a_cast_uses_both_index_columns(connection, unique_name):
+    connection.execute(f"""
+        CREATE TABLE {unique_name} (country CHAR(2), id INT, PRIMARY KEY (country, id));
+        CREATE TABLE {unique_name}_child (
+            code TEXT, account INT, FOREIGN KEY (code, account) REFERENCES {unique_name});
+        CREATE INDEX {unique_name}_index ON {unique_name}_child (code, account)""")
+    plan = connection.execute(f"EXPLAIN QUERY PLAN DELETE FROM {unique_name}").fetchall()
+    assert any("(code=? AND account=?)" in row[3] for row in plan), plan

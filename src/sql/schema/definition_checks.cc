@@ -4,6 +4,7 @@
 
 #include "base/sqlstate.h"
 #include "dialect/resolve/scope.h"
+#include "dialect/signatures/volatility.h"
 #include "dialect/syntax/table_names.h"
 #include "dialect/types/conversion.h"
 #include "sql/schema/dependents.h"
@@ -135,6 +136,11 @@ void check_added_column(TransactionContext& context, const SchemaObject& old_tab
     throw SqlException(code, fmt::format(R"({} constraint of column "{}" is violated by some row)",
                                          constraint, column.name));
   };
+  // PostgreSQL evaluates such a default even if there is no row.
+  if (!context.is_from_earlier_release && contains_character(column.default_expression, '(') &&
+      find_volatility(column.default_expression, context.schema) == Volatility::kNone) {
+    context.connection.run_query("SELECT " + column.default_expression);
+  }
   // SQLite would answer IS NULL from the constraint.
   if (column.is_not_null) {
     std::string condition = fmt::format("(typeof({}) <> 'null')", quote_identifier(column.name));

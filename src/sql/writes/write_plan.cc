@@ -195,10 +195,29 @@ class WritePlanner {
 
   // Whether the statement may remove a child value of `key`, or add a parent value.
   bool may_repair_violation(const ForeignKey& key) const {
+    if (clauses_.verb == WriteVerb::kDelete &&
+        std::ranges::all_of(written_tables_,
+                            [&](const std::string& table) { return has_only_cascades(table); })) {
+      return false;  // It has no violation to repair.
+    }
     if (has_nested_writes()) return true;
+    if (clauses_.verb == WriteVerb::kDelete) return !equals_ignoring_case(key.parent, target_);
     if (is_append_only_) return equals_ignoring_case(key.parent, target_) && !traits_.foreign_keys.empty();
     return clauses_.verb != WriteVerb::kUpdate || names_column(clauses_.assignments, key) ||
-           names_column(clauses_.assignments, {.columns = key.parent_columns});
+           names_column(clauses_.assignments, {.columns = key.parent_columns}) ||
+           std::ranges::any_of(schema_.find_table(target_)->columns, &TableColumn::is_generated);
+  }
+
+  // Whether a deletion from `table` fires no trigger, and every key to it has ON DELETE CASCADE.
+  bool has_only_cascades(const std::string& table) const {
+    const TableTraits& traits = schema_.get_traits(table);
+    const auto cascades = [&](const ForeignKey& key) {
+      return key.cascades_delete || !equals_ignoring_case(key.parent, table);
+    };
+    return !traits.has_trigger && !traits.has_self_reference &&
+           std::ranges::all_of(schema_.list_referring_tables(table), [&](const std::string& child) {
+             return std::ranges::all_of(schema_.get_traits(child).foreign_keys, cascades);
+           });
   }
 
   bool has_nested_writes() const {

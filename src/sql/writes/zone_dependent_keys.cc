@@ -57,7 +57,7 @@ void throw_key_of_other_zone() {
   throw SqlException(Error{
       .sqlstate = sqlstate::kFeatureNotSupported,
       .message = "a foreign key from TIMESTAMP to TIMESTAMPTZ has rows that lack a parent in this time zone",
-      .hint = "Use the time zone in which they were written, or give both columns one type."});
+      .hint = "Use the time zone in which they were written, delete them, or give both columns one type."});
 }
 
 }  // namespace quorate::sql

@@ -30,3 +30,6 @@ CREATE INDEX a ON t (i, s); CREATE UNIQUE INDEX b ON t (lower(s)); CREATE INDEX 
 
 -- expect: answer
 CREATE UNIQUE INDEX pending ON w (i) WHERE s LIKE 'pend%'; INSERT INTO w (i, s) VALUES (1, 'pending'), (1, 'pending') ON CONFLICT (i) WHERE s LIKE 'pend%' DO NOTHING;
+
+-- expect: error
+ALTER TABLE w ADD COLUMN v VARCHAR(3) DEFAULT concat('ab', 'cd');
