@@ -36,5 +36,20 @@ The known bugs were being fixed meanwhile.
 | with both fixes, 12 | `plans`, `edges`, `names`, `calls`, `casts`, `text` | 4,000 | 0 | |
 | 116b21c, 13 | the same but `text`, and the earlier queries, writes and definitions | 14,000 | 0 | |
 
-`OPEN_BUGS` in the test file has a case for each open bug. No fix of them has been tried. One more is in `tests/drivers/agreement/foreign_keys.sql`:
-deleting a `NUMERIC` key gives a false 23503 if a child refers to another key that is the same double.
+Those open bugs have since been fixed, and the test has no exceptions left.
+
+## Runs of all subjects
+
+Each seed ran `python3 -m differential --seed N --statements 20000 --processes 3`, in 106 to 188 s on a shared machine.
+
+| Commit | Seeds | Statements | Failures of each seed | Causes |
+| --- | --- | ---: | --- | --- |
+| 226bfdb | 3001 to 3004 | 492,292 | 76, 80, 84, 77 | the bugs that were then open; two unqualified `new` columns from the generator |
+| 6bf1793 | 3005 to 3014 | 1,225,489 | 1, 3, 0, 2, 3, 2, 2, 2, 3, 3 | [foreign keys without a cast](bug-foreign-key-types.md), once a missed cascade; a prepared `CHAR` parameter; [`least` and `IN` with a `CHAR`](bug-padded-extreme.md); one misjudged wide integer |
+| just before fb9c5ed | 3015 | 123,650 | 2 | `IN` with a `CHAR`; a subquery in a trigger that sees its statement's changes, as documented |
+| fb9c5ed | 3016 to 3018 | 365,799 | 1, 0, 1 | a misjudged wide integer; `least` |
+| just before bd5a7e9 | 3019 | 123,982 | 0 |  |
+| bd5a7e9 | 3020 to 3026 | 733,231 | 0, 0, aborted, 0, 1, 1, 1 | two misjudged wide integers; [an added default that does not fit](bug-accepted-definitions.md) |
+
+Seed 3022 aborted, and is not counted: an `UPDATE` whose `RETURNING` reads a recursive view for each row met the limit of 30 s, which also ends the
+savepoints that the tester needs. The misjudged cases are answers with 64-bit integers that no excuse covers, such as `j -> CAST(k AS INTEGER)`. The excuses were not widened.

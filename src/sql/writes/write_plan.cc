@@ -200,12 +200,25 @@ class WritePlanner {
                             [&](const std::string& table) { return has_only_cascades(table); })) {
       return false;  // It has no violation to repair.
     }
+    if (is_append_only_ && !written_tables_.contains(to_lower(key.parent))) return has_changing_trigger();
     if (has_nested_writes()) return true;
     if (clauses_.verb == WriteVerb::kDelete) return !equals_ignoring_case(key.parent, target_);
-    if (is_append_only_) return equals_ignoring_case(key.parent, target_) && !traits_.foreign_keys.empty();
+    if (is_append_only_) return !traits_.foreign_keys.empty();
     return clauses_.verb != WriteVerb::kUpdate || names_column(clauses_.assignments, key) ||
            names_column(clauses_.assignments, {.columns = key.parent_columns}) ||
            std::ranges::any_of(schema_.find_table(target_)->columns, &TableColumn::is_generated);
+  }
+
+  // Whether the body of a written table's trigger has an UPDATE or a DELETE.
+  bool has_changing_trigger() const {
+    return std::ranges::any_of(schema_.list_objects(), [&](const SchemaObject& object) {
+      bool is_in_body = false;
+      return object.type == "trigger" && written_tables_.contains(to_lower(object.table_name)) &&
+             has_token(object.sql, [&](const Token& token, const Token&) {
+               is_in_body |= token.is("BEGIN");
+               return is_in_body && token.is_any({"UPDATE", "DELETE"});
+             });
+    });
   }
 
   // Whether a deletion from `table` fires no trigger, and every key to it has ON DELETE CASCADE.
