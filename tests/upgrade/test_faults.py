@@ -43,8 +43,8 @@ def write_nothing(connection):
     return int(connection.execute("SHOW quorate.commit_index").fetchone()[0])
 
 
-@pytest.mark.parametrize("has_equal_index", [False, True])
-def test_second_attempt_keeps_the_writes_since_the_first(deployment, has_equal_index):
+@pytest.mark.parametrize("has_equal_index, is_killed", [(False, False), (False, True), (True, True)])
+def test_second_attempt_keeps_the_writes_since_the_first(deployment, has_equal_index, is_killed):
     master = write_uncommitted_tail(deployment, UNCOMMITTED_WRITE, write_count=20)
     followers = [node for node in deployment.nodes if node is not master]
     for node in followers:
@@ -66,8 +66,9 @@ def test_second_attempt_keeps_the_writes_since_the_first(deployment, has_equal_i
         deployment.stop_node(node)
     start_previous_release(deployment, followers)
     followers[0].query("INSERT INTO receipts VALUES ('acknowledged')")
+    end_node = deployment.kill_node if is_killed else deployment.stop_node
     for node in followers:
-        deployment.kill_node(node)
+        end_node(node)
 
     deployment.start_node(master)
     for node, process in [(node, deployment.start_node(node)) for node in followers]:
