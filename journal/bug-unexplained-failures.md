@@ -1,4 +1,4 @@
-# Four failures that were each seen once
+# Five failures that were each seen once
 
 **Found by** the developers (models), in a benchmark and under [sanitizers](thread-sanitizer.md). None has been reproduced, so none has a known cause, a fix or a test of its own.
 
@@ -6,6 +6,7 @@
 | --- | --- |
 | 12 s without a master in `bench site-loss` | 20 trials at 2,000 commands a second had a longest gap of 545 ms in the other sites. The full rate was not tried. |
 | 57P03 in `test_random_transaction_control` | 3 runs of all its seeds passed. |
+| A master exited without a log line, seconds after its election under kills and pauses. An independent tester of the fixes (a model) saw it, and did not record the exit status, so a signal from outside is possible. | 27 more runs passed. |
 | 15 terms in `write_large_parameter` | 3 runs passed. |
 | `KeyFilterReportsADamagedFirstBlockOfALaterTable` | 210 runs passed. |
 
