@@ -110,6 +110,15 @@ def test_setval_in_a_block_takes_effect_at_once(start_cluster):
     assert insert_row() == 3001
 
     with follower.connect(autocommit=False) as connection:
+        connection.execute("SELECT setval('t_id_seq', 4000)")
+        assert connection.execute("INSERT INTO t DEFAULT VALUES RETURNING id").fetchall() == [(4001,)]
+        master.query("SELECT setval('t_id_seq', 5000)")
+        with expect_sqlstate("40001"):
+            connection.commit()
+    assert master.query("SELECT id FROM t WHERE id > 3001") == []
+    assert insert_row() > 5000  # The failed COMMIT may have drawn a value.
+
+    with follower.connect(autocommit=False) as connection:
         connection.execute("CREATE TABLE u (id SERIAL)")
         connection.execute("SELECT setval('u_id_seq', 10)")
         connection.execute("SELECT setval('u_id_seq', 20)")

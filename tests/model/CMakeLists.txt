@@ -17,6 +17,9 @@ add_model_test(read_index holds ${reads})
 add_model_test(progress_after_restarts holds ${three_voters})
 add_model_test(progress_beside_a_master holds ${six_voters})
 
+# A known issue: see the README.
+add_model_test(stale_reply_of_a_bad_disk fails MAX_TERM=1 CHECK_STALE_REPLIES)
+
 add_model_test(catches_old_votes fails ${two_by_two} BUG_KEEP_OLD_VOTES)
 add_model_test(catches_trust_in_own_site fails ${two_by_two} BUG_TRUST_OWN_SITE)
 add_model_test(catches_vote_in_recovery_term fails MAX_TERM=1 BUG_VOTE_IN_RECOVERY_TERM)

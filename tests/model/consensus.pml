@@ -373,7 +373,11 @@ inline hear_from_peer(peer) {
 #define MAY_TRUST_DISKS (IS_QUORUM(REPLIED) && (REPLIED & ~SAME_OUTAGE) == 0)
 /* The fault model, in terms of the faults alone: a rollback in a quorum's outage is two lost sites.
    A reply from the rolled-back disk outlasts that disk's recovery. */
+#ifdef CHECK_STALE_REPLIES
+#define EXCEEDS_FAULT_MODEL (HAS(in_outage, self) && bad_disks != 0)
+#else
 #define EXCEEDS_FAULT_MODEL (HAS(in_outage, self) && (bad_disks | bad_replies[self]) != 0)
+#endif
 
 inline complete_recovery() {
   for (counter : 1 .. MAX_TERM) {
