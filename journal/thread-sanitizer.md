@@ -110,3 +110,8 @@ No report from it or from the undefined-behavior sanitizer; 1,186 tests passed a
 
 - `test_plans_of_idle_connections_are_released` read a gauge that `MemoryGuard` sets, which does not run without jemalloc. It is now skipped under sanitizers.
 - `test_snapshot_over_a_narrow_link_ends_under_steady_writes` read from c1 as soon as that was healthy, and got the documented 57P03 of a node that is behind. It now writes until c1 is also within 100 entries, and then compares as before. A second reader (a model) rejected a first version that let c1 catch up without load.
+
+## The cluster, backup and history tests under the thread sanitizer, at 2494a57
+
+No report; 809 tests passed and one failed, on a saturated machine. In `test_large_writes_never_overflow_the_link_to_the_master`, b1 answered nothing for 15 s while it took 40 writes
+of 16 MiB. a1 lost its quorum, and a write got 40003. Whether the sanitizer or a wait on b1's network thread caused the silence is not known. The test is unchanged, and was not run again under the sanitizer.
