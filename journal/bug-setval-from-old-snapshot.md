@@ -8,5 +8,5 @@
 - Test: `test_setval_does_not_start_from_a_replaced_counter`, `test_block_does_not_commit_keys_of_a_replaced_counter` and `test_retry_on_an_old_snapshot_does_not_repeat_setval` in `tests/cluster/test_sequences.py`.
 - Second fix: A tester of these fixes (a model) found that `COMMIT` accepted a procedure whose `setval` now got another value, and that a `COMMIT` with 40001 kept a `setval` that only its replay had called.
   The replay now compares the calls, and keeps none if it fails (`test_commit_compares_the_calls_of_setval`).
-- Open: The retry of a block repeats a `setval` that precedes the round trip with its request ID. The call must take effect at once, when nothing shows that the block is a retry.
+- Related: `bug-setval-before-request-id.md`.
 - Not a bug: `setval(s, max(id))` on an old snapshot lowers the sequence even if the block does not commit. PostgreSQL 18 does the same in a serializable transaction.

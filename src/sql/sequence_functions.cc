@@ -6,6 +6,7 @@
 
 #include "base/sqlstate.h"
 #include "dialect/resolve/scope.h"
+#include "sql/request_ids/request_record.h"
 #include "sqlite/authorizer.h"
 #include "sqlite/nondeterministic_error.h"
 
@@ -16,10 +17,8 @@ namespace {
 constexpr std::string_view kReplacedStatePrefix = "!";
 // It names the call itself as "+<first counter>", with the new offset.
 constexpr std::string_view kCallPrefix = "+";
-// The preconditions of an update: a state, in the same form, that must still be current, and the key of a
-// request ID that must not have committed.
+// A precondition of an update: a state, in the same form, that must still be current.
 constexpr std::string_view kRequiredStatePrefix = "^";
-constexpr std::string_view kUnusedRequestPrefix = "#";
 
 const SequenceState& get_state(TransactionContext& context, const std::string& first_counter) {
   for (const SequenceChanges* states : {&context.sequences.changed, &context.sequences.replayed}) {

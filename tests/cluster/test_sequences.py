@@ -207,6 +207,44 @@ def test_refused_retry_does_not_repeat_setval(connection, unique_name, sequence)
     assert fetch_next_value(connection, sequence) == 52
 
 
+REQUEST_FORMS = ["INSERT INTO {0} DEFAULT VALUES WITH (request_id = '{0}')",
+                 "SET LOCAL quorate.request_id = '{0}'; INSERT INTO {0} DEFAULT VALUES"]
+
+
+@pytest.mark.parametrize("ending", ["", "; COMMIT"])
+@pytest.mark.parametrize("form", [*REQUEST_FORMS, "SET LOCAL quorate.request_id = '{0}'"])
+def test_first_request_id_of_a_block_cannot_follow_setval(connection, unique_name, sequence, form, ending):
+    request = form.format(unique_name)
+
+    def send_request_after_setval(expected_sqlstate):
+        connection.execute(f"BEGIN; SELECT setval({sequence}, 50)")
+        with expect_sqlstate(expected_sqlstate):
+            connection.execute(request + ending)
+        connection.execute("COMMIT")
+
+    send_request_after_setval("0A000")
+    assert connection.execute(f"SELECT id FROM {unique_name}").fetchall() == []
+    connection.execute(f"BEGIN; {request}; DELETE FROM {unique_name}; COMMIT")
+    send_request_after_setval("22023")
+
+
+@pytest.mark.parametrize("form", REQUEST_FORMS)
+def test_retry_does_not_repeat_a_setval_after_its_request_id(connection, unique_name, sequence, form):
+    def run_block():
+        connection.execute("BEGIN; " + form.format(unique_name))
+        connection.execute(f"SAVEPOINT s; SELECT * FROM {unique_name}_reset")
+        connection.execute(f"INSERT INTO {unique_name} DEFAULT VALUES WITH (request_id = '{unique_name}-2')")
+        connection.execute("COMMIT")
+
+    run_block()
+    with expect_sqlstate("22023"):
+        run_block()
+    with expect_sqlstate("3B001"):
+        connection.execute("ROLLBACK TO s")
+    connection.execute("ROLLBACK")
+    assert fetch_next_value(connection, sequence) > 5001
+
+
 def test_sequence_has_the_range_of_its_column(connection, sequence):
     with expect_sqlstate("22003"):
         connection.execute(f"SELECT setval({sequence}, 32768)")

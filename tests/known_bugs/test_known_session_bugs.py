@@ -1,8 +1,5 @@
 """The README's known issues of sessions and request IDs. Each test states the right behavior, and fails."""
 
-import contextlib
-
-import psycopg
 import pytest
 
 pytestmark = [pytest.mark.known_bug, pytest.mark.xfail(reason="known issue", strict=True)]
@@ -19,13 +16,3 @@ def test_retry_can_be_described_after_its_table_was_dropped(connection, table):
 def test_subject_of_between_runs_for_each_bound(connection, unique_name):
     connection.execute(f"CREATE TABLE {unique_name} (id SERIAL)")
     assert not connection.execute(f"SELECT nextval('{unique_name}_id_seq') BETWEEN 1 AND 1").fetchone()[0]
-
-
-def test_retry_does_not_repeat_a_setval_before_its_request_id(connection, unique_name):
-    connection.execute(f"CREATE TABLE {unique_name} (id SERIAL)")
-    for _ in range(2):
-        with contextlib.suppress(psycopg.errors.InvalidParameterValue), connection.transaction():
-            connection.execute(f"SELECT setval('{unique_name}_id_seq', 50)")
-            connection.execute(f"INSERT INTO {unique_name} DEFAULT VALUES WITH (request_id = %s)",
-                               [unique_name])
-    assert connection.execute(f"SELECT nextval('{unique_name}_id_seq')").fetchone()[0] > 51

@@ -48,6 +48,7 @@ size_t Transaction::defer_statement(sql::Statement statement, const sql::ParsedS
     state_.command_settings.add_statement(context_.settings.get_values());
   }
   state_.has_only_request_statements &= parsed.request_id.has_value();
+  state_.has_deferred_request |= parsed.request_id.has_value();
   state_.bytes = bytes;
   state_.deferred.push_back(std::move(statement));
   return index;
@@ -120,9 +121,25 @@ void Transaction::roll_back() {
   end_transaction(/*is_committed=*/false);
 }
 
+// Such a block must never commit: its retry would call setval again before anything shows that it is a retry.
+bool Transaction::has_request_id_after_setval() const {
+  return state_.has_setval_without_request_id &&
+         (state_.has_deferred_request || !context_.settings.get_values().request_id.empty());
+}
+
 // As in PostgreSQL, setval takes effect at once, whatever becomes of its transaction. See
 // sequence_functions.h.
 Task<> Transaction::commit_sequence_updates(LocalRunResult& result) {
+  state_.has_setval_without_request_id |=
+      !std::ranges::all_of(result.sequence_updates, sql::requires_unused_request_id);
+  if (has_request_id_after_setval()) {
+    state_.savepoints.clear();  // The statements have run, although the client gets none of their results.
+    throw SqlException(Error{
+        .sqlstate = sqlstate::kFeatureNotSupported,
+        .message =
+            "the first request ID of a transaction block cannot follow setval, which a retry would repeat",
+        .hint = "Send SET LOCAL quorate.request_id before the statement that calls setval."});
+  }
   while (state_.sequence_update_count < result.sequence_updates.size()) {
     node::WriteRequest request{.command = {.user = context_.user}, .deadline = context_.make_deadline()};
     request.command.statements.push_back(std::move(result.sequence_updates[state_.sequence_update_count++]));
@@ -345,7 +362,8 @@ Task<LocalRunResult> Transaction::run_locally(LocalRun run, Index min_commit_ind
     state_.snapshot_index = result.commit_index;
     state_.has_used_snapshot |= has_queries;
     if (result.command.error && result.command.error->sqlstate == sqlstate::kRequestIdReused) {
-      // A retry changes nothing. If ROLLBACK TO resumes the block, its run has the sequence updates too.
+      // A retry changes nothing, so ROLLBACK TO must not resume a block that has used a new sequence state.
+      if (state_.sequence_update_count < result.sequence_updates.size()) state_.savepoints.clear();
       co_await confirm_first_attempt(result);
     } else {
       co_await commit_sequence_updates(result);
@@ -361,6 +379,7 @@ void Transaction::resolve_local_run(LocalRunResult result) {
   Outcome outcome{std::move(result.command), state_.executed.size()};
   skip_begin_after_failure(outcome);
   state_.deferred_settings = {};
+  state_.has_deferred_request = false;
   state_.has_write |= result.has_attempted_write;
   if (state_.is_read_only) {
     state_.bytes = 0;
@@ -436,6 +455,7 @@ Task<> Transaction::commit_and_wait() {
   was_block_interactive_ = state_.local != nullptr;
   bool has_all_results = false;
   try {
+    if (has_request_id_after_setval()) co_await run_deferred_statements();  // Throws 22023 or 0A000.
     if (state_.has_write) {
       co_await context_.pipeline.wait_for_reads();
       if (state_.is_cancelled) co_await reject_deferred_statements(execution::make_cancellation_error());
@@ -477,8 +497,8 @@ Task<> Transaction::handle_sync() {
   if (state_.status == TransactionStatus::kInBlock && !state_.is_commit_requested)
     return run_deferred_statements();
   // After a change of settings or schema, the meaning of later messages depends on the outcome.
-  const bool can_pipeline =
-      !state_.has_ddl && !state_.is_cancelled && !context_.settings.has_session_changes();
+  const bool can_pipeline = !state_.has_ddl && !state_.is_cancelled &&
+                            !context_.settings.has_session_changes() && !has_request_id_after_setval();
   if (!can_pipeline || (!state_.has_write && (state_.deferred.empty() || state_.local))) {
     check_request_id_is_used();
     return commit_and_wait();

@@ -89,8 +89,10 @@ class Transaction {
     bool has_master_statement = false;  // See check_needs_master.
     bool has_local_statement = false;
     bool has_only_request_statements = true;  // Each has a request ID.
-    bool is_read_only = false;                // Its statements have no expectations, so no write may follow.
-    bool has_failed_rollback_to = false;      // The last ROLLBACK TO of an existing savepoint failed.
+    bool has_deferred_request = false;        // A deferred statement has a request ID.
+    bool has_setval_without_request_id = false;
+    bool is_read_only = false;            // Its statements have no expectations, so no write may follow.
+    bool has_failed_rollback_to = false;  // The last ROLLBACK TO of an existing savepoint failed.
     bool is_snapshot_linearizable = false;
     bool has_used_snapshot = false;  // More than savepoint statements have run on it.
     Index snapshot_index;
@@ -118,6 +120,7 @@ class Transaction {
   bool may_snapshot_be_stale() const;
   Task<> refresh_snapshot(node::SnapshotRequest request);
   Task<LocalRunResult> run_locally(LocalRun run, Index min_commit_index);
+  bool has_request_id_after_setval() const;
   Task<> commit_sequence_updates(LocalRunResult& result);
   Task<> confirm_first_attempt(LocalRunResult& result);
   void resolve_local_run(LocalRunResult result);

@@ -1,6 +1,7 @@
 // The record of a request ID, which holds the request's first result.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <span>
 #include <variant>
@@ -41,6 +42,16 @@ std::string make_statement_request_key(const std::string& user, const Value& req
 // exception.
 inline bool is_final_error(const Error& error) {
   return error.sqlstate.starts_with("23") || error.sqlstate == sqlstate::kRaiseException;
+}
+
+// In the expectation of a sequence update, precedes the key of a request ID that must not have committed.
+inline constexpr std::string_view kUnusedRequestPrefix = "#";
+
+// Whether the block had a request ID when it made `update`, a statement of list_sequence_updates.
+inline bool requires_unused_request_id(const Statement& update) {
+  return std::ranges::any_of(update.expectation->sequence_values, [](const SequenceValue& entry) {
+    return entry.sequence_name.starts_with(kUnusedRequestPrefix);
+  });
 }
 
 // If `key` is that of a request ID in the form of a version 7 UUID, returns its milliseconds since the epoch.
