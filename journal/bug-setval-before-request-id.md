@@ -4,7 +4,7 @@
 - Symptom: The retry of `BEGIN; SELECT setval(s, 50); INSERT … WITH (request_id = …); COMMIT`, sent a statement at a time, got 22023 and still reset the sequence, so key 51 was issued again.
 - Cause: `setval` takes effect at once, and nothing shows at that time that the block is a retry.
 - Fix: An interactive block whose first request ID follows a `setval` gets 0A000, or 22023 if the ID has committed. So it never commits, and has no retry.
-  `ROLLBACK TO` also committed the `setval` of a statement that had got 22023. That error now discards the savepoints.
+  `ROLLBACK TO` also committed the `setval` in a view whose query had got 22023. That error now discards the savepoints.
 - Rejected: Restoring the sequence when the ID arrives. Other sessions can draw repeated keys before then, and the connection can close.
 - Limit: A batch that arrives whole is not refused, because its retry changes nothing. A client that sends it again a statement at a time runs a `setval` without a request ID, which no server could tell from a new one.
 - Cost: That order of statements is refused. As after any error, a `setval` of an earlier round trip stays.

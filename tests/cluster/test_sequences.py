@@ -236,6 +236,7 @@ def test_retry_does_not_repeat_a_setval_after_its_request_id(connection, unique_
         connection.execute(f"INSERT INTO {unique_name} DEFAULT VALUES WITH (request_id = '{unique_name}-2')")
         connection.execute("COMMIT")
 
+    connection.execute(f"CREATE VIEW {unique_name}_reset AS SELECT setval({sequence}, 5000)")
     run_block()
     with expect_sqlstate("22023"):
         run_block()
