@@ -13,7 +13,8 @@ import psycopg
 import pytest
 from psycopg.conninfo import conninfo_to_dict
 
-from support.protocol import SYNC, Client, make_execution, make_message, make_query, open_session_socket
+from support.protocol import (FLUSH, SYNC, Client, make_execution, make_message, make_query,
+                              open_session_socket)
 from support.sql import ENDLESS_QUERY, expect_sqlstate, receive_outcomes, send_commands
 from support.waiting import wait_until
 
@@ -263,6 +264,32 @@ def test_error_of_a_cursor_comes_with_its_first_fetch(client, connection, table,
         assert replies == [("22012", b""), ("Z", b"E")]
     assert list_errors(client.run_simple_query(["COMMIT"])) == []
     assert list_ids(connection, table) == ([] if is_fetched else [1])
+
+
+def make_delete_after_failing_cursor(table):
+    return (make_parse(f"SELECT 1 / (id - 1) FROM {table}") + make_message(b"B", b"cursor" + bytes(8))
+            + make_message(b"D", b"Pcursor\0") + make_execution(f"DELETE FROM {table}"))
+
+
+@pytest.mark.parametrize("statements", [[], ["BEGIN", "COMMIT"], ["BEGIN"]])
+def test_portal_that_is_never_executed_fails_no_batch(client, connection, table, statements):
+    connection.execute(f"INSERT INTO {table} VALUES (1, 'x')")
+    client.socket.sendall(make_delete_after_failing_cursor(table)
+                          + b"".join(map(make_execution, statements)) + SYNC)
+    assert [next(client.messages)[0] for _ in range(3)] == ["1", "2", "T"]
+    assert list_errors(client.send_packet(b"") + client.run_simple_query(["COMMIT"])) == []
+    assert list_ids(connection, table) == []
+
+
+@pytest.mark.parametrize("has_flush, is_fetched", [(True, False), (True, True), (False, True)])
+def test_cursor_fails_its_batch_only_if_it_is_fetched(client, connection, table, has_flush, is_fetched):
+    connection.execute(f"INSERT INTO {table} VALUES (1, 'x')")
+    client.socket.sendall(make_delete_after_failing_cursor(table))
+    if has_flush:
+        assert client.send_packet(FLUSH, completion_count=1) == [("C", b"DELETE 1\0")]
+    replies = client.send_packet((make_message(b"E", b"cursor" + bytes(5)) if is_fetched else b"") + SYNC)
+    assert list_errors(replies) == (["22012"] if is_fetched else [])
+    assert list_ids(connection, table) == ([1] if is_fetched else [])
 
 
 def test_error_of_a_cursor_keeps_the_last_rowid(client, connection, table):

@@ -6,7 +6,6 @@ import psycopg
 import pytest
 
 from support.database_file import replace_stored_text
-from support.protocol import SYNC, Client, make_message, open_session_socket
 
 pytestmark = [pytest.mark.known_bug, pytest.mark.xfail(reason="known issue", strict=True)]
 
@@ -69,14 +68,3 @@ def test_guard_protects_a_cast(connection, unique_name, query):
 def test_default_of_an_autoincrement_key_is_ignored(connection, unique_name):
     connection.execute(f"CREATE TABLE {unique_name} (id INTEGER PRIMARY KEY AUTOINCREMENT DEFAULT 5)")
     connection.execute(f"INSERT INTO {unique_name} VALUES (DEFAULT), (DEFAULT)")
-
-
-def test_portal_that_is_never_executed_fails_no_batch(cluster, table):
-    def make_portal(name, text):
-        return make_message(b"P", f"\0{text}".encode() + bytes(3)) + make_message(b"B", name + bytes(8))
-
-    with open_session_socket(cluster.nodes[0].connection_string) as session_socket:
-        replies = Client(session_socket).send_packet(
-            make_portal(b"unused", f"SELECT 1 / count(*) FROM {table}") +
-            make_portal(b"", f"DELETE FROM {table}") + make_message(b"E", bytes(5)) + SYNC)
-    assert [reply[0] for reply in replies] == ["C", "Z"]

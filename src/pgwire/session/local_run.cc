@@ -1,8 +1,30 @@
 #include "pgwire/session/local_run.h"
 
+#include "base/sqlstate.h"
 #include "pgwire/session/portal.h"
 
 namespace quorate::pgwire {
+namespace {
+
+// Runs `query` as a read, whose error does not abort the transaction.
+std::optional<Error> find_query_error(node::LocalTransaction& transaction, const std::string& user,
+                                      const sql::Statement& query) {
+  try {
+    transaction.read(user, query);
+  } catch (const SqlException& exception) {
+    if (is_retry_error(exception.get_error())) throw;
+    // A query may write through a view.
+    if (exception.get_error().sqlstate != sqlstate::kReadOnlySqlTransaction) return exception.get_error();
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+bool is_retry_error(const Error& error) {
+  return error.sqlstate.starts_with("40") || error.sqlstate.starts_with("53") ||
+         error.sqlstate.starts_with("57") || error.sqlstate == sqlstate::kRequestIdReused;
+}
 
 LocalRunResult execute_local_run(node::LocalTransaction& transaction, LocalRun run) {
   LocalRunResult result{.commit_index = transaction.get_commit_index()};
@@ -14,6 +36,12 @@ LocalRunResult execute_local_run(node::LocalTransaction& transaction, LocalRun r
       transaction.execute(run.user, check);
     }
     for (sql::Statement& statement : run.statements) {
+      if (std::ranges::binary_search(run.cursor_indexes, executed_count)) {
+        if (std::optional<Error> error = find_query_error(transaction, run.user, statement)) {
+          result.cursor_errors.emplace_back(executed_count, std::move(*error));
+          statement = {};
+        }
+      }
       sql::StatementResult rows = executed_count < run.read_count ? transaction.read(run.user, statement)
                                                                   : transaction.execute(run.user, statement);
       ++executed_count;

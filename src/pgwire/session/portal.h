@@ -33,8 +33,10 @@ struct Portal {
   // Of a statement in a simple query: the number of characters before it.
   std::optional<uint32_t> query_offset;
   bool has_started = false;
-  uint64_t bind_number = 0;  // See PortalTable::get_bind_count.
-  std::string time_zone;     // SettingValues::time_zone at the first Execute, for rendering the rows.
+  bool has_received_execute = false;  // A cursor's query may start before that.
+  bool is_query_skipped = false;      // An empty statement has replaced it, and gives `result`.
+  uint64_t bind_number = 0;           // See PortalTable::get_bind_count.
+  std::string time_zone;  // SettingValues::time_zone at the first Execute, for rendering the rows.
 
   // The rest changes as replies are rendered.
   std::optional<sql::StatementResult> result;

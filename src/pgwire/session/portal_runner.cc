@@ -38,6 +38,7 @@ bool may_change_cursor_rows(StatementKind kind) {
 Task<> PortalRunner::execute(std::shared_ptr<Portal> portal, size_t max_row_count) {
   const sql::ParsedStatement& parsed = portal->statement->parsed;
   check_transaction_accepts(transaction_, parsed.kind);
+  portal->has_received_execute = true;
   if (!portal->has_started && must_run_open_queries(parsed.kind))
     return run_open_queries_and_execute(std::move(portal), max_row_count);
   std::optional<size_t> statement_index;
@@ -121,10 +122,9 @@ Task<> PortalRunner::run_open_queries_and_execute(std::shared_ptr<Portal> portal
 // For a batch, which would be exposed to 40001 if these queries ran on this node.
 void PortalRunner::start_open_queries(StatementKind next_kind) {
   if (!may_change_cursor_rows(next_kind)) return;
-  for (std::shared_ptr<Portal>& portal : context_.portals.list_unstarted_queries()) {
+  for (const std::shared_ptr<Portal>& portal : context_.portals.list_unstarted_queries()) {
     portal->has_started = true;
-    const size_t index = transaction_.defer_statement(take_statement(*portal), portal->statement->parsed);
-    context_.pipeline.get_open_reply().add_start(std::move(portal), index);
+    transaction_.defer_cursor_query(portal, take_statement(*portal));
   }
 }
 

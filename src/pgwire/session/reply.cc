@@ -30,8 +30,8 @@ bool can_have_rows(const Portal& portal) {
 void render_description(Portal& portal, std::string& output) {
   if (is_copy(portal)) return append_empty_message(output, EmptyMessage::kNoData);
   // The result is the authority: the schema may have changed since the statement was described.
-  portal.is_described_from_result =
-      portal.result && portal.result_formats.can_describe(portal.result->columns.size());
+  portal.is_described_from_result = portal.result && !portal.is_query_skipped &&
+                                    portal.result_formats.can_describe(portal.result->columns.size());
   const auto& columns =
       portal.is_described_from_result ? portal.result->columns : portal.statement->description.columns;
   append_row_description(output, columns, portal.result_formats);

@@ -20,12 +20,6 @@ bool is_schema_change(StatementKind kind) {
          kind == StatementKind::kDropProcedure;
 }
 
-// Whether the error concerns a whole command, and invites the client to send it again.
-bool is_retry_error(const Error& error) {
-  return error.sqlstate.starts_with("40") || error.sqlstate.starts_with("53") ||
-         error.sqlstate.starts_with("57") || error.sqlstate == sqlstate::kRequestIdReused;
-}
-
 }  // namespace
 
 bool Transaction::is_open() const {
@@ -249,6 +243,21 @@ Task<> Transaction::run_cursor_query(std::shared_ptr<Portal> portal, sql::Statem
   co_await run_cursor_savepoint_statement("RELEASE");
 }
 
+void Transaction::defer_cursor_query(const std::shared_ptr<Portal>& portal, sql::Statement query) {
+  const size_t index = defer_statement(std::move(query), portal->statement->parsed);
+  state_.deferred_cursors[state_.deferred.size() - 1] = portal;
+  context_.pipeline.get_open_reply().add_start(portal, index);
+}
+
+// Call when no Execute can follow. The replacements keep the indexes of the other statements.
+void Transaction::skip_unused_cursor_queries() {
+  for (const auto& [index, portal] : state_.deferred_cursors) {
+    portal->is_query_skipped = !portal->has_received_execute;
+    if (portal->is_query_skipped) state_.deferred[index] = {};
+  }
+  state_.deferred_cursors.clear();
+}
+
 Task<> Transaction::finish_deferred_work() {
   return state_.is_commit_requested ? commit_and_wait() : run_deferred_statements();
 }
@@ -275,6 +284,7 @@ void Transaction::reopen_block_if_commit_was_skipped() {
 Task<> Transaction::reject_deferred_statements(Error error) {
   co_await context_.pipeline.wait_until_empty();
   state_.deferred.clear();
+  state_.deferred_cursors.clear();
   resolve_local_run({.command = {.error = std::move(error)}});
 }
 
@@ -289,7 +299,16 @@ Task<> Transaction::run_deferred_statements(bool ends_with_savepoint) {
                .request_id = must_check_request_id ? request_id : ""};
   if (state_.is_read_only) run.read_count = run.statements.size() - (ends_with_savepoint ? 1 : 0);
   if (must_check_request_id) state_.checked_request_id = request_id;
-  resolve_local_run(co_await run_locally(std::move(run), Index{}));
+  const auto cursors = std::exchange(state_.deferred_cursors, {});
+  for (const auto& [index, portal] : cursors) {
+    if (!portal->has_received_execute) run.cursor_indexes.push_back(index);
+  }
+  LocalRunResult result = co_await run_locally(std::move(run), Index{});
+  for (auto& [index, error] : result.cursor_errors) {
+    cursors.at(index)->query_error = std::make_shared<Error>(std::move(error));
+    cursors.at(index)->is_query_skipped = true;
+  }
+  resolve_local_run(std::move(result));
 }
 
 // For the deferred statements, with the settings under which the client sent them.
@@ -429,6 +448,7 @@ Task<> Transaction::flush_single_request() {
 }
 
 node::WriteRequest Transaction::take_write_request() {
+  skip_unused_cursor_queries();
   const SettingValues& settings = context_.settings.get_values();
   sql::Command command{.user = context_.user, .block_request_id = settings.request_id};
   command.is_block = state_.status != TransactionStatus::kIdle ||
@@ -522,6 +542,7 @@ void Transaction::submit_to_pipeline() {
   if (state_.has_write) {
     context_.pipeline.submit_write(take_write_request(), state_.bytes);
   } else {
+    skip_unused_cursor_queries();
     context_.pipeline.submit_read(context_.user, std::move(state_.deferred), make_snapshot_request());
   }
   end_transaction(/*is_committed=*/true);

@@ -57,6 +57,8 @@ class Transaction {
 
   // Runs `query` for a portal that has had no Execute. The portal keeps its result or its error for then.
   Task<> run_cursor_query(std::shared_ptr<Portal> portal, sql::Statement query);
+  // Defers such a query. Its error fails the transaction only if the portal gets an Execute.
+  void defer_cursor_query(const std::shared_ptr<Portal>& portal, sql::Statement query);
 
   // Finishes the deferred work and renders the open reply.
   Task<> finish_deferred_work();
@@ -104,6 +106,7 @@ class Transaction {
     LocalTransactionPointer local;
     std::vector<sql::Statement> executed;
     std::vector<sql::Statement> deferred;
+    std::map<size_t, std::shared_ptr<Portal>> deferred_cursors;  // By the index of their query in `deferred`.
     size_t sequence_update_count = 0;  // Of the calls of setval in `local`: those that have been submitted.
     std::vector<Savepoint> savepoints;
     size_t bytes = 0;
@@ -116,6 +119,7 @@ class Transaction {
   void check_request_id_is_used() const;
   Task<> run_deferred_statements(bool ends_with_savepoint = false);
   Task<> run_cursor_savepoint_statement(std::string_view verb);
+  void skip_unused_cursor_queries();
   node::SnapshotRequest make_snapshot_request() const;
   bool may_snapshot_be_stale() const;
   Task<> refresh_snapshot(node::SnapshotRequest request);
