@@ -7,8 +7,11 @@
 - Cost: It waits for that snapshot, or for all voters to report damage too.
 - Test: `test_node_that_cannot_migrate_a_table_serves_only_after_a_snapshot` in `tests/upgrade/test_faults.py`.
 
-## Still open
+## Every voter is damaged
 
-If every voter is damaged, each skips its own tables, and a merged repair joins one node's new index to another's old rows: `tests/known_bugs/test_upgrade_of_damaged_nodes.py`.
-The fix above does not cover that. Two remedies were considered, but not implemented. Taking one node's damaged snapshot everywhere would lose the pages that a merge saves.
-Skipping the same tables on all nodes needs a durable agreement on their names.
+- Symptom: After the upgrade and a merged repair, an index contradicted its table.
+- Cause: Each voter skipped its own damaged tables, and the repair joined one node's new index to another's old rows.
+- Fix: The repair precedes the migration. A waiting node serves its pages without changing a file. One voter combines them and migrates the result, and the others receive its snapshot, even if it lacks a page that no node has.
+- Rejected: Skipping the same tables on all nodes would have left their expression indexes stale after the repair.
+- Cost: The pages must hold the same commands. After a crash, voters that are all damaged exit with their data unchanged, and need a clean stop under the earlier release.
+- Test: The last three tests in `tests/upgrade/test_damaged_nodes.py`.

@@ -71,7 +71,11 @@ bool merge_snapshot(const fs::path& directory, SnapshotClient& source, SnapshotC
   SnapshotReceiver(donor, file_system, donor_directory, min_index).receive_page_store();
   donor.close_session();
   roll_forward(directory, source, read_checkpoint_metadata(donor_directory).position.index);
+  return replace_damaged_pages(directory, donor_directory);
+}
 
+bool replace_damaged_pages(const fs::path& directory, const fs::path& donor_directory) {
+  FileSystem& file_system = get_posix_file_system();
   const fs::path target_path = directory / execution::kPagesDirectoryName;
   const fs::path donor_path = donor_directory / execution::kPagesDirectoryName;
   storage::DatabaseFile target_file(file_system, target_path);

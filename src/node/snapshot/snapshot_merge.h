@@ -10,4 +10,9 @@ namespace quorate::node {
 // left. Blocks, and throws TransferError or StorageError; the snapshot stays valid unless it is the latter.
 bool merge_snapshot(const std::filesystem::path& directory, SnapshotClient& source, SnapshotClient& donor);
 
+// Requires that the checkpoints of both state directories are at the same log position. Returns whether no
+// damaged page is left in `directory`. Throws StorageError.
+bool replace_damaged_pages(const std::filesystem::path& directory,
+                           const std::filesystem::path& donor_directory);
+
 }  // namespace quorate::node

@@ -121,7 +121,9 @@ std::optional<Index> SnapshotSource::answer_peer(NodeId peer, uint64_t,
 
 std::optional<TailReport> SnapshotSource::answer_peer(NodeId, uint64_t, const protocol::FindTail& request) {
   return find_tail(log_, request.checkpoint,
-                   {replica_.get_pages().get_checkpoint_metadata(), is_disk_suspect(directory_)});
+                   {.own_checkpoint = replica_.get_pages().get_checkpoint_metadata(),
+                    .has_lost_data = is_disk_suspect(directory_),
+                    .is_damaged = directory_.may_lack_pages()});
 }
 
 protocol::SourceState SnapshotSource::describe_state() const {

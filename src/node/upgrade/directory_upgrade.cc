@@ -11,7 +11,9 @@
 #include "node/snapshot/snapshot_receiver.h"
 #include "node/upgrade/log_fold.h"
 #include "node/upgrade/log_tail.h"
+#include "node/upgrade/state_repair.h"
 #include "node/upgrade/state_upgrade.h"
+#include "node/upgrade/stored_page_reader.h"
 #include "storage/damage_state.h"
 
 namespace quorate::node {
@@ -31,11 +33,33 @@ constexpr std::string_view kRemedy =
     "clients, wait until pending_job_count is 0, and stop it with SIGTERM. Alternatively, take a backup with "
     "the earlier release, and restore it with this one";
 
-// Among checkpoints at the same index, prefers an upgraded one.
+bool is_voter(const consensus::Membership& membership, NodeId id) {
+  return std::ranges::any_of(membership.members, [&](const consensus::Member& member) {
+    return member.id == id && member.is_voter();
+  });
+}
+
+bool has_data(const TailReport& report) {
+  return report.history_end != LogPosition();
+}
+
+// Voters without data do not count, but one must have data.
+bool are_all_voters_damaged(const consensus::Membership& membership, const TailReports& reports) {
+  std::set<bool> damage_flags;
+  for (const auto& [id, report] : reports) {
+    if (is_voter(membership, id) && has_data(report)) damage_flags.insert(report.is_damaged);
+  }
+  return have_all_voters_reported(membership, reports) && damage_flags == std::set{true};
+}
+
+// A damaged node waits for the others to upgrade, so its checkpoint comes last. Among checkpoints at the same
+// index, prefers an upgraded one.
 std::pair<NodeId, CheckpointMetadata> find_latest_checkpoint(const TailReports& reports) {
   const auto& [id, report] = *std::ranges::max_element(reports, {}, [](const auto& entry) {
-    const CheckpointMetadata& checkpoint = entry.second.own_checkpoint;
-    return std::pair(checkpoint.position.index, !is_from_earlier_release(checkpoint));
+    const TailReport& candidate = entry.second;
+    const bool is_upgraded = !is_from_earlier_release(candidate.own_checkpoint);
+    return std::tuple(has_data(candidate) && (is_upgraded || !candidate.is_damaged),
+                      candidate.own_checkpoint.position.index, is_upgraded, !candidate.is_damaged);
   });
   return {id, report.own_checkpoint};
 }
@@ -50,17 +74,15 @@ std::set<NodeId> select_folding_nodes(const consensus::Membership& membership, c
   std::map<std::pair<bool, Index>, std::set<NodeId>> nodes_by_rank;
   for (const auto& entry : reports) {
     const TailReport& report = entry.second;
-    if (report.history_end != end || report.has_failed_replay) continue;
-    const bool is_voter = std::ranges::any_of(membership.members, [&](const consensus::Member& member) {
-      return member.id == entry.first && member.is_voter();
-    });
-    nodes_by_rank[{is_voter, report.own_checkpoint.position.index}].insert(entry.first);
+    if (report.history_end != end || report.has_failed_replay || report.is_damaged) continue;
+    nodes_by_rank[{is_voter(membership, entry.first), report.own_checkpoint.position.index}].insert(
+        entry.first);
   }
   return nodes_by_rank.empty() ? std::set<NodeId>() : nodes_by_rank.rbegin()->second;
 }
 
 // Returns the end of the most recent log. Each commit is in two sites, so damaged nodes do not count while
-// all faults are in one.
+// all faults are in one, unless they know of a commit that the others lack.
 LogPosition find_history_end(const ClusterConfig& config, const consensus::Membership& membership,
                              const TailReports& reports) {
   std::set<std::string> faulty_sites;
@@ -70,13 +92,19 @@ LogPosition find_history_end(const ClusterConfig& config, const consensus::Membe
     if (report.is_damaged || report.is_unknown || report.has_lost_data)
       faulty_sites.insert(member.config.site);
   }
-  const bool ignores_damaged_nodes = !config.allow_single_site && faulty_sites.size() <= 1;
   LogPosition end;
+  LogPosition intact_end;
+  Index commit_index;
   for (const auto& [id, report] : reports) {
-    if (!(report.is_damaged && ignores_damaged_nodes) && consensus::is_more_recent(report.history_end, end))
-      end = report.history_end;
+    if (consensus::is_more_recent(report.history_end, end)) end = report.history_end;
+    if (!report.is_damaged && consensus::is_more_recent(report.history_end, intact_end))
+      intact_end = report.history_end;
+    commit_index = std::max({commit_index, report.own_checkpoint.position.index,
+                             report.is_tail_committed ? report.tail_start->index : Index()});
   }
-  return end;
+  return !config.allow_single_site && faulty_sites.size() <= 1 && intact_end.index >= commit_index
+             ? intact_end
+             : end;
 }
 
 class DirectoryUpgrade {
@@ -90,6 +118,9 @@ class DirectoryUpgrade {
         checkpoint_(std::move(checkpoint)),
         has_lost_data_(is_disk_suspect(directory)),
         logged_membership_(find_last_membership(log, checkpoint_.position.index)),
+        has_damaged_records_(has_peers() && has_damaged_records(directory.get_state_path())),
+        is_damaged_(has_damaged_records_ || (has_peers() && has_damaged_pages(directory.get_state_path()))),
+        page_reader_(directory.get_state_path()),
         host_(config, self, [this](NodeId, std::string_view request) { return answer_request(request); }) {}
 
   // Returns nullopt if it must wait for other nodes.
@@ -97,6 +128,7 @@ class DirectoryUpgrade {
     TailReports reports = collect_reports(checkpoint_);
     const auto [source_id, latest] = find_latest_checkpoint(reports);
     const bool is_source_upgraded = !is_from_earlier_release(latest) && latest.position != LogPosition();
+    const bool is_source_partial = reports.at(source_id).is_damaged;
     if (is_source_upgraded) check_history_not_forked(source_id, latest.position);
     // The first node to upgrade has allowed for disk faults.
     const auto may_have_committed =
@@ -108,7 +140,7 @@ class DirectoryUpgrade {
     if (!may_have_committed(membership, reports)) {
       if (latest.position == checkpoint_.position) return upgrade_in_place(reports);
       // A fold from this older checkpoint could give other definitions than the source has.
-      if (!is_source_upgraded || !receive_snapshot(source_id, latest)) return std::nullopt;
+      if (!is_source_upgraded || !receive_snapshot(source_id, latest, is_source_partial)) return std::nullopt;
       truncate_tail(latest);
       return install_incoming_state();
     }
@@ -119,6 +151,8 @@ class DirectoryUpgrade {
   }
 
  private:
+  bool has_peers() const { return config_.nodes.size() > 1; }
+
   // A fold includes uncommitted batches. If the other nodes then return to the earlier release, they may
   // commit others in their place. Every later term's log would have `position` if that had committed.
   void check_history_not_forked(NodeId upgraded_id, LogPosition position) const {
@@ -135,32 +169,75 @@ class DirectoryUpgrade {
         log_.get_end().term));
   }
 
-  // A migration that skips damaged tables would differ from the peers', so it waits until no node is intact.
+  // Requires that the checkpoint holds all commits.
   std::optional<UpgradeResult> upgrade_in_place(const TailReports& reports) {
     truncate_tail(checkpoint_);
-    bool tolerates_damage = config_.nodes.size() == 1;
     if (is_damaged_) {
-      for (const auto& [id, report] : reports) {
-        if (!is_from_earlier_release(report.own_checkpoint) && !damaged_source_ids_.contains(id) &&
-            report.own_checkpoint.position.index >= checkpoint_.position.index &&
-            receive_snapshot(id, report.own_checkpoint))
-          return install_incoming_state();
-      }
-      tolerates_damage = have_all_voters_reported(get_membership(checkpoint_), reports) &&
-                         std::ranges::all_of(reports, [&](const auto& entry) {
-                           return entry.second.is_damaged || damaged_source_ids_.contains(entry.first) ||
-                                  entry.second.own_checkpoint.position.index < checkpoint_.position.index;
-                         });
+      if (!try_replace_damaged_state(reports) && !try_repair_state(reports)) return std::nullopt;
+      return install_incoming_state();
     }
-    if (is_damaged_ && !tolerates_damage) return std::nullopt;
     try {
-      upgrade_state(directory_.get_state_path(), tolerates_damage);
+      upgrade_state(directory_.get_state_path(), /*tolerates_damage=*/!has_peers());
       return UpgradeResult::kReady;
     } catch (const CorruptionError& error) {
-      if (tolerates_damage) throw;
+      if (!has_peers()) throw;
       storage::report_damage(error);
       is_damaged_ = has_failed_replay_ = true;
       return std::nullopt;
+    }
+  }
+
+  // Whether the checkpoint of `report` holds every command of this node's.
+  bool has_own_commands(const TailReport& report) const {
+    const LogPosition position = report.own_checkpoint.position;
+    if (position.index >= checkpoint_.position.index) return true;
+    const TailReport own_report = make_report(report.own_checkpoint);
+    return has_data(report) && !own_report.is_unknown && has_position(log_, position) &&
+           !own_report.tail_start;
+  }
+
+  // Returns whether the incoming path holds the snapshot of an upgraded peer.
+  bool try_replace_damaged_state(TailReports reports) {
+    for (auto& [id, report] : reports) report.is_damaged |= damaged_source_ids_.contains(id);
+    const bool accepts_damage = are_all_voters_damaged(get_membership(checkpoint_), reports);
+    for (const bool is_damaged : {false, true}) {
+      for (const auto& [id, report] : reports) {
+        if (report.is_damaged == is_damaged && (accepts_damage || !is_damaged) &&
+            !is_from_earlier_release(report.own_checkpoint) && has_own_commands(report) &&
+            receive_snapshot(id, report.own_checkpoint, is_damaged))
+          return true;
+      }
+    }
+    return false;
+  }
+
+  // If all voters are damaged, one of them combines the intact pages of all and migrates the result, and the
+  // others receive its snapshot. Returns whether that is this node, and the incoming path holds that state.
+  bool try_repair_state(const TailReports& reports) {
+    const consensus::Membership membership = get_membership(checkpoint_);
+    if (!are_all_voters_damaged(membership, reports)) return false;
+    std::vector<NodeId> ids;
+    for (const auto& [id, report] : reports) {
+      if (!has_data(report) || (!has_own_commands(report) && !is_voter(membership, id))) continue;
+      // A voter that is behind refuses the upgrade, and an intact non-voter performs it.
+      if (!has_own_commands(report) || !report.is_damaged || !is_from_earlier_release(report.own_checkpoint))
+        return false;
+      ids.push_back(id);
+    }
+    std::ranges::sort(ids, std::greater(), [&](NodeId id) {
+      const TailReport& report = reports.at(id);
+      return std::tuple(is_voter(membership, id), !report.has_damaged_records,
+                        report.own_checkpoint.position.index, id);
+    });
+    if (ids.front() != make_node_id(self_)) return false;
+    spdlog::warn("all voters are damaged; combining the intact pages of {} nodes", ids.size());
+    try {
+      upgrade_repaired_state(directory_, host_, std::span(ids).subspan(1));
+      return true;
+    } catch (const TransferError& error) {
+      spdlog::warn("cannot combine the pages: {}", error.what());
+      std::filesystem::remove_all(directory_.get_incoming_path());
+      return false;
     }
   }
 
@@ -182,12 +259,25 @@ class DirectoryUpgrade {
       if (!have_all_voters_reported(membership, reports)) return std::nullopt;
     }
     if (end == checkpoint_.position) return upgrade_in_place(reports);
+    // They may be combining their pages, without regard to a non-voter that is behind.
+    if (!is_voter(checkpoint_membership, make_node_id(self_)) &&
+        are_all_voters_damaged(checkpoint_membership, reports))
+      return std::nullopt;
     const std::set<NodeId> folding_nodes = select_folding_nodes(checkpoint_membership, reports, end);
     const bool is_node_absent = reports.size() < config_.nodes.size();
     if (folding_nodes.contains(make_node_id(self_)) && try_fold(end, is_node_absent))
       return install_incoming_state();
     if (!folding_nodes.empty()) return std::nullopt;
     if (reports.size() > 1) std::this_thread::sleep_for(kExitDelay);
+    if (std::ranges::all_of(reports, [&](const auto& entry) {
+          return entry.second.is_damaged || entry.second.history_end != end;
+        })) {
+      throw ConfigError(
+          fmt::format("every node that has the earlier release's log up to index {} is damaged. {}. If a "
+                      "node cannot catch up "
+                      "under the earlier release, move its data directory away",
+                      end.index, kRemedy));
+    }
     throw ConfigError(fmt::format(
         "this release cannot reproduce the earlier release's log up to index {}. {}", end.index, kRemedy));
   }
@@ -205,7 +295,7 @@ class DirectoryUpgrade {
     try {
       fold_log(directory_, make_batch_reader(log_), position.index,
                /*accepts_new_translations=*/!is_node_absent);
-      if (config_.nodes.size() > 1) discard_damaged_fold();
+      if (has_peers()) discard_damaged_fold();
       return true;
     } catch (const std::runtime_error& error) {
       spdlog::warn("{}", error.what());
@@ -236,13 +326,27 @@ class DirectoryUpgrade {
                       .has_lost_data = has_lost_data_,
                       .has_failed_replay = has_failed_replay_,
                       .logged_membership = logged_membership_,
-                      .is_damaged = is_damaged_});
+                      .is_damaged = is_damaged_,
+                      .has_damaged_records = has_damaged_records_});
   }
 
+  // Only a damaged node serves its pages: an intact one may be migrating them.
   std::string answer_request(std::string_view encoded_request) const {
-    const auto request = decode<protocol::Request>(encoded_request);
-    const auto* body = std::get_if<protocol::FindTail>(&request.body);
-    return compress(encode(body != nullptr ? std::optional(make_report(body->checkpoint)) : std::nullopt));
+    const std::string refusal = encode(std::optional<bool>());
+    return compress(std::visit(
+        Overloaded{[&](const protocol::FindTail& body) {
+                     return encode(std::optional(make_report(body.checkpoint)));
+                   },
+                   [&](const protocol::Open&) {
+                     return is_damaged_ ? encode(std::optional(StoredPageReader::kCopyId)) : refusal;
+                   },
+                   [&](const protocol::ReadPages& body) {
+                     if (!is_damaged_) return std::string(refusal);
+                     return encode(std::optional(
+                         protocol::ReadPages::Reply{.chunk = page_reader_.read_chunk(body.sequence_number)}));
+                   },
+                   [&](const auto&) { return std::string(refusal); }},
+        decode<protocol::Request>(encoded_request).body));
   }
 
   bool is_other_cluster(const CheckpointMetadata& checkpoint) const {
@@ -282,16 +386,19 @@ class DirectoryUpgrade {
     }
   }
 
-  bool receive_snapshot(NodeId source_id, const CheckpointMetadata& checkpoint) {
+  // With `accepts_damage`, this node's own state goes into quarantine.
+  bool receive_snapshot(NodeId source_id, const CheckpointMetadata& checkpoint, bool accepts_damage) {
     spdlog::warn(
         "the checkpoint at index {} is damaged or lacks commits of an earlier release; receiving a snapshot",
         checkpoint_.position.index);
     try {
-      SnapshotClient client = host_.make_snapshot_client(source_id);
+      SnapshotClient client =
+          host_.make_snapshot_client(source_id, {.accepts_damaged_pages = accepts_damage});
       SnapshotReceiver(client, directory_.get_file_system(), directory_.get_incoming_path(),
                        checkpoint.position.index)
           .receive_snapshot();
       client.close_session();
+      if (accepts_damage) directory_.mark_incoming_snapshot_partial();
     } catch (const DamagedSourceError& error) {
       spdlog::warn("the snapshot is interrupted: {}", error.what());
       damaged_source_ids_.insert(source_id);
@@ -315,6 +422,7 @@ class DirectoryUpgrade {
     };
     try {
       fold_log(directory_, read_batches, last_index, /*accepts_new_translations=*/false);
+      discard_damaged_fold();
       return true;
     } catch (const std::runtime_error& error) {
       spdlog::warn("{}", error.what());
@@ -331,7 +439,9 @@ class DirectoryUpgrade {
   const bool has_lost_data_;
   const std::optional<consensus::Membership> logged_membership_;
   std::atomic<bool> has_failed_replay_ = false;
-  std::atomic<bool> is_damaged_ = false;
+  const bool has_damaged_records_;
+  std::atomic<bool> is_damaged_;
+  const StoredPageReader page_reader_;
   std::set<NodeId> damaged_source_ids_;
   bool needs_all_nodes_ = false;
   RpcHost host_;

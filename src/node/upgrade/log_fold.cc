@@ -9,26 +9,30 @@ namespace quorate::node {
 
 namespace fs = std::filesystem;
 
-void copy_state(const fs::path& state_directory, const fs::path& output_directory) {
+fs::path find_records(const fs::path& state_directory) {
+  const fs::path path = state_directory / execution::kRecordsDirectoryName;
+  const fs::path reverted_path =
+      storage::get_checkpoint_records_path(path, read_checkpoint_metadata(state_directory).position.index);
+  return get_posix_file_system().has_file(reverted_path) ? reverted_path : path;
+}
+
+void copy_files(const fs::path& input_directory, const fs::path& output_directory) {
   FileSystem& file_system = get_posix_file_system();
-  const Index checkpoint_index = read_checkpoint_metadata(state_directory).position.index;
-  for (const char* subdirectory : {execution::kPagesDirectoryName, execution::kRecordsDirectoryName}) {
-    const fs::path target = output_directory / subdirectory;
-    fs::path source = state_directory / subdirectory;
-    if (const fs::path reverted = storage::get_checkpoint_records_path(source, checkpoint_index);
-        file_system.has_file(reverted)) {
-      source = reverted;
-    }
-    file_system.create_directory(target);
-    for (const std::string& name : file_system.list_directory(source)) {
-      std::error_code error;
-      fs::copy_file(source / name, target / name, error);
-      if (error)
-        throw StorageError(fmt::format("cannot write {}: {}", (target / name).string(), error.message()));
-      file_system.open_file(target / name, Caching::kBuffered)->flush();
-    }
-    file_system.flush_directory(target);
+  file_system.create_directory(output_directory);
+  for (const std::string& name : file_system.list_directory(input_directory)) {
+    const fs::path path = output_directory / name;
+    std::error_code error;
+    fs::copy_file(input_directory / name, path, error);
+    if (error) throw StorageError(fmt::format("cannot write {}: {}", path.string(), error.message()));
+    file_system.open_file(path, Caching::kBuffered)->flush();
   }
+  file_system.flush_directory(output_directory);
+}
+
+void copy_state(const fs::path& state_directory, const fs::path& output_directory) {
+  copy_files(state_directory / execution::kPagesDirectoryName,
+             output_directory / execution::kPagesDirectoryName);
+  copy_files(find_records(state_directory), output_directory / execution::kRecordsDirectoryName);
 }
 
 BatchReader make_batch_reader(const storage::Log& log) {

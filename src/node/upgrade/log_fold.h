@@ -6,6 +6,11 @@
 
 namespace quorate::node {
 
+// Returns the directory of the records that belong to the checkpoint of `state_directory`.
+std::filesystem::path find_records(const std::filesystem::path& state_directory);
+
+// Copies the files of `input_directory` to `output_directory`, durably.
+void copy_files(const std::filesystem::path& input_directory, const std::filesystem::path& output_directory);
 // Copies the pages and records of `state_directory` to `output_directory`, durably.
 void copy_state(const std::filesystem::path& state_directory, const std::filesystem::path& output_directory);
 

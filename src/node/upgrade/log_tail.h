@@ -25,7 +25,9 @@ struct TailReport {
   bool is_unknown = false;  // The log is damaged or starts later, or the node has no data.
   std::optional<LogPosition> tail_start;
   bool is_tail_committed = false;  // False if this node does not know.
-  bool is_damaged = false;         // Damage has stopped its replay or its migration.
+  // Before its upgrade, it has found damage. Afterwards, it may lack a page that was intact on no node.
+  bool is_damaged = false;
+  bool has_damaged_records = false;
 };
 
 using TailReports = std::map<NodeId, TailReport>;

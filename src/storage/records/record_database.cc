@@ -68,8 +68,13 @@ Index read_stored_index(rocksdb::DB& database, rocksdb::ColumnFamilyHandle& tran
       describe_store_failure(database.GetName(), "its column families have different applied indexes"));
 }
 
+struct ClosedStore {
+  Index index;
+  std::vector<std::string> file_names;  // Each starts with a slash. A crash may have left others incomplete.
+};
+
 // A store without data files may be partly created.
-Index read_closed_store_index(const std::filesystem::path& directory) {
+ClosedStore read_closed_store(const std::filesystem::path& directory) {
   constexpr size_t kMemoryBytes = 4 * kMiB;
   constexpr int kMaxOpenFileCount = 20;
   if (std::ranges::none_of(get_posix_file_system().list_directory(directory), is_record_data_file)) return {};
@@ -88,15 +93,27 @@ Index read_closed_store_index(const std::filesystem::path& directory) {
   const std::unique_ptr<rocksdb::DB> database(opened);
   const std::unique_ptr<rocksdb::ColumnFamilyHandle> transient(families[0]);
   const std::unique_ptr<rocksdb::ColumnFamilyHandle> permanent(families[1]);
-  return read_stored_index(*database, *transient, *permanent);
+  ClosedStore store{read_stored_index(*database, *transient, *permanent)};
+  uint64_t manifest_bytes = 0;
+  check_store_status(database->GetLiveFiles(store.file_names, &manifest_bytes, /*flush_memtable=*/false),
+                     directory);
+  return store;
 }
 
 }  // namespace
 
 void check_record_database(const std::filesystem::path& directory, Index min_index) {
-  if (const Index index = read_closed_store_index(directory); index < min_index) {
+  if (const Index index = read_closed_store(directory).index; index < min_index) {
     throw CorruptionError(describe_store_failure(
         directory, fmt::format("its records end at index {}, before index {}", index, min_index)));
+  }
+}
+
+void verify_record_database(const std::filesystem::path& directory) {
+  if (!std::filesystem::exists(directory))
+    throw CorruptionError(describe_store_failure(directory, "it is missing"));
+  for (const std::string& name : read_closed_store(directory).file_names) {
+    if (is_record_data_file(name)) verify_record_data_file(directory.string() + name);
   }
 }
 

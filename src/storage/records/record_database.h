@@ -68,6 +68,9 @@ class RecordDatabase {
 // file, whereas opening it for writes deletes the tables that a lost or shortened MANIFEST does not list.
 void check_record_database(const std::filesystem::path& directory, Index min_index);
 
+// Reads all data files of the closed store in `directory`, and changes none. Throws CorruptionError.
+void verify_record_database(const std::filesystem::path& directory);
+
 // Reads all of a table file (*.sst) of an export. Throws CorruptionError if a block fails its checksum.
 void verify_record_table(const std::filesystem::path& path);
 
