@@ -21,6 +21,6 @@ The rewrite that moves a call above the sort was compared on 6,000 generated que
 **OFFSET.** The fix's developer found that `nextval` was not called for the rows that `OFFSET` skips. `patches/sqlite/volatile-offset.patch` computes those rows
 if the select list has `nextval` or `fail`, and a sort below it then keeps all rows. Random functions are left alone, because their skipped calls do not show.
 
-**Open.** `nextval` is called once as the subject of `BETWEEN`, which PostgreSQL expands to two comparisons. No fix was tried.
+**Comparisons.** See `bug-volatile-between.md`.
 
 **Test.** `src/sql/volatile_call_test.cc`, and the patch's checks.

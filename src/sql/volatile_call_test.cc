@@ -40,6 +40,34 @@ class VolatileCallTest : public testing::Test {
   TestDatabase database_;
 };
 
+TEST_F(VolatileCallTest, BetweenIsTwoComparisons) {
+  database_.run_all({"CREATE VIEW v AS SELECT (nextval('counter_id_seq') BETWEEN 1 AND 3)::int FROM t"});
+  expect_rows({
+      {"SELECT (@ BETWEEN 1 AND 1)::int", "0"},
+      {"SELECT (@ NOT BETWEEN 2 AND 3)::int FROM t", "1;0;1;1"},
+      {"SELECT (@::text BETWEEN '1' AND '3')::int FROM t", "1;0;0;0"},
+      {"SELECT ((SELECT @) BETWEEN 1 AND 1)::int", "0"},
+      {"SELECT (id BETWEEN 2 AND @)::int FROM t", "0;0;0;0"},
+      {"SELECT id FROM t WHERE @ BETWEEN id AND 4", "1;2"},
+      {"SELECT * FROM v", "1;0;0;0"},
+      {"SELECT count(*) FROM t WHERE random() BETWEEN 0 AND 1", "4"},
+  });
+}
+
+TEST_F(VolatileCallTest, RefusesAComparisonWithAnotherCallCount) {
+  for (const char* format : {"({0}, 1) BETWEEN (1, 1) AND (3, 3)", "sum({0}) BETWEEN 1 AND 10",
+                             "{0} IN (id, 2)", "id IN ({0}, {0})", "id = ANY(ARRAY[1, {0}])",
+                             "(id, 1) IN (({0}, 1), (2, 1))", "'1' BETWEEN 2 AND {0}"}) {
+    const std::string condition = fmt::format(fmt::runtime(format), "nextval('counter_id_seq')");
+    EXPECT_EQ(database_.run_for_error("SELECT " + condition + " FROM t").sqlstate, "0A000") << condition;
+  }
+  expect_rows({
+      {"SELECT id FROM t WHERE @ IN (2, 3)", "2;3"},
+      {"SELECT id FROM t WHERE @ = ANY(ARRAY[team, 4])", "1;4"},
+      {"SELECT id FROM t WHERE id IN (floor(random()) + 1, 3)", "1;3"},
+  });
+}
+
 TEST_F(VolatileCallTest, RunsAfterOrderByAndLimit) {
   database_.run_all({"CREATE VIEW first_due AS SELECT enqueue('send', id) FROM t ORDER BY due LIMIT 1"});
   expect_jobs({

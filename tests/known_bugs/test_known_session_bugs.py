@@ -11,8 +11,3 @@ def test_retry_can_be_described_after_its_table_was_dropped(connection, table):
     connection.execute(f"DROP TABLE {table}")
     connection.pgconn.prepare(b"s", request.encode())
     assert connection.pgconn.describe_prepared(b"s").error_message == b""
-
-
-def test_subject_of_between_runs_for_each_bound(connection, unique_name):
-    connection.execute(f"CREATE TABLE {unique_name} (id SERIAL)")
-    assert not connection.execute(f"SELECT nextval('{unique_name}_id_seq') BETWEEN 1 AND 1").fetchone()[0]

@@ -4,6 +4,7 @@
 
 #include "dialect/resolve/grouping.h"
 #include "dialect/resolve/resolver.h"
+#include "dialect/syntax/table_names.h"
 
 namespace quorate::sql {
 
@@ -37,6 +38,50 @@ void Resolver::check_aggregated_calls(Expression& call, const CallCounts& before
       !scope.progress.volatile_aggregate_identities.insert(get_identity(call, cursor_)).second) {
     cursor_.throw_unsupported(call.token_index, "repeating an aggregate of a volatile function",
                               "Compute the aggregate in a subquery.");
+  }
+}
+
+bool Resolver::has_varying_value(const Expression& expression) const {
+  const std::string_view text = cursor_.get_text(expression.range);
+  const auto begins_query = [](const Token& token, const Token&) {
+    return token.is_any({"SELECT", "VALUES"});
+  };
+  return draws_value(expression, cursor_) ||
+         (has_token(text, begins_query) && find_volatility(text, context_.schema) != Volatility::kNone);
+}
+
+// PostgreSQL evaluates the first operand of BETWEEN and IN again for each comparison, and computes all
+// elements of an array before it compares one. SQLite does neither. split_comparison corrects the other
+// forms.
+void Resolver::check_compared_calls(Expression& comparison, std::span<const Expression> others,
+                                    const Scope& scope) {
+  if (others.size() < 2 || call_counts_.volatile_count == 0 || !has_current_rules()) return;
+  Expression& first = comparison.operands.front();
+  const bool is_list = cursor_.get_token(others.front().range.end).is(",");
+  const bool has_rows = std::ranges::any_of(comparison.operands, [](const Expression& operand) {
+    return skip_parentheses(operand).kind == ExpressionKind::kRow;
+  });
+  const auto is_in_first = [&](size_t identity) { return contains_identity(first, identity, cursor_); };
+  const bool misses_repetition =
+      has_rows || (is_list ? comparison.kind == ExpressionKind::kComparison &&
+                                 std::ranges::any_of(others, &Expression::reads_own_row)
+                           : std::ranges::any_of(scope.progress.volatile_aggregate_identities, is_in_first));
+  const auto has_inexact_call_count = [&](const Expression& other) {
+    if (!draws_value(other, cursor_)) return false;
+    // A skipped call of a random function does not show.
+    const auto has_state = [](const Token& token, const Token& next) {
+      if (!next.is("(") || !token.is_identifier()) return false;
+      const std::string name = to_lower(unquote_token(token));
+      return name == "nextval" || get_function_volatility(name) == Volatility::kEffect;
+    };
+    return has_rows ||
+           ((is_list || first.is_flexible) && has_token(cursor_.get_text(other.range), has_state));
+  };
+  if ((misses_repetition && has_varying_value(first)) ||
+      std::ranges::any_of(others, has_inexact_call_count)) {
+    cursor_.throw_unsupported(comparison.token_index,
+                              "a volatile function in this operand of BETWEEN, IN or ANY",
+                              "Compute the value in a subquery, or write each comparison separately.");
   }
 }
 

@@ -1,5 +1,6 @@
 // PostgreSQL compares the first operand of BETWEEN, IN and CASE with each other one in the type of that pair.
 // Where one type for all pairs could change a result, the comparison is split, with copies of that operand.
+// So is a BETWEEN with a volatile call, which PostgreSQL evaluates as two comparisons.
 #include <fmt/format.h>
 
 #include "dialect/resolve/resolver.h"
@@ -85,16 +86,20 @@ bool Resolver::split_comparison(const Expression& comparison, Operands operands,
   if (operands.size() < 3) return false;
   const Expression& first = *operands.front();
   const bool is_list = cursor_.get_token(operands[1]->range.end).is(",");
+  const bool is_volatile_range = !is_list && !first.is_flexible && first.type.is_strict() &&
+                                 call_counts_.volatile_count != 0 && has_current_rules() &&
+                                 (draws_value(comparison, cursor_) || has_varying_value(first));
   if (first.is_flexible) {
     if (!has_mixed_literal(operands) || !has_current_rules()) return false;
     const std::vector<Expression*> items = is_list ? list_array_items(operands) : std::vector<Expression*>();
     if (items.size() + 1 == operands.size()) return false;
     if (!items.empty()) coercer_.unify_values(items, "IN");
-  } else {
+  } else if (!is_volatile_range) {
     if (is_list && has_mixed_pairs(operands)) convert_array_items(operands);
     if (!has_mixed_pairs(operands)) return false;
   }
   const auto has_same_pair_type = [&](const Expression* left, const Expression* right) {
+    if (is_volatile_range) return left == right;
     return first.is_flexible ? get_literal_type(left) == get_literal_type(right)
                              : needs_lossy_conversion(first, *left) == needs_lossy_conversion(first, *right);
   };

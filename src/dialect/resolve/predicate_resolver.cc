@@ -115,6 +115,7 @@ void Resolver::compare_rows(Expression& comparison, const Scope& scope) {
   if (std::ranges::any_of(rows, [&](const auto& row) { return row.size() != field_count; }))
     cursor_.throw_error(comparison.token_index, sqlstate::kSyntaxError,
                         "the compared rows have different numbers of columns");
+  check_compared_calls(comparison, std::span(comparison.operands).subspan(1), scope);
   for (size_t index = 0; index < field_count; ++index) {
     std::vector<Expression*> fields(rows.size());
     std::ranges::transform(rows, fields.begin(), [&](const auto& row) { return row[index]; });
@@ -211,6 +212,7 @@ void Resolver::resolve_array_constructor(Expression& expression, const Scope& sc
     resolve_expression(element, scope);
     element.reads_own_row = scope.progress.reference_count != earlier_reference_count;
   }
+  check_compared_calls(expression, constructor.operands, scope);
   std::vector<Expression*> operands = get_pointers(constructor.operands);
   // Only between CHAR and other text does the comparison depend on the type of the array.
   const auto char_count = std::ranges::count(operands, Type::kChar, &Expression::get_type);

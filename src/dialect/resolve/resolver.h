@@ -189,6 +189,9 @@ class Resolver {
   [[noreturn]] void refuse_effect(uint32_t token_index, std::string_view position) const;
   void record_volatile_call(Volatility volatility, uint32_t token_index, const Scope& scope);
   void check_aggregated_calls(Expression& call, const CallCounts& before, const Scope& scope);
+  // Whether two evaluations of `expression`, with its subqueries, can give different values.
+  bool has_varying_value(const Expression& expression) const;
+  void check_compared_calls(Expression& comparison, std::span<const Expression> others, const Scope& scope);
   void check_volatile_key(Expression& key, const Scope& scope);
   void check_filtered_column(const ResolvedColumn& column, uint32_t token_index) const;
   void check_effect_query(const Query& query, bool has_eager_effect) const;
