@@ -22,6 +22,8 @@ TEST_F(StatementFormsTest, KeyIsAssignedDespiteDefaultNull) {
     database_.run_all({"DROP TABLE IF EXISTS k"});
     database_.run("CREATE TABLE k (id INTEGER PRIMARY KEY " + options + ", v INT)");
     EXPECT_EQ(database_.run("INSERT INTO k (v) VALUES (7), (8) RETURNING id"), "1;2") << options;
+    EXPECT_EQ(database_.run("INSERT INTO k VALUES (DEFAULT, 7), (DEFAULT, 8) RETURNING id"), "3;4")
+        << options;
   }
 }
 

@@ -63,8 +63,3 @@ def test_guard_protects_a_cast(connection, unique_name, query):
     connection.execute(f"""CREATE TABLE {unique_name} (kind TEXT, value TEXT);
                            INSERT INTO {unique_name} VALUES ('number', '1'), ('word', 'a')""")
     assert connection.execute(query.format(unique_name)).fetchall() == [(1,)]
-
-
-def test_default_of_an_autoincrement_key_is_ignored(connection, unique_name):
-    connection.execute(f"CREATE TABLE {unique_name} (id INTEGER PRIMARY KEY AUTOINCREMENT DEFAULT 5)")
-    connection.execute(f"INSERT INTO {unique_name} VALUES (DEFAULT), (DEFAULT)")

@@ -20,6 +20,7 @@ DEFINITIONS = """
     INSERT INTO visits VALUES (1, 1, '2026-01-02 10:00:00+00'), (2, 1, '2026-01-02 11:00:00+00'),
                               (3, 2, '2026-01-02 12:00:00+00');
     CREATE TABLE settings (id INTEGER PRIMARY KEY DEFAULT 7, theme TEXT);
+    CREATE TABLE tickets (id INTEGER PRIMARY KEY AUTOINCREMENT DEFAULT 0);
     CREATE TABLE notes (id INTEGER PRIMARY KEY DEFAULT NULL, body TEXT);
     CREATE TRIGGER set_theme AFTER UPDATE ON notes BEGIN INSERT INTO settings (theme) VALUES (NEW.body); END;
     CREATE TABLE prices (amount NUMERIC(12,2) UNIQUE, code TEXT UNIQUE, rate NUMERIC UNIQUE);
@@ -63,6 +64,11 @@ def test_index_with_newly_equal_keys_is_rebuilt(connection):
 
 def test_generated_column_is_recomputed(connection):
     assert connection.execute("SELECT DISTINCT month FROM visits").fetchall() == [("2026-01",)]
+
+
+def test_autoincrement_overrides_the_default_of_its_key(connection):
+    assert connection.execute("INSERT INTO tickets DEFAULT VALUES RETURNING id").fetchall() == [(1,)]
+    assert connection.execute("INSERT INTO tickets VALUES (DEFAULT) RETURNING id").fetchall() == [(2,)]
 
 
 def test_key_takes_its_default_or_gives_an_error(connection):

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "dialect/syntax/table_names.h"
 #include "dialect/syntax/tokenizer.h"
 
 namespace quorate::sql {
@@ -41,6 +42,13 @@ std::optional<ColumnSequence> find_sequence(Schema& schema, const std::string& n
     }
   }
   return std::nullopt;
+}
+
+bool has_autoincrement_key(Schema& schema, std::string_view table) {
+  return std::ranges::any_of(schema.list_objects(), [&](const SchemaObject& object) {
+    return object.type == "table" && equals_ignoring_case(object.name, table) &&
+           has_token(object.sql, [](const Token& token, const Token&) { return token.is("AUTOINCREMENT"); });
+  });
 }
 
 std::string make_sequence_call(Schema& schema, std::string_view table, std::string_view column,

@@ -17,6 +17,9 @@ std::optional<ColumnSequence> find_column_sequence(std::string_view table, const
 // `name` is the sequence's, in lower case, or its counter's. Reads the whole schema.
 std::optional<ColumnSequence> find_sequence(Schema& schema, const std::string& name);
 
+// Whether the key of `table` has SQLite's AUTOINCREMENT, which overrides its DEFAULT. Reads the whole schema.
+bool has_autoincrement_key(Schema& schema, std::string_view table);
+
 // Creates the sequence of a new column, and returns the call that draws from it.
 std::string make_sequence_call(Schema& schema, std::string_view table, std::string_view column,
                                bool is_always);

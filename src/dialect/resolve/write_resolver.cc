@@ -261,7 +261,9 @@ void Resolver::assign_row(std::span<Expression> row, std::span<const TableColumn
     // SQLite reports a row of the wrong size.
     const TableColumn* target = row.size() == targets.size() ? &targets[index] : nullptr;
     if (value.kind == ExpressionKind::kDefault) {
-      const bool has_default = target != nullptr && !target->default_expression.empty();
+      const bool has_default = target != nullptr && !target->default_expression.empty() &&
+                               (target->rowid_table.empty() || !has_current_rules() ||
+                                !has_autoincrement_key(context_.schema, target->rowid_table));
       rewriter_.replace_range(value.range, has_default ? "(" + target->default_expression + ")" : "NULL");
       continue;
     }

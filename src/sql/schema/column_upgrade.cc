@@ -255,7 +255,9 @@ std::vector<std::string> guard_ignored_default(TransactionContext& context, cons
     const auto is_value = [](const Token& token, const Token&) { return !token.is_any({"(", "NULL", ")"}); };
     return !column.rowid_table.empty() && has_token(column.default_expression, is_value);
   });
-  if (key == columns.end() || !run_pragma(context.connection, "index_info", table).empty()) return {};
+  if (key == columns.end() || !run_pragma(context.connection, "index_info", table).empty() ||
+      has_autoincrement_key(context.schema, table))
+    return {};
   // In a BEFORE INSERT trigger, a rowid that is yet to be assigned reads as -1.
   context.connection.run_query(fmt::format(
       "CREATE TRIGGER IF NOT EXISTS {} BEFORE INSERT ON {} WHEN NEW.{} = -1 BEGIN SELECT {}(); END",
