@@ -9,6 +9,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <map>
 
 #include "base/codec.h"
 #include "base/error.h"
@@ -21,6 +22,8 @@ namespace fs = std::filesystem;
 namespace {
 
 constexpr uint32_t kMarkerVersion = 1;
+// In the data directory. It shows that the directory has had a marker.
+constexpr const char* kInnerLinkName = "member";
 
 struct MarkerRecord {
   std::string mount;  // See describe_mount.
@@ -67,15 +70,28 @@ std::optional<MarkerRecord> read_record(const fs::path& path) {
   }
 }
 
+// Returns the growth_index of each marker of `node_name` in `cluster_id`, whatever its data directory's path.
+std::map<fs::path, Index> read_growth_indexes(const fs::path& marker_directory, const std::string& node_name,
+                                              consensus::ClusterId cluster_id) {
+  std::map<fs::path, Index> growth_indexes;
+  std::error_code ignored;  // A missing or unreadable directory has no markers.
+  for (const fs::path& path : fs::directory_iterator(marker_directory, ignored)) {
+    if (path.extension() != ".member" || !path.filename().string().starts_with(node_name + "-")) continue;
+    if (const auto record = read_record(path); record && record->cluster_id == cluster_id)
+      growth_indexes[path] = record->growth_index;
+  }
+  return growth_indexes;
+}
+
 // An empty file with a hard link in the data directory, whose link count tells a move from a deletion. The
 // marker itself has none, since a copy over the directory would write through it.
 fs::path get_link_path(const fs::path& marker_path) {
   return marker_path.string() + ".link";
 }
 
-// Creates no link if `data_directory` is on another mount than `link_path`.
+// Creates a separate file instead if `data_directory` is on another mount than `link_path`.
 void link_into_directory(const fs::path& link_path, const fs::path& data_directory) {
-  const fs::path inner_path = data_directory / "member";
+  const fs::path inner_path = data_directory / kInnerLinkName;
   std::error_code ignored;
   if (fs::equivalent(link_path, inner_path, ignored)) return;
   FileSystem& file_system = get_posix_file_system();
@@ -83,6 +99,7 @@ void link_into_directory(const fs::path& link_path, const fs::path& data_directo
   file_system.remove_file(link_path);
   file_system.open_file(link_path, Caching::kBuffered);
   fs::create_hard_link(link_path, inner_path, ignored);
+  file_system.open_file(inner_path, Caching::kBuffered);
   file_system.flush_directory(data_directory);
   file_system.flush_directory(link_path.parent_path());
 }
@@ -117,22 +134,41 @@ MemberMarker::MemberMarker(const ClusterConfig& config, const std::string& node_
 
 void MemberMarker::amend_initial_state(consensus::InitialState& state) const {
   const auto path = std::ranges::find_if(paths_, [](const fs::path& entry) { return fs::exists(entry); });
-  if (path == paths_.end()) return;
-  state.has_member_marker = true;
-  const MarkerRecord record = read_record(*path).value_or(MarkerRecord());
-  if (state.log.end == LogPosition()) {
+  state.has_member_marker = path != paths_.end();
+  if (state.log.end != LogPosition()) {
+    state.has_lost_commits |= may_predate_growth(state);
+  } else if (state.has_member_marker) {
     spdlog::info("the data directory is empty, but {} exists, so this node forms no new cluster",
                  path->string());
+    const MarkerRecord record = read_record(*path).value_or(MarkerRecord());
     // Another cluster file may be meant for another cluster.
     if (record.has_cluster_file(listed_ids_)) state.marker_cluster_id = record.cluster_id;
-  } else if (state.durable_state && state.durable_state->cluster_id == record.cluster_id &&
-             state.log.end.index < record.growth_index) {
+  }
+}
+
+bool MemberMarker::may_predate_growth(const consensus::InitialState& state) const {
+  if (state.membership_batches.empty()) return false;
+  const auto latest = consensus::decode_membership_record(*state.membership_batches.back().payload);
+  const fs::path marker_directory = paths_.front().parent_path();
+  const auto growth_indexes = read_growth_indexes(marker_directory, node_name_, latest.cluster_id);
+  for (const auto& [path, growth_index] : growth_indexes) {
+    if (state.log.end.index >= growth_index) continue;
     spdlog::warn(
         "the log ends at index {}, but {} records a new voter at index {}; this node catches up before it "
-        "votes. To accept the loss of the later commits instead, delete that file and restart",
-        state.log.end.index, path->string(), record.growth_index);
-    state.has_lost_commits = true;
+        "votes. To accept the loss of the later commits instead, delete that file and {}, and restart",
+        state.log.end.index, path.string(), growth_index, (data_directory_ / kInnerLinkName).string());
+    return true;
   }
+  const bool is_suspect = state.has_lost_data || !state.durable_state || state.durable_state->is_disk_suspect;
+  if (!growth_indexes.empty() || !is_suspect || latest.membership.spans_two_sites() ||
+      !fs::exists(data_directory_ / kInnerLinkName))
+    return false;
+  spdlog::warn(
+      "the data directory is a copy, and {} lacks its {}-*.member file, so it may predate the addition of a "
+      "voter; this node catches up before it votes. If no other voter has the data, copy that file from the "
+      "original machine, or delete {} to accept the loss of any later commits, and restart",
+      marker_directory.string(), node_name_, (data_directory_ / kInnerLinkName).string());
+  return true;
 }
 
 void MemberMarker::record_membership(consensus::ClusterId cluster_id, const consensus::Membership& membership,

@@ -28,6 +28,9 @@ class MemberMarker {
   void remove_file_if_wiped() const;
 
  private:
+  // Whether the log may end before the addition of a voter to a single site. If so, logs a warning.
+  bool may_predate_growth(const consensus::InitialState& state) const;
+
   const std::string node_name_;
   const std::filesystem::path data_directory_;
   std::vector<NodeId> listed_ids_;            // Of the cluster file, sorted.

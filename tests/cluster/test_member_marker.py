@@ -1,15 +1,26 @@
 """The *.member file tells a wipe from a missing mount, and a restart from a rollback."""
 
+import dataclasses
 import shutil
 import subprocess
 
 import pytest
 
 from support.cluster import BINARY
-from support.membership import add_nodes, wait_for_marker, wait_for_reason
+from support.membership import add_nodes, replace_machine, wait_for_marker, wait_for_reason
 from support.waiting import wait_until
 
 CREATE_TABLE = "CREATE TABLE receipts (id INTEGER)"
+
+
+def copy_sole_voter(deployment, output_directory):
+    """Creates a table, and returns a copy of the stopped node's data directory."""
+    [node] = deployment.nodes
+    deployment.start_nodes()
+    node.query(CREATE_TABLE)
+    wait_for_marker(deployment, node)
+    deployment.stop_node(node)
+    return shutil.copytree(node.data_directory, output_directory)
 
 
 def grow_sole_voter(deployment, addition):
@@ -61,11 +72,7 @@ def test_missing_bind_mount_forms_no_new_cluster(deploy, tmp_path):
 def test_copy_of_a_former_sole_voter_waits_for_the_other_voters(deploy, tmp_path, overwrites_files):
     deployment, addition = deploy("a1"), deploy("b1", "c1")
     [node] = deployment.nodes
-    deployment.start_nodes()
-    node.query(CREATE_TABLE)
-    wait_for_marker(deployment, node)
-    deployment.stop_node(node)
-    copy = shutil.copytree(node.data_directory, tmp_path / "copy")
+    copy = copy_sole_voter(deployment, tmp_path / "copy")
     deployment.start_nodes()
     grow_sole_voter(deployment, addition)
     node.query("INSERT INTO receipts VALUES (1)")
@@ -102,3 +109,50 @@ def test_empty_node_with_an_outdated_cluster_file_rejoins(deploy):
     addition.start_nodes()
     wait_until(node.is_healthy, "a1 has caught up")
     assert node.query("SELECT id FROM receipts") == [(1,)]
+
+
+@pytest.mark.parametrize("is_new_machine", [False, True])
+def test_copy_of_a_former_sole_voter_waits_at_another_location(deploy, tmp_path, is_new_machine):
+    deployment, addition = deploy("a1"), deploy("b1", "c1")
+    [node] = deployment.nodes
+    copy = copy_sole_voter(deployment, tmp_path / "copy")
+    deployment.start_nodes()
+    grow_sole_voter(deployment, addition)
+    node.query("INSERT INTO receipts VALUES (1)")
+    for peer in addition.nodes:
+        addition.kill_node(peer)
+
+    if is_new_machine:
+        replace_machine(deployment, node)
+        copy.rename(node.data_directory)
+    else:
+        deployment.kill_node(node)
+        node = dataclasses.replace(node, data_directory=copy)
+    # Only the first start detects the copy.
+    for _ in range(2):
+        deployment.start_node(node)
+        wait_for_reason(node, "a1 lost data")
+        deployment.kill_node(node)
+    deployment.start_node(node)
+    addition.start_nodes()
+    wait_until(node.is_healthy, "a1 has caught up")
+    assert node.query("SELECT id FROM receipts") == [(1,)]
+
+
+@pytest.mark.parametrize("copies_marker", [False, True])
+def test_sole_voter_moves_to_a_new_machine(deploy, tmp_path, copies_marker):
+    deployment = deploy()
+    copy = copy_sole_voter(deployment, tmp_path / "copy")
+    node = deployment.nodes[0] = dataclasses.replace(deployment.nodes[0], data_directory=copy)
+    marker = wait_for_marker(deployment, node)
+    original_marker = marker.rename(tmp_path / "marker")
+    deployment.start_node(node)
+    wait_for_reason(node, "a1 lost data")
+    deployment.stop_node(node)
+    assert f"delete {copy / 'member'}" in node.read_log()
+    if copies_marker:
+        shutil.copy(original_marker, marker)
+    else:
+        (copy / "member").unlink()
+    deployment.start_nodes()
+    assert node.query("SELECT id FROM receipts") == []

@@ -1,6 +1,7 @@
 """Builds deployments whose nodes have different cluster files."""
 
 import re
+import shutil
 from pathlib import Path
 
 from support.cluster import Node
@@ -25,6 +26,14 @@ def share_secret(source: Deployment, target: Deployment) -> None:
 def wait_for_marker(deployment: Deployment, node: Node) -> Path:
     return wait_until(lambda: next(deployment.config_file.parent.glob(f"{node.name}-*.member"), None),
                       f"{node.name} has a marker")
+
+
+def replace_machine(deployment: Deployment, node: Node) -> None:
+    """Kills node, and deletes its data directory and its marker."""
+    marker = wait_for_marker(deployment, node)
+    deployment.kill_node(node)
+    marker.unlink()
+    shutil.rmtree(node.data_directory)
 
 
 def add_nodes(deployment: Deployment, addition: Deployment) -> None:
