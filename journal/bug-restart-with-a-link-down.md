@@ -13,5 +13,5 @@ Terms are skipped once for each outage, whichever way the other voters recovered
 
 **The model.** A second reader (a model) found that this change had removed an interleaving from it: a peer replies, then recovers, and the node trusts the disks on that stale reply. With it restored, Spin reports one kind of trace.
 Two of three voters restart, one of them on an undetectable copy. The other reaches only that one, and trusts its reply just after it has recovered from the third. So it ends its recovery without a commit that both others hold.
-That is the documented exception, a rollback during a quorum's outage, which the model ended as soon as the bad disk had recovered. The model now has the interleaving, and excuses it only if the trusted reply came from a bad disk.
-Another reader (a model) objected that the documents count a disk as bad only until its node has recovered. So the trace is an open bug: `model_stale_reply_of_a_bad_disk` runs without the excuse, and is expected to fail. No fix was attempted yet.
+That is the documented exception, a rollback during a quorum's outage, which the model ended as soon as the bad disk had recovered. The model then excused the trace if the trusted reply came from a bad disk.
+Another reader (a model) objected that the documents count a disk as bad only until its node has recovered. So the trace was [a bug](bug-stale-reply-of-old-disk.md).

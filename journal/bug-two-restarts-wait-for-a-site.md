@@ -11,5 +11,6 @@ Afterwards the four nodes have the same disks, memory and messages in both runs.
 A protocol that resumes in run 1 resumes in run 2, and loses the write. A record of a clean stop does not help, since a copy has it too. A marker on another disk is rolled back with the machine.
 
 If the two voters are in different sites, run 2 needs bad disks in two sites. The rule waits there too, because it tolerates any two bad disks of six.
+Resuming there would keep the documented fault model, but lose a write that survives today: one that a1, b1 and site c acknowledged, before site c went down and a1 and b1 were rolled back. So that was not done.
 
 **Test.** Expected to fail: `test_two_voters_restart_together_while_a_site_is_down`.

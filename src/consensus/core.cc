@@ -59,6 +59,7 @@ struct Core::Components {
   void end_mastership();
   void exclude_self();
   void run_timers();
+  void confirm_trusted_recovery();
   void check_incarnation();
   void update_membership();
   void request_snapshot();
@@ -218,9 +219,16 @@ void Core::Components::run_timers() {
     fetch_client.run_timers();
   }
   read_client.run_timers();
+  if (recovery.needs_read_index()) confirm_trusted_recovery();
   fetch_server.run_timers();
   catch_up.run_timers();
   request_snapshot();
+}
+
+// Any read index covers the commits from before this node's start.
+void Core::Components::confirm_trusted_recovery() {
+  if (const auto index = read_client.get_last_read_index()) return recovery.on_read_index(*index);
+  if (!read_client.has_pending_reads()) read_client.add_read();
 }
 
 // A peer that knows a later incarnation of this node proves that this node's disk is an old copy.
@@ -319,6 +327,10 @@ void Core::on_peer_connected(NodeId peer) {
 
 bool Core::append(Batch batch) {
   return components_->master && components_->master->append(std::move(batch));
+}
+
+bool Core::is_commit_overdue() const {
+  return components_->master && components_->master->is_commit_overdue();
 }
 
 void Core::on_sequencer_paused(Term term) {
@@ -430,6 +442,7 @@ bool Core::can_serve_reads() const {
   const Context& context = components_->context;
   const LocalLog& log = context.log;
   return get_role() != Role::kRecovering && !log.has_diverged() &&
+         !components_->recovery.needs_read_index() &&
          context.get_quorum().find_member(context.self) != nullptr &&
          std::min(log.get_commit_index(), log.get_voted_index()) >=
              components_->recovery.get_peer_commit_index();

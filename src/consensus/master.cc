@@ -101,6 +101,7 @@ void Master::run_timers() {
   context_.log.commit_voted(context_.durable.term, [&](NodeId id) { return replicator_.get_vote(id); });
   replicator_.update_followers();  // The commit may have removed one.
   context_.log.count_unforced_votes([&](NodeId id) { return replicator_.get_unforced_vote(id); });
+  sample_log_end();
   heartbeats_.run_timers();
   replicator_.run_timers();
 
@@ -108,6 +109,7 @@ void Master::run_timers() {
     check_time_ = context_.now;
     const bool has_quorum = context_.get_quorum().is_reached([&](NodeId id) { return is_active(id); });
     if (!has_quorum && context_.now - start_time_ >= kQuorumTimeout) return resign(NodeId());
+    if (const auto successor = find_successor_without_backlog()) return resign(*successor);
     resolve_refusals();
     release_leaving_followers();
     promote_learner();
@@ -121,6 +123,24 @@ void Master::run_timers() {
 bool Master::is_active(NodeId id) const {
   const Progress* follower = replicator_.find_follower(id);
   return id == context_.self || (follower != nullptr && follower->is_active(context_.now));
+}
+
+void Master::sample_log_end() {
+  if (context_.log.get_commit_index() < sampled_end_index_) return;
+  sampled_end_index_ = context_.log.get_end().index;
+  sample_time_ = context_.now;
+}
+
+// An election compares logs, but a master sequences nothing until it has also executed its log. Returns a
+// voter that has, if this master is late.
+std::optional<NodeId> Master::find_successor_without_backlog() const {
+  const LocalLog& log = context_.log;
+  if (log.get_executed_index() + 1 >= term_start_index_ || log.get_refusal() || handover_ ||
+      context_.now - start_time_ < kInheritedLogTimeout)
+    return std::nullopt;
+  return placement_.choose_successor([&](NodeId id) {
+    return id != context_.self && replicator_.get_unforced_vote(id) == log.get_end().index;
+  });
 }
 
 bool Master::can_change_membership() const {

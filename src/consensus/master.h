@@ -27,6 +27,7 @@ class Master {
   void stop_sequencer();
   // If so, this object must do nothing more: a successor may rely on its last proof for a drop.
   bool has_resigned() const { return has_resigned_; }
+  bool is_commit_overdue() const { return context_.now - sample_time_ >= kMaxCommitDelay; }
 
   Replicator& get_replicator() { return replicator_; }
   Heartbeats& get_heartbeats() { return heartbeats_; }
@@ -47,6 +48,8 @@ class Master {
   void start_sequencer();
   void pause_sequencer();
   bool is_active(NodeId id) const;
+  void sample_log_end();
+  std::optional<NodeId> find_successor_without_backlog() const;
   bool can_change_membership() const;
   void promote_learner();
   void resolve_refusals();
@@ -66,6 +69,8 @@ class Master {
   Placement placement_;
   SequencerState sequencer_state_ = SequencerState::kRunning;
   TimePoint check_time_;
+  Index sampled_end_index_;  // Sampled again once it has committed.
+  TimePoint sample_time_ = start_time_;
   std::optional<Membership> next_membership_;  // Waits for the sequencer to pause.
   std::optional<Handover> handover_;
   std::optional<TimePoint> stall_start_time_;

@@ -52,6 +52,7 @@ struct RestartState {
   bool is_recovered = false;
   std::optional<LogPosition> recovery_target;  // Set if the peers' replies had sufficed.
   Index commit_index;                          // The node serves no state older than this.
+  bool needs_read_index = false;               // See Recovery::needs_read_index.
 };
 
 // What the driver found on disk. It has flushed and executed the whole log, or else calls

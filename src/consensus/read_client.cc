@@ -30,6 +30,7 @@ void ReadClient::complete_reads() {
     uncommitted_replies_.erase(uncommitted_replies_.begin());
     if (id <= completed_) continue;
     completed_ = id;
+    last_read_index_ = index;
     context_.output.actions.emplace_back(ReadIndexReady{id, index});
     for (; !proxied_requests_.empty() && proxied_requests_.front().read_id <= id;
          proxied_requests_.pop_front()) {
@@ -50,7 +51,7 @@ TimePoint ReadClient::get_next_request_time() const {
 void ReadClient::run_timers() {
   complete_reads();
   // A request also confirms the term, which only a recovered node may do.
-  if (completed_ == latest_ || !context_.master || !context_.is_recovered) return;
+  if (!has_pending_reads() || !context_.master || !context_.is_recovered) return;
   if (const TimePoint due_time = get_next_request_time(); context_.now < due_time) {
     context_.request_wakeup(due_time);
     return;

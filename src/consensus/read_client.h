@@ -19,6 +19,9 @@ class ReadClient {
       : context_(context), fetch_client_(fetch_client) {}
 
   ReadId add_read() { return ++latest_; }
+  bool has_pending_reads() const { return completed_ != latest_; }
+  // Of the last read that has completed.
+  std::optional<Index> get_last_read_index() const { return last_read_index_; }
   void on_request(NodeId from, Incarnation incarnation, const ReadIndexRequest& request);
   void on_reply(const ReadIndexReply& reply);
   // Call after the commit index has been updated and any acknowledgement sent.
@@ -42,6 +45,7 @@ class ReadClient {
   ReadId requested_;
   ReadId answered_;
   ReadId completed_;
+  std::optional<Index> last_read_index_;
   std::map<Index, ReadId> uncommitted_replies_;
   Term request_term_;
   TimePoint request_time_;

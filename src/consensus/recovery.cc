@@ -41,6 +41,7 @@ Recovery::Recovery(Context& context, const PeerMonitor& peers, const InitialStat
   first_incarnation_ = previous->first_incarnation;
   target_ = previous->recovery_target;
   peer_commit_index_ = previous->commit_index;
+  needs_read_index_ = previous->needs_read_index;
 }
 
 RestartState Recovery::get_restart_state() const {
@@ -48,7 +49,13 @@ RestartState Recovery::get_restart_state() const {
           .incarnation = context_.incarnation,
           .is_recovered = context_.is_recovered,
           .recovery_target = is_target_trusted_ || must_skip_terms_ ? std::nullopt : target_,
-          .commit_index = std::max(peer_commit_index_, context_.log.get_commit_index())};
+          .commit_index = std::max(peer_commit_index_, context_.log.get_commit_index()),
+          .needs_read_index = needs_read_index_};
+}
+
+void Recovery::on_read_index(Index index) {
+  peer_commit_index_ = std::max(peer_commit_index_, index);
+  needs_read_index_ = false;
 }
 
 // The sender takes this node for a member, so it may know a later membership than the log and the cluster
@@ -277,6 +284,7 @@ void Recovery::complete() {
     peer_commit_index_ = std::max(peer_commit_index_, response.reply.commit_index);
     trusted_peers_[id] = response.incarnation;
   }
+  needs_read_index_ = is_target_trusted_;
   has_skipped_terms_ = std::exchange(must_skip_terms_, false);
   if (has_skipped_terms_) {
     const uint64_t gap_count = 1 + context_.random() % kMaxTrustTermGapCount;

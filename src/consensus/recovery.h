@@ -34,6 +34,12 @@ class Recovery {
   std::optional<std::string> get_wait_reason() const;
   // The greatest commit index that the peers reported.
   Index get_peer_commit_index() const { return peer_commit_index_; }
+  // Whether recovery has ended by trusting the disks, and no read index has arrived since. This node's own
+  // disk then makes its votes safe, but a reply may have come from an old copy, so its log may lack earlier
+  // commits.
+  bool needs_read_index() const { return needs_read_index_; }
+  // `index` was requested after this node's start.
+  void on_read_index(Index index);
   RestartState get_restart_state() const;
 
  private:
@@ -86,6 +92,7 @@ class Recovery {
   bool is_target_trusted_ = false;     // They suffice only if the disks are trusted.
   bool must_skip_terms_ = false;       // See kTrustTermGap.
   bool has_skipped_terms_ = false;
+  bool needs_read_index_ = false;
   Index peer_commit_index_;
   Term committed_term_;            // As of the last call of record_resumption.
   Incarnation first_incarnation_;  // See RestartState.

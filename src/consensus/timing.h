@@ -48,6 +48,7 @@ constexpr Duration kReceiptDelay = 10ms;  // A follower that cannot vote yet rep
 constexpr Duration kRelayTimeout = 25ms;  // Beyond the round trip.
 constexpr Duration kRelayBypassPeriod = 1s;
 constexpr Duration kMaxCaughtUpLag = 250ms;
+constexpr Duration kMaxCommitDelay = 1s;  // See Core::is_commit_overdue.
 constexpr Duration kReadRequestSpacing = 1ms;
 constexpr Duration kForcedVoteDelay = 2s;
 constexpr Duration kSnapshotCooldown = 60s;  // After any snapshot, before an optional one.
@@ -55,6 +56,7 @@ constexpr Duration kSnapshotCooldown = 60s;  // After any snapshot, before an op
 // Handover.
 constexpr Duration kPauseTimeout = 300ms;
 constexpr Duration kHandoverTimeout = 500ms;
+constexpr Duration kInheritedLogTimeout = 500ms;  // For a new master to execute the batches of earlier terms.
 constexpr Duration kPlacementHoldPeriod = 750ms;  // A successor must stay better placed this long.
 constexpr Duration kPlacementCooldown = 10s;      // After a handover.
 

@@ -236,6 +236,19 @@ TEST_F(EngineTest, ParallelExecutionAndReplayAreSerializable) {
   EXPECT_FALSE(refused_index_);
 }
 
+TEST_F(EngineTest, OverdueCommitDefersNewCommands) {
+  Master& master = *master_->find_master();
+  master.pause();
+  master.set_commit_overdue(true);
+  master.resume();
+  const uint64_t number = submit({"CALL credit(1)"});
+  int poll_count = 0;
+  run_until([&] { return ++poll_count == 500; });
+  EXPECT_FALSE(results_.contains(number));
+  master.set_commit_overdue(false);
+  EXPECT_FALSE(wait_for_result(number).error);
+}
+
 TEST_F(EngineTest, ConcurrentDuplicatesTakeEffectOnce) {
   for (uint64_t index = 0; index < 4000; ++index) {
     submit({fmt::format("CALL credit({0}) WITH (request_id = 'r{0}')", index / 8 * 10)}, index % 8 + 1);

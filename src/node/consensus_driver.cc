@@ -170,6 +170,8 @@ bool ConsensusDriver::perform_output(consensus::Output& output) {
     std::visit([this](const auto& alternative) { perform_action(alternative); }, *action);
   }
   send_messages();
+  if (execution::Master* master = parts_.engine.find_master())
+    master->set_commit_overdue(core_.is_commit_overdue());
   resume_master_if_ready();
   update_clients();
   return true;

@@ -4,21 +4,15 @@ import shutil
 
 import pytest
 
-from support.membership import add_nodes, wait_for_marker
+from support.membership import add_nodes, replace_machine, split_tables
 from support.waiting import wait_until
 
 pytestmark = [pytest.mark.known_bug, pytest.mark.xfail(reason="known issue")]
 OBSERVATION_S = 8
 
 
-def replace_machine(deployment, node):
-    deployment.kill_node(node)
-    wait_for_marker(deployment, node).unlink()
-    shutil.rmtree(node.data_directory)
-
-
-@pytest.mark.parametrize("has_old_copy", [False, True])
-def test_new_machine_with_an_outdated_cluster_file_does_not_commit_alone(deploy, tmp_path, has_old_copy):
+@pytest.mark.parametrize("has_disk_image", [False, True])
+def test_new_machine_with_an_outdated_cluster_file_does_not_commit_alone(deploy, tmp_path, has_disk_image):
     deployment, addition = deploy("a1"), deploy("b1", "c1")
     [node] = deployment.nodes
     deployment.start_nodes()
@@ -28,23 +22,24 @@ def test_new_machine_with_an_outdated_cluster_file_does_not_commit_alone(deploy,
     add_nodes(deployment, addition)
     for peer in addition.nodes:
         addition.kill_node(peer)
+    (node.data_directory / "lock").replace(copy / "lock")  # A disk image keeps the inode numbers.
     replace_machine(deployment, node)
-    if has_old_copy:
+    if has_disk_image:
         copy.rename(node.data_directory)
     deployment.start_node(node)
     with pytest.raises(TimeoutError):
         wait_until(node.is_healthy, "a1 serves alone", OBSERVATION_S)
 
 
-def test_new_machine_with_an_outdated_cluster_file_rejoins(deploy):
-    deployment, addition = deploy("a1"), deploy("b1", "c1")
+def test_new_machine_that_lists_only_former_peers_rejoins(deploy):
+    deployment, addition, former_peer = deploy("a1"), deploy("b1", "c1"), deploy("a2")
     [node] = deployment.nodes
     deployment.start_nodes()
     add_nodes(deployment, addition)
     replace_machine(deployment, node)
+    deployment.config_file.write_text("".join(split_tables(deployment) + split_tables(former_peer)[1:]))
     deployment.start_node(node)
-    wait_until(lambda: node.is_healthy() and len(node.get_status()["members"]) == 3, "a1 has joined",
-               OBSERVATION_S)
+    wait_until(node.is_healthy, "a1 has joined", OBSERVATION_S)
 
 
 def test_two_voters_restart_together_while_a_site_is_down(deploy):

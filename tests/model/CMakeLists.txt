@@ -16,15 +16,14 @@ add_model_test(dropped_batch holds ${refusal})
 add_model_test(read_index holds ${reads})
 add_model_test(progress_after_restarts holds ${three_voters})
 add_model_test(progress_beside_a_master holds ${six_voters})
-
-# A known issue: see the README.
-add_model_test(stale_reply_of_a_bad_disk fails MAX_TERM=1 CHECK_STALE_REPLIES)
+add_model_test(stale_reply_of_a_bad_disk holds MAX_TERM=1)
 
 add_model_test(catches_old_votes fails ${two_by_two} BUG_KEEP_OLD_VOTES)
 add_model_test(catches_trust_in_own_site fails ${two_by_two} BUG_TRUST_OWN_SITE)
 add_model_test(catches_vote_in_recovery_term fails MAX_TERM=1 BUG_VOTE_IN_RECOVERY_TERM)
 add_model_test(catches_drop_of_voted_batch fails ${refusal} BUG_DROP_VOTED_BATCH)
 add_model_test(catches_trust_without_master fails MAX_TERM=1 BUG_TRUST_WITHOUT_MASTER)
+add_model_test(catches_reads_on_trust fails MAX_TERM=1 BUG_SERVE_ON_TRUST)
 add_model_test(catches_recovery_after_snapshot fails ${three_voters} BUG_RECOVER_AFTER_SNAPSHOT)
 add_model_test(catches_counting_any_answer fails ${six_voters} BUG_COUNT_ANY_ANSWER)
 add_model_test(catches_mixed_list_versions fails ${two_by_two} BUG_MIX_LIST_VERSIONS)

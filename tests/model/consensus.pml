@@ -88,7 +88,6 @@ byte restarted;
 byte faulted;   /* Recovering after a fault, which a restart for a snapshot is not. */
 byte in_outage; /* Recovering since a moment at which a quorum was. */
 byte bad_disks;
-byte bad_replies[VOTER_COUNT]; /* Those of `unconfirmed` that came from a bad disk. */
 byte proposed[MAX_TERM + 1];  /* The log of the master of each term. */
 byte committed[MAX_TERM + 1]; /* The same, once any node has taken it for committed. */
 
@@ -103,7 +102,6 @@ inline become(node, new_role) {
   role[node] = new_role;
   supporters[node] = 0;
   unconfirmed[node] = 0;
-  bad_replies[node] = 0;
   refusers[node] = 0;
   has_committed[node] = false
 }
@@ -353,8 +351,7 @@ inline hear_from_peer(peer) {
   :: else ->
      supporters[self] = supporters[self] | BIT(peer);
      unconfirmed[self] = unconfirmed[self] & ~BIT(peer)
-  fi;
-  bad_replies[self] = (bad_replies[self] | bad_disks) & unconfirmed[self]
+  fi
 }
 
 /* Recovery::can_restore_own_state. One unconfirmed disk may be bad together with this node's. */
@@ -371,20 +368,28 @@ inline hear_from_peer(peer) {
                      IN_SAME_OUTAGE(4) | IN_SAME_OUTAGE(5))
 #define REPLIED (supporters[self] | unconfirmed[self] | BIT(self))
 #define MAY_TRUST_DISKS (IS_QUORUM(REPLIED) && (REPLIED & ~SAME_OUTAGE) == 0)
-/* The fault model, in terms of the faults alone: a rollback in a quorum's outage is two lost sites.
-   A reply from the rolled-back disk outlasts that disk's recovery. */
-#ifdef CHECK_STALE_REPLIES
-#define EXCEEDS_FAULT_MODEL (HAS(in_outage, self) && bad_disks != 0)
-#else
-#define EXCEEDS_FAULT_MODEL (HAS(in_outage, self) && (bad_disks | bad_replies[self]) != 0)
-#endif
+/* The fault model, in terms of the faults alone: a node's own rollback in a quorum's outage is two lost sites. */
+#define EXCEEDS_FAULT_MODEL HAS(in_outage & bad_disks, self)
 
-inline complete_recovery() {
+/* Core::can_serve_reads. */
+inline start_serving_reads() {
   for (counter : 1 .. MAX_TERM) {
     /* Later commits may have left this node out. */
     assert(!HAS(committed_at_restart, counter) || CONTAINS(log[self], committed[counter]))
   }
-  committed_at_restart = 0;
+  committed_at_restart = 0
+}
+
+/* Recovery::needs_read_index. */
+inline trust_disks() {
+#ifdef BUG_SERVE_ON_TRUST
+  start_serving_reads();
+#endif
+  skip
+}
+
+inline complete_recovery() {
+  outage_peers[self] = unconfirmed[self];
   bad_disks = bad_disks & ~BIT(self);
   faulted = faulted & ~BIT(self);
   in_outage = in_outage & ~BIT(self);
@@ -468,6 +473,11 @@ inline check_reads() {
 
 #define IS_LED_BY_PEER (role[peer] == MASTER && term[self] <= term[peer])
 #define IS_COUNTED_BY_PEER (role[peer] == MASTER && term[self] == term[peer] && role[self] != RECOVERING)
+/* The nodes that confirm the term of `peer` are blocking, and this node has the log up to the read index. */
+#define CONFIRMS(node) \
+  (((node) < VOTER_COUNT && role[(node) % VOTER_COUNT] != RECOVERING && term[(node) % VOTER_COUNT] <= term[peer]) << (node))
+#define HAS_READ_INDEX (IS_BLOCKING(CONFIRMS(0) | CONFIRMS(1) | CONFIRMS(2) | CONFIRMS(3) | CONFIRMS(4) | CONFIRMS(5)) && \
+                        log[self] == log[peer])
 #ifdef BUG_DROP_VOTED_BATCH
 #define HAS_NEVER_VOTED true
 #else
@@ -489,6 +499,7 @@ inline interact(peer) {
               learn_restarts(peer, known_restarts[self]);
               refusers[peer] = refusers[peer] | BIT(self) }
   :: d_step { peer != self && role[self] == RECOVERING -> hear_from_peer(peer) }
+  :: d_step { committed_at_restart != 0 && IS_COUNTED_BY_PEER && HAS_READ_INDEX -> start_serving_reads() }
   fi
 }
 
@@ -520,9 +531,9 @@ proctype Node(byte self) {
               fi;
               d_step { note_commits_at_restart(); restart(); note_fault() } }
   :: d_step { role[self] == RECOVERING && HAS_ENOUGH_REPLIES ->
-              outage_peers[self] = unconfirmed[self]; complete_recovery(); share_vote_early() }
+              start_serving_reads(); complete_recovery(); share_vote_early() }
   :: d_step { role[self] == RECOVERING && !HAS_ENOUGH_REPLIES && MAY_TRUST_DISKS && !EXCEEDS_FAULT_MODEL ->
-              outage_peers[self] = unconfirmed[self]; complete_recovery(); share_vote_early() }
+              trust_disks(); complete_recovery(); share_vote_early() }
   :: d_step { HAS(RESTARTING_NODES & ~restarted, self) && COUNT(restarted) < MAX_RESTART_COUNT &&
               role[self] != MASTER -> install_snapshot() }
 #ifdef CHECK_READS

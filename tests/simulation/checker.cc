@@ -92,6 +92,11 @@ void Checker::on_mastership(const Node& node, Term term) {
 
 void Checker::on_recovered(const Node& node, Index commit_index_at_start) {
   outage_nodes_.erase(node.get_id());
+  if (misinformed_nodes_.erase(node.get_id()) == 0 || !node.get_core().get_restart_state().needs_read_index)
+    on_serving_reads(node, commit_index_at_start);
+}
+
+void Checker::on_serving_reads(const Node& node, Index commit_index_at_start) const {
   if (commit_index_at_start != Index()) check_holds_through(node, commit_index_at_start, "recovered");
 }
 
@@ -122,10 +127,7 @@ void Checker::on_alarm(const Node& node, const consensus::Alarm& alarm) {
   alarms_.push_back(alarm);
   has_forced_votes_ |= alarm.text.find("cannot be dropped") != std::string::npos;
   if (alarm.text.find("can confirm this node's disk") == std::string::npos) return;
-  has_exceeded_fault_model_ |=
-      outage_nodes_.contains(node.get_id()) && std::ranges::any_of(nodes_, [](const auto& entry) {
-        return entry.second->has_undetectable_rollback();
-      });
+  has_exceeded_fault_model_ |= outage_nodes_.contains(node.get_id()) && node.has_undetectable_rollback();
 }
 
 void Checker::on_started(const Node& node) {
@@ -136,6 +138,9 @@ void Checker::on_started(const Node& node) {
   for (const auto& [id, other] : nodes_) {
     if (has_restarted(id)) outage_nodes_.insert(id);
   }
+  if (std::ranges::any_of(outage_nodes_,
+                          [&](NodeId id) { return nodes_.at(id)->has_undetectable_rollback(); }))
+    misinformed_nodes_ = outage_nodes_;
 }
 
 }  // namespace quorate::simulation

@@ -30,8 +30,10 @@ class Checker {
   void on_commit(const Node& node, const Batch& batch);
   // A term has one master, and that master holds every batch that earlier terms committed.
   void on_mastership(const Node& node, Term term);
-  // A node that leaves recovery holds every batch that was committed when it started.
+  // A node that leaves recovery holds every batch that was committed when it started. If it has
+  // trusted a disk that may have been an old copy, that holds only once it serves reads.
   void on_recovered(const Node& node, Index commit_index_at_start);
+  void on_serving_reads(const Node& node, Index commit_index_at_start) const;
   // A read index covers every batch that was committed when the read began.
   void on_read_index(const Node& node, Index index, Index commit_index_at_start);
   // A command that is reported failed has not committed, and never does.
@@ -51,7 +53,7 @@ class Checker {
   const std::vector<LogPosition>& get_dropped_commands() const { return dropped_commands_; }
   const std::vector<consensus::Alarm>& get_alarms() const { return alarms_; }
   bool has_forced_votes() const { return has_forced_votes_; }
-  // Whether nodes have rightly trusted their disks while one was an undetectable copy. That amounts to two
+  // Whether a node has rightly trusted its own disk, which was an undetectable copy. That amounts to two
   // lost sites, about which nothing is promised.
   bool has_exceeded_fault_model() const { return has_exceeded_fault_model_; }
 
@@ -73,6 +75,8 @@ class Checker {
   std::vector<consensus::Alarm> alarms_;
   // The nodes that were part of a quorum in which none had recovered, and have not recovered since.
   std::set<NodeId> outage_nodes_;
+  // Those of them that have run beside an undetectable copy, and may have a reply from it.
+  std::set<NodeId> misinformed_nodes_;
   Index reproduced_index_;
   bool has_forced_votes_ = false;
   bool has_exceeded_fault_model_ = false;

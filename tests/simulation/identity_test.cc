@@ -145,10 +145,42 @@ TEST_F(IdentityTest, PartialLogIsNoCopyAfterTwoSitesAreLost) {
 TEST_F(IdentityTest, EmptyNodeWithTheFirstClusterFileFormsNoSecondCluster) {
   form_cluster("a1");
   grow_cluster("b1 c1");
+  const consensus::ClusterId cluster_id = get_master().get_core().get_cluster_id();
   wipe_and_restart("a1");
+  expect_convergence();
+  EXPECT_EQ(get_node("a1").get_core().get_cluster_id(), cluster_id);
+}
+
+TEST_F(IdentityTest, EmptyNodeThatAMasterHasContactedFormsNoClusterAfterARestart) {
+  form_cluster("a1");
+  grow_cluster("b1 c1");
+  get_network().should_drop = [id = get_node("a1").get_id()](NodeId, NodeId to, const Message& message) {
+    return to == id && consensus::uses_replication_channel(message);
+  };
+  wipe_and_restart("a1");
+  cluster_->run_for(2s);
+  cluster_->kill_processes("a1 b1 c1");
+  cluster_->run_for(1s);
+  cluster_->start_processes("a1");
+  EXPECT_FALSE(cluster_->commit_write(10s));
+  get_network().should_drop = nullptr;
+  start_and_settle("b1 c1");
+}
+
+TEST_F(IdentityTest, EmptyNodeThatTwoClustersContactJoinsNeither) {
+  form_cluster("a1");
+  grow_cluster("b1 c1");
+  move_mastership("b1");
+  wipe_and_restart("a1");
+  cluster_->run_for(consensus::kDiscoveryPeriod / 2);
+  Message message{};
+  message.cluster_id = consensus::make_final_id({}, 12345);
+  message.body = consensus::Ping{};
+  Node& a1 = get_node("a1");
+  a1.run_input([&](consensus::Core& core) { core.step(make_node_id(make_node_config("d1")), message); });
   cluster_->run_for(5s);
-  EXPECT_THAT(get_node("a1").get_core().get_wait_reason(), Optional(HasSubstr("current cluster file")));
-  install_current_file(get_node("a1"));
+  EXPECT_THAT(a1.get_core().get_wait_reason(), Optional(HasSubstr("current cluster file")));
+  install_current_file(a1);
   restart_processes("a1");
   expect_convergence();
 }
@@ -218,8 +250,9 @@ TEST_F(IdentityTest, EmptyVoterNamesTheOnlyNodeWithData) {
 TEST_F(IdentityTest, ContactFromAMasterDoesNotExpire) {
   form_cluster("a1");
   grow_cluster("b1 c1");
+  move_mastership("b1");
   wipe_and_restart("a1");
-  cluster_->run_for(5s);
+  cluster_->run_for(consensus::kDiscoveryPeriod / 2);  // a1 would join after that period.
   cluster_->kill_processes("b1 c1");
   cluster_->run_for(2 * consensus::kClusterContactTimeout);
   EXPECT_THAT(get_node("a1").get_core().get_wait_reason(), Optional(HasSubstr("restart this node")));

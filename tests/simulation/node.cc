@@ -38,6 +38,7 @@ struct Node::Process {
   bool is_execution_scheduled = false;
   bool has_optional_transfer = false;
   bool has_accepted_snapshot = false;
+  bool has_served_reads = false;
   Index executed_index;
   Index commit_index;
   std::optional<consensus::Refusal> refusal;
@@ -185,6 +186,10 @@ void Node::process_output() {
     has_bad_disk_ = has_undetectable_rollback_ = is_recovering_again_ = false;
     if (is_checked) environment_.checker.on_recovered(*this, commit_index_at_start_);
   }
+  if (is_checked && !process_->has_served_reads && core.can_serve_reads()) {
+    process_->has_served_reads = true;
+    environment_.checker.on_serving_reads(*this, commit_index_at_start_);
+  }
   consider_optional_snapshot();
   schedule_flush();
   schedule_execution();
@@ -249,7 +254,8 @@ void Node::execute_batch(const Batch& batch) {
 }
 
 std::optional<LogPosition> Node::submit_write(size_t payload_bytes) {
-  if (!is_running() || is_paused_ || !conditions.is_healthy) return std::nullopt;
+  if (!is_running() || is_paused_ || !conditions.is_healthy || get_core().is_commit_overdue())
+    return std::nullopt;
   auto& sequencer = process_->sequencer;
   if (!sequencer || process_->executed_index < process_->sequencer_start_index) return std::nullopt;
   std::string payload = encode(scheduler_.draw_bits());

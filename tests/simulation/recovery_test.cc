@@ -197,6 +197,50 @@ TEST_F(RecoveryTest, VoterThatIsHeardOverAOneWayLinkPreventsTrust) {
   expect_convergence();
 }
 
+// a1 replies from an old copy, and recovers from c1. b1 then trusts that reply, the last one that it gets.
+TEST_F(RecoveryTest, StaleReplyOfARolledBackDiskHidesNoCommit) {
+  form_cluster("a1 b1 c1");
+  Node& a1 = get_node("a1");
+  Node& b1 = get_node("b1");
+  const auto copy = a1.copy_disk();
+  cluster_->kill_processes("b1");
+  ASSERT_TRUE(cluster_->commit_write(2s));
+  const LogPosition write = get_master().get_core().get_committed();
+  cluster_->kill_processes("a1");
+  cluster_->isolate_nodes("c1");
+  cluster_->run_for(2s);
+  a1.restore_disk(*copy, /*is_detectable=*/false);
+  cluster_->start_processes("a1 b1");
+  cluster_->run_for(consensus::kDiskTrustDelay - 700ms);
+
+  get_network().heal_all_links();
+  cluster_->isolate_nodes("b1");
+  ASSERT_TRUE(cluster_->run_until([&] { return a1.has_recovered(); }, 1s));
+  ASSERT_FALSE(b1.has_recovered());
+  EXPECT_FALSE(cluster_->run_until([&] { return b1.get_core().can_serve_reads(); }, 10s));
+  EXPECT_FALSE(b1.has_received(write));
+  get_network().heal_all_links();
+  expect_convergence();
+  EXPECT_FALSE(get_checker().has_exceeded_fault_model());
+}
+
+// The voters with data intersect every quorum of the membership, but not of the cluster file.
+TEST_F(RecoveryTest, WipedSiteRecoversAlthoughItsClusterFileListsAFutureVoter) {
+  for (const bool restarts_other_site : {false, true}) {
+    form_cluster("a1 a2 b1 b2");
+    const Node& future_voter = cluster_->add_machine("c1");
+    for (Node* node : cluster_->get_nodes("a1 a2")) {
+      node->listed_nodes = cluster_->environment.options.nodes;
+      node->listed_nodes.push_back(future_voter.get_config());
+    }
+    cluster_->kill_processes("a1 a2");
+    cluster_->run_for(2s);
+    if (restarts_other_site) restart_processes("b1 b2");
+    wipe_and_restart("a1 a2");
+    expect_convergence();
+  }
+}
+
 TEST_F(RecoveryTest, TrustAfterOneOutageDoesNotCoverALaterRestart) {
   form_cluster();
   lose_all_power();

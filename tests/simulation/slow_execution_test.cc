@@ -54,5 +54,28 @@ TEST_F(SlowExecutionTest, VoterWithABacklogDoesNotWinTheElection) {
   EXPECT_NE(get_master().get_config().site, "a");
 }
 
+// The backlog is too recent to lower the voter's rank in the election.
+TEST_F(SlowExecutionTest, NewMasterWithABacklogHandsOver) {
+  const std::string master_name = get_master().get_config().name;
+  Node& neighbor = get_node(master_name == "a1" ? "a2" : "a1");
+  neighbor.conditions.max_execution_time = 100ms;
+  cluster_->set_write_load(1ms);
+  cluster_->run_for(200ms);
+  cluster_->kill_processes(master_name);
+  ASSERT_TRUE(cluster_->run_until([&] { return cluster_->find_master() == &neighbor; }, 1s));
+  EXPECT_TRUE(cluster_->commit_write(1s)) << cluster_->describe_nodes();
+}
+
+// b1 needs 20 ms for a batch, and must execute all that the master has appended while commits stalled.
+TEST_F(SlowExecutionTest, StalledCommitsLeaveNoLongBacklog) {
+  cluster_->isolate_nodes("b1 b2");
+  get_node("c1").conditions.is_executor_stopped = true;
+  get_node("b1").conditions.max_execution_time = 40ms;
+  ASSERT_FALSE(cluster_->commit_write(5s));
+  get_network().heal_all_links();
+  cluster_->kill_processes("b2");
+  EXPECT_TRUE(cluster_->commit_write(2s)) << cluster_->describe_nodes();
+}
+
 }  // namespace
 }  // namespace quorate::simulation

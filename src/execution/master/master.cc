@@ -73,6 +73,12 @@ void Master::pause() {
   sequencer_.seal_batches();
 }
 
+void Master::set_commit_overdue(bool is_overdue) {
+  if (is_commit_overdue_.load(kRelaxed) == is_overdue) return;
+  is_commit_overdue_ = is_overdue;
+  workers_.wake_workers();
+}
+
 void Master::start_jobs(std::span<const sql::PendingJobHeader> jobs) {
   const TimePoint now = Clock::now();
   std::vector<Task> tasks;
@@ -136,7 +142,7 @@ bool Master::is_full() const {
   return unapplied_count > cache_bytes / kCacheBytesPerUnappliedEntry ||
          (unapplied_count > 0 && replica_.is_page_cache_full()) ||
          replica_.get_records().get_unapplied_bytes() > replica_.get_max_unapplied_record_bytes() ||
-         replica_.is_backlogged();
+         replica_.is_backlogged() || is_commit_overdue_;
 }
 
 size_t Master::get_ready_count() const {

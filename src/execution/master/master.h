@@ -44,6 +44,8 @@ class Master {
   // until resume. Running tasks start again then.
   void pause();
   void resume() { workers_.resume(); }
+  // While `is_overdue`, no task starts. Running ones continue. See consensus::Core::is_commit_overdue.
+  void set_commit_overdue(bool is_overdue);
 
   Duration get_longest_disk_wait() const { return workers_.get_longest_wait(); }
 
@@ -89,6 +91,7 @@ class Master {
   Replica& replica_;
   const CrashHistory& crashes_;
   const std::function<int64_t()> get_expiry_time_ms_;
+  std::atomic<bool> is_commit_overdue_ = false;
 
   alignas(storage::kCacheLineBytes) Mailbox<Input> inputs_;
   std::atomic<size_t> input_task_count_ = 0;  // Any other input counts as one.
