@@ -9,7 +9,7 @@
 **Fix.** A node without a marker or a listed peer adopts the ID of a master that has it as a member, if no other cluster has made contact by the end of the discovery period. The ID is durable, so it forms no cluster afterwards.
 
 **Open: the file lists peers, but no current one.** The node receives the same messages as one that was moved to the cluster of its file, while an earlier cluster with the same secret still has it as a member.
-If the listed peers are silent, they may be that cluster behind a partition. If they are empty, they may be forming it. Joining the master would serve another cluster's data, which `test_old_cluster_neither_stops_nor_captures_a_node_that_changed_clusters` forbids.
+If the listed peers are silent, they may be that cluster behind a partition. If they are empty, they may be about to form it. Joining the master would serve another cluster's data, which `test_old_cluster_neither_stops_nor_captures_a_node_that_changed_clusters` forbids.
 So the node waits, and asks for the current file.
 
 **Test.** `IdentityTest.EmptyNodeWithTheFirstClusterFileFormsNoSecondCluster`, `EmptyNodeThatAMasterHasContactedFormsNoClusterAfterARestart`, `EmptyNodeThatTwoClustersContactJoinsNeither`.

@@ -74,6 +74,9 @@ struct RecoveryReply {
   bool is_log_partial = false;     // See DurableState.
   bool has_skipped_terms = false;  // In its last recovery.
   ClusterId formation_id;          // See DurableState.
+  // Either prevents a formation: see the methods of Recovery with the same names.
+  bool is_discovering = false;
+  bool has_heard_of_cluster = false;
 };
 
 // ---- Elections. A pre-vote asks about the term after the header's, and changes no durable state.

@@ -80,7 +80,9 @@ void Recovery::on_request(NodeId from, Incarnation incarnation) {
                     .incarnations = context_.durable.incarnations,
                     .is_log_partial = context_.durable.is_log_partial,
                     .has_skipped_terms = has_skipped_terms_,
-                    .formation_id = context_.durable.formation_id});
+                    .formation_id = context_.durable.formation_id,
+                    .is_discovering = is_discovering(),
+                    .has_heard_of_cluster = !context_.is_recovered && has_heard_of_cluster()});
 }
 
 void Recovery::on_reply(NodeId from, Incarnation incarnation, RecoveryReply reply) {
@@ -209,9 +211,12 @@ std::optional<std::string> Recovery::get_wait_reason() const {
   std::vector<std::string> restored_names;
   std::vector<std::string> empty_names;
   std::vector<std::string> damaged_names;
+  std::vector<std::string> contacted_names;
   for (const Member& member : membership.members) {
     const bool is_self = member.id == context_.self;
-    if (!is_self && find_reply(member.id) == nullptr) silent_names.push_back(member.config.name);
+    const RecoveryReply* reply = find_reply(member.id);
+    if (!is_self && reply == nullptr) silent_names.push_back(member.config.name);
+    if (reply != nullptr && reply->has_heard_of_cluster) contacted_names.push_back(member.config.name);
     if (has_lost_commits(member.id)) damaged_names.push_back(member.config.name);
     const auto other_id = context_.other_cluster_ids.find(member.id);
     if (!is_self && other_id == context_.other_cluster_ids.end()) continue;
@@ -242,6 +247,12 @@ std::optional<std::string> Recovery::get_wait_reason() const {
         silent_names.empty() ? "" : fmt::format("it waits for {}; ", fmt::join(silent_names, ", ")),
         context_.has_heard_other_master ? " and restart this node" : "");
   }
+  if (silent_names.empty() && !contacted_names.empty()) {
+    return fmt::format(
+        "a running cluster has contacted {}; install the current cluster file, or use a new secret to form a "
+        "new cluster",
+        fmt::join(contacted_names, ", "));
+  }
   if (silent_names.empty() && context_.has_member_marker && context_.durable.cluster_id == ClusterId()) {
     return "its data directory is empty, but has held a cluster's data; mount its disk, install the current "
            "cluster file or restore a backup, or delete every node's *.member file and restart to form a new "
@@ -253,7 +264,7 @@ std::optional<std::string> Recovery::get_wait_reason() const {
         "docs/operations.md to accept the loss",
         fmt::join(damaged_names, ", "));
   }
-  if (silent_names.empty() && is_discovering()) return std::nullopt;
+  if (silent_names.empty() && (is_discovering() || is_cluster_new())) return std::nullopt;
   if (const auto names = list_silent_witnesses();
       silent_names.empty() && may_have_grown() && !names.empty()) {
     return fmt::format(
@@ -299,7 +310,11 @@ void Recovery::complete() {
 }
 
 bool Recovery::has_enough_replies() const {
-  if (is_cluster_new()) return !is_discovering();
+  if (is_cluster_new()) {
+    return !is_discovering() && std::ranges::none_of(responses_, [](const auto& entry) {
+      return entry.second.reply.is_discovering;
+    });
+  }
   if (may_have_grown() &&
       (is_discovering() || has_heard_of_later_commit() || !list_silent_witnesses().empty()))
     return false;
@@ -371,7 +386,7 @@ bool Recovery::has_heard_of_cluster() const {
 }
 
 // Whether every node of the cluster file has an empty log, none has lost an earlier one, and no cluster
-// exists that has grown beyond the file.
+// that has grown beyond the file has contacted any of them.
 bool Recovery::is_cluster_new() const {
   const std::vector<Membership>& memberships = context_.get_quorum().get_memberships();
   return context_.log.get_end() == LogPosition() && context_.durable.cluster_id == ClusterId() &&
@@ -380,7 +395,8 @@ bool Recovery::is_cluster_new() const {
            if (has_lost_commits(member.id)) return false;
            const RecoveryReply* reply = find_reply(member.id);
            return member.id == context_.self ||
-                  (reply != nullptr && reply->log_end == LogPosition() && reply->memberships == memberships);
+                  (reply != nullptr && reply->log_end == LogPosition() && reply->memberships == memberships &&
+                   !reply->has_heard_of_cluster);
          });
 }
 

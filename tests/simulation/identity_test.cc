@@ -185,6 +185,35 @@ TEST_F(IdentityTest, EmptyNodeThatTwoClustersContactJoinsNeither) {
   expect_convergence();
 }
 
+// Only a1 is still a member, so the running cluster contacts none of the others, which are a quorum of
+// founders.
+TEST_F(IdentityTest, ContactWithOneFounderPreventsTheFormation) {
+  for (const Duration start_delay : {0s, 2s}) {
+    form_cluster("a1 b1 c1");
+    move_mastership("a1");
+    grow_cluster("a2 b2");
+    for (const char* name : {"b1", "c1"}) {
+      get_master().run_input([&](consensus::Core& core) {
+        EXPECT_EQ(core.change_membership(consensus::RemoveNode{name}), std::nullopt);
+      });
+      expect_convergence();
+    }
+    cluster_->kill_processes("a1 b1 c1");
+    cluster_->isolate_nodes("a2 b2");
+    cluster_->run_for(1s);
+    wipe_and_restart("b1 c1");
+    cluster_->run_for(start_delay);
+    wipe_and_restart("a1");
+    cluster_->run_for(consensus::kDiscoveryPeriod / 2);
+    get_network().heal_all_links();
+    cluster_->run_for(5s);
+    EXPECT_THAT(get_node("b1").get_core().get_wait_reason(), Optional(HasSubstr("has contacted a1")));
+    install_current_file(get_node("a1"));
+    restart_processes("a1");
+    expect_convergence();
+  }
+}
+
 // The sender is a listed node that has joined another cluster.
 TEST_F(IdentityTest, FounderPrefersTheClusterIdOfItsOwnLog) {
   cluster_.emplace(1, "a1 b1 c1");
