@@ -229,6 +229,31 @@ TEST_F(DependentsTest, ForeignKeyCheckIsNoDependency) {
                   {"INSERT INTO audit VALUES (1, 9)", "23503"}});
 }
 
+TEST_F(DependentsTest, RenameReachesAColumnBehindAStar) {
+  database_.run_all({"CREATE TABLE names (name TEXT)"});
+  for (const std::string query : {
+           "SELECT name FROM (SELECT * FROM users) q WHERE id = 1",
+           "SELECT min(name) FROM (SELECT * FROM (SELECT 1 AS n, users.* FROM users))",
+           "SELECT min(name) FROM (SELECT name FROM (SELECT * FROM users) q) q",
+           "SELECT (WITH q AS (SELECT * FROM users) SELECT min(name) FROM q)",
+           "SELECT (WITH q (id, name, b) AS (SELECT * FROM users) SELECT min(name) FROM q)",
+           "SELECT min(name) FROM (SELECT * FROM users) q (id, name, b)",
+           "SELECT name FROM (SELECT * FROM users UNION SELECT 3, 'cy', true) q ORDER BY name LIMIT 1",
+           "SELECT name FROM cards JOIN (SELECT * FROM users) q ON id = user_id WHERE cards.is_active",
+           "SELECT min(name) FROM events e JOIN (cards JOIN (SELECT * FROM users) q ON true) ON true",
+           "SELECT min(name) FROM (SELECT * FROM users) p JOIN (SELECT * FROM users) q USING (name)",
+       }) {
+    SCOPED_TRACE(query);
+    create_trigger("INSERT INTO names " + query);
+    expect_results({{"ALTER TABLE users RENAME name TO note", "ALTER TABLE"},
+                    {"INSERT INTO events (id) VALUES (1)", "INSERT 0 1"},
+                    {"DELETE FROM names RETURNING name", "ann"},
+                    {"ALTER TABLE users RENAME note TO name", "ALTER TABLE"}});
+  }
+  create_trigger("INSERT INTO names SELECT name FROM (SELECT 'x' AS note, * FROM users) q");
+  EXPECT_EQ(database_.run("ALTER TABLE users RENAME name TO note"), "42000");
+}
+
 TEST_F(DependentsTest, RebuiltTableTakesTheNameThatATriggerUses) {
   create_trigger("INSERT INTO cards (user_id) VALUES (new.id)");
   database_.run_all(
