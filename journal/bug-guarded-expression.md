@@ -7,8 +7,12 @@
   before the others.
 - **Fix:** the translation repeats the `FILTER` condition in a `CASE` around each computed argument. `call-after-guard.patch` keeps a function call behind
   the operands that precede it.
-- **Limits:** a volatile `FILTER` condition cannot be repeated, so it guards no argument of a window function. As in PostgreSQL, a join or a correlated
-  subquery can still reorder conditions. A guard does not protect a column that a subquery in `FROM` computes; PostgreSQL's does if it inlines that subquery.
+- **Second fix:** a volatile `FILTER` condition cannot be repeated, so it moves into the `CASE` around the first argument, whose NULL the aggregate skips.
+  SQLite's `json_group_array` and `json_group_object` keep NULLs, and so their `FILTER`. When SQLite inlined a subquery in `FROM`, it did not mark the outer
+  expression as having a call, so the patch missed it. It now does.
+- **Open:** SQLite computes all used columns of a subquery that it does not inline: under a window function, in a `FULL JOIN`, and on the right of a `LEFT JOIN`
+  if it is a join itself or the query is `DISTINCT`. PostgreSQL inlines those. The second fix was tried on each, and does not reach them.
+  As in PostgreSQL, a join or a correlated subquery can still reorder conditions.
 - **Cost:** a term with a call that an index covers now follows the table lookup of an earlier term. Not measured.
   The patch also applies to a log of 2843095. A logged command that failed for such a call now succeeds, so that log needs a clean stop before the upgrade.
 - **Test:** `tests/drivers/agreement/evaluation_order.sql`, and the patch's checks.

@@ -52,16 +52,17 @@ std::string format_offset_call(const Expression& call, std::string_view name) {
 
 // SQLite evaluates a window function's arguments also for the rows that its FILTER excludes. Returns the
 // number of copies of the condition.
-size_t guard_window_arguments(const Expression& call, Rewriter& rewriter) {
+size_t guard_window_arguments(std::span<const Expression> arguments, const Expression& filter,
+                              Rewriter& rewriter) {
   size_t copy_count = 0;
-  for (const Expression& argument : call.operands) {
+  for (const Expression& argument : arguments) {
     const Expression& inner = skip_parentheses(argument);
     const TokenRange range =
         (inner.kind == ExpressionKind::kCollation ? inner.operands.front() : argument).range;
     // Only a call or a subquery can fail or have an effect.
     if (argument.constant || !contains_character(rewriter.render_range(range), '(')) continue;
-    rewriter.wrap_range(
-        range, fmt::format("CASE WHEN {} THEN ", rewriter.render_range(call.clauses.front().range)), " END");
+    rewriter.wrap_range(range, fmt::format("CASE WHEN {} THEN ", rewriter.render_range(filter.range)),
+                        " END");
     ++copy_count;
   }
   return copy_count;
@@ -80,9 +81,15 @@ void Resolver::resolve_call(Expression& call, const Scope& scope) {
   for (Expression& filter : call.clauses) {
     const size_t earlier_volatile_count = call_counts_.volatile_count;
     const Expansion size = expansion_.measure_part([&] { resolve_condition(filter, scope, "FILTER"); });
-    if (call.window != nullptr && call_counts_.volatile_count == earlier_volatile_count &&
-        has_current_rules())
-      expansion_.add_copy({guard_window_arguments(call, rewriter_) * size.node_count, size.depth + 1});
+    if (call.window == nullptr || !has_current_rules()) continue;
+    if (call_counts_.volatile_count == earlier_volatile_count) {
+      expansion_.add_copy(
+          {guard_window_arguments(call.operands, filter, rewriter_) * size.node_count, size.depth + 1});
+    } else if (!call.operands.empty() && !name.starts_with("json_group_") &&
+               guard_window_arguments(std::span(call.operands).first(1), filter, rewriter_) != 0) {
+      // The condition must run once. The other aggregates skip a row whose first argument is NULL.
+      rewriter_.overwrite_range(filter.range, "1");
+    }
   }
   if (call.window != nullptr) resolve_window(*call.window, scope);
   // SQLite has only these for booleans, and release 279b3df stored them so.

@@ -15,3 +15,13 @@ SET TIME ZONE 'Pacific/Apia'; SELECT nullif(DATE '2011-12-30', z) FROM t;
 SELECT string_agg(DISTINCT category, ', '), string_agg(DISTINCT currency, NULL), string_agg(DISTINCT currency, category) FROM expenses;
 SELECT user_id, string_agg(DISTINCT lower(merchant), $1) FILTER (WHERE id > 1) FROM expenses GROUP BY user_id \bind '/';
 CREATE VIEW v AS SELECT string_agg(DISTINCT c, ',') FROM t; SELECT * FROM v;
+
+-- expect: answer
+INSERT INTO w (id, k, s) VALUES (1, 'number', '1'), (2, 'word', 'a'); SELECT sum(s::int) FILTER (WHERE k = 'number' AND random() < 2) OVER (), count(s::int) FILTER (WHERE k = 'number' AND random() < 2) OVER (ORDER BY id DESC), string_agg(s::int::text, ',') FILTER (WHERE random() < 2 AND k = 'number') OVER () FROM w;
+INSERT INTO w (id, k, s) VALUES (1, 'number', '1'), (2, 'word', 'a'); SELECT max((k = 'number' AND v > 0)::int) FROM (SELECT k, s::int AS v FROM w) q;
+INSERT INTO w (id, k, s) VALUES (1, 'number', '1'), (2, 'word', 'a'); WITH q AS (SELECT k, s::int AS v FROM w) SELECT k <> 'number' OR v IN (1, 2), k = 'number' AND 1 BETWEEN 0 AND v FROM (SELECT * FROM q) r;
+INSERT INTO w (id, k, s) VALUES (1, 'number', '1'), (2, 'word', 'a'); CREATE INDEX by_s ON w (kn, s); CREATE VIEW q AS SELECT id, kn, k, s::int AS v FROM w; SELECT id FROM q WHERE kn = 1 AND k = 'number' AND v > 0;
+INSERT INTO w (id, k, s) VALUES (1, 'number', '1'), (2, 'word', 'a'); CREATE INDEX by_s ON w (kn, s); SELECT v FROM (SELECT kn, s::bigint AS v FROM w WHERE k = 'number') q WHERE kn = 1 AND v > 0;
+INSERT INTO w (id, k, s) VALUES (1, 'number', '1'), (2, 'word', 'a'); SELECT sum(v) FILTER (WHERE k = 'number') FROM (SELECT k, s::int AS v FROM w) q GROUP BY k;
+INSERT INTO w (id, k, s) VALUES (1, 'number', '1'), (2, 'word', 'a'); SELECT k = 'number' AND v > 0 FROM t LEFT JOIN (SELECT id, k, s::int AS v FROM w) q USING (id);
+INSERT INTO w (id, k, s) VALUES (1, 'number', '1'), (2, 'word', 'a'); SELECT k = 'number' AND v > 0 FROM (SELECT k, (SELECT s::int) AS v FROM w) q;
