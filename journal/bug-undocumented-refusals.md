@@ -12,7 +12,6 @@
 | `string_agg(DISTINCT …)` | SQLite allows `DISTINCT` only with one argument. | `quorate_distinct_string_agg`, which also sorts as PostgreSQL does. |
 | `DROP COLUMN` of an indexed column | SQLite keeps the index. | The indexes are dropped first. |
 
-- **Still refused:** `ADD COLUMN` with `UNIQUE` or, on a table with rows, a computed default or a default and `REFERENCES`; and `NULLS LAST` in an index.
-  SQLite's `ALTER TABLE` builds no index and rewrites no rows for a new column, and its indexes have one order of NULLs. Each error now has a hint, and
-  `docs/sql.md` lists them. `ALTER TABLE` with several actions, `IF EXISTS`, `CASCADE` or `RESTRICT` gives 0A000 with a hint, instead of a syntax error.
+- **Later:** [more forms of `ADD COLUMN`, `DROP COLUMN` and `CREATE INDEX`](bug-refused-column-changes.md).
+- **Still refused:** `ALTER TABLE` with several actions, `IF EXISTS`, `CASCADE` or `RESTRICT` gives 0A000 with a hint, instead of a syntax error.
 - **Test:** `src/sql/statement_forms_test.cc`, and `alterations.sql`, `evaluation_order.sql`, `padding_and_recursion.sql` and `writes.sql` in `tests/drivers/agreement`.

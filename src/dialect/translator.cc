@@ -93,6 +93,9 @@ Translation translate_body(std::string_view text, const ParsedStatement& parsed,
     resolver.translate_definition();
     if (context.is_skipped) return {.is_skipped = true};
     translation.dropped_index_names = std::move(context.dropped_index_names);
+    translation.reduced_table_sql = std::move(context.reduced_table_sql);
+    if (!translation.reduced_table_sql.empty()) return translation;
+    translation.added_constraints = std::move(context.added_constraints);
     translation.table_definition = std::move(context.table_definition);
     translation.has_outdated_insert = context.has_outdated_insert;
   } else if (auto arguments = resolver.translate_call(std::get<ProcedureDetails>(parsed.details).name)) {

@@ -59,6 +59,11 @@ struct Translation {
   bool is_skipped = false;
   // Of DROP COLUMN: the indexes that must be dropped first.
   std::vector<std::string> dropped_index_names;
+  // Of DROP COLUMN, if constraints must be dropped first: the table's stored text without them. `text` is
+  // then empty, and the statement needs another translation afterwards.
+  std::string reduced_table_sql;
+  // Of ADD COLUMN: the table constraints to append afterwards, each behind a comma.
+  std::string added_constraints;
   std::vector<SourceMapping> source_map;
 };
 

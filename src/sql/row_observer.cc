@@ -95,6 +95,8 @@ void RowObserver::check_new_table(const std::string& name) {
 void RowObserver::on_change(void* observer, sqlite3* handle, int operation, const char* /*database*/,
                             const char* table, sqlite3_int64 old_rowid, sqlite3_int64 new_rowid) {
   auto& self = *static_cast<RowObserver*>(observer);
+  // The rows of sqlite_schema hold page numbers, which differ between nodes.
+  if (self.connection_.is_editing_schema()) return;
   self.connection_.guard_callback([&] {
     const TableLayout& layout = self.get_layout(table);
     self.is_update_ = operation == SQLITE_UPDATE;
@@ -185,7 +187,8 @@ void RowObserver::observe_value(const TableLayout& layout, const StoredColumn& c
 void RowObserver::check_uncast_key(const StoredColumn& column, sqlite3_value* value) {
   sqlite3* handle = connection_.get_handle();
   Value new_value = copy_value(value);
-  if (is_update_ &&
+  // A column that ADD COLUMN fills has no old value.
+  if (is_update_ && !connection_.is_running_ddl() &&
       new_value == copy_value(get_changed_value(handle, sqlite3_preupdate_old, column.table_index)))
     return;
   column.uncast_key->check_value(std::move(new_value), is_update_ && sqlite3_preupdate_depth(handle) > 0);

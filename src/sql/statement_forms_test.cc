@@ -51,13 +51,9 @@ TEST_F(StatementFormsTest, FailedColumnDropKeepsItsIndexes) {
 
 TEST_F(StatementFormsTest, RefusalsNameAnAlternative) {
   for (const auto& [text, expected] : std::initializer_list<std::pair<const char*, const char*>>{
-           {"ALTER TABLE t ADD c TEXT UNIQUE", "CREATE UNIQUE INDEX"},
-           {"ALTER TABLE t ADD c TIMESTAMPTZ NOT NULL DEFAULT now()", "without a default"},
-           {"ALTER TABLE t ADD c INT DEFAULT 1 REFERENCES t", "without a default"},
-           {"ALTER TABLE t ADD c INT GENERATED ALWAYS AS (a) STORED", "Create a new table"},
-           {"ALTER TABLE t DROP code", "Create a new table"},
-           {"ALTER TABLE t DROP b", "Create a new table"},
-           {"CREATE INDEX by_a ON t (a DESC NULLS LAST)", "without NULLS"},
+           {"ALTER TABLE t ADD c TEXT UNIQUE ON CONFLICT IGNORE", "CREATE UNIQUE INDEX"},
+           {"ALTER TABLE t ADD c TEXT PRIMARY KEY", "Create a new table"},
+           {"ALTER TABLE t DROP id", "Create a new table"},
            {"ALTER TABLE t ADD c INT, ADD d INT", "one statement for each action"},
            {"ALTER TABLE t DROP a CASCADE", "drop dependent objects first"},
            {"ALTER TABLE IF EXISTS t DROP a", "Omit IF EXISTS"},

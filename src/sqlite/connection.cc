@@ -187,6 +187,21 @@ void Connection::run_as_alter_table(const std::function<void()>& action) {
   action();
 }
 
+void Connection::run_as_schema_edit(const std::function<void()>& action) {
+  is_editing_schema_ = true;
+  const absl::Cleanup end_edit = [&] { is_editing_schema_ = false; };
+  run_with_option(SQLITE_DBCONFIG_DEFENSIVE, false,
+                  [&] { run_with_option(SQLITE_DBCONFIG_WRITABLE_SCHEMA, true, action); });
+}
+
+void Connection::run_with_option(int option, bool is_enabled, const std::function<void()>& action) const {
+  int earlier_value = 0;
+  sqlite3_db_config(get_handle(), option, -1, &earlier_value);
+  sqlite3_db_config(get_handle(), option, static_cast<int>(is_enabled), nullptr);
+  const absl::Cleanup restore = [&] { sqlite3_db_config(get_handle(), option, earlier_value, nullptr); };
+  action();
+}
+
 void Connection::register_function(const char* name, int argument_count, int flags, Function function) {
   functions_.push_back({this, std::move(function)});
   constexpr int kSqliteVolatile = 0x10000000;  // From patches/sqlite/volatile-calls.patch.
@@ -213,6 +228,8 @@ int Connection::authorize(void* connection, int code, const char* first_argument
                       to_string_view(database)};
   if (self.is_altering_table_ && code == SQLITE_PRAGMA && action.first_argument == "quick_check")
     return SQLITE_IGNORE;
+  if (self.is_editing_schema_ && code == SQLITE_PRAGMA && action.first_argument == "schema_version")
+    return SQLITE_OK;
   int verdict = SQLITE_DENY;
   self.guard_callback([&] {
     const bool is_write = code == SQLITE_INSERT || code == SQLITE_UPDATE || code == SQLITE_DELETE;

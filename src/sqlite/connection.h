@@ -73,6 +73,11 @@ class Connection {
   // Inside run_as_ddl, skips the pragma with which SQLite checks the rows against a new column: it allocates
   // a bit for each possible page. The caller must check the rows.
   void run_as_alter_table(const std::function<void()>& action);
+  // Lets statements write sqlite_schema and use PRAGMA schema_version for as long as `action` runs.
+  void run_as_schema_edit(const std::function<void()>& action);
+  // Gives the boolean SQLITE_DBCONFIG `option` the value `is_enabled` for as long as `action` runs.
+  void run_with_option(int option, bool is_enabled, const std::function<void()>& action) const;
+  bool is_editing_schema() const { return is_editing_schema_; }
   bool is_running_ddl() const { return is_running_ddl_; }
   // If so, SQLite's cached schema may match no snapshot, and the connection must not be reused.
   bool has_run_ddl() const { return has_run_ddl_; }
@@ -122,6 +127,7 @@ class Connection {
   std::optional<Duration> interrupt_check_due_at_;  // Set by a transaction's first report.
   bool is_running_ddl_ = false;
   bool is_altering_table_ = false;
+  bool is_editing_schema_ = false;
   bool has_run_ddl_ = false;
 
   VfsConnection vfs_;

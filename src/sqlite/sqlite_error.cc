@@ -75,9 +75,6 @@ constexpr MessagePattern kMessagePatterns[] = {
     {"Cannot add a NOT NULL column", "", sqlstate::kNotNullViolation},
     {"Cannot add a UNIQUE column", "", sqlstate::kFeatureNotSupported,
      "Add the column without UNIQUE, then CREATE UNIQUE INDEX on it."},
-    {"Cannot add a ", " default", sqlstate::kFeatureNotSupported,
-     "The table has rows. Add the column without a default and UPDATE them, or copy them to a new table that "
-     "has the column."},
     {"Cannot add a ", "", sqlstate::kFeatureNotSupported, kRebuildHint},
     // The digests in earlier releases' logs cover the SQLSTATE of the following errors.
     {"cannot add a STORED column", "", sqlstate::kSyntaxErrorOrAccessRuleViolation, kRebuildHint},

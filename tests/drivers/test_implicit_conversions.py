@@ -8,7 +8,9 @@ import pytest
     "amount BETWEEN sqrt(16::float8) AND sqrt(36::float8)", "amount = (SELECT 5::float8)",
     "(SELECT 5.5::float8) > amount", "amount IN (SELECT 5::float8)", "amount IN (sqrt(25::float8), 7)",
     "amount = ANY('{5,5.5}'::float8[])", "amount = ANY(ARRAY[sqrt(25::float8)])",
-    "amount = CASE WHEN now() > '2000-01-01' THEN 5::float8 END"])
+    "amount = CASE WHEN now() > '2000-01-01' THEN 5::float8 END",
+    "(amount, name) = (sqrt(25::float8), 'small')", "(sqrt(25::float8), 'z') > (amount, name)",
+    "(amount, name) BETWEEN (sqrt(25::float8), 'a') AND (sqrt(36::float8), 'a')"])
 def test_index_serves_comparison_with_double(connection, unique_name, condition):
     connection.execute(f"""
         CREATE TABLE {unique_name} (name TEXT, amount BIGINT);

@@ -25,41 +25,22 @@ def test_row_that_was_altered_under_a_valid_checksum_is_not_served(start_cluster
         assert node.query("SELECT value FROM t") == [("original",)]
 
 
-@pytest.mark.parametrize("statement", [
-    "ALTER TABLE filled ADD created_at TIMESTAMPTZ NOT NULL DEFAULT now()",
-    "ALTER TABLE filled ADD email TEXT UNIQUE",
-    "ALTER TABLE filled ADD parent_id INT DEFAULT 1 REFERENCES filled",
-    "ALTER TABLE filled DROP code",
-    "CREATE INDEX by_code ON filled (code DESC NULLS LAST)",
-])
-def test_schema_change_needs_no_rebuild(cluster, statement):
-    with psycopg.connect(cluster.nodes[0].connection_string) as connection:
-        connection.execute("CREATE TABLE filled (id INT PRIMARY KEY, code TEXT UNIQUE)")
-        connection.execute("INSERT INTO filled VALUES (1, 'a')")
-        connection.execute(statement)
-        connection.rollback()
-
-
-def test_deferred_restrict_lets_a_statement_delete_a_subtree(connection, unique_name):
-    connection.execute(f"""
-        CREATE TABLE {unique_name} (
-            id INT PRIMARY KEY, parent INT REFERENCES {unique_name} ON DELETE RESTRICT
-            DEFERRABLE INITIALLY DEFERRED);
-        INSERT INTO {unique_name} VALUES (1, NULL), (2, 1); DELETE FROM {unique_name}""")
-
-
-def test_rename_reaches_a_column_behind_the_star_of_a_trigger(start_cluster):
-    start_cluster("--layout", "1").wait_for_master().query("""
-        CREATE TABLE a (i INT);
-        CREATE TRIGGER g AFTER INSERT ON a BEGIN SELECT i FROM (SELECT * FROM a) q; END;
-        ALTER TABLE a RENAME i TO j""")
-
-
 @pytest.mark.parametrize("query", [
-    "SELECT sum(value::int) FILTER (WHERE kind = 'number' AND random() < 2) OVER () FROM {} LIMIT 1",
-    "SELECT max((kind = 'number' AND n > 0)::int) FROM (SELECT kind, value::int AS n FROM {}) q",
+    "SELECT (kind = 'number' AND n > 0)::int * rank() OVER () FROM (SELECT kind, value::int AS n FROM {}) q "
+    "ORDER BY 1 DESC LIMIT 1",
+    "SELECT max((kind = 'number' AND n > 0)::int) FROM (SELECT 'word' AS kind) k "
+    "FULL JOIN (SELECT kind, value::int AS n FROM {}) q USING (kind)",
 ])
 def test_guard_protects_a_cast(connection, unique_name, query):
     connection.execute(f"""CREATE TABLE {unique_name} (kind TEXT, value TEXT);
                            INSERT INTO {unique_name} VALUES ('number', '1'), ('word', 'a')""")
     assert connection.execute(query.format(unique_name)).fetchall() == [(1,)]
+
+
+@pytest.mark.parametrize("condition", [
+    "(a, b) IN (SELECT 5::float8, 1)", "(a, b) > (SELECT 5::float8, 1)",
+    "a IS NOT DISTINCT FROM sqrt(25::float8)"])
+def test_index_serves_comparison_with_double(connection, unique_name, condition):
+    connection.execute(f"CREATE TABLE {unique_name} (a BIGINT, b BIGINT, name TEXT, PRIMARY KEY (a, b))")
+    plan = connection.execute(f"EXPLAIN QUERY PLAN SELECT * FROM {unique_name} WHERE {condition}").fetchall()
+    assert plan[0][3].startswith("SEARCH")

@@ -73,7 +73,12 @@ void Resolver::translate_create_index() {
     rewriter_.erase_range(cursor_.get_range_from(cursor_.get_index() - 2));
   std::vector<Expression> expressions;
   cursor_.expect_token("(");
-  parser_.parse_ordering_terms(expressions);
+  for (OrderingTerm& term : parser_.parse_ordering()) {
+    // SQLite's indexes have one order of NULLs, and no result depends on it.
+    if (term.has_null_order && has_current_rules())
+      rewriter_.erase_range({term.range.end - 2, term.range.end});
+    expressions.push_back(std::move(term.expression));
+  }
   cursor_.expect_token(")");
   for (Expression& expression : expressions) {
     resolve_immutable(expression, [&] { resolve_expression(expression, scope); });

@@ -36,6 +36,12 @@ bool is_strict_number(const Expression* operand) {
   return operand->is_flexible || (is_number_type(operand->get_type()) && operand->type.is_strict());
 }
 
+// The predicate of ON CONFLICT must equal that of its partial index.
+bool is_search_condition(const Scope& scope) {
+  return (scope.progress.clause == Clause::kWhere || scope.progress.clause == Clause::kJoinCondition) &&
+         std::ranges::count(scope.sources, "excluded", &Source::name) == 0;
+}
+
 }  // namespace
 
 std::string Resolver::format_integer_range(const Expression& left, const Expression& right) {
@@ -46,6 +52,30 @@ std::string Resolver::format_integer_range(const Expression& left, const Express
   return fmt::format(" AND {0} >= min({1}) AND {0} <= max({1})", rewriter_.render_range(column.range),
                      fmt::format("({0}) * 0.999999999999999, ({0}) * 1.000000000000001",
                                  rewriter_.render_range(value.range)));
+}
+
+void Resolver::add_field_range(const Expression& comparison, std::span<Expression* const> fields,
+                               size_t field_index, const Scope& scope) {
+  if (!is_search_condition(scope) || comparison.query != nullptr || !has_current_rules()) return;
+  for (size_t index = 0; index < fields.size(); ++index) {
+    if (skip_parentheses(comparison.operands[index]).kind != ExpressionKind::kRow ||
+        !is_repeatable(*fields[index], cursor_))
+      return;
+  }
+  const Token& symbol = cursor_.get_token(comparison.token_index);
+  std::string range =
+      symbol.is("=") && fields.size() == 2 ? format_integer_range(*fields[0], *fields[1]) : "";
+  const auto add_bound = [&](const Expression* lesser, const Expression* greater) {
+    const bool is_upper = is_integer_column(*lesser);
+    const Expression* column = is_upper ? lesser : greater;
+    const Expression* bound = is_upper ? greater : lesser;
+    if (field_index != 0 || !is_integer_column(*column) || !is_computed_float(bound)) return;
+    range += fmt::format(" AND {} {} quorate_float_bound({}, {:d})", rewriter_.render_range(column->range),
+                         is_upper ? "<=" : ">=", rewriter_.render_range(bound->range), is_upper);
+  };
+  if (symbol.is_any({">", ">=", "BETWEEN"})) add_bound(fields[1], fields[0]);
+  if (symbol.is_any({"<", "<=", "BETWEEN"})) add_bound(fields[0], fields.back());
+  if (!range.empty()) rewriter_.wrap_range(comparison.range, "(", range + ")");
 }
 
 bool Resolver::unify_with_integer_column(const Expression& comparison, std::span<Expression* const> operands,
@@ -59,11 +89,8 @@ bool Resolver::unify_with_integer_column(const Expression& comparison, std::span
   const bool is_column_first = is_membership || symbol.is("BETWEEN") || is_integer_column(*operands.front());
   Expression& column = *(is_column_first ? operands.front() : operands.back());
   const std::span<Expression* const> values = operands.subspan(is_column_first ? 1 : 0, operands.size() - 1);
-  // The predicate of ON CONFLICT must equal that of its partial index.
   if (!is_integer_column(column) || std::ranges::none_of(values, is_computed_float) ||
-      !std::ranges::all_of(values, is_strict_number) ||
-      (scope.progress.clause != Clause::kWhere && scope.progress.clause != Clause::kJoinCondition) ||
-      std::ranges::count(scope.sources, "excluded", &Source::name) != 0) {
+      !std::ranges::all_of(values, is_strict_number) || !is_search_condition(scope)) {
     return unify_operands();
   }
   if (symbol.is_any({"<", "<=", ">", ">=", "BETWEEN"})) {

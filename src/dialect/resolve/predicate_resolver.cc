@@ -130,6 +130,7 @@ void Resolver::compare_rows(Expression& comparison, const Scope& scope) {
         cursor_.throw_unsupported(comparison.token_index, "comparing a field of a row in several types",
                                   "Cast that field of the first row.");
       }
+      add_field_range(comparison, fields, index, scope);
       coercer_.unify_operands(fields, comparison.token_index);
     } else if (split_comparison(comparison, fields, first_node_count, scope)) {
       return;

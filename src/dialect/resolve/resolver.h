@@ -28,6 +28,8 @@ struct ResolverContext {
   bool has_outdated_insert = false;
   bool is_skipped = false;
   std::vector<std::string> dropped_index_names;
+  std::string added_constraints;
+  std::string reduced_table_sql;
   // The first token of a recursive query and the index of a number column whose type its recursion changes.
   // Resolution adds one when it fails for that reason, and gives those that it is given SQLite's rules.
   std::set<std::pair<uint32_t, size_t>> untyped_recursive_columns;
@@ -153,6 +155,10 @@ class Resolver {
   // integer_range.cc
   // Returns conditions, each preceded by AND, that the equality of an integer column and a double implies.
   std::string format_integer_range(const Expression& left, const Expression& right);
+  // Adds the range that a comparison of rows implies, if its `fields` at `field_index` are an integer column
+  // and doubles.
+  void add_field_range(const Expression& comparison, std::span<Expression* const> fields, size_t field_index,
+                       const Scope& scope);
   // Like Coercer::unify_operands, but an integer column keeps its indexes against doubles. Returns true if
   // the operands after the first have become JSON arrays, whose elements the column must be compared with.
   bool unify_with_integer_column(const Expression& comparison, std::span<Expression* const> operands,

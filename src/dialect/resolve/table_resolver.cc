@@ -76,6 +76,29 @@ void refuse_generated_inputs(const Expression& expression, const Source& table, 
   }
 }
 
+// SQLite's ADD COLUMN builds no index. Erases each UNIQUE of the one column in `table`, and returns them as
+// Translation::added_constraints. Leaves one that has an option for SQLite to refuse.
+std::string extract_unique_constraints(const TokenCursor& cursor, Rewriter& rewriter,
+                                       const TableDefinition& table) {
+  const auto format_name = [&](uint32_t index) {
+    const Token& name = cursor.get_token(index);
+    return quote_identifier(name.kind == TokenKind::kWord ? to_lower(name.text) : unquote_token(name));
+  };
+  std::string text;
+  for (const Constraint& constraint : table.constraints) {
+    const uint32_t begin = constraint.range.begin;
+    const bool is_named = cursor.get_token(begin).is("CONSTRAINT");
+    const uint32_t end = begin + (is_named ? 3 : 1);
+    if (constraint.kind != ConstraintKind::kUnique ||
+        cursor.get_token(end).is_any({"ON", "INITIALLY", "ASC", "DESC"}))
+      continue;
+    rewriter.erase_range({begin, end});
+    text += fmt::format(",{} UNIQUE ({})", is_named ? " CONSTRAINT " + format_name(begin + 1) : "",
+                        format_name(table.columns.front().type_range.begin - 1));
+  }
+  return text;
+}
+
 // A double holds neither more digits nor each value's own scale.
 bool needs_exact_form(const DeclaredType& type) {
   return type.type == Type::kNumeric && (type.length > limits::kMaxNumericDigits || type.length < 0);
@@ -188,8 +211,10 @@ void Resolver::translate_alter_table() {
     context_.is_skipped = true;
   } else if (!is_drop) {
     translate_columns(table, get_source(name));
+    if (has_current_rules())
+      context_.added_constraints = extract_unique_constraints(cursor_, rewriter_, table);
   } else if (has_column) {
-    check_column_drop(context_.schema, name.name, column_name);
+    context_.reduced_table_sql = remove_column_constraints(context_.schema, name.name, column_name);
     context_.dropped_index_names = list_column_indexes(context_.schema, name.name, column_name);
   }
 }

@@ -20,6 +20,7 @@ class Parser {
   TableReference parse_table_name();
   // Appends the expressions of a list such as "a COLLATE x DESC, b".
   void parse_ordering_terms(std::vector<Expression>& terms);
+  std::vector<OrderingTerm> parse_ordering();
 
   size_t get_window_count() const { return window_count_; }
 
@@ -96,7 +97,6 @@ class Parser {
   void parse_result_items(QueryBlock& block);
   std::optional<std::string> parse_alias();
   void parse_where(QueryBlock& block);
-  std::vector<OrderingTerm> parse_ordering();
   void parse_order_and_limit(QueryBlock& block);
   void parse_offset_and_fetch(QueryBlock& block);
   void parse_locking_clause();

@@ -204,6 +204,8 @@ struct Constraint {
   std::optional<Expression> condition;
   TokenRange references_range;
   std::string referenced_table;
+  TokenRange range;  // With its name, and the clauses that directly follow it.
+  bool is_table_constraint = false;
 };
 
 struct TableDefinition {

@@ -107,12 +107,15 @@ bool Parser::parse_constraint(TableDefinition& table, const ColumnDefinition* co
     cursor_.throw_error(cursor_.get_index() - 1, sqlstate::kSyntaxError,
                         "constraint declared INITIALLY DEFERRED must be DEFERRABLE");
   }
-  if (cursor_.accept_sequence({"ON", "CONFLICT"}) || cursor_.accept_token("INITIALLY")) {
-    cursor_.read_token();
+  const uint32_t begin = cursor_.get_index();
+  const bool has_option = cursor_.accept_sequence({"ON", "CONFLICT"}) || cursor_.accept_token("INITIALLY");
+  if (has_option) cursor_.read_token();
+  if (has_option || cursor_.accept_token("DEFERRABLE") || cursor_.accept_sequence({"NOT", "DEFERRABLE"})) {
+    if (!table.constraints.empty() && table.constraints.back().range.end == begin)
+      table.constraints.back().range.end = cursor_.get_index();
     return true;
   }
-  if (cursor_.accept_token("DEFERRABLE") || cursor_.accept_sequence({"NOT", "DEFERRABLE"})) return true;
-  Constraint constraint;
+  Constraint constraint{.is_table_constraint = column == nullptr};
   const bool is_named = cursor_.accept_token("CONSTRAINT");
   if (is_named) constraint.name = cursor_.read_name();
   if (column != nullptr) constraint.columns = {column->name};
@@ -129,6 +132,7 @@ bool Parser::parse_constraint(TableDefinition& table, const ColumnDefinition* co
   } else {
     return is_named;
   }
+  constraint.range = cursor_.get_range_from(begin);
   table.constraints.push_back(std::move(constraint));
   return true;
 }

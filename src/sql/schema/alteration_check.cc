@@ -29,6 +29,22 @@ std::optional<std::vector<ColumnAccess>> find_column_accesses(TransactionContext
   }
 }
 
+// A key within `table` that also leads from `column` is dropped with it.
+void check_column_unreferenced(SchemaCache& schema, const std::string& table, const std::string& column,
+                               std::string_view change) {
+  const auto is_column = [&](const std::string& name) { return equals_ignoring_case(name, column); };
+  std::vector<std::string> children = schema.list_referring_tables(table);
+  children.push_back(table);
+  for (const std::string& child : children) {
+    for (const ForeignKey& key : schema.get_traits(child).foreign_keys) {
+      if (equals_ignoring_case(key.parent, table) && std::ranges::any_of(key.parent_columns, is_column) &&
+          (child != table || std::ranges::none_of(key.columns, is_column))) {
+        throw_dependent_error(change, "table", child);
+      }
+    }
+  }
+}
+
 }  // namespace
 
 AlterationCheck::AlterationCheck(TransactionContext& context, SchemaObject table, std::string_view text)
@@ -97,6 +113,7 @@ void AlterationCheck::check_dropped_column(const std::string& column) const {
     const SchemaObject& dependent = owner != nullptr && mentions_name(*owner, table_.name) ? *owner : object;
     throw_dependent_error(change, dependent.type, dependent.name);
   }
+  check_column_unreferenced(context_.schema, table_.name, column, change);
   check_sequence_unused(context_, table_.name, *definition, change, /*is_table_dropped=*/false);
 }
 

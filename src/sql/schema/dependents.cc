@@ -1,6 +1,5 @@
 #include "sql/schema/dependents.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <fmt/ranges.h>
 
 #include "dialect/syntax/table_names.h"
@@ -58,14 +57,11 @@ std::vector<ColumnAccess> list_column_accesses(TransactionContext& context, cons
   const std::string statement =
       format_firing_statement(object, *context.schema.find_table(object.table_name));
   // SQLite would report the columns that its foreign key checks read as the trigger's.
-  sqlite3* handle = context.connection.get_handle();
-  int enforces_foreign_keys = 0;
-  sqlite3_db_config(handle, SQLITE_DBCONFIG_ENABLE_FKEY, -1, &enforces_foreign_keys);
-  sqlite3_db_config(handle, SQLITE_DBCONFIG_ENABLE_FKEY, 0, nullptr);
-  const absl::Cleanup restore = [&] {
-    sqlite3_db_config(handle, SQLITE_DBCONFIG_ENABLE_FKEY, enforces_foreign_keys, nullptr);
-  };
-  return context.connection.list_nested_accesses("EXPLAIN " + statement);
+  std::vector<ColumnAccess> accesses;
+  context.connection.run_with_option(SQLITE_DBCONFIG_ENABLE_FKEY, false, [&] {
+    accesses = context.connection.list_nested_accesses("EXPLAIN " + statement);
+  });
+  return accesses;
 }
 
 bool has_outdated_insert(Schema& schema, const SchemaObject& trigger) {

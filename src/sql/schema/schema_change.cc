@@ -1,10 +1,12 @@
 #include "sql/schema/schema_change.h"
 
 #include "base/sqlstate.h"
+#include "dialect/signatures/volatility.h"
 #include "dialect/syntax/token_cursor.h"
 #include "dialect/types/conversion.h"
 #include "sql/procedure.h"
 #include "sql/schema/alteration_check.h"
+#include "sql/schema/constraint_change.h"
 #include "sql/schema/definition_checks.h"
 #include "sql/schema/dropped_columns.h"
 #include "sql/writes/reference_check.h"
@@ -45,6 +47,44 @@ void drop_object(TransactionContext& context, CompiledStatement& statement, cons
   if (object.type == "index") check_index_unreferenced(context, object);
 }
 
+// The SET clause that gives existing rows their value of the last column, which has just been added. Empty if
+// SQLite supplies that value when it reads a row, as for a constant default.
+std::string format_column_assignment(TransactionContext& context, const Table& table) {
+  Connection& connection = context.connection;
+  const TableColumn& column = table.columns.back();
+  if (column.is_generated) {
+    if (run_pragma(connection, "table_xinfo", table.name).back()[kColumnHidden] == Value(kVirtualColumn))
+      return "";
+    return fmt::format(
+        "{0} = {0}",
+        quote_identifier(std::ranges::find(table.columns, false, &TableColumn::is_generated)->name));
+  }
+  if (column.default_expression.empty()) return "";
+  const std::string name = quote_identifier(column.name);
+  // The expression may end in a line comment.
+  const std::string value = fmt::format("({}\n)", column.default_expression);
+  const std::vector<Row> rows =
+      connection.run_query(fmt::format("SELECT {} FROM {} LIMIT 1", name, quote_identifier(table.name)));
+  if (rows.empty() || rows[0][0] != Value()) return "";
+  const bool is_null = find_volatility(value, context.schema) == Volatility::kNone &&
+                       connection.run_query("SELECT " + value)[0][0] == Value();
+  return is_null ? "" : fmt::format("{} = {}", name, value);
+}
+
+// Fires no trigger, and leaves foreign keys to the caller.
+void fill_added_column(TransactionContext& context, const std::string& table) {
+  const std::string assignment = format_column_assignment(context, *context.schema.find_table(table));
+  if (assignment.empty()) return;
+  const std::string text =
+      fmt::format("UPDATE OR ABORT {} NOT INDEXED SET {}", quote_identifier(table), assignment);
+  context.rows.clear_layouts();
+  context.connection.run_with_option(SQLITE_DBCONFIG_ENABLE_TRIGGER, false, [&] {
+    context.connection.run_with_option(SQLITE_DBCONFIG_ENABLE_FKEY, false, [&] {
+      CompiledStatement(context, text, "ALTER TABLE", {.text = text}).run({}, nullptr);
+    });
+  });
+}
+
 void alter_table(TransactionContext& context, CompiledStatement& statement, const SchemaObject& table,
                  std::string_view text) {
   std::optional<AlterationCheck> check;
@@ -58,10 +98,13 @@ void alter_table(TransactionContext& context, CompiledStatement& statement, cons
   if (std::ranges::count(context.schema.list_objects(), table.name, &SchemaObject::table_name) == 0) return;
   if (context.schema.find_table(table.name)->columns.size() <= column_count) return;
   check_new_object(context, table);
+  if (!context.is_from_earlier_release) fill_added_column(context, table.name);
   check_added_column(context, table);
+  if (const std::string& constraints = statement.get_translation().added_constraints; !constraints.empty())
+    append_constraints(context, table.name, constraints);
   check_foreign_keys(context, table.name, earlier_keys);
   if (const TableColumn& column = context.schema.find_table(table.name)->columns.back();
-      column.is_generated && !context.is_from_earlier_release) {
+      (column.is_generated || !column.default_expression.empty()) && !context.is_from_earlier_release) {
     check_column_references(context, table.name, column.name);
   }
 }
@@ -83,6 +126,14 @@ bool run_ddl(TransactionContext& context, StatementPlan& plan, std::span<const V
   const std::vector<SchemaObject> old_objects = context.schema.list_objects();
   CompiledStatement& statement = plan.compile(context);
   if (statement.get_translation().is_skipped) return false;
+  if (const std::string& sql = statement.get_translation().reduced_table_sql; !sql.empty()) {
+    const SchemaObject table = *find_subject(plan, old_objects);
+    // A trigger that needs one of the constraints compiles only while that exists.
+    const AlterationCheck check(context, table, plan.get_text());
+    replace_constraints(context, table.name, sql);
+    StatementPlan column_drop(plan.get_text(), plan.get_declared_types());
+    return run_ddl(context, column_drop, parameters);
+  }
   for (const std::string& index_name : statement.get_translation().dropped_index_names) {
     StatementPlan index_drop("DROP INDEX " + quote_identifier(index_name), {});
     run_ddl(context, index_drop, {});

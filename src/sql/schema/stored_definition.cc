@@ -8,11 +8,12 @@ namespace quorate::sql {
 
 void edit_schema(TransactionContext& context, absl::FunctionRef<void()> edit) {
   Connection& connection = context.connection;
-  const int64_t version = std::get<int64_t>(connection.run_query("PRAGMA schema_version")[0][0]);
-  connection.run_query("PRAGMA writable_schema = ON");
-  edit();
-  connection.run_query(fmt::format("PRAGMA schema_version = {}", version + 1));
-  connection.run_query("PRAGMA writable_schema = RESET");
+  connection.run_as_schema_edit([&] {
+    const int64_t version = std::get<int64_t>(connection.run_query("PRAGMA schema_version")[0][0]);
+    edit();
+    // This makes SQLite load the schema again at the next statement, and after a rollback.
+    connection.run_query(fmt::format("PRAGMA schema_version = {}", version + 1));
+  });
   context.schema.clear();
   try {
     connection.run_query("SELECT 1 FROM sqlite_schema LIMIT 1");
