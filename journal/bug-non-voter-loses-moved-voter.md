@@ -11,3 +11,11 @@
 **Cost.** None.
 
 **Test.** `test_running_non_voter_follows_a_sole_voter_to_another_address`.
+
+## Voters that were all replaced
+
+**Found by** the simulator, in seed 3215. A non-voter was cut off while every voter that it knew was replaced. It never followed the new ones.
+
+**Fix.** The rule covers any node that is no voter, and none of whose voters follows a master. It recovers again once a later voter, which has it as a member, makes contact.
+
+**Test.** `IdentityTest.NonVoterFollowsAfterAllItsVotersWereReplaced`.

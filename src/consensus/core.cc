@@ -116,7 +116,7 @@ void Core::Components::dispatch_any_term(NodeId from, Message& message) {
       Overloaded{
           [&](Ping& ping) {
             peers.on_ping(from, ping);
-            if (!ping.is_reply) recovery.on_ping(from);
+            if (!ping.is_reply) recovery.on_ping(from, ping.status);
           },
           [&](StaleIncarnation& notice) { context.merge_incarnation({context.self, notice.latest}); },
           [&](RecoveryRequest&) { recovery.on_request(from, message.incarnation); },

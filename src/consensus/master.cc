@@ -10,6 +10,7 @@ namespace quorate::consensus {
 Master::Master(Context& context, const PeerMonitor& peers, const std::optional<Refusal>& dropped,
                bool was_handed_over)
     : context_(context),
+      peers_(peers),
       start_time_(context.now),
       term_start_index_(open_term(dropped)),
       replicator_(context, peers),
@@ -272,7 +273,10 @@ void Master::advance_handover() {
     return !handover_->dropped || (follower != nullptr && follower->acknowledgement.refusal);
   });
   if (successor && is_ready_to_succeed(*successor)) return resign(*successor);
-  if (!replicator_.get_followers().empty() && context_.now - handover_->start_time < kHandoverTimeout) return;
+  const Duration round_trip = peers_.get_round_trip(successor.value_or(NodeId())).value_or(Duration());
+  if (!replicator_.get_followers().empty() &&
+      context_.now - handover_->start_time < kHandoverTimeout + round_trip)
+    return;
   if (handover_->is_required) return resign(handover_->dropped ? context_.self : NodeId());
   handover_.reset();
   start_sequencer();

@@ -62,6 +62,7 @@ class Master {
   void resign(NodeId successor);
 
   Context& context_;
+  const PeerMonitor& peers_;
   const TimePoint start_time_;
   const Index term_start_index_;
   Replicator replicator_;

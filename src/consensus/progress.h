@@ -43,7 +43,8 @@ struct Progress {
   std::optional<RelayedRange> relayed;  // Until it has received them.
   TimePoint relay_bypass_end;           // Until then it is sent its own copy.
 
-  // It had voted for the whole log as of `caught_up_time`. The marker is the next such sample.
+  // It had voted for the whole log two round trips before `caught_up_time`. The marker is the next such
+  // sample.
   TimePoint caught_up_time;
   Index marker_index;
   TimePoint marker_time;

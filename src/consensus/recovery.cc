@@ -60,8 +60,9 @@ void Recovery::on_read_index(Index index) {
 
 // The sender takes this node for a member, so it may know a later membership than the log and the cluster
 // file.
-void Recovery::on_ping(NodeId from) {
-  if ((context_.is_recovered && !has_lost_sole_voter()) || context_.conflicting_commit) return;
+void Recovery::on_ping(NodeId from, const PeerStatus& status) {
+  if ((context_.is_recovered && !(status.is_following && has_lost_voters())) || context_.conflicting_commit)
+    return;
   if (std::ranges::count(peers_.get_peer_ids(), from) == 0) context_.send_message(from, RecoveryRequest{});
 }
 
@@ -87,7 +88,7 @@ void Recovery::on_request(NodeId from, Incarnation incarnation) {
 
 void Recovery::on_reply(NodeId from, Incarnation incarnation, RecoveryReply reply) {
   // Recovery takes its peers from the most recent log, and so dials the new address.
-  if (context_.is_recovered && reply.requester == context_.incarnation && has_sole_voter_moved(from, reply))
+  if (context_.is_recovered && reply.requester == context_.incarnation && is_from_later_voter(from, reply))
     return restart();
   if (context_.is_recovered || reply.requester != context_.incarnation) return;
   context_.merge_incarnations(reply.incarnations);
@@ -99,23 +100,22 @@ void Recovery::on_reply(NodeId from, Incarnation incarnation, RecoveryReply repl
   responses_[from] = {incarnation, context_.now, std::move(reply)};
 }
 
-// Whether this node is a non-voter, and its cluster's only voter is silent.
-bool Recovery::has_lost_sole_voter() const {
+// Whether this node is no voter, and none of the voters that it knows leads it to a master.
+bool Recovery::has_lost_voters() const {
   const Quorum& quorum = context_.get_quorum();
-  return quorum.get_voters().size() == 1 && !quorum.has_voter(context_.self) &&
-         quorum.find_member(context_.self) != nullptr &&
-         !context_.has_heard_master_within(kMasterSilenceTimeout);
+  return !quorum.has_voter(context_.self) && !context_.has_heard_master_within(kMasterSilenceTimeout) &&
+         std::ranges::none_of(quorum.get_voters(), [&](NodeId id) {
+           const PeerStatus* status = peers_.find_status(id);
+           return status != nullptr && status->is_following;
+         });
 }
 
-// Whether `reply` is from that voter, at another peer_address. See readdress_sole_voter.
-bool Recovery::has_sole_voter_moved(NodeId from, const RecoveryReply& reply) const {
-  if (!has_lost_sole_voter() || !reply.is_recovered || reply.memberships.empty()) return false;
-  const Quorum& quorum = context_.get_quorum();
-  const Member& voter = *quorum.find_member(*quorum.get_voters().begin());
+// Whether `reply` is from a voter that replaces them: one that was added since, or a sole voter at another
+// peer_address. See readdress_sole_voter.
+bool Recovery::is_from_later_voter(NodeId from, const RecoveryReply& reply) const {
   const Membership& membership = reply.memberships.back();
-  return voter.id != from && membership.has_voter(from) &&
-         membership.find_member(from)->config.name == voter.config.name &&
-         membership.find_member(context_.self) != nullptr &&
+  return has_lost_voters() && reply.is_recovered && !context_.get_quorum().has_voter(from) &&
+         membership.has_voter(from) && membership.find_member(context_.self) != nullptr &&
          is_more_recent(reply.log_end, context_.log.get_end());
 }
 

@@ -18,7 +18,7 @@ class Recovery {
   // Sets the context's incarnation, and continues from `state.restart_state` if that is valid.
   Recovery(Context& context, const PeerMonitor& peers, const InitialState& state);
 
-  void on_ping(NodeId from);
+  void on_ping(NodeId from, const PeerStatus& status);
   void on_request(NodeId from, Incarnation incarnation);
   void on_reply(NodeId from, Incarnation incarnation, RecoveryReply reply);
   // Begins again under a new incarnation.
@@ -56,8 +56,8 @@ class Recovery {
   std::optional<NodeId> find_most_recent_peer() const;
   LogPosition get_most_recent_end() const;
   bool has_lost_commits(NodeId id) const;
-  bool has_lost_sole_voter() const;
-  bool has_sole_voter_moved(NodeId from, const RecoveryReply& reply) const;
+  bool has_lost_voters() const;
+  bool is_from_later_voter(NodeId from, const RecoveryReply& reply) const;
   bool has_heard_of_cluster() const;
   bool is_cluster_new() const;
   bool has_recovered_voter() const;

@@ -94,7 +94,9 @@ void Replicator::on_acknowledgement(NodeId from, Acknowledgement acknowledgement
       acknowledgement.refusal ? acknowledgement.flushed_index : acknowledgement.voted_index;
   follower->unvoted.release_through(released_index);
   if (released_index >= follower->marker_index) {
+    // Without any lag, this marker's vote takes one round trip, and the next marker's another.
     follower->caught_up_time = released_index == end_index ? now : follower->marker_time;
+    follower->caught_up_time += 2 * get_round_trip(*follower);
     follower->marker_index = end_index;
     follower->marker_time = now;
   }

@@ -42,6 +42,20 @@ TEST_F(ElectionTest, NewClusterHasWellPlacedMasterWithinTwoSeconds) {
   }
 }
 
+TEST_F(ElectionTest, MasterLeavesADistantSiteUnderLoad) {
+  for (const Duration delay : {200ms, 300ms, 550ms}) {
+    form_with_master_a1();
+    // A sudden rise would cause an election.
+    for (Duration& site_delay = get_network().options.site_a_delay; site_delay < delay; site_delay += 50ms)
+      cluster_->run_for(200ms);
+    cluster_->set_write_load(20ms);
+    cluster_->run_for(2s);
+    ASSERT_EQ(get_master().get_config().site, "a");
+    cluster_->run_for(45s);
+    EXPECT_NE(get_master().get_config().site, "a") << delay / 1ms;
+  }
+}
+
 TEST_F(ElectionTest, SiteLossEndsInOneElectionWithin650Milliseconds) {
   Duration longest{};
   for (uint64_t seed = 0; seed < 40; ++seed) {

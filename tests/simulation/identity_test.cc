@@ -14,7 +14,7 @@ class IdentityTest : public ClusterTest {
   using DiskCopies = std::vector<std::pair<Node*, std::unique_ptr<SimulatedFileSystem>>>;
 
   // Adds `names`. Their cluster files list all machines.
-  void grow_cluster(std::string_view names) {
+  void grow_cluster(std::string_view names, bool are_members_connected = true) {
     for (size_t offset = 0; offset < names.size(); offset += 3)
       cluster_->add_machine(names.substr(offset, 2));
     for (Node* node : cluster_->get_nodes(names)) {
@@ -24,7 +24,16 @@ class IdentityTest : public ClusterTest {
         EXPECT_EQ(core.change_membership(consensus::AddNode{node->get_config()}), std::nullopt);
       });
       cluster_->run_for(1s);
-      expect_convergence();
+      if (are_members_connected) expect_convergence();
+    }
+  }
+
+  void remove_members(std::string_view names) {
+    for (const Node* node : cluster_->get_nodes(names)) {
+      get_master().run_input([&](consensus::Core& core) {
+        EXPECT_EQ(core.change_membership(consensus::RemoveNode{node->get_name()}), std::nullopt);
+      });
+      cluster_->run_for(2s);
     }
   }
 
@@ -192,12 +201,7 @@ TEST_F(IdentityTest, ContactWithOneFounderPreventsTheFormation) {
     form_cluster("a1 b1 c1");
     move_mastership("a1");
     grow_cluster("a2 b2");
-    for (const char* name : {"b1", "c1"}) {
-      get_master().run_input([&](consensus::Core& core) {
-        EXPECT_EQ(core.change_membership(consensus::RemoveNode{name}), std::nullopt);
-      });
-      expect_convergence();
-    }
+    remove_members("b1 c1");
     cluster_->kill_processes("a1 b1 c1");
     cluster_->isolate_nodes("a2 b2");
     cluster_->run_for(1s);
@@ -212,6 +216,15 @@ TEST_F(IdentityTest, ContactWithOneFounderPreventsTheFormation) {
     restart_processes("a1");
     expect_convergence();
   }
+}
+
+TEST_F(IdentityTest, NonVoterFollowsAfterAllItsVotersWereReplaced) {
+  form_cluster("a1 an1 b1");
+  cluster_->cut_links("an1", "a1 b1");
+  grow_cluster("a2 b2", /*are_members_connected=*/false);
+  remove_members("a1 b1");
+  cluster_->kill_processes("a1 b1");
+  expect_convergence();
 }
 
 // The sender is a listed node that has joined another cluster.

@@ -5,9 +5,10 @@
 namespace quorate::simulation {
 namespace {
 
-Duration get_round_trip(const std::string& from_site, const std::string& to_site) {
+Duration get_round_trip(const std::string& from_site, const std::string& to_site, Duration site_a_delay) {
   if (from_site == to_site) return 200us;
-  return std::max(from_site, to_site) == "b" ? 10ms : 40ms;
+  return (std::max(from_site, to_site) == "b" ? 10ms : 40ms) +
+         (std::min(from_site, to_site) == "a" ? site_a_delay : 0ms);
 }
 
 }  // namespace
@@ -40,7 +41,7 @@ void Network::send_message(NodeId from, NodeId to, const consensus::Message& mes
 void Network::transmit_packet(NodeId from, NodeId to, Link& link, Packet packet) {
   const std::string& from_site = endpoints_.at(from).site;
   Endpoint& destination = endpoints_.at(to);
-  const Duration round_trip = get_round_trip(from_site, destination.site);
+  const Duration round_trip = get_round_trip(from_site, destination.site, options.site_a_delay);
   TimePoint time = scheduler_.get_time();
   if (from_site != destination.site) {
     bytes_between_sites_ += packet.bytes.size();

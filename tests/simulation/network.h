@@ -18,6 +18,7 @@ struct NetworkOptions {
   // Each message is lost, duplicated or overtaken with this probability, as around a reconnection.
   double disorder_probability = 0;
   double site_bytes_per_second = 125e6;  // From one site to another.
+  Duration site_a_delay{};               // Added to the round trips between site a and the others.
 };
 
 // Carries encoded messages over two FIFO channels for each ordered pair of nodes. Round trips are 0.2 ms
