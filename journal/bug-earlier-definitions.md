@@ -9,9 +9,19 @@
 - Cost: An application that omits such a key fails until its table is created again. An explicit -1 is refused too. Each written value costs one more branch.
 - Test: The last three tests in `tests/upgrade/test_previous_definitions.py`.
 
+## Columns and captured names
+
+- Symptom: A floating-point column of 279b3df stored -0 as 0, and a `NUMERIC` 1.50 as 1.5. A `WITH` query replaced `public.t` in a stored view.
+- Fix, -0: `patches/sqlite/real-keeps-negative-zero.patch`. No row is rewritten.
+- Fix, `NUMERIC`: The upgrade converts the declaration, the default and the rows, before it translates the checks, views and triggers of 279b3df again. If one of those then has no translation, it starts over without conversions. A restore defers them until after an archive of 2843095.
+- Fix, names: A view or trigger fails with P0001 if it uses the name of a table twice after a `WITH` query of that name, or with an erased `public.` before.
+- Cost: Converting 3 million rows (600 MB, one index) took 90 s and 240 MB of memory, in one run on a busy host. A correct view that reads such a query twice must be created again too.
+- Test: `tests/upgrade/test_earlier_columns.py`. Nothing tests the start without conversions, since no view was found that needs it.
+
 ## Still open
 
-`tests/known_bugs/test_earlier_definitions.py` shows both.
+`tests/known_bugs/test_earlier_definitions.py` shows each.
 
-- Captured names. 2843095 erased `public.`, so `WITH t AS (…) SELECT … FROM public.t` has the stored text of the same view without it. No program can tell which was meant, and an error for both would break the correct one.
-- `NUMERIC` columns that hold doubles, as 279b3df documented, and floating-point columns that drop -0. An error for `1.50` would refuse ordinary SQL. The views and triggers of 2843095 were translated for the column's stored form, and have no source to translate for another. A conversion in the upgrade from 279b3df is possible, but was not attempted: it rewrites every row, and an archive of 2843095 after a backup of 279b3df would no longer replay.
+- Captured aliases. 2843095 replaced a renamed or merged column by `alias.column`, which is also the text of a correct reference to a subquery's table of that alias. No program can tell which was meant, and an error for both would refuse ordinary SQL. The same holds for the only reference to a `WITH` query.
+- `NUMERIC` columns with dependents. The checks, views and triggers of 2843095 were translated for the column's stored form, and have no source to translate for another. The conversion does not cover foreign keys, generated columns or computed indexes either, which would have to change together with it.
+- 279b3df stored `round(x)` and `round(x, 0)` as the same text, but they now have two translations, and an index matches only one.

@@ -1,5 +1,6 @@
 // Runs the SQL of argv[1] on an empty database. Exits with 0 if it returns rows, and each is 1.
 
+#include <math.h>
 #include <stdio.h>
 #include <string.h>
 
@@ -37,6 +38,10 @@ static void count_call(sqlite3_context* context, int argument_count, sqlite3_val
   sqlite3_result_int(context, ++call_count);
 }
 
+static void has_sign_bit(sqlite3_context* context, int argument_count, sqlite3_value** arguments) {
+  sqlite3_result_int(context, signbit(sqlite3_value_double(arguments[0])) != 0);
+}
+
 static int add_progress(void* call_count) {
   ++*(int*)call_count;
   return 0;
@@ -70,6 +75,7 @@ int main(int argc, char** argv) {
   sqlite3_create_function(database, "round_key", -1, SQLITE_UTF8, NULL, round_key, NULL, NULL);
   sqlite3_set_clientdata(database, "find_key_cast", find_key_cast, NULL);
   const int volatile_flag = 0x30000000;  // From volatile-calls.patch and volatile-offset.patch.
+  sqlite3_create_function(database, "has_sign_bit", 1, SQLITE_UTF8, NULL, has_sign_bit, NULL, NULL);
   sqlite3_create_function(database, "count_call", 0, SQLITE_UTF8 | volatile_flag, NULL, count_call, NULL, NULL);
   const int result = sqlite3_exec(database, argv[1], check_row, &row_count, NULL);
   if (result != SQLITE_OK && result != SQLITE_ABORT) fprintf(stderr, "%s\n", sqlite3_errmsg(database));

@@ -31,13 +31,19 @@ Index copy_running_node(const ClusterConfig& config, const CopyOptions& options,
                       "another history",
                       source->name));
     }
+    const bool accepts_damage = options.accepts_damaged_pages && is_last;
+    const node::SnapshotClient::Options client_options{.max_bytes_per_second = options.max_bytes_per_second,
+                                                       .accepts_damaged_pages = accepts_damage};
     try {
-      NodeCopy copy(cluster, *source, directory, min_index,
-                    {.max_bytes_per_second = options.max_bytes_per_second,
-                     .accepts_damaged_pages = options.accepts_damaged_pages && is_last});
+      NodeCopy copy(cluster, *source, directory, min_index, client_options);
       copy.roll_forward(copy.get_replica().get_first_consistent_index());
       return copy.get_replica().get_position().index;
     } catch (const node::DamagedSourceError& error) {
+      if (accepts_damage) {
+        report_step("warning: node {} has damaged records; copying only its pages", source->name);
+        const NodeCopy copy(cluster, *source, directory, min_index, client_options, /*needs_records=*/false);
+        return node::read_checkpoint_metadata(directory).position.index;
+      }
       if (is_last) throw;
       report_step("warning: cannot copy node {}: {}", source->name, error.what());
     }

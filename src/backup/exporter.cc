@@ -12,6 +12,7 @@
 #include "base/limits.h"
 #include "dialect/resolve/view_summary.h"
 #include "dialect/syntax/statement.h"
+#include "dialect/syntax/table_names.h"
 #include "dialect/types/conversion.h"
 #include "sqlite/authorizer.h"
 
@@ -39,7 +40,10 @@ class Exporter {
       return entry.name.starts_with(sql::kInternalPrefix) || entry.name.starts_with("sqlite_");
     });
     for (SchemaEntry& entry : schema) {
-      entry.sql = remove_error_checks(entry.sql);
+      entry.sql = remove_error_checks(entry.type == "index" ? remove_key_collations(entry.sql) : entry.sql);
+    }
+    find_replaced_views(schema);
+    for (const SchemaEntry& entry : schema) {
       if (entry.type == "table") {
         export_table(entry);
       } else if (const auto error = entry.type == "view" ? export_view(entry) : create_if_plain(entry)) {
@@ -138,12 +142,46 @@ class Exporter {
     }
   }
 
+  // Returns why only a node can evaluate `view`, if that is so.
+  std::optional<std::string> find_view_error(const SchemaEntry& view) const {
+    try {
+      source_.prepare_statement("SELECT * FROM " + quote_identifier(view.name));
+      return std::nullopt;
+    } catch (const SqliteError& error) {
+      return fmt::format("only a node can evaluate it: {}", error.what());
+    }
+  }
+
+  // The table that replaces a view lacks its collations and triggers, and does not follow later writes.
+  bool uses_replaced_view(const SchemaEntry& entry) const {
+    const auto is_replaced = [&](const std::string& name) {
+      return replaced_views_.contains(absl::AsciiStrToLower(name));
+    };
+    const auto starts_write = [&](const sql::Token& token, const sql::Token& next) {
+      return token.is_any({"INTO", "UPDATE", "ABORT", "FAIL", "IGNORE", "REPLACE", "ROLLBACK"}) &&
+             is_replaced(unquote_token(next));
+    };
+    return is_replaced(entry.table_name) ||
+           std::ranges::any_of(sql::list_source_names(entry.sql), is_replaced) ||
+           sql::has_token(entry.sql, starts_write);
+  }
+
+  // A view may be older than the views that it reads.
+  void find_replaced_views(std::span<const SchemaEntry> schema) {
+    for (bool has_changed = true; std::exchange(has_changed, false);) {
+      for (const SchemaEntry& entry : schema) {
+        if (entry.type == "view" &&
+            (uses_replaced_view(entry) || !is_plain_sql(entry.sql) || find_view_error(entry)))
+          has_changed |= replaced_views_.insert(absl::AsciiStrToLower(entry.name)).second;
+      }
+    }
+  }
+
   // This and export_view return why the object is left out, if it is.
   std::optional<std::string> create_if_plain(const SchemaEntry& entry) {
     // An index changes no value, so it may have SQLite's meaning.
     const bool is_plain = is_plain_sql(entry.sql);
-    if (!(is_plain || (entry.type == "index" && can_run_in_sqlite(entry.sql))) ||
-        replaced_views_.contains(absl::AsciiStrToLower(entry.table_name)))
+    if (!(is_plain || (entry.type == "index" && can_run_in_sqlite(entry.sql))) || uses_replaced_view(entry))
       return "it needs Quorate's functions";
     auto error = try_transaction([&] { output_.run_query(sql::remove_view_summary(entry.sql)); });
     if (!error && !is_plain)
@@ -153,14 +191,8 @@ class Exporter {
 
   std::optional<std::string> export_view(const SchemaEntry& view) {
     const std::string name = quote_identifier(view.name);
-    try {
-      source_.prepare_statement("SELECT * FROM " + name);
-    } catch (const SqliteError& error) {
-      replaced_views_.insert(absl::AsciiStrToLower(view.name));
-      return fmt::format("only a node can evaluate it: {}", error.what());
-    }
-    if (is_plain_sql(view.sql)) return create_if_plain(view);
-    replaced_views_.insert(absl::AsciiStrToLower(view.name));
+    if (!replaced_views_.contains(absl::AsciiStrToLower(view.name))) return create_if_plain(view);
+    if (auto error = find_view_error(view)) return error;
     std::optional<std::string> error = try_transaction([&] { export_untyped_rows(view); });
     if (!error)
       report_step("note: view {} becomes a table of its rows, because it needs Quorate's functions", name);

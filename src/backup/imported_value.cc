@@ -70,6 +70,7 @@ void convert_imported_value(Value& value, const sql::DeclaredType& type) {
 }
 
 void check_default_value(Value value, const sql::DeclaredType& type) {
+  if (type.is_exact) return sql::convert_value(value, type);
   const Type source = std::holds_alternative<double>(value) ? Type::kFloat8 : Type::kUnknown;
   sql::assign_value(value, source, type, sql::TimeZone());
 }

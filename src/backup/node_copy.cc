@@ -60,7 +60,7 @@ class TransferMonitor {
 }  // namespace
 
 NodeCopy::NodeCopy(ClusterClient& cluster, const Source& source, const std::filesystem::path& directory,
-                   Index min_index, node::SnapshotClient::Options options)
+                   Index min_index, node::SnapshotClient::Options options, bool needs_records)
     : source_(source), client_(cluster.make_snapshot_client(source.name, options)) {
   wait_for_commit(min_index);
   options.on_progress = TransferMonitor(source);
@@ -68,11 +68,16 @@ NodeCopy::NodeCopy(ClusterClient& cluster, const Source& source, const std::file
   retry_transfer(source_.name, [&] { return snapshot_client.open_session(/*discards_session=*/true); });
   retry_transfer(source_.name, [&] {
     describe_source();
-    node::SnapshotReceiver(snapshot_client, get_posix_file_system(), directory, min_index).receive_snapshot();
+    node::SnapshotReceiver receiver(snapshot_client, get_posix_file_system(), directory, min_index);
+    if (needs_records) {
+      receiver.receive_snapshot();
+    } else {
+      receiver.receive_page_store();
+    }
     describe_source();
   });
   snapshot_client.close_session();
-  replica_.emplace(directory, make_replay_reporter());
+  if (needs_records) replica_.emplace(directory, make_replay_reporter());
 }
 
 void NodeCopy::roll_forward(Index index) {

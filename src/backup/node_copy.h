@@ -11,9 +11,10 @@ namespace quorate::backup {
 // StorageError. Not thread-safe.
 class NodeCopy {
  public:
-  // Transfers the snapshot into `directory`. It is no older than `min_index`.
+  // Transfers the snapshot into `directory`. It is no older than `min_index`. Without `needs_records`, it
+  // holds only the pages of a checkpoint, and has no replica.
   NodeCopy(ClusterClient& cluster, const Source& source, const std::filesystem::path& directory,
-           Index min_index, node::SnapshotClient::Options options);
+           Index min_index, node::SnapshotClient::Options options, bool needs_records = true);
 
   node::OfflineReplica& get_replica() { return *replica_; }
   // Brings the files to exactly `index`, which is committed, ends a batch and is consistent.

@@ -7,6 +7,7 @@
 
 #include "dialect/functions/aggregates.h"
 #include "dialect/functions/functions.h"
+#include "dialect/syntax/rewriter.h"
 #include "dialect/syntax/token_cursor.h"
 #include "dialect/types/conversion.h"
 #include "sqlite/authorizer.h"
@@ -180,6 +181,21 @@ std::string make_plain_table_definition(std::string_view text) {
     if (definition.ends_with(',') && cursor.peek_token().is_any({",", ")"})) definition.pop_back();
   }
   return definition.append(text.substr(copied_bytes));
+}
+
+std::string remove_key_collations(std::string_view index_text) {
+  const TokenCursor cursor(index_text);
+  sql::Rewriter rewriter(cursor);
+  int depth = 0;
+  for (uint32_t index = 0; index < cursor.get_token_count() && !cursor.get_token(index).is("WHERE");
+       ++index) {
+    const Token& token = cursor.get_token(index);
+    depth += token.is("(") ? 1 : token.is(")") ? -1 : 0;
+    if (depth == 1 && token.is_any({"(", ","}) && cursor.get_token(index + 2).is("COLLATE") &&
+        cursor.get_token(index + 3).is_any({"quorate_numeric", "quorate_jsonb"}))
+      rewriter.erase_range({index + 2, index + 4});
+  }
+  return rewriter.render_range({0, cursor.get_token_count()});
 }
 
 std::string restore_float_types(std::string_view text) {

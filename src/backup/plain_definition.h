@@ -22,4 +22,8 @@ std::string make_plain_table_definition(std::string_view text);
 // Declares as REAL each column of a CREATE TABLE that has sql::kStoredFloatType.
 std::string restore_float_types(std::string_view text);
 
+// Removes Quorate's collations from the columns of an index's key, as make_plain_table_definition does from a
+// table's. A foreign key may need the index.
+std::string remove_key_collations(std::string_view index_text);
+
 }  // namespace quorate::backup

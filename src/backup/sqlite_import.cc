@@ -10,12 +10,15 @@
 #include "base/sqlstate.h"
 #include "dialect/resolve/view_summary.h"
 #include "dialect/syntax/statement.h"
+#include "dialect/syntax/table_names.h"
 #include "dialect/syntax/token_cursor.h"
+#include "dialect/translator.h"
 #include "execution/replica.h"
 #include "node/format_versions.h"
 #include "node/upgrade/offline_page_store.h"
 #include "sql/executor.h"
 #include "sql/schema/schema_cache.h"
+#include "sql/transaction_context.h"
 
 namespace quorate::backup {
 namespace {
@@ -33,6 +36,8 @@ constexpr size_t kTransactionBytes = 8 * kMiB;
 // What definitions may take from outside the pages.
 class DefinitionEnvironment final : public sql::Environment {
  public:
+  explicit DefinitionEnvironment(sql::Typing typing) : typing_(typing) {}
+
   int64_t get_time_us() override { return get_wall_time_us(); }
   sql::RandomSeed get_random_seed() override { return execution::generate_random_seed(); }
   int64_t draw_sequence_value(std::string_view /*name*/) override {
@@ -44,7 +49,10 @@ class DefinitionEnvironment final : public sql::Environment {
     return {};
   }
   void check_interrupt() override {}
-  bool is_import() const override { return true; }
+  bool is_import() const override { return typing_ != sql::Typing::kStrict; }
+
+ private:
+  const sql::Typing typing_;
 };
 
 size_t count_bytes(const sql::Value& value) {
@@ -213,6 +221,16 @@ void check_defaults(const SqliteDatabase& source, const std::string& table) {
   }
 }
 
+bool has_upsert_into(const SchemaEntry& trigger, const std::string& table) {
+  using sql::Token;
+  return sql::has_token(
+             trigger.sql,
+             [](const Token& token, const Token& next) { return token.is("CONFLICT") && next.is("("); }) &&
+         sql::has_token(trigger.sql, [&](const Token& token, const Token& next) {
+           return token.is("INTO") && sql::equals_ignoring_case(unquote_token(next), table);
+         });
+}
+
 // Definitions go through the executor, which translates them. Rows go straight to SQLite, with triggers and
 // foreign keys off, so that any order of rows works.
 class Importer {
@@ -232,6 +250,13 @@ class Importer {
       if (entry.type != "table") continue;
       check_defaults(source_, entry.name);
       copy_table(entry.name);
+    }
+    for (const SchemaEntry& entry : schema) {
+      if (entry.type != "index" || !has_other_strict_translation(entry)) continue;
+      if (const auto reason = recreate_strict_index(entry, schema)) {
+        report_step("note: index {} keeps SQLite's meaning, so only imported views and triggers use it: {}",
+                    quote_identifier(entry.name), *reason);
+      }
     }
     run_sqlite_transaction(
         [this](const SqliteDatabase& target) { target.copy_autoincrement_counters(source_); });
@@ -266,16 +291,61 @@ class Importer {
     pages_.write_checkpoint({.position = kImportPosition, .semantics = node::get_current_semantics()});
   }
 
+  // Throws SqlException if a statement fails.
+  static sql::Execution execute_statements(PageTransaction& transaction, sql::Typing typing,
+                                           std::vector<sql::Statement> statements) {
+    DefinitionEnvironment environment(typing);
+    sql::Execution execution = sql::Executor().execute_command(
+        transaction, environment, {std::string(sql::kAdminUser), std::move(statements)});
+    if (execution.result.error) throw SqlException(*execution.result.error);
+    return execution;
+  }
+
+  // A client's statement finds an index only by the same translation. That of a cast or a JSON operator
+  // differs.
+  bool has_other_strict_translation(const SchemaEntry& index) {
+    bool is_different = false;
+    run_transaction([&](PageTransaction& transaction) {
+      sql::TransactionContext context(transaction, sql::JournalMode::kMemory);
+      const auto translate_index = [&](sql::Typing typing) {
+        return translate_statement(index.sql, sql::parse_statement(index.sql), context.schema, {}, typing)
+            .text;
+      };
+      try {
+        is_different = translate_index(sql::Typing::kStrict) != translate_index(sql::Typing::kLoose);
+      } catch (const SqlException&) {
+        is_different = false;  // No client can send its expression.
+      }
+      return storage::PageChanges();
+    });
+    return is_different;
+  }
+
+  // Returns why `index` stays as it is, if it does.
+  std::optional<std::string> recreate_strict_index(const SchemaEntry& index,
+                                                   std::span<const SchemaEntry> schema) {
+    for (const SchemaEntry& entry : schema) {
+      if (entry.type == "trigger" && has_upsert_into(entry, index.table_name))
+        return fmt::format("the upsert of trigger {} may need it", quote_identifier(entry.name));
+    }
+    try {
+      run_transaction([&](PageTransaction& transaction) {
+        return execute_statements(transaction, sql::Typing::kStrict,
+                                  {{"DROP INDEX " + quote_identifier(index.name)}, {index.sql}})
+            .pages;
+      });
+      return std::nullopt;
+    } catch (const SqlException& error) {
+      return error.what();
+    }
+  }
+
   // Returns the error, if any.
   std::optional<std::string> create_object(const SchemaEntry& entry) {
     try {
       run_transaction([&](PageTransaction& transaction) {
-        DefinitionEnvironment environment;
-        sql::Execution execution = sql::Executor().execute_command(
-            transaction, environment,
-            {std::string(sql::kAdminUser), {{replace_unsupported_types(entry.sql)}}});
-        if (execution.result.error) throw SqlException(*execution.result.error);
-        return std::move(execution.pages);
+        return execute_statements(transaction, sql::Typing::kLoose, {{replace_unsupported_types(entry.sql)}})
+            .pages;
       });
       return std::nullopt;
     } catch (const SqlException& error) {

@@ -1,6 +1,7 @@
 """An export keeps the definitions that need Quorate's functions only for their error checks."""
 
 import contextlib
+import os
 import sqlite3
 
 import pytest
@@ -58,3 +59,60 @@ def test_export_keeps_the_values_that_sqlite_would_compute_otherwise(deploy, tmp
         assert imported.query("SELECT * FROM balance") == node.query("SELECT * FROM balance")
         generated_columns = database.execute("SELECT name FROM pragma_table_xinfo('accounts') WHERE hidden")
         assert generated_columns.fetchall() == [("initial",)]
+
+
+@pytest.mark.parametrize("definitions", [
+    "CREATE TABLE accounts (balance NUMERIC(19,4) NOT NULL DEFAULT 0)",
+    """CREATE TABLE sessions (id INTEGER, expires_at TIMESTAMPTZ);
+       CREATE VIEW expired AS SELECT id FROM sessions WHERE expires_at < now();
+       CREATE TRIGGER purge AFTER INSERT ON sessions BEGIN
+           DELETE FROM sessions WHERE id IN (SELECT id FROM expired); END""",
+    """CREATE TABLE rates (rate NUMERIC); CREATE UNIQUE INDEX by_rate ON rates (rate);
+       CREATE TABLE items (rate NUMERIC REFERENCES rates (rate));
+       INSERT INTO rates VALUES (1.5); INSERT INTO items VALUES (1.50)"""], ids=["default", "trigger", "key"])
+def test_export_is_imported(deploy, tmp_path, definitions):
+    deployment = deploy()
+    deployment.start_nodes()
+    deployment.nodes[0].query(definitions)
+    deployment.run_command("export", "--output", tmp_path / "export.sqlite")
+    output = run_quorate("import", "--input", tmp_path / "export.sqlite", "--output", tmp_path / "imported")
+    assert "warning" not in output
+
+
+def test_dependents_of_a_replaced_view_are_replaced_or_left_out(deploy, tmp_path):
+    deployment = deploy()
+    deployment.start_nodes()
+    deployment.nodes[0].query("""
+        CREATE TABLE receipts (vendor TEXT COLLATE NOCASE, amount NUMERIC(12,2));
+        CREATE TABLE inbox (vendor TEXT);
+        INSERT INTO receipts VALUES ('acme', 1.50), ('ACME', 2.50);
+        CREATE VIEW totals AS SELECT vendor, amount * 2 AS total FROM receipts;
+        CREATE VIEW acme AS SELECT vendor FROM totals WHERE vendor = 'acme';
+        CREATE TRIGGER add_total INSTEAD OF INSERT ON totals BEGIN
+            INSERT INTO receipts (vendor) VALUES (new.vendor); END;
+        CREATE TRIGGER forward AFTER INSERT ON inbox BEGIN
+            INSERT INTO totals (vendor) VALUES (new.vendor); END""")
+    output = deployment.run_command("export", "--output", tmp_path / "export.sqlite")
+    assert 'view "acme" becomes a table' in output and 'trigger "forward" is left out' in output
+    with contextlib.closing(sqlite3.connect(tmp_path / "export.sqlite")) as database:
+        assert database.execute("SELECT count(*) FROM acme").fetchall() == [(2,)]
+
+
+def test_export_needs_no_intact_records(deploy, tmp_path):
+    deployment = deploy()
+    deployment.start_nodes()
+    [node] = deployment.nodes
+    with node.connect() as connection:
+        connection.execute("CREATE TABLE notes (body TEXT)")
+        for request_id in range(100):
+            connection.execute(f"""INSERT INTO notes VALUES ('{os.urandom(300).hex()}') RETURNING body
+                                   WITH (request_id = '{request_id}')""")
+    deployment.stop_node(node)
+    path = max(node.data_directory.glob("state/records/*.sst"), key=os.path.getsize)
+    with path.open("r+b") as table_file:
+        table_file.seek(path.stat().st_size // 2)
+        table_file.write(b"damaged")
+    deployment.start_nodes()
+    assert "damaged records" in deployment.run_command("export", "--output", tmp_path / "export.sqlite")
+    with contextlib.closing(sqlite3.connect(tmp_path / "export.sqlite")) as database:
+        assert database.execute("SELECT count(*) FROM notes").fetchall() == [(100,)]

@@ -89,3 +89,63 @@ def test_recursion_that_changes_an_integer_is_kept_in_an_import_and_refused_in_a
     assert node.query("SELECT * FROM growth") == [(7,)]
     with expect_sqlstate("42804"):
         node.query(query)
+
+
+@pytest.mark.parametrize("column_type", ["DECIMAL", "DECIMAL(18,2)", "REAL"])
+def test_view_compares_a_number_with_text_as_in_its_file(deploy, tmp_path, column_type):
+    conditions = ["amount > value", "value < amount", "amount > untyped", "amount BETWEEN value AND 2000",
+                  "amount > value || ''", "amount IN (SELECT value FROM limits)", "amount IN (value, 1)",
+                  "(amount, 1) > (value, 1)", "CASE amount WHEN value THEN 1 END", "amount = untyped",
+                  "nullif(amount, value) IS NULL", "value IN (SELECT amount FROM receipts)",
+                  "(SELECT amount FROM receipts WHERE id = 2) > value"]
+    views = "".join(f"CREATE VIEW v{number} AS SELECT id FROM receipts, limits WHERE {condition};"
+                    for number, condition in enumerate(conditions))
+    import_script(tmp_path, f"""
+        CREATE TABLE limits (value TEXT, untyped); INSERT INTO limits VALUES ('500.00', '500');
+        CREATE TABLE receipts (id INTEGER, amount {column_type});
+        INSERT INTO receipts VALUES (1, 9.5), (2, 1200), (3, 500); {views}""")
+    node = deploy().start_from_backup(tmp_path / "backup")
+    queries = {text: f"SELECT id FROM v{number} ORDER BY id" for number, text in enumerate(conditions)}
+    with contextlib.closing(sqlite3.connect(tmp_path / "app.sqlite")) as database:
+        expected_rows = {text: database.execute(query).fetchall() for text, query in queries.items()}
+    assert {text: node.query(query) for text, query in queries.items()} == expected_rows
+
+
+@pytest.mark.parametrize("key", ["document ->> 'key'", "CAST(code AS INTEGER)"])
+def test_statements_find_an_expression_index(deploy, tmp_path, key):
+    insertion = """INSERT INTO events VALUES ('{"key":"7"}', '7')"""
+    import_script(tmp_path, f"""CREATE TABLE events (document JSON, code TEXT);
+                                CREATE UNIQUE INDEX by_key ON events (({key})); {insertion}""")
+    node = deploy().start_from_backup(tmp_path / "backup")
+    assert node.query(f"{insertion} ON CONFLICT (({key})) DO NOTHING RETURNING 1") == []
+    assert "by_key" in str(node.query(f"EXPLAIN QUERY PLAN SELECT * FROM events WHERE {key} = '7'"))
+
+
+@pytest.mark.parametrize("statement", [
+    "INSERT INTO events VALUES ('7th')",
+    """CREATE TRIGGER forward AFTER INSERT ON inbox BEGIN
+           INSERT INTO events VALUES (new.code) ON CONFLICT (CAST(code AS INTEGER)) DO NOTHING; END"""],
+    ids=["row", "trigger"])
+def test_index_keeps_the_meaning_that_the_file_needs(deploy, tmp_path, statement):
+    assert "index \"by_code\" keeps SQLite's meaning" in import_script(tmp_path, f"""
+        CREATE TABLE events (code TEXT); CREATE TABLE inbox (code TEXT);
+        CREATE UNIQUE INDEX by_code ON events (CAST(code AS INTEGER)); {statement}""")
+    deploy().start_from_backup(tmp_path / "backup").query("INSERT INTO inbox VALUES ('7'), ('7')")
+
+
+@pytest.mark.parametrize("child_type", ["REAL", ""])
+def test_foreign_key_to_a_decimal_is_enforced(deploy, tmp_path, child_type):
+    import_script(tmp_path, f"""
+        CREATE TABLE accounts (number DECIMAL PRIMARY KEY); INSERT INTO accounts VALUES (7), (-0.1), (8);
+        CREATE TABLE receipts (account {child_type} REFERENCES accounts);
+        CREATE TABLE notes (account {child_type} UNIQUE
+                            REFERENCES accounts ON DELETE CASCADE ON UPDATE CASCADE);
+        INSERT INTO receipts VALUES (7), ('-0.1'); INSERT INTO notes VALUES (8), (7)""")
+    node = deploy().start_from_backup(tmp_path / "backup")
+    for number in ("7", "-0.1"):
+        with expect_sqlstate("23503"):
+            node.query(f"DELETE FROM accounts WHERE number = {number}")
+    with expect_sqlstate("42804" if child_type else "0A000"):
+        node.query("UPDATE accounts SET number = 9 WHERE number = 8")
+    node.query("DELETE FROM accounts WHERE number = 8")
+    assert node.query("SELECT count(*) FROM notes") == [(1,)]

@@ -1,44 +1,54 @@
-"""Definitions of earlier releases whose stored form has lost what PostgreSQL's answer needs."""
+"""Definitions of earlier releases, and of imports, whose stored form lacks what the expected answer needs."""
 
+import contextlib
 import os
+import sqlite3
 from pathlib import Path
 
 import psycopg
 import pytest
 
+from support.deployment import run_quorate
 
-@pytest.mark.xfail(reason="known issue", strict=True, raises=AssertionError)
-@pytest.mark.parametrize("binary_variable, definitions", [
-    ("QUORATE_EARLIER_BINARY",
-     "CREATE TABLE prices (amount NUMERIC); CREATE VIEW amounts AS SELECT amount FROM prices"),
-    ("QUORATE_PREVIOUS_BINARY",
-     "CREATE TABLE prices (amount NUMERIC); "
-     "CREATE VIEW amounts AS WITH prices AS (SELECT 0 AS amount) SELECT amount FROM public.prices")],
-    ids=["trailing_zero", "captured_name"])
-def test_upgraded_definition_has_the_answer_of_a_new_one(deploy, binary_variable, definitions):
-    binary = os.environ.get(binary_variable) or pytest.skip(f"needs {binary_variable}")
+EARLIER, PREVIOUS = "QUORATE_EARLIER_BINARY", "QUORATE_PREVIOUS_BINARY"
+TABLE = "CREATE TABLE prices (amount NUMERIC)"
+
+
+def upgrade_scripts(deploy, scripts_by_binary_variable):
     deployment = deploy()
     [node] = deployment.nodes
-    deployment.start_nodes(Path(binary))
-    node.query(definitions)
-    deployment.stop_node(node)
+    for variable, script in scripts_by_binary_variable.items():
+        deployment.start_nodes(Path(os.environ.get(variable) or pytest.skip(f"needs {variable}")))
+        node.query(script)
+        deployment.stop_node(node)
     deployment.start_nodes()
+    return node
+
+
+@pytest.mark.xfail(reason="known issue", strict=True, raises=AssertionError)
+@pytest.mark.parametrize("scripts", [
+    {EARLIER: TABLE, PREVIOUS: "CREATE VIEW amounts AS SELECT amount FROM prices"},
+    {PREVIOUS: f"""{TABLE}; CREATE VIEW amounts AS
+                   SELECT (SELECT price FROM (SELECT 0 AS amount) p) AS amount FROM prices p (price)"""}],
+    ids=["trailing_zero", "captured_alias"])
+def test_upgraded_definition_has_the_answer_of_a_new_one(deploy, scripts):
+    node = upgrade_scripts(deploy, scripts)
     node.query("INSERT INTO prices VALUES (1.50)")
     assert node.query("SELECT amount::text FROM amounts") == [("1.50",)]
 
 
-@pytest.mark.skipif("QUORATE_PREVIOUS_BINARY" not in os.environ, reason="needs QUORATE_PREVIOUS_BINARY")
 @pytest.mark.xfail(reason="known issue", strict=True, raises=psycopg.errors.InvalidColumnReference)
-def test_upsert_finds_an_index_with_exempt_rows(deploy):
-    deployment = deploy()
-    [node] = deployment.nodes
-    deployment.start_nodes(Path(os.environ["QUORATE_PREVIOUS_BINARY"]))
-    node.query("""CREATE TABLE visits (time_text TEXT);
-                  CREATE UNIQUE INDEX daily_visits ON visits (strftime('%d', time_text));
-                  INSERT INTO visits VALUES ('2026-01-02 10:00:00+00'), ('2026-01-02 11:00:00+00')""")
-    upsert = """INSERT INTO visits VALUES ('2026-01-03')
-                ON CONFLICT (strftime('%d', time_text)) DO NOTHING RETURNING 1"""
-    assert node.query(upsert) == [(1,)]
-    deployment.stop_node(node)
-    deployment.start_nodes()
-    assert node.query(upsert) == []
+def test_upsert_finds_an_index_on_round(deploy):
+    node = upgrade_scripts(deploy, {EARLIER: f"{TABLE}; CREATE UNIQUE INDEX whole ON prices (round(amount))"})
+    node.query("INSERT INTO prices VALUES (1) ON CONFLICT (round(amount)) DO NOTHING")
+
+
+@pytest.mark.xfail(reason="known issue", strict=True, raises=psycopg.errors.ForeignKeyViolation)
+def test_cascade_reaches_an_imported_decimal(deploy, tmp_path):
+    with contextlib.closing(sqlite3.connect(tmp_path / "app.sqlite")) as database:
+        database.executescript("""
+            CREATE TABLE accounts (number BIGINT PRIMARY KEY);
+            CREATE TABLE receipts (account DECIMAL(18,2) REFERENCES accounts ON DELETE CASCADE);
+            INSERT INTO accounts VALUES (7); INSERT INTO receipts VALUES (7)""")
+    run_quorate("import", "--input", tmp_path / "app.sqlite", "--output", tmp_path / "backup")
+    deploy().start_from_backup(tmp_path / "backup").query("DELETE FROM accounts")

@@ -4,6 +4,7 @@ import contextlib
 import os
 import re
 import shutil
+import subprocess
 from pathlib import Path
 
 import psycopg
@@ -139,3 +140,18 @@ def test_node_that_cannot_migrate_a_table_serves_only_after_a_snapshot(deploymen
     deployment.start_nodes()
     assert "receiving a snapshot" in node.read_log().partition("serves SQL")[0]
     assert node.query("SELECT year FROM visits") == [("2026",)]
+
+
+def test_upgrade_does_not_wait_for_a_voter_that_the_log_has_removed(deployment):
+    restart_previous_release(deployment)
+    removed_node = deployment.nodes.pop()
+    subprocess.run([PREVIOUS_BINARY, "remove-node", "--config", deployment.config_file,
+                    "--node", removed_node.name], check=True)
+    deployment.kill_node(removed_node)
+    deployment.config_file.write_text(deployment.config_file.read_text().rpartition("[[nodes]]")[0])
+    wait_until(lambda: all(node.is_healthy() for node in deployment.nodes), "the nodes serve")
+    deployment.nodes[0].query("INSERT INTO receipts VALUES ('acknowledged')")
+    for node in deployment.nodes:
+        deployment.kill_node(node)
+    deployment.start_nodes()
+    assert deployment.nodes[1].query("SELECT * FROM receipts") == [("acknowledged",)]

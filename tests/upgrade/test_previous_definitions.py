@@ -49,6 +49,12 @@ def connection(tmp_path_factory):
             yield connection
 
 
+def test_upsert_finds_an_index_with_exempt_rows(connection):
+    assert connection.execute("""INSERT INTO visits VALUES (9, 1, '2026-01-02')
+        ON CONFLICT (user_id, strftime('%d', time_text)) DO UPDATE SET user_id = 1
+        RETURNING id""").fetchall() == [(1,)]
+
+
 @pytest.mark.parametrize("number, predicate", enumerate(PREDICATES))
 def test_upsert_finds_an_index_that_compares_an_integer_with_a_double(connection, number, predicate):
     upsert = (f"INSERT INTO claims_{number} VALUES (1, 6, 2.5, 2) ON CONFLICT (user_id) WHERE {predicate} "

@@ -1,5 +1,9 @@
 #include "dialect/functions/key_casts.h"
 
+#include <fmt/format.h>
+
+#include <cmath>
+
 #include "dialect/functions/arguments.h"
 #include "dialect/syntax/ascii.h"
 #include "dialect/types/conversion.h"
@@ -39,6 +43,25 @@ Value cast_numeric_key(Arguments arguments) {
   return parse_number(text, real) ? Value(real) : Value();
 }
 
+// A double refers to the NUMERIC of its shortest text.
+Value cast_real_key(Arguments arguments) {
+  if (double real = 0; is_bound(arguments))
+    return parse_number(get_text_argument(arguments[0]), real) ? Value(real) : Value();
+  if (const auto* real = std::get_if<double>(arguments.data()); real != nullptr && std::isfinite(*real)) {
+    arguments[0] = fmt::to_string(*real);
+  } else if (!std::holds_alternative<int64_t>(arguments[0])) {
+    return std::move(arguments[0]);
+  }
+  convert_to_exact_numeric(arguments[0], 0);
+  return std::move(arguments[0]);
+}
+
+// The child may hold a number or text, so the bounds include all of them.
+Value cast_untyped_key(Arguments arguments) {
+  if (!is_bound(arguments)) return cast_real_key(arguments);
+  return is_upper_bound(arguments) ? Value(Blob()) : Value(-std::numeric_limits<double>::infinity());
+}
+
 Value cast_timestamp_key(Arguments arguments) {
   if (is_bound(arguments)) {
     arguments[1] = int64_t{is_upper_bound(arguments)};
@@ -51,6 +74,8 @@ Value cast_timestamp_key(Arguments arguments) {
 constexpr const char* kCharCast = "quorate_char_reference";
 constexpr const char* kFloatCast = "quorate_float_reference";
 constexpr const char* kNumericCast = "quorate_numeric_reference";
+constexpr const char* kRealCast = "quorate_real_reference";
+constexpr const char* kUntypedCast = "quorate_untyped_reference";
 constexpr const char* kTimestampCast = "quorate_local_reference";
 constexpr bool kUsesTimeZone = true;
 
@@ -61,6 +86,10 @@ constexpr auto kFunctions = std::to_array<ScalarFunction>({
     {kFloatCast, 2, call_strict<cast_float_key>},
     {kNumericCast, 1, call_strict<cast_numeric_key>},
     {kNumericCast, 2, call_strict<cast_numeric_key>},
+    {kRealCast, 1, call_strict<cast_real_key>},
+    {kRealCast, 2, call_strict<cast_real_key>},
+    {kUntypedCast, 1, call_strict<cast_untyped_key>},
+    {kUntypedCast, 2, call_strict<cast_untyped_key>},
     {kTimestampCast, 1, call_strict<cast_timestamp_key>, kUsesTimeZone},
     {kTimestampCast, 2, call_strict<cast_timestamp_key>, kUsesTimeZone},
 });
@@ -72,6 +101,8 @@ const char* find_key_cast(const DeclaredType& child, const DeclaredType& parent)
   if (is_float_type(parent.type) && child.type == Type::kInt8) return kFloatCast;
   if (parent.is_exact && !child.is_exact && (is_integer_type(child.type) || child.type == Type::kNumeric))
     return kNumericCast;
+  if (parent.is_exact && is_float_type(child.type)) return kRealCast;
+  if (parent.is_exact && child.type == Type::kUnknown) return kUntypedCast;
   return parent.type == Type::kTimestampTz && child.type == Type::kTimestamp ? kTimestampCast : nullptr;
 }
 

@@ -77,6 +77,27 @@ bool is_plain_operand(const Expression& operand, const TokenCursor& cursor) {
          (operand.kind == kColumn || operand.kind == kParameter || operand.kind == kLiteral);
 }
 
+// A definition that was written for SQLite compares a column of numbers with text by the column's affinity,
+// which the stored declarations of floats and exact NUMERICs lack, as does a translated subquery. A CAST has
+// it.
+std::vector<Expression*> list_columns_without_affinity(Values operands) {
+  const auto may_be_text = [](const Expression* value) {
+    return !value->is_flexible && (value->type.is_untyped() || is_text_type(value->get_type()));
+  };
+  std::vector<Expression*> columns;
+  if (std::ranges::none_of(operands, may_be_text)) return columns;
+  std::ranges::copy_if(operands, std::back_inserter(columns), [](const Expression* value) {
+    const Expression& operand = skip_parentheses(*value);
+    if (value->type.typing != Typing::kLoose || !is_number_type(value->get_type())) return false;
+    if (operand.kind == ExpressionKind::kColumn)
+      return is_float_type(value->get_type()) || !has_stored_form(value);
+    if (operand.kind != ExpressionKind::kSubquery || operand.query->blocks.back().items.empty()) return false;
+    const std::optional<Expression>& result = operand.query->blocks.back().items.front().expression;
+    return !result || result->kind == ExpressionKind::kColumn;
+  });
+  return columns;
+}
+
 // The type with its modifiers, if all values but NULLs have the same.
 std::optional<DeclaredType> find_identical_type(Values values) {
   std::optional<DeclaredType> type;
@@ -221,7 +242,12 @@ ValueType Coercer::unify_padded_values(Values values) {
 
 void Coercer::unify_operands(Values operands, uint32_t token_index) {
   CommonType common = choose_common_type(operands);
-  if (common.is_dynamic) return expose_all(operands, common.type);
+  if (common.is_dynamic) {
+    const std::vector<Expression*> columns = list_columns_without_affinity(operands);
+    expose_all(operands, common.type);
+    for (Expression* column : columns) wrap_value(*column, "CAST(", " AS NUMERIC)", column->type);
+    return;
+  }
   if (common.mismatch != nullptr) {
     const Token& symbol = cursor_.get_token(token_index);
     cursor_.throw_error(

@@ -1,13 +1,15 @@
 #include "dialect/syntax/table_names.h"
 
+#include "dialect/syntax/ascii.h"
+
 namespace quorate::sql {
 namespace {
 
 enum class Clause { kOther, kFrom, kWith };
 
 // Returns the names that start an item of a `listed` clause.
-std::set<std::string> list_item_names(std::string_view text, Clause listed) {
-  std::set<std::string> names;
+std::vector<Token> list_item_tokens(std::string_view text, Clause listed) {
+  std::vector<Token> names;
   std::vector<Clause> clauses = {Clause::kOther};  // One for each open parenthesis.
   Clause starting_item = Clause::kOther;           // The clause of which the next token starts an item.
   Tokenizer tokenizer(text, ParameterSyntax::kSqlite);
@@ -33,14 +35,31 @@ std::set<std::string> list_item_names(std::string_view text, Clause listed) {
     } else if (token.is(".") || next.is(".")) {
       starting_item = item;
     } else if (item == listed) {
-      names.insert(to_lower(unquote_token(token)));
+      names.push_back(token);
     }
     previous = std::exchange(token, next);
   }
   return names;
 }
 
+std::set<std::string> list_item_names(std::string_view text, Clause listed) {
+  std::set<std::string> names;
+  for (const Token& token : list_item_tokens(text, listed)) names.insert(to_lower(unquote_token(token)));
+  return names;
+}
+
 }  // namespace
+
+std::vector<Token> list_source_tokens(std::string_view text) {
+  return list_item_tokens(text, Clause::kFrom);
+}
+
+bool has_name(std::string_view text, std::string_view name) {
+  return has_token(text, [&](const Token& token, const Token&) {
+    return (token.is_identifier() || token.kind == TokenKind::kString) &&
+           equals_ignoring_case(unquote_token(token), name);
+  });
+}
 
 std::set<std::string> list_source_names(std::string_view text) {
   return list_item_names(text, Clause::kFrom);

@@ -12,9 +12,14 @@ namespace quorate::sql {
 
 // The lower-case names that `text` reads rows from: tables, views and common tables.
 std::set<std::string> list_source_names(std::string_view text);
+// Each occurrence of those names.
+std::vector<Token> list_source_tokens(std::string_view text);
 
 // The lower-case names of the common tables that `text` defines, at any depth.
 std::set<std::string> list_common_table_names(std::string_view text);
+
+// Whether an identifier of `text`, or a string that SQLite may take for one, is `name` in any case.
+bool has_name(std::string_view text, std::string_view name);
 
 // Whether `is_match(token, next_token)` holds for any token.
 template <typename Predicate>

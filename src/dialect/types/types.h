@@ -48,7 +48,7 @@ struct DeclaredType {
 
 inline constexpr DeclaredType kIntegerType{.type = Type::kInt8, .resolves_as_int4 = true};
 
-// How the schema declares a floating-point column. It has no affinity, because REAL affinity stores -0 as 0.
+// How the schema declares a floating-point column. It has no affinity, so SQLite changes no value.
 inline constexpr std::string_view kStoredFloatType = "quorate_float blob";
 
 struct TypeProperties {

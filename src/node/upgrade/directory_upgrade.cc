@@ -264,7 +264,8 @@ class DirectoryUpgrade {
         are_all_voters_damaged(checkpoint_membership, reports))
       return std::nullopt;
     const std::set<NodeId> folding_nodes = select_folding_nodes(checkpoint_membership, reports, end);
-    const bool is_node_absent = reports.size() < config_.nodes.size();
+    const bool is_node_absent = std::ranges::any_of(
+        config_.nodes, [&](const NodeConfig& node) { return !reports.contains(make_node_id(node)); });
     if (folding_nodes.contains(make_node_id(self_)) && try_fold(end, is_node_absent))
       return install_incoming_state();
     if (!folding_nodes.empty()) return std::nullopt;
@@ -372,7 +373,25 @@ class DirectoryUpgrade {
       if (report && (id == make_node_id(self_) || !is_other_cluster(report->own_checkpoint)))
         reports.emplace(id, std::move(*report));
     }
+    add_removed_voters(get_membership(checkpoint), reports);
     return reports;
+  }
+
+  // A voter that the most recent log has removed, and that has left the cluster file, can never report. It
+  // counts as one that has started on an empty directory.
+  void add_removed_voters(const consensus::Membership& membership, TailReports& reports) const {
+    const auto is_older = [](const auto& left, const auto& right) {
+      return consensus::is_more_recent(right.second.history_end, left.second.history_end);
+    };
+    const TailReport& latest = std::ranges::max_element(reports, is_older)->second;
+    consensus::Membership latest_membership =
+        latest.logged_membership.value_or(get_membership(latest.own_checkpoint));
+    consensus::readdress_sole_voter(latest_membership, self_);
+    for (const consensus::Member& member : membership.members) {
+      if (member.is_voter() && !is_voter(latest_membership, member.id) &&
+          std::ranges::count(config_.nodes, member.config.name, &NodeConfig::name) == 0)
+        reports.emplace(member.id, TailReport{.has_lost_data = true, .is_unknown = true});
+    }
   }
 
   // Requires that the tail after `checkpoint` has not committed.

@@ -34,13 +34,12 @@ OfflineReplica::OfflineReplica(std::filesystem::path directory, std::function<vo
       salvage_(std::move(salvage)),
       accepts_new_translations_(accepts_new_translations),
       initial_semantics_(read_checkpoint_metadata(directory_).semantics),
-      needs_migration_(is_from_earlier_release({.semantics = initial_semantics_})) {
+      semantics_version_(initial_semantics_.version) {
+  if (!is_from_earlier_release({.semantics = initial_semantics_})) upgrade_state(directory_);
   open_engine();
 }
 
 void OfflineReplica::open_engine() {
-  engine_.reset();
-  if (!needs_migration_) upgrade_state(directory_);
   engine_.emplace(
       get_posix_file_system(),
       Engine::Options{.directory = directory_,
@@ -50,8 +49,7 @@ void OfflineReplica::open_engine() {
                       .on_applied = [](Index) {},
                       .salvage = salvage_,
                       .accepts_new_translations =
-                          accepts_new_translations_ &&
-                          (!needs_migration_ || initial_semantics_.version >= kFirstTypedPayloadVersion)});
+                          accepts_new_translations_ && semantics_version_ >= kFirstTypedPayloadVersion});
   position_ = replayed_position_ = engine_->get_replica().get_pages().get_checkpoint_metadata().position;
 }
 
@@ -61,10 +59,11 @@ void OfflineReplica::replay_batch(Batch batch, std::optional<Index> last_index) 
                                       batch.first_index, batch.term, position_.index, position_.term));
   }
   if (is_from_earlier_release({.semantics = initial_semantics_}) && batch.kind == BatchKind::kCommands) {
-    const bool follows_migration = !execution::has_other_payload_version(batch) ||
-                                   (initial_semantics_.version < kFirstTypedPayloadVersion &&
-                                    batch.payload->starts_with(kFirstTypedPayloadVersion));
-    if (needs_migration_ && follows_migration) write_checkpoint();
+    if (!execution::has_other_payload_version(batch)) {
+      migrate_to_version(execution::kPayloadVersion);
+    } else if (batch.payload->starts_with(kFirstTypedPayloadVersion)) {
+      migrate_to_version(kFirstTypedPayloadVersion);
+    }
     batch = convert_earlier_payload(std::move(batch));
   }
   if (last_index) batch = truncate_batch(std::move(batch), *last_index);
@@ -78,6 +77,24 @@ void OfflineReplica::finish_replay() {
 }
 
 void OfflineReplica::write_checkpoint() {
+  wait_for_checkpoint();
+  migrate_to_version(execution::kPayloadVersion);
+}
+
+void OfflineReplica::migrate_to_version(uint32_t version) {
+  if (semantics_version_ >= version) return;
+  wait_for_checkpoint();
+  engine_.reset();
+  if (version == kFirstTypedPayloadVersion) {
+    upgrade_to_typed_state(directory_);
+  } else {
+    upgrade_state(directory_);
+  }
+  semantics_version_ = version;
+  open_engine();
+}
+
+void OfflineReplica::wait_for_checkpoint() {
   finish_replay();
   if (position_.index < get_first_consistent_index()) {
     throw CorruptionError(fmt::format("the log ends at index {}, before the records at index {}",
@@ -90,7 +107,6 @@ void OfflineReplica::write_checkpoint() {
     checkpointer.request_checkpoint();
     return checkpointer.get_checkpoint_index() == position_.index;
   });
-  if (std::exchange(needs_migration_, false)) open_engine();
 }
 
 void OfflineReplica::poll_until(absl::FunctionRef<bool()> is_done) {

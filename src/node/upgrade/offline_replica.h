@@ -42,6 +42,8 @@ class OfflineReplica {
 
  private:
   void open_engine();
+  void wait_for_checkpoint();
+  void migrate_to_version(uint32_t version);
   void poll_until(absl::FunctionRef<bool()> is_done);
 
   const std::filesystem::path directory_;
@@ -49,7 +51,7 @@ class OfflineReplica {
   const std::optional<execution::Engine::Salvage> salvage_;
   const bool accepts_new_translations_;
   const Semantics initial_semantics_;  // Of the checkpoint before any migration.
-  bool needs_migration_;
+  uint32_t semantics_version_;         // Of the state that the engine has open.
   std::optional<execution::Engine> engine_;
   LogPosition position_;
   LogPosition replayed_position_;

@@ -17,33 +17,26 @@ constexpr uint32_t kLibraryChangeVersion = 1;
 
 // A definition must not be migrated twice, so all changes are left to one checkpoint.
 std::vector<std::string> migrate_definitions(std::optional<OfflinePageStore>& pages,
-                                             const std::filesystem::path& state_directory) {
+                                             const std::filesystem::path& state_directory,
+                                             sql::MigrationOptions options) {
   const auto run_transaction = [&](OfflinePageStore::Transaction execute) {
     pages->run_transaction(execute);
   };
-  try {
-    return sql::migrate_schema(run_transaction, /*has_damage=*/false);
-  } catch (const CorruptionError&) {
-    pages.emplace(state_directory);  // Discards the changes.
-    return sql::migrate_schema(run_transaction, /*has_damage=*/true);
+  for (;; pages.emplace(state_directory)) {  // Discards the changes.
+    try {
+      return sql::migrate_schema(run_transaction, options);
+    } catch (const CorruptionError&) {
+      if (std::exchange(options.has_damage, true)) throw;
+    } catch (const sql::MigrationError& error) {
+      if (std::exchange(options.keeps_columns, true)) throw;
+      spdlog::warn("repeating the upgrade without converting NUMERIC columns, because of {}", error.what());
+    }
   }
 }
 
-}  // namespace
-
-storage::CheckpointMetadata read_checkpoint_metadata(const std::filesystem::path& state_directory) {
-  return storage::read_manifest(get_posix_file_system(), state_directory / execution::kPagesDirectoryName)
-      .value_or(storage::CheckpointManifest{})
-      .metadata;
-}
-
-bool is_from_earlier_release(const storage::CheckpointMetadata& checkpoint) {
-  return checkpoint.semantics.version < get_current_semantics().version;
-}
-
-void upgrade_state(const std::filesystem::path& state_directory, bool tolerates_damage) {
+void migrate_state(const std::filesystem::path& state_directory, const Semantics& semantics,
+                   bool tolerates_damage) {
   storage::CheckpointMetadata checkpoint = read_checkpoint_metadata(state_directory);
-  const Semantics& semantics = get_current_semantics();
   if (checkpoint.semantics == semantics) return;
   const std::string differences = describe_differences(checkpoint.semantics, semantics);
   if (checkpoint.semantics.version > semantics.version) {
@@ -66,7 +59,8 @@ void upgrade_state(const std::filesystem::path& state_directory, bool tolerates_
     spdlog::warn("upgrading an earlier release's definitions and indexes, at index {}",
                  checkpoint.position.index);
     try {
-      warnings = migrate_definitions(pages, state_directory);
+      warnings = migrate_definitions(
+          pages, state_directory, {.precedes_earlier_log = semantics.version == kFirstTypedPayloadVersion});
     } catch (const sql::MigrationError& error) {
       throw ConfigError(fmt::format(
           "this release cannot keep the meaning of {}. The data is unchanged: correct or drop them with the "
@@ -79,6 +73,26 @@ void upgrade_state(const std::filesystem::path& state_directory, bool tolerates_
   for (const std::string& warning : warnings) spdlog::warn("{}", warning);
   checkpoint.semantics = semantics;
   pages->write_checkpoint(std::move(checkpoint));
+}
+
+}  // namespace
+
+storage::CheckpointMetadata read_checkpoint_metadata(const std::filesystem::path& state_directory) {
+  return storage::read_manifest(get_posix_file_system(), state_directory / execution::kPagesDirectoryName)
+      .value_or(storage::CheckpointManifest{})
+      .metadata;
+}
+
+bool is_from_earlier_release(const storage::CheckpointMetadata& checkpoint) {
+  return checkpoint.semantics.version < get_current_semantics().version;
+}
+
+void upgrade_state(const std::filesystem::path& state_directory, bool tolerates_damage) {
+  migrate_state(state_directory, get_current_semantics(), tolerates_damage);
+}
+
+void upgrade_to_typed_state(const std::filesystem::path& state_directory) {
+  migrate_state(state_directory, {.version = kFirstTypedPayloadVersion}, /*tolerates_damage=*/true);
 }
 
 void record_library_change(const std::filesystem::path& state_directory) {

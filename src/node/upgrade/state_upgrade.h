@@ -16,6 +16,8 @@ bool is_from_earlier_release(const storage::CheckpointMetadata& checkpoint);
 // state, and for definitions that cannot be translated. A damaged page leaves its table with the earlier
 // values, or without `tolerates_damage` throws CorruptionError.
 void upgrade_state(const std::filesystem::path& state_directory, bool tolerates_damage = true);
+// Brings a state of 279b3df only as far as 2843095 did, so that a log of that release can follow.
+void upgrade_to_typed_state(const std::filesystem::path& state_directory);
 
 // upgrade_state replaces the record of the libraries under which the log after the checkpoint was written.
 // Called before it, this keeps their differences in a file, until that log has been reproduced.

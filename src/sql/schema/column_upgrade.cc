@@ -151,13 +151,17 @@ std::string normalize_definition(const std::string& sql, std::vector<std::string
   return is_changed ? rewriter.render_range({0, cursor.get_token_count()}) : sql;
 }
 
+}  // namespace
+
 std::string describe_change(const std::string& table, const std::string& column, int64_t row_count,
                             std::string_view change) {
   return fmt::format("column {} of table {} {} in {} rows", quote_identifier(column), quote_identifier(table),
                      change, row_count);
 }
 
-}  // namespace
+bool is_in_foreign_key(TransactionContext& context, const std::string& table, const std::string& column) {
+  return !list_foreign_keys(context, table, column).empty();
+}
 
 bool changes_foreign_key(TransactionContext& context, const std::string& table, const std::string& column,
                          std::string_view old_expression, std::string_view new_expression) {

@@ -7,6 +7,13 @@
 
 namespace quorate::sql {
 
+// Returns the warning for a `change` of stored values.
+std::string describe_change(const std::string& table, const std::string& column, int64_t row_count,
+                            std::string_view change);
+
+// Whether `column` is on either side of a foreign key.
+bool is_in_foreign_key(TransactionContext& context, const std::string& table, const std::string& column);
+
 // Whether the generated `column` is on either side of a foreign key, and the expressions differ for some row.
 bool changes_foreign_key(TransactionContext& context, const std::string& table, const std::string& column,
                          std::string_view old_expression, std::string_view new_expression);

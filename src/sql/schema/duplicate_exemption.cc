@@ -12,6 +12,27 @@ namespace {
 
 // Ends the name of the index that serves queries in place of a unique one with exempt rows.
 constexpr const char* kLookupSuffix = "_lookup";
+// Starts the list of exempt rows. See patches/sqlite/upsert-ignores-exemption.patch.
+constexpr std::string_view kExemptionMarker = "'quorate_exempt'";
+
+// Release 2843095 exempted rows without the marker.
+std::string add_exemption_marker(TransactionContext& context, const SchemaObject& index) {
+  if (index.sql.find(kExemptionMarker) != std::string::npos ||
+      context.connection
+          .run_query("SELECT 1 FROM sqlite_schema WHERE name = ?1", {index.name + kLookupSuffix})
+          .empty())
+    return index.sql;
+  const TokenCursor cursor(index.sql);
+  uint32_t begin = cursor.get_token_count() - 1;
+  while (cursor.get_token(begin - 1).kind == TokenKind::kString || cursor.get_token(begin - 1).is(","))
+    --begin;
+  constexpr uint32_t kPrefixTokenCount = 7;  // Of "quote(column) NOT IN (".
+  if (!cursor.get_token(begin - kPrefixTokenCount).is("quote") ||
+      cursor.get_text({begin - 3, begin}) != "NOT IN (")
+    return index.sql;
+  return std::string(index.sql).insert(cursor.get_offset(cursor.get_token(begin)),
+                                       fmt::format("{}, ", kExemptionMarker));
+}
 
 // Returns nullopt if no keys are equal.
 std::optional<std::string> exempt_duplicate_rows(TransactionContext& context, const std::string& table,
@@ -46,7 +67,7 @@ std::optional<std::string> exempt_duplicate_rows(TransactionContext& context, co
                   row_key, fmt::join(keys, ", "), fmt::join(key_columns, ", "), quote_identifier(table),
                   predicate, fmt::join(keys, ") NOT NULL AND (")));
   if (duplicates[0][0] == Value()) return std::nullopt;
-  return fmt::format("{} WHERE ({}) AND {} NOT IN ({})", head, predicate, row_key,
+  return fmt::format("{} WHERE ({}) AND {} NOT IN ({}, {})", head, predicate, row_key, kExemptionMarker,
                      get_text(duplicates[0][0]));
 }
 
@@ -96,10 +117,10 @@ SchemaObject describe_constraint_index(TransactionContext& context, const std::s
 }  // namespace
 
 std::optional<std::string> build_unique_index(TransactionContext& context, const SchemaObject& index) {
-  const std::optional<std::string> exempting_sql =
-      exempt_duplicate_rows(context, index.table_name, index.sql);
+  const std::string sql = add_exemption_marker(context, index);
+  const std::optional<std::string> exempting_sql = exempt_duplicate_rows(context, index.table_name, sql);
   const std::string name = quote_identifier(index.name);
-  store_definition(context, index, exempting_sql.value_or(index.sql));
+  store_definition(context, index, exempting_sql.value_or(sql));
   context.connection.run_query("REINDEX main." + name);
   if (!exempting_sql) return std::nullopt;
 

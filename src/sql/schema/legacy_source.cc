@@ -43,6 +43,12 @@ std::string restore_conversion(const Arguments& arguments, bool is_cast, bool re
     value = fmt::format("({} + 0.{})", value, std::string(scale, '0'));
   }
   if (is_narrowing || target.type == Type::kUnknown) return value;
+  // Translation adds these implicit casts again, and spells an explicit one otherwise.
+  const Type source = get_type_from_oid(source_oid);
+  if (!restores_scales && !is_cast &&
+      ((source == Type::kDate && target.type == Type::kTimestamp) ||
+       (source == Type::kInt8 && target.type == Type::kNumeric)))
+    return fmt::format("({})", value);
   // Under Typing::kLoose, CAST would have SQLite's meaning. INTEGER had the OID of BIGINT, and keeps its sum.
   return fmt::format("(({})::{})", value, target.type == Type::kInt8 ? "integer" : format_type_name(target));
 }

@@ -7,12 +7,15 @@
 
 #include "base/sqlstate.h"
 #include "dialect/resolve/scope.h"
+#include "dialect/syntax/table_names.h"
 #include "dialect/translator.h"
 #include "sql/jobs/jobs.h"
+#include "sql/schema/captured_names.h"
 #include "sql/schema/column_upgrade.h"
 #include "sql/schema/definition_checks.h"
 #include "sql/schema/duplicate_exemption.h"
 #include "sql/schema/legacy_source.h"
+#include "sql/schema/numeric_upgrade.h"
 #include "sql/schema/stored_definition.h"
 #include "sql/schema/table_expressions.h"
 #include "sql/sql_functions.h"
@@ -57,7 +60,7 @@ std::string translate_table_expression(TransactionContext& context, const Table&
   while (!cursor.accept_token(expression.keyword)) cursor.read_token();
   const std::string_view value = cursor.get_text({cursor.get_index(), cursor.get_token_count()});
   // A new column of this type would hold the exact form, which the existing one does not.
-  if (has_type && column->type == DeclaredType{Type::kNumeric})
+  if (has_type && column->type == DeclaredType{Type::kNumeric} && !column->type.is_exact)
     return fmt::format("(quorate_cast({0}, {1}, {1}, -1, -1))", value, get_type_oid(Type::kNumeric));
   return std::string(value);
 }
@@ -76,6 +79,30 @@ void check_rows(TransactionContext& context, const std::string& table, std::stri
       fmt::format("SELECT 1 FROM {} NOT INDEXED WHERE NOT {} LIMIT 1", quote_identifier(table), condition);
   if (!context.connection.run_query(query).empty())
     throw SqlException(sqlstate::kCheckViolation, "some row would violate it");
+}
+
+// Translates the checks of `table` that read `columns` from its text of release 279b3df.
+void translate_checks(TransactionContext& context, const SchemaObject& table,
+                      std::span<const std::string> columns) {
+  const auto list_checks = [](std::string_view text) {
+    std::vector<TableExpression> expressions = list_table_expressions(text);
+    std::erase_if(expressions,
+                  [](const TableExpression& expression) { return expression.keyword != "CHECK"; });
+    return expressions;
+  };
+  std::string sql = load_table_object(context, table.name).sql;
+  const std::vector<TableExpression> checks = list_checks(sql);
+  const std::vector<TableExpression> original_checks = list_checks(table.sql);
+  for (size_t index = checks.size(); index-- > 0;) {
+    const TableExpression& original = original_checks.at(index);
+    const std::string stored_text = table.sql.substr(original.offset, original.size);
+    if (std::ranges::none_of(columns, std::bind_front(has_name, stored_text))) continue;
+    const std::string text =
+        translate_table_expression(context, *context.schema.find_table(table.name), original, stored_text);
+    check_rows(context, table.name, text);
+    sql.replace(checks[index].offset, checks[index].size, text);
+  }
+  store_definition(context, table, sql);
 }
 
 // Throws if SQLite cannot compile a view, or a statement that fires a trigger.
@@ -111,18 +138,22 @@ class SchemaMigration {
     for (const SchemaObject& table : objects) {
       if (table.type != "table") continue;
       if (const auto error = try_reporting_step(
-              [&](TransactionContext& context) { return refresh_generated_columns(context, table.name); }))
+              [&](TransactionContext& context) { return refresh_generated_columns(context, table.name); })) {
         warnings_.push_back(
             fmt::format("the generated columns of table {} keep their values; create it again: {}",
                         quote_identifier(table.name), error->message));
+      } else {
+        upgrade_numeric_columns(table, /*has_sources=*/false);  // Its updates compute the generated columns.
+      }
     }
     normalize_tables();
+    for (const SchemaObject& object : objects) disable_if_ambiguous(object, /*has_qualifiers=*/true);
     return std::move(warnings_);
   }
 
-  std::vector<std::string> migrate_objects(bool has_damage) {
+  std::vector<std::string> migrate_objects(MigrationOptions options) {
     std::vector<SchemaObject> objects = list_affected_objects();
-    if (has_damage) {
+    if (options.has_damage) {
       find_damaged_tables();
       const auto is_damaged = [&](const SchemaObject& object) {
         return object.type != "trigger" && damaged_tables_.contains(object.table_name);
@@ -150,10 +181,17 @@ class SchemaMigration {
     }
     if (refusals_.empty()) normalize_tables();
     for (const SchemaObject& table : list_of_type("table")) migrate_expressions(table, /*are_checks=*/true);
+    for (const SchemaObject& table : list_of_type("table")) {
+      if (!options.keeps_columns && !options.precedes_earlier_log && refusals_.empty())
+        upgrade_numeric_columns(table, /*has_sources=*/true);
+    }
     auto views = list_of_type("view");
     migrate_views({views.begin(), views.end()});
     for (const SchemaObject& trigger : list_of_type("trigger")) migrate_trigger(trigger);
     if (!refusals_.empty()) throw MigrationError(fmt::to_string(fmt::join(refusals_, "; ")));
+    for (const SchemaObject& object : objects) {
+      if (!options.precedes_earlier_log) disable_if_ambiguous(object, /*has_qualifiers=*/false);
+    }
     return std::move(warnings_);
   }
 
@@ -335,6 +373,38 @@ class SchemaMigration {
     }
   }
 
+  // With `has_sources`, `table` has its text of release 279b3df.
+  void upgrade_numeric_columns(const SchemaObject& table, bool has_sources) {
+    const std::string name = quote_identifier(table.name);
+    const auto convert_columns = [&](TransactionContext& context) {
+      std::vector<std::string> warnings;
+      std::vector<std::string> columns;
+      for (const std::string& column : list_inexact_columns(context, table.name)) {
+        if (const auto dependent = find_form_dependent(context, table.name, column, has_sources)) {
+          warnings.push_back(
+              fmt::format("column {} of table {} still holds 15 digits, because of {}; replace it",
+                          quote_identifier(column), name, *dependent));
+        } else {
+          columns.push_back(column);
+        }
+      }
+      if (columns.empty()) return warnings;
+      convert_to_exact_columns(context, table.name, columns);
+      if (has_sources) translate_checks(context, table, columns);
+      warnings.push_back(
+          fmt::format("the columns {} of table {} now keep every digit", quote_identifiers(columns), name));
+      return warnings;
+    };
+    const auto restore_scales = [&](TransactionContext& context) {
+      return restore_declared_scales(context, table.name);
+    };
+    for (const auto& error : {try_reporting_step(restore_scales), try_reporting_step(convert_columns)}) {
+      if (error)
+        warnings_.push_back(fmt::format(
+            "NUMERIC columns of table {} keep their earlier form; replace them: {}", name, error->message));
+    }
+  }
+
   // A view may be older than the views that it reads, and its translation depends on theirs. So each pass
   // translates all from their original text, until one changes nothing.
   void migrate_views(const std::vector<SchemaObject>& views) {
@@ -360,6 +430,26 @@ class SchemaMigration {
       store_definition(context, trigger, translate_definition(context, restore_legacy_source(trigger.sql)));
     });
     if (error) refuse_object(trigger, *error);
+  }
+
+  // `object` has the text of the earlier release.
+  void disable_if_ambiguous(SchemaObject object, bool has_qualifiers) {
+    if ((object.type != "view" && object.type != "trigger") || list_common_table_names(object.sql).empty())
+      return;
+    try_reporting_step([&](TransactionContext& context) -> std::vector<std::string> {
+      const std::optional<std::string> name = find_ambiguous_name(context.schema, object.sql, has_qualifiers);
+      if (!name) return {};
+      const std::string message = fmt::format(
+          "{} {} fails until it is created again: an earlier release did not record whether {} means the "
+          "WITH query or the relation",
+          object.type, quote_identifier(object.name), quote_identifier(*name));
+      object.sql = get_text(context.connection
+                                .run_query("SELECT sql FROM sqlite_schema WHERE type = ?1 AND name = ?2",
+                                           {object.type, object.name})
+                                .at(0)[0]);
+      store_definition(context, object, make_failing_definition(object, message));
+      return {message};
+    });
   }
 
   // One that failed before the migration has no meaning to keep.
@@ -442,8 +532,8 @@ class SchemaMigration {
 
 }  // namespace
 
-std::vector<std::string> migrate_schema(TransactionRunner run_transaction, bool has_damage) {
-  return SchemaMigration(run_transaction, /*tolerates_damage=*/false).migrate_objects(has_damage);
+std::vector<std::string> migrate_schema(TransactionRunner run_transaction, MigrationOptions options) {
+  return SchemaMigration(run_transaction, /*tolerates_damage=*/false).migrate_objects(options);
 }
 
 std::vector<std::string> refresh_stored_values(TransactionRunner run_transaction) {

@@ -21,6 +21,15 @@ class MigrationError : public std::runtime_error {
 using TransactionRunner =
     absl::FunctionRef<void(absl::FunctionRef<storage::PageChanges(storage::PageTransaction&)>)>;
 
+struct MigrationOptions {
+  // First reads all pages, and leaves the rows, indexes and generated columns of each damaged table as they
+  // are.
+  bool has_damage = false;
+  bool keeps_columns = false;  // Converts no NUMERIC column.
+  bool precedes_earlier_log =
+      false;  // Omits the changes after which a log of 2843095 would have other results.
+};
+
 // Equal data gives equal results. Each function returns warnings, which name every change of stored values.
 
 // Translates the views, triggers, checks, defaults, generated columns and indexes of release 279b3df again,
@@ -28,12 +37,11 @@ using TransactionRunner =
 // refuses it or the rows contradict its new meaning. Throws MigrationError, which names them all, if a
 // working view or trigger has no translation, or if generated values cannot be stored.
 //
-// Throws CorruptionError at a damaged page. With `has_damage`, it first reads all pages, and then leaves the
-// rows, indexes and generated columns of each damaged table as they are.
-std::vector<std::string> migrate_schema(TransactionRunner run_transaction, bool has_damage);
+// Throws CorruptionError at a damaged page.
+std::vector<std::string> migrate_schema(TransactionRunner run_transaction, MigrationOptions options);
 
-// Computes the indexes and generated columns of release 2843095 again, and brings the CHAR and JSONB columns
-// that 279b3df or an import created to the form of new ones. A second call changes no value.
+// Computes the indexes and generated columns of release 2843095 again, and brings the CHAR, JSONB and NUMERIC
+// columns that 279b3df or an import created to the form of new ones. A second call changes no value.
 std::vector<std::string> refresh_stored_values(TransactionRunner run_transaction);
 
 // Rebuilds the indexes that hold computed values, and changes no definition. Returns a warning for each index

@@ -65,7 +65,7 @@ std::vector<std::string> load_and_migrate(TestDatabase& database, const std::str
     context.connection.commit_transaction();
     return pages.take_changes();
   });
-  return migrate_schema(run_transaction, /*has_damage=*/false);
+  return migrate_schema(run_transaction, {});
 }
 
 TEST(SchemaMigrationTest, DefinitionsGiveCurrentAnswers) {

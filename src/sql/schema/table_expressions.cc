@@ -1,8 +1,23 @@
 #include "sql/schema/table_expressions.h"
 
+#include "dialect/syntax/table_names.h"
 #include "dialect/syntax/token_cursor.h"
 
 namespace quorate::sql {
+namespace {
+
+bool starts_call(const Token& token, const Token& next) {
+  return token.is_identifier() && !token.is("CAST") && next.is("(");
+}
+
+bool is_constant(const TokenCursor& cursor, TokenRange range) {
+  constexpr uint32_t kMaxLiteralTokenCount = 4;  // As in (-1).
+  return range.end - range.begin <= kMaxLiteralTokenCount ||
+         (cursor.get_token(range.begin + 1).is_any({"CAST", "(", "-", "+"}) &&
+          !has_token(cursor.get_text(range), starts_call));
+}
+
+}  // namespace
 
 std::vector<TableExpression> list_table_expressions(std::string_view sql) {
   std::vector<TableExpression> expressions;
@@ -15,10 +30,7 @@ std::vector<TableExpression> list_table_expressions(std::string_view sql) {
     const uint32_t begin = cursor.get_index();
     cursor.skip_parentheses();
     const TokenRange range = cursor.get_range_from(begin);
-    constexpr uint32_t kMaxConstantTokenCount = 4;  // As in (-1).
-    const bool is_constant = range.end - begin <= kMaxConstantTokenCount ||
-                             cursor.get_token(begin + 1).is_any({"CAST", "(", "-", "+"});
-    if (token.is_any({"CHECK", "AS"}) || (token.is("DEFAULT") && !is_constant)) {
+    if (token.is_any({"CHECK", "AS"}) || (token.is("DEFAULT") && !is_constant(cursor, range))) {
       expressions.push_back({to_upper(token.text), column, cursor.get_offset(cursor.get_token(begin)),
                              cursor.get_text(range).size()});
     }

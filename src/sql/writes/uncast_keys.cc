@@ -14,6 +14,8 @@ void UncastKey::check_value(Value value, bool is_nested_update) const {
   if (text == nullptr) return;
   if (type == Type::kChar) {
     if (!text->ends_with(' ')) return;
+  } else if (type == Type::kUnknown) {
+    if (!is_nested_update) return;  // A cascade would turn a number into text.
   } else if (!is_nested_update || std::ssize(split_once(*text, '.').second) >= cascaded_scale) {
     // The result is text if the parent's form cannot hold the value, and would match a rounded one.
     convert_value(value, Type::kNumeric);
@@ -28,7 +30,8 @@ void UncastKey::check_value(Value value, bool is_nested_update) const {
 
 std::optional<UncastKey> find_uncast_key(Connection& connection, const std::string& table,
                                          const std::string& column, const DeclaredType& type) {
-  if (type.type != Type::kChar && !type.is_exact) return std::nullopt;
+  const bool is_untyped = type.type == Type::kUnknown;
+  if (type.type != Type::kChar && !type.is_exact && !is_untyped) return std::nullopt;
   for (const ForeignKey& key : load_foreign_keys(connection, table)) {
     const size_t index = std::ranges::find(key.columns, column) - key.columns.begin();
     if (index >= std::min(key.columns.size(), key.parent_columns.size())) continue;
@@ -36,7 +39,7 @@ std::optional<UncastKey> find_uncast_key(Connection& connection, const std::stri
       if (!equals_ignoring_case(get_text(row[kColumnName]), key.parent_columns[index])) continue;
       const DeclaredType parent = parse_declared_type(get_text(row[kColumnType]));
       if (type.is_exact ? is_number_type(parent.type) && !parent.is_exact
-                        : key.cascades_update && parent.type != Type::kChar)
+                        : key.cascades_update && (is_untyped ? parent.is_exact : parent.type != Type::kChar))
         return UncastKey{table, column, type.type, key.cascades_update && type.length < 0 ? parent.scale : 0};
     }
   }

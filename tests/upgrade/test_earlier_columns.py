@@ -1,0 +1,139 @@
+"""The columns and names of earlier releases' definitions behave as new ones do, or give an error."""
+
+import contextlib
+import os
+import sqlite3
+import subprocess
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from support.sql import expect_sqlstate
+
+pytestmark = pytest.mark.skipif(not {"QUORATE_EARLIER_BINARY", "QUORATE_PREVIOUS_BINARY"} <= set(os.environ),
+                                reason="needs QUORATE_EARLIER_BINARY and QUORATE_PREVIOUS_BINARY")
+
+EARLIER_BINARY = Path(os.environ.get("QUORATE_EARLIER_BINARY", ""))
+PREVIOUS_BINARY = Path(os.environ.get("QUORATE_PREVIOUS_BINARY", ""))
+for_each_path = pytest.mark.parametrize("binaries", [[EARLIER_BINARY], [EARLIER_BINARY, PREVIOUS_BINARY]],
+                                        ids=["direct", "through_2843095"])
+
+
+def upgrade_script(deploy, binaries, script):
+    """Runs the script on the first binary, and then starts the others and this release in turn."""
+    deployment = deploy()
+    [node] = deployment.nodes
+    for binary in binaries:
+        deployment.start_nodes(binary)
+        if binary == binaries[0]:
+            with node.connect() as connection:
+                connection.execute(script)
+        deployment.stop_node(node)
+    deployment.start_nodes()
+    deployment.run_command("verify")
+    return node
+
+
+@for_each_path
+def test_columns_keep_the_digits_and_signs_of_later_writes(deploy, binaries):
+    node = upgrade_script(deploy, binaries, """
+        CREATE TABLE prices (amount NUMERIC PRIMARY KEY, rate REAL, cost DECIMAL DEFAULT 0.5 * 3);
+        INSERT INTO prices (amount) VALUES (10), (9.5), (-0.00000001);
+        ALTER TABLE prices ADD COLUMN fee NUMERIC NOT NULL DEFAULT 2.5;
+        CREATE INDEX by_fee ON prices (fee, amount DESC)""")
+    assert node.query("""INSERT INTO prices (amount, rate) VALUES (1.50, '-0'), (1 / 3.0, 1)
+                         RETURNING rate::text, cost::text""") == [("-0", "1.5"), ("1", "1.5")]
+    assert node.query("SELECT amount::text AS text FROM prices WHERE fee = 2.5 ORDER BY amount") == [
+        ("-0.00000001",), ("0.33333333333333333333",), ("1.50",), ("9.5",), ("10",)]
+    assert node.query("SELECT rate::text FROM prices WHERE amount = 1.5") == [("-0",)]
+    with expect_sqlstate("23505"):
+        node.query("INSERT INTO prices (amount) VALUES (10.0)")
+
+
+def test_definitions_follow_a_converted_column(deploy):
+    node = upgrade_script(deploy, [EARLIER_BINARY], """
+        CREATE TABLE prices (amount NUMERIC CHECK (amount * 2 < 30)); CREATE TABLE audit (amount NUMERIC);
+        CREATE VIEW largest AS SELECT max(amount) AS amount FROM audit;
+        CREATE TRIGGER log_price AFTER INSERT ON prices BEGIN INSERT INTO audit VALUES (new.amount + 1); END;
+        INSERT INTO prices VALUES (8.5)""")
+    node.query("INSERT INTO prices VALUES (10.50)")
+    assert node.query("SELECT amount::text FROM largest") == [("11.50",)]
+    with expect_sqlstate("23514"):
+        node.query("INSERT INTO prices VALUES (100)")
+
+
+def test_archive_of_2843095_follows_a_backup_of_279b3df(deploy, tmp_path):
+    deployment = deploy()
+    [node] = deployment.nodes
+    deployment.start_nodes(EARLIER_BINARY)
+    node.query("CREATE TABLE prices (amount NUMERIC)")
+    subprocess.run([EARLIER_BINARY, "backup", "--config", deployment.config_file,
+                    "--output", tmp_path / "backup"], check=True)
+    for options in ({"binary": PREVIOUS_BINARY}, {}):
+        deployment.stop_node(node)
+        deployment.start_nodes(**options)
+        with deployment.run_archiver(tmp_path / "archive", **options):
+            node.query("INSERT INTO prices VALUES (1.50)")
+    node = deploy().start_from_backup(tmp_path / "backup", "--archive", tmp_path / "archive")
+    assert node.query("SELECT amount::text FROM prices ORDER BY rowid") == [("1.5",), ("1.50",)]
+
+
+def test_rows_with_a_decimal_that_2843095_imported_can_be_updated(deploy, tmp_path):
+    with contextlib.closing(sqlite3.connect(tmp_path / "app.sqlite")) as database:
+        database.executescript("""CREATE TABLE receipts (amount DECIMAL(18,2) UNIQUE, note TEXT);
+                                  INSERT INTO receipts (amount) VALUES (12.5), (100)""")
+    subprocess.run([PREVIOUS_BINARY, "import", "--input", "app.sqlite", "--output", "backup"], cwd=tmp_path,
+                   check=True)
+    node = deploy().start_from_backup(tmp_path / "backup")
+    assert node.query("UPDATE receipts SET note = 'paid' RETURNING amount::text") == [("12.50",), ("100.00",)]
+
+
+def test_default_in_parentheses_follows_the_session_zone(deploy):
+    node = upgrade_script(deploy, [EARLIER_BINARY],
+                          "CREATE TABLE bills (due DATE DEFAULT (CURRENT_DATE + 30))")
+    with node.connect() as connection:
+        for zone in ("Pacific/Kiritimati", "Pacific/Pago_Pago"):  # One always has another date than UTC.
+            connection.execute(f"SET TIME ZONE '{zone}'")
+            cursor = connection.execute("INSERT INTO bills DEFAULT VALUES RETURNING due - CURRENT_DATE")
+            assert cursor.fetchall() == [(30,)]
+
+
+@for_each_path
+def test_upsert_finds_an_index_with_exempt_rows(deploy, binaries):
+    node = upgrade_script(deploy, binaries, """
+        CREATE TABLE people (name TEXT, is_active BOOLEAN);
+        CREATE UNIQUE INDEX by_name ON people (lower(name)) WHERE is_active AND name <> '';
+        INSERT INTO people VALUES ('É', true), ('é', true)""")
+    upsert = "INSERT INTO people VALUES ('é', true) ON CONFLICT (lower(name)) {} DO NOTHING RETURNING 1"
+    assert node.query(upsert.format("WHERE is_active AND name <> ''")) == []
+    with expect_sqlstate("42P10"):
+        node.query(upsert.format(""))
+
+
+def test_upsert_finds_an_index_with_implicit_casts(deploy):
+    key = "(coalesce(paid_at, due_on), mod(number, 2))"
+    node = upgrade_script(deploy, [EARLIER_BINARY], f"""
+        CREATE TABLE bills (number INTEGER, paid_at TIMESTAMP, due_on DATE);
+        CREATE UNIQUE INDEX by_time ON bills {key}""")
+    assert node.query(f"INSERT INTO bills (number) VALUES (1) ON CONFLICT {key} DO NOTHING RETURNING 1")
+
+
+@pytest.mark.parametrize("binary", [EARLIER_BINARY, PREVIOUS_BINARY], ids=["279b3df", "2843095"])
+def test_name_that_a_with_query_may_have_captured_is_refused(deploy, binary):
+    query = """WITH bills AS (SELECT 0 AS id) SELECT id FROM public.bills EXCEPT SELECT id FROM bills"""
+    node = upgrade_script(deploy, [binary], f"""
+        CREATE TABLE bills (id INTEGER); INSERT INTO bills VALUES (1); CREATE TABLE audit (id INTEGER);
+        CREATE VIEW others AS {query};
+        CREATE VIEW first AS WITH bills AS (SELECT 0 AS id) SELECT id FROM bills;
+        CREATE TRIGGER log_bill AFTER DELETE ON bills BEGIN
+            INSERT INTO audit SELECT * FROM ({query}) q; END""")
+    assert 'view "others" fails until' in node.read_log()
+    for statement in ("SELECT * FROM others", "SELECT count(*) FROM bills LEFT JOIN others USING (id)",
+                      "SELECT EXISTS (SELECT 1 FROM others)", "DELETE FROM bills"):
+        with pytest.raises(psycopg.Error, match="fails until it is created again"):
+            node.query(statement)
+    assert node.query("SELECT * FROM first") == [(0,)]
+    node.query("ALTER TABLE audit RENAME TO history")
+    node.query(f"DROP VIEW others; CREATE VIEW others AS {query}")
+    assert node.query("SELECT * FROM others") == [(1,)]
