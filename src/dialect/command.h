@@ -74,6 +74,8 @@ struct CommandResult {
 struct StatementDescription {
   std::vector<Type> parameter_types;
   std::vector<Column> columns;
+  bool is_from_former_schema =
+      false;  // The statement does not fit the current one, so only a retry can succeed.
 };
 
 }  // namespace quorate::sql

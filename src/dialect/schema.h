@@ -60,6 +60,9 @@ class Schema {
   // Whether the statement is replayed from an earlier release's log, and must have the effects that it had.
   virtual bool is_from_earlier_release() const { return false; }
 
+  // Whether SQLite will compile the translation, and so report the errors that the translator leaves to it.
+  virtual bool is_checked_by_sqlite() const { return true; }
+
   // Called for each SERIAL or identity column that a statement creates. The name must be new, and the
   // same on every node.
   virtual std::string make_sequence_name() = 0;

@@ -10,7 +10,7 @@
 #include "base/sqlstate.h"
 #include "dialect/memory_size.h"
 #include "sql/jobs/jobs.h"
-#include "sql/request_ids/former_procedures.h"
+#include "sql/request_ids/former_tables.h"
 #include "sql/sequence_functions.h"
 #include "sql/sql_functions.h"
 #include "sql/statement_statistics.h"
@@ -365,8 +365,10 @@ StatementDescription Session::describe_local(const std::string& text,
   try {
     return runner_.describe_statement(*plan);
   } catch (const SqlException& exception) {
-    if (exception.get_error().sqlstate != sqlstate::kUndefinedFunction) throw;
-    std::optional<StatementDescription> description = describe_former_call(context_, *plan);
+    if (!exception.get_error().sqlstate.starts_with("42") ||
+        exception.get_error().sqlstate == sqlstate::kInsufficientPrivilege)
+      throw;
+    std::optional<StatementDescription> description = describe_former_statement(context_, *plan);
     if (!description) throw;
     return std::move(*description);
   }

@@ -125,6 +125,53 @@ def test_described_retry_outlasts_its_procedure(cluster, connection, table, chan
         asyncio.run(call_procedure(f"{table}-new"))
 
 
+@pytest.mark.parametrize("statement", [
+    "INSERT INTO {0} (id) VALUES ($1) RETURNING id", "CALL {0}($1)",
+    "INSERT INTO {0} (id) SELECT id FROM {0}_view WHERE id = $1 RETURNING id"])
+@pytest.mark.parametrize("change", [
+    "DROP TABLE {0}", "ALTER TABLE {0} RENAME TO {0}_old", "ALTER TABLE {0} RENAME id TO number",
+    "DROP VIEW {0}_view; DROP TABLE {0}; DROP PROCEDURE {0}; CREATE TABLE {0} (a TEXT); DROP TABLE {0}"])
+def test_described_retry_outlasts_its_table(cluster, connection, unique_name, statement, change):
+    async def send_request(request_id):
+        client = await connect_asyncpg(cluster.nodes[-1])
+        return await client.fetchval(statement.format(unique_name) + " WITH (request_id = $2)", 5, request_id)
+
+    connection.execute("""
+        CREATE TABLE {0} (id INT); CREATE VIEW {0}_view AS SELECT 2 + 3 AS id;
+        CREATE PROCEDURE {0}(id INT) AS $$ INSERT INTO {0} (id) VALUES (:id) RETURNING id $$
+        """.format(unique_name))
+    assert asyncio.run(send_request(unique_name)) == 5
+    connection.execute(change.format(unique_name))
+    assert asyncio.run(send_request(unique_name)) == 5
+    with pytest.raises(asyncpg.SyntaxOrAccessError, match="does not exist"):
+        asyncio.run(send_request(f"{unique_name}-new"))
+
+
+def test_retry_of_copy_outlasts_its_table(connection, table):
+    for _ in range(2):
+        with connection.cursor() as cursor:
+            with cursor.copy(f"COPY {table} FROM STDIN WITH (request_id '{table}')") as copy:
+                copy.write_row([1, "x"])
+            assert cursor.rowcount == 1
+        connection.execute(f"DROP TABLE IF EXISTS {table}")
+
+
+def test_former_types_do_not_convert_a_new_request(cluster, connection, unique_name):
+    request = f"INSERT INTO {unique_name} (amount) VALUES ($1) WITH (request_id = '{unique_name}')"
+    connection.execute(f"CREATE TABLE {unique_name} (id INT, amount INT)")
+    connection.execute(f"ALTER TABLE {unique_name} DROP amount")
+
+    async def insert_around_migration():
+        client = await connect_asyncpg(cluster.nodes[-1])
+        with pytest.raises(asyncpg.UndefinedColumnError):
+            await client.execute(request, 12)
+        connection.execute(f"ALTER TABLE {unique_name} ADD amount FLOAT8")
+        await client.execute(request, 12.75)
+        return await client.fetchval(f"SELECT amount FROM {unique_name}")
+
+    assert asyncio.run(insert_around_migration()) == 12.75
+
+
 def test_retry_of_a_migration_gets_its_first_results(client, table):
     statements = [f"CREATE TABLE {table}_new (id INT)", f"INSERT INTO {table}_new SELECT id FROM {table}",
                   f"DROP TABLE {table}", f"ALTER TABLE {table}_new RENAME TO {table}"]

@@ -224,7 +224,8 @@ std::vector<TableColumn> Resolver::get_target_columns(const Table& table,
     // SQLite would write the INTEGER PRIMARY KEY, without that column's checks.
     const auto is_rowid = [](const TableColumn& other) { return !other.rowid_table.empty(); };
     if (column == nullptr && has_current_rules() &&
-        (equals_ignoring_case(name, "oid") || std::ranges::any_of(table.columns, is_rowid))) {
+        (equals_ignoring_case(name, "oid") || std::ranges::any_of(table.columns, is_rowid) ||
+         !context_.schema.is_checked_by_sqlite())) {
       throw SqlException(sqlstate::kUndefinedColumn,
                          fmt::format("column {} of relation {} does not exist", quote_for_message(name),
                                      quote_for_message(table.name)));

@@ -169,10 +169,14 @@ Task<> StatementTable::validate_and_use(std::string_view name, std::optional<Mes
     // Otherwise the parameter types stay as the client knows them.
     if (!is_known_to_client && (name.empty() || !bind_message || !known->is_described)) {
       entry.statement = current;
-    } else if (current->is_described && !current->description_error) {
-      if (current->description.columns != known->description.columns) throw_result_type_changed();
-      if (entry.has_final_types && current->description.parameter_types != known->description.parameter_types)
-        entry.statement = declare_changed_types(*known, *current);
+    } else if (current->is_described && !current->description_error &&
+               !current->description.is_from_former_schema) {
+      const bool has_other_types = current->description.parameter_types != known->description.parameter_types;
+      // Types that were outdated from the start must not convert the values of a new request.
+      if (current->description.columns != known->description.columns ||
+          (has_other_types && known->description.is_from_former_schema))
+        throw_result_type_changed();
+      if (entry.has_final_types && has_other_types) entry.statement = declare_changed_types(*known, *current);
     }
     entry.schema = schema;
   }
@@ -265,7 +269,8 @@ Task<StatementPointer> StatementTable::describe(std::string_view text, std::vect
     }
   }
   merge_declared_types(*statement);
-  if (snapshot_index) cache.insert(schema_version, context_.user, {statement, *snapshot_index});
+  if (snapshot_index && !statement->description.is_from_former_schema)
+    cache.insert(schema_version, context_.user, {statement, *snapshot_index});
   co_return statement;
 }
 
@@ -281,7 +286,7 @@ Task<Index> StatementTable::describe_on_snapshot(PreparedStatement& statement) {
   } catch (const SqlException& exception) {
     if (exception.get_error().sqlstate == sqlstate::kQueryCanceled) throw;
   }
-  if (!described) {
+  if (!described || described->first.is_from_former_schema) {
     // This node may not have applied the schema change that the statement needs.
     co_await context_.pipeline.wait_for_writes();
     request = context_.make_snapshot_request();

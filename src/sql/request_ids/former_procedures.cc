@@ -20,12 +20,24 @@ class SchemaWithProcedure final : public Schema {
     return equals_ignoring_case(name, procedure_.name) ? &procedure_ : schema_.find_procedure(name);
   }
   std::vector<SchemaObject> list_objects() override { return schema_.list_objects(); }
+  bool is_checked_by_sqlite() const override { return false; }
   std::string make_sequence_name() override { return schema_.make_sequence_name(); }
 
  private:
   Schema& schema_;
   const ProcedureDetails& procedure_;
 };
+
+StatementDescription describe_call(const StatementPlan& plan, Schema& schema) {
+  const ParsedStatement& parsed = plan.get_parsed();
+  StatementDescription description{
+      translate_statement(plan.get_text(), parsed, schema, plan.get_declared_types()).parameter_types};
+  const ProcedureDetails& procedure = *schema.find_procedure(std::get<ProcedureDetails>(parsed.details).name);
+  if (!procedure.statements.empty())
+    description.columns =
+        translate_procedure_statement(procedure.statements.back(), procedure, schema).columns;
+  return description;
+}
 
 }  // namespace
 
@@ -42,26 +54,27 @@ void retain_procedure_definition(TransactionContext& context, const std::string&
       {procedure->name, std::ssize(procedure->parameters)});
 }
 
-std::optional<StatementDescription> describe_former_call(TransactionContext& context,
-                                                         const StatementPlan& plan) {
-  const ParsedStatement& parsed = plan.get_parsed();
-  if (parsed.kind != StatementKind::kCall || !parsed.request_id ||
-      context.schema.find_table(kFormerProcedureTable) == nullptr)
-    return std::nullopt;
-  for (const Row& row : context.connection.run_query(
-           fmt::format("SELECT definition FROM {} WHERE name = ?1", kFormerProcedureTable),
-           {std::get<ProcedureDetails>(parsed.details).name})) {
-    ProcedurePlan procedure(std::get<ProcedureDetails>(parse_statement(get_text(row[0])).details));
-    SchemaWithProcedure schema(context.schema, procedure.get_details());
-    try {
-      return StatementDescription{
-          translate_statement(plan.get_text(), parsed, schema, plan.get_declared_types()).parameter_types,
-          procedure.describe_result(context)};
-    } catch (const SqlException& exception) {
-      if (exception.get_error().sqlstate != sqlstate::kUndefinedFunction) throw;
+StatementDescription describe_former_call(TransactionContext& context, const StatementPlan& plan,
+                                          Schema& schema) {
+  try {
+    return describe_call(plan, schema);
+  } catch (const SqlException& exception) {
+    if (exception.get_error().sqlstate != sqlstate::kUndefinedFunction ||
+        context.schema.find_table(kFormerProcedureTable) == nullptr)
+      throw;
+    for (const Row& row : context.connection.run_query(
+             fmt::format("SELECT definition FROM {} WHERE name = ?1", kFormerProcedureTable),
+             {std::get<ProcedureDetails>(plan.get_parsed().details).name})) {
+      const auto procedure = std::get<ProcedureDetails>(parse_statement(get_text(row[0])).details);
+      SchemaWithProcedure former_schema(schema, procedure);
+      try {
+        return describe_call(plan, former_schema);
+      } catch (const SqlException& former_exception) {
+        if (former_exception.get_error().sqlstate != sqlstate::kUndefinedFunction) throw;
+      }
     }
+    throw;
   }
-  return std::nullopt;
 }
 
 }  // namespace quorate::sql

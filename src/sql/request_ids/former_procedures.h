@@ -9,8 +9,9 @@ namespace quorate::sql {
 // Call inside Connection::run_as_ddl, before the procedure `name`, if it exists, is dropped or replaced.
 void retain_procedure_definition(TransactionContext& context, const std::string& name);
 
-// Returns nothing unless `plan` is a CALL with a request ID that fits a retained definition.
-std::optional<StatementDescription> describe_former_call(TransactionContext& context,
-                                                         const StatementPlan& plan);
+// Describes `plan`, a CALL, with the tables of `schema`, and with the current or else a retained definition
+// of its procedure. Throws SqlException if it fits none.
+StatementDescription describe_former_call(TransactionContext& context, const StatementPlan& plan,
+                                          Schema& schema);
 
 }  // namespace quorate::sql

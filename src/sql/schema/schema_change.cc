@@ -5,6 +5,7 @@
 #include "dialect/syntax/token_cursor.h"
 #include "dialect/types/conversion.h"
 #include "sql/procedure.h"
+#include "sql/request_ids/former_tables.h"
 #include "sql/schema/alteration_check.h"
 #include "sql/schema/constraint_change.h"
 #include "sql/schema/definition_checks.h"
@@ -140,6 +141,7 @@ bool run_ddl(TransactionContext& context, StatementPlan& plan, std::span<const V
   }
   const std::string& verb = plan.get_parsed().verb;
   if (const std::optional<SchemaObject> subject = find_subject(plan, old_objects)) {
+    retain_table_columns(context, plan, *subject);
     verb == "ALTER TABLE" ? alter_table(context, statement, *subject, plan.get_text())
                           : drop_object(context, statement, *subject);
   } else {

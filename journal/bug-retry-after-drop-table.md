@@ -1,0 +1,9 @@
+# A described retry failed after DROP TABLE
+
+- Found by: the developer of the fix in `bug-retry-after-drop-procedure.md` (a model).
+- Symptom: With asyncpg, the retry of a committed write got 42P01 or 42703 after its table, view or column was dropped or renamed. So did a `CALL` whose last statement needed one, and a `COPY` with any driver.
+- Cause: The driver needs the types before it sends the request ID, and they were gone.
+- Fix: Each such schema change stores the names and types of the former columns. A statement with a request ID that does not compile is translated again while those changes are undone, latest first.
+  A new ID gets its error from the execution. If a later schema gives such a prepared statement other parameter types, it gets 0A000, and the driver prepares it again.
+- Cost: One row for each distinct former column list of a name, and nothing for other commands. `changes()` gives 55000 after a `RENAME` or `DROP COLUMN`.
+- Test: `test_described_retry_outlasts_its_table`, `test_retry_of_copy_outlasts_its_table` and `test_former_types_do_not_convert_a_new_request` in `tests/cluster/test_extended_protocol.py`.
