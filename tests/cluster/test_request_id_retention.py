@@ -68,6 +68,16 @@ def test_expired_id_is_refused_for_good(cluster):
     assert survivors[0].query("SELECT count(*) FROM notes") == [(4,)]
 
 
+def test_block_refuses_an_expired_id_before_its_statement_runs(cluster):
+    restart_with_retention(cluster, "1h")
+    node = cluster.get_node("b1")
+    node.query("INSERT INTO notes VALUES (1, 'a')")
+    request = f"INSERT INTO notes VALUES (1, 'a') WITH (request_id = '{make_uuid7(2 * HOUR_S)}')"
+    for autocommit in (True, False):
+        with expect_sqlstate(EXPIRED), node.connect(autocommit=autocommit) as connection:
+            connection.execute(request)
+
+
 def test_id_from_the_future_expires_no_other(cluster):
     restart_with_retention(cluster, "1h")
     node = cluster.get_node("b1")

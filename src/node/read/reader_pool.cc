@@ -6,7 +6,9 @@
 #include <future>
 
 #include "base/metrics.h"
+#include "execution/master/request_retention.h"
 #include "node/interrupt.h"
+#include "sql/request_ids/request_record.h"
 #include "sqlite/memory_budget.h"
 
 namespace quorate::node {
@@ -199,7 +201,17 @@ class ReaderPool::Transaction final : public LocalTransaction, private sql::Envi
   sql::SequenceRange discard_cached_values(std::string_view name) override {
     return pool_.sequences_.discard_values(name);
   }
-  std::optional<std::string> read_record(std::string_view key) override { return records_->read_record(key); }
+  std::optional<std::string> read_record(std::string_view key) override {
+    std::optional<std::string> record = records_->read_record(key);
+    // The record of an expired request ID may have been removed. Only the stored horizon is committed.
+    const execution::RecordState& records = pool_.replica_.get_records();
+    const std::optional<int64_t> time_ms = sql::parse_request_time_ms(key);
+    if (time_ms && *time_ms < records.get_request_horizon_ms() &&
+        *time_ms < records.read_stored_request_horizon_ms()) {
+      execution::check_request_time(records, *time_ms);
+    }
+    return record;
+  }
   std::vector<storage::Record> scan_records(std::string_view begin, std::string_view end,
                                             size_t max_count) override {
     return records_->scan_records(begin, end, max_count);
