@@ -5,5 +5,7 @@
 - Cause: The driver needs the types before it sends the request ID, and they were gone.
 - Fix: Each such schema change stores the names and types of the former columns. A statement with a request ID that does not compile is translated again while those changes are undone, latest first.
   A new ID gets its error from the execution. If a later schema gives such a prepared statement other parameter types, it gets 0A000, and the driver prepares it again.
-- Cost: One row for each distinct former column list of a name, and nothing for other commands. `changes()` gives 55000 after a `RENAME` or `DROP COLUMN`.
+- Failed attempt: An internal table appeared in `sqlite_schema` after every `DROP TABLE`, which the determinism test noticed, and its write replaced `changes()`. The history is now in the record store.
+- Limit: Changes that an earlier release made have no history.
+- Cost: One record for each such name, and nothing for other commands.
 - Test: `test_described_retry_outlasts_its_table`, `test_retry_of_copy_outlasts_its_table` and `test_former_types_do_not_convert_a_new_request` in `tests/cluster/test_extended_protocol.py`.

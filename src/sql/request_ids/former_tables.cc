@@ -6,10 +6,12 @@
 namespace quorate::sql {
 namespace {
 
-// A row has the columns that a name had until a schema change. Later changes have higher versions.
-constexpr std::string_view kFormerTableTable = "quorate_internal_former_tables";
+// The history is in records, because a table would appear in sqlite_schema.
+constexpr char kFormerTablesKind = 'n';  // A lower-case name follows in the key.
 // Limits the work for a statement that fits no schema.
-constexpr int kMaxFormerSchemaCount = 100;
+constexpr size_t kMaxFormerSchemaCount = 100;
+// Limits a record, of which the log entry of the next change has a copy.
+constexpr size_t kMaxRecordBytes = 256 * kKiB;
 
 // What a description depends on. It is stored with base/codec.h.
 struct FormerColumn {
@@ -18,7 +20,26 @@ struct FormerColumn {
   bool resolves_as_int4 = false;
   bool is_generated = false;
   bool is_key = false;
+
+  bool operator==(const FormerColumn&) const = default;
 };
+
+// The columns that a name had until a schema change.
+struct FormerTable {
+  int64_t version = 0;  // The time of the change in microseconds, raised above the name's previous version.
+  std::vector<FormerColumn> columns;
+};
+
+using FormerTables = std::vector<FormerTable>;  // Oldest first.
+
+std::string make_history_key(std::string_view name) {
+  return kFormerTablesKind + to_lower(name);
+}
+
+FormerTables read_history(TransactionContext& context, std::string_view key) {
+  const std::optional<std::string> value = context.records.read_record(key);
+  return value ? decode<FormerTables>(*value) : FormerTables();
+}
 
 // Whether the statement does not fit the schema.
 bool is_schema_error(const SqlException& exception) {
@@ -77,13 +98,9 @@ class FormerSchema final : public Schema {
 
   History load_history(const std::string& name) {
     History history;
-    if (context_.schema.find_table(kFormerTableTable) == nullptr) return history;
-    for (const Row& row : context_.connection.run_query(
-             fmt::format("SELECT version, columns FROM {} WHERE name = ?1 ORDER BY version DESC LIMIT {}",
-                         kFormerTableTable, kMaxFormerSchemaCount),
-             {name})) {
-      Table& table = history[std::get<int64_t>(row[0])] = {.name = name};
-      for (FormerColumn& column : decode<std::vector<FormerColumn>>(std::get<Blob>(row[1]).bytes)) {
+    for (FormerTable& former : read_history(context_, make_history_key(name))) {
+      Table& table = history[former.version] = {.name = name};
+      for (FormerColumn& column : former.columns) {
         table.columns.push_back({.name = std::move(column.name),
                                  .type = {.type = column.type, .resolves_as_int4 = column.resolves_as_int4},
                                  .is_generated = column.is_generated,
@@ -116,24 +133,22 @@ void retain_table_columns(TransactionContext& context, const StatementPlan& plan
   }
   const std::vector<FormerColumn> columns = list_columns(context.schema, subject.name);
   if (columns.empty()) return;
-  context.connection.run_query(
-      fmt::format("CREATE TABLE IF NOT EXISTS {} (name TEXT, columns BLOB, version INTEGER NOT NULL, "
-                  "PRIMARY KEY (name, columns)) WITHOUT ROWID",
-                  kFormerTableTable));
-  context.connection.run_query(
-      fmt::format("CREATE INDEX IF NOT EXISTS {0}_by_version ON {0} (version)", kFormerTableTable));
-  context.connection.run_query(
-      fmt::format("REPLACE INTO {0} VALUES (?1, ?2, ifnull((SELECT max(version) FROM {0}), 0) + 1)",
-                  kFormerTableTable),
-      {to_lower(subject.name), Blob{encode(columns)}});
-  context.has_change_count = false;  // That write has replaced SQLite's count.
+  std::string key = make_history_key(subject.name);
+  FormerTables history = read_history(context, key);
+  const int64_t version =
+      std::max(context.inputs.get_time_us(), history.empty() ? 1 : history.back().version + 1);
+  std::erase_if(history, [&](const FormerTable& former) { return former.columns == columns; });
+  while (history.size() >= kMaxFormerSchemaCount || encode(history).size() > kMaxRecordBytes)
+    history.erase(history.begin());
+  history.push_back({version, columns});
+  context.records.write_record(std::move(key), encode(history));
 }
 
 std::optional<StatementDescription> describe_former_statement(TransactionContext& context,
                                                               const StatementPlan& plan) {
   if (!plan.get_parsed().request_id) return std::nullopt;
   FormerSchema schema(context);
-  for (int undone_count = 0; undone_count <= kMaxFormerSchemaCount; ++undone_count) {
+  for (size_t undone_count = 0; undone_count <= kMaxFormerSchemaCount; ++undone_count) {
     context.inputs.check_interrupt();
     try {
       StatementDescription description = describe_with_schema(context, plan, schema);

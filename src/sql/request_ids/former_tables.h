@@ -6,7 +6,7 @@
 
 namespace quorate::sql {
 
-// Call inside Connection::run_as_ddl, before `plan`, a DROP or ALTER statement, changes `subject`.
+// Call before `plan`, a DROP or ALTER statement, changes `subject`.
 void retain_table_columns(TransactionContext& context, const StatementPlan& plan,
                           const SchemaObject& subject);
 
