@@ -63,11 +63,9 @@ constexpr size_t kMaxArrayElements = 1'000'000;
 constexpr size_t kMaxJsonDepth = 1000;
 constexpr size_t kMaxPatternBytes = 256 * kKiB;          // The text of a regular expression.
 constexpr size_t kMaxRegularExpressionBytes = 8 * kMiB;  // Its compiled form.
-// The atoms of a regular expression times the bytes of one subject.
-constexpr size_t kMaxRegularExpressionSteps = 250'000'000;
-constexpr uint64_t kMaxLikeSteps = 500'000'000;  // Comparisons of bytes to match one value.
-constexpr int kMaxNumericDigits = 15;            // Of a stored NUMERIC that is not a 64-bit integer.
-constexpr int kMaxComputedDigits = 2000;         // Of any other NUMERIC, on each side of the point.
+constexpr uint64_t kMaxLikeSteps = 500'000'000;          // Comparisons of bytes to match one value.
+constexpr int kMaxNumericDigits = 15;                    // Of a stored NUMERIC that is not a 64-bit integer.
+constexpr int kMaxComputedDigits = 2000;                 // Of any other NUMERIC, on each side of the point.
 
 // Storage.
 // How long a read or an open transaction may delay a checkpoint before it is cancelled with 40001.

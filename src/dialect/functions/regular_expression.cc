@@ -26,12 +26,18 @@ namespace {
 using icu::UnicodeSet;
 
 constexpr int kMaxRepetitionCount = 255;  // PostgreSQL's.
+// A step advances one instruction of a program over one byte.
+constexpr size_t kMaxUninterruptibleSteps = 25'000'000;
+// RE2's compiler has no hooks, and its time can be quadratic in this number.
+constexpr size_t kMaxOptionalOperandCount = 20'000;
 constexpr size_t kStepsBetweenInterruptChecks = 1'000'000;
 // Most patterns get this much memory, so that the cache holds many of them.
 constexpr size_t kSmallProgramBytes = 512 * kKiB;
 constexpr int kMaxSmallInstructionCount = 4096;
 // The compiler's peak for a program of the largest size.
 constexpr size_t kLargeCompilationBytes = 3 * limits::kMaxRegularExpressionBytes;
+// An automaton needs its work queues and 20 states, each with an entry for every instruction.
+constexpr size_t kSetBytesPerInstruction = 192;
 constexpr size_t kMinPatternCacheBytes = 4 * limits::kMaxRegularExpressionBytes;
 
 [[noreturn]] void throw_invalid_pattern(std::string_view cause) {
@@ -89,12 +95,12 @@ class PatternTranslator {
         throw_invalid_pattern("quantifier operand invalid");
       }
       if (output_.size() > limits::kMaxRegularExpressionBytes) throw_invalid_pattern("it is too complex");
+      if (optional_counts_.back() > kMaxOptionalOperandCount)
+        throw_invalid_pattern(
+            fmt::format("it has more than {} optional repetitions", kMaxOptionalOperandCount));
     }
     return std::move(output_);
   }
-
-  // After translate_pattern: the characters and classes, each counted as often as a bound repeats it.
-  size_t get_atom_count() const { return atom_counts_.front(); }
 
  private:
   bool accept_text(std::string_view prefix) { return consume_prefix(rest_, prefix); }
@@ -118,6 +124,7 @@ class PatternTranslator {
     static const RE2 kBound(R"(\{0*(\d{1,3})(,?)(?:0*(\d{1,3}))??\})");
     if (contains_character("*+?", rest_.front())) {
       output_ += static_cast<char>(read_literal());
+      ++optional_counts_.back();
     } else if (rest_.size() > 1 && rest_[0] == '{' && absl::ascii_isdigit(rest_[1])) {
       int min_count = 0;
       std::string comma;
@@ -127,8 +134,10 @@ class PatternTranslator {
         throw_invalid_pattern("invalid repetition count");
       }
       output_ += fmt::format("{{{}{}{}}}", min_count, comma, max_count);
-      const int copy_count = std::max(max_count.empty() ? min_count : std::stoi(max_count), 1);
-      atom_counts_.back() += operand_atom_count_ * (copy_count - 1);
+      const int copy_count = std::max({max_count.empty() ? 0 : std::stoi(max_count), min_count, 1});
+      const bool is_unbounded = !comma.empty() && max_count.empty();
+      optional_counts_.back() +=
+          operand_optional_count_ * (copy_count - 1) + (is_unbounded ? 1 : copy_count - min_count);
     } else {
       return false;
     }
@@ -138,6 +147,7 @@ class PatternTranslator {
 
   // Returns whether a quantifier may follow.
   bool translate_atom() {
+    operand_optional_count_ = 0;
     constexpr std::pair<std::string_view, std::string_view> kOperators[] = {
         {"(?:", "(?:"}, {"(", "(?:"}, {")", ")"},   {".", "."},     {"|", "|"},    {"^", "^"},
         {"$", "$"},     {"\\A", "^"}, {"\\Z", "$"}, {"\\y", "\\b"}, {"\\Y", "\\B"}};
@@ -149,13 +159,11 @@ class PatternTranslator {
         throw_unsupported_syntax("on text that is not ASCII, a word boundary");
       output_ += translation;
       if (source.starts_with('(')) {
-        atom_counts_.push_back(0);
-      } else if (source == ")" && atom_counts_.size() > 1) {
-        const size_t atom_count = atom_counts_.back();
-        atom_counts_.pop_back();
-        count_operand(atom_count);
-      } else if (source != "|") {
-        count_operand(1);
+        optional_counts_.push_back(0);
+      } else if (source == ")" && optional_counts_.size() > 1) {
+        operand_optional_count_ = optional_counts_.back();
+        optional_counts_.pop_back();
+        optional_counts_.back() += operand_optional_count_;
       }
       return source == ")" || source == ".";
     }
@@ -167,13 +175,7 @@ class PatternTranslator {
       add_range(set, character, character);
     }
     append_set(set);
-    count_operand(1);
     return true;
-  }
-
-  void count_operand(size_t atom_count) {
-    operand_atom_count_ = atom_count;
-    atom_counts_.back() += atom_count;
   }
 
   UnicodeSet read_bracket_expression() {
@@ -263,8 +265,9 @@ class PatternTranslator {
   bool ignores_case_;
   bool is_subject_ascii_;
   std::string output_;
-  std::vector<size_t> atom_counts_ = {0};  // Of the pattern, and of each open group.
-  size_t operand_atom_count_ = 0;          // Of what a quantifier would repeat.
+  // Of the pattern and of each open group: the quantifiers, with x{2,5} counted as xxx?x?x?.
+  std::vector<size_t> optional_counts_ = {0};
+  size_t operand_optional_count_ = 0;  // Of what a quantifier would repeat.
 };
 
 struct CompiledPattern {
@@ -280,7 +283,6 @@ struct CompiledPattern {
   bool ignores_case;
   bool is_subject_ascii;
   std::unique_ptr<RE2> program;
-  size_t atom_count;
 };
 
 // The recently used patterns of all threads, within 1/32 of memory_limit. Thread-safe.
@@ -339,34 +341,46 @@ std::shared_ptr<CompiledPattern> compile_pattern(std::string_view pattern, bool 
   // RE2's message ends with a part of the translation.
   if (!program->ok()) throw_invalid_pattern(split_once(program->error(), ':').first);
   auto compiled = std::make_shared<CompiledPattern>(std::string(pattern), ignores_case, is_subject_ascii,
-                                                    std::move(program), translator.get_atom_count());
+                                                    std::move(program));
   cache.add_pattern(compiled);
   return compiled;
 }
 
-// A set matches only with RE2's automaton, whose time is linear between the resets of its state cache. Each
-// reset checks for an interrupt. The set is private, because that exception leaves it in an unknown state.
-bool match_interruptibly(std::string_view subject, const CompiledPattern& pattern) {
+// A set matches only with RE2's automaton, however often its state cache fills.
+bool match_with_set(std::string_view subject, const RE2& program) {
+  const size_t max_bytes =
+      std::max(limits::kMaxRegularExpressionBytes, kSetBytesPerInstruction * program.ProgramSize());
+  ExecutionHost::reserve_memory(std::max(kLargeCompilationBytes, max_bytes));
+  RE2::Options options = program.options();
+  options.set_max_mem(static_cast<int64_t>(max_bytes));
+  RE2::Set set(options, RE2::UNANCHORED);
+  RE2::Set::ErrorInfo error{RE2::Set::kNotCompiled};
+  const bool is_match =
+      set.Add(program.pattern(), nullptr) == 0 && set.Compile() && set.Match(subject, nullptr, &error);
+  // No SqlException, which would be the command's result: whether a set is needed depends on a shared cache.
+  if (error.kind != RE2::Set::kNoError) throw std::bad_alloc();
+  return is_match;
+}
+
+// The automaton's time is linear between the resets of its state cache, and each reset checks for an
+// interrupt. If they are frequent, RE2 would switch to an engine without hooks, so a set takes over instead.
+// RE2 calls both hooks where an exception leaves the shared automaton valid.
+bool match_interruptibly(std::string_view subject, const RE2& program) {
+  struct AutomatonFailure : std::bad_alloc {};
   static thread_local bool is_matching = false;
   re2::hooks::SetDFAStateCacheResetHook([](const re2::hooks::DFAStateCacheReset&) {
     if (is_matching) ExecutionHost::check_interrupt();
   });
-  ExecutionHost::reserve_memory(kLargeCompilationBytes);
-  RE2::Options options = pattern.program->options();
-  options.set_max_mem(limits::kMaxRegularExpressionBytes);
-  RE2::Set set(options, RE2::UNANCHORED);
-  if (set.Add(pattern.program->pattern(), nullptr) == 0 && set.Compile()) {
-    is_matching = true;
-    const absl::Cleanup end_match = [] { is_matching = false; };
-    RE2::Set::ErrorInfo error{};
-    const bool is_match = set.Match(subject, nullptr, &error);
-    if (error.kind == RE2::Set::kNoError) return is_match;
+  re2::hooks::SetDFASearchFailureHook([](const re2::hooks::DFASearchFailure&) {
+    if (is_matching) throw AutomatonFailure();
+  });
+  is_matching = true;
+  const absl::Cleanup end_match = [] { is_matching = false; };
+  try {
+    return RE2::PartialMatch(subject, program);
+  } catch (const AutomatonFailure&) {
+    return match_with_set(subject, program);
   }
-  throw SqlException(
-      Error{.sqlstate = sqlstate::kProgramLimitExceeded,
-            .message = fmt::format("a regular expression of {} atoms is too large to match {} bytes",
-                                   pattern.atom_count, subject.size()),
-            .hint = "Split the text or the pattern."});
 }
 
 }  // namespace
@@ -374,11 +388,10 @@ bool match_interruptibly(std::string_view subject, const CompiledPattern& patter
 bool match_regular_expression(std::string_view subject, std::string_view pattern, bool ignores_case) {
   const bool is_subject_ascii = std::ranges::all_of(subject, absl::ascii_isascii);
   const std::shared_ptr<CompiledPattern> compiled = compile_pattern(pattern, ignores_case, is_subject_ascii);
-  // PartialMatch cannot be interrupted. At worst, it advances each atom over each byte.
-  const size_t step_count = subject.size() * compiled->atom_count;
-  const bool is_match = step_count > limits::kMaxRegularExpressionSteps
-                            ? match_interruptibly(subject, *compiled)
-                            : RE2::PartialMatch(subject, *compiled->program);
+  const RE2& program = *compiled->program;
+  const size_t step_count = subject.size() * program.ProgramSize();
+  const bool is_match = step_count > kMaxUninterruptibleSteps ? match_interruptibly(subject, program)
+                                                              : RE2::PartialMatch(subject, program);
   if (step_count > kStepsBetweenInterruptChecks) ExecutionHost::check_interrupt();
   return is_match;
 }

@@ -1,0 +1,56 @@
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "dialect/execution_host.h"
+#include "dialect/functions/patterns.h"
+#include "dialect/test_support.h"
+
+namespace quorate::sql {
+namespace {
+
+// Interrupts at the third check, so not at the one that follows a finished match.
+class InterruptingHost final : public ExecutionHost {
+ public:
+  struct Interruption {};
+
+ private:
+  void reserve_bytes(size_t /*byte_count*/) override {}
+  void poll_interrupt() override {
+    if (++check_count_ == 3) throw Interruption();
+  }
+
+  int check_count_ = 0;
+};
+
+// The automaton needs a new state for almost every byte of the subject.
+TEST(RegularExpressionTest, InterruptStopsASlowMatchAndKeepsItsProgramUsable) {
+  for (const auto& [dot_count, subject_size] : {std::pair(250, 120'000), std::pair(4'000, 10'000)}) {
+    std::mt19937 random(1);
+    std::string subject(subject_size, ' ');
+    for (char& character : subject) character = random() % 2 == 0 ? 'a' : 'b';
+    const std::string pattern = "a" + std::string(dot_count, '.') + "z";
+    {
+      InterruptingHost host;
+      EXPECT_THROW(match_regular_expression(subject, pattern, false), InterruptingHost::Interruption)
+          << dot_count;
+    }
+    const std::string suffix = std::string(dot_count, 'b') + "z";
+    EXPECT_TRUE(match_regular_expression(fmt::format("{}a{}", subject, suffix), pattern, false));
+    EXPECT_FALSE(match_regular_expression(fmt::format("{}b{}", subject, suffix), pattern, false));
+  }
+}
+
+TEST(RegularExpressionTest, RefusesAPatternThatWouldCompileSlowly) {
+  std::string pattern = "z";
+  for (int index = 0; index < 10; ++index) pattern += "|a{1,255}|b{1,255}";
+  EXPECT_TRUE(match_regular_expression("b", pattern, false));
+  for (const std::string& large_pattern :
+       {fmt::format("{0}|{0}|{0}|{0}", pattern), fmt::format("({0}){{2}}({0}){{2}}", pattern)}) {
+    EXPECT_EQ(catch_error([&] { match_regular_expression("b", large_pattern, false); }).message,
+              "invalid regular expression: it has more than 20000 optional repetitions");
+  }
+}
+
+}  // namespace
+}  // namespace quorate::sql
