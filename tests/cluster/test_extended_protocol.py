@@ -98,6 +98,31 @@ def test_inferred_type_covers_an_acknowledged_migration(start_cluster):
     assert master.query("SELECT * FROM t") == [("007",)] * 2
 
 
+def test_prepared_columns_cover_an_acknowledged_migration(start_cluster):
+    cluster = start_cluster("--layout", "1,1,1", "--preferred-master-site", "a", "--far-round-trip-ms", "200")
+    master = cluster.wait_for_master_in("a")
+    with cluster.get_node("c1").connect() as far_client, master.connect() as near_client:
+        for statement in ("SELECT * FROM t", "DELETE FROM t RETURNING *"):
+            far_client.execute("DROP TABLE IF EXISTS t; CREATE TABLE t (id INT)")
+            near_client.execute("ALTER TABLE t ADD note TEXT")
+            for _ in range(3):
+                assert len(far_client.execute(statement, prepare=True).description) == 2
+
+
+@pytest.mark.parametrize("has_former_table", [False, True])
+def test_request_that_was_prepared_before_its_table_works_afterwards(connection, unique_name,
+                                                                     has_former_table):
+    if has_former_table:
+        connection.execute(f"CREATE TABLE {unique_name} (id INT); DROP TABLE {unique_name}")
+    request = f"INSERT INTO {unique_name} VALUES ($1) RETURNING * WITH (request_id = '{unique_name}')"
+    connection.pgconn.prepare(b"s", request.encode())
+    assert b"does not exist" in connection.pgconn.exec_prepared(b"s", [b"007"]).error_message
+    connection.execute(f"CREATE TABLE {unique_name} (code TEXT)")
+    result = connection.pgconn.exec_prepared(b"s", [b"007"])
+    assert result.error_message == b""
+    assert result.get_value(0, 0) == b"007"
+
+
 def test_retry_gets_its_first_row_after_a_column_was_added(cluster, connection, table):
     async def insert_row():
         client = await connect_asyncpg(cluster.nodes[-1])

@@ -38,8 +38,11 @@ bool has_inferred_conversion(const PreparedStatement& statement, size_t index) {
          type != sql::Type::kUnknown && (type == sql::Type::kChar || !sql::is_text_type(type));
 }
 
-bool has_inferred_conversion(const PreparedStatement& statement) {
-  return needs_schema(statement.parsed) &&
+// Whether later executions depend on the schema at the Parse, through the result columns or a parameter's
+// type.
+bool has_lasting_description(const PreparedStatement& statement) {
+  if (!needs_schema(statement.parsed)) return false;
+  return !statement.description.columns.empty() ||
          std::ranges::any_of(std::views::iota(size_t{0}, statement.description.parameter_types.size()),
                              [&](size_t index) { return has_inferred_conversion(statement, index); });
 }
@@ -102,7 +105,7 @@ Task<> StatementTable::prepare(std::string_view name, std::string_view text,
 
   Entry entry{.schema = get_schema_state(), .command_number = context_.command_count};
   entry.statement = co_await describe(text, std::move(declared_types), /*can_postpone=*/true);
-  if (!name.empty() && has_inferred_conversion(*entry.statement)) {
+  if (!name.empty() && has_lasting_description(*entry.statement)) {
     co_await wait_for_current_schema(entry.statement->parsed.kind);
     entry.has_final_types = true;
     if (is_outdated(entry)) {
@@ -160,14 +163,17 @@ Task<> StatementTable::validate_and_use(std::string_view name, std::optional<Mes
   if (may_be_skipped(get_entry(name))) co_await context_.pipeline.wait_until_empty();
   Entry& entry = get_entry(name);
   const StatementPointer known = entry.statement;
-  const bool is_known_to_client = entry.is_used && known->is_described;
+  // Without a request ID, its Parse would have failed, and the client would have prepared it again.
+  const bool is_provisional =
+      known->description_error || (known->description.is_from_former_schema && !entry.has_received_describe);
+  const bool is_known_to_client = entry.is_used && known->is_described && !is_provisional;
   const bool can_postpone = bind_message && (is_known_to_client ? known->description.columns.empty()
                                                                 : !needs_description(*bind_message, *known));
   if (is_outdated(entry) || (!known->is_described && !can_postpone)) {
     const SchemaState schema = get_schema_state();
     const StatementPointer current = co_await describe(known->text, known->declared_types, can_postpone);
     // Otherwise the parameter types stay as the client knows them.
-    if (!is_known_to_client && (name.empty() || !bind_message || !known->is_described)) {
+    if (!is_known_to_client && (name.empty() || !bind_message || !known->is_described || is_provisional)) {
       entry.statement = current;
     } else if (current->is_described && !current->description_error &&
                !current->description.is_from_former_schema) {
@@ -181,6 +187,7 @@ Task<> StatementTable::validate_and_use(std::string_view name, std::optional<Mes
     entry.schema = schema;
   }
   entry.is_used = true;
+  entry.has_received_describe |= !bind_message;
   use(entry.statement);
 }
 

@@ -58,6 +58,7 @@ class StatementTable {
     uint64_t command_number = 0;  // SessionContext::command_count at the Parse.
     size_t bytes = 0;
     bool is_used = false;  // Whether it has been described or bound, so that the client may know its columns.
+    bool has_received_describe = false;
     // Whether its parameter types come from a schema that was current. They then outlast a schema change.
     bool has_final_types = false;
 
