@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/thread.h"
+#include "consensus/quorum.h"
 #include "node/snapshot/snapshot_merge.h"
 #include "node/upgrade/state_upgrade.h"
 #include "storage/damage_state.h"
@@ -12,12 +13,15 @@ namespace {
 
 namespace fs = std::filesystem;
 using consensus::Core;
+using DamageReply = snapshot_protocol::QueryDamage::Reply;
+using Fit = SnapshotSpace::Fit;
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(250);
 // Also precedes the first attempt, so that a node that has just started knows all sources.
 constexpr Duration kRetryDelay = std::chrono::seconds(1);
 constexpr Duration kPreviousSourceTimeout = std::chrono::seconds(10);
 constexpr Duration kRetentionInterval = std::chrono::seconds(5);
+constexpr Duration kSpaceReportInterval = std::chrono::seconds(60);
 // A merge copies the database from each source, so the delay doubles after each failure, up to 18 hours.
 constexpr size_t kMaxMergeDelayExponent = 16;
 constexpr uint32_t kSourceFileVersion = 1;
@@ -82,7 +86,8 @@ void SnapshotFetcher::fetch_required_snapshot(const consensus::FetchSnapshot& re
     if (!source) continue;
     const Sources sources = find_sources(request.min_index);
     if (sources.intact) {
-      try_transfer(*sources.intact, request.min_index);
+      const Fit fit = find_space(*sources.intact, request.min_index);
+      if (fit != Fit::kNone) try_transfer(*sources.intact, request.min_index, fit);
     } else if (Clock::now() >= switch_time && !sources.damaged.empty()) {
       // This node cannot go on without a snapshot, and a damaged page should cost only its own rows.
       try_merged_transfer(sources.damaged, request.min_index, /*accepts_damaged_pages=*/true);
@@ -99,15 +104,18 @@ void SnapshotFetcher::repair_damage() {
   std::this_thread::sleep_for(kRetryDelay);
   Sources sources = find_sources(min_index);
   sources.damaged.push_back(RpcEndpoint::kSelf);  // It may have the pages that every peer lacks.
-  if (sources.intact) {
+  if (const Fit fit = sources.intact ? find_space(*sources.intact, min_index) : Fit::kNone;
+      fit != Fit::kNone) {
     failed_search_count_ = 0;
     storage::set_is_repair_possible(true);
     if (!is_log_kept) return;
     spdlog::warn("fetching a snapshot at or above index {}, because this node's data is damaged", min_index);
-    try_transfer(*sources.intact, min_index);
+    try_transfer(*sources.intact, min_index, fit);
   } else if (++failed_search_count_ == kMaxFailedSearchCount) {
     storage::set_is_repair_possible(false);
-    spdlog::error("no reachable node has an intact copy; statements that need the damaged data fail");
+    spdlog::error(
+        "{}; statements that need the damaged data fail",
+        sources.intact ? "this node cannot store an intact copy" : "no reachable node has an intact copy");
   } else if (failed_search_count_ > kMaxFailedSearchCount && sources.damaged.size() > 1 &&
              (sources.damaged.size() > merged_source_count_ || Clock::now() >= next_merge_at_)) {
     // The node goes on voting meanwhile, since all others may be doing the same.
@@ -117,11 +125,52 @@ void SnapshotFetcher::repair_damage() {
   }
 }
 
-// Does not return if the transfer succeeds.
-void SnapshotFetcher::try_transfer(NodeId source, Index min_index) {
+// Returns kInsteadOfState only if the node may delete its state.
+Fit SnapshotFetcher::find_space(NodeId source, Index min_index) {
+  try {
+    const Fit fit =
+        space_.measure_fit(SnapshotClient(rpc_, source, {}).call_source(snapshot_protocol::MeasureState{}));
+    // A state without commits would be created again.
+    if (fit == Fit::kBesideState ||
+        (fit == Fit::kInsteadOfState && query_core(&Core::get_commit_index) > Index() &&
+         has_intact_quorum(min_index)))
+      return fit;
+  } catch (const TransferError& error) {
+    spdlog::warn("cannot measure the snapshot: {}", error.what());
+    return Fit::kNone;
+  }
+  discard_transfer();
+  if (Clock::now() >= next_space_report_at_) {
+    next_space_report_at_ = Clock::now() + kSpaceReportInterval;
+    spdlog::error("the disk of {} needs {} MiB of free space for a snapshot",
+                  directory_.get_incoming_path().string(), space_.get_required_bytes() / kMiB + 1);
+  }
+  return Fit::kNone;
+}
+
+// Whether the other voters that have applied `min_index`, and know of no damage, are a quorum.
+bool SnapshotFetcher::has_intact_quorum(Index min_index) {
+  const consensus::Quorum quorum(query_core(
+      [](const Core& core) { return std::vector{core.get_committed_membership(), core.get_membership()}; }));
+  return query_core(&Core::get_master) && quorum.is_reached([&](NodeId id) {
+    return query_core([&](const Core& core) { return core.get_snapshot_source(min_index, id); }) == id &&
+           query_damage(id) == DamageReply::kIntact;
+  });
+}
+
+// Does not return if the transfer succeeds, or must follow the deletion of the state.
+void SnapshotFetcher::try_transfer(NodeId source, Index min_index, Fit fit) {
+  if (fit == Fit::kInsteadOfState) {
+    spdlog::warn(
+        "deleting this node's data, which a quorum of other voters holds, to free {} MiB for a snapshot",
+        space_.get_required_bytes() / kMiB + 1);
+    directory_.mark_obsolete();
+    return restart_process_();
+  }
   try {
     SnapshotClient client(rpc_, source,
-                          {.on_log_needed = std::bind_front(&SnapshotFetcher::retain_peer_logs, this)});
+                          {.on_progress = [this](uint64_t) { space_.check_reserve(); },
+                           .on_log_needed = std::bind_front(&SnapshotFetcher::retain_peer_logs, this)});
     // The source's last checkpoint may be older than the master's, up to which that trims its log.
     const snapshot_protocol::SourceState state = client.call_source(snapshot_protocol::Describe{});
     if (state.is_current) min_index = std::max(min_index, state.commit_index);
@@ -212,16 +261,21 @@ SnapshotFetcher::Sources SnapshotFetcher::find_sources(Index min_index) {
   });
   std::vector<NodeId> damaged;
   for (const NodeId source : sources) {
-    try {
-      using enum snapshot_protocol::QueryDamage::Reply;
-      const auto reply = SnapshotClient(rpc_, source, {}).call_source(snapshot_protocol::QueryDamage{});
-      if (reply == kIntact) return {.intact = source};
-      if (reply == kDamaged) damaged.push_back(source);
-    } catch (const TransferError& error) {
-      spdlog::warn("skipping a snapshot source: {}", error.what());
-    }
+    const DamageReply reply = query_damage(source);
+    if (reply == DamageReply::kIntact) return {.intact = source};
+    if (reply == DamageReply::kDamaged) damaged.push_back(source);
   }
   return {.damaged = std::move(damaged)};
+}
+
+// Returns kStalled if `source` does not answer.
+DamageReply SnapshotFetcher::query_damage(NodeId source) {
+  try {
+    return SnapshotClient(rpc_, source, {}).call_source(snapshot_protocol::QueryDamage{});
+  } catch (const TransferError& error) {
+    spdlog::warn("skipping a snapshot source: {}", error.what());
+    return DamageReply::kStalled;
+  }
 }
 
 std::optional<NodeId> SnapshotFetcher::read_previous_source() {

@@ -6,6 +6,7 @@
 #include "base/wakeup.h"
 #include "node/consensus_driver.h"
 #include "node/snapshot/snapshot_receiver.h"
+#include "node/snapshot/snapshot_space.h"
 
 namespace quorate::node {
 
@@ -34,13 +35,16 @@ class SnapshotFetcher {
   std::optional<consensus::FetchSnapshot> get_requirement();
   void fetch_required_snapshot(const consensus::FetchSnapshot& request);
   void repair_damage();
-  void try_transfer(NodeId source, Index min_index);
+  SnapshotSpace::Fit find_space(NodeId source, Index min_index);
+  bool has_intact_quorum(Index min_index);
+  void try_transfer(NodeId source, Index min_index, SnapshotSpace::Fit fit);
   void try_merged_transfer(std::vector<NodeId> sources, Index min_index, bool accepts_damaged_pages);
   bool receive_merged_snapshot(SnapshotClient& client, std::span<const NodeId> donors, Index min_index);
   SnapshotClient::Options make_merge_options(Index min_index);
   void retain_peer_logs(Index index);
   std::optional<NodeId> choose_source(Index min_index, bool can_switch);
   Sources find_sources(Index min_index);
+  snapshot_protocol::QueryDamage::Reply query_damage(NodeId source);
   std::optional<NodeId> read_previous_source();
   void consider_optional_snapshot();
   bool fetch_optional_snapshot(const consensus::SnapshotProposal& proposal);
@@ -57,6 +61,8 @@ class SnapshotFetcher {
   std::mutex mutex_;
   std::optional<consensus::FetchSnapshot> requirement_;
 
+  SnapshotSpace space_{directory_};
+  TimePoint next_space_report_at_;
   std::optional<SnapshotClient> optional_client_;  // Of an optional transfer that has begun.
   bool has_storage_failed_ = false;                // In such a transfer. No other is tried.
   int failed_search_count_ = 0;  // Consecutive searches that found no intact source for a repair.
