@@ -11,7 +11,8 @@
 
 - Symptom: After the upgrade and a merged repair, an index contradicted its table.
 - Cause: Each voter skipped its own damaged tables, and the repair joined one node's new index to another's old rows.
-- Fix: The repair precedes the migration. A waiting node serves its pages without changing a file. One voter combines them and migrates the result, and the others receive its snapshot, even if it lacks a page that no node has.
+- Fix: The repair precedes the migration. A waiting node serves its pages without changing a file. One node combines them and migrates the result, and the others receive its snapshot, even if it lacks a page that no node has.
 - Rejected: Skipping the same tables on all nodes would have left their expression indexes stale after the repair.
-- Cost: The pages must hold the same commands. After a crash, voters that are all damaged exit with their data unchanged, and need a clean stop under the earlier release.
-- Test: The last three tests in `tests/upgrade/test_damaged_nodes.py`.
+- Failed attempt: The first version did not wait for non-voters. In 82 random upgrades, a sole voter served without a page that its non-voter had, and nodes with unequal checkpoints waited without an error.
+- Cost: Every node of the cluster file must start. The pages must hold the same commands. After a crash, voters that are all damaged exit with their data unchanged, and need a clean stop under the earlier release.
+- Test: The last four tests in `tests/upgrade/test_damaged_nodes.py`.

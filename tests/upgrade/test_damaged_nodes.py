@@ -7,6 +7,7 @@ import pytest
 
 from support.database_file import find_database_file
 from support.uncommitted_tail import write_uncommitted_tail
+from support.waiting import wait_until
 
 pytestmark = pytest.mark.skipif("QUORATE_PREVIOUS_BINARY" not in os.environ,
                                 reason="needs QUORATE_PREVIOUS_BINARY")
@@ -69,6 +70,12 @@ def crash_with_trimmed_log(deployment):
     [master] = [node for node in deployment.nodes if node.get_status()["role"] == "master"]
     for _ in range(20):
         master.query("INSERT INTO receipts (id) VALUES (length(%s))", os.urandom(500_000))
+    return stop_only_master(deployment)
+
+
+def stop_only_master(deployment):
+    """Kills the other nodes, and returns the master."""
+    [master] = [node for node in deployment.nodes if node.get_status()["role"] == "master"]
     for node in deployment.nodes:
         if node is not master:
             deployment.kill_node(node)
@@ -118,14 +125,36 @@ def test_page_that_no_node_has_leaves_the_other_tables_consistent(deployment):
     assert all(list(node.data_directory.glob("damaged/*/state")) for node in deployment.nodes)
 
 
-def test_crashed_voters_that_are_all_damaged_need_a_clean_stop(deployment):
+def test_sole_voter_waits_for_its_intact_non_voter(deploy):
+    deployment = deploy("a1", "a2")
+    voter, non_voter = deployment.nodes
+    text = deployment.config_file.read_text().replace("allow_single_site = false", "allow_single_site = true")
+    deployment.config_file.write_text(text + "voter = false\n")
+    deployment.start_nodes(PREVIOUS_BINARY)
+    voter.query("CREATE TABLE receipts (id INTEGER); CREATE TABLE notes AS SELECT 'unread' AS body")
+    stop_nodes(deployment)
+    damage_page(voter, b"unread")
+    deployment.start_node(voter)
+    wait_until(lambda: "waiting for the other nodes" in voter.read_log(), "the voter waits")
+    deployment.start_node(non_voter)
+    wait_until(voter.is_healthy, "the voter serves")
+    assert voter.query("SELECT * FROM notes") == [("unread",)]
+
+
+@pytest.mark.parametrize("is_master_stopped", [False, True])
+def test_crashed_voters_that_are_all_damaged_need_a_clean_stop(deployment, is_master_stopped):
     damage_own_indexes(deployment)
     deployment.start_nodes(PREVIOUS_BINARY)
     deployment.nodes[0].query("INSERT INTO receipts VALUES (1, 2)")
-    write_uncommitted_tail(deployment, "INSERT INTO receipts VALUES (NULL, 2)", write_count=1)
-    for node, process in [(node, deployment.start_node(node)) for node in deployment.nodes]:
-        assert process.wait(60) == 1
-        assert "is damaged. Nothing was changed" in node.read_log()
+    if is_master_stopped:
+        stop_only_master(deployment)
+    else:
+        write_uncommitted_tail(deployment, "INSERT INTO receipts VALUES (NULL, 2)", write_count=1)
+    processes = [deployment.start_node(node) for node in deployment.nodes]
+    wait_until(lambda: any(process.poll() == 1 for process in processes), "a node refuses the upgrade")
+    assert any("is damaged. Nothing was changed" in node.read_log() for node in deployment.nodes)
+    for node in deployment.nodes:
+        deployment.kill_node(node)
     deployment.start_nodes(PREVIOUS_BINARY)
     stop_nodes(deployment)
     deployment.start_nodes()

@@ -43,15 +43,6 @@ bool has_data(const TailReport& report) {
   return report.history_end != LogPosition();
 }
 
-// Voters without data do not count, but one must have data.
-bool are_all_voters_damaged(const consensus::Membership& membership, const TailReports& reports) {
-  std::set<bool> damage_flags;
-  for (const auto& [id, report] : reports) {
-    if (is_voter(membership, id) && has_data(report)) damage_flags.insert(report.is_damaged);
-  }
-  return have_all_voters_reported(membership, reports) && damage_flags == std::set{true};
-}
-
 // A damaged node waits for the others to upgrade, so its checkpoint comes last. Among checkpoints at the same
 // index, prefers an upgraded one.
 std::pair<NodeId, CheckpointMetadata> find_latest_checkpoint(const TailReports& reports) {
@@ -107,6 +98,14 @@ LogPosition find_history_end(const ClusterConfig& config, const consensus::Membe
              : end;
 }
 
+[[noreturn]] void refuse_damaged_history(Index end_index) {
+  std::this_thread::sleep_for(kExitDelay);
+  throw ConfigError(
+      fmt::format("every node that has the earlier release's log up to index {} is damaged. {}. "
+                  "If a node cannot catch up under the earlier release, move its data directory away",
+                  end_index, kRemedy));
+}
+
 class DirectoryUpgrade {
  public:
   DirectoryUpgrade(const ClusterConfig& config, const NodeConfig& self, const DataDirectory& directory,
@@ -129,6 +128,7 @@ class DirectoryUpgrade {
     const auto [source_id, latest] = find_latest_checkpoint(reports);
     const bool is_source_upgraded = !is_from_earlier_release(latest) && latest.position != LogPosition();
     const bool is_source_partial = reports.at(source_id).is_damaged;
+    const bool has_only_damaged_sources = !is_source_upgraded && are_all_nodes_damaged(reports);
     if (is_source_upgraded) check_history_not_forked(source_id, latest.position);
     // The first node to upgrade has allowed for disk faults.
     const auto may_have_committed =
@@ -139,6 +139,7 @@ class DirectoryUpgrade {
     reports = collect_reports(latest);
     if (!may_have_committed(membership, reports)) {
       if (latest.position == checkpoint_.position) return upgrade_in_place(reports);
+      if (has_only_damaged_sources) refuse_damaged_history(latest.position.index);
       // A fold from this older checkpoint could give other definitions than the source has.
       if (!is_source_upgraded || !receive_snapshot(source_id, latest, is_source_partial)) return std::nullopt;
       truncate_tail(latest);
@@ -152,6 +153,19 @@ class DirectoryUpgrade {
 
  private:
   bool has_peers() const { return config_.nodes.size() > 1; }
+
+  bool have_all_nodes_reported(const TailReports& reports) const {
+    return std::ranges::all_of(config_.nodes,
+                               [&](const NodeConfig& node) { return reports.contains(make_node_id(node)); });
+  }
+
+  // Nodes without data do not count. An absent non-voter may have the only intact copy of a page.
+  bool are_all_nodes_damaged(const TailReports& reports) const {
+    return have_all_nodes_reported(reports) &&
+           have_all_voters_reported(get_membership(checkpoint_), reports) &&
+           std::ranges::all_of(
+               reports, [](const auto& entry) { return entry.second.is_damaged || !has_data(entry.second); });
+  }
 
   // A fold includes uncommitted batches. If the other nodes then return to the earlier release, they may
   // commit others in their place. Every later term's log would have `position` if that had committed.
@@ -199,7 +213,7 @@ class DirectoryUpgrade {
   // Returns whether the incoming path holds the snapshot of an upgraded peer.
   bool try_replace_damaged_state(TailReports reports) {
     for (auto& [id, report] : reports) report.is_damaged |= damaged_source_ids_.contains(id);
-    const bool accepts_damage = are_all_voters_damaged(get_membership(checkpoint_), reports);
+    const bool accepts_damage = are_all_nodes_damaged(reports);
     for (const bool is_damaged : {false, true}) {
       for (const auto& [id, report] : reports) {
         if (report.is_damaged == is_damaged && (accepts_damage || !is_damaged) &&
@@ -211,23 +225,20 @@ class DirectoryUpgrade {
     return false;
   }
 
-  // If all voters are damaged, one of them combines the intact pages of all and migrates the result, and the
+  // If all nodes are damaged, one of them combines the intact pages of all and migrates the result, and the
   // others receive its snapshot. Returns whether that is this node, and the incoming path holds that state.
   bool try_repair_state(const TailReports& reports) {
-    const consensus::Membership membership = get_membership(checkpoint_);
-    if (!are_all_voters_damaged(membership, reports)) return false;
+    if (!are_all_nodes_damaged(reports)) return false;
     std::vector<NodeId> ids;
     for (const auto& [id, report] : reports) {
-      if (!has_data(report) || (!has_own_commands(report) && !is_voter(membership, id))) continue;
-      // A voter that is behind refuses the upgrade, and an intact non-voter performs it.
-      if (!has_own_commands(report) || !report.is_damaged || !is_from_earlier_release(report.own_checkpoint))
-        return false;
+      if (!has_data(report)) continue;
+      // A node that is behind refuses the upgrade.
+      if (!has_own_commands(report) || !is_from_earlier_release(report.own_checkpoint)) return false;
       ids.push_back(id);
     }
     std::ranges::sort(ids, std::greater(), [&](NodeId id) {
       const TailReport& report = reports.at(id);
-      return std::tuple(is_voter(membership, id), !report.has_damaged_records,
-                        report.own_checkpoint.position.index, id);
+      return std::tuple(!report.has_damaged_records, report.own_checkpoint.position.index, id);
     });
     if (ids.front() != make_node_id(self_)) return false;
     spdlog::warn("all voters are damaged; combining the intact pages of {} nodes", ids.size());
@@ -259,26 +270,18 @@ class DirectoryUpgrade {
       if (!have_all_voters_reported(membership, reports)) return std::nullopt;
     }
     if (end == checkpoint_.position) return upgrade_in_place(reports);
-    // They may be combining their pages, without regard to a non-voter that is behind.
-    if (!is_voter(checkpoint_membership, make_node_id(self_)) &&
-        are_all_voters_damaged(checkpoint_membership, reports))
-      return std::nullopt;
     const std::set<NodeId> folding_nodes = select_folding_nodes(checkpoint_membership, reports, end);
-    const bool is_node_absent = std::ranges::any_of(
-        config_.nodes, [&](const NodeConfig& node) { return !reports.contains(make_node_id(node)); });
+    const bool is_node_absent = !have_all_nodes_reported(reports);
     if (folding_nodes.contains(make_node_id(self_)) && try_fold(end, is_node_absent))
       return install_incoming_state();
     if (!folding_nodes.empty()) return std::nullopt;
-    if (reports.size() > 1) std::this_thread::sleep_for(kExitDelay);
     if (std::ranges::all_of(reports, [&](const auto& entry) {
           return entry.second.is_damaged || entry.second.history_end != end;
         })) {
-      throw ConfigError(
-          fmt::format("every node that has the earlier release's log up to index {} is damaged. {}. If a "
-                      "node cannot catch up "
-                      "under the earlier release, move its data directory away",
-                      end.index, kRemedy));
+      if (is_node_absent) return std::nullopt;
+      refuse_damaged_history(end.index);
     }
+    if (reports.size() > 1) std::this_thread::sleep_for(kExitDelay);
     throw ConfigError(fmt::format(
         "this release cannot reproduce the earlier release's log up to index {}. {}", end.index, kRemedy));
   }
