@@ -3,6 +3,8 @@
 import select
 import socket
 import struct
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -88,6 +90,18 @@ def test_cancel_request_needs_the_secret(new_socket, connection):
     connection.cancel()
     assert b"57014" == connection.pgconn.get_result().error_field(ord("C"))
     assert connection.pgconn.get_result() is None
+
+
+def test_finished_cancel_request_does_not_stop_the_next_statement(cluster):
+    def cancel_and_query(_):
+        with cluster.nodes[-1].connect() as connection:
+            deadline = time.monotonic() + 3
+            while time.monotonic() < deadline:
+                connection.cancel()
+                connection.execute("SELECT 1")
+
+    with ThreadPoolExecutor(3) as pool:
+        list(pool.map(cancel_and_query, range(3)))
 
 
 def test_client_that_does_not_read_is_slowed_and_loses_nothing(session_socket, connection):

@@ -49,10 +49,11 @@ class Login : public std::enable_shared_from_this<Login> {
  public:
   Login(LoginResources& resources, EventLoop& loop, TcpSocket socket)
       : resources_(resources),
+        mailbox_(loop.get_mailbox()),
         tcp_socket_(std::move(socket)),
         socket_(tcp_socket_.native_handle()),
         timer_(loop.get_io_context(), limits::kLoginTimeout),
-        client_(resources.database, 0, loop.get_mailbox(), event_, [this] { event_.notify(); }) {}
+        client_(resources.database, 0, mailbox_, event_, [this] { event_.notify(); }) {}
 
   // The timer's handler owns the Login, which so ends at the timeout or when run_login cancels the timer.
   void start() {
@@ -85,7 +86,7 @@ class Login : public std::enable_shared_from_this<Login> {
 
   Task<> admit_client() {
     const StartupPacket packet = co_await negotiate_encryption();
-    if (const auto* key = std::get_if<CancelKey>(&packet)) co_return resources_.on_cancel_request(*key);
+    if (const auto* key = std::get_if<CancelKey>(&packet)) co_return co_await deliver_cancel_request(*key);
     const auto& startup = std::get<StartupMessage>(packet);
     if (!socket_.has_tls() && !resources_.allow_plaintext_clients &&
         !is_loopback(tcp_socket_.remote_endpoint().address())) {
@@ -226,14 +227,29 @@ class Login : public std::enable_shared_from_this<Login> {
     }
   }
 
-  Event::Awaiter wait_for_socket(TcpSocket::wait_type type) {
-    tcp_socket_.async_wait(type, [login = weak_from_this()](const boost::system::error_code&) {
+  // The callback must run on this thread. It does nothing once the Login has ended.
+  Callback<> make_resume_callback() {
+    return [login = weak_from_this()] {
       if (const std::shared_ptr<Login> self = login.lock()) self->event_.notify();
+    };
+  }
+
+  Event::Awaiter wait_for_socket(TcpSocket::wait_type type) {
+    tcp_socket_.async_wait(
+        type, [callback = make_resume_callback()](const boost::system::error_code&) mutable { callback(); });
+    return event_.wait();
+  }
+
+  // The client waits for this socket to close, and may then send a statement that must not be cancelled.
+  Event::Awaiter deliver_cancel_request(CancelKey key) {
+    resources_.on_cancel_request(key, [mailbox = mailbox_, callback = make_resume_callback()]() mutable {
+      mailbox->post(std::move(callback));
     });
     return event_.wait();
   }
 
   LoginResources& resources_;
+  std::shared_ptr<CallbackMailbox> mailbox_;
   ConnectionCount::Reference count_reference_ = resources_.login_count.acquire();
   TcpSocket tcp_socket_;  // For waiting.
   ClientSocket socket_;

@@ -20,7 +20,8 @@ struct LoginResources {
   ConnectionCount session_count{"session"};
   std::atomic<node::ConnectionId> last_connection_id = 0;
   std::function<void(AdmittedClient)> on_login;
-  std::function<void(CancelKey)> on_cancel_request;
+  // Calls its second argument, on any thread, once the session has handled the request.
+  std::function<void(CancelKey, Callback<>)> on_cancel_request;
 };
 
 // Negotiates TLS, reads the startup packet and authenticates the client, within limits::kLoginTimeout.

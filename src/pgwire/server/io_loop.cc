@@ -28,13 +28,14 @@ void IoLoop::add_client(AdmittedClient client) {
   });
 }
 
-void IoLoop::cancel(CancelKey key) {
+void IoLoop::cancel(CancelKey key, Callback<> on_handled) {
   resources_.mailbox->post([this, key] {
     const auto entry = connections_.find(key.process_id);
     if (entry == connections_.end()) return;
     Session& session = entry->second->get_session();
     if (session.get_cancel_key() == key) session.cancel();
   });
+  resources_.mailbox->post(std::move(on_handled));
 }
 
 void IoLoop::stop() {

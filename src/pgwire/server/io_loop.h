@@ -19,7 +19,8 @@ class IoLoop {
 
   // These are thread-safe.
   void add_client(AdmittedClient client);
-  void cancel(CancelKey key);
+  // Then calls `on_handled` on the loop's thread, whether or not a session has `key`.
+  void cancel(CancelKey key, Callback<> on_handled);
   void stop();
   void cancel_commands();
   // Destroys the connections, which cancels their reads. Returns once that is done.

@@ -61,7 +61,9 @@ class Server::Impl {
       IoLoop& loop = get_io_loop(client.identity.cancel_key);
       loop.add_client(std::move(client));
     };
-    login_resources_.on_cancel_request = [this](CancelKey key) { get_io_loop(key).cancel(key); };
+    login_resources_.on_cancel_request = [this](CancelKey key, Callback<> on_handled) {
+      get_io_loop(key).cancel(key, std::move(on_handled));
+    };
     start_threads();
 
     asio::io_context& io_context = get_accept_loop().get_io_context();
