@@ -50,6 +50,16 @@ def test_verifier_made_by_the_client_is_accepted(cluster, connection, unique_nam
         assert client.execute("SELECT current_user").fetchone() == (unique_name,)
 
 
+def test_md5_hash_is_not_taken_for_the_password(cluster, connection, unique_name):
+    md5_hash = connection.pgconn.encrypt_password(b"secret", unique_name.encode(), b"md5").decode()
+    with expect_sqlstate("0A000"):
+        connection.execute(f"CREATE USER {unique_name} ENCRYPTED PASSWORD '{md5_hash}'")
+    connection.execute(f"CREATE USER {unique_name} PASSWORD '{md5_hash}0'")
+    with expect_sqlstate("0A000"):
+        connection.execute(f"ALTER USER {unique_name} PASSWORD '{md5_hash}'")
+    cluster.nodes[0].connect(user=unique_name, password=md5_hash + "0").close()
+
+
 def test_bad_startup_parameters_are_named(cluster):
     check_login_is_refused(cluster.nodes[0], 'database "other" does not exist', dbname="other")
     check_login_is_refused(cluster.nodes[0], "quorate.priority", options="-c quorate.priority=urgent")

@@ -1,10 +1,20 @@
 #include "pgwire/auth/credentials.h"
 
+#include "base/sqlstate.h"
+
 namespace quorate::pgwire {
 namespace {
 
 constexpr const char* kAdminName = "admin";
 constexpr size_t kSaltBytes = 16;
+
+// PostgreSQL takes a password of this form for a hash.
+bool is_md5_hash(std::string_view password) {
+  constexpr std::string_view kPrefix = "md5";
+  constexpr size_t kDigitCount = 32;
+  return password.size() == kPrefix.size() + kDigitCount && password.starts_with(kPrefix) &&
+         password.find_first_not_of("0123456789abcdef", kPrefix.size()) == std::string_view::npos;
+}
 
 }  // namespace
 
@@ -26,6 +36,11 @@ ScramVerifier Credentials::make_verifier(const std::string& user_name, const std
 std::string Credentials::hash_password(const std::string& user_name, const std::string& password,
                                        const std::optional<sql::User>& user) const {
   if (parse_verifier(password)) return password;
+  if (is_md5_hash(password)) {
+    throw SqlException(Error{.sqlstate = sqlstate::kFeatureNotSupported,
+                             .message = "an MD5 password hash is not supported",
+                             .hint = "Give the password itself, or its SCRAM-SHA-256 verifier."});
+  }
   if (const auto stored = user ? parse_verifier(user->scram_verifier) : std::nullopt;
       stored && stored->iteration_count == kScramIterationCount &&
       derive_verifier(password, stored->salt).stored_key == stored->stored_key) {
