@@ -131,7 +131,9 @@ Translation translate_statement(std::string_view text, const ParsedStatement& pa
   ResolverContext context{.schema = schema, .typing = typing};
   for (const Type type : declared_types) context.parameters.push_back({type});
   context.parameters.resize(std::max<size_t>(parsed.parameter_count, declared_types.size()));
-  Translation translation = translate_recursions(text.substr(0, parsed.body_size), parsed, context);
+  std::string buffer;
+  const std::string_view body = get_statement_body(text, parsed, buffer, /*keeps_offsets=*/true);
+  Translation translation = translate_recursions(body, parsed, context);
   for (const std::optional<Operand>* option : {&parsed.request_id, &parsed.priority}) {
     if (!*option || (*option)->parameter_number == 0) continue;
     Type& type = context.parameters[(*option)->parameter_number - 1].type;

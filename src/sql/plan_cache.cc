@@ -99,8 +99,9 @@ TemplateCache::Match TemplateCache::match_statement(TransactionContext& context,
   if (!may_use_template(statement)) return {};
   if (!partial_index_names_) partial_index_names_ = list_partial_index_names(context.schema);
   try {
+    std::string buffer;
     std::optional<LiteralTemplate> extracted =
-        extract_literals(std::string_view(statement.get_text()).substr(0, statement.get_parsed().body_size),
+        extract_literals(get_statement_body(statement.get_text(), statement.get_parsed(), buffer),
                          *partial_index_names_, kMaxCachedTextBytes);
     if (!extracted) return {};
     std::shared_ptr<StatementPlan> plan =

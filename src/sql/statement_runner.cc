@@ -94,6 +94,8 @@ StatementResult StatementRunner::run_statement(StatementPlan& plan, const Statem
     throw SqlException(sqlstate::kUndefinedParameter,
                        fmt::format("there is no parameter ${}", parsed.parameter_count));
   }
+  if (parsed.inner_options_size != 0 && context_.is_from_earlier_release)
+    throw SqlException(sqlstate::kSyntaxError, "an earlier release refused WITH (...) before RETURNING");
   const absl::Cleanup release = [&] { release_large_buffers(arguments_); };
   if (parsed.request_id) return run_request(plan, statement);
   convert_arguments(plan, statement);
@@ -176,8 +178,9 @@ Fingerprint StatementRunner::compute_fingerprint(const StatementPlan& plan, cons
     fingerprint_hasher_.add_values(std::get<CopyDetails>(parsed.details), statement.copy_data);
     return take_fingerprint(fingerprint_hasher_);
   }
-  fingerprint_hasher_.add_values(
-      trim_whitespace(std::string_view(plan.get_text()).substr(0, parsed.body_size)), statement.copy_data);
+  std::string buffer;
+  fingerprint_hasher_.add_values(trim_whitespace(get_statement_body(plan.get_text(), parsed, buffer)),
+                                 statement.copy_data);
   for (size_t number = 1; number <= parsed.parameter_count; ++number) {
     if (is_option_parameter(parsed, number)) continue;
     add_argument(fingerprint_hasher_, parameters[number - 1]);

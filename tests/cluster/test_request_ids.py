@@ -19,6 +19,21 @@ def test_retry_at_any_node_returns_the_first_result(cluster, table):
     assert cluster.query_replicas(f"SELECT * FROM {table}") == [(1, "a")]
 
 
+def test_options_clause_may_precede_returning(connection, table):
+    insert = f"INSERT INTO {table} (value) VALUES ('a')"
+    for tail in [f"WITH (request_id = '{table}', priority = 'low') RETURNING id",
+                 f"WITH (priority = 'high', request_id = '{table}')RETURNING id;",
+                 f"RETURNING id WITH (request_id = '{table}')"]:
+        assert connection.execute(f"{insert} {tail}").fetchall() == [(1,)]
+    with expect_sqlstate("22023"):
+        connection.execute(f"{insert} WITH (request_id = '{table}') RETURNING value")
+    with expect_sqlstate("42601"):
+        connection.execute(f"DELETE FROM {table} WITH (priority = 'low') WHERE id = 1")
+    update = f"UPDATE {table} SET value = value || %s WITH (request_id = %s, priority = %s) RETURNING value"
+    for priority in ["low", "high"]:
+        assert connection.execute(update, ["b", table + "2", priority]).fetchall() == [("ab",)]
+
+
 def test_retry_returns_the_first_row_count(connection, table):
     connection.execute(f"INSERT INTO {table} VALUES (1, 'a'), (2, 'b')")
     for _ in range(2):

@@ -17,6 +17,7 @@ public class JdbcChecks {
       checkValues(connection);
       execute(connection, "CREATE TABLE jdbc_items (id SERIAL PRIMARY KEY, number INTEGER UNIQUE)");
       checkBatches(connection);
+      checkGeneratedKeyWithRequestId(connection);
       checkSchemaChange(connection);
       checkQueryTimeout(connection);
       checkTransactions(connection);
@@ -90,6 +91,20 @@ public class JdbcChecks {
     for (int number = 1000; number < 1010; ++number) {
       keys.next();
       checkEqual(number, keys.getInt("number"));
+    }
+  }
+
+  private static void checkGeneratedKeyWithRequestId(Connection connection) throws SQLException {
+    execute(connection, "CREATE TABLE jdbc_notes (id SERIAL PRIMARY KEY, body TEXT)");
+    PreparedStatement insert = connection.prepareStatement(
+        "INSERT INTO jdbc_notes (body) VALUES (?) WITH (request_id = ?)", new String[] {"id"});
+    insert.setString(1, "a");
+    insert.setString(2, "jdbc_notes");
+    for (int execution = 0; execution < EXECUTION_COUNT; ++execution) {
+      checkEqual(1, insert.executeUpdate());
+      ResultSet keys = insert.getGeneratedKeys();
+      keys.next();
+      checkEqual(1, keys.getInt("id"));
     }
   }
 

@@ -3,6 +3,7 @@
 import os
 from pathlib import Path
 
+import psycopg
 import pytest
 
 from support.waiting import wait_until
@@ -24,6 +25,9 @@ DEFINITIONS = """CREATE TABLE accounts (id SERIAL PRIMARY KEY, name TEXT, code T
         SELECT enqueue('pay', amount) FROM totals; END;
     CREATE TRIGGER log_account AFTER INSERT ON accounts BEGIN
         INSERT INTO audit (name) VALUES (NEW.name); END"""
+REFUSED_STATEMENTS = [
+    "INSERT INTO accounts VALUES ('b') WITH (request_id = 'b') RETURNING name",
+]
 
 
 def crash_previous_release(deploy, scripts):
@@ -55,6 +59,20 @@ def test_migration_whose_rows_would_differ_is_refused(deploy, call):
     [node] = deployment.nodes
     assert deployment.start_node(node).wait(30) != 0
     assert "cannot reproduce" in node.read_log()
+
+
+def test_forms_that_were_refused_are_replayed_as_errors(deploy):
+    deployment = deploy()
+    deployment.start_nodes(Path(os.environ["QUORATE_PREVIOUS_BINARY"]))
+    [node] = deployment.nodes
+    node.query("CREATE TABLE accounts (name TEXT PRIMARY KEY); INSERT INTO accounts VALUES ('a')")
+    for statement in REFUSED_STATEMENTS:
+        with pytest.raises(psycopg.DatabaseError):
+            node.query(statement)
+    node.query("INSERT INTO accounts VALUES ('z')")
+    deployment.kill_node(node)
+    deployment.start_nodes()
+    assert node.query(QUERY) == [("a",), ("z",)]
 
 
 def test_write_of_the_rowid_is_replayed(deploy):

@@ -54,17 +54,50 @@ uint32_t count_parameters(const TokenCursor& cursor) {
   return parameter_count;
 }
 
-// Reads and removes a trailing WITH (name = value, ...).
-void remove_options_clause(TokenCursor& cursor, ParsedStatement& statement) {
+// The index of the WITH of a trailing WITH (...), or 0.
+uint32_t find_trailing_options(const TokenCursor& cursor) {
   uint32_t index = cursor.get_token_count() - 1;
-  if (!cursor.get_token(index).is(")") || cursor.peek_token().is("COPY")) return;
+  if (!cursor.get_token(index).is(")") || cursor.get_token(0).is("COPY")) return 0;
   for (size_t depth = 1; depth > 0 && index > 1;) {
     const Token& token = cursor.get_token(--index);
     if (token.is(")")) ++depth;
     if (token.is("(")) --depth;
   }
-  if (index < 2 || !cursor.get_token(index - 1).is("WITH")) return;
-  cursor.set_index(index + 1);
+  return index >= 2 && cursor.get_token(index - 1).is("WITH") ? index - 1 : 0;
+}
+
+// Likewise for a WITH (...) inside a write. pgJDBC appends a RETURNING clause to get generated keys.
+uint32_t find_inner_options(const TokenCursor& cursor) {
+  if (!cursor.get_token(0).is_any({"INSERT", "REPLACE", "UPDATE", "DELETE", "WITH"})) return 0;
+  int depth = 0;
+  for (uint32_t index = 2; index < cursor.get_token_count(); ++index) {
+    const Token& token = cursor.get_token(index);
+    if (token.is(")")) --depth;
+    if (token.is("(") && depth++ == 0 && cursor.get_token(index - 1).is("WITH") &&
+        cursor.get_token(index + 1).is_any({"request_id", "priority"})) {
+      return index - 1;
+    }
+  }
+  return 0;
+}
+
+// A retry may have another priority, so that parameter is not compared, and must mean nothing else.
+void check_priority_parameter(const TokenCursor& cursor, const ParsedStatement& statement,
+                              TokenRange options) {
+  if (!statement.request_id || !statement.priority || statement.priority->parameter_number == 0) return;
+  for (uint32_t index = 0; index < cursor.get_token_count(); ++index) {
+    if ((index < options.begin || index >= options.end) &&
+        cursor.get_token(index).kind == TokenKind::kParameter &&
+        get_parameter_number(cursor, index) == statement.priority->parameter_number) {
+      cursor.throw_unsupported(index,
+                               "another use of the priority's parameter in a statement with a request ID");
+    }
+  }
+}
+
+// Reads the WITH (name = value, ...) that starts at token `begin`.
+void read_options_clause(TokenCursor& cursor, uint32_t begin, ParsedStatement& statement) {
+  cursor.set_index(begin + 2);
   do {
     if (!read_command_option(cursor, statement)) {
       cursor.throw_error(cursor.get_index(), sqlstate::kSyntaxError, "unrecognized option in the WITH clause",
@@ -72,21 +105,25 @@ void remove_options_clause(TokenCursor& cursor, ParsedStatement& statement) {
     }
   } while (cursor.accept_token(","));
   cursor.expect_token(")");
-  cursor.expect_end();
-  cursor.truncate_tokens(index - 1);
-  cursor.set_index(0);
+  check_priority_parameter(cursor, statement, cursor.get_range_from(begin));
 }
 
-// A retry may have another priority, so that parameter is not compared, and must mean nothing else.
-void check_priority_parameter(const TokenCursor& cursor, const ParsedStatement& statement) {
-  if (!statement.request_id || !statement.priority || statement.priority->parameter_number == 0) return;
-  for (uint32_t index = 0; index < cursor.get_token_count(); ++index) {
-    if (cursor.get_token(index).kind == TokenKind::kParameter &&
-        get_parameter_number(cursor, index) == statement.priority->parameter_number) {
-      cursor.throw_unsupported(index,
-                               "another use of the priority's parameter in a statement with a request ID");
+// Reads the options clause. Removes its tokens if it is trailing, and otherwise records its offset and size.
+void extract_options_clause(TokenCursor& cursor, ParsedStatement& statement) {
+  if (const uint32_t begin = find_trailing_options(cursor)) {
+    read_options_clause(cursor, begin, statement);
+    cursor.expect_end();
+    cursor.truncate_tokens(begin);
+  } else if (const uint32_t inner_begin = find_inner_options(cursor)) {
+    read_options_clause(cursor, inner_begin, statement);
+    if (!cursor.peek_token().is("RETURNING")) {
+      cursor.throw_error(inner_begin, sqlstate::kSyntaxError,
+                         "the WITH (...) clause must end the statement or precede RETURNING");
     }
+    statement.inner_options_offset = cursor.get_offset(cursor.get_token(inner_begin));
+    statement.inner_options_size = cursor.get_offset(cursor.peek_token()) - statement.inner_options_offset;
   }
+  cursor.set_index(0);
 }
 
 bool calls_writing_function(const TokenCursor& cursor) {
@@ -149,7 +186,7 @@ bool classify_definition(TokenCursor& cursor, ParsedStatement& statement) {
   const Token& first = cursor.peek_token();
   if (first.is("(")) refuse_parenthesized_query(cursor);
   if (first.is_any({"TABLE", "PRAGMA", "ATTACH", "DETACH", "VACUUM", "LISTEN", "NOTIFY", "PREPARE", "EXECUTE",
-                    "DECLARE", "FETCH", "GRANT", "REVOKE", "LOCK", "DO", "COMMENT", "MERGE"})) {
+                    "DECLARE", "FETCH", "MOVE", "GRANT", "REVOKE", "LOCK", "DO", "COMMENT", "MERGE"})) {
     cursor.throw_unsupported(0, to_upper(first.text));
   }
   cursor.throw_syntax_error();
@@ -245,8 +282,7 @@ ParsedStatement parse_statement(std::string_view text, size_t max_token_count) {
   if (cursor.is_at_end()) return statement;
   statement.token_count = cursor.get_token_count();
   statement.parameter_count = count_parameters(cursor);
-  remove_options_clause(cursor, statement);
-  check_priority_parameter(cursor, statement);
+  extract_options_clause(cursor, statement);
   statement.body_size = cursor.get_token(cursor.get_token_count() - 1).text.end() - text.begin();
   if (!parse_procedure_statement(cursor, statement) && !parse_session_statement(cursor, statement) &&
       !classify_data_statement(cursor, statement) && !parse_copy_statement(cursor, statement) &&
@@ -259,6 +295,14 @@ ParsedStatement parse_statement(std::string_view text, size_t max_token_count) {
     throw SqlException(sqlstate::kSyntaxError, "request_id and priority apply only to statements that write");
   }
   return statement;
+}
+
+std::string_view get_statement_body(std::string_view text, const ParsedStatement& parsed, std::string& buffer,
+                                    bool keeps_offsets) {
+  text = text.substr(0, parsed.body_size);
+  const size_t size = parsed.inner_options_size;
+  if (size == 0) return text;
+  return buffer.assign(text).replace(parsed.inner_options_offset, size, keeps_offsets ? size : 0, ' ');
 }
 
 std::string format_command_tag(std::string_view verb, uint64_t row_count) {

@@ -114,7 +114,10 @@ struct ParsedStatement {
   StatementKind kind = StatementKind::kEmpty;
   std::string verb;              // The command tag without counts, such as "INSERT" or "CREATE TABLE".
   uint32_t parameter_count = 0;  // The highest n of $n, in the options clause too.
-  size_t body_size = 0;          // The size of the text before the options clause and the semicolon.
+  size_t body_size = 0;          // The size of the text before a trailing options clause and the semicolon.
+  // The bytes of an options clause that precedes RETURNING, up to that keyword. See get_statement_body.
+  size_t inner_options_offset = 0;
+  size_t inner_options_size = 0;
   std::optional<Operand> request_id;
   std::optional<Operand> priority;
   std::variant<std::monostate, ProcedureDetails, UserDetails, CopyDetails, NameDetails, TransactionDetails,
@@ -129,6 +132,11 @@ std::vector<std::string_view> split_statements(std::string_view text, size_t max
 // Parses one statement, which may end in a semicolon. Checks the syntax of kRead, kWrite, kDdl and kCall
 // only as far as classification needs; translate_statement checks the rest.
 ParsedStatement parse_statement(std::string_view text, size_t max_token_count = limits::kMaxStatementTokens);
+
+// Returns `text` without its options clause and semicolon, as a view of `text` or of `buffer`. With
+// `keeps_offsets`, spaces replace a clause that precedes RETURNING.
+std::string_view get_statement_body(std::string_view text, const ParsedStatement& parsed, std::string& buffer,
+                                    bool keeps_offsets = false);
 
 // Returns the text of a kCreateUser or kAlterUser statement with `password` as its password.
 std::string replace_password(std::string_view text, std::string_view password);
