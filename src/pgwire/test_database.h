@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <thread>
 
 #include "base/sqlstate.h"
 #include "dialect/syntax/statement.h"
@@ -69,6 +70,7 @@ class TestDatabase final : public node::Database {
   std::vector<std::string> local_statements;
   std::vector<sql::Column> columns = {{"n", sql::Type::kInt8}};
   std::optional<sql::User> user = sql::User{};
+  Duration local_execution_time{};
   size_t row_count = 1;
   size_t cancel_count = 0;
   size_t describe_count = 0;
@@ -97,6 +99,7 @@ class TestDatabase final : public node::Database {
     }
     sql::StatementResult execute(const std::string& user_name, sql::Statement& statement) override {
       statement.expectation.emplace();
+      std::this_thread::sleep_for(database_.local_execution_time);
       return read(user_name, statement);
     }
     std::optional<sql::User> find_user(const std::string& /*name*/) override { return database_.user; }

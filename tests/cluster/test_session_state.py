@@ -60,6 +60,27 @@ def test_request_id_cannot_change(connection, change):
         connection.execute(change)
 
 
+@pytest.mark.parametrize("script", [
+    "BEGIN; SET LOCAL app.x = 1; COMMIT", "BEGIN; SET app.x = 1; ROLLBACK", "SET app.x = 1; RESET ALL",
+    "BEGIN; SAVEPOINT s; SET app.x = 1; ROLLBACK TO s"])
+def test_custom_setting_stays_defined(connection, script):
+    query = "SELECT current_setting('app.x', true)"
+    assert connection.execute(query).fetchone() == (None,)
+    connection.execute(script)
+    assert connection.execute(query).fetchone() == connection.execute("SHOW app.x").fetchone() == ("",)
+
+
+def test_date_style_keeps_its_field_order(connection):
+    for value, expected in [("'ISO, DMY'", "ISO, DMY"), ("ISO", "ISO, DMY"), ("ymd", "ISO, YMD"),
+                            ("European, ISO", "ISO, DMY"), ("DEFAULT", "ISO, MDY")]:
+        connection.execute(f"SET DateStyle = {value}")
+        assert connection.execute("SHOW DateStyle").fetchone() == (expected,)
+        assert connection.info.parameter_status("DateStyle") == expected
+    for value in ["ISO, German", "ISO, DMY, MDY"]:
+        with pytest.raises(errors.InvalidTextRepresentation):
+            connection.execute(f"SET DateStyle = '{value}'")
+
+
 def test_read_keeps_its_min_commit_index(connection, items):
     with pytest.raises((errors.QueryCanceled, errors.CannotConnectNow)):
         connection.execute(f"SET statement_timeout = 300; SET quorate.min_commit_index = {UNREACHED_INDEX}; "

@@ -23,6 +23,7 @@ struct LocalRunResult {
   std::vector<sql::Statement> sequence_updates;  // For all of the transaction's calls of setval so far.
   bool has_attempted_write = false;              // In any statement of the transaction so far.
   std::vector<std::pair<size_t, Error>> cursor_errors;  // With their elements of LocalRun::cursor_indexes.
+  Duration execution_time{};
 };
 
 // Whether the error concerns a whole command, and invites the client to send it again.

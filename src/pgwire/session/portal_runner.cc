@@ -1,5 +1,7 @@
 #include "pgwire/session/portal_runner.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "execution/interrupt_errors.h"
 #include "pgwire/protocol/message_reader.h"
 #include "pgwire/session/cluster_functions.h"
@@ -201,6 +203,8 @@ Task<std::string> PortalRunner::receive_copy_data(const PreparedStatement& state
   if (transaction_.has_deferred_work()) co_await transaction_.finish_deferred_work();
   const size_t column_count = co_await statements_.count_copy_columns(statement);
   append_copy_in_response(context_.get_output(), column_count);
+  is_receiving_copy_data_ = true;
+  const absl::Cleanup end_copy = [this] { is_receiving_copy_data_ = false; };
   std::string data;
   for (;;) {
     const Message message = co_await messages_.read_message(data.size());

@@ -14,6 +14,7 @@ class PortalRunner {
 
   // Adds up to `max_row_count` rows, or all for 0, to the open reply.
   Task<> execute(std::shared_ptr<Portal> portal, size_t max_row_count);
+  bool is_receiving_copy_data() const { return is_receiving_copy_data_; }
 
  private:
   bool must_wait(const sql::ParsedStatement& parsed);
@@ -37,6 +38,7 @@ class PortalRunner {
   Transaction& transaction_;
   StatementTable& statements_;
   MessageSource& messages_;
+  bool is_receiving_copy_data_ = false;
 };
 
 }  // namespace quorate::pgwire

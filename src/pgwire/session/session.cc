@@ -13,6 +13,7 @@ namespace {
 constexpr char kStatementTarget = 'S';
 constexpr char kPortalTarget = 'P';
 constexpr Duration kIdleLeaseTimeout = std::chrono::seconds(10);
+constexpr std::chrono::milliseconds kMinCopyDataTimeout = std::chrono::hours(1);
 constexpr Duration kIdleCheckInterval = std::chrono::seconds(1);
 
 // Reads the body of Describe or Close.
@@ -63,11 +64,18 @@ std::optional<TimePoint> Session::get_transaction_idle_start() const {
   return task_.is_done() || !transaction_.is_open() ? std::nullopt : messages_.get_idle_start();
 }
 
+// As in PostgreSQL, a COPY that awaits data is not idle. But it must not hold its block's resources for ever.
+std::chrono::milliseconds Session::get_idle_timeout() const {
+  const auto timeout = context_.settings.get_values().idle_in_transaction_timeout;
+  return timeout.count() != 0 && runner_.is_receiving_copy_data() ? std::max(timeout, kMinCopyDataTimeout)
+                                                                  : timeout;
+}
+
 TimePoint Session::get_idle_deadline() const {
   const std::optional<TimePoint> idle_start = get_transaction_idle_start();
   if (!idle_start) return TimePoint::max();
   const TimePoint check_at = std::max(*idle_start + kIdleLeaseTimeout, idle_checked_at_ + kIdleCheckInterval);
-  const auto timeout = context_.settings.get_values().idle_in_transaction_timeout;
+  const auto timeout = get_idle_timeout();
   return timeout.count() == 0 ? check_at : std::min<TimePoint>(check_at, *idle_start + timeout);
 }
 
@@ -75,10 +83,12 @@ void Session::check_idle_transaction(TimePoint now) {
   const std::optional<TimePoint> idle_start = get_transaction_idle_start();
   if (!idle_start) return;
   idle_checked_at_ = now;
-  const auto timeout = context_.settings.get_values().idle_in_transaction_timeout;
+  const auto timeout = get_idle_timeout();
   if (timeout.count() != 0 && now >= *idle_start + timeout) {
     end_with_error({sqlstate::kIdleInTransactionSessionTimeout,
-                    "terminating connection due to idle-in-transaction timeout"});
+                    runner_.is_receiving_copy_data()
+                        ? "terminating connection due to a timeout while waiting for COPY data"
+                        : "terminating connection due to idle-in-transaction timeout"});
   } else if (now >= *idle_start + kIdleLeaseTimeout &&
              transaction_.has_lease_contended_since(now - kIdleLeaseTimeout)) {
     end_with_error({sqlstate::kBusy,

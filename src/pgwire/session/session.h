@@ -37,7 +37,7 @@ class Session {
 
   // When to call check_idle_transaction, or TimePoint::max().
   TimePoint get_idle_deadline() const;
-  // Ends the session if its transaction has been idle past idle_in_transaction_session_timeout, or for
+  // Ends the session if its transaction has been idle past get_idle_timeout, or for
   // kIdleLeaseTimeout with memory that others need.
   void check_idle_transaction(TimePoint now);
   // How long the client may read nothing while a reply waits.
@@ -45,6 +45,8 @@ class Session {
 
  private:
   std::optional<TimePoint> get_transaction_idle_start() const;
+  // 0 is no timeout.
+  std::chrono::milliseconds get_idle_timeout() const;
   Task<> process_messages();
   // Returns the error of a message, or nothing after Terminate.
   Task<std::optional<Error>> process_until_error();

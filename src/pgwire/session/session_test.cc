@@ -126,6 +126,15 @@ TEST_F(SessionTest, RefusesBadSettings) {
             "E(54000) Z(I)");
 }
 
+TEST_F(SessionTest, LimitsTheNamesOfCustomSettings) {
+  const auto set_locally = [this](char character) {
+    return query(fmt::format("SELECT set_config('app.{}', '1', true)",
+                             std::string(limits::kMaxSettingsBytes / 2, character)));
+  };
+  EXPECT_THAT(set_locally('a') + set_locally('a'), Not(HasSubstr("E(")));
+  EXPECT_THAT(set_locally('b'), HasSubstr("E(54000)"));
+}
+
 TEST_F(SessionTest, LimitsPreparedStatements) {
   std::string messages;
   for (size_t index = 0; index < limits::kMaxPreparedStatementCount; ++index) {

@@ -1,7 +1,6 @@
 #include "pgwire/session/setting_definitions.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
@@ -18,6 +17,7 @@ using sql::to_lower;
 using std::chrono::milliseconds;
 using Text = std::optional<std::string>;
 
+constexpr const char* kDefaultDateStyle = "ISO, MDY";
 constexpr std::string_view kPriorities = "high, normal or low";
 constexpr std::string_view kBooleans = "on or off";
 constexpr std::string_view kDurations = "a duration of up to 24 days, in ms or with us, ms, s, min, h or d";
@@ -118,8 +118,21 @@ Text apply_client_encoding(SettingValues& /*values*/, std::string_view text) {
   return is_any_of(name, {"utf8", "unicode", "sqlascii"}) ? Text("UTF8") : std::nullopt;
 }
 
-Text apply_date_style(SettingValues& /*values*/, std::string_view text) {
-  return absl::StrContains(to_lower(text), "iso") ? Text("ISO, MDY") : std::nullopt;
+// The field order changes no answer, because only ISO 8601 input is accepted. It stays if `text` has none.
+Text apply_date_style(SettingValues& values, std::string_view text) {
+  Text style;
+  for (const auto item : absl::StrSplit(std::string(text), ',')) {
+    const std::string_view name = sql::strip_whitespace({item.data(), item.size()});
+    if (is_any_of(name, {"iso"})) continue;
+    Text item_style;
+    if (is_any_of(name, {"mdy", "us", "noneuro", "noneuropean"})) item_style = kDefaultDateStyle;
+    if (is_any_of(name, {"dmy", "euro", "european"})) item_style = "ISO, DMY";
+    if (is_any_of(name, {"ymd"})) item_style = "ISO, YMD";
+    if (!item_style || (style && style != item_style)) return std::nullopt;
+    style = item_style;
+  }
+  const auto previous = values.texts.find("datestyle");
+  return style.value_or(previous == values.texts.end() ? kDefaultDateStyle : previous->second);
 }
 
 Text apply_time_zone(SettingValues& values, std::string_view text) {
@@ -180,7 +193,8 @@ std::span<const SettingDefinition> get_setting_definitions() {
       {"bytea_output", "hex", apply_bytea_output, "hex"},
       {"client_encoding", "UTF8", apply_client_encoding, "UTF8", kReported},
       {"client_min_messages", "notice", apply_any_text},
-      {"DateStyle", "ISO, MDY", apply_date_style, "ISO", kReported},
+      {"DateStyle", kDefaultDateStyle, apply_date_style, "ISO, optionally with one of MDY, DMY and YMD",
+       kReported},
       {"default_transaction_isolation", "serializable", apply_isolation, kIsolationLevels},
       {"default_transaction_read_only", "off", apply_default_read_only, kBooleans, kReported},
       {"extra_float_digits", "1", apply_extra_float_digits, "1, 2 or 3"},

@@ -95,6 +95,7 @@ Settings::Settings(const std::string& user, const NameValuePairs& startup_values
 std::optional<std::pair<std::string, std::string>> Settings::find(std::string_view name) const {
   const std::string key = sql::to_lower(name);
   std::optional<std::string> text = find_text(get_values(), key);
+  if (!text && custom_keys_.contains(key)) text.emplace();
   if (!text) return std::nullopt;
   const SettingDefinition* definition = find_definition(key);
   return std::pair(definition == nullptr ? key : std::string(definition->name), std::move(*text));
@@ -132,10 +133,19 @@ void Settings::set(std::string_view name, std::optional<std::string_view> value,
     return values;
   };
   std::shared_ptr<const SettingValues> current = copy_with_change(*state_.current);
+  if (find_definition(key) == nullptr) add_custom_key(key);
   if (!is_local && key != kReadOnlySetting) {
     state_.session = state_.session == state_.current ? current : copy_with_change(*state_.session);
   }
   state_.current = std::move(current);
+}
+
+void Settings::add_custom_key(const std::string& key) {
+  if (custom_keys_.contains(key)) return;
+  check_limit(custom_key_bytes_ + key.size(), limits::kMaxSettingsBytes,
+              "size of the session's setting names in bytes", "kMaxSettingsBytes");
+  custom_keys_.insert(key);
+  custom_key_bytes_ += key.size();
 }
 
 void Settings::begin_block() {

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/limits.h"
@@ -70,11 +71,16 @@ class Settings {
 
  private:
   void fix_access_mode();
+  void add_custom_key(const std::string& key);
 
   std::shared_ptr<const SettingValues> defaults_;
   std::shared_ptr<const SettingValues> committed_;
   std::shared_ptr<const SettingValues> reported_;  // Null before the first report.
   State state_;
+  // The application's own settings that `set` has named. As in PostgreSQL, each stays defined for the rest of
+  // the session, and is empty while it has no value.
+  std::set<std::string> custom_keys_;
+  size_t custom_key_bytes_ = 0;
   bool is_in_block_ = false;
 };
 

@@ -20,6 +20,19 @@ struct StatementSettings {
     return statement_timeout.count() == 0 ? limits::kMaxDefaultExecutionTime : statement_timeout;
   }
 
+  // The timeout of a command that repeats statements which have already run, each within its own timeout, for
+  // `execution_time` in all. The result never allows more than the longer of `timeout` and the default limit.
+  std::chrono::milliseconds get_commit_timeout(Duration execution_time) const {
+    // A long command runs once on the master, which then waits up to 6 times as long for the followers.
+    constexpr int kRepetitionFactor = 8;
+    constexpr std::chrono::milliseconds kDefaultLimit = limits::kMaxDefaultExecutionTime;
+    if (timeout.count() == 0 || timeout > kDefaultLimit) return timeout;
+    const auto extension = std::chrono::ceil<std::chrono::milliseconds>(execution_time * kRepetitionFactor);
+    // The default limit counts only execution time, and a deadline would also count those waits.
+    return extension > kDefaultLimit ? std::chrono::milliseconds(0)
+                                     : std::min(timeout + extension, kDefaultLimit);
+  }
+
   bool is_empty = true;
   bool is_linearizable = false;
   Priority priority = Priority::kNormal;

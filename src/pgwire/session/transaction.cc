@@ -357,7 +357,10 @@ Task<> Transaction::refresh_snapshot(node::SnapshotRequest request) {
 Task<LocalRunResult> Transaction::run_locally(LocalRun run, Index min_commit_index) {
   co_await context_.pipeline.wait_until_empty();
   auto execute = [run = std::move(run)](node::LocalTransaction& transaction) mutable {
-    return execute_local_run(transaction, std::move(run));
+    const TimePoint started_at = Clock::now();
+    LocalRunResult result = execute_local_run(transaction, std::move(run));
+    result.execution_time = Clock::now() - started_at;
+    return result;
   };
   node::SnapshotRequest request = make_snapshot_request();
   request.min_commit_index = std::max(request.min_commit_index, min_commit_index);
@@ -409,6 +412,7 @@ void Transaction::resolve_local_run(LocalRunResult result) {
             statement.expectation->sequence_values.size() * sizeof(sql::SequenceValue);
     }
     std::ranges::move(result.executed_statements, std::back_inserter(state_.executed));
+    state_.execution_time += result.execution_time;
   }
   try {
     context_.pipeline.resolve_open_reply(std::move(outcome), result.commit_index);
@@ -466,7 +470,8 @@ node::WriteRequest Transaction::take_write_request() {
   const bool is_idempotent = state_.has_only_request_statements && !command.is_block;
   return {.command = std::move(command),
           .priority = state_.priority.value_or(priority),
-          .deadline = SessionContext::make_deadline(state_.command_settings.timeout),
+          .deadline = SessionContext::make_deadline(
+              state_.command_settings.get_commit_timeout(state_.execution_time)),
           .is_idempotent = is_idempotent};
 }
 

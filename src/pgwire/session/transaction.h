@@ -105,6 +105,7 @@ class Transaction {
     std::string checked_request_id;
     LocalTransactionPointer local;
     std::vector<sql::Statement> executed;
+    Duration execution_time{};  // Of `executed`.
     std::vector<sql::Statement> deferred;
     std::map<size_t, std::shared_ptr<Portal>> deferred_cursors;  // By the index of their query in `deferred`.
     size_t sequence_update_count = 0;  // Of the calls of setval in `local`: those that have been submitted.

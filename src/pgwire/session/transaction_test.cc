@@ -159,6 +159,43 @@ TEST_F(TransactionTest, IdleDeadlineAppliesOnlyToAnOpenTransaction) {
   EXPECT_LE(session->get_idle_deadline(), Clock::now() + limits::kDefaultIdleInTransactionTimeout);
 }
 
+TEST_F(TransactionTest, CopyOutlastsTheIdleTimeoutButNotItsOwn) {
+  EXPECT_EQ(query("BEGIN; COPY t FROM STDIN"), "C(BEGIN) G");
+  session->check_idle_transaction(Clock::now() + std::chrono::minutes(30));
+  EXPECT_EQ(read_replies(), "");
+  session->check_idle_transaction(Clock::now() + std::chrono::hours(1));
+  EXPECT_EQ(read_replies(), "E(25P03)");
+}
+
+TEST_F(TransactionTest, IdleTimeoutAppliesAgainAfterCopy) {
+  query("BEGIN; COPY t FROM STDIN");
+  EXPECT_EQ(send(make_raw_message('c')), "C(COPY) Z(T)");
+  session->check_idle_transaction(Clock::now() + limits::kDefaultIdleInTransactionTimeout);
+  EXPECT_EQ(read_replies(), "E(25P03)");
+}
+
+TEST_F(TransactionTest, CommitGetsTimeToRepeatTheBlock) {
+  database.local_execution_time = std::chrono::milliseconds(25);
+  query("SET statement_timeout = 100; BEGIN");
+  for (int index = 0; index < 5; ++index) query("DELETE FROM t");
+  const TimePoint sent_at = Clock::now();
+  query("COMMIT");
+  EXPECT_GE(database.writes.at(0).request.deadline, sent_at + std::chrono::milliseconds(1100));
+}
+
+TEST(StatementTimeoutTest, CommitKeepsTheLimitOfACommand) {
+  using namespace std::chrono_literals;
+  const auto get_commit_timeout = [](std::chrono::milliseconds timeout, Duration execution_time) {
+    return StatementSettings{.timeout = timeout}.get_commit_timeout(execution_time);
+  };
+  EXPECT_EQ(get_commit_timeout(2s, 0s), 2s);
+  EXPECT_EQ(get_commit_timeout(2s, 3s), 26s);
+  EXPECT_EQ(get_commit_timeout(20s, 3s), 30s);
+  EXPECT_EQ(get_commit_timeout(2s, 1h), 0s);  // The default limit applies.
+  EXPECT_EQ(get_commit_timeout(0s, 1s), 0s);
+  EXPECT_EQ(get_commit_timeout(5min, 1h), 5min);
+}
+
 TEST_F(TransactionTest, OversizedCommandIsRefusedWithoutRunning) {
   const std::string bind = make_bind("", "s", {std::string(limits::kMaxCommandBytes / 2, '1')});
   send(make_parse("s", "CALL p($1)") + kSync);
