@@ -5,3 +5,4 @@
 - Cause: It copied the records, which an export omits.
 - Fix: If the last source refuses them, the export copies only its pages.
 - Test: `test_export_needs_no_intact_records` in `tests/backup/test_exported_definitions.py`.
+- Relative: A damaged page of `sqlite_sequence` also ended the export. It now counts as a damaged table: `test_export_saves_the_rows_if_the_key_counters_are_damaged`.

@@ -8,6 +8,9 @@
 
 **Fix.** A segment's earliest time is the earlier of the source's and the archiver's, and its latest time the later. A restore refuses a target inside
 such a wide range. Searching the later segments for a step backward was rejected: it reads the whole archive, and misses a jump that lasts longer than
-its size. A jump of both clocks at once is not detected.
+its size.
+
+**Relative,** found by an independent tester of client histories (a model). With the archiver on its source's host, both clocks were 20 s slow, and the restore
+included later commands. The times now also cover the clock that a quorum has reached, which the source knows from its pings.
 
 **Test.** `test_restore_to_a_time_is_refused_after_a_jump_of_the_nodes_clock` in tests/backup/test_tool_faults.py.

@@ -13,8 +13,8 @@ namespace quorate::backup {
 
 constexpr uint32_t kArchiveFormatVersion = 3;
 
-// Consecutive committed batches. Both the archiver's clock and that of the node that supplied them bound the
-// times.
+// Consecutive committed batches. The clocks of the archiver, of the node that supplied them and of a quorum
+// bound the times.
 struct ArchiveSegment {
   consensus::ClusterId cluster_id;
   int64_t earliest_time_us = 0;  // None of the batches had committed then. 0 if that is unknown.

@@ -108,7 +108,8 @@ void Archiver::throw_lost_commits(const std::string& node_name) const {
 
 void Archiver::copy_from(const std::string& node_name) {
   node::SnapshotClient client = cluster_->make_snapshot_client(node_name, {.reply_timeout = kReplyTimeout});
-  // Each time is the safer of two clocks, so a jump of one makes a restore refuse that period.
+  // Each time is the safest of three clocks, so a jump makes a restore refuse that period. The quorum's
+  // counts because the archiver may share its source's host.
   const int64_t start_time_us = get_wall_time_us();
   const Source source{node_name, client.call_source(protocol::Describe{})};
   const std::optional<Index> read_index = cluster_->find_read_index({source}, kReadIndexTimeout);
@@ -129,7 +130,7 @@ void Archiver::copy_from(const std::string& node_name) {
     if (!reply.batches.empty()) {
       const ArchiveSegment segment{cluster_id_,
                                    caught_up_time_us_,
-                                   std::max(state.time_us, get_wall_time_us()),
+                                   std::max({state.time_us, state.quorum_time_us, get_wall_time_us()}),
                                    std::move(reply.batches),
                                    state.semantics,
                                    reply.previous_position->term};
@@ -150,6 +151,8 @@ void Archiver::copy_from(const std::string& node_name) {
     std::this_thread::sleep_for(kFlushPollInterval);
   }
   caught_up_time_us_ = std::min(source.state.time_us, start_time_us);
+  if (source.state.quorum_time_us != 0)
+    caught_up_time_us_ = std::min(caught_up_time_us_, source.state.quorum_time_us);
 }
 
 }  // namespace quorate::backup

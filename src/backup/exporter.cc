@@ -50,7 +50,9 @@ class Exporter {
         report_step("note: {} {} is left out, because {}", entry.type, quote_identifier(entry.name), *error);
       }
     }
-    output_.copy_autoincrement_counters(source_);
+    // Otherwise each counter is the largest exported key.
+    if (try_transaction([&] { output_.copy_autoincrement_counters(source_); }))
+      damaged_tables_.insert("sqlite_sequence");
     return {damaged_tables_.begin(), damaged_tables_.end()};
   }
 

@@ -9,6 +9,8 @@ import signal
 import sqlite3
 import subprocess
 
+import pytest
+
 from support.cluster import BINARY
 from support.database_file import PAGE_BYTES, find_database_file, replace_stored_text
 from support.sql import make_series
@@ -105,14 +107,19 @@ def test_restore_takes_a_padded_index_and_leaves_nothing_after_a_failed_write(de
     assert not (tmp_path / "limited").exists()
 
 
-def test_restore_to_a_time_is_refused_after_a_jump_of_the_nodes_clock(deploy, tmp_path):
+@pytest.mark.parametrize("node_names", [["a1"], ["a1", "a2"]], ids=["source", "quorum"])
+def test_restore_to_a_time_is_refused_after_a_jump_of_the_nodes_clock(deploy, tmp_path, node_names):
     subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", tmp_path / "clock.so"],
                    input=FAST_CLOCK_SOURCE, text=True, check=True)
-    deployment = deploy()
-    [node] = deployment.nodes
+    deployment = deploy(*node_names)
+    node, *non_voters = deployment.nodes
+    for non_voter in non_voters:  # It becomes the source, and has the archiver's clock.
+        text = deployment.config_file.read_text().replace("single_site = false", "single_site = true")
+        deployment.config_file.write_text(text + "voter = false\n")
+        deployment.start_node(non_voter)
     deployment.start_node(node, env=os.environ | {"LD_PRELOAD": str(tmp_path / "clock.so"),
                                                   "ASAN_OPTIONS": "verify_asan_link_order=0"})
-    wait_until(node.is_healthy, "the node serves")
+    wait_until(lambda: all(node.is_healthy() for node in deployment.nodes), "the nodes serve")
     with deployment.run_archiver(tmp_path / "archive"):
         wait_until(lambda: list(tmp_path.glob("archive/*.segment")), "the archive has a segment")
         deployment.run_command("backup", "--output", tmp_path / "backup")
@@ -122,6 +129,20 @@ def test_restore_to_a_time_is_refused_after_a_jump_of_the_nodes_clock(deploy, tm
     assert "clocks disagreed" in restored.restore_node(
         restored.nodes[0], tmp_path / "backup", "--archive", tmp_path / "archive", "--until-time",
         target_time.isoformat(), expected_exit_code=1)
+
+
+def test_export_saves_the_rows_if_the_key_counters_are_damaged(deploy, tmp_path):
+    deployment = start_deployment(deploy)
+    [node] = deployment.nodes
+    node.query("CREATE TABLE bills (id INTEGER PRIMARY KEY AUTOINCREMENT); INSERT INTO bills VALUES (90)")
+    deployment.stop_node(node)
+    path = find_database_file(node)
+    path.write_bytes(path.read_bytes().replace(b"bills" + bytes([90]), b"BILLS" + bytes([90])))
+    deployment.start_nodes()
+    output = deployment.run_command("export", "--output", tmp_path / "export.sqlite", expected_exit_code=1)
+    assert "sqlite_sequence" in output
+    with contextlib.closing(sqlite3.connect(tmp_path / "export.sqlite")) as database:
+        assert database.execute("SELECT id, seq FROM bills, sqlite_sequence").fetchall() == [(90, 90)]
 
 
 def test_verify_checks_the_indexes_of_a_table_whose_virtual_column_fails(deploy):

@@ -71,8 +71,13 @@ def test_second_attempt_keeps_the_writes_since_the_first(deployment, has_equal_i
     for node in followers:
         end_node(node)
 
+    for node in followers:
+        node.log_file.write_text("")
+    processes = [deployment.start_node(node) for node in followers]
+    if not is_killed:  # The master most likely connects between a follower's two requests for reports.
+        wait_until(lambda: "waiting for the other nodes" in followers[0].read_log(), "a follower waits")
     deployment.start_node(master)
-    for node, process in [(node, deployment.start_node(node)) for node in followers]:
+    for node, process in zip(followers, processes):
         # After a late election, its checkpoint is past the master's, and needs no snapshot.
         wait_until(lambda: process.poll() == 1 or (has_equal_index and node.get_status()), "the node decides")
         assert has_equal_index or f"node {master.name} was upgraded" in node.read_log()

@@ -57,7 +57,8 @@ struct SourceState {
   Index commit_index;
   Index readable_index;  // Through it, the log on disk holds only committed batches.
   Index log_start_index;
-  int64_t time_us = 0;  // Read after the indexes.
+  int64_t time_us = 0;         // Read after the indexes.
+  int64_t quorum_time_us = 0;  // See Core::get_quorum_time_ms.
   uint64_t database_bytes = 0;
   Semantics semantics;
 };

@@ -134,7 +134,8 @@ protocol::SourceState SnapshotSource::describe_state() const {
              .is_current = core.can_serve_reads() && core.get_master(),
              .commit_index = core.get_commit_index(),
              // Above the flushed index, the disk may still hold the batches of a deposed master.
-             .readable_index = std::min(core.get_commit_index(), core.get_flushed_index())};
+             .readable_index = std::min(core.get_commit_index(), core.get_flushed_index()),
+             .quorum_time_us = static_cast<int64_t>(core.get_quorum_time_ms()) * 1000};
   });
   state.log_start_index = log_.get_start().index;
   state.time_us = get_wall_time_us();

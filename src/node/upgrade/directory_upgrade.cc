@@ -137,6 +137,8 @@ class DirectoryUpgrade {
 
     const consensus::Membership membership = get_membership(latest);
     reports = collect_reports(latest);
+    // A node that has connected in between may have a later checkpoint, even of another history.
+    if (find_latest_checkpoint(reports).first != source_id) return std::nullopt;
     if (!may_have_committed(membership, reports)) {
       if (latest.position == checkpoint_.position) return upgrade_in_place(reports);
       if (has_only_damaged_sources) refuse_damaged_history(latest.position.index);
@@ -145,9 +147,7 @@ class DirectoryUpgrade {
       truncate_tail(latest);
       return install_incoming_state();
     }
-    if (is_source_upgraded || !have_all_voters_reported(membership, reports) ||
-        find_latest_checkpoint(reports).first != source_id)
-      return std::nullopt;
+    if (is_source_upgraded || !have_all_voters_reported(membership, reports)) return std::nullopt;
     return commit_most_recent_log(membership, reports);
   }
 
