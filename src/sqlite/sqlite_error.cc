@@ -137,11 +137,13 @@ Error classify_constraint_violation(int code, std::string_view message) {
       break;
     case SQLITE_CONSTRAINT_FOREIGNKEY:
       error.sqlstate = sqlstate::kForeignKeyViolation;
+      set_table_and_columns(error, subject);
       break;
     case SQLITE_CONSTRAINT_TRIGGER:
       // SQLite implements ON DELETE RESTRICT as a trigger.
       error.sqlstate =
-          message == "FOREIGN KEY constraint failed" ? kRestrictViolation : sqlstate::kRaiseException;
+          message.starts_with("FOREIGN KEY constraint failed") ? kRestrictViolation : sqlstate::kRaiseException;
+      if (error.sqlstate == kRestrictViolation) set_table_and_columns(error, subject);
       break;
     case SQLITE_CONSTRAINT_DATATYPE:
       error.sqlstate = sqlstate::kDatatypeMismatch;

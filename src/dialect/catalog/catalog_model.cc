@@ -53,15 +53,28 @@ CatalogClass make_index(std::string name, const CatalogClass& table, const std::
   return index;
 }
 
-// The name that PostgreSQL would give the constraint.
-std::string get_constraint_name(const Constraint& constraint, const std::string& table) {
+void collect_column_names(const Expression& expression, const TokenCursor& cursor, const CatalogClass& table,
+                          std::set<std::string>& names) {
+  if (expression.kind == ExpressionKind::kColumn) {
+    const std::string name = unquote_token(cursor.get_token(expression.token_index));
+    if (const CatalogColumn* column = find_by_name(table.columns, name)) names.insert(column->name);
+  }
+  for (const Expression& operand : expression.operands) collect_column_names(operand, cursor, table, names);
+}
+
+// The name that PostgreSQL would give the constraint, after those with `earlier_names`.
+std::string get_constraint_name(const Constraint& constraint, const std::string& table,
+                                const std::set<std::string>& earlier_names) {
   if (!constraint.name.empty()) return constraint.name;
   if (constraint.kind == ConstraintKind::kPrimaryKey) return table + "_pkey";
   const std::string_view suffix = constraint.kind == ConstraintKind::kUnique  ? "key"
                                   : constraint.kind == ConstraintKind::kCheck ? "check"
                                                                               : "fkey";
-  return fmt::format("{}_{}{}{}", table, fmt::join(constraint.columns, "_"),
+  const std::string base_name = fmt::format("{}_{}{}{}", table, fmt::join(constraint.columns, "_"),
                      constraint.columns.empty() ? "" : "_", suffix);
+  std::string name = base_name;
+  for (int number = 1; earlier_names.contains(name); ++number) name = base_name + std::to_string(number);
+  return name;
 }
 
 // Completes `table` from its CREATE TABLE text, and returns the indexes of its constraints.
@@ -77,10 +90,18 @@ std::vector<CatalogClass> load_constraints(CatalogClass& table) {
       found->is_not_null = column.is_not_null;
   }
   std::vector<CatalogClass> indexes;
+  std::set<std::string> names;
   for (Constraint& constraint : definition.constraints) {
     constraint.name = fold_name(constraint.name, table.sql);
     for (std::string& column : constraint.columns) column = fold_name(column, table.sql);
-    const std::string name = get_constraint_name(constraint, table.name);
+    if (constraint.condition) {
+      // Wherever it is written, a CHECK is named after its column only if it reads exactly one.
+      std::set<std::string> columns;
+      collect_column_names(*constraint.condition, cursor, table, columns);
+      constraint.columns.assign(columns.size() == 1 ? columns.begin() : columns.end(), columns.end());
+    }
+    const std::string name = get_constraint_name(constraint, table.name, names);
+    names.insert(name);
     if (constraint.kind == ConstraintKind::kCheck) {
       table.checks.push_back({name, fmt::format("CHECK ({})", cursor.get_text(constraint.condition->range))});
     } else if (constraint.kind == ConstraintKind::kForeignKey) {

@@ -1,21 +1,13 @@
 #include "sql/schema/constraint_names.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_join.h>
-
-#include <set>
 
 #include "base/sqlstate.h"
 #include "sqlite/sqlite_error.h"
 
 namespace quorate::sql {
 namespace {
-
-bool contains_table(std::span<const std::string> tables, const std::string& name) {
-  return std::ranges::any_of(tables,
-                             [&](const std::string& table) { return absl::EqualsIgnoreCase(table, name); });
-}
 
 std::string join_column_names(const CatalogClass& index) {
   return absl::StrJoin(index.columns, ", ",
@@ -55,30 +47,14 @@ void name_check_constraint(SchemaCache& schema, std::span<const std::string> wri
   if (written_tables.size() == 1) error.table = written_tables.front();
 }
 
-// SQLite only counts violations, so the constraint is known only if the writes can violate just one.
-void name_foreign_key(SchemaCache& schema, std::span<const std::string> written_tables, Error& error) {
-  std::set<std::string> table_names;
-  for (const std::string& name : written_tables) {
-    table_names.insert(absl::AsciiStrToLower(name));
-    for (const std::string& child : schema.list_referring_tables(name))
-      table_names.insert(absl::AsciiStrToLower(child));
-  }
-  std::vector<std::pair<const CatalogClass*, const CatalogDefinition*>> candidates;
-  for (const std::string& name : table_names) {
-    const std::vector<CatalogClass>& classes = schema.get_table_classes(name);
-    if (classes.empty()) continue;
-    const CatalogClass& table = classes.front();
-    for (const CatalogDefinition& key : table.foreign_keys) {
-      if (contains_table(written_tables, table.name) ||
-          contains_table(written_tables, key.referenced_table)) {
-        if (!candidates.empty() && candidates.front().first != &table) return;
-        candidates.emplace_back(&table, &key);
-      }
-    }
-  }
-  if (candidates.empty()) return;
-  error.table = candidates.front().first->name;
-  if (candidates.size() == 1) error.constraint = candidates.front().second->name;
+// SQLite gives the table and columns: see patches/sqlite/violated-key.patch. Several keys can share those.
+void name_foreign_key(std::span<const CatalogClass> classes, Error& error) {
+  const std::string prefix = fmt::format("FOREIGN KEY ({}) ", std::exchange(error.column, {}));
+  if (classes.empty()) return;
+  error.table = classes.front().name;
+  const auto has_columns = [&](const CatalogDefinition& key) { return absl::StartsWithIgnoreCase(key.text, prefix); };
+  const std::vector<CatalogDefinition>& keys = classes.front().foreign_keys;
+  if (std::ranges::count_if(keys, has_columns) == 1) error.constraint = std::ranges::find_if(keys, has_columns)->name;
 }
 
 }  // namespace
@@ -90,7 +66,7 @@ void add_constraint_names(SchemaCache& schema, std::span<const std::string> writ
   } else if (error.sqlstate == sqlstate::kCheckViolation) {
     name_check_constraint(schema, written_tables, error);
   } else if (error.sqlstate == sqlstate::kForeignKeyViolation || error.sqlstate == kRestrictViolation) {
-    name_foreign_key(schema, written_tables, error);
+    name_foreign_key(schema.get_table_classes(error.table), error);
   }
 }
 
