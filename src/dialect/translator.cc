@@ -15,11 +15,30 @@ void set_parameter_types(Translation& translation, const ResolverContext& contex
     translation.parameter_types.push_back(parameter.type);
 }
 
+// Returns PostgreSQL's atttypmod.
+int32_t encode_type_modifier(const ValueType& type) {
+  constexpr int32_t kHeaderBytes = 4;  // VARHDRSZ.
+  const auto [length, scale] = type.modifier;
+  switch (type.declared.type) {
+    case Type::kVarchar:
+    case Type::kChar:
+      return length < 0 || length > INT32_MAX - kHeaderBytes ? -1 : length + kHeaderBytes;
+    case Type::kNumeric:
+      return length < 0 || scale < 0 ? -1 : (length << 16 | scale) + kHeaderBytes;
+    case Type::kTime:
+    case Type::kTimestamp:
+    case Type::kTimestampTz:
+      return std::max(scale, -1);
+    default:
+      return -1;
+  }
+}
+
 Translation translate_data_statement(std::string_view text, ResolverContext& context) {
   Translation translation;
   Resolver resolver(text, context);
   for (ResolvedColumn& column : resolver.translate_data_statement()) {
-    translation.columns.push_back({std::move(column.name), column.type.declared.type});
+    translation.columns.push_back({std::move(column.name), column.type.declared.type, {encode_type_modifier(column.type)}});
     translation.result_types.push_back(column.type.declared);
   }
   resolver.render_text(translation);

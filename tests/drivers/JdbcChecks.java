@@ -3,6 +3,8 @@ import java.sql.*;
 import java.time.OffsetDateTime;
 import java.util.Objects;
 import java.util.UUID;
+import org.postgresql.util.PGInterval;
+import org.postgresql.util.PGobject;
 
 /** Exits with an exception if pgJDBC gets a wrong result. The PG* variables name the server. */
 public class JdbcChecks {
@@ -15,6 +17,7 @@ public class JdbcChecks {
     try (Connection connection = DriverManager.getConnection(url, "admin", System.getenv("PGPASSWORD"))) {
       checkEqual(true, connection.isValid(10));
       checkValues(connection);
+      checkTypeLookups(connection, url);
       execute(connection, "CREATE TABLE jdbc_items (id SERIAL PRIMARY KEY, number INTEGER UNIQUE)");
       checkBatches(connection);
       checkGeneratedKeyWithRequestId(connection);
@@ -65,6 +68,27 @@ public class JdbcChecks {
       ResultSet rows = insert.executeQuery();
       rows.next();
       for (int index = 0; index < values.length; ++index) checkEqual(values[index], rows.getObject(index + 1));
+    }
+  }
+
+  // The driver caches each lookup, so a second connection makes those by name.
+  private static void checkTypeLookups(Connection connection, String url) throws SQLException {
+    ResultSet rows = connection.createStatement().executeQuery("SELECT '[1]'::jsonb, 1::numeric(14, 4)");
+    rows.next();
+    PGobject document = (PGobject) rows.getObject(1);
+    checkEqual("jsonb", document.getType());
+    checkEqual(Types.OTHER, rows.getMetaData().getColumnType(1));
+    checkEqual(4, rows.getMetaData().getScale(2));
+    try (Connection other = DriverManager.getConnection(url, "admin", System.getenv("PGPASSWORD"))) {
+      PreparedStatement query =
+          other.prepareStatement("SELECT ? = '[1]'::jsonb AND 'a' = ANY(?) AND (DATE '2026-04-14' + ?)::date = ANY(?)");
+      query.setObject(1, document);
+      query.setArray(2, other.createArrayOf("VARCHAR", new Object[] {"a"}));
+      query.setObject(3, new PGInterval("1 day"));
+      query.setArray(4, other.createArrayOf("DATE", new Object[] {Date.valueOf("2026-04-15")}));
+      rows = query.executeQuery();
+      rows.next();
+      checkEqual(true, rows.getBoolean(1));
     }
   }
 

@@ -1,4 +1,4 @@
-// Answers the catalog queries of psql's \d and of asyncpg, which are recognized by their first words.
+// Answers the catalog queries of psql's \d, asyncpg and pgJDBC, which are recognized by their first words.
 // psql reads an answer by column index, and as text.
 #include <fmt/format.h>
 #include <re2/re2.h>
@@ -123,6 +123,23 @@ constexpr std::string_view kAsyncpgTypeQuery = R"(
     FROM pg_catalog.pg_type t LEFT JOIN pg_catalog.pg_type e ON e.oid = t.typelem
     WHERE t.oid = ANY($1::oid[]))";
 
+// pgJDBC looks up each type that it has not built in, such as jsonb.
+constexpr std::string_view kJdbcTypePrefixes[] = {
+    "SELECT typinput='", "SELECT pg_type.oid, typname   FROM", "SELECT t.oid, t.typname   FROM",
+    "SELECT t.typarray, arr.typname   FROM", "SELECT n.nspname = ANY(current_schemas(true)),",
+    "SELECT e.oid, n.nspname = ANY(current_schemas(true)),"};
+
+// Removes the parts that rank types by the search path, on which all of them are.
+std::string simplify_jdbc_query(std::string text) {
+  static const std::pair<RE2, const char*> kReplacements[] = {
+      {R"(typinput='(pg_catalog\.)?array_in'::regproc)", "typelem <> 0"},
+      {R"(LEFT +JOIN \(select ns\.oid as nspoid.*?ON sp\.nspoid = typnamespace)", ""},
+      {R"(ORDER BY sp\.r,)", "ORDER BY"},
+      {R"(= ANY ?\(current_schemas\(true\)\))", "IN ('pg_catalog', 'public')"}};
+  for (const auto& [pattern, replacement] : kReplacements) RE2::Replace(&text, pattern, replacement);
+  return text;
+}
+
 size_t count_result_columns(std::string_view query) {
   size_t column_count = 1;
   for (TokenCursor cursor(query); !cursor.is_at_end() && !cursor.peek_token().is("FROM");) {
@@ -151,6 +168,9 @@ CatalogRows answer_psql_query(const PsqlQuery& query, std::string_view text, Sch
 std::optional<std::string> answer_client_query(std::string_view text, Schema& schema) {
   text = strip_leading_whitespace(text);
   if (text.starts_with(kAsyncpgTypePrefix)) return std::string(kAsyncpgTypeQuery);
+  if (std::ranges::any_of(kJdbcTypePrefixes, [&](std::string_view prefix) { return text.starts_with(prefix); })) {
+    if (std::string query = simplify_jdbc_query(std::string(text)); query != text) return query;
+  }
   const auto* query = std::ranges::find_if(
       kPsqlQueries, [&](const PsqlQuery& candidate) { return text.starts_with(candidate.prefix); });
   if (query == kPsqlQueries.end()) return std::nullopt;

@@ -4,6 +4,8 @@
 #include <string>
 #include <variant>
 
+#include "base/codec.h"
+
 namespace quorate::sql {
 
 // Each enumerator is PostgreSQL's type OID.
@@ -62,8 +64,10 @@ using Value = std::variant<Null, int64_t, double, std::string, Blob>;
 struct Column {
   std::string name;
   Type type = Type::kUnknown;
+  // PostgreSQL's, for RowDescription. Digests and recorded results lack it.
+  Unencoded<int32_t> type_modifier{-1};
 
-  bool operator==(const Column&) const = default;
+  bool operator==(const Column& other) const { return name == other.name && type == other.type; }
 };
 
 }  // namespace quorate::sql

@@ -88,13 +88,12 @@ void append_row_description(std::string& output, std::span<const sql::Column> co
   if (columns.empty()) return append_empty_message(output, EmptyMessage::kNoData);
   constexpr int32_t kNoTable = 0;
   constexpr int16_t kNoAttribute = 0;
-  constexpr int32_t kNoModifier = -1;
   MessageWriter message(output, 'T');
   message.add_int16(columns.size());
   for (size_t index = 0; index < columns.size(); ++index) {
     const sql::Type type = columns[index].type;
     message.add_string(columns[index].name).add_int32(kNoTable).add_int16(kNoAttribute);
-    message.add_int32(sql::get_type_oid(type)).add_int16(sql::get_type_size(type)).add_int32(kNoModifier);
+    message.add_int32(sql::get_type_oid(type)).add_int16(sql::get_type_size(type)).add_int32(columns[index].type_modifier.value);
     message.add_int16(formats.is_binary(index) ? 1 : 0);
   }
   message.finish();
