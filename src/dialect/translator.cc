@@ -38,7 +38,8 @@ Translation translate_data_statement(std::string_view text, ResolverContext& con
   Translation translation;
   Resolver resolver(text, context);
   for (ResolvedColumn& column : resolver.translate_data_statement()) {
-    translation.columns.push_back({std::move(column.name), column.type.declared.type, {encode_type_modifier(column.type)}});
+    translation.columns.push_back(
+        {std::move(column.name), column.type.declared.type, {encode_type_modifier(column.type)}});
     translation.result_types.push_back(column.type.declared);
   }
   resolver.render_text(translation);

@@ -11,6 +11,7 @@
 #include "dialect/memory_size.h"
 #include "sql/jobs/jobs.h"
 #include "sql/request_ids/former_tables.h"
+#include "sql/schema/constraint_names.h"
 #include "sql/sequence_functions.h"
 #include "sql/sql_functions.h"
 #include "sql/statement_statistics.h"
@@ -187,7 +188,13 @@ void Session::run_command(const Command& command, CommandResult& result) {
   }
   if (has_failed_statement_) throw make_failed_transaction_error();
   retry_guard_.check_transaction();
-  context_.connection.commit_transaction();
+  try {
+    context_.connection.commit_transaction();
+  } catch (const SqlException& exception) {
+    Error error = exception.get_error();
+    add_constraint_names(context_.schema, {}, error);
+    throw SqlException(std::move(error));
+  }
 }
 
 StatementResult Session::run_block_statement(const Statement& statement) {

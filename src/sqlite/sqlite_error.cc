@@ -141,8 +141,8 @@ Error classify_constraint_violation(int code, std::string_view message) {
       break;
     case SQLITE_CONSTRAINT_TRIGGER:
       // SQLite implements ON DELETE RESTRICT as a trigger.
-      error.sqlstate =
-          message.starts_with("FOREIGN KEY constraint failed") ? kRestrictViolation : sqlstate::kRaiseException;
+      error.sqlstate = message.starts_with("FOREIGN KEY constraint failed") ? kRestrictViolation
+                                                                            : sqlstate::kRaiseException;
       if (error.sqlstate == kRestrictViolation) set_table_and_columns(error, subject);
       break;
     case SQLITE_CONSTRAINT_DATATYPE:

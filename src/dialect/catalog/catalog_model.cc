@@ -71,7 +71,7 @@ std::string get_constraint_name(const Constraint& constraint, const std::string&
                                   : constraint.kind == ConstraintKind::kCheck ? "check"
                                                                               : "fkey";
   const std::string base_name = fmt::format("{}_{}{}{}", table, fmt::join(constraint.columns, "_"),
-                     constraint.columns.empty() ? "" : "_", suffix);
+                                            constraint.columns.empty() ? "" : "_", suffix);
   std::string name = base_name;
   for (int number = 1; earlier_names.contains(name); ++number) name = base_name + std::to_string(number);
   return name;

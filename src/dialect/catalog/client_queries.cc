@@ -124,10 +124,12 @@ constexpr std::string_view kAsyncpgTypeQuery = R"(
     WHERE t.oid = ANY($1::oid[]))";
 
 // pgJDBC looks up each type that it has not built in, such as jsonb.
-constexpr std::string_view kJdbcTypePrefixes[] = {
-    "SELECT typinput='", "SELECT pg_type.oid, typname   FROM", "SELECT t.oid, t.typname   FROM",
-    "SELECT t.typarray, arr.typname   FROM", "SELECT n.nspname = ANY(current_schemas(true)),",
-    "SELECT e.oid, n.nspname = ANY(current_schemas(true)),"};
+constexpr std::string_view kJdbcTypePrefixes[] = {"SELECT typinput='",
+                                                  "SELECT pg_type.oid, typname   FROM",
+                                                  "SELECT t.oid, t.typname   FROM",
+                                                  "SELECT t.typarray, arr.typname   FROM",
+                                                  "SELECT n.nspname = ANY(current_schemas(true)),",
+                                                  "SELECT e.oid, n.nspname = ANY(current_schemas(true)),"};
 
 // Removes the parts that rank types by the search path, on which all of them are.
 std::string simplify_jdbc_query(std::string text) {
@@ -168,7 +170,8 @@ CatalogRows answer_psql_query(const PsqlQuery& query, std::string_view text, Sch
 std::optional<std::string> answer_client_query(std::string_view text, Schema& schema) {
   text = strip_leading_whitespace(text);
   if (text.starts_with(kAsyncpgTypePrefix)) return std::string(kAsyncpgTypeQuery);
-  if (std::ranges::any_of(kJdbcTypePrefixes, [&](std::string_view prefix) { return text.starts_with(prefix); })) {
+  if (std::ranges::any_of(kJdbcTypePrefixes,
+                          [&](std::string_view prefix) { return text.starts_with(prefix); })) {
     if (std::string query = simplify_jdbc_query(std::string(text)); query != text) return query;
   }
   const auto* query = std::ranges::find_if(

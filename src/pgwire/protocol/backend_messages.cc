@@ -93,7 +93,9 @@ void append_row_description(std::string& output, std::span<const sql::Column> co
   for (size_t index = 0; index < columns.size(); ++index) {
     const sql::Type type = columns[index].type;
     message.add_string(columns[index].name).add_int32(kNoTable).add_int16(kNoAttribute);
-    message.add_int32(sql::get_type_oid(type)).add_int16(sql::get_type_size(type)).add_int32(columns[index].type_modifier.value);
+    message.add_int32(sql::get_type_oid(type))
+        .add_int16(sql::get_type_size(type))
+        .add_int32(columns[index].type_modifier.value);
     message.add_int16(formats.is_binary(index) ? 1 : 0);
   }
   message.finish();

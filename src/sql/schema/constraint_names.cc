@@ -52,9 +52,12 @@ void name_foreign_key(std::span<const CatalogClass> classes, Error& error) {
   const std::string prefix = fmt::format("FOREIGN KEY ({}) ", std::exchange(error.column, {}));
   if (classes.empty()) return;
   error.table = classes.front().name;
-  const auto has_columns = [&](const CatalogDefinition& key) { return absl::StartsWithIgnoreCase(key.text, prefix); };
+  const auto has_columns = [&](const CatalogDefinition& key) {
+    return absl::StartsWithIgnoreCase(key.text, prefix);
+  };
   const std::vector<CatalogDefinition>& keys = classes.front().foreign_keys;
-  if (std::ranges::count_if(keys, has_columns) == 1) error.constraint = std::ranges::find_if(keys, has_columns)->name;
+  if (std::ranges::count_if(keys, has_columns) == 1)
+    error.constraint = std::ranges::find_if(keys, has_columns)->name;
 }
 
 }  // namespace
