@@ -17,15 +17,6 @@ CatalogClass& add_class(std::vector<CatalogClass>& classes, CatalogClass added) 
   return classes.emplace_back(std::move(added));
 }
 
-// SQLite keeps the case of a name that `sql` has without quotes, and PostgreSQL does not.
-std::string fold_name(const std::string& name, std::string_view sql) {
-  std::string lower_name = to_lower(name);
-  const auto is_quoted_name = [&](const Token& token, const Token&) {
-    return token.is_identifier() && token.kind != TokenKind::kWord && unquote_token(token) == name;
-  };
-  return lower_name != name && has_token(sql, is_quoted_name) ? name : lower_name;
-}
-
 // A view whose table or column has been dropped has no columns, and must not hide the other objects.
 std::vector<CatalogColumn> load_columns(const SchemaObject& object, Schema& schema) {
   const Table* table = nullptr;

@@ -31,7 +31,9 @@ Resolver::Resolver(std::string_view text, ResolverContext& context)
       cursor_(text),
       rewriter_(cursor_),
       parser_(cursor_, rewriter_),
-      coercer_(cursor_, rewriter_, context.parameters) {}
+      coercer_(cursor_, rewriter_, context.parameters) {
+  if (has_current_rules()) cursor_.fold_name_lists();
+}
 
 Expression& Resolver::make_placeholder(const ValueType& type, std::string sql) {
   const ExpansionMeter::Level level(expansion_, {kPlaceholderNodeCount});

@@ -218,7 +218,8 @@ ResolvedColumns Resolver::get_columns(const Table& table) {
                         .is_key = column.is_key,
                         .is_generated = column.is_generated};
     }
-    columns[index].name = column.name;
+    columns[index].has_folded_name = column.needs_folding && has_current_rules();
+    columns[index].name = columns[index].has_folded_name ? to_lower(column.name) : column.name;
   }
   return columns;
 }

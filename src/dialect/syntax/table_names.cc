@@ -69,4 +69,12 @@ std::set<std::string> list_common_table_names(std::string_view text) {
   return list_item_names(text, Clause::kWith);
 }
 
+std::string fold_name(const std::string& name, std::string_view sql) {
+  std::string lower_name = to_lower(name);
+  const auto is_quoted_name = [&](const Token& token, const Token&) {
+    return token.is_identifier() && token.kind != TokenKind::kWord && unquote_token(token) == name;
+  };
+  return lower_name != name && has_token(sql, is_quoted_name) ? name : lower_name;
+}
+
 }  // namespace quorate::sql
