@@ -42,6 +42,7 @@ Translation translate_data_statement(std::string_view text, ResolverContext& con
         {std::move(column.name), column.type.declared.type, {encode_type_modifier(column.type)}});
     translation.result_types.push_back(column.type.declared);
   }
+  translation.has_index_predicate = context.has_index_predicate;
   resolver.render_text(translation);
   return translation;
 }

@@ -55,6 +55,8 @@ struct Translation {
   // Of a stored trigger that is translated again: an INSERT without a column list lacks a conversion for a
   // column of its *, or selects a fixed number of columns that its table does not have.
   bool has_outdated_insert = false;
+  // The statement has an ON CONFLICT (...) WHERE.
+  bool has_index_predicate = false;
   // Of ALTER TABLE: its IF EXISTS or IF NOT EXISTS does not hold. `text` is then empty.
   bool is_skipped = false;
   // Of DROP COLUMN: the indexes that must be dropped first.

@@ -42,6 +42,13 @@ Error make_skip_locked_error() {
       .hint = "Claim a row outside a block, with UPDATE ... WHERE id = (SELECT ... LIMIT 1) RETURNING."};
 }
 
+Error make_index_predicate_error() {
+  return {.sqlstate = sqlstate::kFeatureNotSupported,
+          .message =
+              "ON CONFLICT (...) WHERE is not supported unless it repeats the definition of a unique index",
+          .hint = "Write the columns and the condition of a partial index as in its CREATE UNIQUE INDEX."};
+}
+
 }  // namespace
 
 CompiledStatement::CompiledStatement(TransactionContext& context, std::string_view source_text,
@@ -63,6 +70,11 @@ CompiledStatement::CompiledStatement(TransactionContext& context, std::string_vi
     prepared_ = context_.connection.prepare_statement(translation_.text);
   } catch (const SqlException& exception) {
     Error error = exception.get_error();
+    // PostgreSQL accepts any condition that implies the index's, and SQLite only the same expression.
+    if (translation_.has_index_predicate && !context_.is_from_earlier_release &&
+        error.message.starts_with("ON CONFLICT clause does not match")) {
+      error = make_index_predicate_error();
+    }
     if (error.position != 0) {
       error.position = get_source_position(source_text, translation_, error.position - 1);
     }

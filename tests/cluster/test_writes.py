@@ -2,6 +2,7 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
+import psycopg
 import pytest
 
 from support.sql import expect_sqlstate, make_series
@@ -127,3 +128,31 @@ def test_delete_with_many_parameters_returns_the_last(block):
     block.execute(CATEGORY.format("", "REFERENCES c ON DELETE CASCADE", ""))
     statement = f"DELETE FROM c WHERE id IN ({', '.join(['%s'] * 150)}) RETURNING id + %s"
     assert block.execute(statement, [*range(150, 0, -1), 1000]).fetchall() == [(1001,), (1002,)]
+
+
+@pytest.mark.parametrize("script, form", [
+    ("TRUNCATE {0} RESTART IDENTITY CASCADE", "RESTART IDENTITY"),
+    ("TRUNCATE {0}, {0}", "TRUNCATE of several tables"),
+    ("CREATE TABLE {0}_child (id BIGINT REFERENCES {0}); TRUNCATE {0} CASCADE", "CASCADE to other tables"),
+    ("DELETE FROM ONLY {0}", "ONLY before"),
+    ("UPDATE ONLY {0} SET value = ''", "ONLY before"),
+    ("create or replace view {0}_view AS SELECT 1", "CREATE OR REPLACE VIEW"),
+    ("move FORWARD 5 IN c", "MOVE"),
+    ("CREATE UNIQUE INDEX {0}_index ON {0} (value) WHERE id > 0; "
+     "INSERT INTO {0} VALUES (1, 'a') ON CONFLICT (value) WHERE (id > 0) = true DO NOTHING", "partial index"),
+])
+def test_unsupported_form_is_named(connection, table, script, form):
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match=form):
+        connection.execute(script.format(table))
+
+
+def test_trigger_and_procedure_may_name_a_conflict_constraint(connection, table):
+    upsert = (f"INSERT INTO {table}_sum VALUES ('a', 1) ON CONFLICT ON CONSTRAINT {table}_sum_pkey "
+              f"DO UPDATE SET n = {table}_sum.n + 1")
+    connection.execute(f"""CREATE TABLE {table}_sum (k TEXT PRIMARY KEY, n INT);
+        CREATE TRIGGER {table}_add AFTER INSERT ON {table} BEGIN {upsert}; END;
+        CREATE PROCEDURE {table}_add() AS $$ {upsert} $$""")
+    connection.execute(f"INSERT INTO {table} VALUES (1, 'a'); CALL {table}_add()")
+    connection.execute(f"ALTER TABLE {table}_sum RENAME COLUMN k TO name")
+    connection.execute(f"INSERT INTO {table} VALUES (2, 'b'); CALL {table}_add()")
+    assert connection.execute(f"SELECT * FROM {table}_sum").fetchall() == [("a", 4)]

@@ -27,6 +27,10 @@ DEFINITIONS = """CREATE TABLE accounts (id SERIAL PRIMARY KEY, name TEXT, code T
         INSERT INTO audit (name) VALUES (NEW.name); END"""
 REFUSED_STATEMENTS = [
     "INSERT INTO accounts VALUES ('b') WITH (request_id = 'b') RETURNING name",
+    "INSERT INTO accounts VALUES ('c') ON CONFLICT ON CONSTRAINT accounts_pkey DO NOTHING",
+    "INSERT INTO accounts VALUES ('d') ON CONFLICT (lower(name)) WHERE name > '' DO NOTHING",
+    "TRUNCATE accounts CASCADE", "TRUNCATE ONLY accounts", "TRUNCATE accounts RESTART IDENTITY",
+    "TRUNCATE accounts, accounts", "DELETE FROM ONLY accounts",
 ]
 
 

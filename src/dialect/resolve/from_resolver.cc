@@ -193,6 +193,9 @@ ResolvedColumns Resolver::resolve_table_name(TableReference& table, const Scope&
 
 const Table& Resolver::get_table(const TableReference& table) {
   if (const Table* definition = context_.schema.find_table(table.name)) return *definition;
+  if (cursor_.get_token(table.name_range.begin).is("ONLY") && has_current_rules())
+    cursor_.throw_unsupported(table.name_range.begin, "ONLY before a table's name",
+                              "Omit it: no table inherits from another.");
   const bool is_function = !table.arguments.empty();
   cursor_.throw_error(table.name_range.begin,
                       is_function ? sqlstate::kUndefinedFunction : sqlstate::kUndefinedTable,

@@ -26,6 +26,7 @@ struct ResolverContext {
   std::vector<Type> argument_types;
   std::string table_definition;
   bool has_outdated_insert = false;
+  bool has_index_predicate = false;
   bool is_skipped = false;
   std::vector<std::string> dropped_index_names;
   std::string added_constraints;
@@ -269,6 +270,7 @@ class Resolver {
   // write_resolver.cc
   ResolvedColumns resolve_data_statement(const Scope& outer);
   ResolvedColumns resolve_write(Write& write, const Scope& outer);
+  void resolve_conflict_targets(const Write& write, const Table& table);
   void resolve_inserted_rows(Write& write, const Table& table, const Scope& scope);
   ResolvedColumns resolve_returning(Write& write, const Scope& scope);
   bool is_insert_outdated(const Query& source, std::span<Expression* const> fields,

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "base/sqlstate.h"
+#include "dialect/catalog/catalog_model.h"
 #include "dialect/catalog/sequences.h"
 #include "dialect/functions/text.h"
 #include "dialect/resolve/resolver.h"
@@ -74,7 +75,8 @@ ResolvedColumns Resolver::translate_data_statement() {
 }
 
 ResolvedColumns Resolver::resolve_data_statement(const Scope& outer) {
-  std::variant<Query, Write> statement = parser_.parse_data_statement();
+  std::variant<Query, Write> statement =
+      parser_.parse_data_statement(context_.schema.is_from_earlier_release());
   if (auto* query = std::get_if<Query>(&statement)) return resolve_query(*query, outer, {});
   return resolve_write(std::get<Write>(statement), outer);
 }
@@ -91,6 +93,8 @@ ResolvedColumns Resolver::resolve_write(Write& write, const Scope& outer) {
   }
 
   if (write.source != nullptr) resolve_inserted_rows(write, table, statement_scope);
+  resolve_conflict_targets(write, table);
+  context_.has_index_predicate |= write.has_index_predicate;
 
   Scope scope{.parent = &statement_scope, .sources = {target}};
   if (write.has_upsert) scope.sources.push_back({"excluded", target.columns, true});
@@ -106,6 +110,30 @@ ResolvedColumns Resolver::resolve_write(Write& write, const Scope& outer) {
   resolve_limits(write.block, statement_scope);
   resolve_assignments(write.assignments, table, scope);
   return resolve_returning(write, scope);
+}
+
+// Replaces each ON CONSTRAINT with the columns of the key that has that name in the catalog.
+void Resolver::resolve_conflict_targets(const Write& write, const Table& table) {
+  if (write.constraint_targets.empty()) return;
+  std::vector<SchemaObject> objects = context_.schema.list_objects();
+  std::erase_if(objects, [&](const SchemaObject& object) {
+    return !equals_ignoring_case(object.table_name, table.name);
+  });
+  const std::vector<CatalogClass> classes = load_catalog_classes(context_.schema, objects);
+  for (const TokenRange range : write.constraint_targets) {
+    const std::string name = unquote_token(cursor_.get_token(range.end - 1));
+    const auto key = std::ranges::find_if(classes, [&](const CatalogClass& entry) {
+      return !entry.constraint_type.empty() && equals_ignoring_case(entry.name, name);
+    });
+    if (key == classes.end()) {
+      cursor_.throw_error(range.end - 1, sqlstate::kUndefinedObject,
+                          fmt::format("table {} has no primary key or unique constraint {}",
+                                      quote_for_message(table.name), quote_for_message(name)));
+    }
+    std::vector<std::string> column_names;
+    std::ranges::transform(key->columns, std::back_inserter(column_names), &CatalogColumn::name);
+    rewriter_.replace_range(range, fmt::format("({})", quote_identifiers(column_names)));
+  }
 }
 
 void Resolver::resolve_inserted_rows(Write& write, const Table& table, const Scope& scope) {

@@ -14,7 +14,8 @@ class Parser {
   Expression parse_expression() { return parse_binary(kOr); }
   std::vector<Expression> parse_argument_list();
 
-  std::variant<Query, Write> parse_data_statement();
+  // With `is_from_earlier_release`, the forms that such a release refused fail as they did in its log.
+  std::variant<Query, Write> parse_data_statement(bool is_from_earlier_release);
   Query parse_query();
   // A name with an optional schema. Erases the schema `public`.
   TableReference parse_table_name();
@@ -112,10 +113,11 @@ class Parser {
   void parse_index_hint();
 
   // write_parser.cc
-  Write parse_write();
+  Write parse_write(bool is_from_earlier_release);
+  TableReference parse_truncate_target();
   void parse_target(Write& write);
   void parse_insert(Write& write);
-  void parse_upsert(Write& write);
+  void parse_upsert(Write& write, bool is_from_earlier_release);
   void parse_assignments(Write& write);
 
   // table_parser.cc

@@ -175,7 +175,11 @@ bool classify_definition(TokenCursor& cursor, ParsedStatement& statement) {
     if (cursor.peek_token().kind != TokenKind::kWord) cursor.throw_syntax_error();
     const Token& object = cursor.read_token();
     statement.verb += " " + to_upper(object.text);
-    if (object.is("OR")) cursor.throw_unsupported(1, "CREATE OR REPLACE of this object", "Drop it first.");
+    if (object.is("OR")) {
+      cursor.expect_token("REPLACE");
+      cursor.throw_unsupported(1, "CREATE OR REPLACE " + to_upper(cursor.read_token().text),
+                               "Drop the object and create it again, in one transaction.");
+    }
     if (!object.is_any({"TABLE", "INDEX", "VIEW", "TRIGGER"})) cursor.throw_unsupported(0, statement.verb);
   }
   cursor.set_index(cursor.get_token_count());

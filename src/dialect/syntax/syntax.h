@@ -179,6 +179,8 @@ struct Write {
   std::unique_ptr<Query> source;
   bool overrides_identity = false;  // OVERRIDING SYSTEM VALUE.
   bool has_upsert = false;
+  bool has_index_predicate = false;            // ON CONFLICT (...) WHERE.
+  std::vector<TokenRange> constraint_targets;  // Each ON CONSTRAINT name.
   bool is_delete = false;
   std::vector<Assignment> assignments;  // Of UPDATE and of ON CONFLICT DO UPDATE.
   QueryBlock block;                     // Its items are those of RETURNING.

@@ -18,17 +18,18 @@ const std::string* find_repeated_name(const std::vector<std::string>& names) {
 
 }  // namespace
 
-Write Parser::parse_write() {
+Write Parser::parse_write(bool is_from_earlier_release) {
   Write write;
   const uint32_t begin = cursor_.get_index();
   if (cursor_.accept_token("TRUNCATE")) {
     cursor_.accept_token("TABLE");
     rewriter_.replace_range(cursor_.get_range_from(begin), "DELETE FROM");
-    write.target = parse_table_name();
+    write.target = is_from_earlier_release ? parse_table_name() : parse_truncate_target();
     return write;
   }
   if (cursor_.accept_any({"INSERT", "REPLACE"})) {
     parse_insert(write);
+    while (cursor_.accept_sequence({"ON", "CONFLICT"})) parse_upsert(write, is_from_earlier_release);
   } else if (cursor_.accept_token("UPDATE")) {
     if (cursor_.accept_token("OR")) cursor_.read_token();
     parse_target(write);
@@ -47,6 +48,25 @@ Write Parser::parse_write() {
     cursor_.throw_unsupported(begin, "RETURNING * in UPDATE ... FROM", "List the updated table's columns.");
   parse_order_and_limit(write.block);
   return write;
+}
+
+// No table inherits from another, and check_truncate refuses a table that others refer to. So ONLY and
+// CASCADE have no effect.
+TableReference Parser::parse_truncate_target() {
+  if (cursor_.peek_token(1).is_identifier() && cursor_.accept_token("ONLY"))
+    rewriter_.replace_token(cursor_.get_index() - 1, "");
+  TableReference target = parse_table_name();
+  const uint32_t options_index = cursor_.get_index();
+  if (cursor_.accept_token(","))
+    cursor_.throw_unsupported(options_index, "TRUNCATE of several tables",
+                              "Use one TRUNCATE or DELETE for each table.");
+  if (cursor_.accept_sequence({"RESTART", "IDENTITY"}))
+    cursor_.throw_unsupported(options_index, "TRUNCATE ... RESTART IDENTITY",
+                              "Restart each sequence with setval.");
+  cursor_.accept_sequence({"CONTINUE", "IDENTITY"});
+  cursor_.accept_any({"CASCADE", "RESTRICT"});
+  rewriter_.erase_range(cursor_.get_range_from(options_index));
+  return target;
 }
 
 void Parser::parse_target(Write& write) {
@@ -80,18 +100,19 @@ void Parser::parse_insert(Write& write) {
   } else if (!cursor_.accept_sequence({"DEFAULT", "VALUES"})) {
     write.source = std::make_unique<Query>(parse_query());
   }
-  while (cursor_.accept_sequence({"ON", "CONFLICT"})) parse_upsert(write);
 }
 
-void Parser::parse_upsert(Write& write) {
+void Parser::parse_upsert(Write& write, bool is_from_earlier_release) {
   write.has_upsert = true;
   if (cursor_.accept_sequence({"ON", "CONSTRAINT"})) {
-    cursor_.throw_unsupported(cursor_.get_index() - 2, "ON CONFLICT ON CONSTRAINT",
-                              "List the key's columns.");
-  }
-  if (cursor_.accept_token("(")) {
+    const uint32_t begin = cursor_.get_index() - 2;
+    if (is_from_earlier_release) cursor_.throw_unsupported(begin, "ON CONFLICT ON CONSTRAINT");
+    cursor_.read_name();
+    write.constraint_targets.push_back(cursor_.get_range_from(begin));
+  } else if (cursor_.accept_token("(")) {
     parse_ordering_terms(write.block.terms);
     cursor_.expect_token(")");
+    write.has_index_predicate |= cursor_.peek_token().is("WHERE");
     parse_where(write.block);
   }
   cursor_.expect_token("DO");

@@ -281,10 +281,12 @@ void check_truncate(SchemaCache& schema, const std::string& table) {
                       "Use DELETE, which runs the action and its triggers.");
   }
   if (const std::vector<std::string> children = schema.list_referring_tables(table); !children.empty()) {
-    throw SqlException(Error{.sqlstate = sqlstate::kFeatureNotSupported,
-                             .message = "cannot truncate a table referenced in a foreign key constraint",
-                             .detail = fmt::format(R"(Table "{}" references "{}".)", children.front(), table),
-                             .hint = "Use DELETE, which runs the foreign key's action."});
+    throw SqlException(Error{
+        .sqlstate = sqlstate::kFeatureNotSupported,
+        .message = "cannot truncate a table referenced in a foreign key constraint",
+        .detail = fmt::format(R"(Table "{}" references "{}".)", children.front(), table),
+        .hint =
+            "CASCADE to other tables is not supported. Use DELETE, which runs the foreign key's action."});
   }
 }
 
