@@ -13,6 +13,6 @@
 - Cause: Each voter skipped its own damaged tables, and the repair joined one node's new index to another's old rows.
 - Fix: The repair precedes the migration. A waiting node serves its pages without changing a file. One node combines them and migrates the result, and the others receive its snapshot, even if it lacks a page that no node has.
 - Rejected: Skipping the same tables on all nodes would have left their expression indexes stale after the repair.
-- Failed attempt: The first version did not wait for non-voters. In 82 random upgrades, a sole voter served without a page that its non-voter had, and nodes with unequal checkpoints waited without an error.
+- Failed attempt: The first version did not wait for non-voters. In 82 random upgrades, a sole voter served without a page that its non-voter had, and nodes with unequal checkpoints waited without an error. An independent tester of the fix (a model) found both too.
 - Cost: Every node of the cluster file must start. The pages must hold the same commands. After a crash, voters that are all damaged exit with their data unchanged, and need a clean stop under the earlier release.
 - Test: The last four tests in `tests/upgrade/test_damaged_nodes.py`.

@@ -149,3 +149,16 @@ def test_foreign_key_to_a_decimal_is_enforced(deploy, tmp_path, child_type):
         node.query("UPDATE accounts SET number = 9 WHERE number = 8")
     node.query("DELETE FROM accounts WHERE number = 8")
     assert node.query("SELECT count(*) FROM notes") == [(1,)]
+
+
+@pytest.mark.parametrize("parent_type", ["BIGINT", "DECIMAL(9,0)", "REAL"])
+def test_cascade_deletes_a_decimal_child(deploy, tmp_path, parent_type):
+    import_script(tmp_path, f"""
+        CREATE TABLE accounts (number {parent_type} PRIMARY KEY); INSERT INTO accounts VALUES (-7), (8);
+        CREATE TABLE receipts (account DECIMAL(18,2) UNIQUE REFERENCES accounts ON DELETE CASCADE);
+        INSERT INTO receipts VALUES (-7), (8)""")
+    node = deploy().start_from_backup(tmp_path / "backup")
+    node.query("DELETE FROM accounts WHERE number = -7")
+    assert node.query("SELECT account FROM receipts") == [(8,)]
+    with expect_sqlstate("23503"):
+        node.query("INSERT INTO receipts VALUES (8.01)")

@@ -43,12 +43,12 @@ def test_upsert_finds_an_index_on_round(deploy):
     node.query("INSERT INTO prices VALUES (1) ON CONFLICT (round(amount)) DO NOTHING")
 
 
-@pytest.mark.xfail(reason="known issue", strict=True, raises=psycopg.errors.ForeignKeyViolation)
+@pytest.mark.xfail(reason="known issue", strict=True, raises=psycopg.errors.DatatypeMismatch)
 def test_cascade_reaches_an_imported_decimal(deploy, tmp_path):
     with contextlib.closing(sqlite3.connect(tmp_path / "app.sqlite")) as database:
         database.executescript("""
             CREATE TABLE accounts (number BIGINT PRIMARY KEY);
-            CREATE TABLE receipts (account DECIMAL(18,2) REFERENCES accounts ON DELETE CASCADE);
+            CREATE TABLE receipts (account DECIMAL(18,2) REFERENCES accounts ON UPDATE CASCADE);
             INSERT INTO accounts VALUES (7); INSERT INTO receipts VALUES (7)""")
     run_quorate("import", "--input", tmp_path / "app.sqlite", "--output", tmp_path / "backup")
-    deploy().start_from_backup(tmp_path / "backup").query("DELETE FROM accounts")
+    deploy().start_from_backup(tmp_path / "backup").query("UPDATE accounts SET number = 8")

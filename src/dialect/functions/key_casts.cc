@@ -62,6 +62,13 @@ Value cast_untyped_key(Arguments arguments) {
   return is_upper_bound(arguments) ? Value(Blob()) : Value(-std::numeric_limits<double>::infinity());
 }
 
+// The child holds exact text, which the parent's collation does not order, so the bounds include all text.
+Value cast_exact_key(Arguments arguments) {
+  if (is_bound(arguments)) return is_upper_bound(arguments) ? Value(Blob()) : Value(std::string());
+  convert_value(arguments[0], Type::kNumeric);
+  return std::move(arguments[0]);
+}
+
 Value cast_timestamp_key(Arguments arguments) {
   if (is_bound(arguments)) {
     arguments[1] = int64_t{is_upper_bound(arguments)};
@@ -76,6 +83,7 @@ constexpr const char* kFloatCast = "quorate_float_reference";
 constexpr const char* kNumericCast = "quorate_numeric_reference";
 constexpr const char* kRealCast = "quorate_real_reference";
 constexpr const char* kUntypedCast = "quorate_untyped_reference";
+constexpr const char* kExactCast = "quorate_exact_reference";
 constexpr const char* kTimestampCast = "quorate_local_reference";
 constexpr bool kUsesTimeZone = true;
 
@@ -90,6 +98,8 @@ constexpr auto kFunctions = std::to_array<ScalarFunction>({
     {kRealCast, 2, call_strict<cast_real_key>},
     {kUntypedCast, 1, call_strict<cast_untyped_key>},
     {kUntypedCast, 2, call_strict<cast_untyped_key>},
+    {kExactCast, 1, call_strict<cast_exact_key>},
+    {kExactCast, 2, call_strict<cast_exact_key>},
     {kTimestampCast, 1, call_strict<cast_timestamp_key>, kUsesTimeZone},
     {kTimestampCast, 2, call_strict<cast_timestamp_key>, kUsesTimeZone},
 });
@@ -103,6 +113,7 @@ const char* find_key_cast(const DeclaredType& child, const DeclaredType& parent)
     return kNumericCast;
   if (parent.is_exact && is_float_type(child.type)) return kRealCast;
   if (parent.is_exact && child.type == Type::kUnknown) return kUntypedCast;
+  if (child.is_exact && !parent.is_exact && is_number_type(parent.type)) return kExactCast;
   return parent.type == Type::kTimestampTz && child.type == Type::kTimestamp ? kTimestampCast : nullptr;
 }
 
