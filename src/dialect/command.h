@@ -63,12 +63,15 @@ struct StatementResult {
   std::vector<Value> values;  // Row-major.
   // Of a large result: its part of the working memory pool, which lasts as long as the result.
   Unencoded<std::shared_ptr<MemoryLease>> lease;
+  Unencoded<bool> is_repeated{};  // It is the recorded result of an earlier attempt with its request ID.
 };
 
 // With an error, nothing took effect, and `statements` holds the results before the failing statement.
 struct CommandResult {
   std::vector<StatementResult> statements;
   std::optional<Error> error;
+  // Whether it wrote no record. If it has a request ID and no error, it was a retry, and changed nothing.
+  Unencoded<bool> has_no_record_writes{};
 };
 
 struct StatementDescription {

@@ -351,6 +351,7 @@ Execution Session::finish_execution(CommandResult result) {
                       .pending_job_delta = context_.records.get_pending_job_delta()};
   execution.is_earlier_schema_change = context_.is_from_earlier_release && context_.connection.has_run_ddl();
   execution.records = context_.records.take_writes();
+  execution.result.has_no_record_writes.value = execution.records.empty();
   execution.pages = call_external([&] { return pages_->take_changes(); });
   execution.pages.changes_schema |= context_.connection.has_run_ddl() && !execution.pages.written.empty();
 

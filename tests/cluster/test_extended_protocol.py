@@ -123,6 +123,31 @@ def test_request_that_was_prepared_before_its_table_works_afterwards(connection,
     assert result.get_value(0, 0) == b"007"
 
 
+def test_command_that_commits_is_not_refused_as_a_retry(client, connection, table):
+    procedure = (f"CREATE OR REPLACE PROCEDURE {table}(id INT) AS $$ "
+                 f"INSERT INTO {table} VALUES (:id, 'x') RETURNING {{}} $$")
+    calls = [f"CALL {table}({key}) WITH (request_id = '{table}-{key}')" for key in (1, 2)]
+    client.run_simple_query([procedure.format("id"), calls[0], procedure.format("value")])
+    assert list_errors(client.run_with_sync(calls)) == ["40003"]
+    assert list_errors(client.run_with_sync(calls)) == ["22023"]
+    assert list_ids(connection, table) == [1, 2]
+
+
+def test_first_attempt_that_races_with_a_migration_gets_a_truthful_error(start_cluster):
+    cluster = start_cluster("--layout", "1,1,1", "--preferred-master-site", "a", "--far-round-trip-ms", "200")
+    master = cluster.wait_for_master_in("a")
+    far_address = cluster.get_node("c1").connection_string
+    with open_session_socket(far_address) as session_socket, master.connect() as near_client:
+        far_client = Client(session_socket)
+        for change in ("ADD extra INT", "DROP note"):
+            far_client.run_simple_query(["DROP TABLE IF EXISTS t", "CREATE TABLE t (id INT, note TEXT)"])
+            request = f"INSERT INTO t (id) VALUES (1) RETURNING * WITH (request_id = '{change}')"
+            far_client.send_packet(make_parse(request, change.encode()) + SYNC)
+            near_client.execute(f"ALTER TABLE t {change}")
+            errors = list_errors(far_client.send_packet(make_bind(change.encode()) + EXECUTE + SYNC))
+            assert (errors, list_ids(near_client, "t")) in [(["40003"], [1]), (["0A000"], [])]
+
+
 def test_retry_gets_its_first_row_after_a_column_was_added(cluster, connection, table):
     async def insert_row():
         client = await connect_asyncpg(cluster.nodes[-1])

@@ -93,7 +93,7 @@ void widen_column_types(sql::StatementResult& result, const std::vector<sql::Col
 }
 
 void render_rows(Portal& portal, size_t max_row_count, std::string& output, MemoryAccount& memory) {
-  if (portal.statement->parsed.request_id && !portal.is_described_from_result) {
+  if (portal.result->is_repeated.value && !portal.is_described_from_result) {
     widen_column_types(*portal.result, portal.statement->description.columns);
     add_missing_columns(*portal.result, portal.statement->description.columns);
   }
@@ -144,9 +144,11 @@ void render_execution(Portal& portal, size_t max_row_count, Index commit_index, 
 }
 
 // Every other SQLSTATE would tell the client that the command had no effect.
-Error make_unsent_result_error(const Error& cause, const PreparedStatement& statement) {
-  // 40003 would ask for a retry, which gets the same recorded result.
-  if (statement.parsed.request_id && cause.sqlstate == sqlstate::kFeatureNotSupported) {
+Error make_unsent_result_error(const Error& cause, const PreparedStatement& statement,
+                               const sql::CommandResult& result) {
+  // After a retry, 40003 would ask for another, which gets the same recorded result.
+  if (statement.parsed.request_id && result.has_no_record_writes.value &&
+      cause.sqlstate == sqlstate::kFeatureNotSupported) {
     return {.sqlstate = sqlstate::kRequestIdReused,
             .message = "the request has committed, but with other result columns than the statement has now"};
   }
@@ -199,7 +201,7 @@ std::optional<Error> Reply::render(Outcome outcome, Index commit_index, std::str
       output.resize(size_before_slot);
       const Error& error = exception.get_error();
       return skip_from(slot, outcome.is_committed_write
-                                 ? make_unsent_result_error(error, *slot.portal->statement)
+                                 ? make_unsent_result_error(error, *slot.portal->statement, outcome.result)
                                  : error);
     }
   }

@@ -99,7 +99,9 @@ RequestRecord decode_request_record(std::string_view value) {
     throw DecodeError(
         fmt::format("request record has format version {}, expected 1 or 2", static_cast<int>(version)));
   }
-  return Decoder(value).read<RequestRecord>();
+  auto record = Decoder(value).read<RequestRecord>();
+  if (auto* result = std::get_if<StatementResult>(&record.outcome)) result->is_repeated.value = true;
+  return record;
 }
 
 void add_argument(Hasher& hasher, const Value& argument) {
