@@ -239,6 +239,21 @@ std::vector<Statement> list_sequence_updates(const TransactionContext& context) 
   return context.sequences.updates;
 }
 
+void check_updates_keep_request_ids(const TransactionContext& context) {
+  if (!context.sequences.block_request_key.empty()) return;
+  for (const Statement& update : context.sequences.updates) {
+    for (const SequenceValue& entry : update.expectation->sequence_values) {
+      std::string_view key = entry.sequence_name;
+      if (!consume_prefix(key, kUnusedRequestPrefix) || context.records.has_write(key)) continue;
+      throw SqlException(
+          Error{.sqlstate = sqlstate::kFeatureNotSupported,
+                .message =
+                    "ROLLBACK TO cannot undo the request ID that covers a setval, which a retry would repeat",
+                .hint = "Send SET LOCAL quorate.request_id before the statement that calls setval."});
+    }
+  }
+}
+
 bool finish_sequence_replay(TransactionContext& context, const Expectation& expectation) {
   const std::vector<SequenceValue> calls = std::exchange(context.sequences.replayed_calls, {});
   const auto is_call = [](const SequenceValue& entry) {

@@ -31,6 +31,9 @@ void restore_changed_sequences(TransactionContext& context);
 // result. It fails with 42P01 if the block has created the sequence, and with 40001 if another setval or
 // the block's request ID has committed meanwhile.
 std::vector<Statement> list_sequence_updates(const TransactionContext& context);
+// Call after ROLLBACK TO. Throws 0A000 if it has undone the request ID that keeps a retry from repeating one
+// of those statements.
+void check_updates_keep_request_ids(const TransactionContext& context);
 
 // Makes the replay of a block draw from the counters that the block saw, and not repeat those statements.
 void prepare_sequence_replay(TransactionContext& context, std::span<const Statement> statements);

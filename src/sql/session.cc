@@ -272,8 +272,8 @@ void Session::run_savepoint_statement(const ParsedStatement& parsed) {
   const std::string& name = std::get<NameDetails>(parsed.details).name;
   if (parsed.kind == StatementKind::kSavepoint) {
     connection.run_query(fmt::format("SAVEPOINT s{}", savepoints_.size()));
-    savepoints_.push_back(
-        {name, context_.records.make_savepoint(), retry_guard_.make_savepoint(), context_.write_check_count});
+    savepoints_.push_back({name, context_.records.make_savepoint(), retry_guard_.make_savepoint(),
+                           context_.write_check_count, context_.sequences.last_request_key});
     return;
   }
   const auto found = std::ranges::find(std::views::reverse(savepoints_), name, &Savepoint::name);
@@ -290,6 +290,7 @@ void Session::run_savepoint_statement(const ParsedStatement& parsed) {
   connection.run_query(fmt::format("ROLLBACK TO s{}", depth));
   context_.records.roll_back_to(found->records);
   retry_guard_.roll_back_to(found->retry_guard);
+  context_.sequences.last_request_key = found->last_request_key;
   savepoints_.resize(depth + 1);
   // A statement that the master skips must leave no trace.
   context_.rows.begin_statement();
@@ -299,6 +300,7 @@ void Session::run_savepoint_statement(const ParsedStatement& parsed) {
   }
   if (connection.has_run_ddl()) runner_.clear_caches();
   restore_changed_sequences(context_);
+  check_updates_keep_request_ids(context_);
 }
 
 Execution Session::execute_job(int64_t job_id, const std::optional<Error>& failure,

@@ -39,6 +39,7 @@ class Session {
     RecordOverlay::Savepoint records;
     size_t retry_guard = 0;
     uint64_t write_check_count = 0;
+    std::string last_request_key;
   };
 
   void set_user(const std::string& user, std::optional<int64_t> generation = std::nullopt);

@@ -246,6 +246,16 @@ def test_retry_does_not_repeat_a_setval_after_its_request_id(connection, unique_
     assert fetch_next_value(connection, sequence) > 5001
 
 
+@pytest.mark.parametrize("script", ["{setval}; ROLLBACK TO s", "ROLLBACK TO s; {setval}"])
+def test_undone_request_id_does_not_cover_setval(connection, unique_name, sequence, script):
+    request = f"INSERT INTO {unique_name} DEFAULT VALUES WITH (request_id = '{unique_name}-{{}}')"
+    connection.execute("BEGIN; SAVEPOINT s; " + request.format(1))
+    with expect_sqlstate("0A000"):
+        connection.execute(script.format(setval=f"SELECT setval({sequence}, 50)"))
+        connection.execute(request.format(2))
+    connection.execute("ROLLBACK")
+
+
 def test_sequence_has_the_range_of_its_column(connection, sequence):
     with expect_sqlstate("22003"):
         connection.execute(f"SELECT setval({sequence}, 32768)")
