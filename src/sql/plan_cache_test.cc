@@ -90,6 +90,16 @@ TEST(TemplateCacheTest, PartialIndexSeesItsLiteral) {
   EXPECT_EQ(database.run("SELECT id FROM t WHERE state = 'open' AND id > 0"), "1;2");
 }
 
+// A log archive can have the entries of two releases.
+TEST(PlanCacheTest, EachReleaseGetsItsOwnTranslation) {
+  TestDatabase database;
+  for (const bool is_earlier : {true, false, true}) {
+    Command command{.user = database.user, .statements = {{"SELECT 1 AS Total"}}};
+    if (is_earlier) command.user_generation.reset();
+    EXPECT_EQ(database.execute(command).result.statements.at(0).columns.at(0).name, is_earlier ? "Total" : "total");
+  }
+}
+
 TEST(TemplateCacheTest, ErrorKeepsItsPositionAndColumn) {
   TestDatabase database;
   database.run_all({"CREATE TABLE t (id INTEGER, code VARCHAR(2))"});

@@ -123,6 +123,11 @@ void Session::end_transaction() noexcept {
   connection.detach();
 }
 
+void Session::set_release(bool is_earlier) {
+  context_.is_from_earlier_release = is_earlier;
+  if (std::exchange(has_earlier_plans_, is_earlier) != is_earlier) runner_.clear_caches();
+}
+
 void Session::set_user(const std::string& user, std::optional<int64_t> generation) {
   const UserAccount* account = context_.schema.find_user(user);
   check_user_generation(user, account == nullptr ? std::nullopt : std::optional(account->generation),
@@ -172,7 +177,7 @@ Execution Session::execute_command(const Command& command) {
 
 void Session::run_command(const Command& command, CommandResult& result) {
   set_user(command.user, command.user_generation);
-  context_.is_from_earlier_release = !command.user_generation;
+  set_release(/*is_earlier=*/!command.user_generation);
   if (!command.block_request_id.empty()) {
     std::string key = check_block_request_id(command.block_request_id);
     context_.check_may_write("a transaction with a request ID", Role::kReadWrite);
@@ -305,7 +310,7 @@ void Session::run_savepoint_statement(const ParsedStatement& parsed) {
 
 Execution Session::execute_job(int64_t job_id, const std::optional<Error>& failure,
                                bool is_from_earlier_release) {
-  context_.is_from_earlier_release = is_from_earlier_release;
+  set_release(is_from_earlier_release);
   std::optional<Job> job = start_job(context_.records, job_id);
   if (!job) return finish_execution({});
   // Makes large jobs take turns. The cap keeps each one within its own limit, or it could not even fail.

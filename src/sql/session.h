@@ -42,6 +42,8 @@ class Session {
     std::string last_request_key;
   };
 
+  // Selects the rules of the release that logged the command or job.
+  void set_release(bool is_earlier);
   void set_user(const std::string& user, std::optional<int64_t> generation = std::nullopt);
   std::string check_block_request_id(const std::string& request_id);
 
@@ -61,6 +63,7 @@ class Session {
   const JournalMode journal_mode_;
   const uint64_t schema_version_;
   bool is_broken_ = false;
+  bool has_earlier_plans_ = false;  // `plans_` follow an earlier release's rules.
 
   storage::PageTransaction* pages_ = nullptr;
   size_t max_working_memory_bytes_ = 0;
