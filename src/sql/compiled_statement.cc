@@ -59,12 +59,11 @@ CompiledStatement::CompiledStatement(TransactionContext& context, std::string_vi
   skips_locked_rows_ = has_token_pair(source_text, "skip", "locked");
   calls_setval_ = has_token_pair(source_text, "setval", "(");
   if (skips_locked_rows_ && verb_.starts_with("CREATE")) throw SqlException(make_skip_locked_error());
-  // See drop-without-actions.patch and add-column-with-rows.patch in patches/sqlite.
-  if ((verb_ == "DROP TABLE" || verb_ == "ALTER TABLE") &&
-      sqlite3_set_clientdata(context_.connection.get_handle(),
-                             verb_ == "DROP TABLE" ? "drop_runs_actions" : "add_needs_empty_table",
-                             &context_.is_from_earlier_release, nullptr) != SQLITE_OK) {
-    throw std::bad_alloc();
+  // The patches in patches/sqlite that keep their earlier behavior for an earlier release's log read these.
+  for (const char* name : {"drop_runs_actions", "add_needs_empty_table", "restrict_follows_cascade"}) {
+    if (sqlite3_set_clientdata(context_.connection.get_handle(), name, &context_.is_from_earlier_release,
+                               nullptr) != SQLITE_OK)
+      throw std::bad_alloc();
   }
   try {
     prepared_ = context_.connection.prepare_statement(translation_.text);

@@ -44,3 +44,13 @@ def test_index_serves_comparison_with_double(connection, unique_name, condition)
     connection.execute(f"CREATE TABLE {unique_name} (a BIGINT, b BIGINT, name TEXT, PRIMARY KEY (a, b))")
     plan = connection.execute(f"EXPLAIN QUERY PLAN SELECT * FROM {unique_name} WHERE {condition}").fetchall()
     assert plan[0][3].startswith("SEARCH")
+
+
+def test_older_key_is_checked_before_a_newer_cascade(connection, unique_name):
+    connection.execute(f"""
+        CREATE TABLE {unique_name} (id INT PRIMARY KEY);
+        CREATE TABLE {unique_name}_child (
+            author INT REFERENCES {unique_name}, owner INT REFERENCES {unique_name} ON DELETE CASCADE);
+        INSERT INTO {unique_name} VALUES (1); INSERT INTO {unique_name}_child VALUES (1, 1)""")
+    with pytest.raises(psycopg.errors.ForeignKeyViolation):
+        connection.execute(f"DELETE FROM {unique_name}")
