@@ -7,6 +7,7 @@
 - **Fix:** `add-column-with-rows.patch` removes the test for an empty table. An `UPDATE` without triggers then fills the column, so the digest covers the
   values, and the new foreign key is checked. `constraint_change.cc` edits the table's stored text, and builds or drops only the indexes that differ.
   `NULLS FIRST` and `NULLS LAST` are erased from an index, because no result depends on them. An earlier release's log gets the earlier errors.
+- **Second fix:** an independent tester of the fixes (a model) found that `changes()` counted these internal updates. It now gives 55000 after them.
 - **Rejected:** copying the table, which would have to carry over rowids, sequences, the order of triggers and other tables' foreign keys. A named unique
   index in place of the constraint could be dropped alone, and its name could collide.
 - **Cost:** a computed default writes every row in one command, whereas PostgreSQL stores a stable one once. Each changed row of any command tests one more

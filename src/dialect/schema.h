@@ -20,6 +20,7 @@ struct TableColumn {
   bool is_not_null = false;
   std::string rowid_table;     // The table's name, if the column is its INTEGER PRIMARY KEY.
   bool needs_folding = false;  // `name` has upper-case letters, and was declared without quotes.
+  std::string sql_name;        // Of a column named true or false: SQLite's name, with a suffix in a view.
 };
 
 // A table, a virtual table (eponymous ones such as json_each too) or a view.

@@ -79,7 +79,7 @@ Value get_change_count(const TransactionContext& context) {
   if (!context.has_change_count) {
     throw_undefined_counter(
         "changes() needs an earlier INSERT, UPDATE or DELETE in the same transaction, "
-        "and no DROP or setval after it");
+        "and no ALTER TABLE, DROP or setval after it");
   }
   return int64_t{sqlite3_changes64(context.connection.get_handle())};
 }

@@ -47,6 +47,7 @@ void rename_index(Connection& connection, const std::string& old_name, const std
 
 void replace_constraints(TransactionContext& context, const std::string& table, const std::string& sql) {
   Connection& connection = context.connection;
+  context.has_change_count = false;  // The updates of sqlite_schema replace SQLite's count.
   IndexNames temporary_names;
   const auto define_temporary_index = [&](const std::string& columns) {
     const std::string name = fmt::format("{}index_{}", kInternalPrefix, temporary_names.size());

@@ -39,6 +39,17 @@ TEST(ConstraintChangeTest, FillingAColumnFiresNoTriggerAndKeepsRowids) {
   EXPECT_EQ(database.run("UPDATE t SET a = 2"), "P0001");
 }
 
+TEST(ConstraintChangeTest, InternalUpdatesGiveNoChangeCount) {
+  TestDatabase database;
+  database.run_all({"CREATE TABLE t (a INT UNIQUE, b INT)", "INSERT INTO t VALUES (1, 1)"});
+  for (const std::string action : {"ADD c DATE DEFAULT CURRENT_DATE", "ADD c INT UNIQUE", "DROP a"}) {
+    TestDatabase::Block block(database);
+    EXPECT_EQ(block.run("INSERT INTO t VALUES (2, 2), (3, 3)"), "INSERT 0 2");
+    EXPECT_EQ(block.run("ALTER TABLE t " + action), "ALTER TABLE");
+    EXPECT_EQ(block.run("SELECT changes()"), "55000") << action;
+  }
+}
+
 TEST(ConstraintChangeTest, ConflictTargetOfATriggerCannotBeDropped) {
   TestDatabase database;
   database.run_all({"CREATE TABLE t (a INT UNIQUE DEFAULT 1, b INT)", "CREATE TABLE e (b INT)",

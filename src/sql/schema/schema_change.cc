@@ -84,6 +84,7 @@ void fill_added_column(TransactionContext& context, const std::string& table) {
       CompiledStatement(context, text, "ALTER TABLE", {.text = text}).run({}, nullptr);
     });
   });
+  context.has_change_count = false;
 }
 
 void alter_table(TransactionContext& context, CompiledStatement& statement, const SchemaObject& table,

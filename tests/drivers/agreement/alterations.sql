@@ -33,3 +33,8 @@ CREATE UNIQUE INDEX pending ON w (i) WHERE s LIKE 'pend%'; INSERT INTO w (i, s) 
 
 -- expect: error
 ALTER TABLE w ADD COLUMN v VARCHAR(3) DEFAULT concat('ab', 'cd');
+
+-- expect: answer
+ALTER TABLE t RENAME i TO "true"; CREATE VIEW v AS SELECT * FROM t WHERE id = 1; CREATE VIEW l ("true") AS SELECT 100; CREATE TABLE c AS SELECT id, "true" FROM t; SELECT * FROM c; SELECT * FROM v, l; DELETE FROM t WHERE "true" IN (SELECT "true" FROM v UNION SELECT "true" FROM l) RETURNING id;
+ALTER TABLE t RENAME i TO "true"; WITH q ("true") AS (SELECT 7) SELECT id FROM t WHERE "true" IN (SELECT "true" FROM q);
+CREATE UNIQUE INDEX one_row ON t ((CASE WHEN id > 3 THEN true END)); ALTER TABLE t RENAME i TO "true"; INSERT INTO t (id, "true") VALUES (5, 5) ON CONFLICT DO NOTHING;
