@@ -327,6 +327,11 @@ class Importer {
     for (const SchemaEntry& entry : schema) {
       if (entry.type == "trigger" && has_upsert_into(entry, index.table_name))
         return fmt::format("the upsert of trigger {} may need it", quote_identifier(entry.name));
+      const auto is_index_hint = [&](const sql::Token& token, const sql::Token& next) {
+        return token.is("BY") && sql::equals_ignoring_case(unquote_token(next), index.name);
+      };
+      if (sql::has_token(entry.sql, is_index_hint))
+        return fmt::format("{} {} names it in INDEXED BY", entry.type, quote_identifier(entry.name));
     }
     try {
       run_transaction([&](PageTransaction& transaction) {

@@ -97,7 +97,8 @@ def test_view_compares_a_number_with_text_as_in_its_file(deploy, tmp_path, colum
                   "amount > value || ''", "amount IN (SELECT value FROM limits)", "amount IN (value, 1)",
                   "(amount, 1) > (value, 1)", "CASE amount WHEN value THEN 1 END", "amount = untyped",
                   "nullif(amount, value) IS NULL", "value IN (SELECT amount FROM receipts)",
-                  "(SELECT amount FROM receipts WHERE id = 2) > value"]
+                  "(SELECT amount FROM receipts WHERE id = 2) > value",
+                  "id IN (SELECT id FROM receipts NATURAL JOIN (SELECT untyped AS amount FROM limits))"]
     views = "".join(f"CREATE VIEW v{number} AS SELECT id FROM receipts, limits WHERE {condition};"
                     for number, condition in enumerate(conditions))
     import_script(tmp_path, f"""
@@ -124,8 +125,8 @@ def test_statements_find_an_expression_index(deploy, tmp_path, key):
 @pytest.mark.parametrize("statement", [
     "INSERT INTO events VALUES ('7th')",
     """CREATE TRIGGER forward AFTER INSERT ON inbox BEGIN
-           INSERT INTO events VALUES (new.code) ON CONFLICT (CAST(code AS INTEGER)) DO NOTHING; END"""],
-    ids=["row", "trigger"])
+           INSERT INTO events VALUES (new.code) ON CONFLICT (CAST(code AS INTEGER)) DO NOTHING; END""",
+    "CREATE VIEW codes AS SELECT code FROM events INDEXED BY by_code"], ids=["row", "trigger", "hint"])
 def test_index_keeps_the_meaning_that_the_file_needs(deploy, tmp_path, statement):
     assert "index \"by_code\" keeps SQLite's meaning" in import_script(tmp_path, f"""
         CREATE TABLE events (code TEXT); CREATE TABLE inbox (code TEXT);

@@ -63,6 +63,14 @@ def test_definitions_follow_a_converted_column(deploy):
         node.query("INSERT INTO prices VALUES (100)")
 
 
+def test_converted_column_compares_with_untyped_text_as_a_number(deploy):
+    query = "SELECT amount FROM prices WHERE amount > minimum AND amount NOT IN (SELECT minimum FROM prices)"
+    node = upgrade_script(deploy, [EARLIER_BINARY], f"""
+        CREATE TABLE prices (amount NUMERIC, minimum); CREATE VIEW large_prices AS {query};
+        INSERT INTO prices VALUES (9.5, '500'), (1200, '500'), (500, '1')""")
+    assert node.query(query) == node.query("SELECT * FROM large_prices") == [(1200,)]
+
+
 def test_archive_of_2843095_follows_a_backup_of_279b3df(deploy, tmp_path):
     deployment = deploy()
     [node] = deployment.nodes

@@ -66,6 +66,8 @@ void Resolver::resolve_join(Join& join, Scope& scope) {
     merged.columns.push_back(merge_join_columns(join, inputs));
     const std::array<Expression*, 2> operands = make_join_operands(inputs);
     const std::string range = format_integer_range(*operands[0], *operands[1]);
+    for (Expression* operand : operands)
+      operand->type.typing = std::max(operand->type.typing, context_.typing);
     coercer_.unify_operands(operands, join.range.begin);
     equalities.push_back(rewriter_.render_range(operands[0]->range) + " = " +
                          rewriter_.render_range(operands[1]->range) + range);

@@ -77,9 +77,9 @@ bool is_plain_operand(const Expression& operand, const TokenCursor& cursor) {
          (operand.kind == kColumn || operand.kind == kParameter || operand.kind == kLiteral);
 }
 
-// A definition that was written for SQLite compares a column of numbers with text by the column's affinity,
-// which the stored declarations of floats and exact NUMERICs lack, as does a translated subquery. A CAST has
-// it.
+// SQLite compares a column of numbers with text by the column's affinity, which the stored declarations of
+// floats and exact NUMERICs lack, as does a translated subquery. A CAST has it. It would hide a float's
+// index, so that gets one only in a definition that was written for SQLite.
 std::vector<Expression*> list_columns_without_affinity(Values operands) {
   const auto may_be_text = [](const Expression* value) {
     return !value->is_flexible && (value->type.is_untyped() || is_text_type(value->get_type()));
@@ -88,7 +88,9 @@ std::vector<Expression*> list_columns_without_affinity(Values operands) {
   if (std::ranges::none_of(operands, may_be_text)) return columns;
   std::ranges::copy_if(operands, std::back_inserter(columns), [](const Expression* value) {
     const Expression& operand = skip_parentheses(*value);
-    if (value->type.typing != Typing::kLoose || !is_number_type(value->get_type())) return false;
+    if (!is_number_type(value->get_type()) ||
+        (has_stored_form(value) && value->type.typing != Typing::kLoose))
+      return false;
     if (operand.kind == ExpressionKind::kColumn)
       return is_float_type(value->get_type()) || !has_stored_form(value);
     if (operand.kind != ExpressionKind::kSubquery || operand.query->blocks.back().items.empty()) return false;
