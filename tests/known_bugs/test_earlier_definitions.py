@@ -3,6 +3,7 @@
 import contextlib
 import os
 import sqlite3
+import subprocess
 from pathlib import Path
 
 import psycopg
@@ -52,3 +53,20 @@ def test_cascade_reaches_an_imported_decimal(deploy, tmp_path):
             INSERT INTO accounts VALUES (7); INSERT INTO receipts VALUES (7)""")
     run_quorate("import", "--input", tmp_path / "app.sqlite", "--output", tmp_path / "backup")
     deploy().start_from_backup(tmp_path / "backup").query("UPDATE accounts SET number = 8")
+
+
+@pytest.mark.skipif(not {EARLIER, PREVIOUS} <= set(os.environ), reason="needs both releases")
+@pytest.mark.xfail(reason="known issue", strict=True, raises=AssertionError)
+def test_archive_follows_a_backup_across_an_idle_release(deploy, tmp_path):
+    deployment = deploy()
+    [node] = deployment.nodes
+    deployment.start_nodes(Path(os.environ[EARLIER]))
+    node.query("CREATE TABLE prices (amount NUMERIC CHECK (amount > 0))")
+    subprocess.run([os.environ[EARLIER], "backup", "--config", deployment.config_file,
+                    "--output", tmp_path / "backup"], check=True)
+    for options in ({"binary": Path(os.environ[PREVIOUS])}, {}):
+        deployment.stop_node(node)
+        deployment.start_nodes(**options)
+    with deployment.run_archiver(tmp_path / "archive"):
+        node.query("INSERT INTO prices VALUES (1.50)")
+    deploy().start_from_backup(tmp_path / "backup", "--archive", tmp_path / "archive")
