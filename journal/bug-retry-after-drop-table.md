@@ -9,3 +9,5 @@
 - Limit: Changes that an earlier release made have no history.
 - Cost: One record for each such name, and nothing for other commands.
 - Test: `test_described_retry_outlasts_its_table`, `test_retry_of_copy_outlasts_its_table` and `test_former_types_do_not_convert_a_new_request` in `tests/cluster/test_extended_protocol.py`.
+- Second fix: A tester of this fix (a model) found that an `INSERT` without a column list was described as text after `DROP COLUMN`, because only SQLite counted its values.
+  The translator now does so for a former schema, and ignores `ON CONSTRAINT` there (`test_described_retry_outlasts_a_column_or_key`).

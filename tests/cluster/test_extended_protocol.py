@@ -197,6 +197,20 @@ def test_described_retry_outlasts_its_table(cluster, connection, unique_name, st
         asyncio.run(send_request(f"{unique_name}-new"))
 
 
+@pytest.mark.parametrize("clause, change", [
+    ("", "ALTER TABLE {} DROP note"), ("ON CONFLICT ON CONSTRAINT {}_pkey DO NOTHING", "DROP TABLE {}")])
+def test_described_retry_outlasts_a_column_or_key(cluster, connection, unique_name, clause, change):
+    async def insert_row():
+        client = await connect_asyncpg(cluster.nodes[-1])
+        return await client.execute(f"INSERT INTO {unique_name} VALUES ($1, $2) {clause.format(unique_name)} "
+                                    "WITH (request_id = $3)", 1, "x", unique_name)
+
+    connection.execute(f"CREATE TABLE {unique_name} (id INT PRIMARY KEY, note TEXT)")
+    assert asyncio.run(insert_row()) == "INSERT 0 1"
+    connection.execute(change.format(unique_name))
+    assert asyncio.run(insert_row()) == "INSERT 0 1"
+
+
 def test_retry_of_copy_outlasts_its_table(connection, table):
     for _ in range(2):
         with connection.cursor() as cursor:

@@ -114,7 +114,7 @@ ResolvedColumns Resolver::resolve_write(Write& write, const Scope& outer) {
 
 // Replaces each ON CONSTRAINT with the columns of the key that has that name in the catalog.
 void Resolver::resolve_conflict_targets(const Write& write, const Table& table) {
-  if (write.constraint_targets.empty()) return;
+  if (write.constraint_targets.empty() || !context_.schema.is_checked_by_sqlite()) return;
   std::vector<SchemaObject> objects = context_.schema.list_objects();
   std::erase_if(objects, [&](const SchemaObject& object) {
     return !equals_ignoring_case(object.table_name, table.name);
@@ -148,6 +148,8 @@ void Resolver::resolve_inserted_rows(Write& write, const Table& table, const Sco
   // follows its source.
   if (write.columns.empty() && !(is_stored_ && std::ranges::any_of(first_block.items, is_star))) {
     const size_t value_count = is_values ? first_block.rows.front().size() : fields.size();
+    if (value_count > targets.size() && !context_.schema.is_checked_by_sqlite())
+      throw SqlException(sqlstate::kSyntaxError, "INSERT has more expressions than target columns");
     const bool omits_columns =
         value_count < targets.size() && may_omit_columns(table, value_count) && has_current_rules();
     if (omits_columns) targets.resize(value_count);
