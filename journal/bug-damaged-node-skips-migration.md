@@ -16,3 +16,4 @@
 - Failed attempt: The first version did not wait for non-voters. In 82 random upgrades, a sole voter served without a page that its non-voter had, and nodes with unequal checkpoints waited without an error. An independent tester of the fix (a model) found both too.
 - Cost: Every node of the cluster file must start. The pages must hold the same commands. After a crash, voters that are all damaged exit with their data unchanged, and need a clean stop under the earlier release.
 - Test: The last four tests in `tests/upgrade/test_damaged_nodes.py`.
+- Limit: A node whose schema pages are damaged donates none, because the roots of its tables are unknown. The repair of a running cluster has the same limit. Its files stay in `damaged/`.
