@@ -23,6 +23,11 @@ A detectable copy that has this file, a single-site membership and no marker has
 
 **Test.** `test_copy_of_a_former_sole_voter_waits_at_another_location`, `test_sole_voter_moves_to_a_new_machine`.
 
+An independent tester of this fix (a model) found two faults:
+
+- A marker that a new machine wrote after the growth recorded none, and so admitted the old copy. A new marker now counts every other voter as just added. `test_marker_of_a_new_machine_detects_a_copy_of_a_former_sole_voter` shows it.
+- Copies without markers reported lost data, and advised a restore. They now name the cause and the remedy. They still wait if all their voters answer, since a whole site of old copies answers too.
+
 ## What cannot be fixed
 
 A node's inputs are its cluster file, its directory, its marker directory and its messages. Take one that has the first cluster file and receives no message.

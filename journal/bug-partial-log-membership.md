@@ -17,3 +17,15 @@ An undetectable copy of a former sole voter that reaches nobody still commits al
 
 **Test.** `IdentityTest.PartialLogDoesNotReviveTheFirstMembership`, `CopyFromBeforeTheGrowthCatchesUp`, `DetectableCopyWaitsForTheVotersOfItsClusterFile`, `FormerSoleVoterDoesNotExcludeTheQuorum`.
 `RecoveryTest.SingleNodeFormsAndRestartsAfterTheDiscoveryPeriod` allows the 0.5 s.
+
+## A lagging voter confirmed the old membership
+
+**Found by** the simulator, in seed 62941. a2 missed the growth beyond its site. a1 and a3 were rolled back to before it, and recovered on a2's word without the later commits.
+
+**Cause.** One recovered voter counted as proof that the cluster had not grown, but the growth needs only a quorum.
+
+**Fix.** The recovered voters must intersect every quorum.
+
+**Cost.** If most voters of a single site restart beside a running one, they wait 0.5 s, and for any further voter of their cluster file.
+
+**Test.** `IdentityTest.LaggingVoterDoesNotConfirmCopiesFromBeforeTheGrowth`.

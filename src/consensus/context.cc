@@ -11,7 +11,8 @@ constexpr int kIncarnationRandomBitCount = 32;
 bool detect_lost_commits(const InitialState& state) {
   const bool has_held_commits =
       state.has_member_marker || (state.durable_state && state.durable_state->has_held_commits);
-  return state.has_lost_commits || (has_held_commits && state.log.end == LogPosition());
+  return state.has_lost_commits || state.may_predate_growth ||
+         (has_held_commits && state.log.end == LogPosition());
 }
 
 DurableState restore_durable_state(const Options& options, const InitialState& state) {
@@ -37,6 +38,7 @@ Context::Context(Options core_options, const InitialState& state)
       random(options.random_seed),
       had_lost_commits(detect_lost_commits(state)),
       has_member_marker(state.has_member_marker),
+      may_predate_growth(state.may_predate_growth),
       marker_cluster_id(state.marker_cluster_id),
       durable(restore_durable_state(options, state)),
       log(options, state, output.actions) {}

@@ -55,6 +55,7 @@ struct Context {
   std::vector<Message> messages_to_self;
   const bool had_lost_commits;   // At the start.
   const bool has_member_marker;  // See InitialState.
+  const bool may_predate_growth;
   const ClusterId marker_cluster_id;
   DurableState durable;
   LocalLog log;

@@ -65,6 +65,8 @@ struct InitialState {
   // Data that may have committed is known to be missing, which is not so for a mere copy. The driver reports
   // that at every start, until the node has recovered or an operator has accepted the loss.
   bool has_lost_commits = false;
+  // The directory may be a copy from before a voter was added to a single site. Counts as `has_lost_commits`.
+  bool may_predate_growth = false;
   bool has_installed_snapshot = false;  // At this start.
   std::optional<RestartState> restart_state;
   bool has_member_marker = false;  // A record outside the directory shows that it has held commits.

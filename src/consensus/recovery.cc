@@ -258,6 +258,11 @@ std::optional<std::string> Recovery::get_wait_reason() const {
            "cluster file or restore a backup, or delete every node's *.member file and restart to form a new "
            "cluster";
   }
+  if (silent_names.empty() && context_.may_predate_growth) {
+    return "its data directory is a copy that may predate the addition of a voter; start that voter. If "
+           "there is none, delete the file `member` in the data directory and any *.member file of this "
+           "node, and restart";
+  }
   if (silent_names.empty() && !damaged_names.empty()) {
     return fmt::format(
         "{} lost data, and too few voters have an intact copy; restore a backup, or see has_lost_commits in "
@@ -333,9 +338,13 @@ bool Recovery::has_heard_of_later_commit() const {
 }
 
 // A membership that spans two sites cannot change without a disk outside the bad site, so its voters reveal
-// the next one. One within a site may be obsolete although all its voters confirm it.
+// the next one. One within a site may be obsolete although all its voters confirm it, unless every quorum
+// that could have changed it has an intact disk.
 bool Recovery::may_have_grown() const {
-  return !std::ranges::all_of(get_memberships(), &Membership::spans_two_sites) && !has_recovered_voter();
+  return !std::ranges::all_of(get_memberships(), &Membership::spans_two_sites) &&
+         !Quorum(get_memberships()).is_blocked([&](NodeId id) {
+           return get_disk_state(id) == DiskState::kIntact;
+         });
 }
 
 // Returns the nodes of the cluster file that may have become voters, and have not replied.

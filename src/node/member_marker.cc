@@ -136,7 +136,7 @@ void MemberMarker::amend_initial_state(consensus::InitialState& state) const {
   const auto path = std::ranges::find_if(paths_, [](const fs::path& entry) { return fs::exists(entry); });
   state.has_member_marker = path != paths_.end();
   if (state.log.end != LogPosition()) {
-    state.has_lost_commits |= may_predate_growth(state);
+    state.may_predate_growth = may_predate_growth(state);
   } else if (state.has_member_marker) {
     spdlog::info("the data directory is empty, but {} exists, so this node forms no new cluster",
                  path->string());
@@ -149,6 +149,7 @@ void MemberMarker::amend_initial_state(consensus::InitialState& state) const {
 bool MemberMarker::may_predate_growth(const consensus::InitialState& state) const {
   if (state.membership_batches.empty()) return false;
   const auto latest = consensus::decode_membership_record(*state.membership_batches.back().payload);
+  if (latest.membership.spans_two_sites()) return false;
   const fs::path marker_directory = paths_.front().parent_path();
   const auto growth_indexes = read_growth_indexes(marker_directory, node_name_, latest.cluster_id);
   for (const auto& [path, growth_index] : growth_indexes) {
@@ -160,9 +161,7 @@ bool MemberMarker::may_predate_growth(const consensus::InitialState& state) cons
     return true;
   }
   const bool is_suspect = state.has_lost_data || !state.durable_state || state.durable_state->is_disk_suspect;
-  if (!growth_indexes.empty() || !is_suspect || latest.membership.spans_two_sites() ||
-      !fs::exists(data_directory_ / kInnerLinkName))
-    return false;
+  if (!growth_indexes.empty() || !is_suspect || !fs::exists(data_directory_ / kInnerLinkName)) return false;
   spdlog::warn(
       "the data directory is a copy, and {} lacks its {}-*.member file, so it may predate the addition of a "
       "voter; this node catches up before it votes. If no other voter has the data, copy that file from the "
@@ -185,7 +184,8 @@ void MemberMarker::record_membership(consensus::ClusterId cluster_id, const cons
   const std::optional<MarkerRecord> stored = read_record(path);
   // During a rotation, the record continues that of the other secret.
   MarkerRecord record = stored ? *stored : read_record(paths_.back()).value_or(MarkerRecord());
-  if (record.cluster_id != cluster_id) record = {.cluster_id = cluster_id, .peer_voter_ids = voter_ids};
+  // A new record counts every other voter as added now, since the node's earlier marker may have been lost.
+  if (record.cluster_id != cluster_id) record = {.cluster_id = cluster_id};
   if (!record.spans_two_sites && !std::ranges::includes(record.peer_voter_ids, voter_ids))
     record.growth_index = flushed_index;
   record.spans_two_sites = membership.spans_two_sites();

@@ -87,7 +87,7 @@ def test_copy_of_a_former_sole_voter_waits_for_the_other_voters(deploy, tmp_path
         shutil.rmtree(node.data_directory)
     shutil.copytree(copy, node.data_directory, dirs_exist_ok=True)
     deployment.start_node(node)
-    wait_for_reason(node, "a1 lost data")
+    wait_for_reason(node, "may predate the addition of a voter")
     addition.start_nodes()
     wait_until(node.is_healthy, "a1 has caught up")
     assert node.query("SELECT id FROM receipts") == [(1,)]
@@ -131,7 +131,7 @@ def test_copy_of_a_former_sole_voter_waits_at_another_location(deploy, tmp_path,
     # Only the first start detects the copy.
     for _ in range(2):
         deployment.start_node(node)
-        wait_for_reason(node, "a1 lost data")
+        wait_for_reason(node, "may predate the addition of a voter")
         deployment.kill_node(node)
     deployment.start_node(node)
     addition.start_nodes()
@@ -147,7 +147,7 @@ def test_sole_voter_moves_to_a_new_machine(deploy, tmp_path, copies_marker):
     marker = wait_for_marker(deployment, node)
     original_marker = marker.rename(tmp_path / "marker")
     deployment.start_node(node)
-    wait_for_reason(node, "a1 lost data")
+    wait_for_reason(node, "may predate the addition of a voter")
     deployment.stop_node(node)
     assert f"delete {copy / 'member'}" in node.read_log()
     if copies_marker:
@@ -156,3 +156,25 @@ def test_sole_voter_moves_to_a_new_machine(deploy, tmp_path, copies_marker):
         (copy / "member").unlink()
     deployment.start_nodes()
     assert node.query("SELECT id FROM receipts") == []
+
+
+def test_marker_of_a_new_machine_detects_a_copy_of_a_former_sole_voter(deploy, tmp_path):
+    deployment, addition = deploy("a1"), deploy("b1", "c1")
+    [node] = deployment.nodes
+    copy = copy_sole_voter(deployment, tmp_path / "copy")
+    deployment.start_nodes()
+    grow_sole_voter(deployment, addition)
+    replace_machine(deployment, node)
+    first_cluster_file = deployment.config_file.read_text()
+    shutil.copy(addition.config_file, deployment.config_file)
+    deployment.start_nodes()
+    wait_for_marker(deployment, node)
+    deployment.kill_node(node)
+    for peer in addition.nodes:
+        addition.kill_node(peer)
+
+    shutil.rmtree(node.data_directory)
+    copy.rename(node.data_directory)
+    deployment.config_file.write_text(first_cluster_file)
+    deployment.start_node(node)
+    wait_for_reason(node, "may predate the addition of a voter")

@@ -129,6 +129,28 @@ TEST_F(IdentityTest, DetectableCopyWaitsForTheVotersOfItsClusterFile) {
   expect_convergence();
 }
 
+// a2 has run throughout, but has missed the growth.
+TEST_F(IdentityTest, LaggingVoterDoesNotConfirmCopiesFromBeforeTheGrowth) {
+  form_cluster("a1 a2 a3");
+  move_mastership("a1");
+  const DiskCopies copies = copy_disks("a1 a3");
+  get_node("a2").pause_process();
+  get_network().should_drop = [id = get_node("a2").get_id()](NodeId, NodeId to, const Message&) {
+    return to == id;
+  };
+  grow_cluster("b1", /*are_members_connected=*/false);
+  commit_writes(3);
+  for (Node* node : cluster_->get_nodes("a1 a3")) install_current_file(*node);
+  restore_disks(copies, /*is_detectable=*/false);
+  cluster_->isolate_nodes("b1");
+  get_network().should_drop = nullptr;
+  get_node("a2").resume_process();
+  cluster_->start_processes("a1 a3");
+  EXPECT_FALSE(cluster_->commit_write(10s));
+  get_network().heal_all_links();
+  expect_convergence();
+}
+
 TEST_F(IdentityTest, SoleVoterRestartsAlthoughItsFileListsAFutureNode) {
   form_cluster("a1");
   cluster_->add_machine("b1");
