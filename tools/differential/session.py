@@ -104,7 +104,8 @@ class Session(Connection):
             if is_refused and case.stops_at_error:
                 break
             if has_savepoints and (is_refused or index in (undone_indexes or ())):
-                self.run_script("ROLLBACK TO before_statement")
+                if not self._restore_savepoint(replies[-1]):
+                    break
             if statement.is_call and not is_block and not self.is_postgres:
                 self._wait_for_jobs()
         if case.is_write:
@@ -113,6 +114,14 @@ class Session(Connection):
             self.run_script("DEALLOCATE ALL")
             self._statement_names.clear()
         return replies
+
+    def _restore_savepoint(self, reply: Reply) -> bool:
+        """Returns False if reply is Quorate's memory limit or timeout, and has discarded the savepoints."""
+        statement = "ROLLBACK TO before_statement"
+        if not self.is_postgres and isinstance(reply, Refusal) and reply.sqlstate in ("54000", "57014"):
+            return self._get_refusal(self._libpq.exec_(statement.encode())) is None
+        self.run_script(statement)
+        return True
 
     def _run_tree(self, statement: Statement, has_binary_results: bool) -> Reply:
         parameters: list[Parameter] = []
