@@ -92,6 +92,8 @@ bool Connection::poll_stall(TimePoint now) {
 void Connection::tune_for_latency(TimePoint now, uint16_t peer_port) {
   if (!is_sample_current_) return;
   if (redundant_path_) redundant_path_->add_sample(sample_, {remote_endpoint_.address(), peer_port}, now);
+  // A restart adopts the socket's minimum, which lasts 300 s, whereas BBR renews its own after 10 s.
+  if (sample_.has_outdated_minimum()) return;
   const Duration interval =
       sample_.has_queue() ? kCongestionControlRestartInterval : kUnqueuedRestartInterval;
   if (now - congestion_control_start_time_ < interval) return;

@@ -32,6 +32,10 @@ struct TcpSample {
   Duration silence{};
 
   bool has_queue() const { return round_trip - min_round_trip > std::chrono::milliseconds(8); }
+  // BBR's window covers twice its minimum round trip plus 100 ms. Past that, its rate keeps falling.
+  bool has_outdated_minimum() const {
+    return round_trip > 2 * min_round_trip + std::chrono::milliseconds(100);
+  }
 };
 
 // Returns an idle sample if the connection has failed.

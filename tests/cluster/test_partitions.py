@@ -1,6 +1,7 @@
 """Cut and lossy links."""
 
 import contextlib
+import secrets
 import time
 
 import psycopg
@@ -142,3 +143,15 @@ def test_write_that_is_cancelled_while_its_votes_are_lost_stays_invisible_until_
         emulated_cluster.control("heal")
         assert receive_outcomes(writer, 1)[0].sqlstate in (None, "40003")
     assert emulated_cluster.query_replicas("SELECT * FROM items") == [("a",)]
+
+
+def test_site_catches_up_after_its_round_trip_rises(emulated_cluster):
+    master, follower = emulated_cluster.wait_for_master(), emulated_cluster.get_node("b1")
+    with psycopg.connect(master.connection_string, autocommit=True) as connection:
+        for index in range(360):
+            if index == 30:
+                emulated_cluster.control("link a b --delay-ms 100")
+            connection.execute("INSERT INTO items VALUES (%s)", [secrets.token_urlsafe(75_000)])
+    commit_index = master.get_status()["commit_index"]
+    # With the former minimum round trip, the link carries almost nothing until that expires after 300 s.
+    wait_until(lambda: follower.get_status()["applied_index"] >= commit_index, "b1 has caught up")

@@ -21,6 +21,15 @@ constexpr Duration kMaxTickInterval = microseconds(1800);
 
 constexpr auto kRelaxed = std::memory_order_relaxed;
 
+void set_backlog_gauges(size_t task_count, uint64_t unapplied_count) {
+  static auto& task_gauge =
+      metrics::get_gauge("quorate_master_queued_tasks", "Commands and jobs in the master's queue");
+  static auto& unapplied_gauge =
+      metrics::get_gauge("quorate_master_unapplied_entries", "Entries that the master has not applied");
+  task_gauge.Set(static_cast<double>(task_count));
+  unapplied_gauge.Set(static_cast<double>(unapplied_count));
+}
+
 }  // namespace
 
 Master::Master(Replica& replica, const CrashHistory& crashes, Options options)
@@ -47,6 +56,7 @@ Master::Master(Replica& replica, const CrashHistory& crashes, Options options)
 // Workers call `jobs_`, which is destroyed first.
 Master::~Master() {
   workers_.pause();
+  set_backlog_gauges(0, 0);
 }
 
 void Master::submit(std::vector<Task> tasks) {
@@ -120,13 +130,7 @@ void Master::update_scheduler(TimePoint now) {
   scheduler_.tick(now, unapplied_count, replica_.get_records().get_pending_job_count());
   workers_.set_concurrency(scheduler_.get_concurrency());
   parked_job_count_.store(scheduler_.get_queue().get_parked_job_count(), kRelaxed);
-
-  static auto& task_gauge =
-      metrics::get_gauge("quorate_master_queued_tasks", "Commands and jobs in the master's queue");
-  static auto& unapplied_gauge =
-      metrics::get_gauge("quorate_master_unapplied_entries", "Entries that the master has not applied");
-  task_gauge.Set(static_cast<double>(scheduler_.get_queue().get_task_count()));
-  unapplied_gauge.Set(static_cast<double>(unapplied_count));
+  set_backlog_gauges(scheduler_.get_queue().get_task_count(), unapplied_count);
 }
 
 void Master::publish_scheduler_state() {

@@ -67,6 +67,17 @@ TEST_F(AdmissionTest, PipelineIsNotLoneWhileOtherClientsReconnect) {
   EXPECT_FALSE(admission_.admit_write(Priority::kNormal, kDeepPipelineCount));
 }
 
+TEST_F(AdmissionTest, WindowIsRemovedOnAnIdleNode) {
+  const TimePoint start = TimePoint() + std::chrono::hours(2);
+  fill_window(10);
+  admission_.check_backlogs(start);
+  for (size_t index = 0; index < admitted_count_; ++index) admission_.release_write(Priority::kNormal);
+  for (int elapsed_ms = 10; elapsed_ms <= 700; elapsed_ms += 10)
+    admission_.check_backlogs(start + milliseconds(elapsed_ms));
+  for (size_t index = 0; index < 2 * admitted_count_; ++index)
+    ASSERT_FALSE(admission_.admit_write(Priority::kNormal, kDeepPipelineCount));
+}
+
 TEST_F(AdmissionTest, LonePipelineMeetsOnlyTheFixedLimit) {
   fill_window(1);
   EXPECT_EQ(admitted_count_, get_memory_shares().outstanding_write_count);

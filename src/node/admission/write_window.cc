@@ -97,6 +97,13 @@ bool WriteWindow::record_retry(size_t outstanding_count, TimePoint now) {
 }
 
 bool WriteWindow::check_backlog(size_t outstanding_count, TimePoint now) {
+  if (outstanding_count > 0 || period_.completion_count > 0) last_write_at_ = now;
+  // Without writes there are no refusals, and no completions for adjust_size to remove the window.
+  if (size_ && now - last_write_at_ > kRecoveryDuration) {
+    size_.reset();
+    restart_measurement(now);
+    return true;
+  }
   if (now - period_.start < kBacklogPeriod) return false;
   const BacklogPeriod period = std::exchange(period_, {now, outstanding_count});
   peak_rate_ = std::max(peak_rate_ * kPeakRateDecay,

@@ -29,8 +29,8 @@ class WriteWindow {
   // Call when a client has resent a write that is still outstanding. Returns whether it has started the
   // window.
   bool record_retry(size_t outstanding_count, TimePoint now);
-  // Starts the window in a flood that leaves too few completions to measure a latency. Call every few
-  // milliseconds while there is a master. Returns whether it has started the window.
+  // Starts the window in a flood that leaves too few completions to measure a latency, and removes it on an
+  // idle node. Call every few milliseconds while there is a master. Returns whether it has done either.
   bool check_backlog(size_t outstanding_count, TimePoint now);
   // Ignores the latency of earlier writes, which a change of master makes meaningless.
   void restart_measurement(TimePoint now);
@@ -95,6 +95,7 @@ class WriteWindow {
   double log_rate_before_reductions_ = 0;
   double size_before_reductions_ = 0;
   TimePoint last_refusal_at_;
+  TimePoint last_write_at_;
   Duration retry_delay_{};
 };
 
