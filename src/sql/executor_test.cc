@@ -100,6 +100,23 @@ TEST_F(ExecutorTest, NamesViolatedConstraint) {
   EXPECT_EQ(describe_error("DELETE FROM items"), "23001|parts||parts_item_id_fkey");
 }
 
+TEST_F(ExecutorTest, RaiseIsNoRestrictViolation) {
+  run_all(
+      {"CREATE TRIGGER g BEFORE DELETE ON items BEGIN "
+       "SELECT RAISE(ABORT, 'FOREIGN KEY constraint failed: no owner'); END"});
+  EXPECT_EQ(run("DELETE FROM items"), sqlstate::kRaiseException);
+}
+
+TEST_F(ExecutorTest, EarlierEntryKeepsItsConstraintName) {
+  run_all({"CREATE TABLE t (a INT PRIMARY KEY, b INT UNIQUE, CHECK (b > 0))", "INSERT INTO t VALUES (1, 1)"});
+  for (const auto& [row, expected] : {std::pair("(1, 1)", "t_b_key"), std::pair("(2, 0)", "t_check")}) {
+    const Command command{.user = user,
+                          .statements = {{std::string("INSERT INTO t VALUES ") + row}},
+                          .user_generation = std::nullopt};
+    EXPECT_EQ(execute(command).result.error.value_or(Error{}).constraint, expected);
+  }
+}
+
 TEST_F(ExecutorTest, MapsStatementErrors) {
   EXPECT_EQ(read("SELECT \"misspelled\" FROM items"), sqlstate::kUndefinedColumn);
   EXPECT_EQ(read("SELECT missing(1)"), sqlstate::kUndefinedFunction);

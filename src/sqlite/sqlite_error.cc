@@ -108,6 +108,7 @@ void set_table_and_columns(Error& error, std::string_view subject) {
 }
 
 Error classify_constraint_violation(int code, std::string_view message) {
+  constexpr int kRestrictCode = SQLITE_CONSTRAINT | 100 << 8;  // From patches/sqlite/violated-key.patch.
   constexpr std::string_view kSeparator = "failed: ";
   constexpr std::string_view kIndexPrefix = "index '";
   const size_t separator_offset = message.find(kSeparator);
@@ -140,10 +141,13 @@ Error classify_constraint_violation(int code, std::string_view message) {
       set_table_and_columns(error, subject);
       break;
     case SQLITE_CONSTRAINT_TRIGGER:
-      // SQLite implements ON DELETE RESTRICT as a trigger.
-      error.sqlstate = message.starts_with("FOREIGN KEY constraint failed") ? kRestrictViolation
-                                                                            : sqlstate::kRaiseException;
-      if (error.sqlstate == kRestrictViolation) set_table_and_columns(error, subject);
+      // Earlier releases took this message for that of RESTRICT, and their digests cover the SQLSTATE.
+      error.sqlstate =
+          message == "FOREIGN KEY constraint failed" ? kRestrictViolation : sqlstate::kRaiseException;
+      break;
+    case kRestrictCode:
+      error.sqlstate = kRestrictViolation;
+      set_table_and_columns(error, subject);
       break;
     case SQLITE_CONSTRAINT_DATATYPE:
       error.sqlstate = sqlstate::kDatatypeMismatch;

@@ -38,6 +38,12 @@ SCHEMA = """
     "INSERT INTO orders (first_id, second_id) VALUES (8, 9); INSERT INTO members (id) VALUES (8)",
     "INSERT INTO nodes VALUES (1, 2, NULL), (2, NULL, 9)",
     "INSERT INTO nodes VALUES (1, NULL), (2, 1); DELETE FROM nodes WHERE id = 1",
+    "INSERT INTO orders VALUES (1); INSERT INTO nodes VALUES (1, NULL, 1); DELETE FROM members",
+    "CREATE TABLE c (a INT REFERENCES nodes ON DELETE RESTRICT, b INT REFERENCES nodes ON DELETE RESTRICT); "
+    "INSERT INTO nodes VALUES (1); INSERT INTO c VALUES (1, 1); DELETE FROM nodes",
+    "CREATE UNIQUE INDEX a ON ranges (low) WHERE high = 2; "
+    "CREATE UNIQUE INDEX b ON ranges (low) WHERE high = 3; INSERT INTO ranges VALUES (1, 3), (1, 3)",
+    "CREATE TABLE Notes (Body TEXT NOT NULL); INSERT INTO notes VALUES (NULL)",
     "INSERT INTO ranges VALUES (2, 1)",
     "INSERT INTO ranges VALUES (10, 11)",
 ])

@@ -29,7 +29,8 @@ CUSTOMERS = """CREATE TABLE Customers (CustomerID BIGINT PRIMARY KEY, "fullName"
                CREATE VIEW Names (ID) AS SELECT CustomerID FROM Customers;
                CREATE VIEW Everything AS SELECT *, 1 AS One, 2 "Two" FROM Customers;
                CREATE TABLE Copied AS SELECT * FROM Everything;
-               ALTER TABLE Copied RENAME One TO FirstOne; ALTER TABLE Copied ADD Code TEXT UNIQUE"""
+               ALTER TABLE Copied RENAME One TO FirstOne; CREATE TABLE codes ("Code" TEXT UNIQUE);
+               ALTER TABLE Copied ADD Code TEXT UNIQUE REFERENCES codes ("Code")"""
 
 
 @pytest.mark.parametrize("query", [

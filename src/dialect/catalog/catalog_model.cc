@@ -29,7 +29,8 @@ std::vector<CatalogColumn> load_columns(const SchemaObject& object, Schema& sche
   if (table == nullptr) return columns;
   for (const TableColumn& column : table->columns) {
     if (!column.is_hidden)
-      columns.push_back({fold_name(column.name, object.sql), column.type, false, column.default_expression});
+      columns.push_back(
+          {fold_column_name(column.name, object.sql), column.type, false, column.default_expression});
   }
   return columns;
 }
@@ -69,7 +70,7 @@ std::string get_constraint_name(const Constraint& constraint, const std::string&
 }
 
 // Completes `table` from its CREATE TABLE text, and returns the indexes of its constraints.
-std::vector<CatalogClass> load_constraints(CatalogClass& table) {
+std::vector<CatalogClass> load_constraints(CatalogClass& table, bool has_earlier_names) {
   TokenCursor cursor(table.sql);
   if (!cursor.accept_sequence({"CREATE", "TABLE"})) return {};
   Rewriter rewriter(cursor);
@@ -84,15 +85,15 @@ std::vector<CatalogClass> load_constraints(CatalogClass& table) {
   std::set<std::string> names;
   for (Constraint& constraint : definition.constraints) {
     constraint.name = fold_name(constraint.name, table.sql);
-    for (std::string& column : constraint.columns) column = fold_name(column, table.sql);
-    if (constraint.condition) {
+    for (std::string& column : constraint.columns) column = fold_column_name(column, table.sql);
+    if (constraint.condition && !has_earlier_names) {
       // Wherever it is written, a CHECK is named after its column only if it reads exactly one.
       std::set<std::string> columns;
       collect_column_names(*constraint.condition, cursor, table, columns);
       constraint.columns.assign(columns.size() == 1 ? columns.begin() : columns.end(), columns.end());
     }
     const std::string name = get_constraint_name(constraint, table.name, names);
-    names.insert(name);
+    if (!has_earlier_names) names.insert(name);
     if (constraint.kind == ConstraintKind::kCheck) {
       table.checks.push_back({name, fmt::format("CHECK ({})", cursor.get_text(constraint.condition->range))});
     } else if (constraint.kind == ConstraintKind::kForeignKey) {
@@ -144,7 +145,8 @@ std::vector<CatalogClass> load_catalog_classes(Schema& schema, std::span<const S
                                               .kind = object.type == "view" ? 'v' : 'r',
                                               .sql = object.sql,
                                               .columns = load_columns(object, schema)});
-    for (CatalogClass& index : load_constraints(table)) add_class(classes, std::move(index));
+    for (CatalogClass& index : load_constraints(table, schema.is_from_earlier_release()))
+      add_class(classes, std::move(index));
   }
   for (const SchemaObject& object : objects) {
     const auto entry = table_indexes.find(to_lower(object.table_name));

@@ -4,6 +4,7 @@
 #include <absl/strings/str_join.h>
 
 #include "base/sqlstate.h"
+#include "dialect/resolve/scope.h"
 #include "sqlite/sqlite_error.h"
 
 namespace quorate::sql {
@@ -60,6 +61,13 @@ void name_foreign_key(std::span<const CatalogClass> classes, Error& error) {
     error.constraint = std::ranges::find_if(keys, has_columns)->name;
 }
 
+void name_column(std::span<const CatalogClass> classes, Error& error) {
+  if (classes.empty()) return;
+  error.table = classes.front().name;
+  if (const CatalogColumn* column = find_by_name(classes.front().columns, error.column))
+    error.column = column->name;
+}
+
 }  // namespace
 
 void add_constraint_names(SchemaCache& schema, std::span<const std::string> written_tables, Error& error) {
@@ -70,6 +78,9 @@ void add_constraint_names(SchemaCache& schema, std::span<const std::string> writ
     name_check_constraint(schema, written_tables, error);
   } else if (error.sqlstate == sqlstate::kForeignKeyViolation || error.sqlstate == kRestrictViolation) {
     name_foreign_key(schema.get_table_classes(error.table), error);
+    if (schema.is_from_earlier_release()) error.message = "FOREIGN KEY constraint failed";
+  } else if (error.sqlstate == sqlstate::kNotNullViolation && !schema.is_from_earlier_release()) {
+    name_column(schema.get_table_classes(error.table), error);
   }
 }
 

@@ -59,7 +59,7 @@ const Table* SchemaCache::find_table(std::string_view name) {
          .is_not_null = is_rowid || std::get<int64_t>(row[kColumnNotNull]) != 0,
          .rowid_table = is_rowid ? table.name : ""});
     TableColumn& column = table.columns.back();
-    column.needs_folding = fold_name(column.name, sql) != column.name;
+    column.needs_folding = fold_column_name(column.name, sql) != column.name;
     if (Token{.text = column.name}.is_any({"true", "false"})) column.sql_name = column_name;
   }
   return &tables_.emplace(std::move(key), std::move(table)).first->second;
