@@ -15,7 +15,7 @@
 - Fix, -0: `patches/sqlite/real-keeps-negative-zero.patch`. No row is rewritten.
 - Fix, `NUMERIC`: The upgrade converts the declaration, the default and the rows, before it translates the checks, views and triggers of 279b3df again. If one of those then has no translation, it starts over without conversions. A restore defers them until after an archive of 2843095.
 - Fix, names: A view or trigger fails with P0001 if it uses the name of a table twice after a `WITH` query of that name, or with an erased `public.` before.
-- Failed attempt: A converted column no longer compared with the text of an untyped one as a number, as a tester of the fix showed. Every `NUMERIC` column now does.
+- Failed attempt: A converted column no longer compared with the text of an untyped one as a number, as a tester of the fix showed. Every `NUMERIC` column now does. The first check of names also disabled a view whose `WITH` query has the view's own name.
 - Cost: Converting 3 million rows (600 MB, one index) took 90 s and 240 MB of memory, in one run on a busy host. A correct view that reads such a query twice must be created again too.
 - Test: `tests/upgrade/test_earlier_columns.py`. Nothing tests the start without conversions, since no view was found that needs it.
 

@@ -112,6 +112,17 @@ def test_view_compares_a_number_with_text_as_in_its_file(deploy, tmp_path, colum
     assert {text: node.query(query) for text, query in queries.items()} == expected_rows
 
 
+def test_trigger_compares_its_row_without_affinity(deploy, tmp_path):
+    insertion = "INSERT INTO receipts VALUES (1200, '500')"
+    import_script(tmp_path, f"""
+        CREATE TABLE receipts (amount REAL, threshold TEXT); CREATE TABLE results (is_large);
+        CREATE TRIGGER compare AFTER INSERT ON receipts BEGIN
+            INSERT INTO results VALUES (NEW.amount > NEW.threshold); END; {insertion}""")
+    node = deploy().start_from_backup(tmp_path / "backup")
+    node.query(insertion)
+    assert node.query("SELECT count(*), count(DISTINCT is_large) FROM results") == [(2, 1)]
+
+
 @pytest.mark.parametrize("key", ["document ->> 'key'", "CAST(code AS INTEGER)"])
 def test_statements_find_an_expression_index(deploy, tmp_path, key):
     insertion = """INSERT INTO events VALUES ('{"key":"7"}', '7')"""

@@ -134,6 +134,7 @@ def test_name_that_a_with_query_may_have_captured_is_refused(deploy, binary):
         CREATE TABLE bills (id INTEGER); INSERT INTO bills VALUES (1); CREATE TABLE audit (id INTEGER);
         CREATE VIEW others AS {query};
         CREATE VIEW first AS WITH bills AS (SELECT 0 AS id) SELECT id FROM bills;
+        CREATE VIEW twice AS WITH twice AS (SELECT 0 AS id) SELECT a.id FROM twice a, twice b;
         CREATE TRIGGER log_bill AFTER DELETE ON bills BEGIN
             INSERT INTO audit SELECT * FROM ({query}) q; END""")
     assert 'view "others" fails until' in node.read_log()
@@ -141,7 +142,7 @@ def test_name_that_a_with_query_may_have_captured_is_refused(deploy, binary):
                       "SELECT EXISTS (SELECT 1 FROM others)", "DELETE FROM bills"):
         with pytest.raises(psycopg.Error, match="fails until it is created again"):
             node.query(statement)
-    assert node.query("SELECT * FROM first") == [(0,)]
+    assert node.query("SELECT * FROM first") == node.query("SELECT * FROM twice") == [(0,)]
     node.query("ALTER TABLE audit RENAME TO history")
     node.query(f"DROP VIEW others; CREATE VIEW others AS {query}")
     assert node.query("SELECT * FROM others") == [(1,)]

@@ -80,19 +80,24 @@ bool is_plain_operand(const Expression& operand, const TokenCursor& cursor) {
 // SQLite compares a column of numbers with text by the column's affinity, which the stored declarations of
 // floats and exact NUMERICs lack, as does a translated subquery. A CAST has it. It would hide a float's
 // index, so that gets one only in a definition that was written for SQLite.
-std::vector<Expression*> list_columns_without_affinity(Values operands) {
+std::vector<Expression*> list_columns_without_affinity(Values operands, const TokenCursor& cursor) {
   const auto may_be_text = [](const Expression* value) {
     return !value->is_flexible && (value->type.is_untyped() || is_text_type(value->get_type()));
   };
   std::vector<Expression*> columns;
   if (std::ranges::none_of(operands, may_be_text)) return columns;
-  std::ranges::copy_if(operands, std::back_inserter(columns), [](const Expression* value) {
+  std::ranges::copy_if(operands, std::back_inserter(columns), [&](const Expression* value) {
     const Expression& operand = skip_parentheses(*value);
     if (!is_number_type(value->get_type()) ||
         (has_stored_form(value) && value->type.typing != Typing::kLoose))
       return false;
-    if (operand.kind == ExpressionKind::kColumn)
-      return is_float_type(value->get_type()) || !has_stored_form(value);
+    if (operand.kind == ExpressionKind::kColumn) {
+      // The fields of a trigger's NEW and OLD have none in SQLite either.
+      const bool is_row_field = cursor.get_token(1).is("TRIGGER") &&
+                                cursor.get_token(operand.range.begin).is_any({"NEW", "OLD"}) &&
+                                cursor.get_token(operand.range.begin + 1).is(".");
+      return !is_row_field && (is_float_type(value->get_type()) || !has_stored_form(value));
+    }
     if (operand.kind != ExpressionKind::kSubquery || operand.query->blocks.back().items.empty()) return false;
     const std::optional<Expression>& result = operand.query->blocks.back().items.front().expression;
     return !result || result->kind == ExpressionKind::kColumn;
@@ -245,7 +250,7 @@ ValueType Coercer::unify_padded_values(Values values) {
 void Coercer::unify_operands(Values operands, uint32_t token_index) {
   CommonType common = choose_common_type(operands);
   if (common.is_dynamic) {
-    const std::vector<Expression*> columns = list_columns_without_affinity(operands);
+    const std::vector<Expression*> columns = list_columns_without_affinity(operands, cursor_);
     expose_all(operands, common.type);
     for (Expression* column : columns) wrap_value(*column, "CAST(", " AS NUMERIC)", column->type);
     return;

@@ -58,15 +58,18 @@ ptrdiff_t count_references(const TokenCursor& cursor, TokenRange range, std::str
 
 }  // namespace
 
-std::optional<std::string> find_ambiguous_name(Schema& schema, std::string_view stored_text,
+std::optional<std::string> find_ambiguous_name(Schema& schema, const SchemaObject& object,
                                                bool has_qualifiers) {
-  TokenCursor cursor(stored_text);
+  TokenCursor cursor(object.sql);
   for (uint32_t index = 0; index < cursor.get_token_count(); ++index) {
     if (!cursor.get_token(index).is("WITH")) continue;
     cursor.set_index(index + 1);
     const WithClause clause = parse_with_clause(cursor);
     for (const auto& [name, end] : clause.queries) {
-      if (schema.find_table(name) == nullptr) continue;
+      // A view cannot read itself.
+      if (schema.find_table(name) == nullptr ||
+          (object.type == "view" && equals_ignoring_case(name, object.name)))
+        continue;
       if (count_references(cursor, {end, clause.scope.end}, name) > 1 ||
           (has_qualifiers && !clause.is_recursive && count_references(cursor, {index, end}, name) > 0))
         return name;

@@ -8,10 +8,10 @@
 
 namespace quorate::sql {
 
-// Returns the name of a WITH query of `stored_text` that hides a relation, if one of its references may mean
+// Returns the name of a WITH query of `object` that hides a relation, if one of its references may mean
 // the relation. A query's only reference is taken to mean the query. `has_qualifiers` is true for the text of
 // 2843095, which wrote "main." where the query is not yet visible, unless the source had "public.".
-std::optional<std::string> find_ambiguous_name(Schema& schema, std::string_view stored_text,
+std::optional<std::string> find_ambiguous_name(Schema& schema, const SchemaObject& object,
                                                bool has_qualifiers);
 
 // Returns the text of a view or trigger that fails with `message` at each use. A second call changes nothing.

@@ -437,7 +437,7 @@ class SchemaMigration {
     if ((object.type != "view" && object.type != "trigger") || list_common_table_names(object.sql).empty())
       return;
     try_reporting_step([&](TransactionContext& context) -> std::vector<std::string> {
-      const std::optional<std::string> name = find_ambiguous_name(context.schema, object.sql, has_qualifiers);
+      const std::optional<std::string> name = find_ambiguous_name(context.schema, object, has_qualifiers);
       if (!name) return {};
       const std::string message = fmt::format(
           "{} {} fails until it is created again: an earlier release did not record whether {} means the "
