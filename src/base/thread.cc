@@ -2,6 +2,8 @@
 
 #include <pthread.h>
 
+#include "base/fatal_signals.h"
+
 namespace quorate {
 namespace {
 
@@ -12,6 +14,7 @@ std::function<void(const std::exception&)> fatal_error_handler;
 std::jthread start_thread(std::string name, Callback<> function) {
   return std::jthread([name = std::move(name), function = std::move(function)]() mutable {
     pthread_setname_np(pthread_self(), name.c_str());
+    install_signal_stack();
     try {
       function();
     } catch (const std::exception& error) {

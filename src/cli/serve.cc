@@ -7,6 +7,7 @@
 #include <atomic>
 #include <mutex>
 
+#include "base/fatal_signals.h"
 #include "base/memory/memory_shares.h"
 #include "base/thread.h"
 #include "cli/commands.h"
@@ -39,6 +40,7 @@ struct ServeOptions {
 }
 
 [[noreturn]] void exit_on_signal() {
+  spdlog::info("stopping on SIGTERM or SIGINT, during a start or a restart");
   exit_process(node::has_node_failed() ? EXIT_FAILURE : EXIT_SUCCESS);
 }
 
@@ -119,6 +121,8 @@ void restrict_secret_files(const std::vector<std::string>& paths) {
 }
 
 [[noreturn]] void run_node(const ServeOptions& options, char** arguments) {
+  install_signal_stack();
+  install_fatal_signal_reporter();
   umask(S_IRWXG | S_IRWXO);  // RocksDB creates its files readable by all.
   ClusterConfig config = load_cluster_config(options.config_path);
   if (!options.marker_directory.empty()) config.marker_directory = options.marker_directory;

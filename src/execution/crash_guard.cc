@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "base/crash_state.h"
+#include "base/fatal_signals.h"
 #include "base/sqlstate.h"
 #include "base/thread.h"
 #include "execution/attempt.h"
@@ -17,22 +18,6 @@ namespace {
 constexpr std::array kFatalSignals = {SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGABRT};
 // The stopped thread may hold a lock that the report needs.
 constexpr unsigned kReportTimeoutSeconds = 5;
-constexpr size_t kSignalStackBytes = 64 * kKiB;
-
-// Lets the handler run after a stack overflow.
-class SignalStack {
- public:
-  SignalStack() {
-    const stack_t stack{.ss_sp = memory_.data(), .ss_size = memory_.size()};
-    QUORATE_CHECK(sigaltstack(&stack, &previous_stack_) == 0);
-  }
-  SignalStack(const SignalStack&) = delete;
-  ~SignalStack() { sigaltstack(&previous_stack_, nullptr); }
-
- private:
-  std::vector<char> memory_ = std::vector<char>(kSignalStackBytes);
-  stack_t previous_stack_{};
-};
 
 thread_local const CrashGuard* current_guard = nullptr;
 std::array<struct sigaction, NSIG> previous_actions;
@@ -41,7 +26,7 @@ std::atomic<int> crash_signal = 0;
 sem_t crash_semaphore;
 
 // Calls only async-signal-safe functions.
-void handle_fatal_signal(int signal_number) {
+void handle_fatal_signal(int signal_number, siginfo_t* information, void* /*context*/) {
   if (current_guard != nullptr) {
     mark_process_crashed();
     if (const CrashGuard* expected = nullptr;
@@ -51,8 +36,7 @@ void handle_fatal_signal(int signal_number) {
     }
     for (unsigned seconds = kReportTimeoutSeconds; seconds > 0;) seconds = sleep(seconds);
   }
-  sigaction(signal_number, &previous_actions[signal_number], nullptr);
-  raise(signal_number);
+  forward_signal(*information, previous_actions[signal_number]);
 }
 
 void report_first_crash() {
@@ -69,15 +53,14 @@ void install_crash_handler() {
   QUORATE_CHECK(sem_init(&crash_semaphore, 0, 0) == 0);
   start_thread("crash", report_first_crash).detach();
   struct sigaction action{};
-  action.sa_handler = handle_fatal_signal;
-  action.sa_flags = SA_ONSTACK;
+  action.sa_sigaction = handle_fatal_signal;
+  action.sa_flags = SA_ONSTACK | SA_SIGINFO;
   for (const int signal_number : kFatalSignals) {
     QUORATE_CHECK(sigaction(signal_number, &action, &previous_actions[signal_number]) == 0);
   }
 }
 
 CrashGuard::CrashGuard(absl::FunctionRef<void(const Error&)> on_crash) : on_crash_(on_crash) {
-  thread_local const SignalStack signal_stack;
   current_guard = this;
 }
 

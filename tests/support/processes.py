@@ -43,7 +43,7 @@ def _call_ptrace(request: int, thread_id: int) -> None:
         raise OSError(ctypes.get_errno(), f"ptrace request {request:#x} on thread {thread_id} failed")
 
 
-def _find_thread_ids(process_id: int, thread_name: str) -> list[int]:
+def find_thread_ids(process_id: int, thread_name: str) -> list[int]:
     thread_ids = [int(task.name) for task in Path(f"/proc/{process_id}/task").iterdir()
                   if (task / "comm").read_text().strip() == thread_name]
     assert thread_ids, f"process {process_id} has no thread named {thread_name}"
@@ -51,15 +51,16 @@ def _find_thread_ids(process_id: int, thread_name: str) -> list[int]:
 
 
 @contextlib.contextmanager
-def suspend_thread_at_file_open(process_id: int, thread_name: str) -> Iterator[None]:
-    """Stops each thread named thread_name when it next opens a file.
+def suspend_thread_at_file_open(process_id: int, thread_name: str) -> Iterator[threading.Event]:
+    """Stops each thread named thread_name when it next opens a file, and then sets the yielded event.
 
     Use this for a thread pool. If an idle thread stops inside pthread_cond_wait, glibc can block the threads
     that signal the condition variable too.
     """
-    thread_ids = _find_thread_ids(process_id, thread_name)
+    thread_ids = find_thread_ids(process_id, thread_name)
     attachment_barrier = threading.Barrier(len(thread_ids) + 1, timeout=60)
     is_resuming = threading.Event()
+    has_stopped = threading.Event()
 
     def trace_thread(thread_id: int) -> None:
         """The kernel resumes thread_id when the calling thread exits."""
@@ -71,12 +72,14 @@ def suspend_thread_at_file_open(process_id: int, thread_name: str) -> Iterator[N
                 call_number = Path(f"/proc/{thread_id}/syscall").read_text().split()[0]
                 if int(call_number) != _OPENAT_NUMBERS[os.uname().machine]:
                     _call_ptrace(_PTRACE_SYSCALL, thread_id)
+                else:
+                    has_stopped.set()
 
     with ThreadPoolExecutor(len(thread_ids)) as executor:
         results = executor.map(trace_thread, thread_ids)
         try:
             attachment_barrier.wait()
-            yield
+            yield has_stopped
         finally:
             is_resuming.set()
             list(results)
@@ -86,7 +89,7 @@ def suspend_thread_at_file_open(process_id: int, thread_name: str) -> Iterator[N
 def suspend_thread(process_id: int, thread_name: str) -> Iterator[None]:
     """Stops each thread named thread_name while the others run, as a hung system call would."""
     with contextlib.ExitStack() as stack:
-        for thread_id in _find_thread_ids(process_id, thread_name):
+        for thread_id in find_thread_ids(process_id, thread_name):
             _call_ptrace(_PTRACE_SEIZE, thread_id)
             _call_ptrace(_PTRACE_INTERRUPT, thread_id)
             os.waitpid(thread_id, _WAIT_FOR_THREADS)
