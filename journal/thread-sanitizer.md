@@ -114,4 +114,4 @@ No report from it or from the undefined-behavior sanitizer; 1,186 tests passed a
 ## The cluster, backup and history tests under the thread sanitizer, at 2494a57
 
 No report; 809 tests passed and one failed, on a saturated machine. In `test_large_writes_never_overflow_the_link_to_the_master`, b1 answered nothing for 15 s while it took 40 writes
-of 16 MiB. a1 lost its quorum, and a write got 40003. Whether the sanitizer or a wait on b1's network thread caused the silence is not known. The test is unchanged, and was not run again under the sanitizer.
+of 16 MiB. a1 lost its quorum, and a write got 40003. The network thread was [copying the writes](bug-large-writes-block-heartbeats.md).

@@ -13,6 +13,8 @@ constexpr Duration kOutcomeTimeout = std::chrono::milliseconds(500);
 // A command that crashes masters must not be offered to every node in turn.
 constexpr int kMaxSentTermCount = 3;
 constexpr size_t kTargetMessageBytes = 256 * kKiB;
+// Sending copies the writes on the network thread, which must also answer heartbeats.
+constexpr size_t kTargetFlushBytes = 8 * kMiB;
 constexpr Duration kRetryDelayWhenFull = std::chrono::milliseconds(200);
 // Retries can join only writes this old, so that writes of normal latency pay nothing for the index.
 constexpr Duration kMinJoinedWriteAge = std::chrono::milliseconds(70);
@@ -97,7 +99,9 @@ void WriteTracker::flush(TimePoint now) {
   if (!unsent_cancellations_.empty()) {
     send_to_master_({term_, origin_, last_sent_number_, {}, std::exchange(unsent_cancellations_, {})});
   }
-  for (auto next = writes_.upper_bound(last_sent_number_); next != writes_.end();) {
+  size_t flushed_bytes = 0;
+  for (auto next = writes_.upper_bound(last_sent_number_);
+       next != writes_.end() && flushed_bytes < kTargetFlushBytes;) {
     Escalation escalation{term_, origin_, last_sent_number_};
     for (size_t byte_count = 0; next != writes_.end() && byte_count < kTargetMessageBytes; ++next) {
       auto& [number, write] = *next;
@@ -111,6 +115,7 @@ void WriteTracker::flush(TimePoint now) {
       escalation.writes.push_back(
           {number, request.connection_id, request.priority, timeout_us, request.work});
       byte_count += request.work.size();
+      flushed_bytes += request.work.size();
       last_sent_number_ = number;
     }
     if (!escalation.writes.empty()) send_to_master_(escalation);

@@ -28,6 +28,7 @@ class WriteTracker {
   // Takes a write that get_admission() has admitted. These take effect on the master at the next flush.
   void submit(SubmittedWrite write, TimePoint now);
   void cancel(ConnectionId connection_id, TimePoint now);
+  // Sends a bounded number of bytes. Later calls, and expire_writes, send the remaining writes.
   void flush(TimePoint now);
 
   // Requires that the term's first batch has gone to record_results. Sends again every write without

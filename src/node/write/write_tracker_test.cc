@@ -72,6 +72,19 @@ TEST_F(WriteTrackerTest, AdmitsLightConnectionWhilePipelinesFillTheShare) {
   EXPECT_THAT(outcomes_, ElementsAre(Pair(2, "53000"), Pair(7, "53000")));
 }
 
+TEST_F(WriteTrackerTest, SendsOneLargeWriteInEachFlush) {
+  for (int count = 0; count < 2; ++count) submit({.connection_id = 1, .work = std::string(8 * kMiB, 'x')});
+  submit();
+  for (const uint64_t term : {1, 2}) {
+    start_term(term);
+    EXPECT_THAT(executed_numbers_, ElementsAre(1));
+    advance_time(milliseconds(1));
+    EXPECT_THAT(executed_numbers_, ElementsAre(1, 2));
+    advance_time(milliseconds(1));
+    EXPECT_THAT(executed_numbers_, ElementsAre(1, 2, 3));
+  }
+}
+
 TEST_F(WriteTrackerTest, AnswersOnlyAfterCommit) {
   start_term(1);
   submit();
