@@ -10,4 +10,5 @@
 Such a thread can in principle be preempted while it holds RocksDB's mutex. No run has shown a stall from that.
 
 **Tests.** `test_hung_compaction_delays_neither_writes_nor_a_stop` in tests/cluster/test_record_store_stalls.py and
-`test_writes_go_on_while_compactions_lack_cpu_time` in tests/cluster/test_commit_gaps.py replace an expected failure that passed. The second reports a gap of 3 s, or a stop of 9 s, as an xfail.
+`test_writes_go_on_while_compactions_lack_cpu_time` in tests/cluster/test_commit_gaps.py replace an expected failure that passed. The first requires the stop to end while the compaction hangs.
+The second suspends a compaction, and requires 300 MB of further recorded results meanwhile. Neither covers a preemption inside the mutex.

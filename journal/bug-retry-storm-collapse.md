@@ -28,5 +28,8 @@ Another attempt measured the gaps between advances of the commit index, which a 
 the recurring gap. In the model, 59 of 60 seeds then kept their goodput. On the real cluster without stalls, the windows grew to 350 writes and the latency to over 500 ms,
 and 6 of 13 runs abandoned writes after the storm, against none of 18 with the earlier code. A larger window seems to cause longer gaps by itself. The change was not kept.
 
+A further attempt, in the model only, added a multiple of the latency's mean change between rounds to the target. Three settings held the goodput on all ten seeds, but on 9 or 10 of them
+the latency did not return to its target after the stalls. A fourth, with a slower mean, passed the other tests and still failed 10 of the 20 assertions on goodput. None was kept.
+
 `test_goodput_returns_unaided_after_a_retry_storm` still runs alone. It passed 44 of 44 times on saturated CPUs. But on one CPU beside 4 busy loops,
 2 of 15 runs of its load abandoned up to 9 writes after the storm, which the test forbids.

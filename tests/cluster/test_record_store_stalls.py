@@ -7,9 +7,9 @@ import uuid
 from pathlib import Path
 
 from support.disk_faults import DiskFaults
-from support.processes import suspend_thread_at_file_open
+from support.processes import suspend_thread
 from support.sql import ENDLESS_QUERY, make_series
-from support.waiting import wait_until
+from support.waiting import TIMEOUT_SCALE, wait_until
 
 
 def test_commands_do_not_wait_for_the_flush_of_a_bulk_enqueue(start_cluster):
@@ -18,7 +18,7 @@ def test_commands_do_not_wait_for_the_flush_of_a_bulk_enqueue(start_cluster):
     node = cluster.wait_for_master()
     # No job finishes, since their records would fill the write buffer too.
     node.query(f"CREATE TABLE events (id INTEGER); CREATE PROCEDURE rebuild() AS $$ {ENDLESS_QUERY} $$")
-    with suspend_thread_at_file_open(cluster.get_process_id(node), "record_flush"), node.connect() as client:
+    with suspend_thread(cluster.get_process_id(node), "record_flush"), node.connect() as client:
         client.execute("SET statement_timeout = '10min'")
         client.execute(f"SELECT count(enqueue('rebuild')) FROM ({make_series(job_count)})")
         for event_count in range(1, 4):
@@ -55,5 +55,5 @@ def test_hung_compaction_delays_neither_writes_nor_a_stop(deploy, tmp_path):
         for _ in range(60):  # Twice the record store's memory.
             record_large_result()
         assert node.query("SELECT value FROM counters") == [(61,)]
-        deployment.stop_node(node)
+        deployment.stop_node(node, timeout_s=60 * TIMEOUT_SCALE)
     assert "must replay" not in node.read_log()

@@ -102,9 +102,9 @@ class Deployment(contextlib.ExitStack):
     def get_process_id(self, node: Node) -> int:
         return self._processes[node.name].pid
 
-    def stop_node(self, node: Node) -> None:
+    def stop_node(self, node: Node, timeout_s: float | None = None) -> None:
         self._processes[node.name].terminate()
-        assert self._processes[node.name].wait() == 0
+        assert self._processes[node.name].wait(timeout_s) == 0
 
     def kill_node(self, node: Node) -> None:
         self._processes[node.name].kill()
