@@ -23,6 +23,7 @@ def test_options_clause_may_precede_returning(connection, table):
     insert = f"INSERT INTO {table} (value) VALUES ('a')"
     for tail in [f"WITH (request_id = '{table}', priority = 'low') RETURNING id",
                  f"WITH (priority = 'high', request_id = '{table}')RETURNING id;",
+                 f"WITH (request_id = ('{table}'::text), priority = ('low')) RETURNING id",
                  f"RETURNING id WITH (request_id = '{table}')"]:
         assert connection.execute(f"{insert} {tail}").fetchall() == [(1,)]
     with expect_sqlstate("22023"):

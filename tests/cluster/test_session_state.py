@@ -72,7 +72,8 @@ def test_custom_setting_stays_defined(connection, script):
 
 def test_date_style_keeps_its_field_order(connection):
     for value, expected in [("'ISO, DMY'", "ISO, DMY"), ("ISO", "ISO, DMY"), ("ymd", "ISO, YMD"),
-                            ("European, ISO", "ISO, DMY"), ("DEFAULT", "ISO, MDY")]:
+                            ("European, ISO", "ISO, DMY"), ("""'"ISO", "YMD"'""", "ISO, YMD"),
+                            ("DEFAULT", "ISO, MDY")]:
         connection.execute(f"SET DateStyle = {value}")
         assert connection.execute("SHOW DateStyle").fetchone() == (expected,)
         assert connection.info.parameter_status("DateStyle") == expected

@@ -79,6 +79,17 @@ def test_forms_that_were_refused_are_replayed_as_errors(deploy):
     assert node.query(QUERY) == [("a",), ("z",)]
 
 
+def test_request_with_an_md5_hash_can_be_retried(deploy):
+    password_clause = f"PASSWORD 'md5{'0' * 32}'"
+    request = f"CREATE USER reports {password_clause} WITH (request_id = 'a')"
+    deployment, _ = crash_previous_release(deploy, [request, "CREATE TABLE accounts (name TEXT)",
+                                                    "INSERT INTO accounts VALUES ('a')"])
+    deployment.start_nodes()
+    deployment.nodes[0].query(request)
+    with pytest.raises(psycopg.NotSupportedError):
+        deployment.nodes[0].query(f"ALTER USER reports {password_clause}")
+
+
 def test_write_of_the_rowid_is_replayed(deploy):
     deployment, expected_rows = crash_previous_release(deploy, [
         "CREATE TABLE accounts (id INTEGER PRIMARY KEY, name TEXT)",

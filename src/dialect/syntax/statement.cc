@@ -247,8 +247,10 @@ bool read_command_option(TokenCursor& cursor, ParsedStatement& statement) {
       cursor.read_token().is("priority") ? statement.priority : statement.request_id;
   if (option) cursor.throw_error(cursor.get_index() - 1, sqlstate::kSyntaxError, "option is given twice");
   cursor.accept_token("=");
+  const bool has_parentheses = cursor.accept_token("(");  // As pgJDBC writes a parameter in a simple query.
   option = read_operand(cursor);
   if (!option) cursor.throw_syntax_error();
+  if (has_parentheses) cursor.expect_token(")");
   convert_value(option->literal, Type::kText);
   return true;
 }

@@ -34,17 +34,17 @@ ScramVerifier Credentials::make_verifier(const std::string& user_name, const std
 }
 
 std::string Credentials::hash_password(const std::string& user_name, const std::string& password,
-                                       const std::optional<sql::User>& user) const {
+                                       const std::optional<sql::User>& user, bool may_be_retry) const {
   if (parse_verifier(password)) return password;
+  if (const auto stored = user ? parse_verifier(user->scram_verifier) : std::nullopt;
+      stored && (may_be_retry || !is_md5_hash(password)) && stored->iteration_count == kScramIterationCount &&
+      derive_verifier(password, stored->salt).stored_key == stored->stored_key) {
+    return user->scram_verifier;
+  }
   if (is_md5_hash(password)) {
     throw SqlException(Error{.sqlstate = sqlstate::kFeatureNotSupported,
                              .message = "an MD5 password hash is not supported",
                              .hint = "Give the password itself, or its SCRAM-SHA-256 verifier."});
-  }
-  if (const auto stored = user ? parse_verifier(user->scram_verifier) : std::nullopt;
-      stored && stored->iteration_count == kScramIterationCount &&
-      derive_verifier(password, stored->salt).stored_key == stored->stored_key) {
-    return user->scram_verifier;
   }
   return format_verifier(make_verifier(user_name, password));
 }

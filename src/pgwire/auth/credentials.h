@@ -16,8 +16,10 @@ class Credentials {
 
   // Returns the text to store for `password`, which may already be a verifier. Takes a few milliseconds.
   // It keeps the verifier of the stored `user` if that matches, for the secret may have changed since.
+  // Throws for an MD5 hash, unless `may_be_retry` and an earlier release has made it the password of `user`.
   std::string hash_password(const std::string& user_name, const std::string& password,
-                            const std::optional<sql::User>& user = std::nullopt) const;
+                            const std::optional<sql::User>& user = std::nullopt,
+                            bool may_be_retry = false) const;
 
   // `user` is the stored user, if there is one. No password matches the verifier of a user without one.
   ScramVerifier get_verifier(const std::string& user_name, const std::optional<sql::User>& user) const;

@@ -188,12 +188,15 @@ Task<std::string> PortalRunner::hash_password(const PreparedStatement& statement
   if (user.password->empty()) throw SqlException(sqlstate::kDataException, "a password must not be empty");
   check_limit(user.password->size(), limits::kMaxLoginMessageBytes, "password size in bytes",
               "kMaxLoginMessageBytes");
+  const bool may_be_retry = statement.parsed.request_id.has_value();
   // The key derivation would stall this thread's other connections.
-  auto hash = [credentials = context_.resources.credentials, user](node::LocalTransaction& transaction) {
-    return credentials->hash_password(user.name, *user.password, transaction.find_user(user.name));
+  auto hash = [credentials = context_.resources.credentials, user,
+               may_be_retry](node::LocalTransaction& transaction) {
+    return credentials->hash_password(user.name, *user.password, transaction.find_user(user.name),
+                                      may_be_retry);
   };
   node::SnapshotRequest request = context_.make_local_snapshot_request();
-  request.is_linearizable = statement.parsed.request_id.has_value();  // A retry must see its first attempt.
+  request.is_linearizable = may_be_retry;  // A retry must see its first attempt.
   const std::string verifier = co_await context_.client.run_once(request, std::move(hash));
   co_return sql::replace_password(statement.text, verifier);
 }

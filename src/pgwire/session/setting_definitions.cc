@@ -122,7 +122,9 @@ Text apply_client_encoding(SettingValues& /*values*/, std::string_view text) {
 Text apply_date_style(SettingValues& values, std::string_view text) {
   Text style;
   for (const auto item : absl::StrSplit(std::string(text), ',')) {
-    const std::string_view name = sql::strip_whitespace({item.data(), item.size()});
+    std::string_view name = sql::strip_whitespace({item.data(), item.size()});
+    if (name.size() > 2 && name.starts_with('"') && name.ends_with('"'))
+      name = name.substr(1, name.size() - 2);
     if (is_any_of(name, {"iso"})) continue;
     Text item_style;
     if (is_any_of(name, {"mdy", "us", "noneuro", "noneuropean"})) item_style = kDefaultDateStyle;
