@@ -1,10 +1,9 @@
-# Result columns kept the case of unquoted names
+# Result columns keep the case of unquoted names
 
 - **Found by:** an independent tester of drivers (a model).
-- **Symptom:** after `CREATE TABLE Customers (CustomerID …)`, `SELECT customerid` returned a column `CustomerID`, which drivers that key rows by name missed.
-- **Cause:** SQLite keeps a name as declared, and resolution kept an alias as written.
-- **Fix:** resolution folds the unquoted names of columns, aliases and column lists. A quoted reference to such a column, which PostgreSQL would refuse,
-  keeps its own spelling. An earlier release's log keeps the earlier names, which its digests cover, and its recorded results still match a new description.
-- **Second fix:** an independent tester of the fixes (a model) found that the same word in quotes elsewhere in a table kept a column's case. Only its declaration counts now.
-- **Cost:** 279b3df documented that names are reported as declared, so a program that relies on that must quote them. The changelog has the step.
-- **Test:** `tests/drivers/test_result_columns.py`.
+- **Symptom:** after `CREATE TABLE Customers (CustomerID …)`, `SELECT customerid` returns a column `CustomerID`, where PostgreSQL returns `customerid`.
+- **Cause:** identifiers ignore case, which is one of the six deliberate differences. 279b3df documented that they are "reported as declared", and 2843095's manual had lost those words.
+- **Fix that was undone:** fa81c1b folded unquoted names. A program that followed 279b3df's manual, and read `row.CustomerID`, would then have got nothing, without an error.
+  A tester of the fix (a model) also found it incomplete: an earlier view folded its aliases, but not its columns. The manual has the words again.
+- **Relative:** the catalog does fold such names, so a crashed log of 2843095 did not replay if a block had read them there. It now keeps their case during that replay.
+- **Tests:** `test_names_are_reported_as_declared`, `test_block_that_read_names_from_the_catalog_replays`.

@@ -18,9 +18,8 @@ struct TableColumn {
   bool is_generated = false;       // hidden = 2 or 3.
   bool is_key = false;             // Part of the primary key.
   bool is_not_null = false;
-  std::string rowid_table;     // The table's name, if the column is its INTEGER PRIMARY KEY.
-  bool needs_folding = false;  // `name` has upper-case letters, and was declared without quotes.
-  std::string sql_name;        // Of a column named true or false: SQLite's name, with a suffix in a view.
+  std::string rowid_table;  // The table's name, if the column is its INTEGER PRIMARY KEY.
+  std::string sql_name;     // Of a column named true or false: SQLite's name, with a suffix in a view.
 };
 
 // A table, a virtual table (eponymous ones such as json_each too) or a view.

@@ -94,11 +94,10 @@ Translation translate_copy_from(const CopyDetails& copy, Schema& schema) {
 // Leaves out generated columns, so that COPY FROM can read the output.
 Translation translate_copy_to(const CopyDetails& copy, ResolverContext& context) {
   if (copy.table.empty()) return translate_generated_statement(copy.query, context);
-  std::vector<std::string> names = get_copy_columns(copy, context.schema);
-  // A result column would keep the upper-case letters of a quoted reference.
-  for (std::string& name : names) name = to_lower(name);
   return translate_generated_statement(
-      fmt::format("SELECT {} FROM {}", quote_identifiers(names), quote_identifier(copy.table)), context);
+      fmt::format("SELECT {} FROM {}", quote_identifiers(get_copy_columns(copy, context.schema)),
+                  quote_identifier(copy.table)),
+      context);
 }
 
 Translation translate_body(std::string_view text, const ParsedStatement& parsed, ResolverContext& context) {

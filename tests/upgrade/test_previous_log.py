@@ -106,3 +106,18 @@ def test_job_that_enqueues_a_numeric_argument_is_replayed(deploy):
         "SELECT enqueue('approve', 19.90)"])
     deployment.start_nodes()
     assert deployment.nodes[0].query(QUERY) == expected_rows
+
+
+def test_block_that_read_names_from_the_catalog_replays(deploy):
+    deployment = deploy()
+    deployment.start_nodes(Path(os.environ["QUORATE_PREVIOUS_BINARY"]))
+    [node] = deployment.nodes
+    query = "SELECT table_name, column_name FROM information_schema.columns WHERE table_schema = 'public'"
+    node.query("CREATE TABLE Accounts (Name TEXT)")
+    with node.connect() as connection, connection.transaction():
+        connection.execute(query)
+        connection.execute("INSERT INTO accounts VALUES ('a')")
+    deployment.kill_node(node)
+    deployment.start_nodes()
+    assert node.query(QUERY) == [("a",)]
+    assert node.query(query) == [("accounts", "name")]

@@ -31,9 +31,7 @@ Resolver::Resolver(std::string_view text, ResolverContext& context)
       cursor_(text),
       rewriter_(cursor_),
       parser_(cursor_, rewriter_),
-      coercer_(cursor_, rewriter_, context.parameters) {
-  if (has_current_rules()) cursor_.fold_name_lists();
-}
+      coercer_(cursor_, rewriter_, context.parameters) {}
 
 Expression& Resolver::make_placeholder(const ValueType& type, std::string sql) {
   const ExpansionMeter::Level level(expansion_, {kPlaceholderNodeCount});

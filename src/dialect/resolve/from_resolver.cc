@@ -222,8 +222,7 @@ ResolvedColumns Resolver::get_columns(const Table& table) {
                         .is_generated = column.is_generated};
     }
     if (!context_.schema.is_from_earlier_release()) columns[index].sql_name = column.sql_name;
-    columns[index].has_folded_name = column.needs_folding && has_current_rules();
-    columns[index].name = columns[index].has_folded_name ? to_lower(column.name) : column.name;
+    columns[index].name = column.name;
   }
   return columns;
 }

@@ -33,8 +33,6 @@ std::vector<OutputColumn> Resolver::resolve_items(std::vector<ResultItem>& items
     if (item.expression) {
       const size_t earlier_effect_count = call_counts_.effect_count;
       const Expansion expansion = resolve_output(*item.expression, scope);
-      if (item.name && cursor_.get_token(item.range.end - 1).kind == TokenKind::kWord && has_current_rules())
-        item.name = to_lower(*item.name);
       outputs.push_back({item.name ? *item.name : get_column_name(*item.expression, scope), &*item.expression,
                          &item, expansion});
       outputs.back().has_effect = call_counts_.effect_count != earlier_effect_count;
@@ -103,11 +101,7 @@ std::string Resolver::find_own_name(const Expression& expression, const Scope& s
     case ExpressionKind::kColumn: {
       const ResolvedColumn* column =
           scope.find_column(get_qualifier(expression), get_name(expression)).column;
-      // PostgreSQL would not find such a column under its declared spelling, which the client expects back.
-      const bool keeps_spelling =
-          column == nullptr ||
-          (column->has_folded_name && cursor_.get_token(expression.token_index).kind != TokenKind::kWord);
-      return keeps_spelling ? get_name(expression) : column->name;
+      return column != nullptr ? column->name : get_name(expression);
     }
     case ExpressionKind::kFunction:
     case ExpressionKind::kExists:

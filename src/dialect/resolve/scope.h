@@ -24,7 +24,6 @@ struct ResolvedColumn {
   const ResolvedColumn* origin = nullptr;  // Of a column of USING: the input column that it always equals.
   bool is_beside_effect = false;  // Another column of its subquery or view has an effect for each row.
   Folding folding = Folding::kNone;
-  bool has_folded_name = false;  // Its table declares it with upper-case letters, and without quotes.
 
   size_t get_identity() const {
     return origin != nullptr ? origin->get_identity() : reinterpret_cast<size_t>(this);

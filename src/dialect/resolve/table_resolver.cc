@@ -180,13 +180,15 @@ void Resolver::translate_alter_table() {
         cursor_.get_index(), "changing a constraint or a column's definition",
         "Create a new table, copy the rows, drop the old table and rename the new one.");
   }
-  // SQLite may store the new name in quotes, which would keep its case.
-  if (const uint32_t index = cursor_.get_token_count() - 1;
-      cursor_.peek_token().is("RENAME") && cursor_.get_token(index).kind == TokenKind::kWord &&
-      has_current_rules()) {
-    rewriter_.replace_token(index, to_lower(cursor_.get_token(index).text));
+  if (cursor_.accept_sequence({"RENAME", "TO"})) {
+    const std::string new_name = cursor_.read_name();
+    // SQLite stores the name in quotes, so the catalog would keep its case.
+    if (const uint32_t index = cursor_.get_index() - 1;
+        cursor_.get_token(index).kind == TokenKind::kWord && has_current_rules()) {
+      rewriter_.replace_token(index, to_lower(new_name));
+    }
+    return check_name_unreserved(new_name);
   }
-  if (cursor_.accept_sequence({"RENAME", "TO"})) return check_name_unreserved(cursor_.read_name());
   const bool is_drop = has_current_rules() && cursor_.accept_token("DROP");
   if (!is_drop && !cursor_.accept_token("ADD")) return;
   cursor_.accept_token("COLUMN");

@@ -69,24 +69,4 @@ std::set<std::string> list_common_table_names(std::string_view text) {
   return list_item_names(text, Clause::kWith);
 }
 
-std::string fold_name(const std::string& name, std::string_view sql) {
-  std::string lower_name = to_lower(name);
-  const auto is_quoted_name = [&](const Token& token, const Token&) {
-    return token.is_identifier() && token.kind != TokenKind::kWord && unquote_token(token) == name;
-  };
-  return lower_name != name && has_token(sql, is_quoted_name) ? name : lower_name;
-}
-
-std::string fold_column_name(const std::string& name, std::string_view sql) {
-  if (!sql.starts_with("CREATE TABLE")) return fold_name(name, sql);
-  std::string lower_name = to_lower(name);
-  int depth = 0;
-  const auto precedes_quoted_name = [&](const Token& token, const Token& next) {
-    depth += static_cast<int>(token.is("(")) - static_cast<int>(token.is(")"));
-    return depth == 1 && token.is_any({"(", ","}) && next.kind != TokenKind::kWord &&
-           unquote_token(next) == name;
-  };
-  return lower_name != name && has_token(sql, precedes_quoted_name) ? name : lower_name;
-}
-
 }  // namespace quorate::sql

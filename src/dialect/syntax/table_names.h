@@ -21,11 +21,6 @@ std::set<std::string> list_common_table_names(std::string_view text);
 // Whether an identifier of `text`, or a string that SQLite may take for one, is `name` in any case.
 bool has_name(std::string_view text, std::string_view name);
 
-// Returns `name` in lower case, as PostgreSQL would store it, unless the definition `sql` has it in quotes.
-std::string fold_name(const std::string& name, std::string_view sql);
-// The same for a column of the table or view `sql`. In a table, only the column's own declaration counts.
-std::string fold_column_name(const std::string& name, std::string_view sql);
-
 // Whether `is_match(token, next_token)` holds for any token.
 template <typename Predicate>
 bool has_token(std::string_view text, Predicate is_match) {

@@ -108,8 +108,7 @@ std::vector<std::string> TokenCursor::read_name_list() {
   std::vector<std::string> names;
   expect_token("(");
   do {
-    const bool is_folded = folds_name_lists_ && peek_token().kind == TokenKind::kWord;
-    names.push_back(is_folded ? to_lower(read_name()) : read_name());
+    names.push_back(read_name());
   } while (accept_token(","));
   expect_token(")");
   return names;

@@ -55,8 +55,6 @@ class TokenCursor {
   std::string read_string();
   // A parenthesized list of names.
   std::vector<std::string> read_name_list();
-  // Makes read_name_list return unquoted names in lower case.
-  void fold_name_lists() { folds_name_lists_ = true; }
   // The type of a cast or a procedure parameter. Refuses an unknown name.
   DeclaredType read_type();
   // The modifiers and suffixes that follow the first words of a type name.
@@ -76,7 +74,6 @@ class TokenCursor {
   std::string_view text_;
   std::vector<Token> tokens_;  // Ends in kEnd.
   uint32_t index_ = 0;
-  bool folds_name_lists_ = false;
 };
 
 // n of the kParameter token $n at `token_index`.

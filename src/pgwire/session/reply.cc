@@ -2,7 +2,6 @@
 
 #include <absl/strings/ascii.h>
 
-#include "dialect/syntax/ascii.h"
 #include "dialect/types/conversion.h"
 #include "dialect/types/time_zone.h"
 #include "pgwire/errors.h"
@@ -74,12 +73,10 @@ void add_missing_columns(sql::StatementResult& result, const std::vector<sql::Co
 }
 
 // An earlier release recorded some results with narrower types than the statement now has, such as bigint for
-// a sum, and with unquoted names in their written case.
+// a sum.
 void widen_column_types(sql::StatementResult& result, const std::vector<sql::Column>& columns) {
   const size_t column_count = result.columns.size();
   for (size_t index = 0; index < std::min(column_count, columns.size()); ++index) {
-    if (sql::equals_ignoring_case(result.columns[index].name, columns[index].name))
-      result.columns[index].name = columns[index].name;
     sql::Type& type = result.columns[index].type;
     const sql::Type described_type = columns[index].type;
     const bool becomes_numeric = described_type == sql::Type::kNumeric && sql::is_number_type(type);

@@ -20,7 +20,6 @@ struct FormerColumn {
   bool resolves_as_int4 = false;
   bool is_generated = false;
   bool is_key = false;
-  bool needs_folding = false;
 
   bool operator==(const FormerColumn&) const = default;
 };
@@ -57,8 +56,7 @@ std::vector<FormerColumn> list_columns(Schema& schema, const std::string& name) 
     for (const TableColumn& column : schema.find_table(name)->columns) {
       // SQLite does not know the type of a view's computed column.
       const DeclaredType& type = columns.size() < types.size() ? types[columns.size()] : column.type;
-      columns.push_back({column.name, type.type, type.resolves_as_int4, column.is_generated, column.is_key,
-                         column.needs_folding});
+      columns.push_back({column.name, type.type, type.resolves_as_int4, column.is_generated, column.is_key});
     }
   } catch (const SqlException&) {
     return {};
@@ -106,8 +104,7 @@ class FormerSchema final : public Schema {
         table.columns.push_back({.name = std::move(column.name),
                                  .type = {.type = column.type, .resolves_as_int4 = column.resolves_as_int4},
                                  .is_generated = column.is_generated,
-                                 .is_key = column.is_key,
-                                 .needs_folding = column.needs_folding});
+                                 .is_key = column.is_key});
       }
     }
     return history;

@@ -4,7 +4,6 @@
 
 #include "base/sqlstate.h"
 #include "dialect/syntax/statement_parsers.h"
-#include "dialect/syntax/table_names.h"
 #include "sqlite/authorizer.h"
 
 namespace quorate::sql {
@@ -30,17 +29,15 @@ const Table* SchemaCache::find_table(std::string_view name) {
   const std::vector<Row> columns = run_pragma(connection_, "table_xinfo", key);
   if (columns.empty()) return nullptr;
   Table table{.name = key};
-  std::string sql;
   const auto listed = schema_rowids_.find(key);
   const int64_t first_rowid =
       listed != schema_rowids_.end() && !connection_.is_running_ddl() ? listed->second : 0;
   for (const Row& row : connection_.run_query(
-           "SELECT name, type, sql FROM sqlite_schema "
+           "SELECT name, iif(type = 'view', sql, '') FROM sqlite_schema "
            "WHERE rowid >= ?2 AND type IN ('table', 'view') AND name = ?1 COLLATE NOCASE LIMIT 1",
            {key, first_rowid})) {
     table.name = get_text(row[0]);
-    sql = get_text(row[2]);
-    if (get_text(row[1]) == "view") table.view_sql = sql;
+    table.view_sql = get_text(row[1]);
   }
   const auto is_key = [](const Row& row) { return std::get<int64_t>(row[kColumnKeyRank]) != 0; };
   const bool has_one_key_column = std::ranges::count_if(columns, is_key) == 1;
@@ -59,7 +56,6 @@ const Table* SchemaCache::find_table(std::string_view name) {
          .is_not_null = is_rowid || std::get<int64_t>(row[kColumnNotNull]) != 0,
          .rowid_table = is_rowid ? table.name : ""});
     TableColumn& column = table.columns.back();
-    column.needs_folding = fold_column_name(column.name, sql) != column.name;
     if (Token{.text = column.name}.is_any({"true", "false"})) column.sql_name = column_name;
   }
   return &tables_.emplace(std::move(key), std::move(table)).first->second;
