@@ -10,3 +10,4 @@
 - Cost: That order of statements is refused. As after any error, a `setval` of an earlier round trip stays.
 - Test: `test_first_request_id_of_a_block_cannot_follow_setval` and `test_retry_does_not_repeat_a_setval_after_its_request_id` in `tests/cluster/test_sequences.py`.
 - Second fix: A tester of this fix (a model) undid the covering ID with `ROLLBACK TO`, and the call still counted as covered. Such a `ROLLBACK TO` now gives 0A000, and an undone ID covers no later call (`test_undone_request_id_does_not_cover_setval`).
+  Another tester (a model) avoided that check with a `SET LOCAL` after the call. Only an earlier one now counts.

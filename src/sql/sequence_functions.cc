@@ -240,9 +240,12 @@ std::vector<Statement> list_sequence_updates(const TransactionContext& context) 
 }
 
 void check_updates_keep_request_ids(const TransactionContext& context) {
-  if (!context.sequences.block_request_key.empty()) return;
+  const std::string block_precondition =
+      std::string(kUnusedRequestPrefix) + context.sequences.block_request_key;
   for (const Statement& update : context.sequences.updates) {
-    for (const SequenceValue& entry : update.expectation->sequence_values) {
+    const std::vector<SequenceValue>& entries = update.expectation->sequence_values;
+    if (std::ranges::count(entries, block_precondition, &SequenceValue::sequence_name) != 0) continue;
+    for (const SequenceValue& entry : entries) {
       std::string_view key = entry.sequence_name;
       if (!consume_prefix(key, kUnusedRequestPrefix) || context.records.has_write(key)) continue;
       throw SqlException(

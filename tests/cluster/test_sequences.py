@@ -246,12 +246,15 @@ def test_retry_does_not_repeat_a_setval_after_its_request_id(connection, unique_
     assert fetch_next_value(connection, sequence) > 5001
 
 
-@pytest.mark.parametrize("script", ["{setval}; ROLLBACK TO s", "ROLLBACK TO s; {setval}"])
+@pytest.mark.parametrize("script", [
+    "{setval}; ROLLBACK TO s", "ROLLBACK TO s; {setval}",
+    "{setval}\nSET LOCAL quorate.request_id = 'late'\nROLLBACK TO s"])
 def test_undone_request_id_does_not_cover_setval(connection, unique_name, sequence, script):
     request = f"INSERT INTO {unique_name} DEFAULT VALUES WITH (request_id = '{unique_name}-{{}}')"
     connection.execute("BEGIN; SAVEPOINT s; " + request.format(1))
     with expect_sqlstate("0A000"):
-        connection.execute(script.format(setval=f"SELECT setval({sequence}, 50)"))
+        for query in script.format(setval=f"SELECT setval({sequence}, 50)").splitlines():
+            connection.execute(query)
         connection.execute(request.format(2))
     connection.execute("ROLLBACK")
 
