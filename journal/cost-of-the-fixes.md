@@ -1,7 +1,14 @@
 # What did the fixes since 2843095 cost the burst?
 
-About 5% more CPU time a command. `quorate bench burst --seconds 30 --preferred-master-site a` ran three times on 0095340, alternating with 2843095,
-on one 32-core machine with at most 0.1 CPUs stolen. [docs/performance.md](../docs/performance.md#burst) has the figures.
+About 5% more CPU time a command. `quorate bench burst --seconds 30 --preferred-master-site a` ran three times on b8793d2, alternating with 2843095,
+on one 32-core machine. [docs/performance.md](../docs/performance.md#burst) has the figures.
+
+- The master took 84 to 89 µs a command against 79 to 84, and a follower 65 to 70 against 61 to 68.
+- The p99 in site a was 45, 43 and 35 ms against 311, 25 and 23. The cause of the difference from the two good runs is not known.
+
+## An earlier measurement, of 0095340
+
+The goodput was 39,988, 39,937 and 40,038, all that was offered, with at most 0.1 CPUs stolen.
 
 - The master took 79.6 to 79.9 µs a command against 75.2 to 76.2, and a follower 61 to 66 against 58 to 62.
 - The p99 in site a was 37, 24 and 26 ms against 94, 23 and 23. No run had a busy error; the worst of 2843095 had 866.

@@ -17,3 +17,13 @@ def test_regrouped_retry_does_not_repeat_a_setval_before_its_request_id(connecti
         for statement in statements:
             connection.execute(statement)
     assert connection.execute(f"SELECT nextval('{unique_name}_id_seq')").fetchone()[0] > 51
+
+
+def test_retry_of_a_block_may_have_a_write_that_it_undoes(connection, unique_name):
+    connection.execute(f"CREATE TABLE {unique_name} (id INTEGER)")
+    for _ in range(2):
+        with connection.transaction():
+            connection.execute(f"INSERT INTO {unique_name} VALUES (1) WITH (request_id = '{unique_name}')")
+            with connection.transaction(force_rollback=True):
+                connection.execute(f"INSERT INTO {unique_name} VALUES (2)")
+    assert connection.execute(f"SELECT id FROM {unique_name}").fetchall() == [(1,)]

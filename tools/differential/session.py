@@ -117,11 +117,11 @@ class Session(Connection):
 
     def _restore_savepoint(self, reply: Reply) -> bool:
         """Returns False if reply is Quorate's memory limit or timeout, and has discarded the savepoints."""
-        statement = "ROLLBACK TO before_statement"
-        if not self.is_postgres and isinstance(reply, Refusal) and reply.sqlstate in ("54000", "57014"):
-            return self._get_refusal(self._libpq.exec_(statement.encode())) is None
-        self.run_script(statement)
-        return True
+        refusal = self._get_refusal(self._libpq.exec_(b"ROLLBACK TO before_statement"))
+        is_past_limit = isinstance(reply, Refusal) and reply.sqlstate in ("54000", "57014")
+        if refusal and not (is_past_limit and refusal.sqlstate == "3B001"):
+            raise RuntimeError(f"ROLLBACK TO failed with {refusal}, after {reply}")
+        return refusal is None
 
     def _run_tree(self, statement: Statement, has_binary_results: bool) -> Reply:
         parameters: list[Parameter] = []
