@@ -18,7 +18,7 @@
 
 **What cannot be fixed.** A new machine has no marker. Its listed peers are silent, and unlisted nodes claim it. That is also what it sees when an [earlier cluster](bug-old-cluster-captures-node.md) claims it while its real peers are paused, and joining then loses writes. So it waits for the current cluster file.
 
-**Test.** `test_empty_node_with_an_outdated_cluster_file_rejoins`. Expected to fail: `test_new_machine_with_an_outdated_cluster_file_rejoins`.
+**Test.** `test_empty_node_with_an_outdated_cluster_file_rejoins`. Expected to fail: `test_new_machine_that_lists_only_former_peers_rejoins`.
 
 ## An empty voter waited for a node that was running
 

@@ -13,4 +13,4 @@ If the listed peers are silent, they may be that cluster behind a partition. If 
 So the node waits, and asks for the current file.
 
 **Test.** `IdentityTest.EmptyNodeWithTheFirstClusterFileFormsNoSecondCluster`, `EmptyNodeThatAMasterHasContactedFormsNoClusterAfterARestart`, `EmptyNodeThatTwoClustersContactJoinsNeither`.
-On real processes the case failed before the fix and passed after it. That test was not kept, since it needs a contact within 0.5 s. Expected to fail: `test_new_machine_that_lists_only_former_peers_rejoins`.
+`test_new_machine_with_an_outdated_cluster_file_rejoins` runs it on real processes. Expected to fail: `test_new_machine_that_lists_only_former_peers_rejoins`.

@@ -16,7 +16,7 @@ That its log has every earlier commit depends on the disks of the peers.
 | a node recovers only once all that have its reply have acknowledged a newer one | One of them may be down, which would block a recovery beside a healthy quorum. |
 
 The model has no `bad_replies` any more. It and the simulator used to excuse a node that trusted while any disk was an undetectable copy. They now excuse only a node that trusts its own such disk.
-In return, both check the log of a trusting node when it starts to serve. The simulator still checks it at the end of the recovery too, unless a copy took part in the outage.
+In return, both check the log of a trusting node when it starts to serve. Both still check it at the end of the recovery too, unless a copy took part in the outage.
 
 **Cost.** After a resumption from trusted disks, `session` reads wait for the election and one read index.
 

@@ -178,3 +178,20 @@ def test_marker_of_a_new_machine_detects_a_copy_of_a_former_sole_voter(deploy, t
     deployment.config_file.write_text(first_cluster_file)
     deployment.start_node(node)
     wait_for_reason(node, "may predate the addition of a voter")
+
+
+def test_new_machine_with_an_outdated_cluster_file_rejoins(deploy):
+    deployment, addition = deploy("a1"), deploy("b1", "c1")
+    [node] = deployment.nodes
+    deployment.start_nodes()
+    grow_sole_voter(deployment, addition)
+    node.query(f"{CREATE_TABLE}; INSERT INTO receipts VALUES (1)")
+
+    def try_rejoin():
+        """Returns False if no peer ran within a1's discovery period, so that a1 has formed a cluster."""
+        replace_machine(deployment, node)
+        deployment.start_nodes()
+        return len(node.get_status()["members"]) == 3
+
+    wait_until(try_rejoin, "a1 has joined")
+    assert node.query("SELECT id FROM receipts") == [(1,)]

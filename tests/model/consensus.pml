@@ -88,6 +88,7 @@ byte restarted;
 byte faulted;   /* Recovering after a fault, which a restart for a snapshot is not. */
 byte in_outage; /* Recovering since a moment at which a quorum was. */
 byte bad_disks;
+byte misinformed; /* Recovering since a moment at which some disk was bad. */
 byte proposed[MAX_TERM + 1];  /* The log of the master of each term. */
 byte committed[MAX_TERM + 1]; /* The same, once any node has taken it for committed. */
 
@@ -307,6 +308,7 @@ inline restart() {
 
 inline note_fault() {
   faulted = faulted | BIT(self);
+  misinformed = misinformed | (bad_disks != 0 -> faulted : 0);
   in_outage = in_outage | (IS_QUORUM(faulted) -> faulted : 0)
 }
 
@@ -371,27 +373,35 @@ inline hear_from_peer(peer) {
 /* The fault model, in terms of the faults alone: a node's own rollback in a quorum's outage is two lost sites. */
 #define EXCEEDS_FAULT_MODEL HAS(in_outage & bad_disks, self)
 
-/* Core::can_serve_reads. */
-inline start_serving_reads() {
+inline check_commits_at_restart() {
   for (counter : 1 .. MAX_TERM) {
     /* Later commits may have left this node out. */
     assert(!HAS(committed_at_restart, counter) || CONTAINS(log[self], committed[counter]))
   }
+}
+
+/* Core::can_serve_reads. */
+inline start_serving_reads() {
+  check_commits_at_restart();
   committed_at_restart = 0
 }
 
-/* Recovery::needs_read_index. */
+/* Recovery::needs_read_index. Good disks must supply every earlier commit without it. */
 inline trust_disks() {
 #ifdef BUG_SERVE_ON_TRUST
   start_serving_reads();
 #endif
-  skip
+  if
+  :: !HAS(misinformed, self) -> check_commits_at_restart()
+  :: else
+  fi
 }
 
 inline complete_recovery() {
   outage_peers[self] = unconfirmed[self];
   bad_disks = bad_disks & ~BIT(self);
   faulted = faulted & ~BIT(self);
+  misinformed = misinformed & ~BIT(self);
   in_outage = in_outage & ~BIT(self);
 #ifdef BUG_TRUST_WITHOUT_MASTER
   outage_peers[self] = 255;
