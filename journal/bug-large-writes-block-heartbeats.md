@@ -7,3 +7,5 @@
 - Fix: A flush stops after 8 MiB, and the next one continues. A write is copied once.
 - Cost: A backlog of large writes leaves at 8 MiB or more for each tick of 5 ms.
 - Test: `WriteTrackerTest.SendsOneLargeWriteInEachFlush`.
+- Still open: Under the thread sanitizer, the cluster test failed in 2 of 2 runs after the fix, with elections and 57P03. The network threads of the origin and of the master still copy
+  each write once, which probably outlasts the election timeout there. Release builds pass.

@@ -24,7 +24,8 @@ def test_log_names_the_signal_its_thread_and_its_sender(deploy, signal_name):
                          for name in ("ASAN_OPTIONS", "TSAN_OPTIONS")}
     process = deployment.start_node(node, preexec_fn=configure_process, env=os.environ | sanitizer_options)
     deployment.run_command("status", "--wait-seconds", 60)
-    [thread_id] = find_thread_ids(process.pid, "network")
+    # A new thread has the name of its creator at first. The list is in order of creation.
+    thread_id = find_thread_ids(process.pid, "network")[0]
     assert ctypes.CDLL(None).tgkill(process.pid, thread_id, signal_number) == 0
     assert process.wait(60) == -signal_number
     assert f"fatal signal {signal_name} in thread network, sent by process {os.getpid()}\n" in node.read_log()

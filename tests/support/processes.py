@@ -44,8 +44,11 @@ def _call_ptrace(request: int, thread_id: int) -> None:
 
 
 def find_thread_ids(process_id: int, thread_name: str) -> list[int]:
-    thread_ids = [int(task.name) for task in Path(f"/proc/{process_id}/task").iterdir()
-                  if (task / "comm").read_text().strip() == thread_name]
+    thread_ids = []
+    for task in Path(f"/proc/{process_id}/task").iterdir():
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # The thread has exited.
+            if (task / "comm").read_text().strip() == thread_name:
+                thread_ids.append(int(task.name))
     assert thread_ids, f"process {process_id} has no thread named {thread_name}"
     return thread_ids
 
