@@ -9,3 +9,5 @@
   print their cause first, and `std::terminate` ends in `SIGABRT`.
 - Cost: 64 KiB of untouched memory for each thread.
 - Test: `test_log_names_the_signal_its_thread_and_its_sender` in `tests/cluster/test_fatal_signals.py`.
+
+An independent tester of this change (a model) found that the first process of a container logged a fatal signal which the kernel then discarded. It now logs none that `kill` sends (`test_first_process_of_a_container_logs_no_signal_that_it_survives`).

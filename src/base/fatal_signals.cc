@@ -44,6 +44,8 @@ std::array<struct sigaction, NSIG> previous_actions;
 
 // Neither allocates nor locks, so it cannot use the logger.
 void report_signal(int signal_number, siginfo_t* information, void* /*context*/) {
+  // The kernel does not let kill() end the first process of a PID namespace: see pid_namespaces(7).
+  if (getpid() == 1 && information->si_code == SI_USER) return;
   std::array<char, 16> thread_name{};
   prctl(PR_GET_NAME, thread_name.data());
   fmt::memory_buffer line;  // The line fits its inline storage.

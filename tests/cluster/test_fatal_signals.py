@@ -4,9 +4,11 @@ import ctypes
 import os
 import resource
 import signal
+import subprocess
 
 import pytest
 
+from support.cluster import BINARY
 from support.processes import find_thread_ids
 
 
@@ -40,4 +42,22 @@ def test_ignored_signals_stay_ignored(deploy):
         process.send_signal(signal_number)
     assert node.query("SELECT 1") == [(1,)]
     deployment.stop_node(node)
+    assert "fatal signal" not in node.read_log()
+
+
+def test_first_process_of_a_container_logs_no_signal_that_it_survives(deploy, tmp_path):
+    unshare = "unshare --map-root-user --pid --kill-child"
+    if subprocess.run(f"{unshare} true", shell=True).returncode != 0:
+        pytest.skip("needs a PID namespace")
+    wrapper = tmp_path / "run_in_namespace"
+    # /proc still belongs to the outer namespace.
+    setup = f"read process_id rest </proc/self/stat && echo $process_id >{tmp_path}/process_id"
+    wrapper.write_text(f"""#!/bin/sh\nexec {unshare} sh -c '{setup} && exec "$@"' sh {BINARY} "$@" """)
+    wrapper.chmod(0o755)
+    deployment = deploy("a1")
+    [node] = deployment.nodes
+    deployment.start_node(node, wrapper)
+    deployment.run_command("status", "--wait-seconds", 60)
+    os.kill(int((tmp_path / "process_id").read_text()), signal.SIGUSR1)
+    deployment.run_command("status", "--wait-seconds", 60)
     assert "fatal signal" not in node.read_log()

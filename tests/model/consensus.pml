@@ -88,7 +88,7 @@ byte restarted;
 byte faulted;   /* Recovering after a fault, which a restart for a snapshot is not. */
 byte in_outage; /* Recovering since a moment at which a quorum was. */
 byte bad_disks;
-byte misinformed; /* Recovering since a moment at which some disk was bad. */
+byte misinformed; /* Recovering, and has had a reply from a bad disk. */
 byte proposed[MAX_TERM + 1];  /* The log of the master of each term. */
 byte committed[MAX_TERM + 1]; /* The same, once any node has taken it for committed. */
 
@@ -308,7 +308,6 @@ inline restart() {
 
 inline note_fault() {
   faulted = faulted | BIT(self);
-  misinformed = misinformed | (bad_disks != 0 -> faulted : 0);
   in_outage = in_outage | (IS_QUORUM(faulted) -> faulted : 0)
 }
 
@@ -339,6 +338,7 @@ inline roll_back() {
 
 /* Asks the peer, and catches up with it. */
 inline hear_from_peer(peer) {
+  misinformed = misinformed | (HAS(bad_disks, peer) -> BIT(self) : 0);
   learn_restarts(peer, BIT(self));
   learn_restarts(self, known_restarts[peer]);
   adopt_term(self, term[peer]);
