@@ -117,6 +117,35 @@ TEST_F(ExecutorTest, EarlierEntryKeepsItsConstraintName) {
   }
 }
 
+TEST_F(ExecutorTest, EarlierEntryKeepsItsErrorForIndexesWithEqualColumns) {
+  run_all({"CREATE TABLE t (a INT, b INT)", "CREATE UNIQUE INDEX i ON t (a) WHERE b = 1",
+           "CREATE UNIQUE INDEX j ON t (a) WHERE b = 2", "INSERT INTO t VALUES (1, 2)"});
+  const Command command{
+      .user = user, .statements = {{"INSERT INTO t VALUES (1, 2)"}}, .user_generation = std::nullopt};
+  EXPECT_EQ(execute(command).result.error.value_or(Error{}).constraint, "i");
+  EXPECT_EQ(run_for_error("INSERT INTO t VALUES (1, 2)").constraint, "j");
+}
+
+TEST_F(ExecutorTest, EarlierEntryComparesNoExactNumericWithText) {
+  run_all({"CREATE TABLE t (n NUMERIC, u)", "INSERT INTO t VALUES (1, '1')"});
+  const Command command{
+      .user = user, .statements = {{"DELETE FROM t WHERE n = u"}}, .user_generation = std::nullopt};
+  EXPECT_FALSE(execute(command).result.error);
+  EXPECT_EQ(read("SELECT count(*) FROM t WHERE n = u"), "1");
+}
+
+TEST_F(ExecutorTest, OnConstraintPrefersTheExactName) {
+  run_all({R"(CREATE TABLE t (a INT CONSTRAINT "K" UNIQUE, b INT CONSTRAINT k UNIQUE))",
+           R"(CREATE TABLE ambiguous (a INT CONSTRAINT K UNIQUE, b INT CONSTRAINT "K" UNIQUE))",
+           "INSERT INTO t VALUES (1, 1)",
+           "INSERT INTO t VALUES (2, 1) ON CONFLICT ON CONSTRAINT K DO NOTHING",
+           R"(INSERT INTO t VALUES (1, 2) ON CONFLICT ON CONSTRAINT "K" DO NOTHING)"});
+  EXPECT_EQ(run(R"(INSERT INTO t VALUES (1, 2) ON CONFLICT ON CONSTRAINT "k" DO NOTHING)"),
+            sqlstate::kUniqueViolation);
+  EXPECT_EQ(run(R"(INSERT INTO ambiguous VALUES (1, 2) ON CONFLICT ON CONSTRAINT "K" DO NOTHING)"),
+            sqlstate::kFeatureNotSupported);
+}
+
 TEST_F(ExecutorTest, MapsStatementErrors) {
   EXPECT_EQ(read("SELECT \"misspelled\" FROM items"), sqlstate::kUndefinedColumn);
   EXPECT_EQ(read("SELECT missing(1)"), sqlstate::kUndefinedFunction);

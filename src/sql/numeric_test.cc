@@ -58,6 +58,49 @@ TEST(NumericTest, ColumnWithoutAScaleKeepsEveryDigit) {
   EXPECT_TRUE(database.run("EXPLAIN QUERY PLAN " + query).ends_with("(n>?)"));
 }
 
+TEST(NumericTest, ColumnComparesExactlyWithUntypedValues) {
+  TestDatabase database;
+  database.run_all(
+      {"CREATE TABLE t (id INT, n NUMERIC(20) UNIQUE)", "CREATE TABLE other (u)",
+       "INSERT INTO t SELECT column1, 89014103211118510720 + column1 FROM (VALUES (0), (1), (2))",
+       "INSERT INTO other VALUES ('89014103211118510721')"});
+  for (const char* condition :
+       {"n = u", "u = n", "NOT n < u AND NOT n > u", "n IS NOT DISTINCT FROM u", "n IN (SELECT u FROM other)",
+        "u IN (SELECT n FROM t AS s WHERE s.id = t.id)", "u = (SELECT n FROM t AS s WHERE s.id = t.id)",
+        R"(n IN (SELECT value FROM json_each('["89014103211118510721", "89014103211118510729", "x", 1]')))",
+        "n IN (json_extract('{}', '$.a'), '89014103211118510721')", "n = ANY(ARRAY[u])",
+        "n + 0 IN (json_extract('{}', '$.a'), 89014103211118510721)", "u BETWEEN n AND n", "(n, 1) = (u, 1)",
+        "CASE n WHEN u THEN true END", "CASE u WHEN 'x' THEN false WHEN n THEN true END",
+        "id IN (SELECT id FROM t JOIN (SELECT u AS n FROM other) AS s USING (n))"}) {
+    EXPECT_EQ(database.run(fmt::format("SELECT id FROM t, other WHERE {}", condition)), "1") << condition;
+  }
+}
+
+TEST(NumericTest, ColumnOrdersAgainstEachStorageClass) {
+  TestDatabase database;
+  database.run_all({"CREATE TABLE t (n NUMERIC, u)", "INSERT INTO t VALUES (1.50, NULL)"});
+  for (const auto& [value, expected] : {std::pair("1.5", "equal"),
+                                        {"' +15e-1 '", "equal"},
+                                        {"'1.500000000000000000001'", "less"},
+                                        {"1", "greater"},
+                                        {"10", "less"},
+                                        {"'-0'", "greater"},
+                                        {"''", "less"},
+                                        {"'1x'", "less"},
+                                        {"'1'::bytea", "less"},
+                                        {"'Infinity'::float8", "less"},
+                                        {"'-Infinity'::float8", "greater"},
+                                        {"1e308::float8", "less"},
+                                        {"5e-324::float8", "greater"},
+                                        {"NULL", "NULL"}}) {
+    database.run_all({fmt::format("UPDATE t SET u = {}", value)});
+    EXPECT_EQ(database.run("SELECT CASE WHEN n < u THEN 'less' WHEN n = u THEN 'equal' "
+                           "WHEN n > u THEN 'greater' END FROM t"),
+              expected)
+        << value;
+  }
+}
+
 TEST(NumericTest, ComputedValuesSortAndGroupByValue) {
   TestDatabase database;
   database.run_all(

@@ -82,6 +82,20 @@ Value compute_key(Arguments arguments) {
              : std::nextafter(key, number > neighbor ? HUGE_VAL : -HUGE_VAL);
 }
 
+// Returns the exact form of a number, or of text that spells one. A double counts as its shortest text. Under
+// the collation quorate_numeric, the keys keep SQLite's order: -Infinity, numbers, Infinity, text, blobs.
+Value compute_untyped_key(Arguments arguments) {
+  const Value& value = arguments[0];
+  if (const auto* blob = std::get_if<Blob>(&value)) return Blob{"2" + blob->bytes};
+  if (const auto* text = std::get_if<std::string>(&value)) {
+    const std::optional<Decimal> number = Decimal::parse_text(strip_whitespace(*text));
+    return number ? Value(number->format_text()) : Value(Blob{"1" + *text});
+  }
+  const auto* real = std::get_if<double>(&value);
+  if (real != nullptr && !std::isfinite(*real)) return *real < 0 ? value : Value(Blob());
+  return Decimal::convert_from_value(real != nullptr ? Value(fmt::to_string(*real)) : value).format_text();
+}
+
 // Returns the number as an integer count of 10^-scale.
 Value count_units(Arguments arguments) {
   const Decimal number = Decimal::convert_from_value(arguments[0]);
@@ -96,6 +110,7 @@ Value count_units(Arguments arguments) {
 constexpr auto kFunctions = std::to_array<ScalarFunction>({
     {"quorate_numeric", 2, call_strict<widen_number>},
     {"quorate_numeric_key", 1, call_strict<compute_key>},
+    {"quorate_untyped_key", 1, call_strict<compute_untyped_key>},
     {"quorate_numeric_units", 2, call_strict<count_units>},
     {"quorate_numeric_add", 2, call_strict<compute_exact<std::plus{}>>},
     {"quorate_numeric_subtract", 2, call_strict<compute_exact<std::minus{}>>},

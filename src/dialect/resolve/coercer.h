@@ -14,8 +14,12 @@ inline constexpr DeclaredType kPaddedCharType{Type::kChar, 0};
 // Converts resolved expressions to the types that their contexts need. Errors are SqlException.
 class Coercer {
  public:
-  Coercer(const TokenCursor& cursor, Rewriter& rewriter, ParameterTypes& parameters)
-      : cursor_(cursor), rewriter_(rewriter), parameters_(parameters) {}
+  Coercer(const TokenCursor& cursor, Rewriter& rewriter, ParameterTypes& parameters,
+          bool is_from_earlier_release)
+      : cursor_(cursor),
+        rewriter_(rewriter),
+        parameters_(parameters),
+        is_from_earlier_release_(is_from_earlier_release) {}
 
   // Whether the statement defines an object, whose translation other sessions will run.
   bool is_definition() const { return cursor_.get_token(0).is_any({"CREATE", "ALTER"}); }
@@ -91,11 +95,13 @@ class Coercer {
   Type prepare_text_operands(std::span<Expression* const> operands, uint32_t token_index);
   void convert_float_operands(std::span<Expression* const> operands, const DeclaredType& type);
   void align_numeric_forms(std::span<Expression* const> operands);
+  void unify_dynamic_operands(std::span<Expression* const> operands, const DeclaredType& type);
   void expose_all(std::span<Expression* const> values, const DeclaredType& type);
 
   const TokenCursor& cursor_;
   Rewriter& rewriter_;
   ParameterTypes& parameters_;
+  bool is_from_earlier_release_;
   size_t mutable_conversion_count_ = 0;
 };
 

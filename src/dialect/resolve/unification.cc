@@ -77,13 +77,14 @@ bool is_plain_operand(const Expression& operand, const TokenCursor& cursor) {
          (operand.kind == kColumn || operand.kind == kParameter || operand.kind == kLiteral);
 }
 
+bool may_be_text(const Expression* value) {
+  return !value->is_flexible && (value->type.is_untyped() || is_text_type(value->get_type()));
+}
+
 // SQLite compares a column of numbers with text by the column's affinity, which the stored declarations of
 // floats and exact NUMERICs lack, as does a translated subquery. A CAST has it. It would hide a float's
 // index, so that gets one only in a definition that was written for SQLite.
 std::vector<Expression*> list_columns_without_affinity(Values operands, const TokenCursor& cursor) {
-  const auto may_be_text = [](const Expression* value) {
-    return !value->is_flexible && (value->type.is_untyped() || is_text_type(value->get_type()));
-  };
   std::vector<Expression*> columns;
   if (std::ranges::none_of(operands, may_be_text)) return columns;
   std::ranges::copy_if(operands, std::back_inserter(columns), [&](const Expression* value) {
@@ -103,6 +104,27 @@ std::vector<Expression*> list_columns_without_affinity(Values operands, const To
     return !result || result->kind == ExpressionKind::kColumn;
   });
   return columns;
+}
+
+// Whether a comparison under SQLite's rules would round an exact NUMERIC together with text or a typed
+// number. `columns` is the result of list_columns_without_affinity.
+bool needs_exact_comparison(Values operands, Values columns, const TokenCursor& cursor) {
+  const Expression* first = operands.front();
+  const Values others = operands.subspan(1);
+  const auto is_untyped = [](const Expression* value) {
+    return !value->is_flexible && value->type.is_untyped();
+  };
+  const auto exact_column = std::ranges::find_if_not(columns, has_stored_form);
+  if (!has_stored_form(first)) {
+    return exact_column != columns.end() ||
+           (first->type.is_strict() && others.size() > 1 && !std::ranges::all_of(others, is_untyped));
+  }
+  if (exact_column == columns.end() || !may_be_text(first)) return false;
+  // The items of an IN list have no affinity, so text equals none of them.
+  const uint32_t item_index = others.front()->range.begin;
+  if (item_index >= 2 && item_index < cursor.get_token_count() && cursor.get_token(item_index - 2).is("IN"))
+    return false;
+  return (*exact_column)->type.is_strict() || columns.size() == others.size();
 }
 
 // The type with its modifiers, if all values but NULLs have the same.
@@ -247,14 +269,24 @@ ValueType Coercer::unify_padded_values(Values values) {
   return result;
 }
 
-void Coercer::unify_operands(Values operands, uint32_t token_index) {
-  CommonType common = choose_common_type(operands);
-  if (common.is_dynamic) {
-    const std::vector<Expression*> columns = list_columns_without_affinity(operands, cursor_);
-    expose_all(operands, common.type);
-    for (Expression* column : columns) wrap_value(*column, "CAST(", " AS NUMERIC)", column->type);
+void Coercer::unify_dynamic_operands(Values operands, const DeclaredType& type) {
+  if (is_from_earlier_release_) return expose_all(operands, type);
+  const std::vector<Expression*> columns = list_columns_without_affinity(operands, cursor_);
+  if (needs_exact_comparison(operands, columns, cursor_)) {
+    for (Expression* operand : operands) {
+      if (is_valid_input(*operand, type.type)) suggest_type(*operand, type);
+      wrap_value(*operand, "quorate_untyped_key(", ")", {{kNumeric}, false});
+      make_comparable(*operand);
+    }
     return;
   }
+  expose_all(operands, type);
+  for (Expression* column : columns) wrap_value(*column, "CAST(", " AS NUMERIC)", column->type);
+}
+
+void Coercer::unify_operands(Values operands, uint32_t token_index) {
+  CommonType common = choose_common_type(operands);
+  if (common.is_dynamic) return unify_dynamic_operands(operands, common.type);
   if (common.mismatch != nullptr) {
     const Token& symbol = cursor_.get_token(token_index);
     cursor_.throw_error(

@@ -119,12 +119,20 @@ void Resolver::resolve_conflict_targets(const Write& write, const Table& table) 
   std::erase_if(objects, [&](const SchemaObject& object) {
     return !equals_ignoring_case(object.table_name, table.name);
   });
-  const std::vector<CatalogClass> classes = load_catalog_classes(context_.schema, objects);
+  std::vector<CatalogClass> classes = load_catalog_classes(context_.schema, objects);
+  std::erase_if(classes, [](const CatalogClass& entry) { return entry.constraint_type.empty(); });
   for (const TokenRange range : write.constraint_targets) {
-    const std::string name = unquote_token(cursor_.get_token(range.end - 1));
-    const auto key = std::ranges::find_if(classes, [&](const CatalogClass& entry) {
-      return !entry.constraint_type.empty() && equals_ignoring_case(entry.name, name);
-    });
+    const Token& token = cursor_.get_token(range.end - 1);
+    const std::string name = token.kind == TokenKind::kWord ? to_lower(token.text) : unquote_token(token);
+    const bool has_exact_match = std::ranges::count(classes, name, &CatalogClass::name) != 0;
+    const auto has_name = [&](const CatalogClass& entry) {
+      return has_exact_match ? entry.name == name : equals_ignoring_case(entry.name, name);
+    };
+    if (std::ranges::count_if(classes, has_name) > 1) {
+      cursor_.throw_unsupported(range.end - 1, "ON CONSTRAINT with a name that matches several keys",
+                                "List the columns of the key.");
+    }
+    const auto key = std::ranges::find_if(classes, has_name);
     if (key == classes.end()) {
       cursor_.throw_error(range.end - 1, sqlstate::kUndefinedObject,
                           fmt::format("table {} has no primary key or unique constraint {}",
