@@ -123,6 +123,31 @@ def test_request_that_was_prepared_before_its_table_works_afterwards(connection,
     assert result.get_value(0, 0) == b"007"
 
 
+@pytest.mark.parametrize("first_state", ["missing table", "dropped table", "retry"])
+def test_execution_is_refused_if_an_earlier_portal_had_other_columns(client, connection, unique_name,
+                                                                     first_state):
+    def run_request(request_id, prefix=b"", describe=b""):
+        value = f"{unique_name}-{request_id}".encode()
+        bind = make_message(b"B", b"\0s\0" + struct.pack("!HHI", 0, 1, len(value)) + value + bytes(2))
+        return list_errors(client.send_packet(prefix + bind + describe + EXECUTE + SYNC))
+
+    request = f"INSERT INTO {unique_name} VALUES (1) RETURNING id WITH (request_id = {{}})"
+    creation = f"CREATE TABLE IF NOT EXISTS {unique_name} (id DOUBLE PRECISION)"
+    if first_state != "missing table":
+        for statement in (f"CREATE TABLE {unique_name} (id BIGINT)", request.format(f"'{unique_name}-retry'"),
+                          f"DROP TABLE {unique_name}"):
+            client.run_simple_query([statement])
+    if first_state == "retry":
+        client.run_simple_query([creation])
+    # pgJDBC describes only the first portal of a named statement.
+    describe = make_message(b"D", b"P\0")
+    errors = run_request(first_state, make_parse(request.format("$1"), b"s"), describe)
+    assert errors == ([] if first_state == "retry" else ["42P01"])
+    client.run_simple_query([creation])
+    assert (run_request("new"), list_ids(connection, unique_name)) == (["0A000"], [])
+    assert (run_request("new", describe=describe), list_ids(connection, unique_name)) == ([], [1])
+
+
 def test_command_that_commits_is_not_refused_as_a_retry(client, connection, table):
     procedure = (f"CREATE OR REPLACE PROCEDURE {table}(id INT) AS $$ "
                  f"INSERT INTO {table} VALUES (:id, 'x') RETURNING {{}} $$")

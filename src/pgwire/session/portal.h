@@ -24,8 +24,13 @@ struct PreparedStatement {
 
 using StatementPointer = std::shared_ptr<const PreparedStatement>;
 
+// The last RowDescription or NoData that was sent for a named statement or one of its portals. pgJDBC decodes
+// all later executions with it.
+using SentColumns = std::optional<std::vector<sql::Column>>;
+
 struct Portal {
   StatementPointer statement;
+  std::shared_ptr<SentColumns> sent_columns;  // Null unless `statement` is named.
   std::vector<sql::Value> parameters;  // Moved out by the first Execute.
   Formats result_formats;
   // With these, binary values keep their meaning if the schema changes. Empty for the statement's own.
@@ -33,6 +38,7 @@ struct Portal {
   // Of a statement in a simple query: the number of characters before it.
   std::optional<uint32_t> query_offset;
   bool has_started = false;
+  bool has_received_describe = false;
   bool has_received_execute = false;  // A cursor's query may start before that.
   bool is_query_skipped = false;      // An empty statement has replaced it, and gives `result`.
   uint64_t bind_number = 0;           // See PortalTable::get_bind_count.
@@ -45,6 +51,11 @@ struct Portal {
   bool is_described_from_result = false;     // Otherwise the client expects the statement's columns.
   size_t sent_row_count = 0;
   size_t estimated_bytes = 0;  // Of `parameters`, and later of `result`.
+
+  // The columns that the client knows from an earlier Describe, if it has sent none for this portal.
+  const std::vector<sql::Column>* find_cached_columns() const {
+    return !has_received_describe && sent_columns && *sent_columns ? &**sent_columns : nullptr;
+  }
 };
 
 // Memory estimates, for the limits.

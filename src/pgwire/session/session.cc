@@ -264,8 +264,10 @@ Task<> Session::handle_bind(std::string_view body) {
   const std::string_view portal_name = reader.read_string();
   const std::string_view statement_name = reader.read_string();
   return statements_.use_for_bind(statement_name, reader,
-                                  [this, portal_name, reader](const StatementPointer& statement) mutable {
-                                    context_.portals.add(portal_name, read_portal(reader, statement));
+                                  [this, portal_name, statement_name, reader](const StatementPointer& statement) mutable {
+                                    std::shared_ptr<Portal> portal = read_portal(reader, statement);
+portal->sent_columns = statements_.find_sent_columns(statement_name);
+context_.portals.add(portal_name, std::move(portal));
                                     append_empty_message(context_.get_output(), EmptyMessage::kBindComplete);
                                   });
 }
@@ -273,13 +275,16 @@ Task<> Session::handle_bind(std::string_view body) {
 Task<> Session::handle_describe(std::string_view body) {
   const auto [target, name] = read_target(body);
   if (target == kPortalTarget) {
-    context_.pipeline.get_open_reply().add_portal_description(context_.portals.get(name));
+    const std::shared_ptr<Portal>& portal = context_.portals.get(name);
+    portal->has_received_describe = true;
+    context_.pipeline.get_open_reply().add_portal_description(portal);
     return {};
   }
-  return statements_.use_for_describe(name, [this](const StatementPointer& statement) {
+  return statements_.use_for_describe(name, [this, name](const StatementPointer& statement) {
     if (statement->description_error) throw SqlException(*statement->description_error);
     append_parameter_description(context_.get_output(), statement->description.parameter_types);
     append_row_description(context_.get_output(), statement->description.columns, {});
+    if (const auto sent_columns = statements_.find_sent_columns(name)) *sent_columns = statement->description.columns;
   });
 }
 
@@ -288,7 +293,13 @@ Task<> Session::handle_execute(std::string_view body) {
   const std::string_view name = reader.read_string();
   const int32_t max_row_count = reader.read_int32();
   reader.check_at_end();
-  return runner_.execute(context_.portals.get(name), std::max(max_row_count, 0));
+  const std::shared_ptr<Portal>& portal = context_.portals.get(name);
+  const PreparedStatement& statement = *portal->statement;
+  const std::vector<sql::Column>* cached_columns = portal->find_cached_columns();
+  if (cached_columns != nullptr && !portal->has_started && statement.is_described && !statement.description_error &&
+      *cached_columns != statement.description.columns)
+    throw_result_type_changed();
+  return runner_.execute(portal, std::max(max_row_count, 0));
 }
 
 void Session::handle_close(std::string_view body) {

@@ -113,6 +113,7 @@ Task<> StatementTable::prepare(std::string_view name, std::string_view text,
       entry.statement = co_await describe(text, entry.statement->declared_types, /*can_postpone=*/true);
     }
   }
+  if (!name.empty()) entry.sent_columns = std::make_shared<SentColumns>();
   entry.bytes = name.size() + entry.statement->estimate_bytes();
   append_empty_message(context_.get_output(), EmptyMessage::kParseComplete);
   entry.is_skipped = make_skip_flag();

@@ -30,6 +30,11 @@ class StatementTable {
   // Likewise. The description covers every schema change that an execution of the statement would see.
   Task<> use_for_describe(std::string_view name, Callback<const StatementPointer&> use);
 
+  // Returns null for the unnamed statement.
+  std::shared_ptr<SentColumns> find_sent_columns(std::string_view name) {
+    return name.empty() ? nullptr : get_entry(name).sent_columns;
+  }
+
   // Also checks that the table and the columns of a COPY FROM exist.
   Task<size_t> count_copy_columns(PreparedStatement statement);
 
@@ -52,6 +57,7 @@ class StatementTable {
 
   struct Entry {
     StatementPointer statement;
+    std::shared_ptr<SentColumns> sent_columns;
     SchemaState schema;
     // Set if a deferred statement before the Parse failed, so that the client saw the Parse skipped.
     std::shared_ptr<bool> is_skipped;
