@@ -112,12 +112,15 @@ def test_view_compares_a_number_with_text_as_in_its_file(deploy, tmp_path, colum
     assert {text: node.query(query) for text, query in queries.items()} == expected_rows
 
 
-def test_trigger_compares_its_row_without_affinity(deploy, tmp_path):
+@pytest.mark.parametrize("comparison", [
+    "NEW.amount > NEW.threshold", '"new".amount > NEW.threshold', "(SELECT NEW.amount) > NEW.threshold",
+    "(SELECT old.amount > old.threshold FROM receipts AS old LIMIT 1)"])
+def test_trigger_compares_its_row_without_affinity(deploy, tmp_path, comparison):
     insertion = "INSERT INTO receipts VALUES (1200, '500')"
     import_script(tmp_path, f"""
         CREATE TABLE receipts (amount REAL, threshold TEXT); CREATE TABLE results (is_large);
         CREATE TRIGGER compare AFTER INSERT ON receipts BEGIN
-            INSERT INTO results VALUES (NEW.amount > NEW.threshold); END; {insertion}""")
+            INSERT INTO results VALUES ({comparison}); END; {insertion}""")
     node = deploy().start_from_backup(tmp_path / "backup")
     node.query(insertion)
     assert node.query("SELECT count(*), count(DISTINCT is_large) FROM results") == [(2, 1)]

@@ -181,6 +181,7 @@ void Resolver::resolve_column(Expression& expression, const Scope& scope) {
                               "Read it in a subquery.");
   }
   refer_to_column(expression, match);
+  expression.is_row_field = match.source->needs_qualifier && match.source->name != "excluded";
   if (const Clause owner_clause = match.scope->progress.clause;
       owner_clause == Clause::kWhere || owner_clause == Clause::kJoinCondition) {
     check_filtered_column(*match.column, expression.range.begin);

@@ -84,7 +84,7 @@ bool may_be_text(const Expression* value) {
 // SQLite compares a column of numbers with text by the column's affinity, which the stored declarations of
 // floats and exact NUMERICs lack, as does a translated subquery. A CAST has it. It would hide a float's
 // index, so that gets one only in a definition that was written for SQLite.
-std::vector<Expression*> list_columns_without_affinity(Values operands, const TokenCursor& cursor) {
+std::vector<Expression*> list_columns_without_affinity(Values operands) {
   std::vector<Expression*> columns;
   if (std::ranges::none_of(operands, may_be_text)) return columns;
   std::ranges::copy_if(operands, std::back_inserter(columns), [&](const Expression* value) {
@@ -94,14 +94,11 @@ std::vector<Expression*> list_columns_without_affinity(Values operands, const To
       return false;
     if (operand.kind == ExpressionKind::kColumn) {
       // The fields of a trigger's NEW and OLD have none in SQLite either.
-      const bool is_row_field = cursor.get_token(1).is("TRIGGER") &&
-                                cursor.get_token(operand.range.begin).is_any({"NEW", "OLD"}) &&
-                                cursor.get_token(operand.range.begin + 1).is(".");
-      return !is_row_field && (is_float_type(value->get_type()) || !has_stored_form(value));
+      return !operand.is_row_field && (is_float_type(value->get_type()) || !has_stored_form(value));
     }
     if (operand.kind != ExpressionKind::kSubquery || operand.query->blocks.back().items.empty()) return false;
     const std::optional<Expression>& result = operand.query->blocks.back().items.front().expression;
-    return !result || result->kind == ExpressionKind::kColumn;
+    return !result || (result->kind == ExpressionKind::kColumn && !result->is_row_field);
   });
   return columns;
 }
@@ -271,7 +268,7 @@ ValueType Coercer::unify_padded_values(Values values) {
 
 void Coercer::unify_dynamic_operands(Values operands, const DeclaredType& type) {
   if (is_from_earlier_release_) return expose_all(operands, type);
-  const std::vector<Expression*> columns = list_columns_without_affinity(operands, cursor_);
+  const std::vector<Expression*> columns = list_columns_without_affinity(operands);
   if (needs_exact_comparison(operands, columns, cursor_)) {
     for (Expression* operand : operands) {
       if (is_valid_input(*operand, type.type)) suggest_type(*operand, type);

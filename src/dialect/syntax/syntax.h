@@ -62,6 +62,7 @@ struct Expression {
   bool is_flexible = false;
   bool is_collated = false;    // Coercer::make_comparable has given it a collation.
   bool reads_own_row = false;  // Of a compared operand: it refers to a column of its own query block.
+  bool is_row_field = false;   // A column of a trigger's NEW or OLD.
   Folding folding = Folding::kNone;
   uint32_t parameter_number = 0;
   std::optional<Value> constant;

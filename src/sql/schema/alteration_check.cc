@@ -80,6 +80,8 @@ AlterationCheck::AlterationCheck(TransactionContext& context, SchemaObject table
   const std::string& critical_name = action.is("DROP") ? table_.name
                                      : renames_table   ? name
                                                        : new_column_name_;
+  // A stored definition qualifies each column, but a new column can still capture its rowid.
+  const bool needs_tables = action.is("DROP") || (Token{.text = new_column_name_}.is_any({"rowid", "oid", "_rowid_"}) && !context.is_from_earlier_release);
   for (SchemaObject& object : context.schema.list_objects()) {
     if (action.is("ADD") && object.type == "trigger" && mentions_name(object, table_.name) &&
         !has_outdated_insert(context.schema, object)) {
@@ -87,7 +89,7 @@ AlterationCheck::AlterationCheck(TransactionContext& context, SchemaObject table
     }
     if (!mentions_name(object, critical_name) && !(renames_table && mentions_name(object, table_.name)))
       continue;
-    if (auto accesses = find_column_accesses(context, object, /*needs_tables=*/action.is("DROP")))
+    if (auto accesses = find_column_accesses(context, object, needs_tables))
       dependents_.push_back({std::move(object), std::move(*accesses)});
   }
   if (action.is("DROP")) check_dropped_column(name);

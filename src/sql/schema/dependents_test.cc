@@ -268,6 +268,14 @@ TEST_F(DependentsTest, RebuiltTableTakesTheNameThatATriggerUses) {
                   {"SELECT * FROM cards", "3"}});
 }
 
+TEST_F(DependentsTest, ColumnCannotCaptureARowidWhileATableIsMissing) {
+  create_trigger("DELETE FROM users WHERE rowid = new.id");
+  database_.run_all({"CREATE TRIGGER sibling AFTER INSERT ON events BEGIN DELETE FROM cards; END", "DROP TABLE cards"});
+  expect_results({{"ALTER TABLE users RENAME name TO rowid", "42P01"},
+                  {"ALTER TABLE users ADD rowid INT", "42P01"},
+                  {"ALTER TABLE users RENAME name TO login", "ALTER TABLE"}});
+}
+
 TEST_F(DependentsTest, EnqueuedProcedureKeepsItsParameterTypes) {
   const auto define = [](const char* type) {
     return fmt::format("CREATE OR REPLACE PROCEDURE note(value {}) AS $$ SELECT 1 $$", type);
