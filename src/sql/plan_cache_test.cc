@@ -93,10 +93,11 @@ TEST(TemplateCacheTest, PartialIndexSeesItsLiteral) {
 // A log archive can have the entries of two releases.
 TEST(PlanCacheTest, EachReleaseGetsItsOwnTranslation) {
   TestDatabase database;
+  database.run_all({"CREATE TABLE t (n NUMERIC, untyped)", "INSERT INTO t VALUES (1, '1')"});
   for (const bool is_earlier : {true, false, true}) {
-    Command command{.user = database.user, .statements = {{"SELECT 1 AS Total"}}};
+    Command command{.user = database.user, .statements = {{"SELECT n FROM t WHERE n = untyped"}}};
     if (is_earlier) command.user_generation.reset();
-    EXPECT_EQ(database.execute(command).result.statements.at(0).columns.at(0).name, is_earlier ? "Total" : "total");
+    EXPECT_EQ(database.execute(command).result.statements.at(0).values.size(), is_earlier ? 0 : 1);
   }
 }
 

@@ -31,7 +31,7 @@ using SentColumns = std::optional<std::vector<sql::Column>>;
 struct Portal {
   StatementPointer statement;
   std::shared_ptr<SentColumns> sent_columns;  // Null unless `statement` is named.
-  std::vector<sql::Value> parameters;  // Moved out by the first Execute.
+  std::vector<sql::Value> parameters;         // Moved out by the first Execute.
   Formats result_formats;
   // With these, binary values keep their meaning if the schema changes. Empty for the statement's own.
   std::vector<sql::Type> declared_types;

@@ -92,7 +92,8 @@ void widen_column_types(sql::StatementResult& result, const std::vector<sql::Col
 
 void render_rows(Portal& portal, size_t max_row_count, std::string& output, MemoryAccount& memory) {
   const std::vector<sql::Column>* cached_columns = portal.find_cached_columns();
-  const auto& expected_columns = cached_columns != nullptr ? *cached_columns : portal.statement->description.columns;
+  const auto& expected_columns =
+      cached_columns != nullptr ? *cached_columns : portal.statement->description.columns;
   if (portal.result->is_repeated.value && !portal.is_described_from_result) {
     widen_column_types(*portal.result, expected_columns);
     add_missing_columns(*portal.result, expected_columns);
@@ -101,7 +102,8 @@ void render_rows(Portal& portal, size_t max_row_count, std::string& output, Memo
   const size_t column_count = result.columns.size();
   if (portal.query_offset) {
     if (column_count != 0) append_row_description(output, result.columns, portal.result_formats);
-  } else if (!portal.is_described_from_result && (cached_columns != nullptr || portal.statement->is_described) &&
+  } else if (!portal.is_described_from_result &&
+             (cached_columns != nullptr || portal.statement->is_described) &&
              result.columns != expected_columns) {
     throw_result_type_changed();
   }

@@ -263,13 +263,14 @@ Task<> Session::handle_bind(std::string_view body) {
   MessageReader reader(body);
   const std::string_view portal_name = reader.read_string();
   const std::string_view statement_name = reader.read_string();
-  return statements_.use_for_bind(statement_name, reader,
-                                  [this, portal_name, statement_name, reader](const StatementPointer& statement) mutable {
-                                    std::shared_ptr<Portal> portal = read_portal(reader, statement);
-portal->sent_columns = statements_.find_sent_columns(statement_name);
-context_.portals.add(portal_name, std::move(portal));
-                                    append_empty_message(context_.get_output(), EmptyMessage::kBindComplete);
-                                  });
+  return statements_.use_for_bind(
+      statement_name, reader,
+      [this, portal_name, statement_name, reader](const StatementPointer& statement) mutable {
+        std::shared_ptr<Portal> portal = read_portal(reader, statement);
+        portal->sent_columns = statements_.find_sent_columns(statement_name);
+        context_.portals.add(portal_name, std::move(portal));
+        append_empty_message(context_.get_output(), EmptyMessage::kBindComplete);
+      });
 }
 
 Task<> Session::handle_describe(std::string_view body) {
@@ -284,7 +285,8 @@ Task<> Session::handle_describe(std::string_view body) {
     if (statement->description_error) throw SqlException(*statement->description_error);
     append_parameter_description(context_.get_output(), statement->description.parameter_types);
     append_row_description(context_.get_output(), statement->description.columns, {});
-    if (const auto sent_columns = statements_.find_sent_columns(name)) *sent_columns = statement->description.columns;
+    if (const auto sent_columns = statements_.find_sent_columns(name))
+      *sent_columns = statement->description.columns;
   });
 }
 
@@ -296,8 +298,8 @@ Task<> Session::handle_execute(std::string_view body) {
   const std::shared_ptr<Portal>& portal = context_.portals.get(name);
   const PreparedStatement& statement = *portal->statement;
   const std::vector<sql::Column>* cached_columns = portal->find_cached_columns();
-  if (cached_columns != nullptr && !portal->has_started && statement.is_described && !statement.description_error &&
-      *cached_columns != statement.description.columns)
+  if (cached_columns != nullptr && !portal->has_started && statement.is_described &&
+      !statement.description_error && *cached_columns != statement.description.columns)
     throw_result_type_changed();
   return runner_.execute(portal, std::max(max_row_count, 0));
 }

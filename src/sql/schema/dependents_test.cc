@@ -270,7 +270,8 @@ TEST_F(DependentsTest, RebuiltTableTakesTheNameThatATriggerUses) {
 
 TEST_F(DependentsTest, ColumnCannotCaptureARowidWhileATableIsMissing) {
   create_trigger("DELETE FROM users WHERE rowid = new.id");
-  database_.run_all({"CREATE TRIGGER sibling AFTER INSERT ON events BEGIN DELETE FROM cards; END", "DROP TABLE cards"});
+  database_.run_all(
+      {"CREATE TRIGGER sibling AFTER INSERT ON events BEGIN DELETE FROM cards; END", "DROP TABLE cards"});
   expect_results({{"ALTER TABLE users RENAME name TO rowid", "42P01"},
                   {"ALTER TABLE users ADD rowid INT", "42P01"},
                   {"ALTER TABLE users RENAME name TO login", "ALTER TABLE"}});
