@@ -11,3 +11,5 @@
 - Test: `test_described_retry_outlasts_its_table`, `test_retry_of_copy_outlasts_its_table` and `test_former_types_do_not_convert_a_new_request` in `tests/cluster/test_extended_protocol.py`.
 - Second fix: A tester of this fix (a model) found that an `INSERT` without a column list was described as text after `DROP COLUMN`, because only SQLite counted its values.
   The translator now does so for a former schema, and ignores `ON CONSTRAINT` there (`test_described_retry_outlasts_a_column_or_key`).
+- Still open: Another such tester replaced a column, so that the retry compiled with other types, and asyncpg refused its values. A Describe precedes the Bind, so if the ID is a parameter, nothing tells a retry from a new request, which needs the current types.
+  A literal ID would need parameter types in its record; that was not attempted (`test_retry_is_described_with_the_types_of_a_replaced_column` in `tests/known_bugs`).
