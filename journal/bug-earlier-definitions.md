@@ -26,4 +26,3 @@
 - Captured aliases. 2843095 replaced a renamed or merged column by `alias.column`, which is also the text of a correct reference to a subquery's table of that alias. No program can tell which was meant, and an error for both would refuse ordinary SQL. The same holds for the only reference to a `WITH` query.
 - `NUMERIC` columns with dependents. The checks, views and triggers of 2843095 were translated for the column's stored form, and have no source to translate for another. The conversion does not cover foreign keys, generated columns or computed indexes either, which would have to change together with it.
 - 279b3df stored `round(x)` and `round(x, 0)` as the same text, but they now have two translations, and an index matches only one.
-- A restore recognizes 2843095 by its commands. If it ran without a write, the restore converts a column that the cluster did not, and refuses the archive's next write to it. A tester of the conversion found that; a backup after the upgrade avoids it. A second attempt on the other path was not implemented.

@@ -13,4 +13,7 @@ its size.
 **Relative,** found by an independent tester of client histories (a model). With the archiver on its source's host, both clocks were 20 s slow, and the restore
 included later commands. The times now also cover the clock that a quorum has reached, which the source knows from its pings.
 
+**Relative,** found by an independent tester of the fixes (a model). A backup took its time only from its own host, so with a slow clock there, a restore
+accepted one that held later commands. It now takes the latest of that clock, its source's and a quorum's. A stopped node's backup has only the first.
+
 **Test.** `test_restore_to_a_time_is_refused_after_a_jump_of_the_nodes_clock` in tests/backup/test_tool_faults.py.

@@ -14,7 +14,8 @@ namespace fs = std::filesystem;
 
 constexpr Duration kSourceBarrierTimeout = std::chrono::seconds(30);
 
-Index copy_running_node(const ClusterConfig& config, const CopyOptions& options, const fs::path& directory) {
+CopyResult copy_running_node(const ClusterConfig& config, const CopyOptions& options,
+                             const fs::path& directory) {
   const std::string& node_name = options.node_name;
   ClusterClient cluster(config);
   std::vector<Source> sources =
@@ -37,12 +38,14 @@ Index copy_running_node(const ClusterConfig& config, const CopyOptions& options,
     try {
       NodeCopy copy(cluster, *source, directory, min_index, client_options);
       copy.roll_forward(copy.get_replica().get_first_consistent_index());
-      return copy.get_replica().get_position().index;
+      return {.commit_index = copy.get_replica().get_position().index,
+              .cluster_time_us = copy.read_cluster_time_us()};
     } catch (const node::DamagedSourceError& error) {
       if (accepts_damage) {
         report_step("warning: node {} has damaged records; copying only its pages", source->name);
-        const NodeCopy copy(cluster, *source, directory, min_index, client_options, /*needs_records=*/false);
-        return node::read_checkpoint_metadata(directory).position.index;
+        NodeCopy copy(cluster, *source, directory, min_index, client_options, /*needs_records=*/false);
+        return {.commit_index = node::read_checkpoint_metadata(directory).position.index,
+                .cluster_time_us = copy.read_cluster_time_us()};
       }
       if (is_last) throw;
       report_step("warning: cannot copy node {}: {}", source->name, error.what());
@@ -99,7 +102,7 @@ CopyResult copy_stopped_node(const ClusterConfig& config, const CopyOptions& opt
 }  // namespace
 
 CopyResult copy_node(const ClusterConfig& config, const CopyOptions& options, const fs::path& directory) {
-  if (options.data_directory.empty()) return {copy_running_node(config, options, directory)};
+  if (options.data_directory.empty()) return copy_running_node(config, options, directory);
   return copy_stopped_node(config, options, directory);
 }
 
@@ -107,8 +110,9 @@ BackupResult back_up_node(const ClusterConfig& config, const CopyOptions& option
                           const fs::path& output_directory) {
   BackupResult result;
   result.manifest = write_backup(output_directory, [&](const fs::path& directory) {
-    result.losses = copy_node(config, options, directory).losses;
-    if (result.losses.empty() || options.is_salvage) return;
+    CopyResult copy = copy_node(config, options, directory);
+    result.losses = std::move(copy.losses);
+    if (result.losses.empty() || options.is_salvage) return copy.cluster_time_us;
     throw StorageError(fmt::format(
         "the backup may lack acknowledged writes: {}. Copy another node, or add --salvage to keep all that "
         "this one has",

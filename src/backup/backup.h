@@ -20,6 +20,8 @@ struct CopyResult {
   Index commit_index;
   // Why the copy of a stopped node may lack acknowledged writes, or hold them with other effects.
   std::vector<std::string> losses;
+  int64_t cluster_time_us =
+      0;  // By the nodes' clocks, no copied command committed later. 0 for a stopped node.
 };
 
 struct BackupResult {

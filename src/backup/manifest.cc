@@ -77,11 +77,12 @@ void verify_pages(const fs::path& pages_directory) {
     report_step("warning: the database is inconsistent, and so is its backup: {}", *damage);
 }
 
-Manifest seal_backup(const fs::path& directory) {
+Manifest seal_backup(const fs::path& directory, int64_t min_time_us) {
   FileSystem& file_system = get_posix_file_system();
   const storage::CheckpointMetadata checkpoint = node::read_checkpoint_metadata(directory);
-  Manifest manifest{
-      .position = checkpoint.position, .time_us = get_wall_time_us(), .semantics = checkpoint.semantics};
+  Manifest manifest{.position = checkpoint.position,
+                    .time_us = std::max(get_wall_time_us(), min_time_us),
+                    .semantics = checkpoint.semantics};
   if (const auto record = node::find_membership_record(checkpoint)) manifest.cluster_id = record->cluster_id;
 
   report_step("verifying the backup");
@@ -106,10 +107,10 @@ uint64_t Manifest::get_total_bytes() const {
                                std::mem_fn(&BackupFile::size_bytes));
 }
 
-Manifest write_backup(const fs::path& directory, absl::FunctionRef<void(const fs::path&)> write_state) {
+Manifest write_backup(const fs::path& directory, absl::FunctionRef<int64_t(const fs::path&)> write_state) {
   OutputDirectory output(directory);
-  write_state(output.get_path());
-  Manifest manifest = seal_backup(output.get_path());
+  const int64_t min_time_us = write_state(output.get_path());
+  Manifest manifest = seal_backup(output.get_path(), min_time_us);
   output.remove_lock_file();
   output.keep_contents();
   return manifest;

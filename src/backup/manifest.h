@@ -31,9 +31,10 @@ struct Manifest {
 };
 
 // Has `write_state` fill `directory`, verifies that state and writes its manifest. `directory` must be
-// missing or empty, and after an exception it is so again.
+// missing or empty, and after an exception it is so again. The manifest's time is no earlier than the one
+// that `write_state` returns, in microseconds.
 Manifest write_backup(const std::filesystem::path& directory,
-                      absl::FunctionRef<void(const std::filesystem::path&)> write_state);
+                      absl::FunctionRef<int64_t(const std::filesystem::path&)> write_state);
 
 // Throws StorageError if `directory` is not a complete backup in a format that this release reads.
 Manifest read_manifest(const std::filesystem::path& directory);

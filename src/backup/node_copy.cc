@@ -96,6 +96,11 @@ void NodeCopy::check_cluster_id(consensus::ClusterId id) const {
       source_.name, id, source_.state.cluster_id));
 }
 
+int64_t NodeCopy::read_cluster_time_us() {
+  const protocol::SourceState state = describe_source();
+  return std::max(state.time_us, state.quorum_time_us);
+}
+
 protocol::SourceState NodeCopy::describe_source() {
   const protocol::SourceState state = client_.call_source(protocol::Describe{});
   check_cluster_id(state.cluster_id);

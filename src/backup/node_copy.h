@@ -19,6 +19,8 @@ class NodeCopy {
   node::OfflineReplica& get_replica() { return *replica_; }
   // Brings the files to exactly `index`, which is committed, ends a batch and is consistent.
   void roll_forward(Index index);
+  // Returns the later of the source's clock and a quorum's.
+  int64_t read_cluster_time_us();
 
  private:
   // Throws StorageError unless `id` is that of the cluster in which the copy began.

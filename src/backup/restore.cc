@@ -126,19 +126,38 @@ Batch make_founding_batch(LogPosition position, const consensus::MembershipRecor
           .payload = consensus::encode_membership_record(record)};
 }
 
+// Returns a replica in `directory` that has executed the archive, if there is one.
+std::unique_ptr<node::OfflineReplica> open_restored_replica(const Manifest& manifest,
+                                                            const RestoreOptions& options,
+                                                            const std::filesystem::path& directory) {
+  // Neither a backup of 279b3df nor its archive shows whether 2843095 ran in between without a command. The
+  // cluster then has other stored forms, which only the digests of later commands reveal.
+  for (bool is_second_attempt = false;; std::filesystem::remove_all(directory)) {
+    report_step("copying {} MiB at index {}", manifest.get_total_bytes() / kMiB, manifest.position.index);
+    check_backup_files(options.backup_directory, manifest, directory);
+    auto replica = std::make_unique<node::OfflineReplica>(directory, make_replay_reporter());
+    const bool is_untyped_backup = replica->has_untyped_state();
+    if (is_second_attempt) replica->assume_intermediate_release();
+    try {
+      if (!options.archive_directory.empty()) replay_archive(manifest, options, *replica);
+      replica->finish_replay();
+      return replica;
+    } catch (const node::ReplayError& error) {
+      if (std::exchange(is_second_attempt, true) || !is_untyped_backup || replica->has_untyped_state()) throw;
+      report_step("{}; starting over with an upgrade through release 2843095", error.what());
+    }
+  }
+}
+
 Index restore_state(const Manifest& manifest, const consensus::Membership& membership,
                     const RestoreOptions& options, const node::DataDirectory& directory) {
-  report_step("copying {} MiB at index {}", manifest.get_total_bytes() / kMiB, manifest.position.index);
-  check_backup_files(options.backup_directory, manifest, directory.get_restoring_path());
-  node::OfflineReplica replica(directory.get_restoring_path(), make_replay_reporter());
-  if (!options.archive_directory.empty()) replay_archive(manifest, options, replica);
-
-  const LogPosition position = replica.get_position();
+  const auto replica = open_restored_replica(manifest, options, directory.get_restoring_path());
+  const LogPosition position = replica->get_position();
   const std::string description = encode(manifest) + encode(position) + encode(membership);
   const consensus::ClusterId cluster_id =
       consensus::make_restored_id(XXH3_64bits(description.data(), description.size()));
-  replica.replay_batch(make_founding_batch(position, {cluster_id, membership}));
-  replica.write_checkpoint();
+  replica->replay_batch(make_founding_batch(position, {cluster_id, membership}));
+  replica->write_checkpoint();
   // The disk stays suspect: if this restore replaces a node of a running cluster, it has forgotten its votes.
   directory.write_consensus_state({.node_name = options.node_name, .cluster_id = cluster_id});
   return position.index;

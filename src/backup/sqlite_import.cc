@@ -428,6 +428,7 @@ Manifest import_sqlite_file(const fs::path& input_file, const fs::path& output_d
     if (const auto version = std::get<int64_t>(source.run_query("PRAGMA user_version").at(0)[0]))
       report_step("note: user_version {} is left out, because Quorate has no PRAGMA", version);
     Importer(source, directory).write_state();
+    return get_wall_time_us();
   });
 }
 

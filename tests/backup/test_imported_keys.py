@@ -166,7 +166,7 @@ def test_foreign_key_to_a_decimal_is_enforced(deploy, tmp_path, child_type):
     assert node.query("SELECT count(*) FROM notes") == [(1,)]
 
 
-@pytest.mark.parametrize("parent_type", ["BIGINT", "DECIMAL(9,0)", "REAL"])
+@pytest.mark.parametrize("parent_type", ["INTEGER", "BIGINT", "DECIMAL(9,0)", "REAL"])
 def test_cascade_deletes_a_decimal_child(deploy, tmp_path, parent_type):
     import_script(tmp_path, f"""
         CREATE TABLE accounts (number {parent_type} PRIMARY KEY); INSERT INTO accounts VALUES (-7), (8);
@@ -177,3 +177,18 @@ def test_cascade_deletes_a_decimal_child(deploy, tmp_path, parent_type):
     assert node.query("SELECT account FROM receipts") == [(8,)]
     with expect_sqlstate("23503"):
         node.query("INSERT INTO receipts VALUES (8.01)")
+
+
+@pytest.mark.parametrize("parent_type", ["INTEGER", "REAL"])
+def test_deletion_uses_the_index_of_a_decimal_child(deploy, tmp_path, parent_type):
+    """A scan for each parent would visit 2.5 billion entries, and exceed the limit of a command."""
+    import_script(tmp_path, f"""
+        CREATE TABLE accounts (number {parent_type} PRIMARY KEY);
+        CREATE TABLE receipts (account NUMERIC UNIQUE REFERENCES accounts);
+        WITH RECURSIVE numbers (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers WHERE n < 100000)
+            INSERT INTO accounts SELECT n FROM numbers;
+        INSERT INTO receipts SELECT number FROM accounts WHERE number <= 50000""")
+    node = deploy().start_from_backup(tmp_path / "backup")
+    node.query("DELETE FROM accounts WHERE number > 50000")
+    with expect_sqlstate("23503"):
+        node.query("DELETE FROM accounts WHERE number = 50000")

@@ -116,19 +116,22 @@ def test_restore_to_a_time_is_refused_after_a_jump_of_the_nodes_clock(deploy, tm
     for non_voter in non_voters:  # It becomes the source, and has the archiver's clock.
         text = deployment.config_file.read_text().replace("single_site = false", "single_site = true")
         deployment.config_file.write_text(text + "voter = false\n")
-        deployment.start_node(non_voter)
+    deployment.start_nodes()
+    deployment.run_command("backup", "--output", tmp_path / "backup")
+    deployment.stop_node(node)
     deployment.start_node(node, env=os.environ | {"LD_PRELOAD": str(tmp_path / "clock.so"),
                                                   "ASAN_OPTIONS": "verify_asan_link_order=0"})
     wait_until(lambda: all(node.is_healthy() for node in deployment.nodes), "the nodes serve")
     with deployment.run_archiver(tmp_path / "archive"):
         wait_until(lambda: list(tmp_path.glob("archive/*.segment")), "the archive has a segment")
-        deployment.run_command("backup", "--output", tmp_path / "backup")
+        deployment.run_command("backup", "--output", tmp_path / "later_backup")
         node.query("CREATE TABLE numbers (value INTEGER)")
     target_time = datetime.datetime.now(datetime.timezone.utc) + datetime.timedelta(minutes=1)
     restored = deploy()
-    assert "clocks disagreed" in restored.restore_node(
-        restored.nodes[0], tmp_path / "backup", "--archive", tmp_path / "archive", "--until-time",
-        target_time.isoformat(), expected_exit_code=1)
+    for backup_name, expected_message in (("backup", "clocks disagreed"), ("later_backup", "backup is from")):
+        assert expected_message in restored.restore_node(
+            restored.nodes[0], tmp_path / backup_name, "--archive", tmp_path / "archive", "--until-time",
+            target_time.isoformat(), expected_exit_code=1)
 
 
 def test_export_saves_the_rows_if_the_key_counters_are_damaged(deploy, tmp_path):

@@ -3,13 +3,13 @@
 import contextlib
 import os
 import sqlite3
-import subprocess
 from pathlib import Path
 
 import psycopg
 import pytest
 
 from support.deployment import run_quorate
+from support.waiting import wait_until
 
 EARLIER, PREVIOUS = "QUORATE_EARLIER_BINARY", "QUORATE_PREVIOUS_BINARY"
 TABLE = "CREATE TABLE prices (amount NUMERIC)"
@@ -30,8 +30,10 @@ def upgrade_scripts(deploy, scripts_by_binary_variable):
 @pytest.mark.parametrize("scripts", [
     {EARLIER: TABLE, PREVIOUS: "CREATE VIEW amounts AS SELECT amount FROM prices"},
     {PREVIOUS: f"""{TABLE}; CREATE VIEW amounts AS
-                   SELECT (SELECT price FROM (SELECT 0 AS amount) p) AS amount FROM prices p (price)"""}],
-    ids=["trailing_zero", "captured_alias"])
+                   SELECT (SELECT price FROM (SELECT 0 AS amount) p) AS amount FROM prices p (price)"""},
+    {PREVIOUS: f"""{TABLE}; CREATE VIEW amounts AS
+                   WITH prices AS (SELECT 0 AS amount) SELECT amount FROM public.prices"""}],
+    ids=["trailing_zero", "captured_alias", "captured_name"])
 def test_upgraded_definition_has_the_answer_of_a_new_one(deploy, scripts):
     node = upgrade_scripts(deploy, scripts)
     node.query("INSERT INTO prices VALUES (1.50)")
@@ -55,18 +57,17 @@ def test_cascade_reaches_an_imported_decimal(deploy, tmp_path):
     deploy().start_from_backup(tmp_path / "backup").query("UPDATE accounts SET number = 8")
 
 
-@pytest.mark.skipif(not {EARLIER, PREVIOUS} <= set(os.environ), reason="needs both releases")
+@pytest.mark.skipif(EARLIER not in os.environ, reason=f"needs {EARLIER}")
 @pytest.mark.xfail(reason="known issue", strict=True, raises=AssertionError)
-def test_archive_follows_a_backup_across_an_idle_release(deploy, tmp_path):
+@pytest.mark.parametrize("statements", [[TABLE], [TABLE, "INSERT INTO prices VALUES (1.5)"]],
+                         ids=["last_command", "inexact_row"])
+def test_crashed_log_with_a_definition_is_replayed(deploy, statements):
     deployment = deploy()
     [node] = deployment.nodes
     deployment.start_nodes(Path(os.environ[EARLIER]))
-    node.query("CREATE TABLE prices (amount NUMERIC CHECK (amount > 0))")
-    subprocess.run([os.environ[EARLIER], "backup", "--config", deployment.config_file,
-                    "--output", tmp_path / "backup"], check=True)
-    for options in ({"binary": Path(os.environ[PREVIOUS])}, {}):
-        deployment.stop_node(node)
-        deployment.start_nodes(**options)
-    with deployment.run_archiver(tmp_path / "archive"):
-        node.query("INSERT INTO prices VALUES (1.50)")
-    deploy().start_from_backup(tmp_path / "backup", "--archive", tmp_path / "archive")
+    for statement in statements:
+        node.query(statement)
+    deployment.kill_node(node)
+    process = deployment.start_node(node)
+    wait_until(lambda: process.poll() is not None or node.is_healthy(), "the node exits or serves")
+    assert process.poll() is None

@@ -146,3 +146,19 @@ def test_name_that_a_with_query_may_have_captured_is_refused(deploy, binary):
     node.query("ALTER TABLE audit RENAME TO history")
     node.query(f"DROP VIEW others; CREATE VIEW others AS {query}")
     assert node.query("SELECT * FROM others") == [(1,)]
+
+
+def test_archive_follows_a_backup_across_an_idle_release(deploy, tmp_path):
+    deployment = deploy()
+    [node] = deployment.nodes
+    deployment.start_nodes(EARLIER_BINARY)
+    node.query("CREATE TABLE prices (amount NUMERIC CHECK (amount > 0))")
+    subprocess.run([EARLIER_BINARY, "backup", "--config", deployment.config_file,
+                    "--output", tmp_path / "backup"], check=True)
+    for options in ({"binary": PREVIOUS_BINARY}, {}):
+        deployment.stop_node(node)
+        deployment.start_nodes(**options)
+    with deployment.run_archiver(tmp_path / "archive"):
+        node.query("INSERT INTO prices VALUES (1.50)")
+    restored = deploy().start_from_backup(tmp_path / "backup", "--archive", tmp_path / "archive")
+    assert restored.query("SELECT amount FROM prices") == [(1.5,)]

@@ -45,7 +45,9 @@ def write_nothing(connection):
 
 
 @pytest.mark.parametrize("has_equal_index, is_killed", [(False, False), (False, True), (True, True)])
-def test_second_attempt_keeps_the_writes_since_the_first(deployment, has_equal_index, is_killed):
+@pytest.mark.parametrize("is_master_first", [False, True])
+def test_second_attempt_keeps_the_writes_since_the_first(deployment, has_equal_index, is_killed,
+                                                         is_master_first):
     master = write_uncommitted_tail(deployment, UNCOMMITTED_WRITE, write_count=20)
     followers = [node for node in deployment.nodes if node is not master]
     for node in followers:
@@ -73,10 +75,13 @@ def test_second_attempt_keeps_the_writes_since_the_first(deployment, has_equal_i
 
     for node in followers:
         node.log_file.write_text("")
+    if is_master_first:
+        deployment.start_node(master)
     processes = [deployment.start_node(node) for node in followers]
-    if not is_killed:  # The master most likely connects between a follower's two requests for reports.
-        wait_until(lambda: "waiting for the other nodes" in followers[0].read_log(), "a follower waits")
-    deployment.start_node(master)
+    if not is_master_first:
+        if not is_killed:  # The master most likely connects between a follower's two requests for reports.
+            wait_until(lambda: "waiting for the other nodes" in followers[0].read_log(), "a follower waits")
+        deployment.start_node(master)
     for node, process in zip(followers, processes):
         # After a late election, its checkpoint is past the master's, and needs no snapshot.
         wait_until(lambda: process.poll() == 1 or (has_equal_index and node.get_status()), "the node decides")

@@ -12,7 +12,8 @@ pytestmark = pytest.mark.skipif("QUORATE_PREVIOUS_BINARY" not in os.environ,
                                 reason="needs QUORATE_PREVIOUS_BINARY")
 
 PREDICATES = ["cents > cap", "cents > (cap + 1) * 0.5 AND user_id + 1 > 0",
-              "cents BETWEEN cap / 2 AND cap * 9", "cents > cap AND rate > 1"]
+              "cents BETWEEN cap / 2 AND cap * 9", "cents > cap AND rate > 1", "cents > sqrt(cap)",
+              "cents > round(cap)", "cents > power(cap, 1.5)", "(cents) > cap"]
 DEFINITIONS = """
     CREATE TABLE visits (id INTEGER PRIMARY KEY, user_id INTEGER, time_text TEXT,
                          month TEXT GENERATED ALWAYS AS (strftime('%Y-%m', time_text)) STORED);

@@ -241,6 +241,7 @@ class DirectoryUpgrade {
       return std::tuple(!report.has_damaged_records, report.own_checkpoint.position.index, id);
     });
     if (ids.front() != make_node_id(self_)) return false;
+    if (has_damaged_records_ && try_fold_whole_log()) return true;
     spdlog::warn("all voters are damaged; combining the intact pages of {} nodes", ids.size());
     try {
       upgrade_repaired_state(directory_, host_, std::span(ids).subspan(1));
@@ -248,6 +249,33 @@ class DirectoryUpgrade {
     } catch (const TransferError& error) {
       spdlog::warn("cannot combine the pages: {}", error.what());
       std::filesystem::remove_all(directory_.get_incoming_path());
+      return false;
+    }
+  }
+
+  // Rebuilds the checkpoint from an empty state, which takes an untrimmed log and exact digests. Returns
+  // whether the incoming path holds that state.
+  bool try_fold_whole_log() {
+    if (log_.get_start().index != Index() || !has_position(log_, checkpoint_.position)) return false;
+    spdlog::warn("all voters have damaged records; executing the log from its start to index {}",
+                 checkpoint_.position.index);
+    // No digest covers the migration that an earlier upgrade ran.
+    const auto precedes_upgrade = [&](const Batch& batch) {
+      return batch.kind == BatchKind::kCommands &&
+             static_cast<uint8_t>(batch.payload->at(0)) < checkpoint_.semantics.version;
+    };
+    const auto read_batches = [&](Index index) {
+      std::vector<Batch> batches = make_batch_reader(log_)(index);
+      if (std::ranges::any_of(batches, precedes_upgrade))
+        throw ReplayError("the log begins before an earlier upgrade");
+      return batches;
+    };
+    try {
+      fold_log(directory_, read_batches, checkpoint_.position.index, /*accepts_new_translations=*/false,
+               /*starts_empty=*/true);
+      return true;
+    } catch (const std::runtime_error& error) {
+      spdlog::warn("{}", error.what());
       return false;
     }
   }

@@ -1,7 +1,9 @@
 #include "node/upgrade/log_fold.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
 
+#include "node/upgrade/confirmed_definitions.h"
 #include "node/upgrade/state_upgrade.h"
 #include "storage/records/checkpoint_records.h"
 
@@ -39,30 +41,53 @@ BatchReader make_batch_reader(const storage::Log& log) {
   return [&log](Index first_index) { return log.read_batches(first_index, kMiB); };
 }
 
-void replay_log(const BatchReader& read_batches, Index last_index, OfflineReplica& replica) {
-  while (replica.get_position().index < last_index) {
-    const Index first_index = replica.get_position().index + 1;
+void visit_batches(const BatchReader& read_batches, Index first_index, Index last_index,
+                   absl::FunctionRef<void(Batch)> visitor) {
+  while (first_index <= last_index) {
     std::vector<Batch> batches = read_batches(first_index);
     if (batches.empty()) throw CorruptionError(fmt::format("log lacks the batch at index {}", first_index));
+    first_index = batches.back().last_index + 1;
     for (Batch& batch : batches) {
-      if (batch.first_index <= last_index) replica.replay_batch(std::move(batch));
+      if (batch.first_index <= last_index) visitor(std::move(batch));
     }
   }
+}
+
+void replay_log(const BatchReader& read_batches, Index last_index, OfflineReplica& replica) {
+  visit_batches(read_batches, replica.get_position().index + 1, last_index,
+                [&](Batch batch) { replica.replay_batch(std::move(batch)); });
   replica.finish_replay();
 }
 
 void fold_log(const DataDirectory& directory, const BatchReader& read_batches, Index last_index,
-              bool accepts_new_translations) {
+              bool accepts_new_translations, bool starts_empty) {
   const fs::path path = directory.get_incoming_path();
-  fs::remove_all(path);
   absl::Cleanup remove_copy = [&] {
     std::error_code ignored;
     fs::remove_all(path, ignored);
   };
-  copy_state(directory.get_state_path(), path);
-  OfflineReplica replica(path, [](Index) {}, std::nullopt, accepts_new_translations);
-  replay_log(read_batches, last_index, replica);
-  replica.write_checkpoint();
+  std::optional<OfflineReplica> replica;
+  const auto open_new_copy = [&] {
+    replica.reset();
+    fs::remove_all(path);
+    get_posix_file_system().create_directory(path);
+    if (!starts_empty) copy_state(directory.get_state_path(), path);
+    replica.emplace(path, [](Index) {}, std::nullopt, accepts_new_translations);
+  };
+  open_new_copy();
+  const Index first_index = replica->get_position().index + 1;
+  try {
+    replay_log(read_batches, last_index, *replica);
+  } catch (const ReplayError& error) {
+    if (!accepts_new_translations || !replica->has_untyped_state()) throw;
+    std::set<Index> definition_indexes = find_confirmed_definitions(read_batches, first_index, last_index);
+    if (definition_indexes.empty()) throw;
+    spdlog::warn("{}; repeating the replay with new translations of the log's definitions", error.what());
+    open_new_copy();
+    replica->migrate_before_replay(std::move(definition_indexes));
+    replay_log(read_batches, last_index, *replica);
+  }
+  replica->write_checkpoint();
   std::move(remove_copy).Cancel();
 }
 

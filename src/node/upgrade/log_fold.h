@@ -18,12 +18,17 @@ void copy_state(const std::filesystem::path& state_directory, const std::filesys
 using BatchReader = std::function<std::vector<Batch>(Index)>;
 BatchReader make_batch_reader(const storage::Log& log);
 
+// Visits the batches that start from `first_index` to `last_index`. Throws CorruptionError if one is missing.
+void visit_batches(const BatchReader& read_batches, Index first_index, Index last_index,
+                   absl::FunctionRef<void(Batch)> visitor);
+
 // Executes a log from the position of `replica` through `last_index`, which ends a batch. Throws ReplayError.
 void replay_log(const BatchReader& read_batches, Index last_index, OfflineReplica& replica);
 
 // Writes the upgraded state of `last_index` to the incoming path of `directory`. Throws ReplayError or
 // StorageError, and then leaves no file. See OfflineReplica for `accepts_new_translations`.
+// With `starts_empty`, it reads none of the node's state, and executes the log from its first index.
 void fold_log(const DataDirectory& directory, const BatchReader& read_batches, Index last_index,
-              bool accepts_new_translations);
+              bool accepts_new_translations, bool starts_empty = false);
 
 }  // namespace quorate::node

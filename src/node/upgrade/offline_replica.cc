@@ -32,7 +32,7 @@ OfflineReplica::OfflineReplica(std::filesystem::path directory, std::function<vo
     : directory_(std::move(directory)),
       on_replayed_(std::move(on_replayed)),
       salvage_(std::move(salvage)),
-      accepts_new_translations_(accepts_new_translations),
+      accepts_new_translations_([=](Index) { return accepts_new_translations; }),
       initial_semantics_(read_checkpoint_metadata(directory_).semantics),
       semantics_version_(initial_semantics_.version) {
   if (!is_from_earlier_release({.semantics = initial_semantics_})) upgrade_state(directory_);
@@ -48,9 +48,19 @@ void OfflineReplica::open_engine() {
                       .on_event = [] {},
                       .on_applied = [](Index) {},
                       .salvage = salvage_,
-                      .accepts_new_translations =
-                          accepts_new_translations_ && semantics_version_ >= kFirstTypedPayloadVersion});
+                      .accepts_new_translations = has_untyped_state() ? nullptr : accepts_new_translations_});
   position_ = replayed_position_ = engine_->get_replica().get_pages().get_checkpoint_metadata().position;
+}
+
+bool OfflineReplica::has_untyped_state() const {
+  return semantics_version_ < kFirstTypedPayloadVersion;
+}
+
+void OfflineReplica::migrate_before_replay(std::set<Index> definition_indexes) {
+  accepts_new_translations_ = [indexes = std::move(definition_indexes)](Index index) {
+    return indexes.contains(index);
+  };
+  migrate_to_version(kFirstTypedPayloadVersion);
 }
 
 void OfflineReplica::replay_batch(Batch batch, std::optional<Index> last_index) {
@@ -85,11 +95,9 @@ void OfflineReplica::migrate_to_version(uint32_t version) {
   if (semantics_version_ >= version) return;
   wait_for_checkpoint();
   engine_.reset();
-  if (version == kFirstTypedPayloadVersion) {
+  if (has_untyped_state() && (version == kFirstTypedPayloadVersion || has_intermediate_release_))
     upgrade_to_typed_state(directory_);
-  } else {
-    upgrade_state(directory_);
-  }
+  if (version != kFirstTypedPayloadVersion) upgrade_state(directory_);
   semantics_version_ = version;
   open_engine();
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "execution/engine.h"
 
 namespace quorate::node {
@@ -31,6 +33,14 @@ class OfflineReplica {
     return engine_->get_replica().get_records().read_stored_request_horizon_ms();
   }
 
+  // Whether the state still has the definitions of 279b3df. The next two methods require that.
+  bool has_untyped_state() const;
+  // Migrates the state as 2843095 did, before the first batch, so that the commands of 279b3df at
+  // `definition_indexes`, and no others, may get a new translation.
+  void migrate_before_replay(std::set<Index> definition_indexes);
+  // Makes the migration that of a cluster on which 2843095 ran without logging a command.
+  void assume_intermediate_release() { has_intermediate_release_ = true; }
+
   // `batch` must follow get_position. Blocks while many batches are queued. Throws ReplayError, after which
   // get_position is the end of the last batch that was reproduced. Commands after `last_index` are left out.
   void replay_batch(Batch batch, std::optional<Index> last_index = std::nullopt);
@@ -49,7 +59,8 @@ class OfflineReplica {
   const std::filesystem::path directory_;
   const std::function<void(Index)> on_replayed_;
   const std::optional<execution::Engine::Salvage> salvage_;
-  const bool accepts_new_translations_;
+  std::function<bool(Index)> accepts_new_translations_;
+  bool has_intermediate_release_ = false;
   const Semantics initial_semantics_;  // Of the checkpoint before any migration.
   uint32_t semantics_version_;         // Of the state that the engine has open.
   std::optional<execution::Engine> engine_;

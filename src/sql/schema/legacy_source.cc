@@ -105,7 +105,8 @@ std::optional<std::string> restore_call(std::string_view name, const Arguments& 
     return fmt::format("({} {} {}::interval)", arguments[0], arguments[2] == "1" ? '+' : '-', arguments[1]);
   if (arguments.size() == 1 && name == "fold_case") return arguments[0];
   if (arguments.size() == 1 && name == "int8") return fmt::format("({})", arguments[0]);
-  if (Token{.text = name}.is_any({"round", "sum", "avg", "concat", "concat_ws", "left", "right"}))
+  if (consume_prefix(name, "float_") ||
+      Token{.text = name}.is_any({"round", "sum", "avg", "concat", "concat_ws", "left", "right"}))
     return fmt::format("{}({})", name, fmt::join(arguments, ", "));
   return std::nullopt;
 }
@@ -178,8 +179,10 @@ class SourceRestorer {
 };
 
 bool is_cast_to_float(const TokenCursor& cursor, uint32_t index) {
-  return index >= 2 && cursor.get_token(index - 2).is("CAST") && cursor.get_token(index + 1).is("AS") &&
-         cursor.get_token(index + 2).is("REAL");
+  uint32_t end = index + 1;
+  for (; index > 0 && cursor.get_token(index - 1).is("(") && cursor.get_token(end).is(")"); --index) ++end;
+  return index >= 2 && cursor.get_token(index - 2).is("CAST") && cursor.get_token(end).is("AS") &&
+         cursor.get_token(end + 1).is("REAL");
 }
 
 // Returns the token indexes of each identifier.
@@ -192,6 +195,20 @@ std::map<std::string_view, std::vector<uint32_t>> find_identifiers(const TokenCu
 }
 
 }  // namespace
+
+bool may_have_legacy_meaning(std::string_view source) {
+  bool follows_substring = false;
+  for (TokenCursor cursor(source); !cursor.is_at_end();) {
+    const Token& token = cursor.read_token();
+    const Token& next = cursor.peek_token();
+    follows_substring |= token.is_any({"substr", "substring"});
+    if (token.is("json_each") || (next.is("-") && (follows_substring || token.is("LIMIT"))) ||
+        (token.is_any({"->", "->>"}) && next.kind == TokenKind::kString &&
+         restore_json_key(next) != next.text))
+      return true;
+  }
+  return false;
+}
 
 std::string copy_float_casts(std::string_view stored_text, std::string_view new_text) {
   const TokenCursor stored_cursor(stored_text);

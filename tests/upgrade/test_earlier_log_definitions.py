@@ -1,0 +1,70 @@
+"""A cluster of 279b3df crashes with definitions in its log that now have another translation."""
+
+import os
+from decimal import Decimal
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from support.sql import expect_sqlstate
+
+pytestmark = pytest.mark.skipif("QUORATE_EARLIER_BINARY" not in os.environ,
+                                reason="needs QUORATE_EARLIER_BINARY")
+
+EARLIER_BINARY = Path(os.environ.get("QUORATE_EARLIER_BINARY", ""))
+CREATE_TABLE = "CREATE TABLE prices (amount NUMERIC(10,2) DEFAULT 1 CHECK (amount>0))"
+INSERT = "INSERT INTO prices VALUES (1.5)"
+
+
+@pytest.mark.parametrize("has_checkpoint", [False, True])
+def test_definitions_are_replayed(deploy, has_checkpoint):
+    deployment = deploy("a1", "b1", "c1")
+    deployment.start_nodes(EARLIER_BINARY)
+    first = deployment.nodes[0]
+    first.query(CREATE_TABLE)
+    if has_checkpoint:
+        for node in deployment.nodes:
+            deployment.stop_node(node)
+        deployment.start_nodes(EARLIER_BINARY)
+    for statement in (
+            "CREATE TABLE notes (id SERIAL PRIMARY KEY, body TEXT, uses INT, weight FLOAT, tags JSONB)",
+            "CREATE UNIQUE INDEX by_body ON notes (lower(body))",
+            "INSERT INTO notes (body, uses, weight, tags) VALUES ('A', 0, 2.5, '{}')",
+            "CREATE VIEW totals AS SELECT sum(amount) AS total FROM prices",
+            "CREATE TRIGGER count_use AFTER INSERT ON prices BEGIN UPDATE notes SET uses = uses + 1; END",
+            INSERT):
+        first.query(statement)
+    for node in deployment.nodes:
+        deployment.kill_node(node)
+
+    deployment.start_nodes()
+    deployment.run_command("verify")
+    first.query("INSERT INTO prices DEFAULT VALUES")
+    for node in deployment.nodes:
+        assert node.query("SELECT id, uses, total FROM notes, totals") == [(1, 2, Decimal("2.50"))]
+    assert first.query("INSERT INTO notes (body) VALUES ('b') RETURNING id > 1") == [(True,)]
+    with expect_sqlstate("23514"):
+        first.query("INSERT INTO prices VALUES (0)")
+    with expect_sqlstate("23505"):
+        first.query("INSERT INTO notes (body) VALUES ('a')")
+
+
+@pytest.mark.parametrize("statement, has_failed", [
+    ("CREATE TRIGGER clear_prices AFTER UPDATE ON prices BEGIN DELETE FROM prices; END;"
+     "CREATE INDEX by_digest ON prices (md5(amount::text))", True),
+    ("CREATE VIEW suffixes AS SELECT substr('abc', -1) AS suffix", False)], ids=["failed", "other_meaning"])
+def test_definition_is_not_replayed_with_another_result(deploy, statement, has_failed):
+    deployment = deploy()
+    [node] = deployment.nodes
+    deployment.start_nodes(EARLIER_BINARY)
+    node.query(CREATE_TABLE)
+    if has_failed:
+        with pytest.raises(psycopg.errors.UndefinedFunction):
+            node.query(statement)
+    else:
+        node.query(statement)
+    node.query(INSERT)
+    deployment.kill_node(node)
+    assert deployment.start_node(node).wait(60) == 1
+    assert "start the earlier release on all nodes" in node.read_log()
