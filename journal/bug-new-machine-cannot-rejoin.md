@@ -13,4 +13,4 @@ If the listed peers are silent, they may be that cluster behind a partition. If 
 So the node waits, and asks for the current file.
 
 **Test.** `IdentityTest.EmptyNodeWithTheFirstClusterFileFormsNoSecondCluster`, `EmptyNodeThatAMasterHasContactedFormsNoClusterAfterARestart`, `EmptyNodeThatTwoClustersContactJoinsNeither`.
-`test_new_machine_with_an_outdated_cluster_file_rejoins` runs it on real processes. Expected to fail: `test_new_machine_that_lists_only_former_peers_rejoins`.
+`test_new_machine_with_an_outdated_cluster_file_rejoins` runs it once on real processes, and freezes the node's clock until a peer has made contact. Expected to fail: `test_new_machine_that_lists_only_former_peers_rejoins`.

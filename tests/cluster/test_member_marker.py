@@ -7,6 +7,7 @@ import subprocess
 import pytest
 
 from support.cluster import BINARY
+from support.frozen_clock import freeze_monotonic_clock
 from support.membership import add_nodes, replace_machine, wait_for_marker, wait_for_reason
 from support.waiting import wait_until
 
@@ -180,18 +181,27 @@ def test_marker_of_a_new_machine_detects_a_copy_of_a_former_sole_voter(deploy, t
     wait_for_reason(node, "may predate the addition of a voter")
 
 
-def test_new_machine_with_an_outdated_cluster_file_rejoins(deploy):
+def wait_for_peer_messages(node):
+    """A message is counted before it is handled, so this waits for further ones."""
+    metric = "quorate_peer_received_bytes_total"
+    wait_until(lambda: node.fetch("/metrics"), f"{node.name} has started")
+    for _ in range(3):
+        previous_bytes = node.get_metric(metric)
+        wait_until(lambda: node.get_metric(metric) > previous_bytes, f"{node.name} has received a message")
+
+
+def test_new_machine_with_an_outdated_cluster_file_rejoins(deploy, tmp_path):
     deployment, addition = deploy("a1"), deploy("b1", "c1")
     [node] = deployment.nodes
     deployment.start_nodes()
     grow_sole_voter(deployment, addition)
     node.query(f"{CREATE_TABLE}; INSERT INTO receipts VALUES (1)")
 
-    def try_rejoin():
-        """Returns False if no peer ran within a1's discovery period, so that a1 has formed a cluster."""
-        replace_machine(deployment, node)
-        deployment.start_nodes()
-        return len(node.get_status()["members"]) == 3
-
-    wait_until(try_rejoin, "a1 has joined")
+    replace_machine(deployment, node)
+    # The discovery period cannot end before a peer has been scheduled.
+    with freeze_monotonic_clock(tmp_path) as environment:
+        deployment.start_node(node, env=environment)
+        wait_for_peer_messages(node)
+    wait_until(node.is_healthy, "a1 serves")
+    assert len(node.get_status()["members"]) == 3
     assert node.query("SELECT id FROM receipts") == [(1,)]
