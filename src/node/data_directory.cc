@@ -15,7 +15,6 @@ namespace fs = std::filesystem;
 
 constexpr uint32_t kIdentityVersion = 1;
 constexpr const char* kDamageMarker = "is_damaged";
-constexpr const char* kObsoleteMarker = "is_obsolete";
 constexpr const char* kDamageHistoryMarker = "has_found_damage";
 constexpr const char* kDataLossMarker = "has_lost_data";
 constexpr const char* kCommitLossMarker = "has_lost_commits";
@@ -72,7 +71,6 @@ DataDirectory::DataDirectory(FileSystem& file_system, fs::path path, const std::
   }
   check_identity(cluster_name, node_name);
   if (file_system_.has_file(path_ / kDamageMarker)) quarantine_damaged_files();
-  if (file_system_.has_file(path_ / kObsoleteMarker)) remove_obsolete_files();
   has_installed_snapshot_ = fs::exists(path_ / "complete");
   if (has_installed_snapshot_) install_complete_snapshot();
   fs::remove_all(get_outgoing_path());
@@ -222,17 +220,6 @@ void DataDirectory::quarantine_damaged_files() const {
   mark_commit_loss();
   quarantine_.move_files(std::array{get_log_path(), get_state_path()}, find_history_end());
   remove_marker(kDamageMarker);
-}
-
-void DataDirectory::mark_obsolete() const {
-  create_marker(kObsoleteMarker);
-}
-
-void DataDirectory::remove_obsolete_files() const {
-  mark_commit_loss();
-  for (const fs::path& path : {get_log_path(), get_state_path()}) fs::remove_all(path);
-  file_system_.flush_directory(path_);
-  remove_marker(kObsoleteMarker);
 }
 
 void DataDirectory::mark_incoming_snapshot_partial() const {

@@ -66,7 +66,6 @@ class DataDirectory {
 
   // These take effect at the next start.
   void mark_damaged() const;
-  void mark_obsolete() const;  // Deletes the log and the state, and marks both kinds of loss.
   void complete_incoming_snapshot() const { stage_state(get_incoming_path()); }
   void complete_restore() const { stage_state(get_restoring_path()); }
 
@@ -86,7 +85,6 @@ class DataDirectory {
   void mark_commit_loss() const;
   std::optional<Quarantine::HistoryEnd> find_history_end() const;
   void quarantine_damaged_files() const;
-  void remove_obsolete_files() const;
   void stage_state(const std::filesystem::path& source) const;
   void install_complete_snapshot() const;
   void create_marker(const std::filesystem::path& name) const;

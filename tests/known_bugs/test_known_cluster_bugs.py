@@ -5,6 +5,7 @@ import shutil
 import pytest
 
 from support.membership import add_nodes, replace_machine, split_tables
+from support.small_disk import start_damaged_node_on_small_disk, try_query
 from support.waiting import wait_until
 
 pytestmark = [pytest.mark.known_bug, pytest.mark.xfail(reason="known issue")]
@@ -40,6 +41,11 @@ def test_new_machine_that_lists_only_former_peers_rejoins(deploy):
     deployment.config_file.write_text("".join(split_tables(deployment) + split_tables(former_peer)[1:]))
     deployment.start_node(node)
     wait_until(node.is_healthy, "a1 has joined", OBSERVATION_S)
+
+
+def test_node_is_repaired_without_space_for_a_second_copy(deploy, tmp_path):
+    node = start_damaged_node_on_small_disk(deploy("a1", "b1", "c1"), tmp_path)
+    wait_until(lambda: try_query(node) == [("stored note",)], "c1 is intact", OBSERVATION_S)
 
 
 def test_two_voters_restart_together_while_a_site_is_down(deploy):

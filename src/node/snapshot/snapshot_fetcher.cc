@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/thread.h"
-#include "consensus/quorum.h"
 #include "node/snapshot/snapshot_merge.h"
 #include "node/upgrade/state_upgrade.h"
 #include "storage/damage_state.h"
@@ -13,8 +12,6 @@ namespace {
 
 namespace fs = std::filesystem;
 using consensus::Core;
-using DamageReply = snapshot_protocol::QueryDamage::Reply;
-using Fit = SnapshotSpace::Fit;
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(250);
 // Also precedes the first attempt, so that a node that has just started knows all sources.
@@ -86,8 +83,7 @@ void SnapshotFetcher::fetch_required_snapshot(const consensus::FetchSnapshot& re
     if (!source) continue;
     const Sources sources = find_sources(request.min_index);
     if (sources.intact) {
-      const Fit fit = find_space(*sources.intact, request.min_index);
-      if (fit != Fit::kNone) try_transfer(*sources.intact, request.min_index, fit);
+      if (check_space(*sources.intact)) try_transfer(*sources.intact, request.min_index);
     } else if (Clock::now() >= switch_time && !sources.damaged.empty()) {
       // This node cannot go on without a snapshot, and a damaged page should cost only its own rows.
       try_merged_transfer(sources.damaged, request.min_index, /*accepts_damaged_pages=*/true);
@@ -104,13 +100,12 @@ void SnapshotFetcher::repair_damage() {
   std::this_thread::sleep_for(kRetryDelay);
   Sources sources = find_sources(min_index);
   sources.damaged.push_back(RpcEndpoint::kSelf);  // It may have the pages that every peer lacks.
-  if (const Fit fit = sources.intact ? find_space(*sources.intact, min_index) : Fit::kNone;
-      fit != Fit::kNone) {
+  if (sources.intact && check_space(*sources.intact)) {
     failed_search_count_ = 0;
     storage::set_is_repair_possible(true);
     if (!is_log_kept) return;
     spdlog::warn("fetching a snapshot at or above index {}, because this node's data is damaged", min_index);
-    try_transfer(*sources.intact, min_index, fit);
+    try_transfer(*sources.intact, min_index);
   } else if (++failed_search_count_ == kMaxFailedSearchCount) {
     storage::set_is_repair_possible(false);
     spdlog::error(
@@ -125,51 +120,34 @@ void SnapshotFetcher::repair_damage() {
   }
 }
 
-// Returns kInsteadOfState only if the node may delete its state.
-Fit SnapshotFetcher::find_space(NodeId source, Index min_index) {
+// Returns whether a snapshot of `source` fits beside this node's state. Logs the required space if not.
+bool SnapshotFetcher::check_space(NodeId source) {
+  uint64_t required_bytes = 0;
   try {
-    const Fit fit =
-        space_.measure_fit(SnapshotClient(rpc_, source, {}).call_source(snapshot_protocol::MeasureState{}));
-    // A state without commits would be created again.
-    if (fit == Fit::kBesideState ||
-        (fit == Fit::kInsteadOfState && query_core(&Core::get_commit_index) > Index() &&
-         has_intact_quorum(min_index)))
-      return fit;
+    required_bytes = space_.get_required_bytes(
+        SnapshotClient(rpc_, source, {}).call_source(snapshot_protocol::MeasureState{}));
   } catch (const TransferError& error) {
     spdlog::warn("cannot measure the snapshot: {}", error.what());
-    return Fit::kNone;
+    return false;
   }
+  const uint64_t usable_bytes = space_.measure_usable_bytes();
+  if (required_bytes <= usable_bytes) return true;
   discard_transfer();
   if (Clock::now() >= next_space_report_at_) {
     next_space_report_at_ = Clock::now() + kSpaceReportInterval;
-    spdlog::error("the disk of {} needs {} MiB of free space for a snapshot",
-                  directory_.get_incoming_path().string(), space_.get_required_bytes() / kMiB + 1);
+    spdlog::error(
+        "the disk of {} needs {} MiB of free space for a snapshot, but has {} MiB; this node keeps its data, "
+        "and fetches the snapshot once you add space",
+        directory_.get_state_path().string(), required_bytes / kMiB + 1, usable_bytes / kMiB);
   }
-  return Fit::kNone;
+  return false;
 }
 
-// Whether the other voters that have applied `min_index`, and know of no damage, are a quorum.
-bool SnapshotFetcher::has_intact_quorum(Index min_index) {
-  const consensus::Quorum quorum(query_core(
-      [](const Core& core) { return std::vector{core.get_committed_membership(), core.get_membership()}; }));
-  return query_core(&Core::get_master) && quorum.is_reached([&](NodeId id) {
-    return query_core([&](const Core& core) { return core.get_snapshot_source(min_index, id); }) == id &&
-           query_damage(id) == DamageReply::kIntact;
-  });
-}
-
-// Does not return if the transfer succeeds, or must follow the deletion of the state.
-void SnapshotFetcher::try_transfer(NodeId source, Index min_index, Fit fit) {
-  if (fit == Fit::kInsteadOfState) {
-    spdlog::warn(
-        "deleting this node's data, which a quorum of other voters holds, to free {} MiB for a snapshot",
-        space_.get_required_bytes() / kMiB + 1);
-    directory_.mark_obsolete();
-    return restart_process_();
-  }
+// Does not return if the transfer succeeds.
+void SnapshotFetcher::try_transfer(NodeId source, Index min_index) {
   try {
     SnapshotClient client(rpc_, source,
-                          {.on_progress = [this](uint64_t) { space_.check_reserve(); },
+                          {.on_progress = [this](uint64_t) { space_.check_free_space(); },
                            .on_log_needed = std::bind_front(&SnapshotFetcher::retain_peer_logs, this)});
     // The source's last checkpoint may be older than the master's, up to which that trims its log.
     const snapshot_protocol::SourceState state = client.call_source(snapshot_protocol::Describe{});
@@ -189,6 +167,7 @@ void SnapshotFetcher::try_merged_transfer(std::vector<NodeId> sources, Index min
                                           bool accepts_damaged_pages) {
   // Only the first source's schema and records are used, so each attempt starts with another.
   std::ranges::rotate(sources, sources.begin() + static_cast<ptrdiff_t>(merge_count_++ % sources.size()));
+  if (!check_space(sources.front())) return;
   spdlog::warn("all {} reachable sources are damaged; combining their intact pages", sources.size());
   SnapshotClient client(rpc_, sources.front(), make_merge_options(min_index));
   try {
@@ -223,7 +202,11 @@ bool SnapshotFetcher::receive_merged_snapshot(SnapshotClient& client, std::span<
 }
 
 SnapshotClient::Options SnapshotFetcher::make_merge_options(Index min_index) {
-  return {.on_progress = [this, min_index](uint64_t) { retain_peer_logs(min_index); },
+  return {.on_progress =
+              [this, min_index](uint64_t) {
+                space_.check_free_space();
+                retain_peer_logs(min_index);
+              },
           .accepts_damaged_pages = true};
 }
 
@@ -261,21 +244,16 @@ SnapshotFetcher::Sources SnapshotFetcher::find_sources(Index min_index) {
   });
   std::vector<NodeId> damaged;
   for (const NodeId source : sources) {
-    const DamageReply reply = query_damage(source);
-    if (reply == DamageReply::kIntact) return {.intact = source};
-    if (reply == DamageReply::kDamaged) damaged.push_back(source);
+    try {
+      using enum snapshot_protocol::QueryDamage::Reply;
+      const auto reply = SnapshotClient(rpc_, source, {}).call_source(snapshot_protocol::QueryDamage{});
+      if (reply == kIntact) return {.intact = source};
+      if (reply == kDamaged) damaged.push_back(source);
+    } catch (const TransferError& error) {
+      spdlog::warn("skipping a snapshot source: {}", error.what());
+    }
   }
   return {.damaged = std::move(damaged)};
-}
-
-// Returns kStalled if `source` does not answer.
-DamageReply SnapshotFetcher::query_damage(NodeId source) {
-  try {
-    return SnapshotClient(rpc_, source, {}).call_source(snapshot_protocol::QueryDamage{});
-  } catch (const TransferError& error) {
-    spdlog::warn("skipping a snapshot source: {}", error.what());
-    return DamageReply::kStalled;
-  }
 }
 
 std::optional<NodeId> SnapshotFetcher::read_previous_source() {

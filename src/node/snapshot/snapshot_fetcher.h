@@ -35,16 +35,14 @@ class SnapshotFetcher {
   std::optional<consensus::FetchSnapshot> get_requirement();
   void fetch_required_snapshot(const consensus::FetchSnapshot& request);
   void repair_damage();
-  SnapshotSpace::Fit find_space(NodeId source, Index min_index);
-  bool has_intact_quorum(Index min_index);
-  void try_transfer(NodeId source, Index min_index, SnapshotSpace::Fit fit);
+  bool check_space(NodeId source);
+  void try_transfer(NodeId source, Index min_index);
   void try_merged_transfer(std::vector<NodeId> sources, Index min_index, bool accepts_damaged_pages);
   bool receive_merged_snapshot(SnapshotClient& client, std::span<const NodeId> donors, Index min_index);
   SnapshotClient::Options make_merge_options(Index min_index);
   void retain_peer_logs(Index index);
   std::optional<NodeId> choose_source(Index min_index, bool can_switch);
   Sources find_sources(Index min_index);
-  snapshot_protocol::QueryDamage::Reply query_damage(NodeId source);
   std::optional<NodeId> read_previous_source();
   void consider_optional_snapshot();
   bool fetch_optional_snapshot(const consensus::SnapshotProposal& proposal);

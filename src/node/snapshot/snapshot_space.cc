@@ -11,8 +11,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr uint64_t kSnapshotBytesPerReserveByte = 8;
-constexpr uint64_t kMaxReserveBytes = 1024 * kMiB;
+constexpr uint64_t kMinFreeBytes = 4 * kMiB;
 
 uint64_t count_allocated_bytes(const fs::path& directory) {
   if (!fs::is_directory(directory)) return 0;
@@ -27,20 +26,17 @@ uint64_t count_allocated_bytes(const fs::path& directory) {
 
 }  // namespace
 
-SnapshotSpace::Fit SnapshotSpace::measure_fit(uint64_t size_bytes) {
-  reserve_bytes_ = std::min(size_bytes / kSnapshotBytesPerReserveByte, kMaxReserveBytes);
-  required_bytes_ = std::max(size_bytes, min_size_bytes_) + reserve_bytes_;
-  const uint64_t usable_bytes = get_free_bytes() + count_allocated_bytes(directory_.get_incoming_path());
-  if (required_bytes_ <= usable_bytes) return Fit::kBesideState;
-  return required_bytes_ <= usable_bytes + count_allocated_bytes(directory_.get_state_path())
-             ? Fit::kInsteadOfState
-             : Fit::kNone;
+uint64_t SnapshotSpace::get_required_bytes(uint64_t estimated_bytes) const {
+  return std::max(estimated_bytes, min_required_bytes_);
 }
 
-// Half of the reserve is for errors of the estimate.
-void SnapshotSpace::check_reserve() {
-  if (get_free_bytes() >= reserve_bytes_ / 2) return;
-  min_size_bytes_ = count_allocated_bytes(directory_.get_incoming_path());
+uint64_t SnapshotSpace::measure_usable_bytes() const {
+  return get_free_bytes() + count_allocated_bytes(directory_.get_incoming_path());
+}
+
+void SnapshotSpace::check_free_space() {
+  if (get_free_bytes() >= kMinFreeBytes) return;
+  min_required_bytes_ = measure_usable_bytes() + kMinFreeBytes;
   throw TransferError("the disk is almost full");
 }
 

@@ -7,25 +7,21 @@ namespace quorate::node {
 // Decides whether a node's disk can hold a snapshot, and keeps a transfer from filling it.
 class SnapshotSpace {
  public:
-  enum class Fit { kBesideState, kInsteadOfState, kNone };
-
   explicit SnapshotSpace(const DataDirectory& directory) : directory_(directory) {}
 
-  // `size_bytes` is the source's estimate. The files of an unfinished transfer count as free space.
-  Fit measure_fit(uint64_t size_bytes);
-  // As of the last measure_fit. It includes a reserve for the node's other writes.
-  uint64_t get_required_bytes() const { return required_bytes_; }
-  // Call during the transfer. Throws TransferError if it has reached the reserve, and then requires more
-  // space for later ones.
-  void check_reserve();
+  // `estimated_bytes` is the source's estimate. The result is larger if a transfer has shown it to be too
+  // low.
+  uint64_t get_required_bytes(uint64_t estimated_bytes) const;
+  // The files of an unfinished transfer count as usable.
+  uint64_t measure_usable_bytes() const;
+  // Call during a transfer. Throws TransferError if the next write may fill the disk.
+  void check_free_space();
 
  private:
   uint64_t get_free_bytes() const;
 
   const DataDirectory& directory_;
-  uint64_t reserve_bytes_ = 0;
-  uint64_t required_bytes_ = 0;
-  uint64_t min_size_bytes_ = 0;  // What a transfer had stored when it reached the reserve.
+  uint64_t min_required_bytes_ = 0;  // Exceeds the usable space at the last failure of check_free_space.
 };
 
 }  // namespace quorate::node
