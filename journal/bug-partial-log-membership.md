@@ -29,3 +29,13 @@ An undetectable copy of a former sole voter that reaches nobody still commits al
 **Cost.** If most voters of a single site restart beside a running one, they wait 0.5 s, and for any further voter of their cluster file.
 
 **Test.** `IdentityTest.LaggingVoterDoesNotConfirmCopiesFromBeforeTheGrowth`.
+
+## That fix stops a single site whose file lists a non-member
+
+**Found by** an independent tester of the fix (a model). Two of three voters restarted while their cluster file listed a removed or a future node, and waited for it without limit.
+Copies of all directories also do not start once two machines have been replaced; that has no test.
+
+**Rejected fix.** Waiting only 3 s passed the tester's script. But undetectable copies from before a growth, beside a lagging voter, then resumed without the later commits.
+Their disks, files and messages equal those of voters whose file lists a future node. The wait stays, since it loses nothing, and `wait_reason` names the remedy.
+
+**Test,** expected to fail: `test_single_site_restarts_although_its_file_lists_a_removed_node`.

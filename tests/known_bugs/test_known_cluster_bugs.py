@@ -75,3 +75,19 @@ def test_peer_secret_alone_cannot_copy_the_database(deploy, tmp_path):
     deployment.start_nodes()
     deployment.config_file.with_name("admin.password").write_text("another password")
     deployment.run_command("backup", "--output", tmp_path / "backup", expected_exit_code=1)
+
+
+def test_single_site_restarts_although_its_file_lists_a_removed_node(deploy):
+    deployment = deploy("a1", "a2", "a3", "a4")
+    *voters, removed_node = deployment.nodes
+    deployment.start_nodes()
+    deployment.run_command("remove-node", "--node", removed_node.name)
+    deployment.kill_node(removed_node)
+    master = wait_until(lambda: [node for node in voters if node.get_status()["role"] == "master"],
+                        "a master is elected")[0]
+    followers = [node for node in voters if node is not master]
+    for node in followers:
+        deployment.kill_node(node)
+    for node in followers:
+        deployment.start_node(node)
+    wait_until(lambda: all(node.is_healthy() for node in followers), "the followers serve", OBSERVATION_S)

@@ -165,3 +165,30 @@ def test_upgrade_does_not_wait_for_a_voter_that_the_log_has_removed(deployment):
         deployment.kill_node(node)
     deployment.start_nodes()
     assert deployment.nodes[1].query("SELECT * FROM receipts") == [("acknowledged",)]
+
+
+@pytest.mark.known_bug
+@pytest.mark.xfail(reason="known issue")
+def test_second_attempt_ends_after_the_same_history_has_continued(deployment):
+    *earlier_nodes, upgraded_node = deployment.nodes
+    upgraded_node.query("CREATE TABLE bills (id SERIAL, amount NUMERIC); INSERT INTO bills VALUES (1, 1.50)")
+    for node in earlier_nodes:
+        node.query("SELECT * FROM bills")
+    for node in earlier_nodes:
+        deployment.kill_node(node)
+        (node.data_directory / "incoming").touch()  # The node cannot receive a snapshot.
+    deployment.stop_node(upgraded_node)
+    for node in deployment.nodes:
+        deployment.start_node(node)
+    wait_until(upgraded_node.get_status, "c1 has upgraded")
+    for node in deployment.nodes:
+        deployment.kill_node(node)
+    for node in earlier_nodes:
+        (node.data_directory / "incoming").unlink()
+    start_previous_release(deployment, earlier_nodes)
+    for statement in ("CREATE TABLE fees (amount NUMERIC)", "INSERT INTO fees VALUES (1.10)"):
+        earlier_nodes[0].query(statement)
+    for node in earlier_nodes:
+        deployment.kill_node(node)
+    processes = [deployment.start_node(node) for node in deployment.nodes]
+    wait_until(lambda: earlier_nodes[0].is_healthy() or processes[0].poll(), "a1 serves or exits", 20)
