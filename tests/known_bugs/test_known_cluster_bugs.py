@@ -79,7 +79,8 @@ def test_peer_secret_alone_cannot_copy_the_database(deploy, tmp_path):
 
 def test_single_site_restarts_although_its_file_lists_a_removed_node(deploy):
     deployment = deploy("a1", "a2", "a3", "a4")
-    deployment.config_file.write_text("allow_single_site = true\n" + deployment.config_file.read_text())
+    text = deployment.config_file.read_text()
+    deployment.config_file.write_text(text.replace("allow_single_site = false", "allow_single_site = true"))
     *voters, removed_node = deployment.nodes
     deployment.start_nodes()
     deployment.run_command("remove-node", "--node", removed_node.name)
