@@ -53,6 +53,7 @@ Each seed ran `python3 -m differential --seed N --statements 20000 --processes 3
 | 9854afd | 3027 | 122,126 | 0 | |
 | 3c47f33 | 4001, of 600,000 cases | | aborted | a query over nested views met the memory limit, which ends the savepoints |
 | b8793d2 | 4002 to 4006 | 612,836 | 1, 0, 1, 0, 0 | PostgreSQL's 22003 for a cascade that has no row to update; a misjudged wide integer |
+| 13aa19d | 4007 to 4015 | 1,103,944 | 0, 0, 3, 1, 1, 1, 1, 2, 0 | [booleans in `VALUES`](bug-boolean-in-values.md), eight times; the cascade without a row again |
 
 Seed 3022 aborted, and is not counted: an `UPDATE` whose `RETURNING` reads a recursive view for each row met the limit of 30 s, which also ends the
 savepoints that the tester needs. Since seed 4001, that only ends the case. The misjudged cases are answers with 64-bit integers that no excuse covers, such as `j -> CAST(k AS INTEGER)`. The excuses were not widened.

@@ -5,7 +5,7 @@
 - Cause: The import now declares these columns as `CREATE TABLE` does, without numeric affinity. SQLite had applied that to the other operand.
 - Fix: Such a comparison casts the column, which restores the affinity. A foreign key casts a floating-point or untyped child to the parent's text, and a `DECIMAL` child to the parent's number.
 - Failed attempt: The first version also cast a trigger's `NEW` and `OLD`, which have no affinity, as a tester of the fix showed. The second recognized them by their spelling, and so missed `"new".x` and took a table with the alias `old` for one; name resolution now decides. A subquery's computed column still gets one, since its type does not show that it is computed.
-- Regression: Each deleted parent scanned the whole index of a `NUMERIC` child, as a tester of the fix showed. The bounds included all text, and a rowid parent had none. They now enclose the parent's number, under the child's collation: `test_deletion_uses_the_index_of_a_decimal_child`.
+- Regression: Each deleted parent scanned the whole index of a `NUMERIC` child, as a tester of the fix showed. The bounds included all text, and a rowid parent had none. Bounds around the parent's number were undone, since a tester (a model) showed that they orphaned a child with an explicit `COLLATE`. Expected to fail: `test_deletion_uses_the_index_of_a_decimal_child`.
 - Cost: A change of the parent scans an untyped child's index. `ON UPDATE CASCADE` to such a child gives 0A000, since it would store text.
 - Still open: `ON UPDATE CASCADE` copies a value without a cast, so one between an imported `DECIMAL` and another type or scale can give 42804. With a text or untyped parent, the import or a cascade can fail. No fix was attempted: `test_cascade_reaches_an_imported_decimal` in `tests/known_bugs/test_earlier_definitions.py`.
 - Test: `test_view_compares_a_number_with_text_as_in_its_file`, `test_cascade_deletes_a_decimal_child` and `test_foreign_key_to_a_decimal_is_enforced` in `tests/backup/test_imported_keys.py`.

@@ -6,6 +6,12 @@ on one 32-core machine. [docs/performance.md](../docs/performance.md#burst) has 
 - The master took 84 to 89 µs a command against 79 to 84, and a follower 65 to 70 against 61 to 68.
 - The p99 in site a was 45, 43 and 35 ms against 311, 25 and 23. The cause of the difference from the two good runs is not known.
 
+## A later measurement, of 0429f41
+
+The goodput was 31,033, 39,983 and 39,953, with 7.0, 0.6 and 0.5 CPUs stolen. That of 2843095 was 37,061, 39,320 and 40,006, with 5.8, 4.8 and 0.6 stolen.
+The two quiet runs committed all that was offered, with a p99 of 34 and 27 ms in site a against 25, and 83 to 84 µs on the master against 79.
+The first had 685,655 busy errors and 3 abandoned writes. Whether the fixes make a shortage of CPU time worse is not known.
+
 ## An earlier measurement, of 0095340
 
 The goodput was 39,988, 39,937 and 40,038, all that was offered, with at most 0.1 CPUs stolen.

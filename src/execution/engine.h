@@ -36,7 +36,7 @@ class Engine {
     // Applies while this node is the master. Without it, the request horizon stays where it is.
     std::optional<std::chrono::seconds> request_id_retention;
     std::optional<Salvage> salvage;
-    std::function<bool(Index)> accepts_new_translations;  // See Replayer::Handlers.
+    bool accepts_new_translations = false;  // See Replayer::Handlers.
   };
 
   Engine(FileSystem& file_system, Options options);

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
 #include <cmath>
 
 #include "dialect/functions/arguments.h"
@@ -63,21 +62,10 @@ Value cast_untyped_key(Arguments arguments) {
   return is_upper_bound(arguments) ? Value(Blob()) : Value(-std::numeric_limits<double>::infinity());
 }
 
-// The child holds exact text. The margin covers the difference between a double and its shortest text.
+// The child holds exact text, which the parent's collation does not order, so the bounds include all text.
 Value cast_exact_key(Arguments arguments) {
-  constexpr double kRelativeMargin = 1e-13;
-  if (!is_bound(arguments)) {
-    convert_value(arguments[0], Type::kNumeric);
-    return std::move(arguments[0]);
-  }
-  if (const auto* integer = std::get_if<int64_t>(arguments.data())) return fmt::to_string(*integer);
-  if (const auto* real = std::get_if<double>(arguments.data())) {
-    const double bound =
-        *real + std::abs(*real) * (is_upper_bound(arguments) ? kRelativeMargin : -kRelativeMargin);
-    constexpr double kLargest = std::numeric_limits<double>::max();
-    arguments[0] = fmt::to_string(std::clamp(bound, -kLargest, kLargest));
-    convert_to_exact_numeric(arguments[0], 0);
-  }
+  if (is_bound(arguments)) return is_upper_bound(arguments) ? Value(Blob()) : Value(std::string());
+  convert_value(arguments[0], Type::kNumeric);
   return std::move(arguments[0]);
 }
 

@@ -293,9 +293,9 @@ Replayer::Outcome Replayer::install_entry(Slot& slot) {
     return Outcome::kAbandoned;
   }
   const bool is_reproduced =
-      attempt && (attempt->digest == slot.entry.digest ||
-                  (handlers_.accepts_new_translations && handlers_.accepts_new_translations(slot.index) &&
-                   attempt->repeats_earlier_schema_change(slot.entry.digest)));
+      attempt &&
+      (attempt->digest == slot.entry.digest ||
+       (handlers_.accepts_new_translations && attempt->repeats_earlier_schema_change(slot.entry.digest)));
   if (!is_reproduced) {
     if (!handlers_.on_difference || has_other_payload_version(slot.batch->executed.batch)) {
       if (has_crashed_repeatedly(slot)) {

@@ -31,9 +31,9 @@ class Replayer {
     // If set, no entry is refused: it takes the effects that it has here, or none if its execution fails.
     // Gets a sentence about each such entry.
     std::function<void(const std::string&)> on_difference;
-    // Whether an earlier release's command of only definitions, at this index, need only succeed. It must
-    // have its meaning in today's dialect. May be empty.
-    std::function<bool(Index)> accepts_new_translations;
+    // Whether an earlier release's command of only definitions need only succeed. It must have been written
+    // in today's dialect.
+    bool accepts_new_translations = false;
   };
 
   Replayer(Replica& replica, const CrashHistory& crashes, OriginId origin, Handlers handlers);

@@ -3,7 +3,6 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
-#include "node/upgrade/confirmed_definitions.h"
 #include "node/upgrade/state_upgrade.h"
 #include "storage/records/checkpoint_records.h"
 
@@ -66,28 +65,12 @@ void fold_log(const DataDirectory& directory, const BatchReader& read_batches, I
     std::error_code ignored;
     fs::remove_all(path, ignored);
   };
-  std::optional<OfflineReplica> replica;
-  const auto open_new_copy = [&] {
-    replica.reset();
-    fs::remove_all(path);
-    get_posix_file_system().create_directory(path);
-    if (!starts_empty) copy_state(directory.get_state_path(), path);
-    replica.emplace(path, [](Index) {}, std::nullopt, accepts_new_translations);
-  };
-  open_new_copy();
-  const Index first_index = replica->get_position().index + 1;
-  try {
-    replay_log(read_batches, last_index, *replica);
-  } catch (const ReplayError& error) {
-    if (!accepts_new_translations || !replica->has_untyped_state()) throw;
-    std::set<Index> definition_indexes = find_confirmed_definitions(read_batches, first_index, last_index);
-    if (definition_indexes.empty()) throw;
-    spdlog::warn("{}; repeating the replay with new translations of the log's definitions", error.what());
-    open_new_copy();
-    replica->migrate_before_replay(std::move(definition_indexes));
-    replay_log(read_batches, last_index, *replica);
-  }
-  replica->write_checkpoint();
+  fs::remove_all(path);
+  get_posix_file_system().create_directory(path);
+  if (!starts_empty) copy_state(directory.get_state_path(), path);
+  OfflineReplica replica(path, [](Index) {}, std::nullopt, accepts_new_translations);
+  replay_log(read_batches, last_index, replica);
+  replica.write_checkpoint();
   std::move(remove_copy).Cancel();
 }
 

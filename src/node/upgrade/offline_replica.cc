@@ -32,7 +32,7 @@ OfflineReplica::OfflineReplica(std::filesystem::path directory, std::function<vo
     : directory_(std::move(directory)),
       on_replayed_(std::move(on_replayed)),
       salvage_(std::move(salvage)),
-      accepts_new_translations_([=](Index) { return accepts_new_translations; }),
+      accepts_new_translations_(accepts_new_translations),
       initial_semantics_(read_checkpoint_metadata(directory_).semantics),
       semantics_version_(initial_semantics_.version) {
   if (!is_from_earlier_release({.semantics = initial_semantics_})) upgrade_state(directory_);
@@ -48,19 +48,12 @@ void OfflineReplica::open_engine() {
                       .on_event = [] {},
                       .on_applied = [](Index) {},
                       .salvage = salvage_,
-                      .accepts_new_translations = has_untyped_state() ? nullptr : accepts_new_translations_});
+                      .accepts_new_translations = accepts_new_translations_ && !has_untyped_state()});
   position_ = replayed_position_ = engine_->get_replica().get_pages().get_checkpoint_metadata().position;
 }
 
 bool OfflineReplica::has_untyped_state() const {
   return semantics_version_ < kFirstTypedPayloadVersion;
-}
-
-void OfflineReplica::migrate_before_replay(std::set<Index> definition_indexes) {
-  accepts_new_translations_ = [indexes = std::move(definition_indexes)](Index index) {
-    return indexes.contains(index);
-  };
-  migrate_to_version(kFirstTypedPayloadVersion);
 }
 
 void OfflineReplica::replay_batch(Batch batch, std::optional<Index> last_index) {

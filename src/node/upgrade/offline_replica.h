@@ -1,7 +1,5 @@
 #pragma once
 
-#include <set>
-
 #include "execution/engine.h"
 
 namespace quorate::node {
@@ -33,11 +31,8 @@ class OfflineReplica {
     return engine_->get_replica().get_records().read_stored_request_horizon_ms();
   }
 
-  // Whether the state still has the definitions of 279b3df. The next two methods require that.
+  // Whether the state still has the definitions of 279b3df. The next method requires that.
   bool has_untyped_state() const;
-  // Migrates the state as 2843095 did, before the first batch, so that the commands of 279b3df at
-  // `definition_indexes`, and no others, may get a new translation.
-  void migrate_before_replay(std::set<Index> definition_indexes);
   // Makes the migration that of a cluster on which 2843095 ran without logging a command.
   void assume_intermediate_release() { has_intermediate_release_ = true; }
 
@@ -59,7 +54,7 @@ class OfflineReplica {
   const std::filesystem::path directory_;
   const std::function<void(Index)> on_replayed_;
   const std::optional<execution::Engine::Salvage> salvage_;
-  std::function<bool(Index)> accepts_new_translations_;
+  const bool accepts_new_translations_;
   bool has_intermediate_release_ = false;
   const Semantics initial_semantics_;  // Of the checkpoint before any migration.
   uint32_t semantics_version_;         // Of the state that the engine has open.

@@ -196,20 +196,6 @@ std::map<std::string_view, std::vector<uint32_t>> find_identifiers(const TokenCu
 
 }  // namespace
 
-bool may_have_legacy_meaning(std::string_view source) {
-  bool follows_substring = false;
-  for (TokenCursor cursor(source); !cursor.is_at_end();) {
-    const Token& token = cursor.read_token();
-    const Token& next = cursor.peek_token();
-    follows_substring |= token.is_any({"substr", "substring"});
-    if (token.is("json_each") || (next.is("-") && (follows_substring || token.is("LIMIT"))) ||
-        (token.is_any({"->", "->>"}) && next.kind == TokenKind::kString &&
-         restore_json_key(next) != next.text))
-      return true;
-  }
-  return false;
-}
-
 std::string copy_float_casts(std::string_view stored_text, std::string_view new_text) {
   const TokenCursor stored_cursor(stored_text);
   const TokenCursor new_cursor(new_text);

@@ -11,10 +11,6 @@ namespace quorate::sql {
 // It also undoes the integer and floating-point arithmetic of 2843095.
 std::string restore_legacy_source(std::string_view stored_text, bool restores_scales = true);
 
-// Whether `source`, a statement that a client sent to 279b3df, may have one of the forms whose earlier
-// meaning restore_legacy_source spells out.
-bool may_have_legacy_meaning(std::string_view source);
-
 // Returns `stored_text` of release 2843095 with the casts of integer columns to float8 that `new_text`, its
 // new translation, has. That release compared such a column without one. Other differences are ignored.
 std::string copy_float_casts(std::string_view stored_text, std::string_view new_text);

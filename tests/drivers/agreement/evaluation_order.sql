@@ -25,3 +25,4 @@ INSERT INTO w (id, k, s) VALUES (1, 'number', '1'), (2, 'word', 'a'); CREATE IND
 INSERT INTO w (id, k, s) VALUES (1, 'number', '1'), (2, 'word', 'a'); SELECT sum(v) FILTER (WHERE k = 'number') FROM (SELECT k, s::int AS v FROM w) q GROUP BY k;
 INSERT INTO w (id, k, s) VALUES (1, 'number', '1'), (2, 'word', 'a'); SELECT k = 'number' AND v > 0 FROM t LEFT JOIN (SELECT id, k, s::int AS v FROM w) q USING (id);
 INSERT INTO w (id, k, s) VALUES (1, 'number', '1'), (2, 'word', 'a'); SELECT k = 'number' AND v > 0 FROM (SELECT k, (SELECT s::int) AS v FROM w) q;
+SELECT q.b FROM (VALUES ((true)), ((false)), ((true))) q (b) WHERE q.b;
