@@ -5,4 +5,4 @@
 - Cause: The page had one text for every state without a master, and no rule for refusals. The write counter was sampled, and the histogram had no bucket between 250 and 500 ms.
 - Fix: New states "No quorum", "Recovering" and "Overloaded"; commits count only under a master; the header stays in view, and charts have gaps; an exact write counter; finer buckets.
 - Cost: One atomic addition for each write.
-- Test: `tests/cluster/test_status_page.py`. The state "Recovering" and the buckets have no test.
+- Test: `tests/cluster/test_status_page.py`.

@@ -9,19 +9,10 @@ import psycopg
 import pytest
 
 from support.cluster import BINARY, Cluster
-from support.processes import limit_file_size
-from support.sql import expect_sqlstate, make_series
+from support.processes import limit_file_size, make_limit_setter
+from support.sql import LARGE_SORT, TEMPORARY_FILE_LIMIT_BYTES, expect_sqlstate
 from support.system_calls import disable_asynchronous_io, disable_direct_io
 from support.waiting import wait_until
-
-# Its sort needs a temporary file past TEMPORARY_FILE_LIMIT_BYTES, which no other file of the node reaches.
-LARGE_SORT = ("SELECT count(DISTINCT hex(zeroblob(400)) || CAST(i AS TEXT)) "
-              f"FROM ({make_series(100_000)}) AS numbers")
-TEMPORARY_FILE_LIMIT_BYTES = 40 * 2**20
-
-
-def make_limit_setter(limit_name, value):
-    return lambda: resource.setrlimit(limit_name, (value, value))
 
 
 def start_single_node(deploy, **options):

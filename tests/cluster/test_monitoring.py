@@ -1,5 +1,6 @@
-"""The alert rules and the view quorate_statements, against a running cluster."""
+"""Metrics, the alert rules and the view quorate_statements, against a running cluster."""
 
+import contextlib
 import re
 import shutil
 import subprocess
@@ -9,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from support.load import wait_for_jobs
-from support.sql import expect_sqlstate, make_series
+from support.sql import ENDLESS_QUERY, expect_sqlstate, make_series, send_commands
 from support.waiting import wait_until
 
 PACKAGING_DIRECTORY = Path(__file__).parents[2] / "packaging"
@@ -73,3 +74,16 @@ def test_statements_are_visible_only_to_admins_and_never_to_a_write(cluster, con
     with expect_sqlstate("0A000"):
         connection.execute(f"INSERT INTO {table} (value) SELECT statement FROM quorate_statements")
     assert not re.search("private|SCRAM", str(cluster.nodes[0].query("SELECT * FROM quorate_statements")))
+
+
+def test_former_master_reports_no_queued_tasks(start_cluster):
+    cluster = start_cluster("--layout", "1,1", "--no-emulation")
+    master = cluster.wait_for_master()
+    (follower,) = (node for node in cluster.nodes if node != master)
+    master.query("CREATE TABLE numbers (number INTEGER)")
+    with contextlib.closing(master.connect()) as connection:
+        send_commands(connection, [f"INSERT INTO numbers {ENDLESS_QUERY}"])
+        wait_until(lambda: master.get_metric("quorate_master_queued_tasks") == 1, "the command is queued")
+        cluster.control(f"kill {follower.name}")
+        wait_until(lambda: master.get_status().get("role", "master") != "master", "the master has resigned")
+        wait_until(lambda: master.get_metric("quorate_master_queued_tasks") == 0, "the gauge is cleared")

@@ -3,6 +3,8 @@
 import contextlib
 import json
 import os
+import re
+import resource
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 
@@ -12,6 +14,8 @@ from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 
 from support.load import Load
+from support.processes import make_limit_setter
+from support.sql import LARGE_SORT, TEMPORARY_FILE_LIMIT_BYTES
 from support.waiting import wait_until
 
 
@@ -99,6 +103,28 @@ def test_page_warns_of_refused_commands(start_cluster, browser):
     with ThreadPoolExecutor(8) as executor:
         wait_until(is_warning_shown, "the page warns of refusals")
     assert get_texts(browser, "#state") != ["Healthy"]
+
+
+def test_page_reports_a_replay_at_the_start(deploy, browser):
+    deployment = deploy()
+    deployment.start_nodes()
+    (node,) = deployment.nodes
+    node.query(f"CREATE TABLE results (value BIGINT); INSERT INTO results {LARGE_SORT}")
+    deployment.kill_node(node)
+    # The replay retries the sort for as long as its temporary file fails.
+    deployment.start_node(node, preexec_fn=make_limit_setter(resource.RLIMIT_FSIZE, TEMPORARY_FILE_LIMIT_BYTES))
+    wait_until(node.get_status, "the node answers HTTP")
+    browser.get(f"http://127.0.0.1:{node.http_port}/")
+    wait_for_texts(browser, "#state, #explanation", ["Recovering", "Writes wait for the replay on a1."])
+
+
+def test_latency_buckets_bound_the_error_of_a_percentile(start_cluster):
+    (node,) = start_cluster("--layout", "1", "--no-emulation").nodes
+    node.query("CREATE TABLE items (id INTEGER)")
+    labels = re.findall(r'quorate_phase_seconds_bucket\{.*le="([\d.]+)"', node.fetch("/metrics")[1])
+    bounds = sorted(bound for bound in set(map(float, labels)) if 0.1 <= bound <= 1)
+    assert (bounds[0], bounds[-1]) == (0.1, 1)
+    assert all(upper / lower < 1.4 for lower, upper in zip(bounds, bounds[1:]))
 
 
 def test_write_counter_is_exact(start_cluster):

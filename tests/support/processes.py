@@ -8,7 +8,7 @@ import resource
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Iterator
+from typing import Callable, Iterator
 
 _PTRACE_DETACH = 17
 _PTRACE_SYSCALL = 24
@@ -98,3 +98,7 @@ def suspend_thread(process_id: int, thread_name: str) -> Iterator[None]:
             os.waitpid(thread_id, _WAIT_FOR_THREADS)
             stack.callback(_call_ptrace, _PTRACE_DETACH, thread_id)
         yield
+
+
+def make_limit_setter(limit_name: int, value: int) -> Callable[[], None]:
+    return lambda: resource.setrlimit(limit_name, (value, value))

@@ -61,3 +61,9 @@ def receive_outcomes(connection: Connection, count: int) -> list[Outcome]:
     connection.pgconn.exit_pipeline_mode()
     connection.pgconn.nonblocking = 1
     return outcomes
+
+
+# Its sort needs a temporary file past TEMPORARY_FILE_LIMIT_BYTES, which no other file of the node reaches.
+LARGE_SORT = ("SELECT count(DISTINCT hex(zeroblob(400)) || CAST(i AS TEXT)) "
+              f"FROM ({make_series(100_000)}) AS numbers")
+TEMPORARY_FILE_LIMIT_BYTES = 40 * 2**20
