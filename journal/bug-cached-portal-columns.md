@@ -6,3 +6,5 @@
 - Fix: Each named statement keeps the columns that were last sent for it or its portals. An Execute without a Describe gets 0A000 before it runs if the statement's columns differ, so the driver prepares it again. Its result is checked against them too.
 - Cost: For a named statement, one more lookup for each Bind, and a copy or a comparison of its columns for each Execute. Not measured.
 - Test: `test_execution_is_refused_if_an_earlier_portal_had_other_columns` in `tests/cluster/test_extended_protocol.py`.
+- Second fix: A tester of this fix (a model) made pgJDBC's fifth execution a retry across `ADD` or `DROP COLUMN`. The driver then sent a result format for each recorded column, so every later Bind got 08P01 before this check, and the driver never prepared again.
+  Such a Bind now gets the same 0A000 (`checkRetryAcrossSchemaChange` in `tests/drivers/JdbcChecks.java`).

@@ -7,3 +7,4 @@
 - Relative: With `preferQueryMode=simple` the driver writes each value in parentheses, which a second tester (a model) saw refused. The clause now accepts them.
 - Cost: One more pass over the tokens when a write without a trailing clause is parsed.
 - Test: `checkGeneratedKeyWithRequestId` in `tests/drivers/JdbcChecks.java`, and `test_options_clause_may_precede_returning` in `tests/cluster/test_request_ids.py`.
+- Third fix: A tester of that fix (a model) got 42883 from `set_config('quorate.request_id', ?, true)` in the same mode. The parser of operands, which the clause shares with all session functions, now reads the parentheses (`checkRequestIdInSimpleMode`).

@@ -22,6 +22,9 @@ public class JdbcChecks {
       checkBatches(connection);
       checkGeneratedKeyWithRequestId(connection);
       checkSchemaChange(connection);
+      checkRetryAcrossSchemaChange(connection, "ADD note TEXT");
+      checkRetryAcrossSchemaChange(connection, "DROP c");
+      checkRequestIdInSimpleMode(url);
       checkQueryTimeout(connection);
       checkTransactions(connection);
     }
@@ -137,6 +140,36 @@ public class JdbcChecks {
     for (int execution = 0; execution < EXECUTION_COUNT; ++execution) select.executeQuery();
     execute(connection, "ALTER TABLE jdbc_items ADD COLUMN extra TEXT");
     checkEqual(3, select.executeQuery().getMetaData().getColumnCount());
+  }
+
+  // The driver caches the columns of its fifth execution, which here are those of the first attempt.
+  private static void checkRetryAcrossSchemaChange(Connection connection, String change) throws SQLException {
+    execute(connection, "DROP TABLE IF EXISTS jdbc_retries; CREATE TABLE jdbc_retries (a INT, b INT, c INT)");
+    PreparedStatement insert = connection.prepareStatement(
+        "INSERT INTO jdbc_retries (a) /* %s */ VALUES (?) RETURNING * WITH (request_id = ?)".formatted(change));
+    for (int number : new int[] {0, 1, 2, 3, 0, 4, 5}) {
+      if (number == 1) execute(connection, "ALTER TABLE jdbc_retries " + change);
+      insert.setInt(1, number);
+      insert.setString(2, change + number);
+      ResultSet rows = insert.executeQuery();
+      rows.next();
+      checkEqual(number, rows.getInt("a"));
+    }
+  }
+
+  private static void checkRequestIdInSimpleMode(String url) throws SQLException {
+    try (Connection connection =
+        DriverManager.getConnection(url + "&preferQueryMode=simple", "admin", System.getenv("PGPASSWORD"))) {
+      connection.setAutoCommit(false);
+      PreparedStatement setting = connection.prepareStatement("SELECT set_config(?, ?, ?)");
+      setting.setString(1, "quorate.request_id");
+      setting.setString(2, "jdbc_simple");
+      setting.setBoolean(3, true);
+      setting.execute();
+      execute(connection, "DELETE FROM jdbc_retries");
+      connection.commit();
+      checkSqlState("22023", setting::execute);
+    }
   }
 
   private static void checkQueryTimeout(Connection connection) throws SQLException {

@@ -36,9 +36,3 @@ def test_retry_is_described_with_the_types_of_a_replaced_column(connection, uniq
     connection.execute(f"ALTER TABLE {unique_name} DROP is_paid; ALTER TABLE {unique_name} ADD state TEXT")
     connection.pgconn.prepare(b"retry", request)
     assert connection.pgconn.describe_prepared(b"retry").param_type(0) == psycopg.postgres.types["bool"].oid
-
-
-def test_set_config_accepts_a_value_in_parentheses(connection, unique_name):
-    with connection.transaction():
-        query = f"SELECT set_config('quorate.request_id', ('{unique_name}'), true)"
-        assert connection.execute(query).fetchall() == [(unique_name,)]

@@ -222,6 +222,7 @@ bool classify_data_statement(TokenCursor& cursor, ParsedStatement& statement) {
 }
 
 std::optional<Operand> read_operand(TokenCursor& cursor) {
+  const bool has_parentheses = cursor.accept_token("(");  // As pgJDBC writes a parameter in a simple query.
   const Token& token = cursor.peek_token();
   Operand operand;
   int64_t integer = 0;
@@ -238,6 +239,7 @@ std::optional<Operand> read_operand(TokenCursor& cursor) {
   }
   cursor.read_token();
   if (cursor.accept_token("::")) convert_value(operand.literal, cursor.read_type());
+  if (has_parentheses && !cursor.accept_token(")")) return std::nullopt;
   return operand;
 }
 
@@ -247,10 +249,8 @@ bool read_command_option(TokenCursor& cursor, ParsedStatement& statement) {
       cursor.read_token().is("priority") ? statement.priority : statement.request_id;
   if (option) cursor.throw_error(cursor.get_index() - 1, sqlstate::kSyntaxError, "option is given twice");
   cursor.accept_token("=");
-  const bool has_parentheses = cursor.accept_token("(");  // As pgJDBC writes a parameter in a simple query.
   option = read_operand(cursor);
   if (!option) cursor.throw_syntax_error();
-  if (has_parentheses) cursor.expect_token(")");
   convert_value(option->literal, Type::kText);
   return true;
 }

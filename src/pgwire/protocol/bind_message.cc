@@ -76,8 +76,8 @@ bool needs_description(MessageReader reader, const PreparedStatement& statement)
   return read_formats(reader).binary_flags.size() > 1;
 }
 
-std::shared_ptr<Portal> read_portal(MessageReader& reader,
-                                    std::shared_ptr<const PreparedStatement> statement) {
+std::shared_ptr<Portal> read_portal(MessageReader& reader, std::shared_ptr<const PreparedStatement> statement,
+                                    std::shared_ptr<SentColumns> sent_columns) {
   const std::vector<sql::Type>& types = statement->description.parameter_types;
   const Formats parameter_formats = read_formats(reader);
   const size_t parameter_count = reader.read_uint16();
@@ -89,6 +89,7 @@ std::shared_ptr<Portal> read_portal(MessageReader& reader,
   check_format_count(parameter_formats, parameter_count, "parameters");
 
   auto portal = std::make_shared<Portal>();
+  portal->sent_columns = std::move(sent_columns);
   portal->parameters.reserve(parameter_count);
   size_t decoded_bytes = 0;
   for (size_t index = 0; index < parameter_count; ++index) {
@@ -113,6 +114,11 @@ std::shared_ptr<Portal> read_portal(MessageReader& reader,
   portal->result_formats = read_formats(reader);
   reader.check_at_end();
   if (const size_t column_count = statement->description.columns.size(); column_count != 0) {
+    // The client may have cached the recorded columns of a retry. This error makes it prepare again.
+    const std::vector<sql::Column>* cached_columns = portal->find_cached_columns();
+    if (cached_columns != nullptr && portal->result_formats.can_describe(cached_columns->size()) &&
+        !portal->result_formats.can_describe(column_count))
+      throw_result_type_changed();
     check_format_count(portal->result_formats, column_count, "result columns");
   }
   portal->estimated_bytes = estimate_bytes(portal->parameters);

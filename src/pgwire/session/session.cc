@@ -266,9 +266,8 @@ Task<> Session::handle_bind(std::string_view body) {
   return statements_.use_for_bind(
       statement_name, reader,
       [this, portal_name, statement_name, reader](const StatementPointer& statement) mutable {
-        std::shared_ptr<Portal> portal = read_portal(reader, statement);
-        portal->sent_columns = statements_.find_sent_columns(statement_name);
-        context_.portals.add(portal_name, std::move(portal));
+        context_.portals.add(portal_name,
+                             read_portal(reader, statement, statements_.find_sent_columns(statement_name)));
         append_empty_message(context_.get_output(), EmptyMessage::kBindComplete);
       });
 }
