@@ -6,5 +6,5 @@
 - Fix: `quorate_untyped_key` converts each operand of such a comparison to the exact form, and the `NUMERIC` collation compares them. Other text and blobs still sort after all numbers.
 - Relative: The affinity also applied to the replay of an earlier release's log, where a `DELETE` could then remove rows that it had kept. A replay now compares as 2843095 did.
 - Cost: An untyped double counts as its shortest text, as in a foreign key, so it no longer equals a `NUMERIC` that merely rounds to it. SQLite reads an unquoted JSON number beyond 64 bits as a double. Text such as `'1e5000'` gives 22003. Each row parses a decimal; not measured.
-- Still open: If the first operand is an integer, a float or a `NUMERIC` of at most 15 digits, an untyped operand still makes the others doubles, so that its index remains usable. So does `NULLIF` with an untyped argument, and a computed or constant `NUMERIC` against untyped numbers alone. All are as on 2843095, and no fix was attempted (`tests/known_bugs/test_known_numeric_bugs.py`).
+- Later: [the remaining forms, and a regression of this fix](bug-untyped-operand-rounds-numeric.md).
 - Test: `ColumnComparesExactlyWithUntypedValues` and `ColumnOrdersAgainstEachStorageClass` in `src/sql/numeric_test.cc`; `EarlierEntryComparesNoExactNumericWithText` in `src/sql/executor_test.cc`.

@@ -76,6 +76,7 @@ std::optional<std::string_view> find_unchecked_form(std::string_view function_na
       {"quorate_offset", "coalesce({}, 0)"},
       {"quorate_integer_divide", "(({}) / ({}))"},
       {"quorate_integer_modulo", "(({}) % ({}))"},
+      {"quorate_untyped_number", "(({}) + 0)"},
       {"quorate_float", "CAST({} AS REAL)"},
       {"quorate_float_bound", "({})"},
       {"quorate_float_integers", "json_array({})"},

@@ -101,6 +101,60 @@ TEST(NumericTest, ColumnOrdersAgainstEachStorageClass) {
   }
 }
 
+TEST(NumericTest, UntypedOperandRoundsNoValueSilently) {
+  TestDatabase database;
+  database.run_all(
+      {"CREATE TABLE t (id INT, n NUMERIC, third NUMERIC, card NUMERIC(20), one, missing)",
+       "INSERT INTO t VALUES (1, 1.00000000000000000001, 100 / 3.0, 89014103211118510721, 1, NULL)",
+       "CREATE VIEW v AS SELECT third, coalesce(missing, 100 / 3.0) AS rounded FROM t"});
+  for (const char* value : {"n = coalesce(missing, n)",
+                            "ifnull(missing, n)",
+                            "iif(id, n, one)",
+                            "CASE WHEN id = 1 THEN n ELSE one END",
+                            "greatest(n, one)",
+                            "max(n, one)",
+                            "nullif(n, one)",
+                            "nullif(one, n)",
+                            "id IN (missing, n)",
+                            "id BETWEEN n AND one",
+                            "n + 0 = one",
+                            "one = 1.00000000000000000001",
+                            "CASE one WHEN n * 1 THEN 1 END",
+                            "third = coalesce(missing, 100 / 3.0)",
+                            "(SELECT third = rounded FROM v)",
+                            "(SELECT count(*) FROM (SELECT n UNION SELECT one) q)",
+                            "coalesce(missing, round(third, 14))::numeric",
+                            "coalesce(missing, card / 1)",
+                            "card || one",
+                            "json_object('a', card)",
+                            "coalesce(missing, id * 1e400)",
+                            "coalesce(missing, id * 1e-400)"}) {
+    EXPECT_EQ(database.run(fmt::format("SELECT {} FROM t", value)), "22003") << value;
+  }
+  EXPECT_EQ(database.run("UPDATE t SET third = coalesce(missing, third)"), "22003");
+  EXPECT_EQ(database.run("UPDATE t SET one = card"), "22003");
+}
+
+TEST(NumericTest, UntypedOperandAcceptsShortValuesAndQuotients) {
+  TestDatabase database;
+  database.run_all({"CREATE TABLE t (n NUMERIC, third NUMERIC, u, missing)",
+                    "INSERT INTO t VALUES (2.50, 100 / 3.0, 0.33333333333333333333, NULL)"});
+  for (const auto& [value, expected] : {std::pair("coalesce(missing, n)", "2.5"),
+                                        {"coalesce(missing, n * 2) / 2", "2.5"},
+                                        {"coalesce(missing, n * 1.00000000000000000000)", "2.5"},
+                                        {"coalesce(missing, n * 0 + 9007199254740993)", "9007199254740993"},
+                                        {"coalesce(missing, 0.30000000000000004) > 0.3", "1"},
+                                        {"coalesce(missing, n * 1e30) = 2.5e30", "1"},
+                                        {"coalesce(missing::numeric, third)", "33.3333333333333333"},
+                                        {"coalesce(third, fail('no value'))", "33.3333333333333333"},
+                                        {"coalesce(u, third) = 1 / 3.0", "1"},
+                                        {"(SELECT q = coalesce(missing, q) FROM (SELECT n / 3 AS q) s)", "1"},
+                                        {"round(third * u)", "11"},
+                                        {"printf('%.2f', third)", "33.33"}}) {
+    EXPECT_EQ(database.run(fmt::format("SELECT {} FROM t", value)), expected) << value;
+  }
+}
+
 TEST(NumericTest, ComputedValuesSortAndGroupByValue) {
   TestDatabase database;
   database.run_all(

@@ -79,10 +79,3 @@ def test_import_accepts_an_exported_view_of_a_column_named_true(deploy, tmp_path
                                  CREATE VIEW w AS SELECT "true" FROM v""")
     deployment.run_command("export", "--output", tmp_path / "export.sqlite")
     run_quorate("import", "--input", tmp_path / "export.sqlite", "--output", tmp_path / "backup")
-
-
-def test_numeric_equals_itself_beside_an_untyped_value(connection, unique_name):
-    connection.execute(f"CREATE TABLE {unique_name} (amount NUMERIC)")
-    connection.execute(f"INSERT INTO {unique_name} VALUES (100 / 3.0)")
-    query = f"SELECT count(*) FROM {unique_name} WHERE amount = coalesce(json_extract('[]', '$.a'), amount)"
-    assert connection.execute(query).fetchall() == [(1,)]

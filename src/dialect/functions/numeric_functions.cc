@@ -7,6 +7,8 @@
 #include "base/limits.h"
 #include "base/sqlstate.h"
 #include "dialect/functions/arguments.h"
+#include "dialect/functions/required_digits.h"
+#include "dialect/functions/text.h"
 #include "dialect/syntax/ascii.h"
 #include "dialect/types/decimal_math.h"
 
@@ -96,6 +98,35 @@ Value compute_untyped_key(Arguments arguments) {
   return Decimal::convert_from_value(real != nullptr ? Value(fmt::to_string(*real)) : value).format_text();
 }
 
+bool keeps_digits(const Decimal& number, double real, RequiredDigits digits) {
+  if (digits == RequiredDigits::kIntegerPart && std::abs(real) < 0x1p53) return true;
+  return std::isfinite(real) && number == Decimal::convert_from_value(digits == RequiredDigits::kAllInCast
+                                                                          ? Value(real)
+                                                                          : Value(fmt::to_string(real)));
+}
+
+// Takes an exact form and its RequiredDigits. Like a literal in SQLite, '2.0' becomes a double and '2' an
+// integer.
+Value convert_to_untyped(Arguments arguments) {
+  const std::string& text = get_text_argument(arguments[0]);
+  if (int64_t integer = 0; parse_number(text, integer)) return integer;
+  double real = 0;
+  const bool is_in_range = parse_number(text, real);
+  if (is_in_range && std::cmp_less_equal(text.size(), limits::kMaxNumericDigits)) return real;
+  const Decimal number = Decimal::convert_from_value(text);
+  if (const std::optional<int64_t> integer = number.get_integer();
+      integer && number.count_integer_digits() > limits::kMaxNumericDigits)
+    return *integer;
+  if (!is_in_range && number.count_integer_digits() > 0) real = HUGE_VAL;
+  if (keeps_digits(number, real, static_cast<RequiredDigits>(get_integer_argument(arguments[1]))))
+    return real;
+  throw SqlException(
+      Error{.sqlstate = sqlstate::kNumericValueOutOfRange,
+            .message = fmt::format("numeric value {} has too many digits to be used as an untyped value",
+                                   quote_for_message(text)),
+            .hint = "Cast the untyped operand to numeric, or cast this value to double precision or text."});
+}
+
 // Returns the number as an integer count of 10^-scale.
 Value count_units(Arguments arguments) {
   const Decimal number = Decimal::convert_from_value(arguments[0]);
@@ -111,6 +142,7 @@ constexpr auto kFunctions = std::to_array<ScalarFunction>({
     {"quorate_numeric", 2, call_strict<widen_number>},
     {"quorate_numeric_key", 1, call_strict<compute_key>},
     {"quorate_untyped_key", 1, call_strict<compute_untyped_key>},
+    {"quorate_untyped_number", 2, call_strict<convert_to_untyped>},
     {"quorate_numeric_units", 2, call_strict<count_units>},
     {"quorate_numeric_add", 2, call_strict<compute_exact<std::plus{}>>},
     {"quorate_numeric_subtract", 2, call_strict<compute_exact<std::minus{}>>},

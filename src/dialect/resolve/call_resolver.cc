@@ -175,7 +175,9 @@ ValueType Resolver::convert_arguments(Expression& call, const std::string& name,
     } else if (parameter == kEmbedded && is_computed_json(argument)) {
       coercer_.wrap_value(argument, "json(", ")", argument.type);
     } else if (parameter == kAny || parameter == kUntyped || parameter == kEmbedded) {
-      coercer_.expose_to_sqlite(argument);
+      const bool returns_float = signature.result == kUntypedNumber || signature.result == kFloat8;
+      coercer_.expose_to_sqlite(argument,
+                                returns_float ? RequiredDigits::kNone : RequiredDigits::kIntegerPart);
     } else {
       coercer_.convert_to(argument, declare_type(parameter), CastContext::kImplicit);
       // The functions on NUMERIC also read stored forms, but not their scale.

@@ -38,6 +38,14 @@ ValueType change_type(ValueType type, const DeclaredType& declared, bool is_stor
   return type;
 }
 
+// A quotient is already rounded. A literal or a parameter may be meant as a double, as it is in SQLite.
+RequiredDigits limit_required_digits(const Expression& number, RequiredDigits digits) {
+  using enum RequiredDigits;
+  if (number.type.is_inexact) return std::min(digits, kIntegerPart);
+  if (!number.constant && number.parameter_number == 0) return digits;
+  return digits < kAllInText ? kNone : kAllInText;
+}
+
 }  // namespace
 
 DeclaredType remove_modifiers(const DeclaredType& type) {
@@ -171,8 +179,8 @@ void Coercer::wrap_conversion(Expression& expression, const DeclaredType& target
   if (is_integer_type(source) && is_float_type(target.type))
     return wrap_value(expression, "CAST(", " AS REAL)", result);
   // A cast also rounds a quotient to the digits that a NUMERIC column holds.
-  const bool is_cast =
-      context == CastContext::kExplicit || (expression.type.is_inexact && target.type == kNumeric);
+  const bool is_cast = context == CastContext::kExplicit ||
+                       (expression.type.is_inexact && source == kNumeric && target.type == kNumeric);
   wrap_value(expression,
              fmt::format("quorate_{}{}(", needs_session_zone(expression, target.type) ? "local_" : "",
                          is_cast ? "cast" : "assign"),
@@ -228,10 +236,15 @@ void Coercer::convert_to_output(Expression& expression) {
   if (is_boolean) wrap_value(expression, "substr(", ", 1, 1)", expression.type);
 }
 
-void Coercer::expose_to_sqlite(Expression& expression) {
+void Coercer::expose_to_sqlite(Expression& expression, RequiredDigits digits) {
+  if (expression.type.is_stored_form) return;
+  digits = has_current_rules() ? limit_required_digits(expression, digits) : RequiredDigits::kNone;
+  const ValueType result{.declared = {kFloat8},
+                         .typing = Typing::kDynamic,
+                         .is_inexact = digits < RequiredDigits::kAllInText && !is_from_earlier_release_};
   // Like a literal in SQLite, '2.0' becomes a double and '2' an integer.
-  if (!expression.type.is_stored_form)
-    wrap_value(expression, "(", " + 0)", {{kFloat8}, true, Typing::kDynamic});
+  if (digits == RequiredDigits::kNone) return wrap_value(expression, "(", " + 0)", result);
+  wrap_value(expression, "quorate_untyped_number(", fmt::format(", {})", static_cast<int>(digits)), result);
 }
 
 }  // namespace quorate::sql

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "dialect/functions/required_digits.h"
 #include "dialect/signatures/casts.h"
 #include "dialect/syntax/syntax.h"
 
@@ -14,15 +15,18 @@ inline constexpr DeclaredType kPaddedCharType{Type::kChar, 0};
 // Converts resolved expressions to the types that their contexts need. Errors are SqlException.
 class Coercer {
  public:
-  Coercer(const TokenCursor& cursor, Rewriter& rewriter, ParameterTypes& parameters,
+  Coercer(const TokenCursor& cursor, Rewriter& rewriter, ParameterTypes& parameters, Typing typing,
           bool is_from_earlier_release)
       : cursor_(cursor),
         rewriter_(rewriter),
         parameters_(parameters),
+        typing_(typing),
         is_from_earlier_release_(is_from_earlier_release) {}
 
   // Whether the statement defines an object, whose translation other sessions will run.
   bool is_definition() const { return cursor_.get_token(0).is_any({"CREATE", "ALTER"}); }
+  // False for a statement that was written for SQLite, or that an earlier release has already accepted.
+  bool has_current_rules() const { return typing_ == Typing::kStrict && !is_from_earlier_release_; }
   bool runs_in_utc() const;
   // Counts the conversions that PostgreSQL does not take for immutable, because they depend on its settings.
   size_t get_mutable_conversion_count() const { return mutable_conversion_count_; }
@@ -53,8 +57,9 @@ class Coercer {
   void require_boolean(Expression& expression, std::string_view construct);
   // Gives a NUMERIC its exact form.
   void widen_numeric(Expression& expression);
-  // Gives a value the form in which SQLite's own functions and untyped columns take it.
-  void expose_to_sqlite(Expression& expression);
+  // Gives a value the form in which SQLite's own functions and untyped columns take it. A NUMERIC
+  // that would lose any of `digits` fails at run time.
+  void expose_to_sqlite(Expression& expression, RequiredDigits digits = RequiredDigits::kIntegerPart);
   // Gives a CHAR(n) the trailing spaces that its stored form lacks.
   void restore_padding(Expression& expression);
   // Converts a value to the text that a client would get for it.
@@ -96,11 +101,12 @@ class Coercer {
   void convert_float_operands(std::span<Expression* const> operands, const DeclaredType& type);
   void align_numeric_forms(std::span<Expression* const> operands);
   void unify_dynamic_operands(std::span<Expression* const> operands, const DeclaredType& type);
-  void expose_all(std::span<Expression* const> values, const DeclaredType& type);
+  void expose_all(std::span<Expression* const> values, const DeclaredType& type, RequiredDigits digits);
 
   const TokenCursor& cursor_;
   Rewriter& rewriter_;
   ParameterTypes& parameters_;
+  Typing typing_;  // Of the statement.
   bool is_from_earlier_release_;
   size_t mutable_conversion_count_ = 0;
 };

@@ -31,7 +31,8 @@ Resolver::Resolver(std::string_view text, ResolverContext& context)
       cursor_(text),
       rewriter_(cursor_),
       parser_(cursor_, rewriter_),
-      coercer_(cursor_, rewriter_, context.parameters, context.schema.is_from_earlier_release()) {}
+      coercer_(cursor_, rewriter_, context.parameters, context.typing,
+               context.schema.is_from_earlier_release()) {}
 
 Expression& Resolver::make_placeholder(const ValueType& type, std::string sql) {
   const ExpansionMeter::Level level(expansion_, {kPlaceholderNodeCount});

@@ -162,7 +162,7 @@ void Resolver::resolve_comparison(Expression& expression, const Scope& scope) {
 void Resolver::resolve_in_query(Expression& expression, const Scope& scope) {
   if (!expression.query->range.is_empty()) return compare_rows(expression, scope);
   for (Expression* field : resolve_fields(expression.operands.front(), scope))
-    coercer_.expose_to_sqlite(*field);
+    coercer_.expose_to_sqlite(*field, RequiredDigits::kAllInText);
   Scope table_scope{.parent = &scope};
   resolve_tables(expression.query->blocks.front(), table_scope);
 }

@@ -100,10 +100,7 @@ class Resolver {
 
   using JoinColumns = std::array<ColumnMatch, 2>;  // Of the left and the right side.
 
-  // False for a statement that was written for SQLite, or that an earlier release has already accepted.
-  bool has_current_rules() const {
-    return context_.typing == Typing::kStrict && !context_.schema.is_from_earlier_release();
-  }
+  bool has_current_rules() const { return coercer_.has_current_rules(); }
   // A view or trigger from the log of 2843095 needs the text that this release stored, which digests cover.
   bool has_earlier_spelling() const { return is_stored_ && context_.schema.is_from_earlier_release(); }
   // Whether the translation must bind the same names after later schema changes.

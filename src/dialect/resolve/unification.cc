@@ -26,6 +26,16 @@ bool has_stored_form(const Expression* value) {
   return value->type.is_stored_form;
 }
 
+bool may_be_rounded_numeric(const Expression* value) {
+  return value->type.is_untyped() && value->type.is_inexact;
+}
+
+bool raises_error(const Expression& value, const TokenCursor& cursor) {
+  const Expression& inner = skip_parentheses(value);
+  return inner.kind == ExpressionKind::kRaise ||
+         (inner.kind == ExpressionKind::kFunction && cursor.get_token(inner.token_index).is("fail"));
+}
+
 bool is_valid_input(const Expression& expression, Type type) {
   if (!expression.is_flexible || !expression.constant) return true;
   try {
@@ -200,10 +210,10 @@ bool may_be_inexact_integer(const Expression* operand) {
 }
 
 // A flexible value still takes the `type` of the typed ones, if it can.
-void Coercer::expose_all(Values values, const DeclaredType& type) {
+void Coercer::expose_all(Values values, const DeclaredType& type, RequiredDigits digits) {
   for (Expression* value : values) {
     if (is_valid_input(*value, type.type)) suggest_type(*value, type);
-    expose_to_sqlite(*value);
+    expose_to_sqlite(*value, digits);
   }
 }
 
@@ -222,9 +232,19 @@ ValueType Coercer::unify_values(Values values, std::string_view construct) {
 ValueType Coercer::convert_to_common_type(Values values, std::string_view construct) {
   const CommonType common = choose_common_type(values);
   if (common.is_dynamic) {
+    std::vector<Expression*> results(values.begin(), values.end());
+    // An error is untyped, but is no reason to convert an exact NUMERIC to a double.
+    if (has_current_rules() && !std::ranges::all_of(values, has_stored_form) &&
+        std::erase_if(results, [&](const Expression* value) { return raises_error(*value, cursor_); }) != 0) {
+      for (Expression* value : results) value->type.typing = std::max(value->type.typing, Typing::kLoose);
+      return convert_to_common_type(results, construct);
+    }
     const bool is_number = std::ranges::all_of(values, is_number_type, &Expression::get_type);
-    expose_all(values, common.type);
-    return {{is_number ? kFloat8 : kUnknown}, true, Typing::kDynamic};
+    expose_all(values, common.type, RequiredDigits::kAllInCast);
+    return {{is_number ? kFloat8 : kUnknown},
+            true,
+            Typing::kDynamic,
+            std::ranges::any_of(values, may_be_rounded_numeric)};
   }
   if (common.mismatch != nullptr) {
     cursor_.throw_error(
@@ -267,9 +287,11 @@ ValueType Coercer::unify_padded_values(Values values) {
 }
 
 void Coercer::unify_dynamic_operands(Values operands, const DeclaredType& type) {
-  if (is_from_earlier_release_) return expose_all(operands, type);
+  if (is_from_earlier_release_) return expose_all(operands, type, RequiredDigits::kNone);
   const std::vector<Expression*> columns = list_columns_without_affinity(operands);
-  if (needs_exact_comparison(operands, columns, cursor_)) {
+  // An exact NUMERIC would differ from its own rounded copy.
+  if (needs_exact_comparison(operands, columns, cursor_) &&
+      std::ranges::none_of(operands, may_be_rounded_numeric)) {
     for (Expression* operand : operands) {
       if (is_valid_input(*operand, type.type)) suggest_type(*operand, type);
       wrap_value(*operand, "quorate_untyped_key(", ")", {{kNumeric}, false});
@@ -277,7 +299,7 @@ void Coercer::unify_dynamic_operands(Values operands, const DeclaredType& type) 
     }
     return;
   }
-  expose_all(operands, type);
+  expose_all(operands, type, RequiredDigits::kAllInText);
   for (Expression* column : columns) wrap_value(*column, "CAST(", " AS NUMERIC)", column->type);
 }
 

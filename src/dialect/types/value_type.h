@@ -32,7 +32,8 @@ struct ValueType {
   // stored form is an integer or a double that is shown with `declared.scale` digits.
   bool is_stored_form = true;
   Typing typing = Typing::kStrict;
-  bool is_inexact = false;  // A NUMERIC that has been rounded, as by a division.
+  // A NUMERIC that has been rounded, as by a division, or an untyped value that may be a rounded NUMERIC.
+  bool is_inexact = false;
   bool is_not_null = false;
   // The modifiers of `declared` describe the values, so max(n) keeps those of n. It has no type modifier.
   TypeModifier modifier;
