@@ -55,6 +55,7 @@ struct Command {
   std::string block_request_id;  // From SET LOCAL quorate.request_id, or empty.
   // User::generation at the client's login. Absent only in entries of payload version 3 or earlier.
   std::optional<int64_t> user_generation = 0;
+  uint32_t block_request_index = 0;  // The number of statements that preceded `block_request_id`.
 };
 
 struct StatementResult {

@@ -187,12 +187,20 @@ void Session::run_command(const Command& command, CommandResult& result) {
   if (command.statements.size() == 1) retry_guard_.disable();
   prepare_sequence_replay(context_, command.statements);
   result.statements.reserve(command.statements.size());
+  const bool has_block_request_id = !command.block_request_id.empty();
   for (const Statement& statement : command.statements) {
+    if (has_block_request_id && result.statements.size() >= command.block_request_index)
+      retry_guard_.note_block_request_id();
     result.statements.push_back(statement.expectation ? verify_statement(statement, command.is_block)
                                                       : run_block_statement(statement));
   }
   if (has_failed_statement_) throw make_failed_transaction_error();
   retry_guard_.check_transaction();
+  if (has_block_request_id) retry_guard_.note_block_request_id();
+  if (retry_guard_.has_request_id_after_setval() && !context_.is_from_earlier_release) {
+    context_.sequences.stored.clear();  // Unlike other errors, this one undoes the call.
+    throw make_late_request_id_error();
+  }
   try {
     context_.connection.commit_transaction();
   } catch (const SqlException& exception) {

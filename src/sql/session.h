@@ -37,7 +37,7 @@ class Session {
   struct Savepoint {
     std::string name;
     RecordOverlay::Savepoint records;
-    size_t retry_guard = 0;
+    RetryGuard::Savepoint retry_guard;
     uint64_t write_check_count = 0;
     std::string last_request_key;
   };

@@ -198,12 +198,14 @@ def test_setval_outlasts_its_failed_job(connection, unique_name, sequence):
     assert fetch_next_value(connection, sequence) == 51
 
 
-def test_refused_retry_does_not_repeat_setval(connection, unique_name, sequence):
-    batch = (f"SELECT setval({sequence}, 50); "
-             f"INSERT INTO {unique_name} DEFAULT VALUES WITH (request_id = '{unique_name}')")
-    connection.execute(batch)
+@pytest.mark.parametrize("order", [1, -1])
+def test_refused_retry_does_not_repeat_setval(connection, unique_name, sequence, order):
+    statements = [f"SELECT setval({sequence}, 50)",
+                  f"INSERT INTO {unique_name} DEFAULT VALUES WITH (request_id = '{unique_name}')"]
+    for statement in statements:
+        connection.execute(statement)
     with expect_sqlstate("22023"):
-        connection.execute(batch)
+        connection.execute("; ".join(statements[::order]))
     assert fetch_next_value(connection, sequence) == 52
 
 
@@ -226,6 +228,38 @@ def test_first_request_id_of_a_block_cannot_follow_setval(connection, unique_nam
     assert connection.execute(f"SELECT id FROM {unique_name}").fetchall() == []
     connection.execute(f"BEGIN; {request}; DELETE FROM {unique_name}; COMMIT")
     send_request_after_setval("22023")
+
+
+@pytest.mark.parametrize("script", ["{}", "BEGIN; {}; COMMIT", "BEGIN; SELECT 1\n{}; COMMIT"])
+@pytest.mark.parametrize("form", [*REQUEST_FORMS, "SET LOCAL quorate.request_id = '{0}'"])
+def test_first_request_id_of_a_batch_cannot_follow_setval(connection, unique_name, sequence, form, script):
+    batch = f"SELECT setval({sequence}, 50); {form.format(unique_name)}"
+    with expect_sqlstate("0A000"):
+        for query in script.format(batch).splitlines():
+            connection.execute(query)
+    assert connection.execute(f"SELECT id FROM {unique_name}").fetchall() == []
+    assert fetch_next_value(connection, sequence) == 1
+
+
+@pytest.mark.parametrize("script", [
+    "BEGIN; {setval}; SET LOCAL quorate.request_id = '{name}'\nCOMMIT",
+    "BEGIN; SAVEPOINT s; {request}; ROLLBACK TO s\n{setval}; {request}; COMMIT"])
+def test_commit_refuses_a_request_id_after_setval(connection, unique_name, sequence, script):
+    opening, ending = script.format(setval=f"SELECT setval({sequence}, 50)", name=unique_name,
+                                    request=REQUEST_FORMS[0].format(unique_name)).splitlines()
+    connection.execute(opening)
+    with expect_sqlstate("0A000"):
+        connection.execute(ending)
+
+
+@pytest.mark.parametrize("opening", [
+    "{setval} WITH (request_id = '{name}-1')", "DELETE FROM {name} WITH (request_id = '{name}-1'); {setval}",
+    "SELECT 1; SET LOCAL quorate.request_id = '{name}-1'; {setval}",
+    "SAVEPOINT s; SET LOCAL quorate.request_id = '{name}-1'; ROLLBACK TO s; {setval}"])
+def test_batch_may_call_setval_after_a_request_id(connection, unique_name, sequence, opening):
+    opening = opening.format(setval=f"SELECT setval({sequence}, 50)", name=unique_name)
+    connection.execute(f"BEGIN; {opening}; {REQUEST_FORMS[0].format(unique_name)}; COMMIT")
+    assert connection.execute(f"SELECT id FROM {unique_name}").fetchall() == [(51,)]
 
 
 @pytest.mark.parametrize("form", REQUEST_FORMS)

@@ -43,6 +43,7 @@ size_t Transaction::defer_statement(sql::Statement statement, const sql::ParsedS
   }
   state_.has_only_request_statements &= parsed.request_id.has_value();
   state_.has_deferred_request |= parsed.request_id.has_value();
+  if (context_.settings.get_values().request_id.empty()) state_.block_request_index = index + 1;
   state_.bytes = bytes;
   state_.deferred.push_back(std::move(statement));
   return index;
@@ -128,11 +129,7 @@ Task<> Transaction::commit_sequence_updates(LocalRunResult& result) {
       !std::ranges::all_of(result.sequence_updates, sql::requires_unused_request_id);
   if (has_request_id_after_setval()) {
     state_.savepoints.clear();  // The statements have run, although the client gets none of their results.
-    throw SqlException(Error{
-        .sqlstate = sqlstate::kFeatureNotSupported,
-        .message =
-            "the first request ID of a transaction block cannot follow setval, which a retry would repeat",
-        .hint = "Send SET LOCAL quorate.request_id before the statement that calls setval."});
+    throw sql::make_late_request_id_error();
   }
   while (state_.sequence_update_count < result.sequence_updates.size()) {
     node::WriteRequest request{.command = {.user = context_.user}, .deadline = context_.make_deadline()};
@@ -455,6 +452,7 @@ node::WriteRequest Transaction::take_write_request() {
   skip_unused_cursor_queries();
   const SettingValues& settings = context_.settings.get_values();
   sql::Command command{.user = context_.user, .block_request_id = settings.request_id};
+  if (!settings.request_id.empty()) command.block_request_index = state_.block_request_index;
   command.is_block = state_.status != TransactionStatus::kIdle ||
                      (!state_.executed.empty() && !is_single_request()) || !settings.request_id.empty();
   // The commit of an interactive block is a statement of its own, which repeats all the others.

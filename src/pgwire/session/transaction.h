@@ -113,6 +113,7 @@ class Transaction {
     size_t bytes = 0;
     size_t expectation_bytes = 0;  // The memory of the sequence values in `executed`.
     size_t begin_index = 0;  // The statements before this index precede BEGIN, and some are still deferred.
+    uint32_t block_request_index = 0;  // See sql::Command.
   };
 
   void record_access(const sql::ParsedStatement& parsed);

@@ -71,5 +71,13 @@ void add_argument(Hasher& hasher, const Value& argument);
 Fingerprint take_fingerprint(Hasher& hasher);
 
 SqlException make_request_reused_error();
+// For a transaction whose first request ID follows a call of setval.
+inline SqlException make_late_request_id_error() {
+  return SqlException(Error{
+      .sqlstate = sqlstate::kFeatureNotSupported,
+      .message = "the first request ID of a transaction cannot follow setval, which a retry would repeat",
+      .hint = "Give the statement that calls setval a request ID, or send SET LOCAL quorate.request_id "
+              "before it."});
+}
 
 }  // namespace quorate::sql

@@ -7,16 +7,26 @@ namespace quorate::sql {
 void RetryGuard::reset() {
   is_enabled_ = true;
   is_retry_ = false;
-  roll_back_to(0);
+  has_block_request_id_ = false;
+  has_request_id_after_setval_ = false;
+  roll_back_to({});
 }
 
-void RetryGuard::roll_back_to(size_t savepoint) {
-  uncovered_writes_.resize(savepoint);
-  read_only_count_ = std::min(read_only_count_, savepoint);
+void RetryGuard::roll_back_to(const Savepoint& savepoint) {
+  uncovered_writes_.resize(savepoint.uncovered_write_count);
+  read_only_count_ = std::min(read_only_count_, savepoint.uncovered_write_count);
+  has_statement_request_id_ = savepoint.has_statement_request_id;
+}
+
+void RetryGuard::note_request_id(bool& has_request_id) {
+  has_request_id_after_setval_ |=
+      context_.sequences.has_called_setval && !has_block_request_id_ && !has_statement_request_id_;
+  has_request_id = true;
 }
 
 void RetryGuard::begin_statement(const ParsedStatement& parsed) {
   initial_write_check_count_ = context_.write_check_count;
+  if (parsed.request_id) note_request_id(has_statement_request_id_);
   const bool is_write = parsed.kind >= StatementKind::kWrite && parsed.kind <= StatementKind::kCopyFrom;
   if (!is_enabled_ || !is_write || parsed.request_id) return;
   uncovered_writes_.push_back(
