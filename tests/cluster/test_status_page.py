@@ -112,7 +112,8 @@ def test_page_reports_a_replay_at_the_start(deploy, browser):
     node.query(f"CREATE TABLE results (value BIGINT); INSERT INTO results {LARGE_SORT}")
     deployment.kill_node(node)
     # The replay retries the sort for as long as its temporary file fails.
-    deployment.start_node(node, preexec_fn=make_limit_setter(resource.RLIMIT_FSIZE, TEMPORARY_FILE_LIMIT_BYTES))
+    set_limit = make_limit_setter(resource.RLIMIT_FSIZE, TEMPORARY_FILE_LIMIT_BYTES)
+    deployment.start_node(node, preexec_fn=set_limit)
     wait_until(node.get_status, "the node answers HTTP")
     browser.get(f"http://127.0.0.1:{node.http_port}/")
     wait_for_texts(browser, "#state, #explanation", ["Recovering", "Writes wait for the replay on a1."])
