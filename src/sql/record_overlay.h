@@ -35,6 +35,11 @@ class RecordOverlay {
   // nullopt deletes the record. Throws 54000 past limits::kMaxRecordWriteBytes or kMaxRequestRecordBytes.
   void write_record(std::string key, std::optional<std::string> value);
 
+  // Extends a value that the transaction has written. No limit counts `suffix`, and no savepoint undoes it.
+  void append_to_record(const std::string& key, std::string_view suffix) {
+    writes_.at(key).value->append(suffix);
+  }
+
   bool has_write(std::string_view key) const { return writes_.contains(key); }
 
   void add_pending_jobs(int64_t count) { pending_job_delta_ += count; }

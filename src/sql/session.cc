@@ -201,6 +201,7 @@ void Session::run_command(const Command& command, CommandResult& result) {
     context_.sequences.stored.clear();  // Unlike other errors, this one undoes the call.
     throw make_late_request_id_error();
   }
+  retry_guard_.record_undone_writes();
   try {
     context_.connection.commit_transaction();
   } catch (const SqlException& exception) {
@@ -230,8 +231,13 @@ StatementResult Session::run_block_statement(const Statement& statement) {
     context_.sequences.block_request_key = check_block_request_id(setting->value.value_or(""));
     result.tag = parsed.verb;
   } else {
-    retry_guard_.begin_statement(parsed);
-    result = runner_.run_statement(*plan, statement);
+    retry_guard_.begin_statement(parsed, /*has_savepoint=*/!savepoints_.empty());
+    try {
+      result = runner_.run_statement(*plan, statement);
+    } catch (const SqlException& exception) {
+      retry_guard_.fail_statement(parsed, exception.get_error());
+      throw;
+    }
     retry_guard_.end_statement(parsed, statement);
   }
   has_failed_statement_ = false;

@@ -139,6 +139,8 @@ StatementResult StatementRunner::repeat_first_result(StatementPlan& plan, const 
       throw make_request_reused_error();
     }
   }
+  if (context_.undone_write_sqlstates.empty())
+    context_.undone_write_sqlstates = std::move(record.undone_write_sqlstates.value);
   if (auto* error = std::get_if<Error>(&record.outcome)) throw SqlException(std::move(*error));
   return std::get<StatementResult>(std::move(record.outcome));
 }

@@ -58,6 +58,7 @@ struct TransactionContext {
   // A SERIAL key is not the rowid, so last_insert_rowid() would then mislead.
   bool has_drawn_serial_key = false;
   SequenceProgress sequences;
+  std::vector<std::string> undone_write_sqlstates;  // In a retry: those of the first attempt's RequestRecord.
   // Set while one statement loads all rows of a COPY. Both numbers start at 1.
   std::function<Value(int64_t row_number, int64_t column_number)> read_copy_field;
 };

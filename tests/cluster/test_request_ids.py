@@ -168,6 +168,68 @@ def test_retry_that_repeats_no_write_is_accepted(connection, table, run_command,
     assert connection.execute(f"SELECT value FROM {table}").fetchall() == [("b",)]
 
 
+def begin_block_with_savepoint(connection, table):
+    connection.execute(f"BEGIN; INSERT INTO {table} VALUES (1, 'a') WITH (request_id = '{table}')")
+    connection.execute("SAVEPOINT s")
+
+
+@pytest.mark.parametrize("run_command", [run_whole_block, run_interactive_block])
+def test_retry_of_a_block_may_have_a_write_that_it_undoes(cluster, table, run_command):
+    for node in cluster.nodes:
+        with node.connect() as connection:
+            run_command(connection, [
+                "SAVEPOINT s", f"DELETE FROM {table} WITH (request_id = '{table}-undone')", "ROLLBACK TO s",
+                f"INSERT INTO {table} VALUES (1, 'a') WITH (request_id = '{table}')", "SAVEPOINT s",
+                f"DELETE FROM {table}", f"DELETE FROM {table} WITH (request_id = '{table}-undone')",
+                "ROLLBACK TO s", f"INSERT INTO {table} VALUES (2, 'b') WITH (request_id = '{table}-2')"])
+    assert cluster.query_replicas(f"SELECT id FROM {table} ORDER BY id") == [(1,), (2,)]
+
+
+def test_retry_gets_the_error_that_its_first_attempt_handled(cluster, connection, table):
+    for _ in range(2):
+        begin_block_with_savepoint(connection, table)
+        with expect_sqlstate("23505"):
+            connection.execute(f"INSERT INTO {table} VALUES (1, 'b')")
+        connection.execute("ROLLBACK TO s; COMMIT")
+    assert cluster.query_replicas(f"SELECT * FROM {table}") == [(1, "a")]
+
+
+@pytest.mark.parametrize("ending", ["RELEASE s", "ROLLBACK TO s; {} WITH (request_id = '{}-2')"])
+def test_retry_does_not_fail_on_the_rows_of_its_first_attempt(connection, table, ending):
+    write = f"INSERT INTO {table} VALUES (2, 'b')"
+    begin_block_with_savepoint(connection, table)
+    connection.execute(f"{write}; {ending.format(write, table)}; COMMIT")
+    begin_block_with_savepoint(connection, table)
+    with expect_sqlstate("22023"):
+        connection.execute(write)
+
+
+def test_retry_cannot_commit_a_write_that_its_first_attempt_undid(cluster, connection, table):
+    begin_block_with_savepoint(connection, table)
+    connection.execute(f"DELETE FROM {table}; ROLLBACK TO s; COMMIT")
+    begin_block_with_savepoint(connection, table)
+    connection.execute(f"DELETE FROM {table}")
+    with expect_sqlstate("22023"):
+        connection.execute("COMMIT")
+    assert cluster.query_replicas(f"SELECT id FROM {table}") == [(1,)]
+
+
+@pytest.mark.parametrize("query", ["SELECT setval('{}_keys_id_seq', 50)",
+                                   "SELECT 1 / (id - 50) FROM {}_reset"])
+def test_retry_does_not_call_setval_after_a_savepoint(connection, table, query):
+    connection.execute(f"CREATE TABLE {table}_keys (id SERIAL); "
+                       f"CREATE VIEW {table}_reset AS SELECT setval('{table}_keys_id_seq', 50) AS id")
+    begin_block_with_savepoint(connection, table)
+    with expect_sqlstate("22012"):
+        connection.execute(f"UPDATE {table} SET id = 0; UPDATE {table} SET id = 1 / id")
+    connection.execute("ROLLBACK TO s; COMMIT")
+    begin_block_with_savepoint(connection, table)
+    with expect_sqlstate("22023"):
+        connection.execute(query.format(table))
+    connection.execute("ROLLBACK")
+    assert connection.execute(f"SELECT nextval('{table}_keys_id_seq')").fetchall() == [(1,)]
+
+
 @pytest.mark.parametrize("other_value, has_write_without_id", [("a", True), ("b", False)])
 def test_id_that_commits_during_a_block_refuses_it(cluster, table, other_value, has_write_without_id):
     with cluster.nodes[-1].connect(autocommit=False) as connection:

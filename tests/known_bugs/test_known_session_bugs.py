@@ -6,16 +6,6 @@ import pytest
 pytestmark = [pytest.mark.known_bug, pytest.mark.xfail(reason="known issue", strict=True)]
 
 
-def test_retry_of_a_block_may_have_a_write_that_it_undoes(connection, unique_name):
-    connection.execute(f"CREATE TABLE {unique_name} (id INTEGER)")
-    for _ in range(2):
-        with connection.transaction():
-            connection.execute(f"INSERT INTO {unique_name} VALUES (1) WITH (request_id = '{unique_name}')")
-            with connection.transaction(force_rollback=True):
-                connection.execute(f"INSERT INTO {unique_name} VALUES (2)")
-    assert connection.execute(f"SELECT id FROM {unique_name}").fetchall() == [(1,)]
-
-
 def test_retry_is_described_with_the_types_of_a_replaced_column(connection, unique_name):
     request = f"INSERT INTO {unique_name} VALUES (1, $1) WITH (request_id = '{unique_name}')".encode()
     connection.execute(f"CREATE TABLE {unique_name} (id INTEGER, is_paid BOOLEAN)")

@@ -99,7 +99,10 @@ RequestRecord decode_request_record(std::string_view value) {
     throw DecodeError(
         fmt::format("request record has format version {}, expected 1 or 2", static_cast<int>(version)));
   }
-  auto record = Decoder(value).read<RequestRecord>();
+  Decoder decoder(value);
+  auto record = decoder.read<RequestRecord>();
+  if (record.version == FingerprintVersion::kTyped && !decoder.is_at_end())
+    decoder.read_into(record.undone_write_sqlstates.value);
   if (auto* result = std::get_if<StatementResult>(&record.outcome)) result->is_repeated.value = true;
   return record;
 }

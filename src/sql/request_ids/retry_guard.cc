@@ -3,12 +3,23 @@
 #include "sql/request_ids/request_record.h"
 
 namespace quorate::sql {
+namespace {
+
+constexpr std::string_view kSuccessfulCompletion = "00000";
+
+bool is_write(const ParsedStatement& parsed) {
+  return parsed.kind >= StatementKind::kWrite && parsed.kind <= StatementKind::kCopyFrom;
+}
+
+}  // namespace
 
 void RetryGuard::reset() {
   is_enabled_ = true;
   is_retry_ = false;
   has_block_request_id_ = false;
   has_request_id_after_setval_ = false;
+  write_sqlstates_.clear();
+  context_.undone_write_sqlstates.clear();
   roll_back_to({});
 }
 
@@ -16,6 +27,7 @@ void RetryGuard::roll_back_to(const Savepoint& savepoint) {
   uncovered_writes_.resize(savepoint.uncovered_write_count);
   read_only_count_ = std::min(read_only_count_, savepoint.uncovered_write_count);
   has_statement_request_id_ = savepoint.has_statement_request_id;
+  if (!context_.records.has_write(first_request_key_)) first_request_key_.clear();
 }
 
 void RetryGuard::note_request_id(bool& has_request_id) {
@@ -24,27 +36,60 @@ void RetryGuard::note_request_id(bool& has_request_id) {
   has_request_id = true;
 }
 
-void RetryGuard::begin_statement(const ParsedStatement& parsed) {
+void RetryGuard::begin_statement(const ParsedStatement& parsed, bool has_savepoint) {
   initial_write_check_count_ = context_.write_check_count;
+  has_savepoint_ = has_savepoint;
   if (parsed.request_id) note_request_id(has_statement_request_id_);
-  const bool is_write = parsed.kind >= StatementKind::kWrite && parsed.kind <= StatementKind::kCopyFrom;
-  if (!is_enabled_ || !is_write || parsed.request_id) return;
+  if (!is_enabled_ || !is_write(parsed) || parsed.request_id) return;
   uncovered_writes_.push_back(
       parsed.kind == StatementKind::kCall ? std::get<ProcedureDetails>(parsed.details).name : "");
-  check_transaction();
+  if (!can_postpone_check()) check_transaction();
 }
 
 void RetryGuard::end_statement(const ParsedStatement& parsed, const Statement& statement) {
   if (!is_enabled_) return;
-  if (!parsed.request_id) {
-    // A view or an argument of CALL can write although the statement's kind does not show it.
-    if (context_.write_check_count == initial_write_check_count_) return;
-    uncovered_writes_.emplace_back();
-    return check_transaction();
-  }
+  if (!parsed.request_id) return end_uncovered_statement(parsed, kSuccessfulCompletion);
   // A new request has written its record.
-  is_retry_ |= !context_.records.has_write(make_key(*parsed.request_id, statement));
-  check_transaction();
+  if (std::string key = make_key(*parsed.request_id, statement); !context_.records.has_write(key)) {
+    is_retry_ = true;
+  } else if (first_request_key_.empty()) {
+    first_request_key_ = std::move(key);
+  }
+  if (!can_postpone_check()) check_transaction();
+}
+
+void RetryGuard::fail_statement(const ParsedStatement& parsed, const Error& error) {
+  if (is_enabled_ && !parsed.request_id && !context_.is_from_earlier_release)
+    end_uncovered_statement(parsed, error.sqlstate);
+}
+
+void RetryGuard::end_uncovered_statement(const ParsedStatement& parsed, std::string_view sqlstate) {
+  // A view or an argument of CALL can write although the statement's kind does not show it.
+  if (context_.write_check_count != initial_write_check_count_) {
+    uncovered_writes_.emplace_back();
+  } else if (!is_write(parsed)) {
+    return;
+  }
+  if (has_savepoint_ && has_statement_request_id_) write_sqlstates_.emplace(sqlstate);
+  if (!can_postpone_check() || std::ranges::count(context_.undone_write_sqlstates, sqlstate) == 0)
+    check_transaction();
+}
+
+// Whether ROLLBACK TO may yet undo the uncovered writes, as in the first attempt. It does not undo setval.
+bool RetryGuard::can_postpone_check() const {
+  return has_savepoint_ && !context_.undone_write_sqlstates.empty() &&
+         !context_.sequences.has_called_setval && context_.sequences.changed.empty();
+}
+
+void RetryGuard::record_undone_writes() {
+  if (write_sqlstates_.empty() || first_request_key_.empty() || context_.is_from_earlier_release) return;
+  for (const std::string& procedure_name : uncovered_writes_) {
+    if (procedure_name.empty() || context_.schema.find_procedure(procedure_name) == nullptr ||
+        can_write(procedure_name))
+      return;
+  }
+  context_.records.append_to_record(first_request_key_,
+                                    encode(std::vector(write_sqlstates_.begin(), write_sqlstates_.end())));
 }
 
 void RetryGuard::check_transaction() {
@@ -64,7 +109,7 @@ bool RetryGuard::would_refuse(std::span<const Statement> remaining_statements) {
     try {
       const auto plan = plans_.get_statement_plan(statement.text, statement.parameter_types);
       const ParsedStatement& parsed = plan->get_parsed();
-      begin_statement(parsed);
+      begin_statement(parsed, /*has_savepoint=*/false);
       if (!parsed.request_id || statement.parameters.size() < parsed.parameter_count) continue;
       is_retry_ = is_retry_ || has_committed(make_key(*parsed.request_id, statement));
       check_transaction();

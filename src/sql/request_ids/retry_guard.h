@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "sql/plan_cache.h"
 
 namespace quorate::sql {
@@ -7,6 +9,10 @@ namespace quorate::sql {
 // Refuses a transaction that has both a statement whose request ID has committed and an *uncovered* write,
 // which no request ID covers. The transaction is then a retry, and that write would take effect twice. Errors
 // are SqlException (22023).
+//
+// If the first attempt has undone all its uncovered writes, the retry may run them too, after a savepoint.
+// Each must end as one of them did then: a new error would make the client take a committed block for a
+// failed one.
 class RetryGuard {
  public:
   struct Savepoint {
@@ -21,10 +27,13 @@ class RetryGuard {
   // For a transaction that has one statement, or an ID of its own.
   void disable() { is_enabled_ = false; }
 
-  // Call these before a statement runs, and after it has succeeded.
-  void begin_statement(const ParsedStatement& parsed);
+  // Call these before a statement runs, and after it has succeeded or failed.
+  void begin_statement(const ParsedStatement& parsed, bool has_savepoint);
   void end_statement(const ParsedStatement& parsed, const Statement& statement);
+  void fail_statement(const ParsedStatement& parsed, const Error& error);
+  // Call these before the commit.
   void check_transaction();
+  void record_undone_writes();
 
   // Call before each statement that followed SET LOCAL quorate.request_id, and before that block's commit.
   void note_block_request_id() { note_request_id(has_block_request_id_); }
@@ -41,6 +50,8 @@ class RetryGuard {
 
  private:
   void note_request_id(bool& has_request_id);
+  void end_uncovered_statement(const ParsedStatement& parsed, std::string_view sqlstate);
+  bool can_postpone_check() const;
   std::string make_key(const Operand& request_id, const Statement& statement) const;
   bool has_committed(const std::string& key);
   bool can_write(const std::string& procedure_name);
@@ -52,6 +63,9 @@ class RetryGuard {
   bool has_block_request_id_ = false;
   bool has_statement_request_id_ = false;
   bool has_request_id_after_setval_ = false;
+  bool has_savepoint_ = false;
+  std::string first_request_key_;           // Of the first new request that has not been undone, or empty.
+  std::set<std::string> write_sqlstates_;   // Of the uncovered writes after a request ID and a savepoint.
   uint64_t initial_write_check_count_ = 0;  // At the start of the current statement.
   // For a CALL, which may only read, the procedure's name. Empty for any other write.
   std::vector<std::string> uncovered_writes_;
