@@ -28,6 +28,9 @@ An independent tester of this fix (a model) found two faults:
 - A marker that a new machine wrote after the growth recorded none, and so admitted the old copy. A new marker now counts every other voter as just added. `test_marker_of_a_new_machine_detects_a_copy_of_a_former_sole_voter` shows it.
 - Copies without markers reported lost data, and advised a restore. They now name the cause and the remedy. They still wait if all their voters answer, since a whole site of old copies answers too.
 
+Another tester (a model) found that the first of these fixes stopped a single site that had never grown. Once two machines had been replaced, earlier copies of all directories waited, and reported lost data.
+A marker now admits a copy whose log names the same peers as the marker, since recovery asks those anyway. `test_copies_of_a_single_site_start_after_two_machines_were_replaced` shows it.
+
 ## What cannot be fixed
 
 A node's inputs are its cluster file, its directory, its marker directory and its messages. Take one that has the first cluster file and receives no message.

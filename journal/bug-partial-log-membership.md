@@ -33,9 +33,13 @@ An undetectable copy of a former sole voter that reaches nobody still commits al
 ## That fix stops a single site whose file lists a non-member
 
 **Found by** an independent tester of the fix (a model). Two of three voters restarted while their cluster file listed a removed or a future node, and waited for it without limit.
-Copies of all directories also do not start once two machines have been replaced; that has no test.
 
 **Rejected fix.** Waiting only 3 s passed the tester's script. But undetectable copies from before a growth, beside a lagging voter, then resumed without the later commits.
-Their disks, files and messages equal those of voters whose file lists a future node. The wait stays, since it loses nothing, and `wait_reason` names the remedy.
+Their disks, files and messages equal those of voters whose file lists a future node.
 
-**Test,** expected to fail: `test_single_site_restarts_although_its_file_lists_a_removed_node`.
+**Fix.** A majority votes for a growth, so a majority of the disks must be rolled back to hide it. The timeout applies if the fault model of the grown cluster excludes that many bad disks:
+for one more voter in the same site. The same rollback already loses commits in a cluster that never grew.
+
+**No fix exists** for a voter in another site, or for two more beside three. There the rollback is within the fault model, and gives the nodes the same inputs. The wait stays, since it loses nothing, and `wait_reason` names the remedy.
+
+**Test.** `IdentityTest.TwoOfThreeVotersRestartAlthoughTheirFilesListANonMember`, `tests/cluster/test_single_site_restart.py`. Expected to fail: `test_single_site_restarts_although_its_file_lists_a_node_of_another_site`.

@@ -14,3 +14,15 @@ generated columns get the earlier `lower` and `upper`, so that they match the st
 
 **Test.** `test_damaged_page_under_an_expression_index_fails_only_its_statements` and
 `test_upgrade_from_279b3df_migrates_all_but_the_damaged_table` in tests/upgrade/test_requests_and_damage.py.
+
+## A damaged first page
+
+**Found by** a developer (a model), who damaged page 1 on some nodes, and a table's page on the others.
+
+**Symptom.** The cluster did not start if two of three voters, or the sole voter beside a non-voter, had that damage and came first in the order of IDs.
+
+**Cause.** Such a node was chosen to combine the pages. It could not open the result, and moved its log and state to `damaged/`.
+
+**Fix.** It reports the failure, the next node combines the pages, and it receives that node's snapshot.
+
+**Test.** `test_node_with_an_intact_first_page_combines_the_pages`.

@@ -369,8 +369,31 @@ bool Recovery::may_fork_history() const {
          });
 }
 
+// Whether the fault model allows enough bad disks to hide the addition of the cluster file's other voters. A
+// majority has voted for the first addition, and each of them that has replied must have been rolled back.
+bool Recovery::may_faults_hide_growth() const {
+  return std::ranges::any_of(get_memberships(), [&](const Membership& membership) {
+    Membership grown = membership;
+    for (const Member& member : make_membership(context_.options.nodes).members) {
+      if (!membership.has_voter(member.id)) grown.members.push_back(member);
+    }
+    const size_t majority_size = count_voters(membership, [](const Member&) { return true; }) / 2 + 1;
+    const size_t uninformative_count = count_voters(
+        membership, [&](const Member& member) { return get_disk_state(member.id) <= DiskState::kSuspect; });
+    return grown.spans_two_sites() || uninformative_count + get_max_bad_disk_count(grown) >= majority_size;
+  });
+}
+
+// Whether the voters' replies would suffice, but for a silent node of the cluster file that must have been
+// removed, or not yet added.
+bool Recovery::lacks_only_witnesses() const {
+  return may_have_grown() && !list_silent_witnesses().empty() && !may_faults_hide_growth() &&
+         has_plausible_quorum() && (is_confirmed_by_peers() || has_all_replies());
+}
+
 bool Recovery::may_trust_disks() {
-  if (!is_undisputed_member() || !has_all_lost_power() || has_heard_of_later_commit()) {
+  if (!is_undisputed_member() || !(has_all_lost_power() || lacks_only_witnesses()) ||
+      has_heard_of_later_commit()) {
     trust_start_time_.reset();
     return false;
   }
@@ -491,9 +514,13 @@ bool Recovery::has_all_lost_power() const {
     // Across a one-way cut, a peer's pings arrive although it gets no request.
     return recovered_peers_.contains(id) || (find_reply(id) == nullptr && peers_.has_reported_recovery(id));
   };
+  return has_plausible_quorum() && std::ranges::none_of(quorum.get_voters(), has_recovered);
+}
+
+// Whether this node's disk, and those of a quorum, are neither empty, damaged nor detectably copies.
+bool Recovery::has_plausible_quorum() const {
   const auto is_plausible = [&](NodeId id) { return get_disk_state(id) >= DiskState::kUnconfirmed; };
-  return is_plausible(context_.self) && quorum.is_reached(is_plausible) &&
-         std::ranges::none_of(quorum.get_voters(), has_recovered);
+  return is_plausible(context_.self) && Quorum(get_memberships()).is_reached(is_plausible);
 }
 
 // Whether no voter is left to wait for, and every quorum has a disk that is neither blank nor damaged. Copies

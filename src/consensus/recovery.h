@@ -75,6 +75,9 @@ class Recovery {
   bool has_all_lost_power() const;
   bool has_all_replies() const;
   bool has_enough_replies() const;
+  bool has_plausible_quorum() const;
+  bool may_faults_hide_growth() const;
+  bool lacks_only_witnesses() const;
   bool may_trust_disks();
   void update_target();
   void adopt_formation_id();

@@ -70,17 +70,28 @@ std::optional<MarkerRecord> read_record(const fs::path& path) {
   }
 }
 
-// Returns the growth_index of each marker of `node_name` in `cluster_id`, whatever its data directory's path.
-std::map<fs::path, Index> read_growth_indexes(const fs::path& marker_directory, const std::string& node_name,
+// Returns each marker of `node_name` in `cluster_id`, whatever its data directory's path.
+std::map<fs::path, MarkerRecord> read_records(const fs::path& marker_directory, const std::string& node_name,
                                               consensus::ClusterId cluster_id) {
-  std::map<fs::path, Index> growth_indexes;
+  std::map<fs::path, MarkerRecord> records;
   std::error_code ignored;  // A missing or unreadable directory has no markers.
   for (const fs::path& path : fs::directory_iterator(marker_directory, ignored)) {
     if (path.extension() != ".member" || !path.filename().string().starts_with(node_name + "-")) continue;
     if (const auto record = read_record(path); record && record->cluster_id == cluster_id)
-      growth_indexes[path] = record->growth_index;
+      records[path] = *record;
   }
-  return growth_indexes;
+  return records;
+}
+
+// Returns the sorted IDs of the voters other than `node_name`.
+std::vector<NodeId> list_peer_voter_ids(const consensus::Membership& membership,
+                                        const std::string& node_name) {
+  std::vector<NodeId> voter_ids;
+  for (const consensus::Member& member : membership.members) {
+    if (member.is_voter() && member.config.name != node_name) voter_ids.push_back(member.id);
+  }
+  std::ranges::sort(voter_ids);
+  return voter_ids;
 }
 
 // An empty file with a hard link in the data directory, whose link count tells a move from a deletion. The
@@ -151,17 +162,21 @@ bool MemberMarker::may_predate_growth(const consensus::InitialState& state) cons
   const auto latest = consensus::decode_membership_record(*state.membership_batches.back().payload);
   if (latest.membership.spans_two_sites()) return false;
   const fs::path marker_directory = paths_.front().parent_path();
-  const auto growth_indexes = read_growth_indexes(marker_directory, node_name_, latest.cluster_id);
-  for (const auto& [path, growth_index] : growth_indexes) {
-    if (state.log.end.index >= growth_index) continue;
+  const auto records = read_records(marker_directory, node_name_, latest.cluster_id);
+  const std::vector<NodeId> voter_ids = list_peer_voter_ids(latest.membership, node_name_);
+  for (const auto& [path, record] : records) {
+    // growth_index is only an upper bound. If the log names the recorded peers, recovery asks them anyway.
+    if (state.log.end.index >= record.growth_index ||
+        (!voter_ids.empty() && voter_ids == record.peer_voter_ids))
+      continue;
     spdlog::warn(
         "the log ends at index {}, but {} records a new voter at index {}; this node catches up before it "
         "votes. To accept the loss of the later commits instead, delete that file and {}, and restart",
-        state.log.end.index, path.string(), growth_index, (data_directory_ / kInnerLinkName).string());
+        state.log.end.index, path.string(), record.growth_index, (data_directory_ / kInnerLinkName).string());
     return true;
   }
   const bool is_suspect = state.has_lost_data || !state.durable_state || state.durable_state->is_disk_suspect;
-  if (!growth_indexes.empty() || !is_suspect || !fs::exists(data_directory_ / kInnerLinkName)) return false;
+  if (!records.empty() || !is_suspect || !fs::exists(data_directory_ / kInnerLinkName)) return false;
   spdlog::warn(
       "the data directory is a copy, and {} lacks its {}-*.member file, so it may predate the addition of a "
       "voter; this node catches up before it votes. If no other voter has the data, copy that file from the "
@@ -172,13 +187,10 @@ bool MemberMarker::may_predate_growth(const consensus::InitialState& state) cons
 
 void MemberMarker::record_membership(consensus::ClusterId cluster_id, const consensus::Membership& membership,
                                      Index flushed_index) const {
-  std::vector<NodeId> voter_ids;
+  std::vector<NodeId> voter_ids = list_peer_voter_ids(membership, node_name_);
   std::vector<NodeId> member_ids;
-  for (const consensus::Member& member : membership.members) {
-    member_ids.push_back(member.id);
-    if (member.is_voter() && member.config.name != node_name_) voter_ids.push_back(member.id);
-  }
-  std::ranges::sort(voter_ids);
+  member_ids.reserve(membership.members.size());
+  for (const consensus::Member& member : membership.members) member_ids.push_back(member.id);
   std::ranges::sort(member_ids);
   const fs::path& path = paths_.front();
   const std::optional<MarkerRecord> stored = read_record(path);

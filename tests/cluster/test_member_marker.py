@@ -8,7 +8,7 @@ import pytest
 
 from support.cluster import BINARY
 from support.frozen_clock import freeze_monotonic_clock
-from support.membership import add_nodes, replace_machine, wait_for_marker, wait_for_reason
+from support.membership import add_nodes, allow_single_site, replace_machine, wait_for_marker, wait_for_reason
 from support.waiting import wait_until
 
 CREATE_TABLE = "CREATE TABLE receipts (id INTEGER)"
@@ -179,6 +179,29 @@ def test_marker_of_a_new_machine_detects_a_copy_of_a_former_sole_voter(deploy, t
     deployment.config_file.write_text(first_cluster_file)
     deployment.start_node(node)
     wait_for_reason(node, "may predate the addition of a voter")
+
+
+def test_copies_of_a_single_site_start_after_two_machines_were_replaced(deploy, tmp_path):
+    deployment = deploy("a1", "a2", "a3")
+    allow_single_site(deployment)
+    deployment.start_nodes()
+    deployment.nodes[0].query(CREATE_TABLE)
+    for node in deployment.nodes:
+        deployment.kill_node(node)
+        shutil.copytree(node.data_directory, tmp_path / "copies" / node.name)
+    deployment.start_nodes()
+    deployment.nodes[0].query("INSERT INTO receipts VALUES (1)")
+    for node in deployment.nodes[:2]:
+        replace_machine(deployment, node)
+        deployment.start_node(node)
+        wait_until(node.is_healthy, f"{node.name} has joined")
+        wait_for_marker(deployment, node)
+    for node in deployment.nodes:
+        deployment.kill_node(node)
+        shutil.rmtree(node.data_directory)
+        (tmp_path / "copies" / node.name).rename(node.data_directory)
+    deployment.start_nodes()
+    assert deployment.nodes[0].query("SELECT count(*) FROM receipts") == [(0,)]
 
 
 def wait_for_peer_messages(node):

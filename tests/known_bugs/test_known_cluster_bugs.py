@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from support.membership import add_nodes, replace_machine, split_tables
+from support.membership import add_nodes, replace_machine, restart_followers_after_removal, split_tables
 from support.small_disk import start_damaged_node_on_small_disk, try_query
 from support.waiting import wait_until
 
@@ -77,19 +77,6 @@ def test_peer_secret_alone_cannot_copy_the_database(deploy, tmp_path):
     deployment.run_command("backup", "--output", tmp_path / "backup", expected_exit_code=1)
 
 
-def test_single_site_restarts_although_its_file_lists_a_removed_node(deploy):
-    deployment = deploy("a1", "a2", "a3", "a4")
-    text = deployment.config_file.read_text()
-    deployment.config_file.write_text(text.replace("allow_single_site = false", "allow_single_site = true"))
-    *voters, removed_node = deployment.nodes
-    deployment.start_nodes()
-    deployment.run_command("remove-node", "--node", removed_node.name)
-    deployment.kill_node(removed_node)
-    master = wait_until(lambda: [node for node in voters if node.get_status()["role"] == "master"],
-                        "a master is elected")[0]
-    followers = [node for node in voters if node is not master]
-    for node in followers:
-        deployment.kill_node(node)
-    for node in followers:
-        deployment.start_node(node)
+def test_single_site_restarts_although_its_file_lists_a_node_of_another_site(deploy):
+    followers = restart_followers_after_removal(deploy("a1", "a2", "a3", "b1"))
     wait_until(lambda: all(node.is_healthy() for node in followers), "the followers serve", OBSERVATION_S)

@@ -131,24 +131,45 @@ TEST_F(IdentityTest, DetectableCopyWaitsForTheVotersOfItsClusterFile) {
 
 // a2 has run throughout, but has missed the growth.
 TEST_F(IdentityTest, LaggingVoterDoesNotConfirmCopiesFromBeforeTheGrowth) {
-  form_cluster("a1 a2 a3");
-  move_mastership("a1");
-  const DiskCopies copies = copy_disks("a1 a3");
-  get_node("a2").pause_process();
-  get_network().should_drop = [id = get_node("a2").get_id()](NodeId, NodeId to, const Message&) {
-    return to == id;
-  };
-  grow_cluster("b1", /*are_members_connected=*/false);
-  commit_writes(3);
-  for (Node* node : cluster_->get_nodes("a1 a3")) install_current_file(*node);
-  restore_disks(copies, /*is_detectable=*/false);
-  cluster_->isolate_nodes("b1");
-  get_network().should_drop = nullptr;
-  get_node("a2").resume_process();
-  cluster_->start_processes("a1 a3");
-  EXPECT_FALSE(cluster_->commit_write(10s));
-  get_network().heal_all_links();
-  expect_convergence();
+  for (const std::string_view added_names : {"b1", "a4 a5"}) {
+    form_cluster("a1 a2 a3");
+    move_mastership("a1");
+    const DiskCopies copies = copy_disks("a1 a3");
+    get_node("a2").pause_process();
+    get_network().should_drop = [id = get_node("a2").get_id()](NodeId, NodeId to, const Message&) {
+      return to == id;
+    };
+    grow_cluster(added_names, /*are_members_connected=*/false);
+    commit_writes(3);
+    for (Node* node : cluster_->get_nodes("a1 a3")) install_current_file(*node);
+    restore_disks(copies, /*is_detectable=*/false);
+    cluster_->isolate_nodes(added_names);
+    get_network().should_drop = nullptr;
+    get_node("a2").resume_process();
+    cluster_->start_processes("a1 a3");
+    EXPECT_FALSE(cluster_->commit_write(10s));
+    get_network().heal_all_links();
+    expect_convergence();
+  }
+}
+
+TEST_F(IdentityTest, TwoOfThreeVotersRestartAlthoughTheirFilesListANonMember) {
+  for (const bool is_removed : {false, true}) {
+    form_cluster(is_removed ? "a1 a2 a3 a4" : "a1 a2 a3");
+    move_mastership("a1");
+    if (is_removed) {
+      remove_members("a4");
+      cluster_->kill_processes("a4");
+    } else {
+      cluster_->add_machine("a4");
+    }
+    for (Node* node : cluster_->get_nodes("a1 a2 a3")) install_current_file(*node);
+    for (const std::string_view names : {"a2 a3", "a1 a2"}) {
+      restart_processes(names);
+      EXPECT_TRUE(cluster_->commit_write(consensus::kDiskTrustDelay + 2s)) << cluster_->describe_nodes();
+      cluster_->run_for(1s);
+    }
+  }
 }
 
 TEST_F(IdentityTest, SoleVoterRestartsAlthoughItsFileListsAFutureNode) {

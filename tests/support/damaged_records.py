@@ -1,4 +1,4 @@
-"""Upgrades a cluster of 2843095 in which every node has a damaged block of records."""
+"""Restarts a cluster in which every node has a damaged block of records."""
 
 import os
 from collections.abc import Sequence
@@ -8,9 +8,13 @@ from support.deployment import Deployment
 
 
 def start_upgrade_with_damaged_records(deployment: Deployment, offset_fractions: Sequence[float],
-                                       extra_statements: Sequence[str] = ()) -> list[str]:
-    """Returns the committed requests. A node whose offset fraction is 0 cannot open its record store."""
-    deployment.start_nodes(Path(os.environ["QUORATE_PREVIOUS_BINARY"]))
+                                       extra_statements: Sequence[str] = (),
+                                       first_binary: Path | None = None) -> list[str]:
+    """Returns the committed requests. A node whose offset fraction is 0 cannot open its record store.
+
+    first_binary writes the data, and is that of 2843095 by default.
+    """
+    deployment.start_nodes(first_binary or Path(os.environ["QUORATE_PREVIOUS_BINARY"]))
     requests = [f"""INSERT INTO notes VALUES ('{os.urandom(300).hex()}') RETURNING body
                     WITH (request_id = '{request_id}')""" for request_id in range(200)]
     with deployment.nodes[0].connect() as connection:

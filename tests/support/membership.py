@@ -18,6 +18,28 @@ def split_tables(deployment: Deployment) -> list[str]:
     return re.split(r"(?=\[\[nodes\]\])", deployment.config_file.read_text())
 
 
+def allow_single_site(deployment: Deployment) -> None:
+    text = deployment.config_file.read_text()
+    deployment.config_file.write_text(text.replace("allow_single_site = false", "allow_single_site = true"))
+
+
+def restart_followers_after_removal(deployment: Deployment) -> list[Node]:
+    """Starts deployment, and removes its last node, which stays in the file. Returns the followers."""
+    allow_single_site(deployment)
+    *voters, removed_node = deployment.nodes
+    deployment.start_nodes()
+    deployment.run_command("remove-node", "--node", removed_node.name)
+    deployment.kill_node(removed_node)
+    master = wait_until(lambda: [node for node in voters if node.get_status()["role"] == "master"],
+                        "a master is elected")[0]
+    followers = [node for node in voters if node is not master]
+    for node in followers:
+        deployment.kill_node(node)
+    for node in followers:
+        deployment.start_node(node)
+    return followers
+
+
 def share_secret(source: Deployment, target: Deployment) -> None:
     secret = source.config_file.with_name("cluster.secret").read_text()
     target.config_file.with_name("cluster.secret").write_text(secret)

@@ -141,6 +141,14 @@ def test_sole_voter_waits_for_its_intact_non_voter(deploy):
     assert voter.query("SELECT * FROM notes") == [("unread",)]
 
 
+@pytest.mark.parametrize("usable_index", range(3))  # The order of the nodes' IDs depends on their ports.
+def test_node_with_an_intact_first_page_combines_the_pages(deployment, usable_index):
+    for index, node in enumerate(deployment.nodes):
+        damage_page(node, b"unread" if index == usable_index else b"SQLite format")
+    deployment.start_nodes()
+    check_years(deployment)
+
+
 @pytest.mark.parametrize("is_master_stopped", [False, True])
 def test_crashed_voters_that_are_all_damaged_need_a_clean_stop(deployment, is_master_stopped):
     damage_own_indexes(deployment)

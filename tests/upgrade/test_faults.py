@@ -167,9 +167,10 @@ def test_upgrade_does_not_wait_for_a_voter_that_the_log_has_removed(deployment):
     assert deployment.nodes[1].query("SELECT * FROM receipts") == [("acknowledged",)]
 
 
-@pytest.mark.known_bug
-@pytest.mark.xfail(reason="known issue")
-def test_second_attempt_ends_after_the_same_history_has_continued(deployment):
+@pytest.mark.parametrize("statements", [
+    ["CREATE TABLE fees (amount INTEGER)", "INSERT INTO fees VALUES (7)"],
+    ["CREATE TABLE fees (amount INTEGER); INSERT INTO fees VALUES (7)"]], ids=["logged_commit", "last_batch"])
+def test_second_attempt_ends_after_the_same_history_has_continued(deployment, statements):
     *earlier_nodes, upgraded_node = deployment.nodes
     upgraded_node.query("CREATE TABLE bills (id SERIAL, amount NUMERIC); INSERT INTO bills VALUES (1, 1.50)")
     for node in earlier_nodes:
@@ -186,9 +187,15 @@ def test_second_attempt_ends_after_the_same_history_has_continued(deployment):
     for node in earlier_nodes:
         (node.data_directory / "incoming").unlink()
     start_previous_release(deployment, earlier_nodes)
-    for statement in ("CREATE TABLE fees (amount NUMERIC)", "INSERT INTO fees VALUES (1.10)"):
+    for statement in statements:
         earlier_nodes[0].query(statement)
     for node in earlier_nodes:
         deployment.kill_node(node)
     processes = [deployment.start_node(node) for node in deployment.nodes]
-    wait_until(lambda: earlier_nodes[0].is_healthy() or processes[0].poll(), "a1 serves or exits", 20)
+    wait_until(lambda: any(process.poll() == 1 for process in processes), "a node refuses the upgrade")
+    assert any("node c1 was upgraded" in node.read_log() for node in earlier_nodes)
+    for node in deployment.nodes:
+        deployment.kill_node(node)
+    shutil.rmtree(upgraded_node.data_directory)
+    deployment.start_nodes()
+    assert upgraded_node.query("SELECT * FROM fees") == [(7,)]

@@ -29,6 +29,7 @@ class SnapshotClient {
     std::function<void(uint64_t)> on_progress = [](uint64_t) {};
     // Whether a copy takes the source's damaged pages as damaged, instead of throwing DamagedSourceError.
     bool accepts_damaged_pages = false;
+    bool accepts_damaged_records = false;  // The same for its record files.
     // Called repeatedly with the lowest index at which the copy can end. It may need the log after that.
     std::function<void(Index)> on_log_needed = [](Index) {};
   };
@@ -38,6 +39,7 @@ class SnapshotClient {
 
   NodeId get_source() const { return source_; }
   bool accepts_damaged_pages() const { return options_.accepts_damaged_pages; }
+  bool accepts_damaged_records() const { return options_.accepts_damaged_records; }
   void report_needed_log(Index index) const { options_.on_log_needed(index); }
   uint64_t get_received_bytes() const { return received_bytes_; }  // After decompression.
 

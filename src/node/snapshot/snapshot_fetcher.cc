@@ -169,9 +169,14 @@ void SnapshotFetcher::try_merged_transfer(std::vector<NodeId> sources, Index min
   std::ranges::rotate(sources, sources.begin() + static_cast<ptrdiff_t>(merge_count_++ % sources.size()));
   if (!check_space(sources.front())) return;
   spdlog::warn("all {} reachable sources are damaged; combining their intact pages", sources.size());
-  SnapshotClient client(rpc_, sources.front(), make_merge_options(min_index));
+  SnapshotClient::Options options = make_merge_options(min_index);
+  options.accepts_damaged_records = accepts_damaged_pages && std::ranges::all_of(sources, [this](NodeId id) {
+                                      return refusing_source_ids_.contains(id);
+                                    });
+  SnapshotClient client(rpc_, sources.front(), std::move(options));
   try {
-    if (!receive_merged_snapshot(client, std::span(sources).subspan(1), min_index)) {
+    if (!receive_merged_snapshot(client, std::span(sources).subspan(1), min_index) ||
+        client.accepts_damaged_records()) {
       if (!accepts_damaged_pages) throw TransferError("some page is intact on no source");
       directory_.mark_incoming_snapshot_partial();
     }
@@ -193,7 +198,12 @@ bool SnapshotFetcher::receive_merged_snapshot(SnapshotClient& client, std::span<
                                               Index min_index) {
   discard_transfer();
   client.open_session(/*discards_session=*/true);
-  prepare_receiver(client, min_index).receive_snapshot();
+  try {
+    prepare_receiver(client, min_index).receive_snapshot();
+  } catch (const DamagedSourceError&) {
+    refusing_source_ids_.insert(client.get_source());
+    throw;
+  }
   client.close_session();
   return std::ranges::any_of(donors, [&](NodeId id) {
     SnapshotClient donor(rpc_, id, make_merge_options(min_index));

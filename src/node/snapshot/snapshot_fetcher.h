@@ -1,6 +1,7 @@
 #pragma once
 
 #include <mutex>
+#include <set>
 #include <thread>
 
 #include "base/wakeup.h"
@@ -63,7 +64,8 @@ class SnapshotFetcher {
   TimePoint next_space_report_at_;
   std::optional<SnapshotClient> optional_client_;  // Of an optional transfer that has begun.
   bool has_storage_failed_ = false;                // In such a transfer. No other is tried.
-  int failed_search_count_ = 0;  // Consecutive searches that found no intact source for a repair.
+  int failed_search_count_ = 0;           // Consecutive searches that found no intact source for a repair.
+  std::set<NodeId> refusing_source_ids_;  // Sources that have refused to send their damaged records.
   size_t merge_count_ = 0;
   size_t merged_source_count_ = 0;  // Of the last merge.
   TimePoint next_merge_at_;

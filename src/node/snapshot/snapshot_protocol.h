@@ -44,6 +44,7 @@ struct ReadRecordFile {
   using Reply = std::string;  // Up to kChunkBytes.
   std::string name;
   uint64_t offset = 0;
+  bool accepts_damage = false;  // Otherwise the source refuses a file with a damaged block.
 };
 
 struct Close {

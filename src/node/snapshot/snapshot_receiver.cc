@@ -103,7 +103,8 @@ void SnapshotReceiver::receive_record_file(const protocol::RecordFile& file) {
   for (uint64_t offset = 0; offset < file.size_bytes; offset += protocol::kChunkBytes) {
     for (; replies.size() < kRequestsInFlight && requested_bytes < file.size_bytes;
          requested_bytes += protocol::kChunkBytes) {
-      replies.push_back(client_.send_request(protocol::ReadRecordFile{file.name, requested_bytes}));
+      replies.push_back(client_.send_request(
+          protocol::ReadRecordFile{file.name, requested_bytes, client_.accepts_damaged_records()}));
     }
     output->write_at(offset, client_.wait_for_reply<protocol::ReadRecordFile>(std::move(replies.front())));
     output->flush();

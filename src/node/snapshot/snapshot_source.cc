@@ -199,7 +199,8 @@ std::optional<std::string> SnapshotSource::handle_operation(Session& session,
   const fs::path path = session.export_path / request.name;
   if (!protocol::is_plain_file_name(request.name) || !file_system.has_file(path)) return std::nullopt;
   // RocksDB checks a block only when it reads it, so corruption would spread to the receiver unnoticed.
-  if (storage::is_record_data_file(request.name) && !session.verified_file_names.contains(request.name)) {
+  if (!request.accepts_damage && storage::is_record_data_file(request.name) &&
+      !session.verified_file_names.contains(request.name)) {
     try {
       storage::verify_record_data_file(path);
     } catch (const CorruptionError& error) {

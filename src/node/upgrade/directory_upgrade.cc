@@ -147,6 +147,8 @@ class DirectoryUpgrade {
       truncate_tail(latest);
       return install_incoming_state();
     }
+    if (is_source_upgraded && has_earlier_release_committed_tail(membership, reports))
+      refuse_second_attempt(source_id, latest.position);
     if (is_source_upgraded || !have_all_voters_reported(membership, reports)) return std::nullopt;
     return commit_most_recent_log(membership, reports);
   }
@@ -173,14 +175,17 @@ class DirectoryUpgrade {
     if (log_.get_end().term <= position.term || position.index < checkpoint_.position.index ||
         position == checkpoint_.position || has_position(log_, position))
       return;
+    refuse_second_attempt(upgraded_id, position);
+  }
+
+  [[noreturn]] void refuse_second_attempt(NodeId upgraded_id, LogPosition position) const {
+    std::this_thread::sleep_for(kExitDelay);
     const auto has_id = [&](const NodeConfig& node) { return make_node_id(node) == upgraded_id; };
     throw ConfigError(fmt::format(
-        "node {} was upgraded at index {} of term {}, but this node has since run the earlier release "
-        "without it, "
-        "up to term {}. Nothing was changed. Move away the data directories of the nodes that were upgraded "
+        "node {} was upgraded at index {} of term {}, but the cluster has since run the earlier release "
+        "without it. Nothing was changed. Move away the data directories of the nodes that were upgraded "
         "first, and start this release on all nodes again",
-        std::ranges::find_if(config_.nodes, has_id)->name, position.index, position.term,
-        log_.get_end().term));
+        std::ranges::find_if(config_.nodes, has_id)->name, position.index, position.term));
   }
 
   // Requires that the checkpoint holds all commits.
@@ -238,7 +243,8 @@ class DirectoryUpgrade {
     }
     std::ranges::sort(ids, std::greater(), [&](NodeId id) {
       const TailReport& report = reports.at(id);
-      return std::tuple(!report.has_damaged_records, report.own_checkpoint.position.index, id);
+      return std::tuple(!report.has_failed_repair, !report.has_damaged_records,
+                        report.own_checkpoint.position.index, id);
     });
     if (ids.front() != make_node_id(self_)) return false;
     if (has_damaged_records_ && try_fold_whole_log()) return true;
@@ -248,9 +254,12 @@ class DirectoryUpgrade {
       return true;
     } catch (const TransferError& error) {
       spdlog::warn("cannot combine the pages: {}", error.what());
-      std::filesystem::remove_all(directory_.get_incoming_path());
-      return false;
+    } catch (const CorruptionError& error) {  // As for a damaged schema. The next node takes over.
+      if (has_failed_repair_.exchange(true)) throw;
+      spdlog::warn("cannot combine the pages on this node: {}", error.what());
     }
+    std::filesystem::remove_all(directory_.get_incoming_path());
+    return false;
   }
 
   // Rebuilds the checkpoint from an empty state, which takes an untrimmed log and exact digests. Returns
@@ -359,7 +368,8 @@ class DirectoryUpgrade {
                       .has_failed_replay = has_failed_replay_,
                       .logged_membership = logged_membership_,
                       .is_damaged = is_damaged_,
-                      .has_damaged_records = has_damaged_records_});
+                      .has_damaged_records = has_damaged_records_,
+                      .has_failed_repair = has_failed_repair_});
   }
 
   // Only a damaged node serves its pages: an intact one may be migrating them.
@@ -442,8 +452,10 @@ class DirectoryUpgrade {
         "the checkpoint at index {} is damaged or lacks commits of an earlier release; receiving a snapshot",
         checkpoint_.position.index);
     try {
-      SnapshotClient client =
-          host_.make_snapshot_client(source_id, {.accepts_damaged_pages = accepts_damage});
+      // A node that can use its own records keeps them, since their damaged blocks differ from the source's.
+      SnapshotClient client = host_.make_snapshot_client(
+          source_id, {.accepts_damaged_pages = accepts_damage,
+                      .accepts_damaged_records = accepts_damage && has_failed_replay_});
       SnapshotReceiver(client, directory_.get_file_system(), directory_.get_incoming_path(),
                        checkpoint.position.index)
           .receive_snapshot();
@@ -489,6 +501,7 @@ class DirectoryUpgrade {
   const bool has_lost_data_;
   const std::optional<consensus::Membership> logged_membership_;
   std::atomic<bool> has_failed_replay_ = false;
+  std::atomic<bool> has_failed_repair_ = false;
   const bool has_damaged_records_;
   std::atomic<bool> is_damaged_;
   const StoredPageReader page_reader_;

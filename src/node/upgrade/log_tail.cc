@@ -5,6 +5,7 @@
 #include "base/codec.h"
 #include "consensus/quorum.h"
 #include "node/log_replay.h"
+#include "node/upgrade/state_upgrade.h"
 
 namespace quorate::node {
 namespace {
@@ -92,6 +93,17 @@ TailReport find_tail(const storage::Log& log, const storage::CheckpointMetadata&
 bool have_all_voters_reported(const consensus::Membership& membership, const TailReports& reports) {
   return std::ranges::all_of(membership.members, [&](const consensus::Member& member) {
     return !member.is_voter() || reports.contains(member.id);
+  });
+}
+
+bool has_earlier_release_committed_tail(const consensus::Membership& membership, TailReports reports) {
+  std::erase_if(reports, [](const auto& entry) {
+    return !entry.second.tail_start || !is_from_earlier_release(entry.second.own_checkpoint);
+  });
+  return std::ranges::any_of(std::views::values(reports), [&](const TailReport& report) {
+    return report.is_tail_committed || consensus::Quorum({membership}).is_reached([&](NodeId id) {
+      return reports.contains(id) && reports.at(id).tail_start == report.tail_start;
+    });
   });
 }
 

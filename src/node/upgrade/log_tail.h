@@ -28,6 +28,7 @@ struct TailReport {
   // Before its upgrade, it has found damage. Afterwards, it may lack a page that was intact on no node.
   bool is_damaged = false;
   bool has_damaged_records = false;
+  bool has_failed_repair = false;  // Its state cannot be migrated, even with the intact pages of its peers.
 };
 
 using TailReports = std::map<NodeId, TailReport>;
@@ -47,6 +48,9 @@ TailReport find_tail(const storage::Log& log, const storage::CheckpointMetadata&
                      TailReport report);
 
 bool have_all_voters_reported(const consensus::Membership& membership, const TailReports& reports);
+
+// Whether the nodes that have not been upgraded prove that a tail has committed.
+bool has_earlier_release_committed_tail(const consensus::Membership& membership, TailReports reports);
 
 // Whether a quorum of `membership`, that of the checkpoint, may have held the same tail.
 bool may_tail_have_committed(const consensus::Membership& membership, const TailReports& reports);
