@@ -112,6 +112,18 @@ def test_granted_role_applies_at_once_on_another_node(cluster, table, log_in):
     assert client.execute(f"INSERT INTO {table} VALUES (1, 'x')").rowcount == 1
 
 
+def test_restored_role_applies_to_a_connection_that_was_idle(start_cluster):
+    cluster = start_cluster("--layout", "1,1,1", "--preferred-master-site", "a", "--far-round-trip-ms", "200")
+    master, follower = cluster.wait_for_master_in("a"), cluster.get_node("c1")
+    master.query("CREATE TABLE notes (id INTEGER); CREATE USER clerk PASSWORD 'old'")
+    with master.connect() as admin, follower.connect(user="clerk", password="old") as client:
+        for _ in range(3):
+            follower.query("ALTER USER clerk ROLE read_only")
+            follower.query("SELECT 1")
+            admin.execute("ALTER USER clerk ROLE read_write")
+            assert client.execute("INSERT INTO notes VALUES (1)").rowcount == 1
+
+
 def test_node_that_is_behind_does_not_accept_a_replaced_password(start_cluster):
     cluster = start_cluster("--layout", "1,1,1", "--preferred-master-site", "a")
     master, follower = cluster.wait_for_master_in("a"), cluster.get_node("c1")

@@ -180,6 +180,8 @@ Task<> PortalRunner::confirm_login(StatementKind kind) {
   account.user.role = user->role;
   account.is_confirmed |= request.is_linearizable;
   context_.replace_account(std::move(account));
+  // This node's own snapshot may show a demotion that has since been reversed.
+  if (!request.is_linearizable && needs_current_account(kind)) co_await confirm_login(kind);
 }
 
 // Returns the text with a verifier for the password, which so stays out of the log.
