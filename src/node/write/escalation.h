@@ -23,6 +23,7 @@ struct Escalation {
   Term term;
   execution::OriginId origin;
   // The number of the write sent before these, or 0 if they start with the oldest one without an entry.
+  // With cancellations: the number of the origin's last write at their time.
   uint64_t previous_number = 0;
   std::vector<EscalatedWrite> writes;
   std::vector<uint64_t> cancelled_connection_ids;
@@ -34,6 +35,10 @@ struct Escalation {
 class EscalationFilter {
  public:
   std::vector<execution::Task> accept_writes(const Escalation& escalation, TimePoint now);
+  // False once a later write has arrived. The cancellations have preceded it, and a copy must not stop it.
+  bool accepts_cancellations(const Escalation& escalation) {
+    return last_numbers_[escalation.origin] <= escalation.previous_number;
+  }
 
  private:
   absl::flat_hash_map<execution::OriginId, uint64_t> last_numbers_;

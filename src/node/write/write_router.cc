@@ -101,7 +101,7 @@ void WriteRouter::accept_escalation(const Escalation& escalation) {
   if (master == nullptr) return;
   if (std::exchange(filter_term_, escalation.term) != escalation.term) filter_ = {};
   for (const ConnectionId connection_id : escalation.cancelled_connection_ids) {
-    master->cancel(escalation.origin, connection_id);
+    if (filter_.accepts_cancellations(escalation)) master->cancel(escalation.origin, connection_id);
   }
   master->submit(filter_.accept_writes(escalation, Clock::now()));
   master->poll();

@@ -83,7 +83,7 @@ void WriteTracker::cancel(ConnectionId connection_id, TimePoint now) {
       set_deadline(number, write, now);
     }
   }
-  if (has_master()) unsent_cancellations_.push_back(connection_id);
+  cancellations_.push_back({connection_id, last_number_});
 }
 
 void WriteTracker::set_deadline(uint64_t number, TrackedWrite& write, TimePoint deadline) {
@@ -96,8 +96,9 @@ void WriteTracker::flush(TimePoint now) {
   admission_.set_busy_connection_count(numbers_by_connection_.size());
   if (!has_master()) return;
   // A cancellation covers what the master has when it arrives, so it goes ahead of later writes.
-  if (!unsent_cancellations_.empty()) {
-    send_to_master_({term_, origin_, last_sent_number_, {}, std::exchange(unsent_cancellations_, {})});
+  while (sent_cancellation_count_ < cancellations_.size()) {
+    const Cancellation cancellation = cancellations_[sent_cancellation_count_++];
+    send_to_master_({term_, origin_, cancellation.last_number, {}, {cancellation.connection_id}});
   }
   size_t flushed_bytes = 0;
   for (auto next = writes_.upper_bound(last_sent_number_);
@@ -134,6 +135,7 @@ void WriteTracker::connect_master(Term term, TimePoint now) {
   }
   masterless_since_.reset();
   last_sent_number_ = 0;
+  sent_cancellation_count_ = 0;
   flush(now);
 }
 
@@ -143,6 +145,10 @@ void WriteTracker::disconnect_master(TimePoint now) {
 
 void WriteTracker::record_results(std::vector<execution::OwnResult> results) {
   for (execution::OwnResult& result : results) {
+    while (sent_cancellation_count_ > 0 && cancellations_.front().last_number < result.command_number) {
+      cancellations_.pop_front();
+      --sent_cancellation_count_;
+    }
     const auto found = writes_.find(result.command_number);
     if (found == writes_.end()) continue;
     found->second->has_entry = true;

@@ -31,8 +31,8 @@ class WriteTracker {
   // Sends a bounded number of bytes. Later calls, and expire_writes, send the remaining writes.
   void flush(TimePoint now);
 
-  // Requires that the term's first batch has gone to record_results. Sends again every write without
-  // an entry, so it also serves after the link to the master was broken.
+  // Requires that the term's first batch has gone to record_results. Sends again the cancellations and every
+  // write without an entry, so it also serves after the link to the master was broken.
   void connect_master(Term term, TimePoint now);
   void disconnect_master(TimePoint now);
   bool has_master() const { return !masterless_since_; }
@@ -56,6 +56,10 @@ class WriteTracker {
     int sent_term_count = 0;
     bool has_entry = false;
   };
+  struct Cancellation {
+    ConnectionId connection_id = 0;
+    uint64_t last_number = 0;  // Of all writes that were submitted before it.
+  };
   using WriteMap = absl::btree_map<uint64_t, std::unique_ptr<TrackedWrite>>;
 
   bool has_room(const SubmittedWrite& write) const;
@@ -73,8 +77,9 @@ class WriteTracker {
   Term term_;
   std::optional<TimePoint> masterless_since_;
   uint64_t last_number_ = 0;
-  uint64_t last_sent_number_ = 0;  // On the present link to the master.
-  std::vector<ConnectionId> unsent_cancellations_;
+  uint64_t last_sent_number_ = 0;           // On the present link to the master.
+  std::deque<Cancellation> cancellations_;  // Each stays until a later write's entry shows that it arrived.
+  size_t sent_cancellation_count_ = 0;      // On the present link to the master.
 
   WriteMap writes_;
   absl::flat_hash_map<ConnectionId, absl::btree_set<uint64_t>> numbers_by_connection_;

@@ -51,11 +51,16 @@ class WriteTrackerTest : public testing::Test {
   bool is_link_up_ = true;
   EscalationFilter filter_;
   std::vector<uint64_t> executed_numbers_;
+  std::vector<uint64_t> cancelled_connection_ids_;
   uint64_t last_number_ = 0;
   std::map<uint64_t, std::string> outcomes_;
   WriteTracker tracker_{{9},
                         [this](const Escalation& escalation) {
                           if (!is_link_up_) return;
+                          if (filter_.accepts_cancellations(escalation)) {
+                            std::ranges::copy(escalation.cancelled_connection_ids,
+                                              std::back_inserter(cancelled_connection_ids_));
+                          }
                           for (const auto& task : filter_.accept_writes(escalation, now_)) {
                             executed_numbers_.push_back(task.id.number);
                           }
@@ -142,6 +147,37 @@ TEST_F(WriteTrackerTest, CancelledWriteInTheLogIsNeverReportedCancelled) {
   tracker_.complete_through({5}, now_);
   advance_time(milliseconds(1000));
   EXPECT_THAT(outcomes_, ElementsAre(Pair(1, "ok"), Pair(2, "40003")));
+}
+
+TEST_F(WriteTrackerTest, CancellationWaitsForTheMaster) {
+  start_term(1);
+  submit();
+  tracker_.disconnect_master(now_);
+  tracker_.cancel(1, now_);
+  advance_time(milliseconds(1000));
+  submit();
+  tracker_.connect_master({1}, now_);
+  EXPECT_THAT(cancelled_connection_ids_, ElementsAre(1));
+}
+
+TEST_F(WriteTrackerTest, LostCancellationIsSentAgain) {
+  start_term(1);
+  submit();
+  is_link_up_ = false;
+  tracker_.cancel(1, now_);
+  submit();
+  is_link_up_ = true;
+  tracker_.connect_master({1}, now_);
+  EXPECT_THAT(cancelled_connection_ids_, ElementsAre(1));
+}
+
+TEST_F(WriteTrackerTest, RepeatedCancellationDoesNotStopALaterWrite) {
+  start_term(1);
+  submit();
+  tracker_.cancel(1, now_);
+  submit();
+  tracker_.connect_master({1}, now_);
+  EXPECT_THAT(cancelled_connection_ids_, ElementsAre(1));
 }
 
 TEST_F(WriteTrackerTest, WriteThatOutlivesThreeMastersIsNotSentToAFourth) {
