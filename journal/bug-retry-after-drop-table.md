@@ -12,4 +12,7 @@
 - Second fix: A tester of this fix (a model) found that an `INSERT` without a column list was described as text after `DROP COLUMN`, because only SQLite counted its values.
   The translator now does so for a former schema, and ignores `ON CONSTRAINT` there (`test_described_retry_outlasts_a_column_or_key`).
 - Still open: Another such tester replaced a column, so that the retry compiled with other types, and asyncpg refused its values. A Describe precedes the Bind, so if the ID is a parameter, nothing tells a retry from a new request, which needs the current types.
-  A literal ID would need parameter types in its record; that was not attempted (`test_retry_is_described_with_the_types_of_a_replaced_column` in `tests/known_bugs`).
+  No description serves both: asyncpg accepts only a `bool` for `boolean`, and only a `str` for `text`. It raises its error before the Bind, so the server never sees that ID, and nothing takes effect twice.
+  Only a literal ID could be fixed, with the parameter types and a hash of the text in each such record, and a record lookup in each such Parse. That was not built: the usual form would stay open.
+  An application that changes its values with the schema gets 22023, which says that the request has committed. A cast, as in `$1::boolean`, keeps a parameter's type.
+  Test, expected to fail: `test_retry_is_described_with_the_types_of_a_replaced_column` in `tests/known_bugs`.

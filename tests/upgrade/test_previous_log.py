@@ -121,3 +121,13 @@ def test_block_that_read_names_from_the_catalog_replays(deploy):
     deployment.start_nodes()
     assert node.query(QUERY) == [("a",)]
     assert node.query(query) == [("accounts", "name")]
+
+
+def test_batch_with_a_request_id_after_setval_is_replayed(deploy):
+    deployment, expected_rows = crash_previous_release(deploy, [
+        "CREATE TABLE accounts (id SERIAL, name TEXT)",
+        "SELECT setval('accounts_id_seq', 50); INSERT INTO accounts DEFAULT VALUES WITH (request_id = 'a')",
+        "BEGIN; UPDATE accounts SET name = 'b' WITH (request_id = 'b'); "
+        "SAVEPOINT s; DELETE FROM accounts; ROLLBACK TO s; COMMIT"])
+    deployment.start_nodes()
+    assert deployment.nodes[0].query(QUERY) == expected_rows
