@@ -30,6 +30,8 @@ constexpr int kMaxRepetitionCount = 255;  // PostgreSQL's.
 constexpr size_t kMaxUninterruptibleSteps = 25'000'000;
 // RE2's compiler has no hooks, and its time can be quadratic in this number.
 constexpr size_t kMaxOptionalOperandCount = 20'000;
+constexpr size_t kMaxUncapturedOperatorCount = 500;  // See PatternTranslator::end_alternative.
+constexpr size_t kAtomsBetweenInterruptChecks = 1024;
 constexpr size_t kStepsBetweenInterruptChecks = 1'000'000;
 // Most patterns get this much memory, so that the cache holds many of them.
 constexpr size_t kSmallProgramBytes = 512 * kKiB;
@@ -88,14 +90,15 @@ class PatternTranslator {
   std::string translate_pattern() {
     read_options();
     bool can_repeat = false;
-    while (!rest_.empty()) {
+    for (size_t atom_count = 1; !rest_.empty(); ++atom_count) {
+      if (atom_count % kAtomsBetweenInterruptChecks == 0) ExecutionHost::check_interrupt();
       if (!translate_quantifier()) {
         can_repeat = translate_atom();
       } else if (!std::exchange(can_repeat, false)) {
         throw_invalid_pattern("quantifier operand invalid");
       }
       if (output_.size() > limits::kMaxRegularExpressionBytes) throw_invalid_pattern("it is too complex");
-      if (optional_counts_.back() > kMaxOptionalOperandCount)
+      if (groups_.back().optional_count > kMaxOptionalOperandCount)
         throw_invalid_pattern(
             fmt::format("it has more than {} optional repetitions", kMaxOptionalOperandCount));
     }
@@ -103,6 +106,27 @@ class PatternTranslator {
   }
 
  private:
+  struct Group {
+    size_t optional_count = 0;     // The quantifiers, with x{2,5} counted as xxx?x?x?.
+    size_t uncaptured_offset = 0;  // In `output_`, of the alternatives that follow the last captured ones.
+    size_t uncaptured_operator_count = 0;
+  };
+
+  void add_optional_operands(size_t operand_count) {
+    groups_.back().optional_count += operand_count;
+    groups_.back().uncaptured_operator_count += operand_count;
+  }
+
+  // RE2's compiler cannot be interrupted. Its time is quadratic in the branches that share a successor, and
+  // in the depth of the groups that it merges. A capturing group bounds both, and changes no match.
+  void end_alternative() {
+    Group& group = groups_.back();
+    if (++group.uncaptured_operator_count <= kMaxUncapturedOperatorCount) return;
+    output_.insert(group.uncaptured_offset, "(").append(")");
+    group.uncaptured_offset = output_.size() + 1;  // After the "|".
+    group.uncaptured_operator_count = 0;
+  }
+
   bool accept_text(std::string_view prefix) { return consume_prefix(rest_, prefix); }
 
   // Consumes a match of `syntax`, and stores its groups in `groups`.
@@ -124,7 +148,7 @@ class PatternTranslator {
     static const RE2 kBound(R"(\{0*(\d{1,3})(,?)(?:0*(\d{1,3}))??\})");
     if (contains_character("*+?", rest_.front())) {
       output_ += static_cast<char>(read_literal());
-      ++optional_counts_.back();
+      add_optional_operands(1);
     } else if (rest_.size() > 1 && rest_[0] == '{' && absl::ascii_isdigit(rest_[1])) {
       int min_count = 0;
       std::string comma;
@@ -136,8 +160,8 @@ class PatternTranslator {
       output_ += fmt::format("{{{}{}{}}}", min_count, comma, max_count);
       const int copy_count = std::max({max_count.empty() ? 0 : std::stoi(max_count), min_count, 1});
       const bool is_unbounded = !comma.empty() && max_count.empty();
-      optional_counts_.back() +=
-          operand_optional_count_ * (copy_count - 1) + (is_unbounded ? 1 : copy_count - min_count);
+      add_optional_operands(operand_optional_count_ * (copy_count - 1) +
+                            (is_unbounded ? 1 : copy_count - min_count));
     } else {
       return false;
     }
@@ -157,13 +181,16 @@ class PatternTranslator {
       if (!accept_text(source)) continue;
       if (translation.starts_with('\\') && !is_subject_ascii_)
         throw_unsupported_syntax("on text that is not ASCII, a word boundary");
+      if (source == "|" || source == ")") end_alternative();
       output_ += translation;
       if (source.starts_with('(')) {
-        optional_counts_.push_back(0);
-      } else if (source == ")" && optional_counts_.size() > 1) {
-        operand_optional_count_ = optional_counts_.back();
-        optional_counts_.pop_back();
-        optional_counts_.back() += operand_optional_count_;
+        groups_.push_back({.uncaptured_offset = output_.size()});
+      } else if (source == ")" && groups_.size() > 1) {
+        const Group group = groups_.back();
+        groups_.pop_back();
+        operand_optional_count_ = group.optional_count;
+        groups_.back().optional_count += group.optional_count;
+        groups_.back().uncaptured_operator_count += group.uncaptured_operator_count;
       }
       return source == ")" || source == ".";
     }
@@ -265,9 +292,8 @@ class PatternTranslator {
   bool ignores_case_;
   bool is_subject_ascii_;
   std::string output_;
-  // Of the pattern and of each open group: the quantifiers, with x{2,5} counted as xxx?x?x?.
-  std::vector<size_t> optional_counts_ = {0};
-  size_t operand_optional_count_ = 0;  // Of what a quantifier would repeat.
+  std::vector<Group> groups_ = std::vector<Group>(1);  // The pattern, and each open group.
+  size_t operand_optional_count_ = 0;                  // Of what a quantifier would repeat.
 };
 
 struct CompiledPattern {

@@ -41,6 +41,27 @@ TEST(RegularExpressionTest, InterruptStopsASlowMatchAndKeepsItsProgramUsable) {
   }
 }
 
+TEST(RegularExpressionTest, InterruptStopsTheTranslationOfALongPattern) {
+  InterruptingHost host;
+  EXPECT_THROW(match_regular_expression("", std::string(5000, 'a'), true), InterruptingHost::Interruption);
+}
+
+// The translation adds capturing groups to such patterns.
+TEST(RegularExpressionTest, ManyAlternativesAndDeepGroupsKeepTheirMatches) {
+  std::string alternatives = "x";
+  std::string nested = "x";
+  for (int index = 0; index < 2000; ++index) {
+    alternatives += fmt::format("|{}(a|b?)", index * 2);
+    nested = fmt::format("(a{})", nested);
+  }
+  const std::string pattern = fmt::format("^<({}){{1,2}}>$", alternatives);
+  for (int number = 0; number < 4000; ++number)
+    EXPECT_EQ(match_regular_expression(fmt::format("<x{}b>", number), pattern, false), number % 2 == 0)
+        << number;
+  EXPECT_TRUE(match_regular_expression(std::string(2000, 'a') + "x", nested, false));
+  EXPECT_FALSE(match_regular_expression(std::string(1999, 'a') + "x", nested, false));
+}
+
 TEST(RegularExpressionTest, RefusesAPatternThatWouldCompileSlowly) {
   std::string pattern = "z";
   for (int index = 0; index < 10; ++index) pattern += "|a{1,255}|b{1,255}";
