@@ -210,6 +210,11 @@ void Resolver::apply_signature(Expression& call, const std::string& name, const 
   if (call.is_distinct || signature.has_trait(kComparing)) {
     for (Expression& argument : call.operands) coercer_.make_comparable(argument);
   }
+  // An INTEGER holds 64 bits, but the index of a JSON array has 32.
+  if (name.starts_with("->") && signature.parameters.back() == kInt4 && has_current_rules() &&
+      !std::in_range<int32_t>(get_integer_constant(call.operands.back()).value_or(INT64_MAX))) {
+    rewriter_.wrap_range(call.operands.back().range, "quorate_int4(", ")");
+  }
   std::string sql(signature.local_sql.empty() || coercer_.runs_in_utc() ? signature.sql
                                                                         : signature.local_sql);
   if (call.window != nullptr && signature.has_trait(kHasWindowVariant)) sql += "_window";

@@ -37,3 +37,10 @@ SELECT '1'::jsonb::boolean;
 SELECT json_array_length('{}');
 SELECT details || '{}' FROM expenses;
 SELECT max(details) FROM expenses;
+
+-- expect: error
+SELECT j -> '-9223372036854775808' + 0 FROM t;
+SELECT j::json ->> (r * 1e10)::int FROM t;
+
+-- expect: answer
+SELECT j -> 'x' -> id, j -> 'x' ->> -id, j -> 'x' -> NULL::int, j -> 'x' ->> $1::int FROM t \bind '1';
