@@ -20,6 +20,8 @@ struct TableColumn {
   bool is_not_null = false;
   std::string rowid_table;  // The table's name, if the column is its INTEGER PRIMARY KEY.
   std::string sql_name;     // Of a column named true or false: SQLite's name, with a suffix in a view.
+
+  const std::string& get_sql_name() const { return sql_name.empty() ? name : sql_name; }
 };
 
 // A table, a virtual table (eponymous ones such as json_each too) or a view.

@@ -116,3 +116,23 @@ def test_export_needs_no_intact_records(deploy, tmp_path):
     assert "damaged records" in deployment.run_command("export", "--output", tmp_path / "export.sqlite")
     with contextlib.closing(sqlite3.connect(tmp_path / "export.sqlite")) as database:
         assert database.execute("SELECT count(*) FROM notes").fetchall() == [(100,)]
+
+
+def test_view_column_named_true_works_in_triggers_and_after_an_import(deploy, tmp_path):
+    deployment = deploy()
+    deployment.start_nodes()
+    deployment.nodes[0].query("""
+        CREATE TABLE t (id INT, "true" INT); CREATE TABLE inputs (id INT);
+        CREATE VIEW v AS SELECT id, "true" FROM t; CREATE VIEW w AS SELECT "true" FROM v;
+        CREATE TRIGGER insert_row INSTEAD OF INSERT ON v BEGIN INSERT INTO t VALUES (new.id, new."true"); END;
+        CREATE TRIGGER update_row INSTEAD OF UPDATE OF "true" ON v BEGIN
+            UPDATE t SET "true" = new."true" WHERE "true" = old."true"; END;
+        CREATE TRIGGER copy_row AFTER INSERT ON inputs BEGIN INSERT INTO v VALUES (new.id, 5); END""")
+    deployment.run_command("export", "--output", tmp_path / "export.sqlite")
+    run_quorate("import", "--input", tmp_path / "export.sqlite", "--output", tmp_path / "imported")
+    for node in (deployment.nodes[0], deploy().start_from_backup(tmp_path / "imported")):
+        node.query("""
+            INSERT INTO inputs VALUES (1); INSERT INTO v ("true", id) VALUES (7, 2);
+            UPDATE v SET "true" = "true" * 2 WHERE v."true" = 5;
+            UPDATE v SET ("true", id) = ("true" + 1, id) WHERE true""")
+        assert node.query('SELECT "true" FROM w ORDER BY 1') == [(8,), (11,)]

@@ -10,6 +10,9 @@ import pytest
     "amount = ANY('{5,5.5}'::float8[])", "amount = ANY(ARRAY[sqrt(25::float8)])",
     "amount = CASE WHEN now() > '2000-01-01' THEN 5::float8 END",
     "(amount, name) = (sqrt(25::float8), 'small')", "(sqrt(25::float8), 'z') > (amount, name)",
+    "amount IS NOT DISTINCT FROM sqrt(25::float8)", "(amount, name) IN (SELECT 5::float8, 'small')",
+    "(amount, name) IS NOT DISTINCT FROM (sqrt(25::float8), 'small')",
+    "(amount, name) IN ((sqrt(25::float8), 'small'), (7, 'large'))",
     "(amount, name) BETWEEN (sqrt(25::float8), 'a') AND (sqrt(36::float8), 'a')"])
 def test_index_serves_comparison_with_double(connection, unique_name, condition):
     connection.execute(f"""
@@ -18,7 +21,8 @@ def test_index_serves_comparison_with_double(connection, unique_name, condition)
         INSERT INTO {unique_name} VALUES ('small', 5), ('large', 9007199254740993)""")
     query = f"SELECT name FROM {unique_name} WHERE {condition}"
     assert connection.execute(query).fetchall() == [("small",)]
-    assert connection.execute(f"EXPLAIN QUERY PLAN {query}").fetchall()[0][3].startswith("SEARCH")
+    plan = connection.execute(f"EXPLAIN QUERY PLAN {query}").fetchall()
+    assert {row[3].split()[0] for row in plan if unique_name in row[3]} == {"SEARCH"}
 
 
 @pytest.mark.parametrize("zone", ["UTC", "America/New_York", "Asia/Kolkata"])

@@ -6,7 +6,6 @@ import psycopg
 import pytest
 
 from support.database_file import replace_stored_text
-from support.deployment import run_quorate
 
 pytestmark = [pytest.mark.known_bug, pytest.mark.xfail(reason="known issue", strict=True)]
 
@@ -39,8 +38,7 @@ def test_guard_protects_a_cast(connection, unique_name, query):
 
 
 @pytest.mark.parametrize("condition", [
-    "(a, b) IN (SELECT 5::float8, 1)", "(a, b) > (SELECT 5::float8, 1)",
-    "a IS NOT DISTINCT FROM sqrt(25::float8)"])
+    "(a, b) = (SELECT 5::float8, 1)", "(a, b) > (SELECT 5::float8, 1)"])
 def test_index_serves_comparison_with_double(connection, unique_name, condition):
     connection.execute(f"CREATE TABLE {unique_name} (a BIGINT, b BIGINT, name TEXT, PRIMARY KEY (a, b))")
     plan = connection.execute(f"EXPLAIN QUERY PLAN SELECT * FROM {unique_name} WHERE {condition}").fetchall()
@@ -70,12 +68,3 @@ def test_restrict_allows_a_deletion_that_leaves_no_referring_row(connection, uni
     connection.execute(script.format(unique_name))
     connection.execute(f"DELETE FROM {unique_name}")
     assert connection.execute(f"SELECT * FROM {unique_name}").fetchall() == []
-
-
-def test_import_accepts_an_exported_view_of_a_column_named_true(deploy, tmp_path):
-    deployment = deploy()
-    deployment.start_nodes()
-    deployment.nodes[0].query("""CREATE TABLE t ("true" INT); CREATE VIEW v AS SELECT "true" FROM t;
-                                 CREATE VIEW w AS SELECT "true" FROM v""")
-    deployment.run_command("export", "--output", tmp_path / "export.sqlite")
-    run_quorate("import", "--input", tmp_path / "export.sqlite", "--output", tmp_path / "backup")

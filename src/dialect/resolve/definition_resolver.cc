@@ -127,8 +127,11 @@ void Resolver::translate_create_view() {
 
 void Resolver::translate_create_trigger() {
   parse_new_name();
+  const uint32_t event_index = cursor_.get_index();
   while (!cursor_.accept_token("ON")) cursor_.read_token();
-  const Source table = get_source(parser_.parse_table_name());
+  const TableReference target = parser_.parse_table_name();
+  write_target_names({event_index, target.name_range.begin}, get_table(target));
+  const Source table = get_source(target);
   const Scope scope{.sources = {{"new", table.columns, true}, {"old", table.columns, true}}};
   cursor_.accept_sequence({"FOR", "EACH", "ROW"});
   if (cursor_.accept_token("WHEN")) {

@@ -193,7 +193,7 @@ void Resolver::resolve_column(Expression& expression, const Scope& scope) {
   const bool may_be_captured = qualifies_all_names() || has_hidden_json_columns_ || match.scope != &scope ||
                                clause == Clause::kJoinCondition || clause == Clause::kOrderBy;
   if ((qualifier.empty() ? may_be_captured : !match.source->sql_name.empty()) ||
-      !match.column->substitute.empty()) {
+      !match.column->substitute.empty() || match.column->has_other_sql_name()) {
     rewriter_.replace_range(expression.range, match.source->format_reference(*match.column));
   }
 }

@@ -27,7 +27,7 @@ void rename_columns(Source& source, const std::vector<std::string>& names) {
   check_name_count(names.size(), source.columns.size(), source.name);
   for (size_t index = 0; index < source.columns.size(); ++index) {
     ResolvedColumn& column = source.columns[index];
-    if (index < names.size() || (!column.sql_name.empty() && column.sql_name != column.name))
+    if (index < names.size() || column.has_other_sql_name())
       column.substitute = source.format_reference(column);
     if (index < names.size()) column.name = names[index];
   }

@@ -1,6 +1,6 @@
 // PostgreSQL compares an integer with a double by rounding the former, which hides its column's indexes.
 // Here the double is instead replaced by the integers that round to it, or a range is added.
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include "dialect/resolve/resolver.h"
 #include "dialect/types/conversion.h"
@@ -42,6 +42,28 @@ bool is_search_condition(const Scope& scope) {
          std::ranges::count(scope.sources, "excluded", &Source::name) == 0;
 }
 
+bool is_null_safe_equality(const Expression& comparison, const TokenCursor& cursor) {
+  const uint32_t index = comparison.token_index;
+  return cursor.get_token(index).is("IS") && cursor.get_token(index + 1).is("NOT") &&
+         cursor.get_token(index + 2).is("DISTINCT");
+}
+
+// Returns a condition, preceded by AND, that holds if the first field, an integer column, equals any other.
+std::string format_listed_integers(std::span<Expression* const> fields, Rewriter& rewriter) {
+  const std::span<Expression* const> values = fields.subspan(1);
+  const auto is_number = [](const Expression* value) {
+    return !value->is_flexible && is_strict_number(value);
+  };
+  if (!is_integer_column(*fields.front()) || std::ranges::none_of(values, is_computed_float) ||
+      !std::ranges::all_of(values, is_number))
+    return "";
+  std::vector<std::string> rows;
+  for (const Expression* value : values)
+    rows.push_back(fmt::format("(quorate_float_integers({}))", rewriter.render_range(value->range)));
+  return fmt::format(" AND {} IN (SELECT value FROM (VALUES {}), json_each(column1))",
+                     rewriter.render_range(fields.front()->range), fmt::join(rows, ", "));
+}
+
 }  // namespace
 
 std::string Resolver::format_integer_range(const Expression& left, const Expression& right) {
@@ -52,6 +74,13 @@ std::string Resolver::format_integer_range(const Expression& left, const Express
   return fmt::format(" AND {0} >= min({1}) AND {0} <= max({1})", rewriter_.render_range(column.range),
                      fmt::format("({0}) * 0.999999999999999, ({0}) * 1.000000000000001",
                                  rewriter_.render_range(value.range)));
+}
+
+std::string Resolver::format_nullable_range(const Expression& left, const Expression& right) {
+  const std::string range = format_integer_range(left, right);
+  if (range.empty()) return "";
+  return fmt::format(" AND (1{} OR ({}) IS NULL AND ({}) IS NULL)", range, rewriter_.render_range(left.range),
+                     rewriter_.render_range(right.range));
 }
 
 void Resolver::add_field_range(const Expression& comparison, std::span<Expression* const> fields,
@@ -75,6 +104,10 @@ void Resolver::add_field_range(const Expression& comparison, std::span<Expressio
   };
   if (symbol.is_any({">", ">=", "BETWEEN"})) add_bound(fields[1], fields[0]);
   if (symbol.is_any({"<", "<=", "BETWEEN"})) add_bound(fields[0], fields.back());
+  if (symbol.is("IN") &&
+      std::ranges::none_of(std::span(comparison.operands).subspan(1), &Expression::reads_own_row))
+    range += format_listed_integers(fields, rewriter_);
+  if (is_null_safe_equality(comparison, cursor_)) range += format_nullable_range(*fields[0], *fields[1]);
   if (!range.empty()) rewriter_.wrap_range(comparison.range, "(", range + ")");
 }
 
@@ -103,6 +136,9 @@ bool Resolver::unify_with_integer_column(const Expression& comparison, std::span
     }
     return unify_operands();
   }
+  if (is_null_safe_equality(comparison, cursor_) && is_repeatable(*values.front(), cursor_) &&
+      has_current_rules())
+    rewriter_.wrap_range(comparison.range, "(", format_nullable_range(column, *values.front()) + ")");
   if (!symbol.is_any({"=", "IN"})) return unify_operands();
   if (!is_membership && is_repeatable(*values.front(), cursor_)) {
     rewriter_.wrap_range(comparison.range, "(", format_integer_range(column, *values.front()) + ")");
@@ -126,6 +162,19 @@ bool Resolver::unify_with_integer_column(const Expression& comparison, std::span
   select_listed_integers(values);
   rewriter_.wrap_range(values.front()->range, column_text + " IN (", ")");
   return false;
+}
+
+void Resolver::select_array_elements(const Query& query, std::span<Expression* const> fields,
+                                     size_t array_index) {
+  std::vector<std::string> names;
+  for (size_t index = 0; index < fields.size(); ++index) {
+    names.push_back(index == array_index ? "value" : fmt::format("field{}", index));
+    rewriter_.wrap_range(fields[index]->range, "",
+                         " AS " + (index == array_index ? "elements" : names.back()));
+  }
+  select_subquery_fields(query, fields, RowCount::kAny);
+  rewriter_.wrap_range(query.range, fmt::format("SELECT {} FROM (", fmt::join(names, ", ")),
+                       "), json_each(elements)");
 }
 
 void Resolver::select_listed_integers(std::span<Expression* const> arrays) {

@@ -116,6 +116,7 @@ void Resolver::compare_rows(Expression& comparison, const Scope& scope) {
     cursor_.throw_error(comparison.token_index, sqlstate::kSyntaxError,
                         "the compared rows have different numbers of columns");
   check_compared_calls(comparison, std::span(comparison.operands).subspan(1), scope);
+  std::optional<size_t> array_index;
   for (size_t index = 0; index < field_count; ++index) {
     std::vector<Expression*> fields(rows.size());
     std::ranges::transform(rows, fields.begin(), [&](const auto& row) { return row[index]; });
@@ -131,14 +132,16 @@ void Resolver::compare_rows(Expression& comparison, const Scope& scope) {
                                   "Cast that field of the first row.");
       }
       add_field_range(comparison, fields, index, scope);
-      coercer_.unify_operands(fields, comparison.token_index);
+      if (comparison.query == nullptr || array_index || !has_current_rules()) {
+        coercer_.unify_operands(fields, comparison.token_index);
+      } else if (unify_with_integer_column(comparison, fields, scope)) {
+        array_index = index;
+      }
     } else if (split_comparison(comparison, fields, first_node_count, scope)) {
       return;
     } else if (unify_with_integer_column(comparison, fields, scope)) {
       if (comparison.query == nullptr) return select_listed_integers(std::span(fields).subspan(1));
-      rewriter_.wrap_range(fields.back()->range, "", " AS elements");
-      select_subquery_fields(*comparison.query, rows.back(), RowCount::kAny);
-      return rewriter_.wrap_range(comparison.query->range, "SELECT value FROM (", "), json_each(elements)");
+      array_index = index;
     }
     if (comparison.query == nullptr) order_untyped_parameters(comparison, fields);
   }
@@ -147,6 +150,7 @@ void Resolver::compare_rows(Expression& comparison, const Scope& scope) {
     if (operand.kind == ExpressionKind::kSubquery)
       select_subquery_fields(*operand.query, rows[index], RowCount::kAtMostOne);
   }
+  if (array_index) return select_array_elements(*comparison.query, rows.back(), *array_index);
   if (comparison.query != nullptr) select_subquery_fields(*comparison.query, rows.back(), RowCount::kAny);
 }
 

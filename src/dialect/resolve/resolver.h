@@ -153,6 +153,8 @@ class Resolver {
   // integer_range.cc
   // Returns conditions, each preceded by AND, that the equality of an integer column and a double implies.
   std::string format_integer_range(const Expression& left, const Expression& right);
+  // Likewise for IS NOT DISTINCT FROM.
+  std::string format_nullable_range(const Expression& left, const Expression& right);
   // Adds the range that a comparison of rows implies, if its `fields` at `field_index` are an integer column
   // and doubles.
   void add_field_range(const Expression& comparison, std::span<Expression* const> fields, size_t field_index,
@@ -163,6 +165,9 @@ class Resolver {
                                  const Scope& scope);
   // Turns a list of such `arrays` into a query of their elements.
   void select_listed_integers(std::span<Expression* const> arrays);
+  // Selects the `fields` of `query` once for each element of such an array, which is the field at
+  // `array_index`.
+  void select_array_elements(const Query& query, std::span<Expression* const> fields, size_t array_index);
 
   // local_time_range.cc
   // Returns conditions, each preceded by AND, that `comparison` implies and an index can serve.
@@ -272,6 +277,9 @@ class Resolver {
   ResolvedColumns resolve_returning(Write& write, const Scope& scope);
   bool is_insert_outdated(const Query& source, std::span<Expression* const> fields,
                           size_t target_count) const;
+  // Gives the columns of `table` that `range` names, as targets of a write, the names that they have in
+  // SQLite.
+  void write_target_names(TokenRange range, const Table& table);
   void write_column_list(const Write& write, std::span<const TableColumn> targets);
   std::vector<TableColumn> get_target_columns(const Table& table, const std::vector<std::string>& names);
   void assign_column(Expression& value, const DeclaredType& target);

@@ -1,6 +1,15 @@
 #include "dialect/resolve/scope.h"
 
 namespace quorate::sql {
+namespace {
+
+// An exported definition refers to a view's column "true" by the suffixed name that it has in SQLite.
+bool has_name(const ResolvedColumn& column, std::string_view name) {
+  return equals_ignoring_case(column.name, name) || (column.has_other_sql_name() && column.sql_name == name &&
+                                                     Token{.text = column.name}.is_any({"true", "false"}));
+}
+
+}  // namespace
 
 std::string Source::format_reference(const ResolvedColumn& column) const {
   if (!column.substitute.empty()) return column.substitute;
@@ -14,7 +23,7 @@ ColumnMatch find_source_column(std::span<const Source> sources, std::string_view
   for (const Source& source : sources) {
     if (table.empty() ? source.needs_qualifier : !equals_ignoring_case(source.name, table)) continue;
     for (const ResolvedColumn& column : source.columns) {
-      if ((table.empty() && column.is_merged) || !equals_ignoring_case(column.name, name)) continue;
+      if ((table.empty() && column.is_merged) || !has_name(column, name)) continue;
       match = {.source = &source, .column = &column, .is_ambiguous = match.column != nullptr};
     }
     if (!table.empty() && match.column != nullptr) break;

@@ -25,6 +25,7 @@ struct ResolvedColumn {
   bool is_beside_effect = false;  // Another column of its subquery or view has an effect for each row.
   Folding folding = Folding::kNone;
 
+  bool has_other_sql_name() const { return !sql_name.empty() && sql_name != name; }
   size_t get_identity() const {
     return origin != nullptr ? origin->get_identity() : reinterpret_cast<size_t>(this);
   }

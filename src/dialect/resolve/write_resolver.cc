@@ -60,6 +60,13 @@ std::span<Expression> get_assigned_values(Assignment& assignment) {
   return value.kind == ExpressionKind::kRow ? std::span(value.operands) : std::span(&value, 1);
 }
 
+// An exported trigger writes a view's column "true" by the suffixed name that it has in SQLite.
+const TableColumn* find_target_column(const Table& table, const std::string& name) {
+  if (const TableColumn* column = find_by_name(table.columns, name)) return column;
+  const auto column = std::ranges::find(table.columns, name, &TableColumn::sql_name);
+  return column != table.columns.end() && !name.empty() ? &*column : nullptr;
+}
+
 bool is_star(const ResultItem& item) {
   return !item.expression;
 }
@@ -148,6 +155,8 @@ void Resolver::resolve_inserted_rows(Write& write, const Table& table, const Sco
   Query& source = *write.source;
   QueryBlock& first_block = source.blocks.front();
   std::vector<TableColumn> targets = get_target_columns(table, write.columns);
+  write_target_names(
+      {std::max(write.target.name_range.end, write.target.alias_range.end), source.range.begin}, table);
   const bool is_values = source.blocks.size() == 1 && source.common_tables.empty() &&
                          !first_block.rows.empty() && first_block.range.end == source.range.end;
   const std::vector<Expression*> fields =
@@ -216,9 +225,18 @@ bool Resolver::is_insert_outdated(const Query& source, std::span<Expression* con
                              [&](const Expression* field) { return rewriter_.is_wrapped(field->range); });
 }
 
+void Resolver::write_target_names(TokenRange range, const Table& table) {
+  if (table.view_sql.empty() || context_.schema.is_from_earlier_release()) return;
+  for (uint32_t index = range.begin; index < range.end; ++index) {
+    const TableColumn* column = find_by_name(table.columns, unquote_token(cursor_.get_token(index)));
+    if (column != nullptr && !column->sql_name.empty())
+      rewriter_.replace_token(index, quote_identifier(column->sql_name));
+  }
+}
+
 void Resolver::write_column_list(const Write& write, std::span<const TableColumn> targets) {
   std::vector<std::string> names;
-  std::ranges::transform(targets, std::back_inserter(names), &TableColumn::name);
+  std::ranges::transform(targets, std::back_inserter(names), &TableColumn::get_sql_name);
   const uint32_t end = std::max(write.target.name_range.end, write.target.alias_range.end);
   rewriter_.wrap_range({end - 1, end}, "", fmt::format(" ({})", quote_identifiers(names)));
 }
@@ -238,6 +256,9 @@ void Resolver::resolve_assignments(std::vector<Assignment>& assignments, const T
   }
   for (Assignment& assignment : assignments) {
     const std::vector<TableColumn> targets = get_target_columns(table, assignment.columns);
+    // Each name is followed by one token, and the last may be followed by ") =".
+    const uint32_t value_index = assignment.value.range.begin;
+    write_target_names({value_index - 2 * static_cast<uint32_t>(targets.size()) - 1, value_index}, table);
     const std::span<Expression> row = get_assigned_values(assignment);
     check_identity_values(targets, row);
     if (row.empty()) {
@@ -258,7 +279,7 @@ std::vector<TableColumn> Resolver::get_target_columns(const Table& table,
   }
   check_column_count(names.size());
   for (const std::string& name : names) {
-    const TableColumn* column = find_by_name(table.columns, name);
+    const TableColumn* column = find_target_column(table, name);
     // SQLite would write the INTEGER PRIMARY KEY, without that column's checks.
     const auto is_rowid = [](const TableColumn& other) { return !other.rowid_table.empty(); };
     if (column == nullptr && has_current_rules() &&

@@ -22,7 +22,7 @@ std::string format_firing_statement(const SchemaObject& trigger, const Table& ta
   if (cursor.peek_token().is("DELETE")) return "DELETE FROM " + name;
   std::vector<std::string> assignments;
   for (const TableColumn& column : table.columns) {
-    if (!column.is_generated) assignments.push_back(quote_identifier(column.name) + " = NULL");
+    if (!column.is_generated) assignments.push_back(quote_identifier(column.get_sql_name()) + " = NULL");
   }
   return fmt::format("UPDATE {} SET {}", name, fmt::join(assignments, ", "));
 }
