@@ -5,13 +5,22 @@
   the row. PostgreSQL refuses.
 - **Cause:** PostgreSQL runs each deleted row's checks and actions oldest first, and those of cascaded deletions afterwards. SQLite runs actions newest first
   and depth first, and checks `NO ACTION` after the statement.
-- **Fix:** `restrict-before-cascade.patch` first checks each `RESTRICT` that is older than every action on the statement's table.
-- **Open:** the other orders. Reversing SQLite's order is not enough, because it stays depth first: with cascades from companies to products and to orders,
-  and `RESTRICT` from orders to products, it would refuse a deletion that both systems now accept. The same result needs PostgreSQL's queue of actions.
-  A tester of the fix (a model) also found two false 23001: `ADD COLUMN` stores its key before the table's constraints, so it counts as older; and a row that a
-  cascade deletes from the statement's own table still counts as referring.
-- **Failed attempt:** a patch of 561 lines gave SQLite that queue where the schema makes the order matter. It matched PostgreSQL in 3,074 random statements,
-  but an independent tester (a model) found five regressions. A row's `AFTER UPDATE` trigger ran after its `AFTER DELETE` trigger; `UPDATE OR REPLACE` gave a
-  replaced row's children to another parent; queued copies of large rows met the memory limit; `import` lost the keys' ages; and a trigger could no longer
-  reassign a deleted row's children. It is not merged.
-- **Test:** the patch's check and `tests/drivers/agreement/foreign_keys.sql`; for the open part, `tests/known_bugs/test_known_sql_bugs.py`.
+- **First attempt:** a patch checked only a `RESTRICT` that was older than every action. A tester of it (a model) found two false 23001: `ADD COLUMN` stores its
+  key before the table's constraints, so it counted as older; and a row that a cascade deleted from the statement's own table still counted as referring.
+- **Second attempt:** a patch of 561 lines kept PostgreSQL's queue in memory, and queued `AFTER` triggers too. An independent tester (a model) found five
+  regressions, so it was not merged. A row's `AFTER UPDATE` trigger ran after its `AFTER DELETE` trigger; `UPDATE OR REPLACE` gave a replaced row's children to
+  another parent; queued copies of large rows met the memory limit; `import` lost the keys' ages; and a trigger could no longer reassign a deleted row's children.
+- **Fix:** `work-queue-for-foreign-keys.patch` queues only key values, in a temporary table, and only if the schema lets the order matter. Triggers and `REPLACE`
+  are SQLite's, so a statement with one keeps SQLite's order, with the first attempt's early `RESTRICT` and without its two defects. The translator records the
+  age of an added key in a comment, which `import` keeps.
+- **Measured:** 10,552 statements ran on random schemas, with upserts, savepoints and added keys. Those without a trigger or `REPLACE` had PostgreSQL 18's outcome
+  and rows, except 6 with the difference below. Both refused 19 with different SQLSTATEs. The tester's five scripts pass.
+- **Costs:** such a statement opens a temporary table, and can search a `NO ACTION` child twice for each parent. A cascade to 600,000 orders with an item
+  each succeeded with a `memory_limit` of 512 MiB; one to 1,000,000 met the limit of changed pages, as before.
+- **Remaining differences:**
+  - SQLite and earlier releases did not record when `ADD COLUMN` added a key, so no fix can recover that order.
+  - PostgreSQL also queues the check that an updated row has a parent, even for an unchanged key if the transaction wrote the row before. Quorate checks that after
+    the statement, and so accepts a row that a later action repairs or deletes. The same answers would need to know which transaction wrote each row, which
+    SQLite does not store. Expected to fail: `test_updated_row_is_checked_before_a_later_cascade`.
+- **Test:** `tests/drivers/test_foreign_key_order.py`, `tests/drivers/agreement/foreign_keys.sql`, `test_cascade_past_an_older_key_is_replayed` and
+  `test_import_keeps_the_age_of_an_exported_key`.

@@ -17,6 +17,7 @@ struct ConnectionHistoryTest : testing::Test {
          {"CREATE TABLE notes (body TEXT)",
           "CREATE TABLE accounts (id INT PRIMARY KEY, parent_id INT REFERENCES accounts ON UPDATE CASCADE)",
           "CREATE TABLE entries (account_id INT REFERENCES accounts ON UPDATE CASCADE ON DELETE RESTRICT)",
+          "CREATE TRIGGER audit AFTER UPDATE ON accounts BEGIN SELECT 1; END",
           "INSERT INTO accounts VALUES (1, NULL), (2, 1), (3, 2)", "INSERT INTO entries VALUES (3)"}) {
       ASSERT_FALSE(execute_on_both({"admin", {{text}}}).error) << text;
     }

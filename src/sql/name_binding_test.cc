@@ -101,6 +101,7 @@ TEST_F(NameBindingTest, UpsertRefusesAColumnThatItsOwnActionChanged) {
   database_.run_all(
       {"CREATE TABLE nodes (id INT PRIMARY KEY, code INT UNIQUE, parent INT REFERENCES nodes ON UPDATE SET "
        "NULL)",
+       "CREATE TRIGGER audit AFTER UPDATE ON nodes BEGIN SELECT 1; END",
        "INSERT INTO nodes VALUES (1, 1, NULL), (2, 2, 1)"});
   expect_results(
       {{"INSERT INTO nodes (id, code) VALUES (11, 1), (12, 2) ON CONFLICT (code) "

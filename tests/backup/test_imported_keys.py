@@ -194,3 +194,17 @@ def test_deletion_uses_the_index_of_a_decimal_child(deploy, tmp_path, parent_typ
     node.query("DELETE FROM accounts WHERE number > 50000")
     with expect_sqlstate("23503"):
         node.query("DELETE FROM accounts WHERE number = 50000")
+
+
+def test_import_keeps_the_age_of_an_exported_key(deploy, tmp_path):
+    deployment = deploy()
+    deployment.start_nodes()
+    deployment.nodes[0].query("""
+        CREATE TABLE users (id INT PRIMARY KEY);
+        CREATE TABLE documents (owner INT, FOREIGN KEY (owner) REFERENCES users ON DELETE CASCADE);
+        ALTER TABLE documents ADD editor INT REFERENCES users;
+        INSERT INTO users VALUES (1); INSERT INTO documents VALUES (1, 1)""")
+    deployment.run_command("export", "--output", tmp_path / "export.sqlite")
+    run_quorate("import", "--input", tmp_path / "export.sqlite", "--output", tmp_path / "backup")
+    node = deploy().start_from_backup(tmp_path / "backup")
+    assert node.query("DELETE FROM users RETURNING id") == [(1,)]

@@ -27,7 +27,8 @@ def block(connection):
     (CATEGORY.format("", SET_NULL, "") + "CREATE TABLE other (i INT);"
      f"CREATE TRIGGER inherits AFTER INSERT ON other BEGIN UPDATE {RENAME}; END",
      "INSERT OR REPLACE INTO other VALUES (1)"),
-    (CATEGORY.format("", "REFERENCES c ON UPDATE CASCADE", ""), "UPDATE c SET id = id + 10 RETURNING parent"),
+    (CATEGORY.format("", "REFERENCES c ON UPDATE CASCADE", "") + "CREATE TRIGGER g AFTER UPDATE ON c BEGIN "
+     "SELECT 1; END", "UPDATE c SET id = id + 10 RETURNING parent"),
 ])
 def test_update_of_a_row_that_its_own_action_changed_is_refused(block, setup, statement):
     block.execute(setup)

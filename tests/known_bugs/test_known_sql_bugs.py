@@ -45,26 +45,10 @@ def test_index_serves_comparison_with_double(connection, unique_name, condition)
     assert plan[0][3].startswith("SEARCH")
 
 
-def test_older_key_is_checked_before_a_newer_cascade(connection, unique_name):
+def test_updated_row_is_checked_before_a_later_cascade(connection, unique_name):
     connection.execute(f"""
-        CREATE TABLE {unique_name} (id INT PRIMARY KEY);
-        CREATE TABLE {unique_name}_child (
-            author INT REFERENCES {unique_name}, owner INT REFERENCES {unique_name} ON DELETE CASCADE);
-        INSERT INTO {unique_name} VALUES (1); INSERT INTO {unique_name}_child VALUES (1, 1)""")
+        CREATE TABLE {unique_name} (id INT PRIMARY KEY,
+                                    parent INT REFERENCES {unique_name} ON UPDATE CASCADE);
+        INSERT INTO {unique_name} VALUES (1, NULL), (2, NULL)""")
     with pytest.raises(psycopg.errors.ForeignKeyViolation):
-        connection.execute(f"DELETE FROM {unique_name}")
-
-
-@pytest.mark.parametrize("script", [
-    """CREATE TABLE {0} (id INT PRIMARY KEY);
-       CREATE TABLE {0}_child (owner INT, FOREIGN KEY (owner) REFERENCES {0} ON DELETE CASCADE);
-       ALTER TABLE {0}_child ADD editor INT REFERENCES {0} ON DELETE RESTRICT;
-       INSERT INTO {0} VALUES (1); INSERT INTO {0}_child VALUES (1, 1)""",
-    """CREATE TABLE {0} (id INT PRIMARY KEY, parent INT REFERENCES {0} ON DELETE RESTRICT,
-                         root INT REFERENCES {0} ON DELETE CASCADE);
-       INSERT INTO {0} VALUES (1, NULL, NULL), (2, 1, 1)""",
-], ids=["added_key", "self_reference"])
-def test_restrict_allows_a_deletion_that_leaves_no_referring_row(connection, unique_name, script):
-    connection.execute(script.format(unique_name))
-    connection.execute(f"DELETE FROM {unique_name}")
-    assert connection.execute(f"SELECT * FROM {unique_name}").fetchall() == []
+        connection.execute(f"UPDATE {unique_name} SET id = id + 10, parent = 2")

@@ -90,6 +90,18 @@ def test_request_with_an_md5_hash_can_be_retried(deploy):
         deployment.nodes[0].query(f"ALTER USER reports {password_clause}")
 
 
+def test_cascade_past_an_older_key_is_replayed(deploy):
+    deployment, expected_rows = crash_previous_release(deploy, [
+        "CREATE TABLE owners (id INT PRIMARY KEY); INSERT INTO owners VALUES (1), (2)",
+        "CREATE TABLE accounts (name TEXT, author INT REFERENCES owners)",
+        "ALTER TABLE accounts ADD owner INT REFERENCES owners ON DELETE CASCADE",
+        "INSERT INTO accounts VALUES ('a', 1, 1), ('b', 2, 2)", "DELETE FROM owners WHERE id = 1"])
+    deployment.start_nodes()
+    assert deployment.nodes[0].query(QUERY) == expected_rows
+    with pytest.raises(psycopg.errors.ForeignKeyViolation):
+        deployment.nodes[0].query("DELETE FROM owners WHERE id = 2")
+
+
 def test_write_of_the_rowid_is_replayed(deploy):
     deployment, expected_rows = crash_previous_release(deploy, [
         "CREATE TABLE accounts (id INTEGER PRIMARY KEY, name TEXT)",

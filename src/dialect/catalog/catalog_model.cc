@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>
 
+#include "dialect/catalog/key_ranks.h"
 #include "dialect/resolve/scope.h"
 #include "dialect/syntax/parser.h"
 #include "dialect/syntax/table_names.h"
@@ -123,10 +124,11 @@ std::vector<CatalogClass> load_constraints(CatalogClass& table, const Schema& sc
     if (constraint.kind == ConstraintKind::kCheck) {
       table.checks.push_back({name, fmt::format("CHECK ({})", cursor.get_text(constraint.condition->range))});
     } else if (constraint.kind == ConstraintKind::kForeignKey) {
-      table.foreign_keys.push_back({name,
-                                    fmt::format("FOREIGN KEY ({}) {}", fmt::join(constraint.columns, ", "),
-                                                cursor.get_text(constraint.references_range)),
-                                    constraint.referenced_table});
+      table.foreign_keys.push_back(
+          {name,
+           fmt::format("FOREIGN KEY ({}) {}", fmt::join(constraint.columns, ", "),
+                       remove_key_rank(cursor.get_text(constraint.references_range))),
+           constraint.referenced_table});
     } else {
       CatalogClass& index = indexes.emplace_back(make_index(name, table, constraint.columns));
       index.constraint_type = constraint.kind == ConstraintKind::kPrimaryKey ? "p" : "u";

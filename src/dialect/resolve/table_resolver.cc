@@ -3,6 +3,7 @@
 
 #include "base/limits.h"
 #include "base/sqlstate.h"
+#include "dialect/catalog/key_ranks.h"
 #include "dialect/catalog/sequences.h"
 #include "dialect/functions/text.h"
 #include "dialect/resolve/resolver.h"
@@ -97,6 +98,23 @@ std::string extract_unique_constraints(const TokenCursor& cursor, Rewriter& rewr
                         format_name(table.columns.front().type_range.begin - 1));
   }
   return text;
+}
+
+// Gives the foreign keys of a new table, or of an added column, their ranks. An imported one keeps its own.
+void add_key_ranks(const TokenCursor& cursor, Rewriter& rewriter, const TableDefinition& table,
+                   Schema& schema, Typing typing) {
+  if (schema.is_from_earlier_release()) return;
+  for (const Constraint& key : table.constraints) {
+    if (key.kind != ConstraintKind::kForeignKey) continue;
+    uint32_t name_index = key.references_range.begin + 1;
+    if (cursor.get_token(name_index + 1).is(".")) name_index += 2;
+    int64_t rank = parse_key_rank(cursor.get_text(), cursor.get_token(name_index));
+    if (typing == Typing::kStrict) {
+      rank = find_highest_key_rank(schema, key.referenced_table);
+      if (rank > 0 || cursor.get_token(0).is("ALTER")) ++rank;
+    }
+    if (rank > 0) rewriter.wrap_range({name_index, name_index + 1}, "", format_key_rank(rank));
+  }
 }
 
 // A double holds neither more digits nor each value's own scale.
@@ -230,6 +248,7 @@ void Resolver::translate_columns(TableDefinition& table, Source source) {
                               .is_generated = column.generated_value.has_value()});
   }
   if (has_current_rules()) check_table_syntax(cursor_, rewriter_, table);
+  add_key_ranks(cursor_, rewriter_, table, context_.schema, context_.typing);
   const Scope scope{.sources = {std::move(source)}};
   for (ColumnDefinition& column : table.columns) {
     translate_column_type(scope.sources.front().name, column, is_in_primary_key(table, column));

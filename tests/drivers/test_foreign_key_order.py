@@ -1,0 +1,117 @@
+"""The checks and actions of foreign keys run in PostgreSQL's order wherever the order decides the result."""
+
+import contextlib
+import random
+
+import psycopg
+import pytest
+
+ACTIONS = ["CASCADE"] * 4 + ["NO ACTION", "RESTRICT", "SET NULL"]
+TABLES = ["t0", "t1", "t2", "t3"]
+
+
+def make_random_case(generator):
+    """Returns a script that creates and fills TABLES with random keys, and the statements to compare."""
+    def make_reference(parents):
+        return (f"REFERENCES {generator.choice(parents)} ON DELETE {generator.choice(ACTIONS)} "
+                f"ON UPDATE {generator.choice(ACTIONS)}")
+
+    def make_value():
+        return generator.choice(["1", "1", "2", "3", "NULL", "NULL"])
+
+    script = ["CREATE TABLE t0 (id INT PRIMARY KEY, a INT, b INT)"]
+    for index, table in enumerate(TABLES[1:], 1):
+        script.append(f"CREATE TABLE {table} (id INT PRIMARY KEY, a INT {make_reference(TABLES[:index])}, "
+                      f"b INT, FOREIGN KEY ({generator.choice('abb')}) {make_reference(TABLES[:index + 1])})")
+    for table in TABLES:
+        rows = ", ".join(f"({key}, {make_value()}, {make_value()})" for key in (1, 2, 3))
+        script.append(f"INSERT INTO {table} VALUES {rows}")
+    for table in generator.sample(TABLES, generator.randrange(3)):
+        script.append(f"ALTER TABLE {table} ADD c INT {make_reference(TABLES)}")
+        script.append(f"UPDATE {table} SET c = CASE id WHEN 1 THEN 1 ELSE {make_value()} END")
+    return script, [statement for table in TABLES[:2] for statement in (
+        f"DELETE FROM {table}", f"DELETE FROM {table} WHERE id = 1", f"UPDATE {table} SET id = id + 10")]
+
+
+def run_case(connection, script, statements):
+    """Returns each statement's error, or its row count and the rows of TABLES. Drops the tables."""
+    results = []
+    connection.execute("; ".join(script))
+    for statement in statements:
+        try:
+            with connection.transaction(force_rollback=True):
+                results.append([connection.execute(statement).rowcount] + [
+                    connection.execute(f"SELECT * FROM {table} ORDER BY 1").fetchall() for table in TABLES])
+        except psycopg.IntegrityError as error:
+            results.append(error)
+    connection.execute("; ".join([f"ALTER TABLE {table} DROP COLUMN IF EXISTS c" for table in TABLES]
+                                 + [f"DROP TABLE {table}" for table in reversed(TABLES)]))
+    return results
+
+
+def test_random_keys_agree_with_postgres(connection, postgres_database):
+    connection.prepare_threshold = None
+    with psycopg.connect(postgres_database, autocommit=True, prepare_threshold=None) as postgres:
+        for seed in range(60):
+            case = make_random_case(random.Random(seed))
+            for actual, expected in zip(run_case(connection, *case), run_case(postgres, *case)):
+                if isinstance(expected, list):
+                    assert actual == expected, case
+                # PostgreSQL also checks the unchanged keys of a row that the transaction writes twice.
+                elif not str(expected).startswith("insert or update"):
+                    assert getattr(actual, "sqlstate", None) in ("23001", "23503"), case
+
+
+def test_triggers_keep_the_order_of_sqlite(connection):
+    with connection.transaction(force_rollback=True):
+        connection.execute("""
+            CREATE TABLE users (id INT PRIMARY KEY);
+            CREATE TABLE documents (editor INT REFERENCES users,
+                                    owner INT REFERENCES users ON DELETE CASCADE);
+            CREATE TRIGGER reassign AFTER DELETE ON users BEGIN
+                UPDATE documents SET editor = owner WHERE editor = old.id; END;
+            INSERT INTO users VALUES (1), (2); INSERT INTO documents VALUES (1, 1), (1, 2);
+            DELETE FROM users WHERE id = 1""")
+        assert connection.execute("SELECT * FROM documents").fetchall() == [(2, 2)]
+
+
+@pytest.mark.parametrize("script, is_refused", [
+    ("""CREATE TABLE documents (owner INT, FOREIGN KEY (owner) REFERENCES users ON DELETE CASCADE);
+        ALTER TABLE documents ADD editor INT REFERENCES users ON DELETE RESTRICT;
+        INSERT INTO documents VALUES (1, 1)""", False),
+    ("""CREATE TABLE documents (editor INT, FOREIGN KEY (editor) REFERENCES users ON DELETE RESTRICT);
+        ALTER TABLE documents ADD owner INT REFERENCES users ON DELETE CASCADE;
+        INSERT INTO documents VALUES (1, 1)""", True),
+    ("""ALTER TABLE users ADD parent INT REFERENCES users ON DELETE RESTRICT;
+        ALTER TABLE users ADD root INT REFERENCES users ON DELETE CASCADE;
+        INSERT INTO users VALUES (2, 1, 1)""", False),
+], ids=["added_restrict", "added_cascade", "self_reference"])
+def test_restrict_beside_a_cascade_and_a_trigger(connection, script, is_refused):
+    with connection.transaction(force_rollback=True):
+        connection.execute(f"""
+            CREATE TABLE users (id INT PRIMARY KEY); INSERT INTO users VALUES (1); {script};
+            CREATE TRIGGER audit AFTER DELETE ON users BEGIN SELECT 1; END""")
+        with pytest.raises(psycopg.errors.RestrictViolation) if is_refused else contextlib.nullcontext():
+            connection.execute("DELETE FROM users")
+
+
+@pytest.mark.parametrize("constraint_clause, statement_clause",
+                         [("", "OR REPLACE"), ("ON CONFLICT REPLACE", "")])
+def test_replace_deletes_the_children_of_an_updated_row(connection, constraint_clause, statement_clause):
+    with connection.transaction(force_rollback=True):
+        connection.execute(f"""
+            CREATE TABLE users (name TEXT UNIQUE {constraint_clause});
+            CREATE TABLE projects (id INT,
+                                   owner TEXT REFERENCES users (name) ON UPDATE CASCADE ON DELETE CASCADE,
+                                   editor TEXT REFERENCES users (name) ON UPDATE SET NULL);
+            INSERT INTO users VALUES ('ANN'), ('Ann');
+            INSERT INTO projects VALUES (1, 'ANN', NULL), (2, 'Ann', NULL);
+            UPDATE {statement_clause} users SET name = lower(name)""")
+        assert connection.execute("SELECT id, owner FROM projects").fetchall() == [(2, "ann")]
+
+
+def test_catalog_omits_the_rank_of_an_added_key(run_client):
+    script = ("CREATE TABLE nodes (id INT PRIMARY KEY, parent INT REFERENCES nodes); "
+              "ALTER TABLE nodes ADD root INT REFERENCES nodes(id)")
+    output = run_client("psql", "-X", "-c", script, "-c", r"\d nodes").stdout
+    assert "FOREIGN KEY (root) REFERENCES nodes(id)" in output
