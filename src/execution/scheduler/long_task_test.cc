@@ -71,6 +71,27 @@ TEST_F(LongTaskTest, IdleMasterAnnouncesALongTask) {
   EXPECT_TRUE(run.must_announce);
 }
 
+TEST_F(LongTaskTest, ConflictDuringTheWaitForFollowersRepeatsTheAnnouncement) {
+  TaskScheduler::Run run = start_long_command();
+  ASSERT_EQ(finish_attempt(run, {kRootPage}, {kRootPage}, seconds(1)), Action::kWaitForFollowers);
+  run.must_announce = false;
+  now = scheduler.get_wait_end(run);
+  ASSERT_EQ(scheduler.finish_attempt(run, {.is_valid = false}, now), Action::kExecute);
+  EXPECT_TRUE(run.must_announce);
+  EXPECT_GT(scheduler.get_wait_end(run), now + seconds(1));
+}
+
+TEST_F(LongTaskTest, StaleAttemptRepeatsTheAnnouncement) {
+  TaskScheduler::Run run = start_long_command();
+  ASSERT_EQ(
+      scheduler.finish_attempt(run, {.execution_time = seconds(1), .reusable_inputs = &reusable_inputs}, now),
+      Action::kExecute);
+  ASSERT_TRUE(std::exchange(run.must_announce, false));
+  scheduler.fail_stale_attempt(run, Resources{kRootPage}, {});
+  ASSERT_EQ(finish_attempt(run, {kRootPage}, {kRootPage}, seconds(1)), Action::kWaitForFollowers);
+  EXPECT_TRUE(run.must_announce);
+}
+
 TEST_F(LongTaskTest, OnlyAVoterThatAQuorumNeedsDelaysATaskToItsDeadline) {
   const TimePoint deadline = now + seconds(3);
   TaskScheduler::Run run = start_long_command();

@@ -96,7 +96,8 @@ std::optional<TaskScheduler::Run> TaskScheduler::start_task(TimePoint now) {
 }
 
 TaskScheduler::Action TaskScheduler::finish_attempt(Run& run, const AttemptOutcome& outcome, TimePoint now) {
-  if (!end_follower_wait(run, now)) {
+  const bool has_waited = end_follower_wait(run, now);
+  if (!has_waited) {
     run.pending_job_delta = outcome.pending_job_delta;
     if (queue_.must_throttle(run.lane, run.pending_job_delta)) {
       end_run(run);
@@ -110,6 +111,8 @@ TaskScheduler::Action TaskScheduler::finish_attempt(Run& run, const AttemptOutco
     if (should_announce(run.task, outcome)) return prepare_followers(run, outcome, now);
   }
   const Action action = validate_attempt(run, outcome);
+  // An older task has written what it read, so the followers' attempts are stale too.
+  if (has_waited && action == Action::kExecute) request_announcement(run, now);
   adapt_concurrency(action != Action::kInstall);
   return action;
 }
@@ -226,6 +229,7 @@ void TaskScheduler::postpone_task(Run& run) {
 
 void TaskScheduler::fail_stale_attempt(Run& run, std::span<const Resource> read_set, Index snapshot_index) {
   reserve_after_conflict(run, read_set, snapshot_index, /*is_expensive=*/true);
+  if (run.task.long_task) run.task.long_task->inputs.reset();  // An earlier announcement is stale too.
 }
 
 TaskScheduler::Action TaskScheduler::fail_attempt(Run& run, const Error& error, TimePoint now) {
