@@ -10,6 +10,21 @@ so the task ended up reserving everything.
 **Fix.** The conflict table tracks the last write to each resource that a long task has reserved, without the history. The first attempt can still conflict falsely;
 the second cannot. Cost: a map entry for each reserved resource, and a lookup for each written resource while such a reservation exists.
 
-A follower reserves nothing. In a database over 4 GiB, where pages share slots, it can still reject its prepared attempt once its history has overflowed (by reading).
-
 **Tests.** `LongTaskTest.ReservedResourcesHaveNoFalseConflictPastTheHistory` and `LongTaskTest.ReservationHidesNoEarlierWrite`.
+
+## On followers
+
+**Found by** another independent tester of the storage layer (a model).
+
+**Symptom.** In a database over 4 GiB, beside 15,000 entries a second, a command of 10 s delayed a write to another table by 9 s.
+
+**Cause.** Pages share slots there, and a follower reserves nothing. Once its history had overflowed, it rejected its prepared attempt, and executed the command again in log order.
+
+**Fix.** A write that leaves the history while a long task still needs it sets a bit for its page. A page without that bit has no conflict. The tester's write then waited 0.09 s.
+Cost: one store for each entry, and, only while the history overflows, one bit for each page of the file (32 MiB a TiB, up to twice that while the vector grows).
+
+**Rejected.** The master's map of the read set. A follower knows that set only when its attempt ends, after the overflow.
+
+**Limit.** Overlapping long tasks share the bits. If both outlast the history, a page that was written between their starts, and whose slot is written later, still counts as a conflict for the second (by reading).
+
+**Tests.** `ConflictTable.UnwrittenPageHasNoConflictPastTheHistory`, and `ConflictTable.NeverHidesAWriteAcrossOverflowsAndDiscards` for safety.

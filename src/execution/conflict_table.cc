@@ -24,7 +24,14 @@ bool ConflictTable::may_be_written_after(Resource resource, Index index) const {
     const auto found = tracked_writes->find(resource);
     if (found != tracked_writes->end() && found->second <= index) return false;
   }
-  return !visit_writes(resource, index, [](size_t) { return false; });
+  bool is_in_history = false;
+  const auto stop_at_write = [&](size_t) {
+    is_in_history = true;
+    return false;
+  };
+  if (visit_writes(resource, index, stop_at_write)) return false;
+  if (is_in_history || !is_page(resource) || index < last_forgotten_index_) return true;
+  return resource < evicted_pages_.size() && evicted_pages_[resource];
 }
 
 void ConflictTable::track_writes(std::shared_ptr<TrackedWrites>& tracked_writes,
@@ -102,18 +109,34 @@ void ConflictTable::record_history(std::span<const Resource> resources,
   }
   end_position += new_pages.size();
   end_position_.store(end_position, std::memory_order_relaxed);
+  trim_history();
+}
 
+void ConflictTable::trim_history() {
   const uint64_t oldest_position = oldest_watched_position_.load(std::memory_order_relaxed);
-  while (!history_.empty() &&
-         (end_position - history_.size() < oldest_position || history_.size() > max_history_count_)) {
+  while (!history_.empty()) {
+    const bool is_watched = end_position_ - history_.size() >= oldest_position;
+    if (is_watched && history_.size() <= max_history_count_) return;
     const Index front_index = history_.front().index;
-    while (!history_.empty() && history_.front().index == front_index) history_.pop_front();
+    if (!is_watched) forget_writes_through(front_index);
+    for (; !history_.empty() && history_.front().index == front_index; history_.pop_front()) {
+      const Resource resource = history_.front().resource;
+      if (!is_watched || !is_page(resource)) continue;
+      if (resource >= evicted_pages_.size()) evicted_pages_.resize(resource + 1);
+      evicted_pages_[resource] = true;
+    }
   }
+}
+
+void ConflictTable::forget_writes_through(Index index) {
+  last_forgotten_index_ = index;
+  evicted_pages_ = std::vector<bool>();
 }
 
 void ConflictTable::discard_after(Index index) {
   for (Index& slot : slots_) slot = std::min(slot, index);
   history_.clear();
+  forget_writes_through(index);
 }
 
 }  // namespace quorate::execution

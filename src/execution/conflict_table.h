@@ -44,6 +44,7 @@ inline Resource make_record_kind_resource(std::string_view key) {
 // The index of the last write to each resource, in bounded memory. Resources share slots, so an answer
 // may be too high, which costs a needless retry, but it is never too low. A long attempt would nearly always
 // meet such a collision, so while a Watch is open the table also keeps a history that resolves them.
+// Past the history's limit, it keeps one bit for each page.
 //
 // Not thread-safe, except for Watch.
 class ConflictTable {
@@ -86,10 +87,12 @@ class ConflictTable {
   void record_writes(std::span<const Resource> resources, std::span<const storage::PageNumber> new_pages,
                      Index index) {
     if (!trackers_.empty()) update_trackers(resources, index);
-    if (oldest_watched_position_.load(std::memory_order_relaxed) != kNoPosition || !history_.empty()) {
+    if (oldest_watched_position_.load(std::memory_order_relaxed) != kNoPosition || !history_.empty() ||
+        !evicted_pages_.empty()) {
       return record_history(resources, new_pages, index);
     }
     for (const Resource resource : resources) slots_[get_slot(resource)] = index;
+    last_forgotten_index_ = index;
   }
 
   void discard_after(Index index);
@@ -119,6 +122,8 @@ class ConflictTable {
   bool visit_writes(Resource resource, Index index, absl::FunctionRef<bool(size_t)> visitor) const;
   void record_history(std::span<const Resource> resources, std::span<const storage::PageNumber> new_pages,
                       Index index);
+  void trim_history();
+  void forget_writes_through(Index index);
 
   std::vector<Index> slots_ = std::vector<Index>(kPageSlotCount + kRecordSlotCount);
 
@@ -126,6 +131,9 @@ class ConflictTable {
   std::deque<Write> history_;  // If not empty, has all writes from the index of its front on.
   std::vector<uint32_t> last_positions_ = std::vector<uint32_t>(slots_.size());  // By slot, modulo 2^32.
   std::atomic<uint64_t> end_position_ = 0;
+  // Every write to a page after this index is in `history_`, or has set the page's bit in `evicted_pages_`.
+  Index last_forgotten_index_;
+  std::vector<bool> evicted_pages_;
 
   std::vector<std::weak_ptr<TrackedWrites>> trackers_;
 

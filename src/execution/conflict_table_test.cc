@@ -38,6 +38,51 @@ TEST(ConflictTable, NeverHidesAWriteAndIsExactWhileWatched) {
   }
 }
 
+TEST(ConflictTable, NeverHidesAWriteAcrossOverflowsAndDiscards) {
+  std::mt19937 random(1);
+  const auto draw_page = [&] { return random() % 32 + random() % 8 * kSlotPeriod; };
+  ConflictTable table(kKiB / 4);
+  std::multimap<Resource, Index> writes;
+  std::deque<ConflictTable::Watch> watches;
+  const auto is_written_after = [&](Resource page, Index index) {
+    const auto [begin, end] = writes.equal_range(page);
+    return begin != end && std::prev(end)->second > index;
+  };
+  for (Index index{1}; index < Index{20'000}; ++index) {
+    std::vector<Resource> pages(random() % 50 == 0 ? 20 : random() % 3);
+    std::ranges::generate(pages, draw_page);
+    table.record_writes(pages, {}, index);
+    for (const Resource page : pages) writes.emplace(page, index);
+    if (index > Index{10} && random() % 500 == 0) {
+      watches.clear();
+      index = index - 10;
+      table.discard_after(index);
+      std::erase_if(writes, [&](const auto& write) { return write.second > index; });
+    } else if (random() % 80 == 0) {
+      watches.emplace_back(table);
+    } else if (!watches.empty() && random() % 40 == 0) {
+      watches.pop_front();
+    }
+    const Resource page = draw_page();
+    const Index snapshot_index = index - random() % std::min<uint64_t>(index.value, 100);
+    ASSERT_GE(table.has_write_after({&page, 1}, snapshot_index), is_written_after(page, snapshot_index))
+        << index.value;
+  }
+}
+
+TEST(ConflictTable, UnwrittenPageHasNoConflictPastTheHistory) {
+  ConflictTable table(kKiB);
+  Index index;
+  for (const Resource written_page : {Resource{10}, 10 + kSlotPeriod}) {
+    const std::vector<Resource> read_set{written_page ^ kSlotPeriod};
+    table.record_writes(read_set, {}, ++index);
+    const ConflictTable::Watch watch(table);
+    const Index snapshot_index = index;
+    for (int count = 0; count < 1000; ++count) table.record_writes({&written_page, 1}, {}, ++index);
+    EXPECT_FALSE(table.has_write_after(read_set, snapshot_index));
+  }
+}
+
 TEST(ConflictTable, FollowsPageSplits) {
   ConflictTable table(kMiB);
   const ConflictTable::Watch watch(table);

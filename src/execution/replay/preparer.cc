@@ -73,6 +73,8 @@ void Preparer::start(const std::shared_ptr<Preparation>& preparation, LogPositio
   preparation->position = position;
   {
     const std::lock_guard lock(mutex_);
+    // No entry is being installed now, so the watch sees every write after the attempt's snapshot.
+    preparation->watch.emplace(replica_.get_conflicts());
     queue_.emplace_back(preparation);
     ++queued_count_;
   }
@@ -138,7 +140,6 @@ bool Preparer::run_task() {
   --queued_count_;
   if (!preparation || preparation->is_cancelled) return true;
   start_times_.emplace(preparation.get(), Clock::now());
-  preparation->watch.emplace(replica_.get_conflicts());
   lock.unlock();
   std::unique_ptr<Attempt> attempt = execute_preparation(*preparation);
   lock.lock();
