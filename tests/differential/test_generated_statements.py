@@ -46,6 +46,16 @@ def test_no_answer_differs_silently(oracle, subject):
     assert agreement_count > len(cases) / (10 if subject == "json" else 5), report.format_counts()
 
 
+def test_cascade_overflows_only_in_a_referring_row(oracle):
+    script = ("CREATE TABLE a (b BIGINT UNIQUE); "
+              "CREATE TABLE c (b SMALLINT REFERENCES a (b) ON UPDATE CASCADE); "
+              "INSERT INTO a VALUES (1); INSERT INTO c VALUES ({}); UPDATE a SET b = 100000")
+    generated_case = make_case(SEED, 0, ["references"])
+    for value, expected_outcome in (("NULL", Outcome.AGREE), ("1", Outcome.BOTH_REFUSE)):
+        case = replace(generated_case, statements=parse_script(script.format(value)).statements)
+        assert oracle.judge_case(case).outcome == expected_outcome
+
+
 def test_prepared_char_parameter_is_stripped_for_a_text_column(oracle):
     insert = r"INSERT INTO a VALUES ($1) \bind 'x '"
     script = (f"CREATE TABLE a (b CHAR(8)); {insert}; DROP TABLE a; "

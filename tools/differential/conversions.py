@@ -80,7 +80,9 @@ def make_reference_case(generator: random.Random) -> Case:
         *(f"INSERT INTO referring VALUES ({index}, {value})" for index, value in enumerate(values)),
         f"UPDATE referenced SET code = {values[2]} WHERE id = 0", "DELETE FROM referenced WHERE id = 1",
         "SELECT * FROM referenced", "SELECT * FROM referring"]
-    return Case(tuple(make_statement(make_declaration(text)) for text in texts), is_write=True)
+    # Only a cascade's custom plan casts the new key although no row refers to the old one.
+    return Case(tuple(make_statement(make_declaration(text)) for text in texts), is_write=True,
+                has_generic_plans=True)
 
 
 def make_prepared_case(generator: random.Random) -> Case:

@@ -95,6 +95,8 @@ class Session(Connection):
         has_savepoints = is_block and not case.stops_at_error
         if is_block:
             self.run_script("BEGIN")
+            if case.has_generic_plans and self.is_postgres:
+                self.run_script("SET LOCAL plan_cache_mode = force_generic_plan")
         replies = []
         for index, statement in enumerate(case.statements):
             if has_savepoints:

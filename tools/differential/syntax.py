@@ -156,6 +156,7 @@ class Case:
     has_binary_results: bool = False
     row_source: str = ""  # If all expressions read one row, the FROM and WHERE clauses that select it.
     stops_at_error: bool = True
+    has_generic_plans: bool = False  # If set, PostgreSQL plans a write without the values of parameters.
 
     def walk(self) -> Iterator[Node]:
         for statement in self.statements:
