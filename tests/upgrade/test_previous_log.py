@@ -90,6 +90,17 @@ def test_request_with_an_md5_hash_can_be_retried(deploy):
         deployment.nodes[0].query(f"ALTER USER reports {password_clause}")
 
 
+def test_actions_are_replayed_as_they_ran(deploy):
+    deployment, expected_rows = crash_previous_release(deploy, [
+        "CREATE TABLE rates (rate NUMERIC PRIMARY KEY); INSERT INTO rates VALUES (1.0)",
+        "CREATE TABLE accounts (name TEXT, rate NUMERIC REFERENCES rates ON UPDATE SET NULL)",
+        "INSERT INTO accounts VALUES ('a', 1.0)", "UPDATE rates SET rate = 1.00"])
+    deployment.start_nodes()
+    assert deployment.nodes[0].query(QUERY) == expected_rows == [("a", 1)]
+    deployment.nodes[0].query("UPDATE rates SET rate = 1.000")
+    assert deployment.nodes[0].query(QUERY) == [("a", None)]
+
+
 def test_cascade_past_an_older_key_is_replayed(deploy):
     deployment, expected_rows = crash_previous_release(deploy, [
         "CREATE TABLE owners (id INT PRIMARY KEY); INSERT INTO owners VALUES (1), (2)",
