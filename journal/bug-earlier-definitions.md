@@ -19,10 +19,19 @@
 - Cost: Converting 3 million rows (600 MB, one index) took 90 s and 240 MB of memory, in one run on a busy host. A correct view that reads such a query twice must be created again too.
 - Test: `tests/upgrade/test_earlier_columns.py`. Nothing tests the start without conversions, since no view was found that needs it.
 
+## Dependents of 2843095, aliases and `round`
+
+- Fix, `NUMERIC`: The upgrade guesses the source of each check, view and trigger of 2843095, and accepts it only if that release's translation of it is the stored text. It then converts the columns and translates those sources, in one transaction.
+- Measured: It converted columns in 400 of 520 tables with random dependents. Their answers differed from a new schema's in three tables with a check, two of which visibly kept their other column.
+- Fix, aliases: A view or trigger fails with P0001 if a subquery has a generated `"alias"."column"` that SQLite can bind both to its own table and to an outer one.
+- Failed attempt: The first check also disabled `EXISTS (SELECT * FROM t p)`, since the expansion of `*` has that text.
+- Fix, `round`: 279b3df stored `round(x)` and `round(x, 0)` as the same text. They have one translation again, which the upgrade also gives to the indexes of 2843095.
+- Cost: More tables are rewritten. A correct view must be created again if both tables of such an alias have a column list, as two nested `(VALUES …) v (x)`.
+- Tests: `test_views_of_2843095_follow_converted_columns` and the two after it.
+
 ## Still open
 
 `tests/known_bugs/test_earlier_definitions.py` shows each.
 
-- Captured aliases. 2843095 replaced a renamed or merged column by `alias.column`, which is also the text of a correct reference to a subquery's table of that alias. No program can tell which was meant, and an error for both would refuse ordinary SQL. The same holds for the only reference to a `WITH` query.
-- `NUMERIC` columns with dependents. The checks, views and triggers of 2843095 were translated for the column's stored form, and have no source to translate for another. The conversion does not cover foreign keys, generated columns or computed indexes either, which would have to change together with it.
-- 279b3df stored `round(x)` and `round(x, 0)` as the same text, but they now have two translations, and an index matches only one.
+- Captured aliases in a subquery that quotes its alias, has a join, or only selects the column. That text is also the one of an ORM's query, of `USING` or of `*`. No program can tell which was meant, and an error for both would refuse ordinary SQL. The same holds for the only reference to a `WITH` query.
+- `NUMERIC` columns with a dependent whose source is not recovered. The conversion does not cover foreign keys, generated columns or computed indexes either, which would have to change together with it.

@@ -4,6 +4,7 @@
 
 #include "base/sqlstate.h"
 #include "dialect/catalog/catalog.h"
+#include "dialect/first_release_definition.h"
 #include "dialect/functions/text.h"
 #include "dialect/resolve/resolver.h"
 
@@ -154,6 +155,10 @@ Translation translate_statement(std::string_view text, const ParsedStatement& pa
   context.parameters.resize(std::max<size_t>(parsed.parameter_count, declared_types.size()));
   std::string buffer;
   const std::string_view body = get_statement_body(text, parsed, buffer, /*keeps_offsets=*/true);
+  if (parsed.kind == StatementKind::kDdl && schema.is_from_earlier_release() &&
+      has_first_release_mark(text)) {
+    if (auto translation = translate_first_release_definition(body, schema)) return std::move(*translation);
+  }
   Translation translation = translate_recursions(body, parsed, context);
   for (const std::optional<Operand>* option : {&parsed.request_id, &parsed.priority}) {
     if (!*option || (*option)->parameter_number == 0) continue;

@@ -9,7 +9,6 @@ import psycopg
 import pytest
 
 from support.deployment import run_quorate
-from support.waiting import wait_until
 
 EARLIER, PREVIOUS = "QUORATE_EARLIER_BINARY", "QUORATE_PREVIOUS_BINARY"
 TABLE = "CREATE TABLE prices (amount NUMERIC)"
@@ -28,9 +27,9 @@ def upgrade_scripts(deploy, scripts_by_binary_variable):
 
 @pytest.mark.xfail(reason="known issue", strict=True, raises=AssertionError)
 @pytest.mark.parametrize("scripts", [
-    {EARLIER: TABLE, PREVIOUS: "CREATE VIEW amounts AS SELECT amount FROM prices"},
+    {EARLIER: TABLE, PREVIOUS: "CREATE VIEW amounts AS SELECT (SELECT amount FROM prices) AS amount"},
     {PREVIOUS: f"""{TABLE}; CREATE VIEW amounts AS
-                   SELECT (SELECT price FROM (SELECT 0 AS amount) p) AS amount FROM prices p (price)"""},
+                   SELECT (SELECT price FROM (SELECT 0 amount) "p") AS amount FROM prices p (price)"""},
     {PREVIOUS: f"""{TABLE}; CREATE VIEW amounts AS
                    WITH prices AS (SELECT 0 AS amount) SELECT amount FROM public.prices"""}],
     ids=["trailing_zero", "captured_alias", "captured_name"])
@@ -38,12 +37,6 @@ def test_upgraded_definition_has_the_answer_of_a_new_one(deploy, scripts):
     node = upgrade_scripts(deploy, scripts)
     node.query("INSERT INTO prices VALUES (1.50)")
     assert node.query("SELECT amount::text FROM amounts") == [("1.50",)]
-
-
-@pytest.mark.xfail(reason="known issue", strict=True, raises=psycopg.errors.InvalidColumnReference)
-def test_upsert_finds_an_index_on_round(deploy):
-    node = upgrade_scripts(deploy, {EARLIER: f"{TABLE}; CREATE UNIQUE INDEX whole ON prices (round(amount))"})
-    node.query("INSERT INTO prices VALUES (1) ON CONFLICT (round(amount)) DO NOTHING")
 
 
 @pytest.mark.xfail(reason="known issue", strict=True, raises=psycopg.errors.DatatypeMismatch)
@@ -55,19 +48,3 @@ def test_cascade_reaches_an_imported_decimal(deploy, tmp_path):
             INSERT INTO accounts VALUES (7); INSERT INTO receipts VALUES (7)""")
     run_quorate("import", "--input", tmp_path / "app.sqlite", "--output", tmp_path / "backup")
     deploy().start_from_backup(tmp_path / "backup").query("UPDATE accounts SET number = 8")
-
-
-@pytest.mark.skipif(EARLIER not in os.environ, reason=f"needs {EARLIER}")
-@pytest.mark.xfail(reason="known issue", strict=True, raises=AssertionError)
-@pytest.mark.parametrize("statements", [[TABLE], [TABLE, "INSERT INTO prices VALUES (1.5)"]],
-                         ids=["last_command", "inexact_row"])
-def test_crashed_log_with_a_definition_is_replayed(deploy, statements):
-    deployment = deploy()
-    [node] = deployment.nodes
-    deployment.start_nodes(Path(os.environ[EARLIER]))
-    for statement in statements:
-        node.query(statement)
-    deployment.kill_node(node)
-    process = deployment.start_node(node)
-    wait_until(lambda: process.poll() is not None or node.is_healthy(), "the node exits or serves")
-    assert process.poll() is None

@@ -1,6 +1,7 @@
 """The columns and names of earlier releases' definitions behave as new ones do, or give an error."""
 
 import contextlib
+import itertools
 import os
 import sqlite3
 import subprocess
@@ -20,13 +21,13 @@ for_each_path = pytest.mark.parametrize("binaries", [[EARLIER_BINARY], [EARLIER_
                                         ids=["direct", "through_2843095"])
 
 
-def upgrade_script(deploy, binaries, script):
-    """Runs the script on the first binary, and then starts the others and this release in turn."""
+def upgrade_script(deploy, binaries, *scripts):
+    """Starts the binaries and this release in turn, and runs each script on the binary of its index."""
     deployment = deploy()
     [node] = deployment.nodes
-    for binary in binaries:
+    for binary, script in itertools.zip_longest(binaries, scripts):
         deployment.start_nodes(binary)
-        if binary == binaries[0]:
+        if script:
             with node.connect() as connection:
                 connection.execute(script)
         deployment.stop_node(node)
@@ -51,8 +52,9 @@ def test_columns_keep_the_digits_and_signs_of_later_writes(deploy, binaries):
         node.query("INSERT INTO prices (amount) VALUES (10.0)")
 
 
-def test_definitions_follow_a_converted_column(deploy):
-    node = upgrade_script(deploy, [EARLIER_BINARY], """
+@for_each_path
+def test_definitions_follow_a_converted_column(deploy, binaries):
+    node = upgrade_script(deploy, binaries, """
         CREATE TABLE prices (amount NUMERIC CHECK (amount * 2 < 30)); CREATE TABLE audit (amount NUMERIC);
         CREATE VIEW largest AS SELECT max(amount) AS amount FROM audit;
         CREATE TRIGGER log_price AFTER INSERT ON prices BEGIN INSERT INTO audit VALUES (new.amount + 1); END;
@@ -61,6 +63,48 @@ def test_definitions_follow_a_converted_column(deploy):
     assert node.query("SELECT amount::text FROM largest") == [("11.50",)]
     with expect_sqlstate("23514"):
         node.query("INSERT INTO prices VALUES (100)")
+
+
+def test_views_of_2843095_follow_converted_columns(deploy):
+    node = upgrade_script(deploy, [EARLIER_BINARY, PREVIOUS_BINARY], """
+        CREATE TABLE prices (amount NUMERIC); INSERT INTO prices VALUES (9.5), (2);
+        CREATE TABLE fees (fee NUMERIC); INSERT INTO fees VALUES (3);
+        CREATE TABLE caps (cap NUMERIC); INSERT INTO caps VALUES (20)""", """
+        CREATE VIEW totals AS SELECT amount, (amount + fee) * 2 AS total FROM prices, fees, caps
+                              WHERE amount > fee AND amount < cap;
+        CREATE VIEW largest AS SELECT max(amount)::text AS amount, sum(total)::text AS total FROM totals;
+        CREATE VIEW without_source AS SELECT (SELECT cap FROM caps) > 3 AS is_high""")
+    node.query("INSERT INTO prices VALUES (10.50), (100)")
+    assert node.query("SELECT * FROM largest, without_source") == [("10.50", "52.00", True)]
+    assert node.read_log().count("still holds 15 digits") == 1
+
+
+@pytest.mark.parametrize("binaries", [[EARLIER_BINARY], [EARLIER_BINARY, PREVIOUS_BINARY], [PREVIOUS_BINARY]])
+def test_upsert_finds_an_index_on_round(deploy, binaries):
+    node = upgrade_script(deploy, binaries, """
+        CREATE TABLE prices (amount NUMERIC); INSERT INTO prices VALUES (1.2);
+        CREATE UNIQUE INDEX whole ON prices (round(amount))""")
+    for key in ("round(amount)", "round(amount, 0)"):
+        assert node.query(f"INSERT INTO prices VALUES (1) ON CONFLICT ({key}) DO NOTHING RETURNING 1") == []
+
+
+def test_alias_that_a_subquery_may_have_captured_is_refused(deploy):
+    query = "SELECT (SELECT number FROM (SELECT 0 AS id) b) AS id FROM bills b (number)"
+    node = upgrade_script(deploy, [PREVIOUS_BINARY], f"""
+        CREATE TABLE bills (id INTEGER); INSERT INTO bills VALUES (1); CREATE TABLE audit (id INTEGER);
+        CREATE VIEW numbers AS {query};
+        CREATE TRIGGER log_bill AFTER DELETE ON bills BEGIN INSERT INTO audit {query}; END;
+        CREATE VIEW ordinary AS SELECT number FROM bills b (number)
+            WHERE EXISTS (SELECT * FROM bills b WHERE b.id = 1 ORDER BY 1)
+              AND number IN (SELECT * FROM bills b)
+              AND number IN (SELECT "b"."id" FROM bills "b")
+              AND number IN (SELECT id + 0 FROM bills b JOIN bills c USING (id))
+              AND 1 = (SELECT number FROM (SELECT 0 AS other) b)""")
+    for statement in ("SELECT * FROM numbers", "DELETE FROM bills"):
+        with pytest.raises(psycopg.Error, match="fails until it is created again"):
+            node.query(statement)
+    node.query(f"DROP VIEW numbers; CREATE VIEW numbers AS {query}")
+    assert node.query("SELECT * FROM numbers, ordinary") == [(1, 1)]
 
 
 def test_converted_column_compares_with_untyped_text_as_a_number(deploy):

@@ -221,6 +221,10 @@ void Resolver::apply_signature(Expression& call, const std::string& name, const 
   // SQLite allows DISTINCT only with one argument, and does not sort the values.
   if (name == "string_agg" && call.is_distinct && !context_.schema.is_from_earlier_release())
     sql = "quorate_distinct_string_agg({0}, {1})";
+  // An index of 279b3df does not show which of round(x) and round(x, 0) it had, and must match both.
+  if (sql == "quorate_numeric_round" && call.operands.size() == 1 &&
+      !context_.schema.is_from_earlier_release())
+    sql += "({0}, 0)";
   if (name == "lag" || name == "lead") sql = format_offset_call(call, name);
   // SQLite passes collations only to its own functions.
   if (const Collation* collation = call.type.declared == kPaddedCharType && has_current_rules()

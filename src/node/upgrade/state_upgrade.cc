@@ -49,8 +49,8 @@ void migrate_state(const std::filesystem::path& state_directory, const Semantics
   if (checkpoint.semantics.version >= kFirstTypedPayloadVersion) {
     spdlog::warn("rebuilding expression and partial indexes, because the checkpoint has {}", differences);
     const auto run_transaction = [&](OfflinePageStore::Transaction execute) {
-      pages->run_transaction(execute);
       if (pages->is_checkpoint_due()) pages->write_checkpoint(checkpoint);
+      pages->run_transaction(execute);
     };
     // Only a change of release happens at the same log position on all nodes.
     warnings = is_from_earlier_release(checkpoint) ? sql::refresh_stored_values(run_transaction)

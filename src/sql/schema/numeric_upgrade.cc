@@ -121,8 +121,8 @@ std::optional<std::string> find_form_dependent(TransactionContext& context, cons
   return std::nullopt;
 }
 
-void convert_to_exact_columns(TransactionContext& context, const std::string& table,
-                              std::span<const std::string> columns) {
+std::string convert_to_exact_columns(TransactionContext& context, const std::string& table,
+                                     std::span<const std::string> columns) {
   std::vector<std::string> assignments;
   std::vector<std::string> conditions;
   for (const std::string& column : columns) {
@@ -150,6 +150,8 @@ void convert_to_exact_columns(TransactionContext& context, const std::string& ta
   // Numbers sort before text under any collation, so the indexes stay in order meanwhile.
   context.connection.run_query(
       fmt::format("UPDATE OR ABORT {} NOT INDEXED SET {}", name, fmt::join(assignments, ", ")));
+  return fmt::format("the columns {} of table {} now keep every digit",
+                     quote_identifiers({columns.begin(), columns.end()}), name);
 }
 
 std::vector<std::string> restore_declared_scales(TransactionContext& context, const std::string& table) {

@@ -14,9 +14,10 @@ std::vector<std::string> list_inexact_columns(TransactionContext& context, const
 std::optional<std::string> find_form_dependent(TransactionContext& context, const std::string& table,
                                                const std::string& column, bool has_sources);
 
-// Converts the declarations, defaults and values of `columns`. Throws if a value would change.
-void convert_to_exact_columns(TransactionContext& context, const std::string& table,
-                              std::span<const std::string> columns);
+// Converts the declarations, defaults and values of `columns`, and returns a warning that says so. Throws if
+// a value would change.
+std::string convert_to_exact_columns(TransactionContext& context, const std::string& table,
+                                     std::span<const std::string> columns);
 
 // Gives the values of an exact column their declared scale, which that import omitted. Returns a warning for
 // each column that changes. A second call changes nothing.

@@ -12,12 +12,14 @@
 #include "sql/jobs/jobs.h"
 #include "sql/schema/captured_names.h"
 #include "sql/schema/column_upgrade.h"
-#include "sql/schema/definition_checks.h"
+#include "sql/schema/definition_translation.h"
+#include "sql/schema/dependent_upgrade.h"
 #include "sql/schema/duplicate_exemption.h"
 #include "sql/schema/legacy_source.h"
 #include "sql/schema/numeric_upgrade.h"
 #include "sql/schema/stored_definition.h"
 #include "sql/schema/table_expressions.h"
+#include "sql/schema/typed_source.h"
 #include "sql/sql_functions.h"
 #include "storage/damage_state.h"
 
@@ -37,78 +39,17 @@ class EmptyEnvironment final : public Environment {
   void check_interrupt() override {}
 };
 
-std::string translate_definition(TransactionContext& context, const std::string& source) {
-  const ParsedStatement parsed = parse_statement(source);
-  try {
-    return translate_statement(source, parsed, context.schema, {}).text;
-  } catch (const SqlException&) {
-    return translate_statement(source, parsed, context.schema, {}, Typing::kLoose).text;
+// `table` has its text of release 279b3df. Returns the sources of the checks that read `columns`, by index.
+std::map<size_t, std::string> restore_check_sources(const SchemaObject& table,
+                                                    std::span<const std::string> columns) {
+  const std::vector<TableExpression> checks = list_table_checks(table.sql);
+  std::map<size_t, std::string> sources;
+  for (size_t index = 0; index < checks.size(); ++index) {
+    const std::string stored_text = table.sql.substr(checks[index].offset, checks[index].size);
+    if (std::ranges::any_of(columns, std::bind_front(has_name, stored_text)))
+      sources[index] = restore_legacy_source(stored_text);
   }
-}
-
-// Returns the parenthesized translation of `stored_text`.
-std::string translate_table_expression(TransactionContext& context, const Table& table,
-                                       const TableExpression& expression, std::string_view stored_text) {
-  const TableColumn* column =
-      expression.keyword == "CHECK" ? nullptr : find_by_name(table.columns, expression.column);
-  const bool has_type = column != nullptr && column->type.type != Type::kUnknown;
-  const std::string text = translate_definition(
-      context, fmt::format("ALTER TABLE {} ADD quorate_column {} {} {}", quote_identifier(table.name),
-                           has_type ? format_type_name(column->type) : "", expression.keyword,
-                           restore_legacy_source(stored_text)));
-  TokenCursor cursor(text);
-  while (!cursor.accept_token(expression.keyword)) cursor.read_token();
-  const std::string_view value = cursor.get_text({cursor.get_index(), cursor.get_token_count()});
-  // A new column of this type would hold the exact form, which the existing one does not.
-  if (has_type && column->type == DeclaredType{Type::kNumeric} && !column->type.is_exact)
-    return fmt::format("(quorate_cast({0}, {1}, {1}, -1, -1))", value, get_type_oid(Type::kNumeric));
-  return std::string(value);
-}
-
-// Whether the rows satisfied `condition` at a time, and under a user, that a migration does not know.
-bool depends_on_command(std::string_view condition) {
-  for (TokenCursor cursor(condition); !cursor.is_at_end();) {
-    if (cursor.read_token().is_any({"now", "current_user"}) && cursor.peek_token().is("(")) return true;
-  }
-  return false;
-}
-
-void check_rows(TransactionContext& context, const std::string& table, std::string_view condition) {
-  if (depends_on_command(condition)) return;
-  const std::string query =
-      fmt::format("SELECT 1 FROM {} NOT INDEXED WHERE NOT {} LIMIT 1", quote_identifier(table), condition);
-  if (!context.connection.run_query(query).empty())
-    throw SqlException(sqlstate::kCheckViolation, "some row would violate it");
-}
-
-// Translates the checks of `table` that read `columns` from its text of release 279b3df.
-void translate_checks(TransactionContext& context, const SchemaObject& table,
-                      std::span<const std::string> columns) {
-  const auto list_checks = [](std::string_view text) {
-    std::vector<TableExpression> expressions = list_table_expressions(text);
-    std::erase_if(expressions,
-                  [](const TableExpression& expression) { return expression.keyword != "CHECK"; });
-    return expressions;
-  };
-  std::string sql = load_table_object(context, table.name).sql;
-  const std::vector<TableExpression> checks = list_checks(sql);
-  const std::vector<TableExpression> original_checks = list_checks(table.sql);
-  for (size_t index = checks.size(); index-- > 0;) {
-    const TableExpression& original = original_checks.at(index);
-    const std::string stored_text = table.sql.substr(original.offset, original.size);
-    if (std::ranges::none_of(columns, std::bind_front(has_name, stored_text))) continue;
-    const std::string text =
-        translate_table_expression(context, *context.schema.find_table(table.name), original, stored_text);
-    check_rows(context, table.name, text);
-    sql.replace(checks[index].offset, checks[index].size, text);
-  }
-  store_definition(context, table, sql);
-}
-
-// Throws if SQLite cannot compile a view, or a statement that fires a trigger.
-void compile_object(TransactionContext& context, const SchemaObject& object) {
-  sqlite3_db_config(context.connection.get_handle(), SQLITE_DBCONFIG_ENABLE_TRIGGER, 1, nullptr);
-  check_new_object(context, object);
+  return sources;
 }
 
 bool is_unique_index(const SchemaObject& index) {
@@ -135,6 +76,7 @@ class SchemaMigration {
       // The index of a constraint is left to refresh_generated_columns.
       if (object.type == "index" && !object.sql.empty()) refresh_index(object);
     }
+    std::vector<std::string> refreshed_tables;
     for (const SchemaObject& table : objects) {
       if (table.type != "table") continue;
       if (const auto error = try_reporting_step(
@@ -144,10 +86,12 @@ class SchemaMigration {
                         quote_identifier(table.name), error->message));
       } else {
         upgrade_numeric_columns(table, /*has_sources=*/false);  // Its updates compute the generated columns.
+        refreshed_tables.push_back(table.name);
       }
     }
     normalize_tables();
     for (const SchemaObject& object : objects) disable_if_ambiguous(object, /*has_qualifiers=*/true);
+    upgrade_columns_with_dependents(refreshed_tables);
     return std::move(warnings_);
   }
 
@@ -182,8 +126,11 @@ class SchemaMigration {
     if (refusals_.empty()) normalize_tables();
     for (const SchemaObject& table : list_of_type("table")) migrate_expressions(table, /*are_checks=*/true);
     for (const SchemaObject& table : list_of_type("table")) {
-      if (!options.keeps_columns && !options.precedes_earlier_log && refusals_.empty())
-        upgrade_numeric_columns(table, /*has_sources=*/true);
+      if (options.keeps_columns || options.precedes_earlier_log || !refusals_.empty()) break;
+      upgrade_numeric_columns(table, /*has_sources=*/true);
+      run_step([&](TransactionContext& context) {
+        warn_of_inexact_columns(context, table.name, /*has_sources=*/true);
+      });
     }
     auto views = list_of_type("view");
     migrate_views({views.begin(), views.end()});
@@ -246,6 +193,7 @@ class SchemaMigration {
   // A query or an upsert finds the index only if it has the same spelling.
   void refresh_index(SchemaObject index) {
     try_step([&](TransactionContext& context) {
+      index.sql = add_round_scales(index.sql);
       const std::string sql =
           translate_definition(context, restore_legacy_source(index.sql, /*restores_scales=*/false));
       index.sql = copy_float_casts(index.sql, sql);
@@ -300,7 +248,7 @@ class SchemaMigration {
       bool keeps_key = false;
       const auto migrate_expression = [&](TransactionContext& context) {
         std::string text = translate_table_expression(context, *context.schema.find_table(table.name),
-                                                      expression, stored_text);
+                                                      expression, restore_legacy_source(stored_text));
         // The same text may have another meaning, as with LIKE.
         if (are_checks && !is_damaged) check_rows(context, table.name, text);
         if (expression.keyword == "AS") {
@@ -376,24 +324,15 @@ class SchemaMigration {
   // With `has_sources`, `table` has its text of release 279b3df.
   void upgrade_numeric_columns(const SchemaObject& table, bool has_sources) {
     const std::string name = quote_identifier(table.name);
-    const auto convert_columns = [&](TransactionContext& context) {
-      std::vector<std::string> warnings;
-      std::vector<std::string> columns;
-      for (const std::string& column : list_inexact_columns(context, table.name)) {
-        if (const auto dependent = find_form_dependent(context, table.name, column, has_sources)) {
-          warnings.push_back(
-              fmt::format("column {} of table {} still holds 15 digits, because of {}; replace it",
-                          quote_identifier(column), name, *dependent));
-        } else {
-          columns.push_back(column);
-        }
-      }
-      if (columns.empty()) return warnings;
-      convert_to_exact_columns(context, table.name, columns);
-      if (has_sources) translate_checks(context, table, columns);
-      warnings.push_back(
-          fmt::format("the columns {} of table {} now keep every digit", quote_identifiers(columns), name));
-      return warnings;
+    const auto convert_columns = [&](TransactionContext& context) -> std::vector<std::string> {
+      std::vector<std::string> columns = list_inexact_columns(context, table.name);
+      std::erase_if(columns, [&](const std::string& column) {
+        return find_form_dependent(context, table.name, column, has_sources).has_value();
+      });
+      if (columns.empty()) return {};
+      std::string warning = convert_to_exact_columns(context, table.name, columns);
+      if (has_sources) translate_checks(context, table.name, restore_check_sources(table, columns));
+      return {std::move(warning)};
     };
     const auto restore_scales = [&](TransactionContext& context) {
       return restore_declared_scales(context, table.name);
@@ -402,6 +341,31 @@ class SchemaMigration {
       if (error)
         warnings_.push_back(fmt::format(
             "NUMERIC columns of table {} keep their earlier form; replace them: {}", name, error->message));
+    }
+  }
+
+  // Its changes must be the last transaction: a repeated migration would take their text for that of 2843095.
+  void upgrade_columns_with_dependents(std::span<const std::string> tables) {
+    const auto warn_of_tables = [&](TransactionContext& context) {
+      for (const std::string& table : tables) warn_of_inexact_columns(context, table, /*has_sources=*/false);
+    };
+    const std::optional<Error> error = try_reporting_step([&](TransactionContext& context) {
+      std::vector<std::string> warnings = convert_columns_with_dependents(context, tables);
+      warn_of_tables(context);
+      return warnings;
+    });
+    if (!error) return;
+    warnings_.push_back("cannot convert the NUMERIC columns that have dependents: " + error->message);
+    run_step(warn_of_tables);
+  }
+
+  void warn_of_inexact_columns(TransactionContext& context, const std::string& table, bool has_sources) {
+    for (const std::string& column : list_inexact_columns(context, table)) {
+      if (const auto dependent = find_form_dependent(context, table, column, has_sources)) {
+        warnings_.push_back(
+            fmt::format("column {} of table {} still holds 15 digits, because of {}; replace it",
+                        quote_identifier(column), quote_identifier(table), *dependent));
+      }
     }
   }
 
@@ -434,15 +398,15 @@ class SchemaMigration {
 
   // `object` has the text of the earlier release.
   void disable_if_ambiguous(SchemaObject object, bool has_qualifiers) {
-    if ((object.type != "view" && object.type != "trigger") || list_common_table_names(object.sql).empty())
-      return;
+    if (object.type != "view" && object.type != "trigger") return;
     try_reporting_step([&](TransactionContext& context) -> std::vector<std::string> {
       const std::optional<std::string> name = find_ambiguous_name(context.schema, object, has_qualifiers);
-      if (!name) return {};
+      const auto alias = has_qualifiers && !name ? find_ambiguous_alias(context, object) : std::nullopt;
+      if (!name && !alias) return {};
       const std::string message = fmt::format(
-          "{} {} fails until it is created again: an earlier release did not record whether {} means the "
-          "WITH query or the relation",
-          object.type, quote_identifier(object.name), quote_identifier(*name));
+          "{} {} fails until it is created again: an earlier release did not record whether {} means the {}",
+          object.type, quote_identifier(object.name), quote_identifier(name ? *name : *alias),
+          name ? "WITH query or the relation" : "subquery's table or the outer one");
       object.sql = get_text(context.connection
                                 .run_query("SELECT sql FROM sqlite_schema WHERE type = ?1 AND name = ?2",
                                            {object.type, object.name})
@@ -485,9 +449,7 @@ class SchemaMigration {
       run_step(step);
       return std::nullopt;
     } catch (const SqlException& exception) {
-      // Classes 53 and 58 are this node's own trouble, which other nodes may not have.
-      const std::string& code = exception.get_error().sqlstate;
-      if (code.starts_with("53") || code.starts_with("58")) throw;
+      if (is_local_error(exception.get_error())) throw;
       return exception.get_error();
     } catch (const CorruptionError& damage) {
       if (!tolerates_damage_) throw;

@@ -41,7 +41,8 @@ struct MigrationOptions {
 std::vector<std::string> migrate_schema(TransactionRunner run_transaction, MigrationOptions options);
 
 // Computes the indexes and generated columns of release 2843095 again, and brings the CHAR, JSONB and NUMERIC
-// columns that 279b3df or an import created to the form of new ones. A second call changes no value.
+// columns that 279b3df or an import created to the form of new ones. A call may be repeated after any of its
+// transactions but the last.
 std::vector<std::string> refresh_stored_values(TransactionRunner run_transaction);
 
 // Rebuilds the indexes that hold computed values, and changes no definition. Returns a warning for each index

@@ -38,4 +38,10 @@ std::vector<TableExpression> list_table_expressions(std::string_view sql) {
   return expressions;
 }
 
+std::vector<TableExpression> list_table_checks(std::string_view sql) {
+  std::vector<TableExpression> expressions = list_table_expressions(sql);
+  std::erase_if(expressions, [](const TableExpression& expression) { return expression.keyword != "CHECK"; });
+  return expressions;
+}
+
 }  // namespace quorate::sql

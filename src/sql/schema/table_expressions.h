@@ -15,5 +15,6 @@ struct TableExpression {
 
 // Leaves out constant defaults: rows that are older than their column read its value from that text.
 std::vector<TableExpression> list_table_expressions(std::string_view sql);
+std::vector<TableExpression> list_table_checks(std::string_view sql);
 
 }  // namespace quorate::sql
