@@ -40,3 +40,11 @@ def test_composite_key_with_a_cast_uses_both_index_columns(connection, unique_na
         CREATE INDEX {unique_name}_index ON {unique_name}_child (code, account)""")
     plan = connection.execute(f"EXPLAIN QUERY PLAN DELETE FROM {unique_name}").fetchall()
     assert any("(code=? AND account=?)" in row[3] for row in plan), plan
+
+
+def test_index_of_a_long_numeric_serves_an_integer_parameter(connection, unique_name):
+    connection.execute(f"CREATE TABLE {unique_name} (n NUMERIC(19,4) UNIQUE, name TEXT)")
+    connection.execute(f"INSERT INTO {unique_name} VALUES (5, 'equal'), (5.0001, 'greater')")
+    query = f"SELECT name FROM {unique_name} WHERE n = %s"
+    assert connection.execute(query, [5]).fetchall() == [("equal",)]
+    assert connection.execute(f"EXPLAIN QUERY PLAN {query}", [5]).fetchall()[0][3].startswith("SEARCH")

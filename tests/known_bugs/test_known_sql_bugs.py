@@ -45,6 +45,17 @@ def test_index_serves_comparison_with_double(connection, unique_name, condition)
     assert plan[0][3].startswith("SEARCH")
 
 
+@pytest.mark.parametrize("key, value", [
+    ("lower(name)", "a.name"), ("wide", "a.narrow"), ("day", "a.day + INTERVAL '1 day'")])
+def test_index_serves_a_join(connection, unique_name, key, value):
+    connection.execute(f"""
+        CREATE TABLE {unique_name} (name TEXT, wide NUMERIC(19,4), narrow NUMERIC(12,2), day DATE);
+        CREATE INDEX {unique_name}_index ON {unique_name} ({key})""")
+    plan = connection.execute(f"""EXPLAIN QUERY PLAN
+        SELECT (SELECT count(*) FROM {unique_name} WHERE {key} = {value}) FROM {unique_name} a""").fetchall()
+    assert any(row[3].startswith("SEARCH") for row in plan)
+
+
 def test_updated_row_is_checked_before_a_later_cascade(connection, unique_name):
     connection.execute(f"""
         CREATE TABLE {unique_name} (id INT PRIMARY KEY,

@@ -95,6 +95,11 @@ Value extract_time_field(Arguments arguments) {
   return extract_field(arguments);
 }
 
+// Takes a DATE or a TIMESTAMP that is compared with a TIMESTAMPTZ.
+Value compute_instant_key(Arguments arguments) {
+  return format_instant_key(get_time_argument(arguments[0]), get_session_time_zone());
+}
+
 // nullif of a DATE or TIMESTAMP, and a TIMESTAMPTZ.
 Value compute_local_nullif(Arguments arguments) {
   if (arguments[0] == Value() || arguments[1] == Value()) return arguments[0];
@@ -118,6 +123,7 @@ constexpr auto kFunctions = std::to_array<ScalarFunction>({
     {"quorate_extract_date", 2, call_strict<extract_date_field>},
     {"quorate_local_add_interval", 3, call_strict<shift_time<get_session_time_zone>>, kUsesTimeZone},
     {"quorate_local_bound", 2, call_strict<get_local_bound>, kUsesTimeZone},
+    {"quorate_local_key", 1, call_strict<compute_instant_key>, kUsesTimeZone},
     {"quorate_local_nullif", 2, compute_local_nullif, kUsesTimeZone},
     {"quorate_local_date_trunc", 2, call_strict<truncate_timestamp<get_session_time_zone>>, kUsesTimeZone},
     {"quorate_local_date_part", 2, call_strict<extract_double<get_session_time_zone>>, kUsesTimeZone},

@@ -97,6 +97,7 @@ class Coercer {
 
   // unification.cc
   ValueType convert_to_common_type(std::span<Expression* const> values, std::string_view construct);
+  void convert_operand(Expression& operand, const DeclaredType& type);
   Type prepare_text_operands(std::span<Expression* const> operands, uint32_t token_index);
   void convert_float_operands(std::span<Expression* const> operands, const DeclaredType& type);
   void align_numeric_forms(std::span<Expression* const> operands);

@@ -318,10 +318,18 @@ void Coercer::unify_operands(Values operands, uint32_t token_index) {
   if (is_float_type(common.type.type)) {
     convert_float_operands(operands, common.type);
   } else {
-    for (Expression* operand : operands) convert_to(*operand, common.type, CastContext::kImplicit);
+    for (Expression* operand : operands) convert_operand(*operand, common.type);
   }
   if (!std::ranges::all_of(operands, has_stored_form)) align_numeric_forms(operands);
   for (Expression* operand : operands) make_comparable(*operand);
+}
+
+// A local time such as 9999-12-31 23:59 can be compared even if no TIMESTAMPTZ holds it.
+void Coercer::convert_operand(Expression& operand, const DeclaredType& type) {
+  if (type.type != kTimestampTz || !operand.type.is_strict() || !is_datetime_type(operand.get_type()) ||
+      !needs_session_zone(operand, type.type) || operand.constant || is_from_earlier_release_)
+    return convert_to(operand, type, CastContext::kImplicit);
+  wrap_value(operand, "quorate_local_key(", ")", {.declared = type, .is_not_null = operand.type.is_not_null});
 }
 
 // PostgreSQL chooses between CHAR and TEXT for each pair. Returns the type in which all pairs compare so.
@@ -436,8 +444,9 @@ void Coercer::convert_text_items(Values operands) {
 // A key orders like its exact value against any stored form, so a column stays as it is and keeps its
 // indexes. Two keys may be equal although their values differ.
 void Coercer::align_numeric_forms(Values operands) {
-  const auto is_stored_variable = [](const Expression* operand) {
-    return has_stored_form(operand) && !operand->constant;
+  const auto is_stored_variable = [&](const Expression* operand) {
+    return has_stored_form(operand) && !operand->constant &&
+           (operand->parameter_number == 0 || is_from_earlier_release_);
   };
   const bool uses_keys =
       is_stored_variable(operands.front()) ||

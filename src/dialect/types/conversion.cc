@@ -183,6 +183,11 @@ void prepare_text_source(std::string& text, Type source, const DeclaredType& dec
   if (!is_zone_dependent(source, target)) return;
   if (source == Type::kTimestampTz) {
     text = format_local_timestamp(parse_datetime(text, source), zone);
+    // The logs of earlier releases record this SQLSTATE.
+    if (is_datetime_type(target) && (text.starts_with("10000") || text.ends_with("BC"))) {
+      throw SqlException(sqlstate::kInvalidDatetimeFormat,
+                         fmt::format("local time {} is outside the years 1 to 9999", text));
+    }
   } else if (target == Type::kTimestampTz && !zone.is_utc()) {
     text = format_timestamp(parse_datetime(text, target, zone));
   } else if (target == Type::kTimestampTzArray && !text.starts_with('[')) {

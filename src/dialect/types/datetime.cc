@@ -199,6 +199,12 @@ int64_t convert_to_utc(int64_t local_us, TimeZone zone) {
                         kMicrosecondsPerSecond);
 }
 
+std::string format_instant_key(int64_t local_us, TimeZone zone) {
+  std::string key = format_timestamp(local_us - zone.get_offset_at_local(get_whole_seconds(local_us)) *
+                                                    kMicrosecondsPerSecond);
+  return key.starts_with("10000-01") ? key.replace(0, 8, "9999-13") : key;
+}
+
 int64_t get_time_remainder(int64_t time_us, int64_t unit_us) {
   const int64_t remainder = (time_us - kMinTimeUs) % unit_us;
   return remainder < 0 ? remainder + unit_us : remainder;  // A local time may precede the year 1.

@@ -42,6 +42,8 @@ int64_t round_time(int64_t time_us, int digit_count, int64_t origin_us);
 // A local time is represented as the time at which UTC has the same date and time of day.
 int64_t convert_to_local(int64_t time_us, TimeZone zone);
 int64_t convert_to_utc(int64_t local_us, TimeZone zone);
+// The stored form of that UTC time. Outside the supported years, text that sorts as the time does.
+std::string format_instant_key(int64_t local_us, TimeZone zone);
 
 // The time since the last multiple of `unit_us`, counted from Monday, 1 January of the year 1.
 int64_t get_time_remainder(int64_t time_us, int64_t unit_us);

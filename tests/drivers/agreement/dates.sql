@@ -70,3 +70,10 @@ SELECT id FROM expenses WHERE day > '01/02/2025';
 SELECT id FROM expenses WHERE spent_at < 'infinity';
 SELECT date('2025-1-2'), date(day::text) FROM expenses;
 SELECT date('x');
+
+-- expect: answer
+SET TIME ZONE 'America/New_York'; INSERT INTO w (id, d, ts, z) VALUES (1, '9999-12-31', '9999-12-31 23:59:59.999999', '9999-12-31 23:59:59.999999Z'), (2, '0001-01-01', '0001-01-01', '0001-01-01 00:00Z'), (3, '2020-01-01', '2020-01-01', '2020-01-01'), (4, NULL, NULL, NULL); SELECT a.id, b.id, a.ts > b.z, a.ts = b.z, b.z <= a.d, b.z BETWEEN a.d AND a.ts, a.ts IN (b.z, b.ts), (a.d, 1) = (b.z, 1) FROM w a, w b; SELECT id FROM w WHERE z IN (SELECT ts FROM w); CREATE VIEW v AS SELECT id FROM w WHERE ts > now(); SELECT * FROM v; DELETE FROM w WHERE d < now() RETURNING id;
+SET TIME ZONE 'Europe/Berlin'; INSERT INTO w (id, d, ts, z) VALUES (1, '9999-12-31', '9999-12-31 23:59:59.999999', '9999-12-31 23:59:59.999999Z'), (2, '0001-01-01', '0001-01-01', '0001-01-01 00:00Z'), (3, '2020-01-01', '2020-01-01', '2020-01-01'), (4, NULL, NULL, NULL); SELECT a.id, b.id, a.ts > b.z, a.ts = b.z, b.z <= a.d, b.z BETWEEN a.d AND a.ts, a.ts IN (b.z, b.ts), (a.d, 1) = (b.z, 1) FROM w a, w b; SELECT id FROM w WHERE z IN (SELECT ts FROM w); CREATE VIEW v AS SELECT id FROM w WHERE ts > now(); SELECT * FROM v; DELETE FROM w WHERE d < now() RETURNING id;
+
+-- expect: error
+CREATE INDEX by_order ON w (id) WHERE ts > z;
