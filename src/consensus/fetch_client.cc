@@ -4,6 +4,12 @@
 #include <tuple>
 
 namespace quorate::consensus {
+namespace {
+
+// Exceeds the age of a local peer's status.
+constexpr Duration kCommitSampleInterval = 5 * kPingInterval;
+
+}  // namespace
 
 void FetchClient::on_reply(NodeId from, Term term, const FetchReply& reply) {
   if (!request_time_ || reply.id != request_id_ || from != source_->id) return;
@@ -28,6 +34,10 @@ void FetchClient::on_reply(NodeId from, Term term, const FetchReply& reply) {
 
 void FetchClient::run_timers() {
   const TimePoint now = context_.now;
+  if (now - latest_sample_.time >= kCommitSampleInterval) {
+    previous_sample_ = std::exchange(
+        latest_sample_, {now, context_.log.get_commit_index(), context_.log.get_cluster_commit_index()});
+  }
   if (now - choice_time_ >= kTickInterval) {
     choice_time_ = now;
     if (const auto source = choose_source(); source != source_) {
@@ -37,7 +47,11 @@ void FetchClient::run_timers() {
   }
   if (!source_ || context_.log.get_queued_bytes() >= context_.options.max_unvoted_bytes / 2) return;
   if (request_time_ && now - *request_time_ < kResendTimeout) return;
-  if (!request_time_) ++request_id_;
+  if (request_time_) {
+    peers_.request_ping(source_->id);  // Tells a stopped source from a large reply on a slow link.
+  } else {
+    ++request_id_;
+  }
   request_time_ = now;
   context_.send_message(source_->id, FetchRequest{request_id_, context_.log.get_uncommitted_shape(),
                                                   source_->includes_uncommitted});
@@ -81,18 +95,25 @@ std::optional<NodeId> FetchClient::find_most_recent_peer() const {
   return best;
 }
 
-// Avoids a source whose log or execution has stalled.
-// Prefers the voters of this site, then its non-voters with lower IDs, which rules out cycles, then the
-// nearest voter. Nodes spread over the sources of their own site, and spare the master if they can.
+// Avoids a source whose log or execution has stalled, or that is behind this node. Within this site, it also
+// avoids one that is behind the cluster. Prefers the voters of this site, then its non-voters with lower IDs,
+// which rules out cycles, then the nearest voter. Nodes spread over the sources of their own site, and spare
+// the master if they can.
 std::optional<NodeId> FetchClient::choose_committed_source() const {
-  std::optional<std::tuple<bool, bool, bool, bool, uint64_t, NodeId>> best;
+  std::optional<std::tuple<bool, bool, bool, bool, bool, uint64_t, NodeId>> best;
   for (const NodeId id : peers_.get_peers_by_distance()) {
     const bool is_voter = recovery_.get_memberships().back().has_voter(id);
     const bool is_local = peers_.is_in_own_site(id);
     if (!peers_.find_status(id)->is_following || !(is_voter || (is_local && id < context_.self))) continue;
     const uint64_t order = is_local ? id.value ^ context_.self.value : peers_.get_round_trip(id)->count();
-    const bool is_stalled = !peers_.find_status(id)->can_vote || !peers_.find_status(id)->is_state_intact;
-    const std::tuple key(is_stalled, !is_local, !is_voter, is_local && id == context_.master, order, id);
+    const bool is_stalled = !peers_.find_status(id)->can_vote || !peers_.find_status(id)->is_state_intact ||
+                            peers_.is_reply_overdue(id);
+    const auto is_behind = [&](Index index) {
+      return is_local && peers_.find_status(id)->committed.index < index;
+    };
+    const std::tuple key(is_stalled || is_behind(previous_sample_.own_index), !is_local, !is_voter,
+                         is_behind(previous_sample_.cluster_index), is_local && id == context_.master, order,
+                         id);
     if (!best || key < *best) best = key;
   }
   return best ? std::optional(std::get<NodeId>(*best)) : std::nullopt;

@@ -13,7 +13,7 @@ namespace quorate::consensus {
 // pulls the most recent log, committed or not.
 class FetchClient {
  public:
-  FetchClient(Context& context, const PeerMonitor& peers, const Recovery& recovery)
+  FetchClient(Context& context, PeerMonitor& peers, const Recovery& recovery)
       : context_(context), peers_(peers), recovery_(recovery) {}
 
   void on_reply(NodeId from, Term term, const FetchReply& reply);
@@ -29,15 +29,23 @@ class FetchClient {
     bool operator==(const Source&) const = default;
   };
 
+  struct CommitSample {
+    TimePoint time;
+    Index own_index;
+    Index cluster_index;
+  };
+
   std::optional<Source> choose_source() const;
   std::optional<NodeId> choose_committed_source() const;
   std::optional<NodeId> find_most_recent_peer() const;
 
   Context& context_;
-  const PeerMonitor& peers_;
+  PeerMonitor& peers_;
   const Recovery& recovery_;
   std::optional<Source> source_;
   TimePoint choice_time_;
+  CommitSample latest_sample_;
+  CommitSample previous_sample_;
   uint64_t request_id_ = 0;
   std::optional<TimePoint> request_time_;  // Set while a request is unanswered.
 };

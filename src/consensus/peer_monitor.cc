@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration kRoundTripPeriod = 20s;
 constexpr int kMissedPingLimit = 3;
+constexpr Duration kPingReplyTimeout = 500ms;
 constexpr int kPiggybackDelaysPerRoundTrip = 6;
 // Above the noise in round trips, and below the gain that moves a master.
 constexpr Duration kMaxReturnDiscount = 2ms;
@@ -65,6 +66,16 @@ void PeerMonitor::on_ping(NodeId from, const Ping& ping) {
   peer.round_trip =
       std::min<Duration>(peer.round_trip, std::chrono::microseconds(now_us - ping.send_time_us));
   peer.reply_time = now;
+  peer.reply_deadline = TimePoint::max();
+}
+
+void PeerMonitor::request_ping(NodeId id) {
+  if (const auto entry = peers_.find(id); entry != peers_.end()) entry->second.ping_time = {};
+}
+
+bool PeerMonitor::is_reply_overdue(NodeId id) const {
+  const auto entry = peers_.find(id);
+  return entry != peers_.end() && context_.now >= entry->second.reply_deadline;
 }
 
 void PeerMonitor::run_timers() {
@@ -77,6 +88,7 @@ void PeerMonitor::run_timers() {
   for (auto& [id, peer] : peers_) {
     if (now - peer.ping_time < peer.ping_interval) continue;
     peer.ping_time = now;
+    peer.reply_deadline = std::min(peer.reply_deadline, now + kPingReplyTimeout);
     context_.send_message(id, Ping{false, to_microseconds(now.time_since_epoch()), make_status()});
   }
 }

@@ -20,6 +20,8 @@ class PeerMonitor {
   void set_peers(const std::vector<Membership>& memberships);
   void on_ping(NodeId from, const Ping& ping);
   void run_timers();
+  // Pings `id` at the next tick, whatever its interval.
+  void request_ping(NodeId id);
 
   std::vector<NodeId> get_peer_ids() const;
   const std::string& get_own_site() const { return own_config_.site; }
@@ -28,6 +30,9 @@ class PeerMonitor {
   std::optional<Duration> get_round_trip(NodeId id) const;
   // Returns nullptr if unreachable.
   const PeerStatus* find_status(NodeId id) const;
+  // Whether `id` has answered no ping for a while. With a long ping interval, it may still count as
+  // reachable.
+  bool is_reply_overdue(NodeId id) const;
   // Returns the reachable peers, nearest first.
   std::vector<NodeId> get_peers_by_distance() const;
   // Whether a recent ping, even over a link that works one way only, said that `id` has recovered.
@@ -55,6 +60,7 @@ class PeerMonitor {
     TimePoint ping_time;
     TimePoint status_time;
     TimePoint reply_time;
+    TimePoint reply_deadline = TimePoint::max();     // Of the first ping since the last reply.
     Duration round_trip = Duration::max();           // The least in the current period.
     Duration previous_round_trip = Duration::max();  // The least in the period before.
     TimePoint period_start;

@@ -64,7 +64,9 @@ void ReadClient::run_timers() {
 }
 
 NodeId ReadClient::choose_receiver() {
-  if (context_.now - progress_time_ >= kResendTimeout) proxy_bypass_end_ = context_.now + kRelayBypassPeriod;
+  // The proxy gets another timeout after each bypass, since the master may be the unreachable one.
+  if (context_.now - std::max(progress_time_, proxy_bypass_end_) >= kResendTimeout)
+    proxy_bypass_end_ = context_.now + kRelayBypassPeriod;
   if (context_.is_fed_by_master() || context_.now < proxy_bypass_end_) return *context_.master;
   return fetch_client_.find_local_voter_source().value_or(*context_.master);
 }

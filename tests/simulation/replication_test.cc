@@ -226,6 +226,47 @@ TEST_F(ReplicationTest, NonVoterAsksTheMasterIfItsProxyIsSilent) {
             22ms);  // It cannot confirm the term, so the master needs a round of its own.
 }
 
+TEST_F(ReplicationTest, NonVoterReturnsToItsProxyIfTheMasterIsSilent) {
+  form_with_master_a1("a1 a2 b1 b2 bn1 c1 c2");
+  cluster_->cut_links("bn1", "a1 a2");
+  get_network().should_drop = [](NodeId, NodeId, const Message& message) {
+    return has_body<consensus::ReadIndexRequest>(message);
+  };
+  ASSERT_EQ(measure_read("bn1", 500ms), 500ms);
+  get_network().should_drop = nullptr;
+  EXPECT_LT(measure_read("bn1", 2s), 2s);
+}
+
+TEST_F(ReplicationTest, NonVoterAvoidsAVoterThatCatchesUp) {
+  for (const char* name : {"b1", "b2"}) {
+    form_with_master_a1("a1 a2 b1 b2 bn1 c1 c2");
+    get_network().should_drop = [id = get_node(name).get_id()](NodeId, NodeId to, const Message& message) {
+      return to == id && (has_body<consensus::Append>(message) || has_body<consensus::FetchReply>(message));
+    };
+    cluster_->set_write_load(10ms);
+    cluster_->run_for(2s);
+    for (int round = 0; round < 20; ++round) {
+      const Index index = cluster_->get_commit_index();
+      cluster_->run_for(100ms);
+      ASSERT_GE(get_node("bn1").get_core().get_commit_index(), index) << name;
+    }
+  }
+}
+
+TEST_F(ReplicationTest, RemoteNonVoterLeavesAStoppedSource) {
+  for (const char* name : {"a2", "b1", "b2", "c1", "c2"}) {
+    form_with_master_a1("a1 a2 b1 b2 c1 c2 dn1");
+    cluster_->cut_links("dn1", "a1");  // Its source is then a follower.
+    cluster_->run_for(8s);
+    cluster_->kill_processes(name);
+    ASSERT_TRUE(cluster_->commit_write(1s));
+    const Index index = cluster_->get_commit_index();
+    EXPECT_TRUE(
+        cluster_->run_until([&] { return get_node("dn1").get_core().get_commit_index() >= index; }, 1500ms))
+        << name;
+  }
+}
+
 TEST_F(ReplicationTest, DeposedMasterAndItsSiteAnswerNoRead) {
   form_with_master_a1("a1 a2 an1 b1 b2 c1 c2");
   cluster_->isolate_nodes("a1 a2 an1");
