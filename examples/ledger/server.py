@@ -101,6 +101,8 @@ class RequestHandler(BaseHTTPRequestHandler):
         except (psycopg.DataError, psycopg.IntegrityError) as error:
             status = HTTPStatus.CONFLICT if error.sqlstate == REQUEST_ID_REUSED else HTTPStatus.BAD_REQUEST
             self._send_json(status, {"error": error.diag.message_primary or str(error)})
+        except psycopg.errors.ProgramLimitExceeded as error:
+            self._send_json(HTTPStatus.REQUEST_ENTITY_TOO_LARGE, {"error": error.diag.message_primary})
         except psycopg.Error:
             logging.exception("the request failed")
             self._send_json(HTTPStatus.INTERNAL_SERVER_ERROR, {"error": "internal error"})

@@ -141,6 +141,14 @@ def test_invalid_requests_store_nothing(cluster):
         assert service.read_total(1) == (1, 100)
 
 
+def test_upload_past_a_limit_of_the_nodes_gives_413(start_cluster):
+    cluster = start_cluster("--layout", "1", "--memory-limit", "256MiB")
+    with run_service(cluster, cluster.nodes) as service:
+        status, document = service.send_request("/uploads", CSV_HEADER + f"1,5,{'a' * 95}\n" * 100_000, "key")
+        assert status == 413 and "limit" in document["error"], document
+        assert service.read_total(1) == (0, 0)
+
+
 def test_upload_accepts_what_spreadsheets_save(cluster):
     with run_service(cluster, cluster.nodes) as service:
         for index, delimiter in enumerate(",;\t"):

@@ -37,6 +37,9 @@ class MemoryPool {
 // The pool's limit counts as at least `max_bytes`, the execution's own limit, so an execution that is alone
 // fits, unless the process's memory is exhausted. One with a `max_bytes` of SIZE_MAX, such as a follower's,
 // is never refused.
+//
+// Others that hold at most a quarter of the pool refuse no execution, so the pool may exceed its limit by
+// that much. Otherwise an oversized execution would never reach its own limit, and be retried for ever.
 class MemoryLease {
  public:
   // Ordinary commands stay below this, so they are never refused and touch no shared state.
@@ -73,8 +76,9 @@ class MemoryLease {
   bool lease_bytes(size_t total_bytes) {
     if (max_bytes_ != SIZE_MAX && check_memory_exhausted()) return false;
     const size_t added_bytes = total_bytes - leased_bytes_;
-    if (pool_.used_bytes_.fetch_add(added_bytes) + added_bytes >
-        std::max(max_bytes_, pool_.limit_bytes_.load())) {
+    const size_t limit_bytes = std::max(max_bytes_, pool_.limit_bytes_.load());
+    const size_t other_bytes = pool_.used_bytes_.fetch_add(added_bytes) - leased_bytes_;
+    if (total_bytes + (other_bytes > limit_bytes / 4 ? other_bytes : 0) > limit_bytes) {
       pool_.used_bytes_ -= added_bytes;
       pool_.last_full_at_ = Clock::now();
       return false;
