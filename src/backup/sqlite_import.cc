@@ -179,9 +179,18 @@ void check_foreign_keys(const SqliteDatabase& source, const SqliteDatabase& targ
   const std::string violation =
       fmt::format("{} of table {}: its foreign key has no row in table {}", sql::get_text(rows[0][0]),
                   quote_identifier(sql::get_text(rows[0][1])), quote_identifier(sql::get_text(rows[0][2])));
-  if (std::get<int64_t>(source.run_query("PRAGMA application_id").at(0)[0]) != kExportApplicationId)
-    throw ConfigError("cannot import " + violation);
-  report_step("warning: {}", violation);
+  if (std::get<int64_t>(source.run_query("PRAGMA application_id").at(0)[0]) == kExportApplicationId)
+    return report_step("warning: {}", violation);
+  const bool is_valid_in_source =
+      source
+          .run_query(fmt::format("SELECT 1 FROM pragma_foreign_key_check({}) LIMIT 1",
+                                 sql::quote_literal(sql::get_text(rows[0][1]))))
+          .empty();
+  throw ConfigError(fmt::format(
+      "cannot import {}{}", violation,
+      is_valid_in_source ? ", because Quorate compares the two columns' types differently from SQLite. "
+                           "Declare both with one type"
+                         : ""));
 }
 
 // A node's own file has translated definitions, and lacks the sequences, request IDs and jobs of its records.

@@ -191,7 +191,7 @@ void RowObserver::check_uncast_key(const StoredColumn& column, sqlite3_value* va
   if (is_update_ && !connection_.is_running_ddl() &&
       new_value == copy_value(get_changed_value(handle, sqlite3_preupdate_old, column.table_index)))
     return;
-  column.uncast_key->check_value(std::move(new_value), is_update_ && sqlite3_preupdate_depth(handle) > 0);
+  column.uncast_key->check_value(std::move(new_value));
 }
 
 void RowObserver::hash_value(sqlite3_value* value) {

@@ -93,8 +93,9 @@ int compare_texts(void* collation, int left_size, const void* left, int right_si
       {static_cast<const char*>(right), static_cast<size_t>(right_size)});
 }
 
-const char* find_declared_key_cast(const char* child_type, const char* parent_type) noexcept {
-  return find_key_cast(parse_declared_type(child_type), parse_declared_type(parent_type));
+template <auto kFind>
+const char* find_for_declared_types(const char* child_type, const char* parent_type) noexcept {
+  return kFind(parse_declared_type(child_type), parse_declared_type(parent_type));
 }
 
 }  // namespace
@@ -121,8 +122,14 @@ int bind_dialect(sqlite3* handle, std::exception_ptr* exception) {
                                               const_cast<Collation*>(&collation), compare_texts);
     if (code != SQLITE_OK) return code;
   }
-  return sqlite3_set_clientdata(handle, "find_key_cast", reinterpret_cast<void*>(find_declared_key_cast),
-                                nullptr);
+  for (const auto& [name, find] :
+       {std::pair("find_key_cast", &find_for_declared_types<find_key_cast>),
+        std::pair("find_bound_collation", &find_for_declared_types<find_bound_collation>),
+        std::pair("find_cascade_cast", &find_for_declared_types<find_cascade_cast>)}) {
+    const int code = sqlite3_set_clientdata(handle, name, reinterpret_cast<void*>(find), nullptr);
+    if (code != SQLITE_OK) return code;
+  }
+  return SQLITE_OK;
 }
 
 void keep_current_exception(std::exception_ptr& kept) noexcept {

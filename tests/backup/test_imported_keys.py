@@ -1,6 +1,7 @@
 """An imported value is found, and stays unique, as in its SQLite file."""
 
 import contextlib
+import itertools
 import math
 import sqlite3
 from decimal import Decimal
@@ -160,9 +161,9 @@ def test_foreign_key_to_a_decimal_is_enforced(deploy, tmp_path, child_type):
     for number in ("7", "-0.1"):
         with expect_sqlstate("23503"):
             node.query(f"DELETE FROM accounts WHERE number = {number}")
-    with expect_sqlstate("42804" if child_type else "0A000"):
-        node.query("UPDATE accounts SET number = 9 WHERE number = 8")
-    node.query("DELETE FROM accounts WHERE number = 8")
+    node.query("UPDATE accounts SET number = 9 WHERE number = 8")
+    assert node.query("SELECT count(*) FROM notes WHERE account = 9") == [(1,)]
+    node.query("DELETE FROM accounts WHERE number = 9")
     assert node.query("SELECT count(*) FROM notes") == [(1,)]
 
 
@@ -179,8 +180,6 @@ def test_cascade_deletes_a_decimal_child(deploy, tmp_path, parent_type):
         node.query("INSERT INTO receipts VALUES (8.01)")
 
 
-@pytest.mark.known_bug
-@pytest.mark.xfail(reason="known issue")
 @pytest.mark.parametrize("parent_type", ["INTEGER", "REAL"])
 def test_deletion_uses_the_index_of_a_decimal_child(deploy, tmp_path, parent_type):
     """A scan for each parent would visit 2.5 billion entries, and exceed the limit of a command."""
@@ -208,3 +207,46 @@ def test_import_keeps_the_age_of_an_exported_key(deploy, tmp_path):
     run_quorate("import", "--input", tmp_path / "export.sqlite", "--output", tmp_path / "backup")
     node = deploy().start_from_backup(tmp_path / "backup")
     assert node.query("DELETE FROM users RETURNING id") == [(1,)]
+
+
+def test_keys_of_decimals_cascade_as_in_their_file(deploy, tmp_path):
+    decimals = ["DECIMAL", "DECIMAL(18,2)", "DECIMAL(20,4)"]
+    others = ["INTEGER", "BIGINT", "REAL", "TEXT", "DECIMAL(9,2)"]
+    pairs = [*itertools.product(others + decimals, [*decimals, "DECIMAL(18,2) COLLATE NOCASE"]),
+             *itertools.product(decimals, [*others, ""])]
+    import_script(tmp_path, "BEGIN;" + "".join(f"""
+        CREATE TABLE p{number} (key {parent_type} PRIMARY KEY, id INTEGER);
+        CREATE TABLE c{number} (key {child_type} UNIQUE
+                                REFERENCES p{number} ON UPDATE CASCADE ON DELETE CASCADE);
+        INSERT INTO p{number} VALUES (8, 1), (-7, 2), (0, 3), (100, 4), (99, 5);
+        INSERT INTO c{number} VALUES (8), (-7), (0), (100), (99);"""
+                                               for number, (parent_type, child_type) in enumerate(pairs))
+                  + "COMMIT")
+    node = deploy().start_from_backup(tmp_path / "backup")
+    with contextlib.closing(sqlite3.connect(tmp_path / "app.sqlite")) as database:
+        database.execute("PRAGMA foreign_keys = ON")
+        for number, pair in enumerate(pairs):
+            for statement in (f"UPDATE p{number} SET key = '{9 if 'INT' in str(pair) else 2.5}' WHERE id = 1",
+                              f"DELETE FROM p{number} WHERE id < 5"):
+                results = []
+                for execute in (database.execute, node.query):
+                    execute(statement)
+                    results.append(sorted(float(key) for key, in execute(f"SELECT key FROM c{number}")))
+                assert results[0] == results[1], (pair, statement)
+
+
+def test_import_names_the_types_that_lose_a_parent(tmp_path):
+    assert "Declare both with one type" in import_script(tmp_path, """
+        CREATE TABLE accounts (number PRIMARY KEY); INSERT INTO accounts VALUES (7);
+        CREATE TABLE receipts (account DECIMAL REFERENCES accounts); INSERT INTO receipts VALUES (7)""", 1)
+
+
+def test_decimal_refers_to_a_large_rowid_exactly(deploy, tmp_path):
+    import_script(tmp_path, f"""
+        CREATE TABLE accounts (number INTEGER PRIMARY KEY); INSERT INTO accounts VALUES ({2**53});
+        CREATE TABLE receipts (account DECIMAL(21,2) REFERENCES accounts)""")
+    node = deploy().start_from_backup(tmp_path / "backup")
+    node.query(f"INSERT INTO receipts VALUES ({2**53})")
+    for statement in (f"INSERT INTO receipts VALUES ({2**53 + 1})", "DELETE FROM accounts"):
+        with expect_sqlstate("23503"):
+            node.query(statement)

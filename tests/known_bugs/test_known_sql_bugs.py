@@ -59,3 +59,10 @@ def test_updated_row_is_checked_before_a_later_cascade(connection, unique_name):
         INSERT INTO {unique_name} VALUES (1, NULL), (2, NULL)""")
     with pytest.raises(psycopg.errors.ForeignKeyViolation):
         connection.execute(f"UPDATE {unique_name} SET id = id + 10, parent = 2")
+
+
+def test_numeric_refers_to_an_untyped_number(connection, unique_name):
+    connection.execute(f"""
+        CREATE TABLE {unique_name} (id PRIMARY KEY);
+        CREATE TABLE {unique_name}_child (id NUMERIC REFERENCES {unique_name});
+        INSERT INTO {unique_name} VALUES (7); INSERT INTO {unique_name}_child VALUES (7)""")

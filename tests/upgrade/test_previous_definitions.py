@@ -92,11 +92,16 @@ def test_key_takes_its_default_or_gives_an_error(connection):
                           DROP TABLE old_settings""")
 
 
+def test_cascade_casts_a_numeric(connection):
+    with connection.transaction(force_rollback=True):
+        connection.execute("UPDATE prices SET amount = 2.50, rate = 2.5")
+        rows = connection.execute("SELECT amount::text, rate::text FROM orders WHERE rate IS NOT NULL")
+        assert rows.fetchall() == [("2.50", "2.500")]
+
+
 @pytest.mark.parametrize("statement, sqlstate", [
     ("INSERT INTO orders (amount) VALUES (1.50000000000000000001)", "0A000"),
-    ("UPDATE prices SET amount = 2.50", "0A000"),
-    ("UPDATE prices SET code = 'b '", "0A000"),
-    ("UPDATE prices SET rate = 2.5", "42804")])
+    ("UPDATE prices SET code = 'b '", "0A000")])
 def test_foreign_key_refuses_a_value_that_needs_a_cast(connection, statement, sqlstate):
     connection.execute("INSERT INTO orders (amount) VALUES (1.5); UPDATE prices SET code = 'c'")
     with expect_sqlstate(sqlstate):

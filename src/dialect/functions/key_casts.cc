@@ -62,10 +62,39 @@ Value cast_untyped_key(Arguments arguments) {
   return is_upper_bound(arguments) ? Value(Blob()) : Value(-std::numeric_limits<double>::infinity());
 }
 
-// The child holds exact text, which the parent's collation does not order, so the bounds include all text.
+// The child holds exact text. The bounds include each value that rounds to the parent's double.
 Value cast_exact_key(Arguments arguments) {
-  if (is_bound(arguments)) return is_upper_bound(arguments) ? Value(Blob()) : Value(std::string());
-  convert_value(arguments[0], Type::kNumeric);
+  constexpr double kRelativeMargin = 1e-13;
+  constexpr double kAbsoluteMargin = 1e-30;
+  if (!is_bound(arguments)) {
+    convert_value(arguments[0], Type::kNumeric);
+    return std::move(arguments[0]);
+  }
+  const double real = get_float_argument(arguments[0]);
+  if (!std::isfinite(real)) return Value();
+  const double margin = std::abs(real) * kRelativeMargin + kAbsoluteMargin;
+  constexpr double kMax = std::numeric_limits<double>::max();
+  Value bound = std::clamp(is_upper_bound(arguments) ? real + margin : real - margin, -kMax, kMax);
+  convert_to_exact_numeric(bound, 0);
+  return bound;
+}
+
+// As in the imported file, an exact NUMERIC refers to its text without trailing zeros.
+Value cast_digits_key(Arguments arguments) {
+  std::string text = get_text_argument(arguments[0]);
+  text.resize(text.find_last_not_of(' ') + 1);  // The parent may have the collation RTRIM.
+  if (contains_character(text, '.')) text.resize(text.find_last_not_of('0') + 1);
+  if (text.ends_with('.')) text.pop_back();
+  return text;
+}
+
+// Takes the parent's value, and the declared types of the child and the parent.
+Value cast_cascaded_key(Arguments arguments) {
+  const DeclaredType child = parse_declared_type(get_text_argument(arguments[1]));
+  if (child.is_exact)
+    convert_to_exact_numeric(arguments[0],
+                             std::max(parse_declared_type(get_text_argument(arguments[2])).scale, 0));
+  convert_value(arguments[0], child.type == Type::kUnknown ? DeclaredType{Type::kNumeric} : child);
   return std::move(arguments[0]);
 }
 
@@ -84,6 +113,8 @@ constexpr const char* kNumericCast = "quorate_numeric_reference";
 constexpr const char* kRealCast = "quorate_real_reference";
 constexpr const char* kUntypedCast = "quorate_untyped_reference";
 constexpr const char* kExactCast = "quorate_exact_reference";
+constexpr const char* kDigitsCast = "quorate_digits_reference";
+constexpr const char* kCascadeCast = "quorate_cascaded_key";
 constexpr const char* kTimestampCast = "quorate_local_reference";
 constexpr bool kUsesTimeZone = true;
 
@@ -100,6 +131,9 @@ constexpr auto kFunctions = std::to_array<ScalarFunction>({
     {kUntypedCast, 2, call_strict<cast_untyped_key>},
     {kExactCast, 1, call_strict<cast_exact_key>},
     {kExactCast, 2, call_strict<cast_exact_key>},
+    {kDigitsCast, 1, call_strict<cast_digits_key>},
+    {kDigitsCast, 2, call_strict<cast_digits_key>},
+    {kCascadeCast, 3, call_strict<cast_cascaded_key>},
     {kTimestampCast, 1, call_strict<cast_timestamp_key>, kUsesTimeZone},
     {kTimestampCast, 2, call_strict<cast_timestamp_key>, kUsesTimeZone},
 });
@@ -114,7 +148,20 @@ const char* find_key_cast(const DeclaredType& child, const DeclaredType& parent)
   if (parent.is_exact && is_float_type(child.type)) return kRealCast;
   if (parent.is_exact && child.type == Type::kUnknown) return kUntypedCast;
   if (child.is_exact && !parent.is_exact && is_number_type(parent.type)) return kExactCast;
+  if (child.is_exact && is_text_type(parent.type)) return kDigitsCast;
   return parent.type == Type::kTimestampTz && child.type == Type::kTimestamp ? kTimestampCast : nullptr;
+}
+
+const char* find_bound_collation(const DeclaredType& child, const DeclaredType& /*parent*/) {
+  return child.is_exact ? "quorate_numeric" : nullptr;
+}
+
+const char* find_cascade_cast(const DeclaredType& child, const DeclaredType& parent) {
+  if (child.is_exact && parent.is_exact)
+    return child.length >= 0 && child.scale != parent.scale ? kCascadeCast : nullptr;
+  if (child.is_exact) return find_key_cast(child, parent) != nullptr ? kCascadeCast : nullptr;
+  return parent.is_exact && (is_float_type(child.type) || child.type == Type::kUnknown) ? kCascadeCast
+                                                                                        : nullptr;
 }
 
 std::span<const ScalarFunction> get_key_cast_functions() {

@@ -8,4 +8,10 @@ namespace quorate::sql {
 // The SQL function that casts a value of `child` to `parent`, or null if their stored forms are compared.
 const char* find_key_cast(const DeclaredType& child, const DeclaredType& parent);
 
+// The collation of that function's bounds, or null for the parent's.
+const char* find_bound_collation(const DeclaredType& child, const DeclaredType& parent);
+
+// The SQL function that casts a value of `parent` to `child`, or null if a cascade can copy its stored form.
+const char* find_cascade_cast(const DeclaredType& child, const DeclaredType& parent);
+
 }  // namespace quorate::sql

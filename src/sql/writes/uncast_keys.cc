@@ -9,14 +9,12 @@
 
 namespace quorate::sql {
 
-void UncastKey::check_value(Value value, bool is_nested_update) const {
+void UncastKey::check_value(Value value) const {
   const auto* text = std::get_if<std::string>(&value);
   if (text == nullptr) return;
   if (type == Type::kChar) {
     if (!text->ends_with(' ')) return;
-  } else if (type == Type::kUnknown) {
-    if (!is_nested_update) return;  // A cascade would turn a number into text.
-  } else if (!is_nested_update || std::ssize(split_once(*text, '.').second) >= cascaded_scale) {
+  } else {
     // The result is text if the parent's form cannot hold the value, and would match a rounded one.
     convert_value(value, Type::kNumeric);
     if (!std::holds_alternative<std::string>(value)) return;
@@ -30,8 +28,7 @@ void UncastKey::check_value(Value value, bool is_nested_update) const {
 
 std::optional<UncastKey> find_uncast_key(Connection& connection, const std::string& table,
                                          const std::string& column, const DeclaredType& type) {
-  const bool is_untyped = type.type == Type::kUnknown;
-  if (type.type != Type::kChar && !type.is_exact && !is_untyped) return std::nullopt;
+  if (type.type != Type::kChar && !type.is_exact) return std::nullopt;
   for (const ForeignKey& key : load_foreign_keys(connection, table)) {
     const size_t index = std::ranges::find(key.columns, column) - key.columns.begin();
     if (index >= std::min(key.columns.size(), key.parent_columns.size())) continue;
@@ -39,8 +36,8 @@ std::optional<UncastKey> find_uncast_key(Connection& connection, const std::stri
       if (!equals_ignoring_case(get_text(row[kColumnName]), key.parent_columns[index])) continue;
       const DeclaredType parent = parse_declared_type(get_text(row[kColumnType]));
       if (type.is_exact ? is_number_type(parent.type) && !parent.is_exact
-                        : key.cascades_update && (is_untyped ? parent.is_exact : parent.type != Type::kChar))
-        return UncastKey{table, column, type.type, key.cascades_update && type.length < 0 ? parent.scale : 0};
+                        : key.cascades_update && parent.type != Type::kChar)
+        return UncastKey{table, column, type.type};
     }
   }
   return std::nullopt;

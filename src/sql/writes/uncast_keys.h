@@ -12,11 +12,9 @@ struct UncastKey {
   std::string table;
   std::string column;
   Type type = Type::kUnknown;
-  int32_t cascaded_scale = 0;  // The fractional digits that a cascade must copy from the parent.
 
-  // Throws 0A000 if the cast would matter for the column's new `value`. `is_nested_update` means that a key's
-  // action or a trigger assigns it.
-  void check_value(Value value, bool is_nested_update) const;
+  // Throws 0A000 if the cast would matter for the column's new `value`.
+  void check_value(Value value) const;
 };
 
 std::optional<UncastKey> find_uncast_key(Connection& connection, const std::string& table,
