@@ -27,10 +27,13 @@ CopyResult copy_running_node(const ClusterConfig& config, const CopyOptions& opt
     report_step("copying node {}", source->name);
     // A commit index alone would not show that the node has the master's history.
     if (!cluster.find_read_index({*source}, kSourceBarrierTimeout)) {
-      throw node::TransferError(
-          fmt::format("node {} cannot confirm that it has the cluster's commits: it is behind, cut off or of "
-                      "another history",
-                      source->name));
+      const std::string message = fmt::format(
+          "node {} cannot confirm that it has the cluster's commits: it is behind, cut off or of another "
+          "history",
+          source->name);
+      if (is_last) throw node::TransferError(message);
+      report_step("warning: {}", message);
+      continue;
     }
     const bool accepts_damage = options.accepts_damaged_pages && is_last;
     const node::SnapshotClient::Options client_options{.max_bytes_per_second = options.max_bytes_per_second,

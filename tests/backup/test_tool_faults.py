@@ -13,7 +13,8 @@ import pytest
 
 from support.cluster import BINARY
 from support.database_file import PAGE_BYTES, find_database_file, replace_stored_text
-from support.sql import make_series
+from support.processes import limit_file_size
+from support.sql import LARGE_SORT, TEMPORARY_FILE_LIMIT_BYTES, make_series
 from support.waiting import wait_until
 
 TABLE_LEAF_TYPE = 0x0D
@@ -208,3 +209,16 @@ def test_damage_in_an_older_log_segment_keeps_the_entries_before_it(deploy, tmp_
     (node.data_directory / "has_lost_commits").unlink()
     deployment.start_nodes()
     assert node.query("SELECT * FROM numbers") == []
+
+
+def test_copy_avoids_the_nearest_follower_if_it_cannot_execute(start_cluster, tmp_path):
+    cluster = start_cluster("--layout", "1,1,1", "--preferred-master-site", "b", needs_emulation=True)
+    master, follower = cluster.wait_for_master_in("b"), cluster.get_node("a1")
+    master.query("CREATE TABLE results (value BIGINT)")
+    with limit_file_size(cluster.get_process_id(follower), TEMPORARY_FILE_LIMIT_BYTES):
+        master.query(f"INSERT INTO results {LARGE_SORT}")
+        wait_until(lambda: not follower.is_healthy(), "the follower has stopped serving")
+        subprocess.run([BINARY, "export", "--config", cluster.config_file, "--output", tmp_path / "export"],
+                       check=True, timeout=120)
+    with contextlib.closing(sqlite3.connect(tmp_path / "export")) as database:
+        assert database.execute("SELECT value FROM results").fetchall() == [(100_000,)]
