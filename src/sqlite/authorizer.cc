@@ -92,7 +92,9 @@ int authorize_action(const Action& action, bool is_ddl) {
         throw SqlException(sqlstate::kInsufficientPrivilege,
                            fmt::format("permission denied: the name {} is reserved", kJobView));
       }
-      if (action.database == "temp") throw_unsupported("temporary objects are");
+      // For DROP COLUMN, SQLite passes the column's name in place of the database's.
+      if (action.database == "temp" && action.code != SQLITE_ALTER_TABLE)
+        throw_unsupported("temporary objects are");
       if (!is_ddl) throw_unsupported("a schema change inside another statement is");
       return SQLITE_OK;
     case SQLITE_CREATE_VTABLE:

@@ -32,7 +32,9 @@ Resolver::Resolver(std::string_view text, ResolverContext& context)
       rewriter_(cursor_),
       parser_(cursor_, rewriter_),
       coercer_(cursor_, rewriter_, context.parameters, context.typing,
-               context.schema.is_from_earlier_release()) {}
+               context.schema.is_from_earlier_release()) {
+  if (!context.schema.is_from_earlier_release()) parser_.allow_keyword_names();
+}
 
 Expression& Resolver::make_placeholder(const ValueType& type, std::string sql) {
   const ExpansionMeter::Level level(expansion_, {kPlaceholderNodeCount});

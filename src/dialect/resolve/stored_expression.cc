@@ -32,7 +32,7 @@ void hide_json_subtypes(const Expression& expression, bool is_embedded, const To
   if (is_embedded && expression.kind == ExpressionKind::kColumn) {
     rewriter.wrap_range(
         expression.range,
-        fmt::format("iif(typeof({0}) = 'text', {0} || '',", cursor.get_text(expression.range)), ")");
+        fmt::format("iif(typeof({0}) = 'text', {0} || '',", rewriter.render_range(expression.range)), ")");
   }
   const std::string name = expression.kind == ExpressionKind::kFunction
                                ? to_lower(unquote_token(cursor.get_token(expression.token_index)))

@@ -203,7 +203,7 @@ void Resolver::translate_alter_table() {
     // SQLite stores the name in quotes, so the catalog would keep its case.
     if (const uint32_t index = cursor_.get_index() - 1;
         cursor_.get_token(index).kind == TokenKind::kWord && has_current_rules()) {
-      rewriter_.replace_token(index, to_lower(new_name));
+      rewriter_.replace_token(index, quote_identifier(to_lower(new_name)));
     }
     return check_name_unreserved(new_name);
   }

@@ -49,19 +49,18 @@ void Resolver::order_untyped_parameters(const Expression& comparison, std::span<
   });
   if (untyped == operands.end()) return;
   const bool is_left_operand = *untyped == &comparison.operands.front();
-  const bool is_column = (*untyped)->kind == ExpressionKind::kColumn;
+  // The field of a subquery cannot be read outside it.
+  const bool is_column =
+      (*untyped)->kind == ExpressionKind::kColumn && (*untyped)->range.end <= cursor_.get_token_count();
   if (is_left_operand &&
       (!is_column || is_equality(cursor_, comparison) || is_list_test(cursor_, comparison)))
     return;
   for (const Expression* operand : operands) {
     if (!is_untyped_parameter(*operand)) continue;
     if (!is_column) coercer_.refuse_untyped_parameter(*operand);
-    const uint32_t name_index = (*untyped)->token_index;
-    const TokenRange name{(*untyped)->range.begin == name_index ? name_index : name_index - 2,
-                          name_index + 1};
     rewriter_.wrap_range(operand->range,
                          fmt::format("iif(typeof({}) IN ('integer', 'real'), quorate_parse_number(?{}),",
-                                     cursor_.get_text(name), operand->parameter_number),
+                                     rewriter_.render_range((*untyped)->range), operand->parameter_number),
                          ")");
   }
 }

@@ -8,9 +8,7 @@
 #include "dialect/syntax/parser.h"
 
 namespace quorate::sql {
-namespace {
 
-// The keywords that SQLite does not take for identifiers.
 bool is_reserved_word(const Token& token) {
   static const absl::flat_hash_set<std::string> kWords = {
       "add",     "all",        "alter",       "and",     "as",       "autoincrement",
@@ -24,6 +22,14 @@ bool is_reserved_word(const Token& token) {
       "then",    "to",         "transaction", "union",   "unique",   "update",
       "using",   "values",     "when",        "where"};
   return kWords.contains(to_lower(token.text));
+}
+
+namespace {
+
+// These words are keywords only in the first tokens of a statement.
+bool is_keyword_name(const TokenCursor& cursor, uint32_t index) {
+  return cursor.get_token(index).is_any({"COMMIT", "INDEX", "TRANSACTION"}) && index > 0 &&
+         (index > 2 || !cursor.get_token(index - 1).is_any({"CREATE", "UNIQUE", "DROP", "ALTER"}));
 }
 
 bool is_literal(const Token& token) {
@@ -61,8 +67,17 @@ void Parser::refuse_keywords(std::initializer_list<std::string_view> keywords, c
     cursor_.throw_unsupported(begin, fmt::to_string(fmt::join(keywords, " ")), hint);
 }
 
+void Parser::allow_keyword_names() {
+  allows_keyword_names_ = true;
+  for (uint32_t index = 0; index < cursor_.get_token_count(); ++index) {
+    if (is_keyword_name(cursor_, index))
+      rewriter_.replace_token(index, quote_identifier(cursor_.get_token(index).text));
+  }
+}
+
 bool Parser::is_at_name() const {
-  return cursor_.peek_token().is_identifier() && !is_reserved_word(cursor_.peek_token());
+  return (cursor_.peek_token().is_identifier() && !is_reserved_word(cursor_.peek_token())) ||
+         (allows_keyword_names_ && is_keyword_name(cursor_, cursor_.get_index()));
 }
 
 // As in DATE '2026-04-15'. SQLite would take the string for an alias.

@@ -11,6 +11,10 @@ class Parser {
  public:
   Parser(TokenCursor& cursor, Rewriter& rewriter) : cursor_(cursor), rewriter_(rewriter) {}
 
+  // Accepts and quotes names that only SQLite reserves: COMMIT, INDEX, TRANSACTION, and any word as the alias
+  // of a result column after AS. Call it before parsing.
+  void allow_keyword_names();
+
   Expression parse_expression() { return parse_binary(kOr); }
   std::vector<Expression> parse_argument_list();
 
@@ -130,10 +134,14 @@ class Parser {
 
   TokenCursor& cursor_;
   Rewriter& rewriter_;
+  bool allows_keyword_names_ = false;
   size_t nesting_ = 0;
   size_t window_count_ = 0;
   uint32_t max_depth_ = 0;  // Of the expressions inside the operand that is being parsed.
 };
+
+// Whether `token` is a keyword that SQLite does not take for an identifier.
+bool is_reserved_word(const Token& token);
 
 [[noreturn]] void refuse_parenthesized_query(const TokenCursor& cursor);
 

@@ -171,6 +171,9 @@ void Parser::parse_result_items(QueryBlock& block) {
     } else if (!cursor_.accept_token("*")) {
       item.expression = parse_expression();
       item.name = parse_alias();
+      const uint32_t alias_index = cursor_.get_index() - 1;
+      if (item.name && allows_keyword_names_ && is_reserved_word(cursor_.get_token(alias_index)))
+        rewriter_.replace_token(alias_index, quote_identifier(*item.name));
     }
     item.range.end = cursor_.get_index();
     block.items.push_back(std::move(item));

@@ -38,3 +38,9 @@ ALTER TABLE w ADD COLUMN v VARCHAR(3) DEFAULT concat('ab', 'cd');
 ALTER TABLE t RENAME i TO "true"; CREATE VIEW v AS SELECT * FROM t WHERE id = 1; CREATE VIEW l ("true") AS SELECT 100; CREATE TABLE c AS SELECT id, "true" FROM t; SELECT * FROM c; SELECT * FROM v, l; DELETE FROM t WHERE "true" IN (SELECT "true" FROM v UNION SELECT "true" FROM l) RETURNING id;
 ALTER TABLE t RENAME i TO "true"; WITH q ("true") AS (SELECT 7) SELECT id FROM t WHERE "true" IN (SELECT "true" FROM q);
 CREATE UNIQUE INDEX one_row ON t ((CASE WHEN id > 3 THEN true END)); ALTER TABLE t RENAME i TO "true"; INSERT INTO t (id, "true") VALUES (5, 5) ON CONFLICT DO NOTHING;
+
+-- expect: answer
+ALTER TABLE w ADD temp INT; ALTER TABLE w DROP COLUMN temp; SELECT * FROM w;
+CREATE TABLE transaction (id SERIAL PRIMARY KEY, index INT CHECK (index > 0), commit NUMERIC, UNIQUE (index)); CREATE UNIQUE INDEX index ON transaction (commit) WHERE index > 1; INSERT INTO transaction (index, commit) VALUES (1, 1.50), (2, 10) RETURNING index; INSERT INTO transaction (index) VALUES (1) ON CONFLICT (index) DO UPDATE SET commit = transaction.commit + excluded.index; UPDATE transaction SET index = (SELECT max(index) + 1 FROM transaction) WHERE index = 2; CREATE VIEW commit (index) AS SELECT commit FROM public.transaction JOIN (SELECT 3 index) q USING (index); SELECT * FROM commit; DROP VIEW commit; DROP INDEX index; DELETE FROM transaction WHERE index = 1 RETURNING commit; TRUNCATE transaction; DROP TABLE transaction;
+CREATE TABLE transaction (index INT PRIMARY KEY); ALTER TABLE w ADD transaction INT UNIQUE REFERENCES transaction (index); ALTER TABLE w ADD index TIMESTAMPTZ DEFAULT now(); ALTER TABLE w RENAME index TO commit; ALTER TABLE w DROP commit; ALTER TABLE w DROP transaction; ALTER TABLE transaction RENAME TO index; SELECT index.* FROM index;
+SELECT 1 AS limit, id AS order, s AS from FROM t WHERE id = 1;
