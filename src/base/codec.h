@@ -32,6 +32,15 @@ struct Unencoded {
   T value;
 };
 
+// An output for encode_to. Of a SharedBytes of kMinAttachmentBytes or more, `bytes` has only the size.
+struct EncodedMessage {
+  std::string bytes;
+  std::vector<SharedBytes> attachments;
+
+  void push_back(char byte) { bytes.push_back(byte); }
+  void append(const char* data, size_t size) { bytes.append(data, size); }
+};
+
 namespace codec_detail {
 template <typename T, template <typename...> typename Template>
 constexpr bool kIsInstance = false;
@@ -60,6 +69,12 @@ void encode_to(Output& output, const T& value) {
     encode_to(output, value.size());
     output.append(value.data(), value.size());
   } else if constexpr (std::is_same_v<T, SharedBytes>) {
+    if constexpr (std::is_same_v<Output, EncodedMessage>) {
+      if (value && value->size() >= kMinAttachmentBytes) {
+        output.attachments.push_back(value);
+        return encode_to(output, value->size());
+      }
+    }
     encode_to(output, value ? std::string_view(*value) : std::string_view());
   } else if constexpr (kIsInstance<T, std::vector>) {
     encode_to(output, value.size());
@@ -86,9 +101,11 @@ std::string encode(const T& value) {
 // string_view points into the input. An enum is checked only against its underlying type.
 class Decoder {
  public:
-  explicit Decoder(std::string_view input) : input_(input) {}
+  // `attachments` are those of the EncodedMessage whose bytes are `input`.
+  explicit Decoder(std::string_view input, Attachments attachments = {})
+      : input_(input), attachments_(attachments) {}
 
-  bool is_at_end() const { return input_.empty(); }
+  bool is_at_end() const { return input_.empty() && attachments_.empty(); }
 
   template <typename T>
   T read() {
@@ -113,7 +130,7 @@ class Decoder {
     } else if constexpr (std::is_same_v<T, std::string> || std::is_same_v<T, std::string_view>) {
       value = read_bytes(read<size_t>());
     } else if constexpr (std::is_same_v<T, SharedBytes>) {
-      value = std::make_shared<const std::string>(read<std::string_view>());
+      value = read_shared_bytes(read<size_t>());
     } else if constexpr (kIsInstance<T, std::vector>) {
       // Every element takes a byte or more, which bounds the size by the input.
       const size_t size = read_varint(input_.size());
@@ -144,6 +161,15 @@ class Decoder {
     return bytes;
   }
 
+  SharedBytes read_shared_bytes(size_t size) {
+    if (size < kMinAttachmentBytes || attachments_.empty())
+      return make_shared_bytes(std::string(read_bytes(size)));
+    SharedBytes attachment = attachments_.front();
+    if (attachment->size() != size) throw DecodeError("attachment does not have the encoded size");
+    attachments_ = attachments_.subspan(1);
+    return attachment;
+  }
+
   uint64_t read_varint(uint64_t max_value) {
     if (input_.empty() || static_cast<uint8_t>(input_[0]) > std::min<uint64_t>(max_value, 0x7f))
       return read_long_varint(max_value);
@@ -163,20 +189,21 @@ class Decoder {
   }
 
   std::string_view input_;
+  Attachments attachments_;
 };
 
 // Decodes a value that spans all of `input`.
 template <typename T>
-void decode_into(std::string_view input, T& value) {
-  Decoder decoder(input);
+void decode_into(std::string_view input, T& value, Attachments attachments = {}) {
+  Decoder decoder(input, attachments);
   decoder.read_into(value);
   if (!decoder.is_at_end()) throw DecodeError("encoded value has trailing bytes");
 }
 
 template <typename T>
-T decode(std::string_view input) {
+T decode(std::string_view input, Attachments attachments = {}) {
   T value{};
-  decode_into(input, value);
+  decode_into(input, value, attachments);
   return value;
 }
 

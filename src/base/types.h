@@ -8,6 +8,7 @@
 #include <compare>
 #include <cstdint>
 #include <memory>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -49,6 +50,14 @@ int64_t get_wall_time_us();
 
 using SharedBytes = std::shared_ptr<const std::string>;
 
+inline SharedBytes make_shared_bytes(std::string bytes) {
+  return std::make_shared<const std::string>(std::move(bytes));
+}
+
+// The large values of a message, in order. They travel beside its other bytes, so that the network thread,
+// which must also answer heartbeats, never copies one whole.
+using Attachments = std::span<const SharedBytes>;
+
 template <typename... Arguments>
 using Callback = absl::AnyInvocable<void(Arguments...)>;
 
@@ -63,6 +72,8 @@ Overloaded(Lambdas...) -> Overloaded<Lambdas...>;
 constexpr size_t kKiB = 1024;
 constexpr size_t kMiB = 1024 * kKiB;
 constexpr size_t kGiB = 1024 * kMiB;
+
+constexpr size_t kMinAttachmentBytes = 256 * kKiB;
 
 }  // namespace quorate
 

@@ -88,14 +88,14 @@ bool is_upstream(const Message& message) {
          std::holds_alternative<ReadIndexRequest>(message.body);
 }
 
-std::string encode_message(const Message& message) {
-  std::string bytes = encode(kProtocolVersion);
-  encode_to(bytes, message);
-  return bytes;
+EncodedMessage encode_message(const Message& message) {
+  EncodedMessage encoded{encode(kProtocolVersion)};
+  encode_to(encoded, message);
+  return encoded;
 }
 
-Message decode_message(std::string_view bytes) {
-  Decoder decoder(bytes);
+Message decode_message(std::string_view bytes, Attachments attachments) {
+  Decoder decoder(bytes, attachments);
   if (const auto version = decoder.read<uint32_t>(); version != kProtocolVersion) {
     throw DecodeError(
         fmt::format("consensus message has version {}, expected {}", version, kProtocolVersion));

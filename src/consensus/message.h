@@ -7,6 +7,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/codec.h"
 #include "consensus/durable_state.h"
 
 namespace quorate::consensus {
@@ -231,8 +232,8 @@ bool uses_replication_channel(const Message& message);
 // Whether `message` is of a follower's steady traffic to the master, in which each covers the earlier ones.
 bool is_upstream(const Message& message);
 
-std::string encode_message(const Message& message);
+EncodedMessage encode_message(const Message& message);
 // Throws DecodeError if `bytes` are malformed, inconsistent or of another protocol version.
-Message decode_message(std::string_view bytes);
+Message decode_message(std::string_view bytes, Attachments attachments = {});
 
 }  // namespace quorate::consensus

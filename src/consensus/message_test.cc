@@ -11,7 +11,7 @@ namespace quorate::consensus {
 namespace {
 
 std::string encode_body(MessageBody body) {
-  return encode_message({ClusterId{7}, Incarnation{1}, Term{3}, std::move(body)});
+  return encode_message({ClusterId{7}, Incarnation{1}, Term{3}, std::move(body)}).bytes;
 }
 
 void expect_refusal(const std::string& bytes, const std::string& reason) {
@@ -45,6 +45,26 @@ TEST(MessageTest, RefusesAnotherVersion) {
   expect_refusal("\x01" + encode_body(Probe{}).substr(1), "version 1");
 }
 
+TEST(MessageTest, LargePayloadIsAnAttachmentThatIsNeverCopied) {
+  std::vector<Batch> batches{make_commands(1, 1, 2), make_commands(2, 2, 2), make_commands(3, 3, 2)};
+  batches[0].payload = make_shared_bytes(std::string(kMinAttachmentBytes, 'a'));
+  batches[1].payload = make_shared_bytes(std::string(kMinAttachmentBytes - 1, 'b'));
+  batches[2].payload = make_shared_bytes(std::string(kMinAttachmentBytes + 1, 'c'));
+  const EncodedMessage encoded = encode_message(
+      {ClusterId{7}, Incarnation{1}, Term{3}, Append{.previous_term = {2}, .batches = batches}});
+  const Append append = std::get<Append>(decode_message(encoded.bytes, encoded.attachments).body);
+  EXPECT_EQ(append.batches.at(0).payload.get(), batches[0].payload.get());
+  EXPECT_TRUE(*append.batches.at(1).payload == *batches[1].payload);
+  EXPECT_EQ(append.batches.at(2).payload.get(), batches[2].payload.get());
+
+  const SharedBytes first = batches[0].payload;
+  const SharedBytes last = batches[2].payload;
+  for (const auto& attachments :
+       std::vector<std::vector<SharedBytes>>{{}, {first}, {last, first}, {first, last, last}}) {
+    EXPECT_THROW(decode_message(encoded.bytes, attachments), DecodeError);
+  }
+}
+
 TEST(MessageTest, MutatedBytesDecodeOrThrowDecodeError) {
   const std::vector<std::string> samples{
       encode_append({make_commands(4, 6, 2), make_term_start(7, 3)}),
@@ -55,14 +75,14 @@ TEST(MessageTest, MutatedBytesDecodeOrThrowDecodeError) {
   std::mt19937 random(1);
   size_t refusal_count = 0;
   for (const std::string& sample : samples) {
-    ASSERT_EQ(encode_message(decode_message(sample)), sample);
+    ASSERT_EQ(encode_message(decode_message(sample)).bytes, sample);
     for (int round = 0; round < 5000; ++round) {
       std::string bytes = sample;
       bytes[random() % bytes.size()] = static_cast<char>(random());
       if (round % 4 == 0) bytes.resize(random() % bytes.size());
       try {
-        const std::string canonical = encode_message(decode_message(bytes));
-        ASSERT_EQ(encode_message(decode_message(canonical)), canonical);
+        const std::string canonical = encode_message(decode_message(bytes)).bytes;
+        ASSERT_EQ(encode_message(decode_message(canonical)).bytes, canonical);
       } catch (const DecodeError&) {
         ++refusal_count;
       }

@@ -71,7 +71,7 @@ class EngineTest : public testing::Test {
     master_->find_master()->submit({{.id = {master_->get_origin(), ++last_number_},
                                      .connection_id = connection_id,
                                      .deadline = deadline,
-                                     .work = encode(Work(command))}});
+                                     .work = make_shared_bytes(encode(Work(command)))}});
     return last_number_;
   }
 

@@ -42,8 +42,8 @@ void ClientGateway::submit_write(WriteRequest request, Callback<WriteOutcome> on
                                             get_memory_shares().max_command_bytes);
     on_outcome({.result = {.error = Error{sqlstate::kProgramLimitExceeded, message}}});
   } else {
-    writes_.submit({request.connection_id, request.priority, Clock::now(), request.deadline, std::move(work),
-                    std::move(on_outcome), request.is_idempotent},
+    writes_.submit({request.connection_id, request.priority, Clock::now(), request.deadline,
+                    make_shared_bytes(std::move(work)), std::move(on_outcome), request.is_idempotent},
                    request.connection_write_count);
   }
 }
@@ -51,7 +51,7 @@ void ClientGateway::submit_write(WriteRequest request, Callback<WriteOutcome> on
 void ClientGateway::reserve_sequence_values(execution::ReserveSequence reservation,
                                             Callback<WriteOutcome> on_outcome) {
   writes_.submit({kInternalConnectionId, Priority::kHigh, Clock::now(), TimePoint::max(),
-                  encode(execution::Work(std::move(reservation))), std::move(on_outcome)},
+                  make_shared_bytes(encode(execution::Work(std::move(reservation)))), std::move(on_outcome)},
                  /*connection_write_count=*/0);
 }
 

@@ -71,10 +71,10 @@ consensus::Core& ConsensusDriver::use_core() {
 }
 
 // A message may truncate the log, so the core must not get one ahead of its held output.
-void ConsensusDriver::receive_message(NodeId peer, std::string_view message) {
-  if (!held_output_) return use_core().step(peer, consensus::decode_message(message));
+void ConsensusDriver::receive_message(NodeId peer, std::string_view message, Attachments attachments) {
+  if (!held_output_) return use_core().step(peer, consensus::decode_message(message, attachments));
   if (is_output_overdue()) return report_connected(peer);  // Bounds the memory.
-  held_messages_.emplace_back(peer, consensus::decode_message(message));
+  held_messages_.emplace_back(peer, consensus::decode_message(message, attachments));
 }
 
 void ConsensusDriver::report_connected(NodeId peer) {
@@ -186,13 +186,14 @@ void ConsensusDriver::finish_pause_if_idle() {
 
 void ConsensusDriver::send_message(NodeId peer, const consensus::Message& message) {
   transport::Transport& transport = parts_.transport;
-  const std::string bytes = consensus::encode_message(message);
-  if (consensus::uses_replication_channel(message)) return transport.send(peer, Channel::kReplication, bytes);
+  const auto [bytes, attachments] = consensus::encode_message(message);
+  if (consensus::uses_replication_channel(message))
+    return transport.send(peer, Channel::kReplication, bytes, attachments);
   // Should one get stuck behind writes after all, the next supersedes it on the control channel.
   if (consensus::is_upstream(message) && core_.has_just_voted() &&
       transport.is_ready(peer, Channel::kEscalation))
-    return transport.send(peer, Channel::kEscalation, encode(UpstreamKind::kConsensus) + bytes);
-  transport.send(peer, Channel::kControl, bytes);
+    return transport.send(peer, Channel::kEscalation, encode(UpstreamKind::kConsensus) + bytes, attachments);
+  transport.send(peer, Channel::kControl, bytes, attachments);
 }
 
 void ConsensusDriver::update_vote_gate() {

@@ -43,7 +43,7 @@ class ConsensusDriver {
 
   // Returns the core for inputs, and schedules the processing of its output.
   consensus::Core& use_core();
-  void receive_message(NodeId peer, std::string_view message);
+  void receive_message(NodeId peer, std::string_view message, Attachments attachments);
   void report_connected(NodeId peer);
   const consensus::Core& get_core() const { return core_; }
   // False as soon as the log holds the removal of `id`, committed or not.

@@ -8,7 +8,7 @@ namespace quorate::node {
 RpcHost::RpcHost(const ClusterConfig& config, const NodeConfig& self, RpcEndpoint::Handler handler)
     : transport_(network_, config, self, get_format_versions(),
                  {.on_message =
-                      [this](NodeId peer, transport::Channel channel, std::string_view message) {
+                      [this](NodeId peer, transport::Channel channel, std::string_view message, Attachments) {
                         if (channel == transport::Channel::kSnapshot) rpc_.receive_message(peer, message);
                       },
                   .on_connected = [](NodeId, transport::Channel) {}}),

@@ -224,17 +224,19 @@ void Runtime::request_read_index() {
   if (consensus_) reads_.start_request(consensus_->use_core().request_read_index().value);
 }
 
-void Runtime::receive_message(NodeId peer, Channel channel, std::string_view message) {
+void Runtime::receive_message(NodeId peer, Channel channel, std::string_view message,
+                              Attachments attachments) {
   if (!consensus_) return;
   switch (channel) {
     case Channel::kControl:
     case Channel::kReplication:
-      return consensus_->receive_message(peer, message);
+      return consensus_->receive_message(peer, message, attachments);
     case Channel::kEscalation:
       if (take_upstream_kind(message) == UpstreamKind::kConsensus)
-        return receive_message(peer, Channel::kControl, message);
+        return receive_message(peer, Channel::kControl, message, attachments);
       worked_at_ = polled_at_;
-      if (consensus_->is_member(peer)) writes_.receive_escalation(peer, message, consensus_->get_core());
+      if (consensus_->is_member(peer))
+        writes_.receive_escalation(peer, decode<Escalation>(message, attachments), consensus_->get_core());
       return;
     case Channel::kSnapshot:
       return rpc_.receive_message(peer, message);

@@ -39,7 +39,8 @@ class Runtime {
   void record_commits(TimePoint now);
   void remove_recovered_files();
   void request_read_index();
-  void receive_message(NodeId peer, transport::Channel channel, std::string_view message);
+  void receive_message(NodeId peer, transport::Channel channel, std::string_view message,
+                       Attachments attachments);
   void report_connected(NodeId peer, transport::Channel channel);
   // Runs `visitor` on the network thread, and waits for it. Requires that consensus has started.
   void visit_driver(const std::function<void(ConsensusDriver&)>& visitor);

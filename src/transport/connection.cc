@@ -163,7 +163,7 @@ void Connection::deliver_bytes(std::string_view bytes) {
     while (observer_ != nullptr) {
       const std::optional<std::string_view> message = receive_buffer_.read_message(bytes);
       if (!message) return;
-      observer_->handle_message(*this, *message);
+      observer_->handle_message(*this, *message, receive_buffer_.get_attachments());
     }
   } catch (const DecodeError& error) {
     report_failure(error.what(), true);

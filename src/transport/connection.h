@@ -23,7 +23,7 @@ class ConnectionObserver {
   // The other end has proved the cluster's secret.
   virtual void handle_authentication(Connection& /*connection*/) {}
   // A DecodeError fails the connection.
-  virtual void handle_message(Connection& connection, std::string_view message) = 0;
+  virtual void handle_message(Connection& connection, std::string_view message, Attachments attachments) = 0;
   // The connection has closed. `is_misconfigured` is false for what a network fault or a restart causes.
   virtual void handle_failure(Connection& connection, const std::string& reason, bool is_misconfigured) = 0;
 
@@ -48,9 +48,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void set_observer(ConnectionObserver& observer) { observer_ = &observer; }
 
   // Requires authentication. Messages queued by one handler go out in one write.
-  template <typename Message>
-  void send(Message&& message) {
-    send_queue_.push_message(std::forward<Message>(message));
+  // `arguments` are those of SendQueue::push_message.
+  template <typename... Arguments>
+  void send(Arguments&&... arguments) {
+    send_queue_.push_message(std::forward<Arguments>(arguments)...);
     schedule_write();
   }
 

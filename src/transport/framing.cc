@@ -16,23 +16,7 @@ using SizePrefix = boost::endian::little_uint32_buf_t;
 // Larger chunks would save no system calls, and growing one copies it.
 constexpr size_t kChunkBytes = 64 * kKiB;
 constexpr uint32_t kPaddingFlag = 1U << 31;
-
-uint32_t read_size_prefix(std::string_view bytes) {
-  SizePrefix prefix{};
-  std::memcpy(prefix.data(), bytes.data(), sizeof prefix);
-  return prefix.value();
-}
-
-// Returns the size of the frame that `bytes` start with, or of its prefix while that is incomplete.
-size_t get_frame_bytes(std::string_view bytes) {
-  if (bytes.size() < sizeof(SizePrefix)) return sizeof(SizePrefix);
-  const uint32_t size = read_size_prefix(bytes) & ~kPaddingFlag;
-  if (size > limits::kMaxPeerMessageBytes) {
-    throw DecodeError(
-        fmt::format("a message of {} bytes exceeds the limit of {}", size, limits::kMaxPeerMessageBytes));
-  }
-  return sizeof(SizePrefix) + size;
-}
+constexpr uint32_t kAttachmentFlag = 1U << 30;
 
 // Removes up to `max_bytes` from the start of `bytes`, and returns them.
 std::string_view take_prefix(std::string_view& bytes, size_t max_bytes) {
@@ -43,7 +27,14 @@ std::string_view take_prefix(std::string_view& bytes, size_t max_bytes) {
 
 }  // namespace
 
-void SendQueue::push_message(std::string_view message) {
+size_t get_message_bytes(std::string_view message, Attachments attachments) {
+  size_t byte_count = message.size();
+  for (const SharedBytes& attachment : attachments) byte_count += attachment->size();
+  return byte_count;
+}
+
+void SendQueue::push_message(std::string_view message, Attachments attachments) {
+  for (const SharedBytes& attachment : attachments) push_shared_frame(attachment, kAttachmentFlag);
   open_chunk_.reserve(open_chunk_.size() + sizeof(SizePrefix) + message.size());
   push_size(message.size());
   open_chunk_.append(message);
@@ -52,9 +43,13 @@ void SendQueue::push_message(std::string_view message) {
 
 void SendQueue::push_message(SharedBytes message) {
   if (message->size() < kChunkBytes) return push_message(std::string_view(*message));
-  push_size(message->size());
+  push_shared_frame(std::move(message));
+}
+
+void SendQueue::push_shared_frame(SharedBytes bytes, uint32_t flags) {
+  push_size(bytes->size(), flags);
   seal_open_chunk();
-  sealed_chunks_.push_back(std::move(message));
+  sealed_chunks_.push_back(std::move(bytes));
 }
 
 void SendQueue::push_padding(size_t byte_count) {
@@ -83,28 +78,61 @@ void SendQueue::seal_open_chunk() {
 }
 
 std::optional<std::string_view> ReceiveBuffer::read_message(std::string_view& input) {
-  while (const auto frame = read_frame(input)) {
-    if ((read_size_prefix(*frame) & kPaddingFlag) == 0) return frame->substr(sizeof(SizePrefix));
+  if (std::exchange(is_message_complete_, false)) {
+    clear_body();
+    attachments_.clear();
+    attachment_bytes_ = 0;
+  }
+  while (const auto prefix = read_prefix(input)) {
+    const auto body = read_body(input, *prefix & ~(kPaddingFlag | kAttachmentFlag));
+    if (!body) break;
+    partial_prefix_.clear();
+    if ((*prefix & kPaddingFlag) != 0) {
+      clear_body();
+    } else if ((*prefix & kAttachmentFlag) != 0) {
+      add_attachment(*body);
+    } else {
+      is_message_complete_ = true;
+      return body;
+    }
   }
   return std::nullopt;
 }
 
-std::optional<std::string_view> ReceiveBuffer::read_frame(std::string_view& input) {
-  if (std::exchange(is_frame_complete_, false)) {
-    partial_frame_.clear();
-    if (partial_frame_.capacity() > 2 * kChunkBytes) partial_frame_.shrink_to_fit();
+std::optional<uint32_t> ReceiveBuffer::read_prefix(std::string_view& input) {
+  SizePrefix prefix{};
+  partial_prefix_.append(take_prefix(input, sizeof prefix - partial_prefix_.size()));
+  if (partial_prefix_.size() < sizeof prefix) return std::nullopt;
+  std::memcpy(prefix.data(), partial_prefix_.data(), sizeof prefix);
+  return prefix.value();
+}
+
+std::optional<std::string_view> ReceiveBuffer::read_body(std::string_view& input, size_t body_bytes) {
+  if (const size_t message_bytes = attachment_bytes_ + body_bytes;
+      message_bytes > limits::kMaxPeerMessageBytes) {
+    throw DecodeError(fmt::format("a message of {} bytes exceeds the limit of {}", message_bytes,
+                                  limits::kMaxPeerMessageBytes));
   }
-  if (partial_frame_.empty() && get_frame_bytes(input) <= input.size()) {
-    return take_prefix(input, get_frame_bytes(input));
+  if (partial_body_.empty() && body_bytes <= input.size()) return take_prefix(input, body_bytes);
+  partial_body_.reserve(body_bytes);
+  partial_body_.append(take_prefix(input, body_bytes - partial_body_.size()));
+  if (partial_body_.size() < body_bytes) return std::nullopt;
+  return partial_body_;
+}
+
+void ReceiveBuffer::add_attachment(std::string_view body) {
+  if (body.size() < kMinAttachmentBytes) {
+    throw DecodeError(fmt::format("an attachment of {} bytes is below the minimum of {}", body.size(),
+                                  kMinAttachmentBytes));
   }
-  // The first round completes the size prefix, if that is needed.
-  while (const size_t missing_bytes = get_frame_bytes(partial_frame_) - partial_frame_.size()) {
-    if (input.empty()) return std::nullopt;
-    partial_frame_.reserve(partial_frame_.size() + missing_bytes);
-    partial_frame_.append(take_prefix(input, missing_bytes));
-  }
-  is_frame_complete_ = true;
-  return partial_frame_;
+  attachment_bytes_ += body.size();
+  if (partial_body_.empty()) partial_body_ = body;
+  attachments_.push_back(make_shared_bytes(std::exchange(partial_body_, {})));
+}
+
+void ReceiveBuffer::clear_body() {
+  partial_body_.clear();
+  if (partial_body_.capacity() > 2 * kChunkBytes) partial_body_.shrink_to_fit();
 }
 
 }  // namespace quorate::transport

@@ -3,15 +3,19 @@
 
 #include <deque>
 #include <optional>
+#include <vector>
 
 #include "base/types.h"
 
 namespace quorate::transport {
 
+size_t get_message_bytes(std::string_view message, Attachments attachments);
+
 // Joins small messages into chunks that are written with one call each.
 class SendQueue {
  public:
-  void push_message(std::string_view message);
+  // Each attachment is a frame ahead of the message's. Its size has the second highest bit set.
+  void push_message(std::string_view message, Attachments attachments = {});
   void push_message(SharedBytes message);
   // Adds a frame that the receiver skips. Its size has the highest bit set.
   void push_padding(size_t byte_count);
@@ -23,6 +27,7 @@ class SendQueue {
 
  private:
   void push_size(size_t message_bytes, uint32_t flags = 0);
+  void push_shared_frame(SharedBytes bytes, uint32_t flags = 0);
   void seal_open_chunk();
 
   SharedBytes current_chunk_;
@@ -36,14 +41,23 @@ class ReceiveBuffer {
  public:
   // Consumes bytes of `input` and returns the next message, which is valid until the next call while the
   // bytes of `input` are. Returns nullopt once `input` is used up. Throws DecodeError on a size past
-  // limits::kMaxPeerMessageBytes.
+  // limits::kMaxPeerMessageBytes, which includes the attachments.
   std::optional<std::string_view> read_message(std::string_view& input);
+  // Of the message that read_message has just returned.
+  Attachments get_attachments() const { return attachments_; }
 
  private:
-  std::optional<std::string_view> read_frame(std::string_view& input);
+  // These return nullopt once `input` is used up.
+  std::optional<uint32_t> read_prefix(std::string_view& input);
+  std::optional<std::string_view> read_body(std::string_view& input, size_t body_bytes);
+  void add_attachment(std::string_view body);
+  void clear_body();
 
-  std::string partial_frame_;
-  bool is_frame_complete_ = false;
+  std::string partial_prefix_;
+  std::string partial_body_;
+  std::vector<SharedBytes> attachments_;
+  size_t attachment_bytes_ = 0;
+  bool is_message_complete_ = false;
 };
 
 }  // namespace quorate::transport

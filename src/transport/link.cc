@@ -87,10 +87,10 @@ void Link::handle_authentication(Connection& connection) {
   send_hello(connection);
 }
 
-void Link::handle_message(Connection& connection, std::string_view message) {
+void Link::handle_message(Connection& connection, std::string_view message, Attachments attachments) {
   if (&connection == established_.get()) [[likely]] {
-    received_bytes_.Increment(static_cast<double>(message.size()));
-    local_node_.handlers.on_message(peer_id_, channel_, message);
+    received_bytes_.Increment(static_cast<double>(get_message_bytes(message, attachments)));
+    local_node_.handlers.on_message(peer_id_, channel_, message, attachments);
     return;
   }
   const Hello hello =

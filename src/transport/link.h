@@ -28,14 +28,14 @@ class Link final : private ConnectionObserver {
   // Takes a connection whose hello has arrived from the peer.
   void accept_connection(ConnectionHandle connection);
 
-  template <typename Message>
-  void send(Message message, size_t message_bytes) {
-    if (admit_message(message_bytes)) established_->send(std::move(message));
+  template <typename... Arguments>
+  void send(size_t message_bytes, Arguments... arguments) {
+    if (admit_message(message_bytes)) established_->send(std::move(arguments)...);
   }
 
  private:
   void handle_authentication(Connection& connection) override;
-  void handle_message(Connection& connection, std::string_view message) override;
+  void handle_message(Connection& connection, std::string_view message, Attachments attachments) override;
   void handle_failure(Connection& connection, const std::string& reason, bool is_misconfigured) override;
 
   void start_attempt(TimePoint now, PeerAddress& address);

@@ -66,10 +66,10 @@ class Transport::Implementation final : public std::enable_shared_from_this<Impl
     maintain_links(Clock::now());
   }
 
-  template <typename Message>
-  void send(NodeId peer_id, Channel channel, Message message, size_t message_bytes) {
+  template <typename... Arguments>
+  void send(NodeId peer_id, Channel channel, size_t message_bytes, Arguments... arguments) {
     const auto entry = peers_.find(peer_id);
-    if (entry != peers_.end()) entry->second->get_link(channel).send(std::move(message), message_bytes);
+    if (entry != peers_.end()) entry->second->get_link(channel).send(message_bytes, std::move(arguments)...);
   }
 
   bool is_ready(NodeId peer_id, Channel channel) const {
@@ -162,7 +162,8 @@ class Transport::Implementation final : public std::enable_shared_from_this<Impl
     return handle;
   }
 
-  void handle_message(Connection& connection, std::string_view message) override {
+  void handle_message(Connection& connection, std::string_view message,
+                      Attachments /*attachments*/) override {
     const Hello hello =
         parse_hello(message, local_node_.versions, local_node_.cluster_name, local_node_.config);
     get_or_add_peer({.name = hello.sender_name, .peer_address = hello.sender_address})
@@ -205,13 +206,13 @@ bool Transport::is_ready(NodeId peer, Channel channel) const {
   return implementation_->is_ready(peer, channel);
 }
 
-void Transport::send(NodeId peer, Channel channel, std::string_view message) {
-  implementation_->send(peer, channel, message, message.size());
+void Transport::send(NodeId peer, Channel channel, std::string_view message, Attachments attachments) {
+  implementation_->send(peer, channel, get_message_bytes(message, attachments), message, attachments);
 }
 
 void Transport::send(NodeId peer, Channel channel, SharedBytes message) {
   const size_t message_bytes = message->size();
-  implementation_->send(peer, channel, std::move(message), message_bytes);
+  implementation_->send(peer, channel, message_bytes, std::move(message));
 }
 
 }  // namespace quorate::transport

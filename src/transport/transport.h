@@ -26,7 +26,8 @@ struct FormatVersions {
 // Never called from within a method of Transport.
 struct Handlers {
   // `message` is valid during the call. A DecodeError from the handler closes the connection.
-  std::function<void(NodeId peer, Channel channel, std::string_view message)> on_message;
+  std::function<void(NodeId peer, Channel channel, std::string_view message, Attachments attachments)>
+      on_message;
   // A new connection can carry messages to `peer`. Earlier messages on that channel may have been lost,
   // in either direction, and none of them arrives after this call. Both ends get it.
   std::function<void(NodeId peer, Channel channel)> on_connected;
@@ -47,7 +48,7 @@ class Transport {
 
   // Queues `message`, or drops it if the channel is down. Messages arrive in order. A connection whose
   // queue passes its byte limit is closed, as is one given more than limits::kMaxPeerMessageBytes.
-  void send(NodeId peer, Channel channel, std::string_view message);
+  void send(NodeId peer, Channel channel, std::string_view message, Attachments attachments = {});
   // The same, but a large `message` is not copied, which would block the thread.
   void send(NodeId peer, Channel channel, SharedBytes message);
 

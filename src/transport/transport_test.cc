@@ -34,7 +34,7 @@ struct TestNode {
   TestNode(asio::io_context& io_context, const NodeConfig& config, const ClusterConfig& cluster = kCluster)
       : id(make_node_id(config)),
         transport(io_context, cluster, config, /*versions=*/{},
-                  {[this](NodeId, Channel channel, std::string_view message) {
+                  {[this](NodeId, Channel channel, std::string_view message, Attachments) {
                      if (message == "malformed") throw DecodeError("malformed message");
                      messages[channel].emplace_back(message);
                    },
@@ -163,7 +163,8 @@ TEST_F(TransportTest, DeliversMessagesOfAllSizesInOrderInBothDirections) {
 TEST_F(TransportTest, RenewsTheTlsKeysOfBothDirections) {
   static constexpr size_t kRoundTripCount = 2 * Connection::kRecordsPerKey + 10;
   struct EchoObserver final : ConnectionObserver {
-    void handle_message(Connection& connection, std::string_view message) override {
+    void handle_message(Connection& connection, std::string_view message,
+                        Attachments /*attachments*/) override {
       EXPECT_EQ(message, "echo");
       if (++message_count < 2 * kRoundTripCount) connection.send(message);
     }

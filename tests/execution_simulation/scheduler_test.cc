@@ -125,7 +125,7 @@ class ExecutionSimulation {
                         .connection_id = connection_id,
                         .priority = get_priority(connection_id),
                         .deadline = has_deadline ? clock_.get_time() + 20ms : TimePoint::max(),
-                        .work = encode(execution::Work())});
+                        .work = make_shared_bytes(encode(execution::Work()))});
   }
 
   // A new master keeps some of the uncommitted entries, and the origins send again what it lacks.
@@ -205,7 +205,7 @@ class ExecutionSimulation {
     worker->read_set = {execution::kSchemaResource};
     worker->read_values.clear();
     Duration execution_time = 10us;
-    if (const auto work = decode<execution::Work>(task.work); is_failure(work)) {
+    if (const auto work = decode<execution::Work>(*task.work); is_failure(work)) {
       worker->entry.error = std::get<execution::Reject>(work).error;
     } else if (worker->run.lane.is_cancelled() || clock_.get_time() > task.deadline) {
       return fail_attempt(worker, sqlstate::kQueryCanceled);

@@ -31,7 +31,7 @@ void Network::send_message(NodeId from, NodeId to, const consensus::Message& mes
       const TimePoint time = scheduler_.get_time() + scheduler_.draw_duration(0ms, 3s);
       disorder_end_ = std::max(disorder_end_, time);
       scheduler_.schedule_at(
-          time, [this, from, to, bytes = packet.bytes] { endpoints_.at(to).receiver(from, bytes); });
+          time, [this, from, to, encoded = packet.message] { endpoints_.at(to).receiver(from, encoded); });
     }
     if (scheduler_.draw_chance(0.7)) return;
   }
@@ -44,10 +44,12 @@ void Network::transmit_packet(NodeId from, NodeId to, Link& link, Packet packet)
   const Duration round_trip = get_round_trip(from_site, destination.site, options.site_a_delay);
   TimePoint time = scheduler_.get_time();
   if (from_site != destination.site) {
-    bytes_between_sites_ += packet.bytes.size();
+    size_t byte_count = packet.message.bytes.size();
+    for (const SharedBytes& attachment : packet.message.attachments) byte_count += attachment->size();
+    bytes_between_sites_ += byte_count;
     // Control messages are small, and their own connection keeps them from queueing behind the data.
     if (packet.is_replication) {
-      time = reserve_bandwidth(site_links_[{from_site, destination.site}], link, packet.bytes.size());
+      time = reserve_bandwidth(site_links_[{from_site, destination.site}], link, byte_count);
     }
   }
   time += round_trip / 2 + scheduler_.draw_duration(0us, 100us);
@@ -56,8 +58,8 @@ void Network::transmit_packet(NodeId from, NodeId to, Link& link, Packet packet)
   }
   TimePoint& arrival_time = link.arrival_times.at(packet.is_replication ? 1 : 0);
   arrival_time = std::max(arrival_time, time);
-  scheduler_.schedule_at(arrival_time, [&destination, from, bytes = std::move(packet.bytes)]() mutable {
-    destination.receiver(from, std::move(bytes));
+  scheduler_.schedule_at(arrival_time, [&destination, from, message = std::move(packet.message)]() mutable {
+    destination.receiver(from, std::move(message));
   });
 }
 

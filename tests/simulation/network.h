@@ -25,7 +25,7 @@ struct NetworkOptions {
 // within a site, 10 ms between sites a and b, and 40 ms between any others.
 class Network {
  public:
-  using Receiver = std::function<void(NodeId from, std::string bytes)>;
+  using Receiver = std::function<void(NodeId from, EncodedMessage message)>;
   using MessageFilter = std::function<bool(NodeId from, NodeId to, const consensus::Message&)>;
 
   explicit Network(Scheduler& scheduler) : scheduler_(scheduler) {}
@@ -51,7 +51,7 @@ class Network {
     Receiver receiver;
   };
   struct Packet {
-    std::string bytes;
+    EncodedMessage message;
     bool is_replication = false;
   };
   struct Link {

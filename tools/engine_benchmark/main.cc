@@ -135,7 +135,8 @@ std::vector<Batch> run_master(const Options& options) {
   // As in a cluster of six, the master is the origin of every sixth connection.
   const auto add_task = [&](uint64_t connection_id, const std::string& work) {
     const execution::OriginId origin{timed.get_engine().get_origin().value + connection_id % 6};
-    tasks.push_back({.id = {origin, ++last_number}, .connection_id = connection_id, .work = work});
+    tasks.push_back(
+        {.id = {origin, ++last_number}, .connection_id = connection_id, .work = make_shared_bytes(work)});
   };
   for (const std::string& text : schema.create_statements) add_task(0, encode_command({text}));
   master.submit(std::exchange(tasks, {}));

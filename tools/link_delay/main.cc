@@ -46,7 +46,7 @@ void run_host(emulator::Network& network, size_t host, TimePoint end_time, Durat
     boost::asio::io_context io_context;
     transport::Transport transport(
         io_context, {.name = "link_delay", .secret = "link_delay"}, make_node_config(host), /*versions=*/{},
-        {[&](NodeId, transport::Channel, std::string_view message) { on_message(message); },
+        {[&](NodeId, transport::Channel, std::string_view message, Attachments) { on_message(message); },
          [](NodeId, transport::Channel) {}});
     transport.set_peers({make_node_config(1 - host)});
     for (TimePoint time = Clock::now(); time < end_time; time += interval) {

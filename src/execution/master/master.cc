@@ -97,7 +97,7 @@ void Master::start_jobs(std::span<const sql::PendingJobHeader> jobs) {
     Task& task = tasks.emplace_back(Task{.id = {{}, number},
                                          .connection_id = number,
                                          .received_at = now,
-                                         .work = encode(Work(RunJob{job.id})),
+                                         .work = make_shared_bytes(encode(Work(RunJob{job.id}))),
                                          .enqueued_at_us = job.enqueued_at_us});
     if (crashes_.has_job_crashed(number, job.enqueued_at_us))
       task.replace_with_failure(make_crash_error("a fatal signal in an earlier run"));

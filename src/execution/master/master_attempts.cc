@@ -66,7 +66,7 @@ Master::Action Master::run_attempt(Run& run, TimePoint started_at) {
 
 Master::Action Master::execute_and_sequence(Run& run, TimePoint started_at) {
   const Task& task = run.task;
-  const DecodedWork decoded(task.work);
+  const DecodedWork decoded(*task.work);
   const bool has_limits = !is_failure(decoded.get_work());
   if (workers_.is_paused()) throw AttemptAbandoned();
   if (has_limits) check_limits(run.lane, started_at, started_at);
@@ -156,7 +156,7 @@ Master::Action Master::sequence_attempt(Run& run, Attempt& attempt, TaskSchedule
     const Action next_action = scheduler_.finish_attempt(run, outcome, now);
     if (next_action != Action::kInstall) return next_action;
     if (is_job) jobs_.release_job(static_cast<int64_t>(id.number));
-    const Index index = sequencer_.sequence(id, run.task.work, outcome.inputs, attempt);
+    const Index index = sequencer_.sequence(id, *run.task.work, outcome.inputs, attempt);
     execution_time = scheduler_.finish_task(run, index, now);
     return next_action;
   });
@@ -173,7 +173,7 @@ void Master::announce_if_needed(Run& run) {
   static auto& announcement_count =
       metrics::get_counter("quorate_announcements_total", "Announcements of long commands and jobs");
   announcement_count.Increment();
-  sequence_internal_work(kAnnouncementId, Announce{run.task.id, run.task.work},
+  sequence_internal_work(kAnnouncementId, Announce{run.task.id, *run.task.work},
                          run.task.long_task->inputs.value_or(""));
 }
 
@@ -210,12 +210,12 @@ void Master::fail_crashed_task(const Task& task, const Error& error) {
   while (!index) {
     ReusableInputs reusable_inputs;
     RecordingEnvironment environment(replica_.get_records(), reusable_inputs, ignore_interrupts);
-    Attempt attempt(replica_.get_pages(), decode<Work>(failure.work), environment,
+    Attempt attempt(replica_.get_pages(), decode<Work>(*failure.work), environment,
                     replica_.get_max_overlay_bytes());
     environment.add_read_set_to(attempt.read_set);
     const std::lock_guard lock(mutex_);
     if (replica_.is_valid(attempt))
-      index = sequencer_.sequence(task.id, failure.work, environment.get_inputs(), attempt);
+      index = sequencer_.sequence(task.id, *failure.work, environment.get_inputs(), attempt);
   }
   sequencer_.seal_batches();
   const TimePoint deadline = Clock::now() + kCrashCommitTimeout;

@@ -21,7 +21,7 @@ size_t get_task_class_index(const Task& task) {
 }
 
 size_t get_task_bytes(const Task& task) {
-  return task.is_job() ? 0 : sizeof task + task.work.size();
+  return task.is_job() ? 0 : sizeof task + task.work->size();
 }
 
 std::pair<OriginId, uint64_t> get_lane_key(const Task& task) {

@@ -11,7 +11,10 @@ using std::chrono::microseconds;
 
 Task make_task(uint64_t origin, uint64_t connection_id, uint64_t number,
                Priority priority = Priority::kNormal) {
-  return {.id = {{origin}, number}, .connection_id = connection_id, .priority = priority};
+  return {.id = {{origin}, number},
+          .connection_id = connection_id,
+          .priority = priority,
+          .work = make_shared_bytes("")};
 }
 
 // Runs `task_count` tasks, replacing each with a like one, and returns the count by connection.

@@ -16,7 +16,7 @@ struct FullQueueTest : testing::Test {
     scheduler.submit({.id = {{1}, ++last_number},
                       .connection_id = connection_id,
                       .priority = priority,
-                      .work = std::string(kCommandBytes, ' ')});
+                      .work = make_shared_bytes(std::string(kCommandBytes, ' '))});
     return scheduler.get_queue().get_queued_bytes() > queued_bytes + kCommandBytes;
   }
 

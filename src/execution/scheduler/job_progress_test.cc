@@ -13,11 +13,12 @@ using std::chrono::seconds;
 struct JobProgressTest : testing::Test {
   void submit_jobs(uint64_t job_count) {
     for (uint64_t id = 1; id <= job_count; ++id)
-      scheduler.submit({.id = {{}, id}, .connection_id = id, .work = encode(Work(RunJob{}))});
+      scheduler.submit(
+          {.id = {{}, id}, .connection_id = id, .work = make_shared_bytes(encode(Work(RunJob{})))});
   }
 
   void submit_command(uint64_t number) {
-    scheduler.submit({.id = {{1}, number}, .work = encode(Work(sql::Command{}))});
+    scheduler.submit({.id = {{1}, number}, .work = make_shared_bytes(encode(Work(sql::Command{})))});
   }
 
   void defer_next_job() {
@@ -81,7 +82,7 @@ TEST_F(JobProgressTest, ParkedJobsNeitherFillTheQueueNorThrottleCommands) {
   for (uint64_t number = 1; number <= 3; ++number) {
     submit_command(number);
     TaskScheduler::Run run = scheduler.start_task(now).value();
-    EXPECT_FALSE(is_failure(decode<Work>(run.task.work)));
+    EXPECT_FALSE(is_failure(decode<Work>(*run.task.work)));
     ASSERT_EQ(scheduler.finish_attempt(run, {.is_valid = true, .pending_job_delta = 1}, now),
               Action::kInstall);
     scheduler.finish_task(run, Index{number}, now);
@@ -97,7 +98,10 @@ TEST_F(JobProgressTest, ThrottledCommandResumesAtItsDeadlineOrCancellation) {
   };
   advance_time({});
   for (uint64_t number = 1; number <= 4; ++number) {
-    scheduler.submit({.id = {{1}, number}, .connection_id = number, .deadline = now + seconds(number)});
+    scheduler.submit({.id = {{1}, number},
+                      .connection_id = number,
+                      .deadline = now + seconds(number),
+                      .work = make_shared_bytes("")});
     TaskScheduler::Run run = scheduler.start_task(now).value();
     ASSERT_EQ(scheduler.finish_attempt(run, {.is_valid = true, .pending_job_delta = 1}, now),
               number == 1 ? Action::kInstall : Action::kStop);

@@ -19,7 +19,7 @@ struct LongTaskTest : testing::Test {
     scheduler.submit({.id = {{1}, number},
                       .connection_id = number,
                       .deadline = deadline,
-                      .work = encode(Work(sql::Command{}))});
+                      .work = make_shared_bytes(encode(Work(sql::Command{})))});
     return scheduler.start_task(now).value();
   }
 

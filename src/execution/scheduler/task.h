@@ -26,7 +26,7 @@ struct Task {
   Priority priority = Priority::kNormal;
   TimePoint received_at;
   TimePoint deadline = TimePoint::max();
-  std::string work;            // An encoded Work.
+  SharedBytes work;            // An encoded Work.
   int64_t enqueued_at_us = 0;  // Of a job.
 
   // The rest belongs to the TaskScheduler.
@@ -42,7 +42,8 @@ struct Task {
 
   // Turns it into a task that only records `error`.
   void replace_with_failure(const Error& error) {
-    work = encode(is_job() ? Work(RunJob{static_cast<int64_t>(id.number), error}) : Work(Reject{error}));
+    work = make_shared_bytes(
+        encode(is_job() ? Work(RunJob{static_cast<int64_t>(id.number), error}) : Work(Reject{error})));
     long_task.reset();
   }
 };

@@ -41,7 +41,7 @@ constexpr Duration kMaxJobDeferral = milliseconds(10'000);
 // be recorded.
 bool must_defer_job(const Task& task, const Error& error) {
   return error.sqlstate == sqlstate::kBusy || error.sqlstate == sqlstate::kCannotConnectNow ||
-         sql::is_resource_failure(error) || is_failure(decode<Work>(task.work));
+         sql::is_resource_failure(error) || is_failure(decode<Work>(*task.work));
 }
 
 // Returns whether `run` was waiting for followers.

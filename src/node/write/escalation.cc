@@ -16,7 +16,7 @@ std::vector<execution::Task> EscalationFilter::accept_writes(const Escalation& e
         .priority = write.priority,
         .received_at = now,
         .deadline = write.timeout_us ? now + std::chrono::microseconds(*write.timeout_us) : TimePoint::max(),
-        .work = std::string(write.work),
+        .work = write.work,
     });
   }
   return tasks;

@@ -16,7 +16,7 @@ struct EscalatedWrite {
   uint64_t connection_id = 0;
   Priority priority = Priority::kNormal;
   std::optional<uint64_t> timeout_us;  // Relative, since clocks differ.
-  std::string_view work;
+  SharedBytes work;
 };
 
 struct Escalation {

@@ -12,7 +12,7 @@ struct SubmittedWrite {
   Priority priority = Priority::kNormal;
   TimePoint submitted_at;
   TimePoint deadline = TimePoint::max();
-  std::string work;  // An encoded execution::Work.
+  SharedBytes work;  // An encoded execution::Work.
   Callback<WriteOutcome> on_outcome;
   bool is_idempotent = false;  // See WriteRequest.
 };

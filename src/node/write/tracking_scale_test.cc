@@ -22,7 +22,7 @@ class TrackingScaleTest : public testing::TestWithParam<uint64_t> {
           {.connection_id = 1 + submitted_count_++ % kConnectionCount,
            .submitted_at = now_,
            .deadline = now_ + std::chrono::hours(1),
-           .work = std::to_string(submitted_count_),
+           .work = make_shared_bytes(std::to_string(submitted_count_)),
            .on_outcome =
                [this](const WriteOutcome& outcome) { success_count_ += outcome.result.error ? 0 : 1; },
            .is_idempotent = true},

@@ -10,8 +10,6 @@ namespace {
 // Under load, the writes of about this long share a message and a worker's wake-up. A node far from
 // the master waits longer if they can then go with a vote.
 constexpr Duration kEscalationInterval = std::chrono::microseconds(500);
-// An upper bound on the encoded integers of an Escalation, or of an EscalatedWrite.
-constexpr size_t kEncodingOverheadBytes = 64;
 
 }  // namespace
 
@@ -71,20 +69,12 @@ void WriteRouter::report_preparations(std::vector<execution::CommandId> ids) {
 
 void WriteRouter::send_escalation(const Escalation& escalation) {
   if (target_->master == self_) return accept_escalation(escalation);
-  std::string message = encode(UpstreamKind::kEscalation);
-  // Growing the string after a large write would copy that write again.
-  size_t estimated_bytes = kEncodingOverheadBytes;
-  for (const EscalatedWrite& write : escalation.writes) {
-    estimated_bytes += write.work.size() + kEncodingOverheadBytes;
-  }
-  message.reserve(estimated_bytes);
+  EncodedMessage message{encode(UpstreamKind::kEscalation)};
   encode_to(message, escalation);
-  transport_.send(target_->master, transport::Channel::kEscalation,
-                  std::make_shared<const std::string>(std::move(message)));
+  transport_.send(target_->master, transport::Channel::kEscalation, message.bytes, message.attachments);
 }
 
-void WriteRouter::receive_escalation(NodeId peer, std::string_view message, const consensus::Core& core) {
-  const auto escalation = decode<Escalation>(message);
+void WriteRouter::receive_escalation(NodeId peer, const Escalation& escalation, const consensus::Core& core) {
   if (execution::Master* master = find_master_(escalation.term);
       master != nullptr && !escalation.preparing_command_ids.empty()) {
     const auto is_reachable = [&](NodeId node) { return node == self_ || core.get_round_trip(node); };

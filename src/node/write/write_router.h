@@ -37,7 +37,7 @@ class WriteRouter {
   void report_connected(NodeId peer);
   // Tells the master that this node is still executing those announced commands.
   void report_preparations(std::vector<execution::CommandId> ids);
-  void receive_escalation(NodeId peer, std::string_view message, const consensus::Core& core);
+  void receive_escalation(NodeId peer, const Escalation& escalation, const consensus::Core& core);
 
   WriteTracker& get_tracker() { return tracker_; }
 

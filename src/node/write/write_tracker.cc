@@ -13,7 +13,7 @@ constexpr Duration kOutcomeTimeout = std::chrono::milliseconds(500);
 // A command that crashes masters must not be offered to every node in turn.
 constexpr int kMaxSentTermCount = 3;
 constexpr size_t kTargetMessageBytes = 256 * kKiB;
-// Sending copies the writes on the network thread, which must also answer heartbeats.
+// Sending copies the writes that are no attachments on the network thread, which must also answer heartbeats.
 constexpr size_t kTargetFlushBytes = 8 * kMiB;
 constexpr Duration kRetryDelayWhenFull = std::chrono::milliseconds(200);
 // Retries can join only writes this old, so that writes of normal latency pay nothing for the index.
@@ -55,15 +55,15 @@ bool WriteTracker::has_room(const SubmittedWrite& write) const {
   if (outstanding_bytes_ < share_bytes) return true;
   const auto connection = numbers_by_connection_.find(write.connection_id);
   const size_t write_count = connection == numbers_by_connection_.end() ? 0 : connection->second.size();
-  return write.work.size() <= kMaxSmallWriteBytes && write_count < kMaxLightWriteCount &&
+  return write.work->size() <= kMaxSmallWriteBytes && write_count < kMaxLightWriteCount &&
          small_write_bytes_ <
              share_bytes + share_bytes / get_weight(Priority::kHigh) * get_weight(write.priority);
 }
 
 void WriteTracker::track_write(SubmittedWrite write) {
   const uint64_t number = ++last_number_;
-  outstanding_bytes_ += write.work.size();
-  if (write.work.size() <= kMaxSmallWriteBytes) small_write_bytes_ += write.work.size();
+  outstanding_bytes_ += write.work->size();
+  if (write.work->size() <= kMaxSmallWriteBytes) small_write_bytes_ += write.work->size();
   numbers_by_connection_[write.connection_id].insert(number);
   if (write.deadline != TimePoint::max()) deadlines_.emplace(write.deadline, number);
   writes_.emplace_hint(writes_.end(), number, std::make_unique<TrackedWrite>(TrackedWrite{std::move(write)}));
@@ -115,8 +115,8 @@ void WriteTracker::flush(TimePoint now) {
       }
       escalation.writes.push_back(
           {number, request.connection_id, request.priority, timeout_us, request.work});
-      byte_count += request.work.size();
-      flushed_bytes += request.work.size();
+      byte_count += request.work->size();
+      flushed_bytes += request.work->size();
       last_sent_number_ = number;
     }
     if (!escalation.writes.empty()) send_to_master_(escalation);
@@ -227,8 +227,8 @@ void WriteTracker::finish(WriteMap::iterator position, WriteOutcome outcome) {
   const std::unique_ptr<TrackedWrite> write = std::move(position->second);
   SubmittedWrite& request = write->request;
   writes_.erase(position);
-  outstanding_bytes_ -= request.work.size();
-  if (request.work.size() <= kMaxSmallWriteBytes) small_write_bytes_ -= request.work.size();
+  outstanding_bytes_ -= request.work->size();
+  if (request.work->size() <= kMaxSmallWriteBytes) small_write_bytes_ -= request.work->size();
   deadlines_.erase({request.deadline, number});
   const auto connection = numbers_by_connection_.find(request.connection_id);
   connection->second.erase(number);

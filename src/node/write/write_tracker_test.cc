@@ -20,6 +20,7 @@ class WriteTrackerTest : public testing::Test {
   // Writes are numbered from 1, in the order of these calls.
   void submit(SubmittedWrite write = {.connection_id = 1}) {
     write.submitted_at = now_;
+    if (!write.work) write.work = make_shared_bytes("");
     write.on_outcome = [this, number = ++last_number_](const WriteOutcome& outcome) {
       outcomes_[number] = outcome.result.error ? outcome.result.error->sqlstate : "ok";
     };
@@ -31,9 +32,9 @@ class WriteTrackerTest : public testing::Test {
   // Submits a write on connection 1, and later an equal one on connection 2.
   void submit_attempt_and_retry(bool is_idempotent = true) {
     start_term(1);
-    submit({.connection_id = 1, .work = "request", .is_idempotent = is_idempotent});
+    submit({.connection_id = 1, .work = make_shared_bytes("request"), .is_idempotent = is_idempotent});
     advance_time(milliseconds(100));
-    submit({.connection_id = 2, .work = "request", .is_idempotent = is_idempotent});
+    submit({.connection_id = 2, .work = make_shared_bytes("request"), .is_idempotent = is_idempotent});
   }
 
   void start_term(uint64_t term) {
@@ -71,14 +72,15 @@ class WriteTrackerTest : public testing::Test {
 TEST_F(WriteTrackerTest, AdmitsLightConnectionWhilePipelinesFillTheShare) {
   start_term(1);
   const std::string large_work(get_memory_shares().outstanding_write_bytes, 'x');
-  submit({.connection_id = 1, .work = large_work});
-  submit({.connection_id = 2, .work = large_work});
-  for (int count = 0; count < 5; ++count) submit({.connection_id = 3, .work = "small"});
+  submit({.connection_id = 1, .work = make_shared_bytes(large_work)});
+  submit({.connection_id = 2, .work = make_shared_bytes(large_work)});
+  for (int count = 0; count < 5; ++count) submit({.connection_id = 3, .work = make_shared_bytes("small")});
   EXPECT_THAT(outcomes_, ElementsAre(Pair(2, "53000"), Pair(7, "53000")));
 }
 
 TEST_F(WriteTrackerTest, SendsOneLargeWriteInEachFlush) {
-  for (int count = 0; count < 2; ++count) submit({.connection_id = 1, .work = std::string(8 * kMiB, 'x')});
+  for (int count = 0; count < 2; ++count)
+    submit({.connection_id = 1, .work = make_shared_bytes(std::string(8 * kMiB, 'x'))});
   submit();
   for (const uint64_t term : {1, 2}) {
     start_term(term);
@@ -199,7 +201,9 @@ TEST_F(WriteTrackerTest, RetriesOfABacklogStartTheWindowAtOnce) {
   constexpr ConnectionId kWriteCount = 300;
   const auto submit_writes = [&](ConnectionId begin_id, ConnectionId end_id) {
     for (ConnectionId id = begin_id; id < end_id; ++id)
-      submit({.connection_id = id, .work = std::to_string(id % kWriteCount), .is_idempotent = true});
+      submit({.connection_id = id,
+              .work = make_shared_bytes(std::to_string(id % kWriteCount)),
+              .is_idempotent = true});
   };
   start_term(1);
   submit_writes(0, kWriteCount);
@@ -231,7 +235,7 @@ TEST_F(WriteTrackerTest, CancelledRetryLeavesItsAttempt) {
 
 TEST_F(WriteTrackerTest, JoinedRetryStaysAheadOfItsConnectionsNextWrite) {
   submit_attempt_and_retry();
-  submit({.connection_id = 2, .work = "next"});
+  submit({.connection_id = 2, .work = make_shared_bytes("next")});
   EXPECT_THAT(executed_numbers_, ElementsAre(1, 2, 3));
   tracker_.record_results({{2, {5}, {}}});
   tracker_.complete_through({5}, now_);
