@@ -90,17 +90,21 @@ void LogWriter::run_operations() {
                },
                operation);
   }
-  write_batches(std::move(batches));
+  write_batches(batches);
 }
 
-void LogWriter::write_batches(std::vector<Batch> batches) {
+// Reports each frame, since consensus takes a long time without a report for a hung disk.
+void LogWriter::write_batches(std::span<const Batch> batches) {
   static const metrics::Phase phase("flush");
-  if (batches.empty()) return;
-  const TimePoint started_at = Clock::now();
-  log_.append(batches);
-  get_unflushed_gauge().Decrement(static_cast<double>(batches.size()));
-  phase.observe(Clock::now() - started_at);
-  on_flushed_(epoch_, {batches.back().last_index, batches.back().term});
+  while (!batches.empty()) {
+    const TimePoint started_at = Clock::now();
+    const std::span<const Batch> frame = batches.first(storage::count_batches_in_frame(batches));
+    batches = batches.subspan(frame.size());
+    log_.append(frame);
+    get_unflushed_gauge().Decrement(static_cast<double>(frame.size()));
+    phase.observe(Clock::now() - started_at);
+    on_flushed_(epoch_, {frame.back().last_index, frame.back().term});
+  }
 }
 
 }  // namespace quorate::node

@@ -45,7 +45,7 @@ class LogWriter {
   void prepare_spare_segment();
   void push_operation(Operation operation);
   void run_operations();
-  void write_batches(std::vector<Batch> batches);
+  void write_batches(std::span<const Batch> batches);
 
   storage::Log& log_;
   const std::function<void(consensus::LogEpoch, LogPosition)> on_flushed_;

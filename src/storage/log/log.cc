@@ -19,7 +19,8 @@ size_t get_payload_bytes(const Batch& batch) {
   return batch.payload ? batch.payload->size() : 0;
 }
 
-// Returns the length of the longest prefix of `batches` that fits a frame, and at least 1.
+}  // namespace
+
 size_t count_batches_in_frame(std::span<const Batch> batches) {
   size_t batch_count = 0;
   size_t frame_bytes = 0;
@@ -30,8 +31,6 @@ size_t count_batches_in_frame(std::span<const Batch> batches) {
   }
   return std::max<size_t>(batch_count, 1);
 }
-
-}  // namespace
 
 // Accumulates the result of read_batches.
 class Log::BatchCollector {

@@ -98,4 +98,8 @@ class Log {
   std::atomic<uint64_t> truncation_count_ = 0;
 };
 
+// Returns the length of the longest prefix of `batches` that Log::append writes with one flush, and at
+// least 1.
+size_t count_batches_in_frame(std::span<const Batch> batches);
+
 }  // namespace quorate::storage

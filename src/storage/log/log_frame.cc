@@ -33,7 +33,9 @@ uint32_t compute_checksum(const char* sector, uint64_t sector_index) {
 
 void fill_sector(char* sector, uint64_t sector_index, const SectorHeader& header, std::string_view payload) {
   std::memcpy(sector, &header, sizeof header);
-  std::fill(std::ranges::copy(payload, sector + sizeof header).out, sector + kSectorBytes, 0);
+  char* const body = sector + sizeof header;
+  // GCC 12's std::ranges::copy would copy a byte at a time.
+  std::fill(body + payload.copy(body, payload.size()), sector + kSectorBytes, 0);
   const uint32_t checksum = compute_checksum(sector, sector_index);
   std::memcpy(sector, &checksum, sizeof checksum);
 }
