@@ -5,6 +5,7 @@ As in psql, `\\bind` precedes a statement's parameters. A line `-- expect: ...` 
 """
 
 import asyncio
+import random
 import re
 from datetime import date, datetime, time, timedelta, timezone
 from decimal import Decimal
@@ -119,6 +120,21 @@ def test_copy_loads_the_same_rows(connection_strings, options, data):
 
     expected, actual = map(load_rows, connection_strings)
     assert actual == expected
+
+
+def test_large_doubles_have_the_same_text(connection_strings):
+    generator = random.Random(0)
+    values = [generator.uniform(-2, 2) * 2**exponent for exponent in range(48, 90) for _ in range(300)]
+    values += [float(f"{digits}e{exponent}") for digits in range(1, 100) for exponent in range(14, 30)]
+    values += [2.0**exponent for exponent in range(1024)]
+
+    def read_texts(connection_string):
+        with psycopg.connect(connection_string) as connection:
+            rows = ", ".join(f"('{value!r}'::float8::text)" for value in values)
+            return connection.execute(f"VALUES {rows}").fetchall()
+
+    expected, actual = map(read_texts, connection_strings)
+    assert [pair for pair in zip(actual, expected, strict=True) if pair[0] != pair[1]] == []
 
 
 def normalize_value(value):

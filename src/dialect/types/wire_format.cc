@@ -1,5 +1,7 @@
 #include "dialect/types/wire_format.h"
 
+#include <absl/numeric/int128.h>
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <bit>
@@ -7,6 +9,7 @@
 #include <boost/algorithm/string/replace.hpp>
 #include <boost/endian/conversion.hpp>
 #include <cmath>
+#include <ranges>
 
 #include "base/error.h"
 #include "base/memory/memory_shares.h"
@@ -254,12 +257,34 @@ Value get_converted_value(Value value, Type type) {
 }
 
 // The shortest text that reads back as `real`. PostgreSQL uses an exponent from 1e15, and fmt from 1e16.
+// Whether `text`, in scientific notation and at least 1e15 in magnitude, lies halfway between two doubles.
+bool is_between_doubles(std::string_view text) {
+  constexpr absl::uint128 kSignificandLimit = uint64_t{1} << std::numeric_limits<double>::digits;
+  const auto [mantissa, exponent_text] = split_once(text, '+');
+  int exponent = 0;
+  parse_number(exponent_text, exponent);
+  uint64_t digits = 0;
+  for (const char character : mantissa | std::views::filter(absl::ascii_isdigit)) {
+    if (digits != 0) --exponent;
+    digits = digits * 10 + (character - '0');
+  }
+  absl::uint128 odd_part = digits >> std::countr_zero(digits);
+  for (; exponent > 0 && odd_part < 2 * kSignificandLimit; --exponent) odd_part *= 5;
+  return exponent == 0 && odd_part / kSignificandLimit == 1;
+}
+
+// PostgreSQL's shortest text is nearer to `real` than to any other double, whereas that of to_chars may tie.
 std::string format_double(double real) {
   if (std::isinf(real)) return real < 0 ? "-Infinity" : "Infinity";
   if (std::abs(real) < 1e15) return fmt::to_string(real);
   std::array<char, 32> buffer{};
-  return {buffer.begin(),
-          std::to_chars(buffer.begin(), buffer.end(), real, std::chars_format::scientific).ptr};
+  std::string text(buffer.begin(),
+                   std::to_chars(buffer.begin(), buffer.end(), real, std::chars_format::scientific).ptr);
+  // Rounding to more digits never moves the text away from `real`.
+  for (auto precision = std::ranges::count_if(split_once(text, 'e').first, absl::ascii_isdigit);
+       is_between_doubles(text); ++precision)
+    text = fmt::format("{:.{}e}", real, precision);
+  return text;
 }
 
 void append_storage_class(std::string& output, const Value& value) {
