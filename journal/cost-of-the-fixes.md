@@ -1,12 +1,19 @@
 # What did the fixes since 2843095 cost the burst?
 
-About 5% more CPU time a command. `quorate bench burst --seconds 30 --preferred-master-site a` ran three times on b8793d2, alternating with 2843095,
+About 5% more CPU time a command. `quorate bench burst --seconds 30 --preferred-master-site a` ran three times on 3a788b4, alternating with 2843095,
 on one 32-core machine. [docs/performance.md](../docs/performance.md#burst) has the figures.
+
+- The master took 78 to 81 µs a command against 75 to 79, and a follower 62 to 67 against 58 to 64.
+- The p99 in site a was 25, 36 and 26 ms against 102, 23 and 22. All six runs committed all that was offered.
+
+## An earlier measurement, of b8793d2
+
+The goodput was 40,017, 40,062 and 40,055, with at most 0.3 CPUs stolen.
 
 - The master took 84 to 89 µs a command against 79 to 84, and a follower 65 to 70 against 61 to 68.
 - The p99 in site a was 45, 43 and 35 ms against 311, 25 and 23. The cause of the difference from the two good runs is not known.
 
-## A later measurement, of 0429f41
+## An earlier measurement, of 0429f41
 
 The goodput was 31,033, 39,983 and 39,953, with 7.0, 0.6 and 0.5 CPUs stolen. That of 2843095 was 37,061, 39,320 and 40,006, with 5.8, 4.8 and 0.6 stolen.
 The two quiet runs committed all that was offered, with a p99 of 34 and 27 ms in site a against 25, and 83 to 84 µs on the master against 79.
