@@ -40,8 +40,10 @@ int64_t draw_value(TransactionContext& context, const std::string& first_counter
   }
   context.has_drawn_serial_key = true;
   const SequenceState& state = get_state(context, first_counter);
+  const bool is_small = context.inputs.is_recording() && context.schema.is_small_sequence(first_counter);
   int64_t value = 0;
-  if (__builtin_add_overflow(state.offset, context.inputs.draw_sequence_value(state.counter), &value) ||
+  if (__builtin_add_overflow(state.offset, context.inputs.draw_sequence_value(state.counter, is_small),
+                             &value) ||
       value > max_value) {
     throw SqlException(sqlstate::kSequenceGeneratorLimitExceeded,
                        "nextval: reached maximum value of the sequence");

@@ -24,6 +24,8 @@ class Environment {
 
   // Returns a positive value that the sequence `name` has not returned before. A new one starts at 1.
   virtual int64_t draw_sequence_value(std::string_view name) = 0;
+  // The same for a sequence of SMALLINT values, of which a cache must waste few.
+  virtual int64_t draw_small_sequence_value(std::string_view name) { return draw_sequence_value(name); }
   // Makes the next draw exceed every value that any node has drawn. Returns the last run of consecutive
   // values that was cached. Only a transaction block's Environment has a cache.
   virtual SequenceRange discard_cached_values(std::string_view /*name*/) { return {}; }

@@ -360,3 +360,13 @@ def test_commit_repeats_the_reset_of_counters_after_setval(connection, table, un
     with expect_sqlstate("55000"):
         connection.execute("SELECT last_insert_rowid()")
     connection.execute("ROLLBACK TO s; COMMIT")
+
+
+@pytest.mark.parametrize("column_type", ["SMALLSERIAL", "SMALLINT GENERATED ALWAYS AS IDENTITY"])
+def test_blocks_waste_few_values_of_a_small_sequence(cluster, connection, unique_name, column_type):
+    connection.execute(f"CREATE TABLE {unique_name} (id {column_type} PRIMARY KEY, name TEXT)")
+    for node in cluster.nodes[:2]:
+        with node.connect(autocommit=False) as block:
+            block.execute(f"INSERT INTO {unique_name} (name) VALUES " + ", ".join(["('a')"] * 2000))
+    key, = connection.execute(f"INSERT INTO {unique_name} DEFAULT VALUES RETURNING id").fetchone()
+    assert 4000 < key < 5000

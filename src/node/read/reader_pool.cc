@@ -192,7 +192,13 @@ class ReaderPool::Transaction final : public LocalTransaction, private sql::Envi
   int64_t get_time_us() override { return get_wall_time_us(); }
   sql::RandomSeed get_random_seed() override { return execution::generate_random_seed(); }
   int64_t draw_sequence_value(std::string_view name) override {
-    return pool_.sequences_.draw_value(name, [this] {
+    return draw_cached_value(name, /*is_small=*/false);
+  }
+  int64_t draw_small_sequence_value(std::string_view name) override {
+    return draw_cached_value(name, /*is_small=*/true);
+  }
+  int64_t draw_cached_value(std::string_view name, bool is_small) {
+    return pool_.sequences_.draw_value(name, is_small, [this] {
       const TimePoint now = Clock::now();
       check_deadline(now);
       require_permit(now);

@@ -24,8 +24,8 @@ class SequenceCache {
       : submit_reservation_(std::move(submit_reservation)) {}
 
   // Blocks while a reservation commits. Throws SqlException if it fails. `check_interrupt` is called
-  // regularly during the wait, and may throw.
-  int64_t draw_value(std::string_view name, absl::FunctionRef<void()> check_interrupt);
+  // regularly during the wait, and may throw. `is_small` says that the values are of type SMALLINT.
+  int64_t draw_value(std::string_view name, bool is_small, absl::FunctionRef<void()> check_interrupt);
   // See Environment::discard_cached_values.
   sql::SequenceRange discard_values(std::string_view name);
 
@@ -38,7 +38,9 @@ class SequenceCache {
     std::deque<Range> ranges;
     sql::SequenceRange last_run;  // The latest reservations between which nobody else has drawn.
     int64_t available_count = 0;
+    int64_t drawn_count = 0;
     int64_t block_size = 0;
+    int64_t max_block_size = 0;
     TimePoint reserved_at;
     bool is_reserving = false;
     std::optional<Error> error;  // Of the last reservation.

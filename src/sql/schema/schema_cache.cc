@@ -130,6 +130,16 @@ const ColumnSequence& SchemaCache::get_sequence(const std::string& name) {
   return sequences_.emplace(key, std::move(*sequence)).first->second;
 }
 
+bool SchemaCache::is_small_sequence(const std::string& first_counter) {
+  auto found = sequences_.find(first_counter);
+  if (found == sequences_.end()) {
+    std::optional<ColumnSequence> sequence = find_sequence(*this, first_counter);
+    if (!sequence) return false;
+    found = sequences_.emplace(first_counter, std::move(*sequence)).first;
+  }
+  return found->second.max_value <= INT16_MAX;
+}
+
 const SequenceState& SchemaCache::get_sequence_state(const std::string& first_counter) {
   if (const auto found = sequence_states_.find(first_counter); found != sequence_states_.end())
     return found->second;

@@ -50,6 +50,8 @@ class SchemaCache final : public Schema {
   // `name` is as in parse_relation_name. Throws 42P01 unless the sequence exists.
   const ColumnSequence& get_sequence(const std::string& name);
   const SequenceState& get_sequence_state(const std::string& first_counter);
+  // Whether it belongs to a SMALLINT column.
+  bool is_small_sequence(const std::string& first_counter);
 
   // Throws 42883 unless the procedure exists.
   const ProcedureDetails& get_procedure(std::string_view name);
