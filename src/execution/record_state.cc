@@ -61,14 +61,14 @@ std::vector<storage::Record> RecordState::scan_records(std::string_view begin, s
   return store_.scan_installed_records(begin, end, max_count);
 }
 
-std::vector<sql::PendingJobHeader> RecordState::load_pending_jobs(int64_t first_job_id,
-                                                                  size_t max_count) const {
+std::vector<sql::PendingJobHeader> RecordState::load_pending_jobs(int64_t first_job_id, size_t max_count,
+                                                                  int64_t end_job_id) const {
   std::vector<sql::PendingJobHeader> jobs;
   for (bool has_more = true; has_more && jobs.size() < max_count;) {
     const size_t missing_count = max_count - jobs.size();
     const std::vector<storage::Record> page =
         store_.scan_records(sql::make_pending_job_key(jobs.empty() ? first_job_id : jobs.back().id + 1),
-                            std::string(1, sql::kPendingJobKind + 1), missing_count);
+                            sql::make_pending_job_key(end_job_id), missing_count);
     has_more = storage::is_scan_page_full(page, missing_count);
     for (const storage::Record& record : page)
       jobs.push_back(sql::decode_pending_job_header(record.key, record.value));

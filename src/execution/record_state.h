@@ -47,8 +47,9 @@ class RecordState final : public storage::RecordReader {
   std::vector<storage::Record> scan_records(std::string_view begin, std::string_view end,
                                             size_t max_count) const override;
 
-  // Returns up to `max_count` committed pending jobs, from `first_job_id` on.
-  std::vector<sql::PendingJobHeader> load_pending_jobs(int64_t first_job_id, size_t max_count) const;
+  // Returns up to `max_count` committed pending jobs, from `first_job_id` on and below `end_job_id`.
+  std::vector<sql::PendingJobHeader> load_pending_jobs(int64_t first_job_id, size_t max_count,
+                                                       int64_t end_job_id = INT64_MAX) const;
 
   // Returns the last of `count` values above all that were drawn here or by an installed entry.
   int64_t draw_sequence_values(std::string_view name, int64_t count);

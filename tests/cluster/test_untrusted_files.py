@@ -9,7 +9,7 @@ import pytest
 
 from support.database_file import PAGE_BYTES, find_database_file, flip_stored_bit
 from support.disk_faults import DiskFaults
-from support.sql import make_series
+from support.sql import ENDLESS_QUERY, make_series
 from support.waiting import wait_until
 
 THREE_NODES = ("a1", "b1", "c1")
@@ -237,3 +237,18 @@ def test_damage_that_no_statement_reads_is_found_and_repaired(deploy):
         wait_until(lambda: "received a snapshot" in node.read_log(), f"{node.name} is repaired", 120)
     deployment.run_command("status", "--wait-seconds", 60)
     deployment.run_command("verify")
+
+
+def test_damaged_pending_job_does_not_stop_other_jobs(deploy):
+    deployment = start_with_schema(deploy)
+    (node,) = deployment.nodes
+    node.query(f"CREATE PROCEDURE scan(image BYTEA) AS $$ {ENDLESS_QUERY} $$")
+    node.query("SELECT enqueue('scan', randomblob(100000))")
+    deployment.stop_node(node)
+    (path,) = node.data_directory.glob("state/records/*.blob")
+    contents = bytearray(path.read_bytes())
+    contents[50_000] ^= 1
+    path.write_bytes(contents)
+    deployment.start_node(node)
+    query_until_available(node, "SELECT enqueue('add_item', 'job') WITH (request_id = 'job')")
+    wait_until(lambda: node.query("SELECT 1 FROM items WHERE note = 'job'"), "the new job has run")

@@ -15,6 +15,7 @@ constexpr size_t kMaxWindowJobCount = 32'768;
 constexpr size_t kMaxStartedJobCount = 2048;
 constexpr size_t kScanJobCount = 1024;
 constexpr Duration kPollInterval = std::chrono::milliseconds(4);
+constexpr Duration kUnreadableJobRetryDelay = std::chrono::seconds(5);
 
 prometheus::Gauge& get_job_age_gauge() {
   static auto& gauge = metrics::get_gauge("quorate_oldest_job_age_seconds",
@@ -37,7 +38,7 @@ JobScheduler::JobScheduler(RecordState& records, const std::atomic<size_t>& park
         do {
           expire_commit_lags();
           process_events();
-          storage::run_tolerating_damage([this] { scan_store(); });
+          scan_store();
           start_due_jobs();
           publish_oldest_job_age();
         } while (wakeup_.wait(kPollInterval));
@@ -72,12 +73,14 @@ void JobScheduler::admit_job(const sql::PendingJobHeader& job) {
     cursor_ = std::max(cursor_, job.id + 1);
     return schedule_job(job, {});
   }
+  // A damaged block of keys can keep the scan from ever reaching this job.
+  if (was_last_page_damaged_ && has_room()) return schedule_job(job, {});
   if (job.is_unique) commit_lag_ = std::max(commit_lag_, get_age(job));
   if (job.id >= cursor_) {
     has_unscanned_jobs_ = true;
   } else if (job.id < rescan_.begin || job.id >= rescan_.end) {
     // IDs commit out of order, and a failed job can be retried.
-    next_rescan_ = {std::min(next_rescan_.begin, job.id), std::max(next_rescan_.end, job.id + 1)};
+    next_rescan_.add_range({job.id, job.id + 1});
   }
 }
 
@@ -87,28 +90,61 @@ bool JobScheduler::has_room() const {
 }
 
 void JobScheduler::scan_store() {
+  if (Clock::now() >= retry_at_) next_rescan_.add_range(std::exchange(unreadable_, {}));
   if ((!has_unscanned_jobs_ && !has_missed_jobs()) || !has_room()) return;
   is_rescan_turn_ = has_missed_jobs() && (!is_rescan_turn_ || !has_unscanned_jobs_);
   is_rescan_turn_ ? scan_missed_jobs() : scan_new_jobs();
 }
 
+// Ends the page after an unreadable job. The store's error names no key, so a search finds the smallest end
+// of the range with which the scan fails.
+JobScheduler::JobPage JobScheduler::load_page(int64_t first_job_id, size_t max_count) {
+  JobPage page;
+  const auto try_load = [&](int64_t end_job_id) {
+    bool has_loaded = false;
+    storage::run_tolerating_damage([&] {
+      page.jobs = records_.load_pending_jobs(first_job_id, max_count, end_job_id);
+      has_loaded = true;
+    });
+    return has_loaded;
+  };
+  was_last_page_damaged_ = !try_load(INT64_MAX);
+  if (was_last_page_damaged_) {
+    int64_t readable_end = first_job_id;
+    int64_t unreadable_end = INT64_MAX;
+    while (unreadable_end - readable_end > 1 && page.jobs.size() < max_count) {
+      const int64_t end =
+          readable_end + std::min(readable_end - first_job_id + 1, (unreadable_end - readable_end) / 2);
+      (try_load(end) ? readable_end : unreadable_end) = end;
+    }
+    if (unreadable_end != INT64_MAX) {
+      if (unreadable_.is_empty()) retry_at_ = Clock::now() + kUnreadableJobRetryDelay;
+      unreadable_.add_range({readable_end, unreadable_end});
+      page.next_job_id = unreadable_end;
+    }
+  }
+  if (page.jobs.size() == max_count) page.next_job_id = page.jobs.back().id + 1;
+  return page;
+}
+
 void JobScheduler::scan_missed_jobs() {
   if (rescan_.is_empty()) rescan_ = std::exchange(next_rescan_, {});
   const size_t max_count = std::min<size_t>(kScanJobCount, rescan_.end - rescan_.begin);
-  const std::vector<sql::PendingJobHeader> jobs = records_.load_pending_jobs(rescan_.begin, max_count);
+  const auto [jobs, next_job_id] = load_page(rescan_.begin, max_count);
   for (const sql::PendingJobHeader& job : jobs) {
     if (job.id < rescan_.end) schedule_scanned_job(job);
   }
-  rescan_.begin = jobs.size() == max_count ? jobs.back().id + 1 : rescan_.end;
+  rescan_.begin = next_job_id.value_or(rescan_.end);
 }
 
 void JobScheduler::scan_new_jobs() {
-  const std::vector<sql::PendingJobHeader> jobs = records_.load_pending_jobs(cursor_, kScanJobCount);
+  const auto [jobs, next_job_id] = load_page(cursor_, kScanJobCount);
   for (const sql::PendingJobHeader& job : jobs) {
     schedule_scanned_job(job);
     cursor_ = job.id + 1;
   }
-  has_unscanned_jobs_ = jobs.size() == kScanJobCount;
+  cursor_ = next_job_id.value_or(cursor_);
+  has_unscanned_jobs_ = next_job_id.has_value();
 }
 
 void JobScheduler::expire_commit_lags() {

@@ -42,6 +42,11 @@ class JobScheduler {
     int64_t end = 0;
 
     bool is_empty() const { return begin >= end; }
+    void add_range(IdRange other) { *this = {std::min(begin, other.begin), std::max(end, other.end)}; }
+  };
+  struct JobPage {
+    std::vector<sql::PendingJobHeader> jobs;
+    std::optional<int64_t> next_job_id;  // Absent if no job follows.
   };
   struct DueJob {
     TimePoint due_at;
@@ -57,6 +62,7 @@ class JobScheduler {
   bool has_missed_jobs() const { return !rescan_.is_empty() || !next_rescan_.is_empty(); }
   void admit_job(const sql::PendingJobHeader& job);
   void scan_store();
+  JobPage load_page(int64_t first_job_id, size_t max_count);
   void scan_new_jobs();
   void scan_missed_jobs();
   void expire_commit_lags();
@@ -77,6 +83,9 @@ class JobScheduler {
   IdRange rescan_;  // It only shrinks, so no job in it is passed over for ever.
   IdRange next_rescan_;
   bool is_rescan_turn_ = false;
+  IdRange unreadable_;  // Scanned again at `retry_at_`, since a read error may pass.
+  TimePoint retry_at_;
+  bool was_last_page_damaged_ = false;
   // A job's record has the time of its transaction, which in a block can be long before the commit. These are
   // the greatest such lags of the unique jobs that were left to a scan, in this and the previous period of
   // kUniqueJobDelay. Those under the previous master are unknown.
