@@ -2,13 +2,14 @@
 
 import contextlib
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from support.load import FailoverClient, Load, wait_for_jobs
 from support.sql import make_series
-from support.waiting import wait_until
+from support.waiting import TIMEOUT_SCALE, wait_until
 
 SCHEMA = f"""
 CREATE TABLE accounts (id INTEGER PRIMARY KEY, balance INTEGER NOT NULL);
@@ -22,6 +23,7 @@ $$;
 """
 ANNOUNCEMENTS = "quorate_announcements_total"
 PREPARED = "quorate_replay_prepared_total"
+JOB_TIMEOUT_S = 300 * TIMEOUT_SCALE
 
 
 @pytest.fixture
@@ -93,3 +95,36 @@ def test_node_that_missed_the_announcement_serves_on_while_it_executes_the_comma
         while (status := node.get_status())["applied_index"] < report_index:
             assert status["can_serve"]
             connection.execute("INSERT INTO items VALUES (1)")
+
+
+def start_announced_job(master):
+    """Returns the job's execution time in seconds. The master now waits longer than that for followers."""
+    master.query("CREATE PROCEDURE rebuild() AS $$ "
+                 f"INSERT INTO reports SELECT 0, max(i) FROM ({make_series(25_000_000)}) $$")
+    master.query("SELECT enqueue('rebuild')")
+    started_at = time.monotonic()
+    wait_until(lambda: master.get_metric(ANNOUNCEMENTS) >= 1, "the master announces the job", JOB_TIMEOUT_S)
+    return time.monotonic() - started_at
+
+
+def test_handover_leaves_an_announced_job_to_the_successor(cluster):
+    def count_announcements():
+        return sum(node.get_metric(ANNOUNCEMENTS) for node in followers)
+
+    master, *followers = cluster.nodes
+    start_announced_job(master)
+    cluster.control("stop a1")
+    wait_until(lambda: count_announcements() or followers[0].get_metric(PREPARED),
+               "a follower has announced or installed the job", JOB_TIMEOUT_S)
+    assert count_announcements() >= 1
+
+
+def test_job_is_announced_again_after_its_followers_restart(cluster):
+    master, *followers = cluster.nodes
+    deadline = start_announced_job(master) + time.monotonic()
+    for node in followers:
+        cluster.control(f"restart {node.name}")
+        cluster.control(f"wait {node.name}")
+    if cluster.wait_for_master() != master or time.monotonic() > deadline:
+        pytest.skip("the master's wait ended during the restarts")
+    wait_until(lambda: master.get_metric(ANNOUNCEMENTS) >= 2, "the master announces the job again")

@@ -36,6 +36,8 @@ class Master {
   void submit(std::vector<Task> tasks);
   void cancel(OriginId origin, uint64_t connection_id) { push_input(Cancellation{origin, connection_id}, 1); }
   void record_preparations(std::vector<PreparationReport> reports) { push_input(std::move(reports), 1); }
+  // Since `time`, the links to a quorum have been unbroken.
+  void set_quorum_connected_at(TimePoint time) { quorum_connected_at_ = time; }
   void poll();
 
   void add_pending_jobs(const std::vector<sql::PendingJobHeader>& jobs) { jobs_.add_pending_jobs(jobs); }
@@ -84,13 +86,14 @@ class Master {
   void check_long_attempt(Run& run, const EntryEnvironment& environment);
   Action sequence_attempt(Run& run, Attempt& attempt, TaskScheduler::AttemptOutcome outcome, TimePoint now);
   void announce_if_needed(Run& run);
-  void wait_for_followers(const Run& run);
+  void wait_for_followers(Run& run);
   void sequence_internal_work(CommandId id, const Work& work, std::string_view inputs);
   void fail_crashed_task(const Task& task, const Error& error);
 
   Replica& replica_;
   const CrashHistory& crashes_;
   const std::function<int64_t()> get_expiry_time_ms_;
+  std::atomic<TimePoint> quorum_connected_at_{};
   std::atomic<bool> is_commit_overdue_ = false;
 
   alignas(storage::kCacheLineBytes) Mailbox<Input> inputs_;

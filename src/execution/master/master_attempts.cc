@@ -177,14 +177,17 @@ void Master::announce_if_needed(Run& run) {
                          run.task.long_task->inputs.value_or(""));
 }
 
-void Master::wait_for_followers(const Run& run) {
+void Master::wait_for_followers(Run& run) {
   WorkerPool::report_progress();
   WorkerPool::release_cpu();
   while (!workers_.is_paused()) {
+    TaskScheduler::repeat_lost_announcement(run, quorum_connected_at_, Clock::now());
+    announce_if_needed(run);
     const Duration remaining = use_scheduler([&] { return scheduler_.get_wait_end(run); }) - Clock::now();
     if (remaining <= Duration{}) return;
     std::this_thread::sleep_for(std::min(remaining, kFollowerPollInterval));
   }
+  throw AttemptAbandoned();  // Its entry would delay a handover, and every later commit.
 }
 
 // Such work reads nothing, so not even a schema change invalidates it.

@@ -17,6 +17,7 @@ struct LongTask {
   std::optional<std::string> inputs;
   Duration execution_time{};
   TimePoint announced_at;
+  int lost_announcement_count = 0;
 };
 
 // A command or a job on the master.

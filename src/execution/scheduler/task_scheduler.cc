@@ -30,6 +30,8 @@ constexpr int kMaxFollowerTimePercent = 600;
 constexpr int kReportValidityPercent = 10;
 constexpr Duration kMinReportValidity = milliseconds(25);
 constexpr Duration kMaxReportAge = milliseconds(1000);
+// Links that keep breaking must not keep a task from committing.
+constexpr int kMaxLostAnnouncementCount = 4;
 
 // A job that needs a reservation stops the writers of its pages. It first waits this multiple of its
 // execution time, so that a chain of such jobs stops them for a small share of the time.
@@ -182,6 +184,17 @@ TaskScheduler::Action TaskScheduler::prepare_followers(Run& run, const AttemptOu
 void TaskScheduler::request_announcement(Run& run, TimePoint now) {
   run.must_announce = true;
   run.task.long_task->announced_at = now;
+}
+
+void TaskScheduler::repeat_lost_announcement(Run& run, TimePoint quorum_connected_at, TimePoint now) {
+  LongTask& long_task = *run.task.long_task;
+  // A link also breaks without a restart, and the new wait must not then make the task miss its deadline.
+  if (long_task.announced_at >= quorum_connected_at ||
+      run.task.deadline - now < 2 * long_task.execution_time ||
+      long_task.lost_announcement_count == kMaxLostAnnouncementCount)
+    return;
+  ++long_task.lost_announcement_count;
+  request_announcement(run, now);
 }
 
 // A deadline or a cancellation ends the wait, and the worker then fails the attempt.

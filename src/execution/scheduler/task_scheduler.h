@@ -69,6 +69,9 @@ class TaskScheduler {
 
   std::optional<Run> start_task(TimePoint now);
   Action finish_attempt(Run& run, const AttemptOutcome& outcome, TimePoint now);
+  // Call during the wait for followers. A voter that restarts loses its attempt, so this requests another
+  // announcement if the last one precedes `quorum_connected_at`.
+  static void repeat_lost_announcement(Run& run, TimePoint quorum_connected_at, TimePoint now);
   TimePoint get_wait_end(const Run& run) const;
   // Returns the task's execution time.
   Duration finish_task(Run& run, Index index, TimePoint now);

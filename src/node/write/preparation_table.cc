@@ -24,4 +24,19 @@ std::vector<execution::PreparationReport> PreparationTable::record_report(
   return reports;
 }
 
+TimePoint PreparationTable::find_quorum_connection_time(const consensus::Quorum& quorum,
+                                                        consensus::NodePredicate reachable_nodes) const {
+  std::vector<TimePoint> times(1);
+  for (const auto& [peer, time] : connection_times_) times.push_back(time);
+  std::ranges::sort(times);
+  for (const TimePoint time : times) {
+    const auto was_connected = [&](NodeId node) {
+      const auto found = connection_times_.find(node);
+      return reachable_nodes(node) && (found == connection_times_.end() || found->second <= time);
+    };
+    if (quorum.is_reached(was_connected)) return time;
+  }
+  return {};
+}
+
 }  // namespace quorate::node

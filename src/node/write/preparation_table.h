@@ -16,8 +16,14 @@ class PreparationTable {
                                                           const consensus::Quorum& quorum,
                                                           consensus::NodePredicate reachable_nodes,
                                                           TimePoint now);
+  void record_connection(NodeId peer, TimePoint now) { connection_times_[peer] = now; }
+  // Returns the earliest time since which the links to a reachable quorum have been unbroken, or the epoch if
+  // there is no such quorum.
+  TimePoint find_quorum_connection_time(const consensus::Quorum& quorum,
+                                        consensus::NodePredicate reachable_nodes) const;
 
  private:
+  std::map<NodeId, TimePoint> connection_times_;
   std::map<std::pair<NodeId, execution::CommandId>, TimePoint> report_times_;
 };
 

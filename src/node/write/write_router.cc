@@ -31,7 +31,18 @@ void WriteRouter::push_request(Request request) {
   if (requests_.push(std::move(request))) pacer_.request_run();
 }
 
+void WriteRouter::report_quorum_connection(TimePoint now, const consensus::Core& core) {
+  constexpr Duration kReportInterval = std::chrono::milliseconds(20);
+  next_quorum_report_at_ = now + kReportInterval;
+  execution::Master* master = find_master_(target_->term);
+  if (master == nullptr) return;
+  const auto is_reachable = [&](NodeId node) { return node == self_ || core.get_round_trip(node); };
+  master->set_quorum_connected_at(
+      preparations_.find_quorum_connection_time(consensus::Quorum({core.get_membership()}), is_reachable));
+}
+
 TimePoint WriteRouter::escalate_if_due(TimePoint now, const consensus::Core* core) {
+  if (target_ && now >= next_quorum_report_at_) report_quorum_connection(now, *core);
   const std::optional<Duration> round_trip = target_ ? core->get_round_trip(target_->master) : std::nullopt;
   const Duration max_delay = round_trip ? std::min(core->get_piggyback_delay(), *round_trip / 4) : Duration();
   if (max_delay <= kEscalationInterval)
@@ -59,6 +70,7 @@ void WriteRouter::set_target(std::optional<Target> target) {
 }
 
 void WriteRouter::report_connected(NodeId peer) {
+  preparations_.record_connection(peer, Clock::now());
   if (target_ && target_->master == peer) tracker_.connect_master(target_->term, Clock::now());
 }
 

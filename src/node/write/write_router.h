@@ -46,6 +46,7 @@ class WriteRouter {
 
   void push_request(Request request);
   void process_requests();
+  void report_quorum_connection(TimePoint now, const consensus::Core& core);
   void send_escalation(const Escalation& escalation);
   void accept_escalation(const Escalation& escalation);
 
@@ -61,6 +62,7 @@ class WriteRouter {
   Term filter_term_;
   EscalationFilter filter_;
   PreparationTable preparations_;
+  TimePoint next_quorum_report_at_;
 };
 
 }  // namespace quorate::node
