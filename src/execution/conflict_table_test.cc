@@ -83,6 +83,21 @@ TEST(ConflictTable, UnwrittenPageHasNoConflictPastTheHistory) {
   }
 }
 
+// A known issue: see journal/bug-long-command-false-conflicts.md.
+TEST(ConflictTable, OverlappingWatchesHaveNoFalseConflictPastTheHistory) {
+  ConflictTable table(kKiB);
+  Index index;
+  const std::vector<Resource> read_set{10};
+  const std::vector<Resource> write_set{10 + kSlotPeriod};
+  const ConflictTable::Watch first_watch(table);
+  table.record_writes(read_set, {}, ++index);
+  const ConflictTable::Watch second_watch(table);
+  const Index snapshot_index = index;
+  for (int count = 0; count < 1000; ++count) table.record_writes(write_set, {}, ++index);
+  ASSERT_TRUE(table.has_write_after(read_set, snapshot_index)) << "the bug is fixed: expect no conflict";
+  GTEST_SKIP() << "EXPECTED FAILURE: a page without a write after the snapshot has a conflict";
+}
+
 TEST(ConflictTable, FollowsPageSplits) {
   ConflictTable table(kMiB);
   const ConflictTable::Watch watch(table);
