@@ -102,9 +102,11 @@ rocksdb::BlockBasedTableOptions make_table_options(size_t cache_bytes) {
 
 // RocksDB keeps only the text of errno.
 bool is_record_damage(const rocksdb::Status& status) {
-  if (!status.IsIOError()) return status.IsCorruption();
   const std::string text = status.ToString();
-  return (absl::StrContains(text, "While pread") || absl::StrContains(text, "While reading")) &&
+  // It reports every failed stat of a table as corruption. For a missing file, errno's text precedes "while".
+  if (status.IsCorruption()) return !absl::StrContains(text, "IO error: while stat");
+  return status.IsIOError() &&
+         (absl::StrContains(text, "While pread") || absl::StrContains(text, "While reading")) &&
          text.ends_with(std::generic_category().message(EIO));
 }
 

@@ -314,6 +314,28 @@ TEST_F(RecordStoreTest, ReportsDamagedAndMissingTablesAsCorruption) {
   }
 }
 
+TEST_F(RecordStoreTest, FailedStatOfATableIsNoCorruption) {
+  {
+    RecordStore store(get_path(), kMemoryBytes);
+    apply_counter(store, 1);
+    store.flush();
+  }
+  const auto is_table = [](const auto& entry) { return entry.path().extension() == ".sst"; };
+  const std::filesystem::directory_iterator entries(get_path());
+  const std::filesystem::path table = *std::ranges::find_if(entries, is_table);
+  std::filesystem::rename(table, get_path("intact"));
+  std::filesystem::create_symlink(table, table);  // stat gives ELOOP.
+  try {
+    const RecordStore store(get_path(), kMemoryBytes);
+    ADD_FAILURE() << "the store opened";
+  } catch (const CorruptionError& error) {
+    ADD_FAILURE() << error.what();
+  } catch (const StorageError&) {
+    std::filesystem::rename(get_path("intact"), table);
+    EXPECT_TRUE(RecordStore(get_path(), kMemoryBytes).read_record("r1"));
+  }
+}
+
 // Compacts 100 records of `kind` into one level of small tables, and damages the first block of the second.
 void write_damaged_tables(const std::filesystem::path& path, char kind) {
   RecordStoreOptions options = make_record_store_options(kMemoryBytes);
