@@ -235,7 +235,7 @@ StatementResult Session::run_block_statement(const Statement& statement) {
     try {
       result = runner_.run_statement(*plan, statement);
     } catch (const SqlException& exception) {
-      retry_guard_.fail_statement(parsed, exception.get_error());
+      retry_guard_.fail_statement(parsed, statement, exception.get_error());
       throw;
     }
     retry_guard_.end_statement(parsed, statement);
@@ -253,7 +253,12 @@ StatementResult Session::verify_statement(const Statement& statement, bool is_in
   }
   const size_t earlier_result_bytes = std::exchange(context_.result_bytes, 0);
   context_.inputs.replay_statement(expectation);
-  const absl::Cleanup end_statement = [&] { context_.inputs.end_statement(); };
+  static const Digest kReadOnlyErrorDigest = hash_error({.sqlstate = sqlstate::kReadOnlySqlTransaction});
+  context_.must_refuse_writes = expectation.result_digest == kReadOnlyErrorDigest;
+  const absl::Cleanup end_statement = [&] {
+    context_.inputs.end_statement();
+    context_.must_refuse_writes = false;
+  };
   StatementResult result;
   Digest digest{};
   try {
@@ -264,9 +269,12 @@ StatementResult Session::verify_statement(const Statement& statement, bool is_in
     digest = hash_sqlstate(exception.get_error());
     if (digest != expectation.result_digest) digest = hash_error(exception.get_error());
     // A retry would get these errors too, so they are no serialization failure.
-    const bool is_newly_reused =
-        digest != expectation.result_digest && exception.get_error().sqlstate == sqlstate::kRequestIdReused;
-    if (is_newly_reused || (!is_in_block && is_final_error(exception.get_error()))) throw;
+    const std::string& code = exception.get_error().sqlstate;
+    const bool is_refusal = code == sqlstate::kRequestIdReused ||
+                            (code == sqlstate::kFeatureNotSupported && !context_.is_from_earlier_release);
+    if ((is_refusal && digest != expectation.result_digest) ||
+        (!is_in_block && is_final_error(exception.get_error())))
+      throw;
     if (digest == expectation.result_digest && is_first_execution_ &&
         !has_expected_message(expectation, exception.get_error()))
       throw NondeterministicError{make_serialization_error()};

@@ -96,6 +96,9 @@ StatementResult StatementRunner::run_statement(StatementPlan& plan, const Statem
   }
   if (parsed.inner_options_size != 0 && context_.is_from_earlier_release)
     throw SqlException(sqlstate::kSyntaxError, "an earlier release refused WITH (...) before RETURNING");
+  // That release logged such a call only if it took it for a query, because an argument had parentheses.
+  if (parsed.kind == StatementKind::kSessionFunction && context_.is_from_earlier_release)
+    throw SqlException(sqlstate::kUndefinedFunction, "an earlier release refused an argument in parentheses");
   const absl::Cleanup release = [&] { release_large_buffers(arguments_); };
   if (parsed.request_id) return run_request(plan, statement);
   convert_arguments(plan, statement);
@@ -139,8 +142,8 @@ StatementResult StatementRunner::repeat_first_result(StatementPlan& plan, const 
       throw make_request_reused_error();
     }
   }
-  if (context_.undone_write_sqlstates.empty())
-    context_.undone_write_sqlstates = std::move(record.undone_write_sqlstates.value);
+  if (context_.undone_write_outcomes.empty())
+    context_.undone_write_outcomes = std::move(record.undone_write_outcomes.value);
   if (auto* error = std::get_if<Error>(&record.outcome)) throw SqlException(std::move(*error));
   return std::get<StatementResult>(std::move(record.outcome));
 }

@@ -10,7 +10,7 @@ void TransactionContext::check_may_write(std::string_view operation, Role requir
                        fmt::format("permission denied: {} needs the role {}, which user \"{}\" lacks",
                                    operation, required_role == Role::kAdmin ? "admin" : "read_write", user));
   }
-  if (is_read_only) {
+  if (is_read_only || must_refuse_writes) {
     throw SqlException(sqlstate::kReadOnlySqlTransaction,
                        fmt::format("cannot execute {} in a read-only transaction", operation));
   }

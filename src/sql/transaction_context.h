@@ -52,13 +52,15 @@ struct TransactionContext {
   // The command must have the effects that its digest covers, so it writes nothing in a newer format.
   bool is_from_earlier_release = false;
   bool is_read_only = false;
+  // Set in the replay of a statement that got 25006. Unlike `is_read_only`, it exposes no node-local data.
+  bool must_refuse_writes = false;
   size_t result_bytes = 0;  // Of the rows that will go to the client in one reply.
   // Whether an INSERT, UPDATE or DELETE has finished, so that sqlite3_changes is this transaction's.
   bool has_change_count = false;
   // A SERIAL key is not the rowid, so last_insert_rowid() would then mislead.
   bool has_drawn_serial_key = false;
   SequenceProgress sequences;
-  std::vector<std::string> undone_write_sqlstates;  // In a retry: those of the first attempt's RequestRecord.
+  std::vector<std::string> undone_write_outcomes;  // In a retry: those of the first attempt's RequestRecord.
   // Set while one statement loads all rows of a COPY. Both numbers start at 1.
   std::function<Value(int64_t row_number, int64_t column_number)> read_copy_field;
 };

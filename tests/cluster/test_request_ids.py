@@ -204,6 +204,25 @@ def test_retry_does_not_fail_on_the_rows_of_its_first_attempt(connection, table,
         connection.execute(write)
 
 
+@pytest.mark.parametrize("is_handled_write_repeated", [True, False])
+def test_retry_does_not_get_the_error_of_another_write(connection, table, is_handled_write_repeated):
+    def handle_duplicate():
+        with expect_sqlstate("23505"):
+            connection.execute(write, [1])
+        connection.execute("ROLLBACK TO s")
+
+    write = f"INSERT INTO {table} VALUES (%s, 'b')"
+    begin_block_with_savepoint(connection, table)
+    handle_duplicate()
+    connection.execute(write, [2])
+    connection.execute(f"ROLLBACK TO s; {write % 2} WITH (request_id = '{table}-2'); COMMIT")
+    begin_block_with_savepoint(connection, table)
+    if is_handled_write_repeated:
+        handle_duplicate()
+    with expect_sqlstate("22023"):
+        connection.execute(write, [2])
+
+
 def test_retry_cannot_commit_a_write_that_its_first_attempt_undid(cluster, connection, table):
     begin_block_with_savepoint(connection, table)
     connection.execute(f"DELETE FROM {table}; ROLLBACK TO s; COMMIT")
@@ -317,3 +336,12 @@ def test_retry_reads_a_result_at_the_size_limit(start_cluster):
             cursor = connection.execute(
                 f"INSERT INTO t VALUES (1) RETURNING zeroblob({size}) WITH (request_id = 'a')", binary=True)
             assert len(cursor.fetchone()[0]) == size
+
+
+def test_request_id_may_have_a_cast_after_its_parentheses(connection, table):
+    """pgJDBC's simple mode writes ?::text so."""
+    for request_id in (f"('{table}')::text", f"'{table}'"):
+        connection.execute(f"INSERT INTO {table} VALUES (1, 'a') WITH (request_id = {request_id})")
+    with expect_sqlstate("22023"):
+        connection.execute(f"SELECT set_config('quorate.request_id', ('{table}')::text, true); "
+                           f"DELETE FROM {table}")

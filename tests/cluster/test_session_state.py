@@ -34,6 +34,57 @@ def test_block_commits_a_write_in_a_view(connection, items):
     assert connection.execute("SELECT job_state(%s)", [job_id]).fetchone() != (None,)
 
 
+@pytest.mark.parametrize("messages", [
+    ["{}"], ["{}; SELECT 1"], ["BEGIN", "{}; COMMIT"], ["BEGIN", "SELECT 1", "{}; COMMIT"],
+    ["{}; SET application_name = 'a'"]])
+def test_query_commits_a_write_in_a_view(connection, items, messages):
+    for message in messages:
+        cursor = connection.execute(message.format(f"SELECT * FROM {items}_job"))
+    assert connection.execute("SELECT job_state(%s)", cursor.fetchone()).fetchone() != (None,)
+
+
+def test_pipelined_reads_follow_a_write_in_a_view(connection, items):
+    connection.execute(f"CREATE VIEW {items}_key AS SELECT nextval('{items}_id_seq')")
+    queries = [f"SELECT * FROM {items}_key", "SELECT 0", f"SELECT * FROM {items}_key",
+               f"SELECT nextval('{items}_id_seq')"]
+    connection.pgconn.enter_pipeline_mode()
+    for query in queries:
+        connection.pgconn.send_query_params(query.encode(), [])
+        connection.pgconn.pipeline_sync()
+    results = [connection.pgconn.get_result() for _ in range(3 * len(queries))]  # Rows, None and Sync.
+    connection.pgconn.exit_pipeline_mode()
+    assert [result.get_value(0, 0) for result in results[::3]] == [b"1", b"0", b"2", b"3"]
+
+
+def test_request_id_covers_a_block_that_only_writes_in_a_view(connection, items):
+    block = f"BEGIN; SET LOCAL quorate.request_id = '{items}'; SELECT * FROM {items}_job; COMMIT"
+    connection.execute(block)
+    with pytest.raises(errors.InvalidParameterValue):
+        connection.execute(block)
+
+
+@pytest.mark.parametrize("query", ["SELECT * FROM {}_job", "BEGIN; SELECT * FROM {}_job; COMMIT",
+                                   "CALL {}_add()"])
+def test_read_only_session_cannot_write_indirectly(connection, items, query):
+    connection.execute("SET default_transaction_read_only = on")
+    with pytest.raises(errors.ReadOnlySqlTransaction):
+        connection.execute(query.format(items))
+
+
+def test_block_commits_after_a_read_only_savepoint_refused_a_view(connection, items):
+    connection.execute("BEGIN; SAVEPOINT s; SET TRANSACTION READ ONLY")
+    with pytest.raises(errors.ReadOnlySqlTransaction):
+        connection.execute(f"SELECT * FROM {items}_job")
+    connection.execute(f"ROLLBACK TO s; INSERT INTO {items} (amount) VALUES (2); COMMIT")
+    assert connection.execute(f"SELECT amount FROM {items}").fetchall() == [(2,)]
+
+
+def test_node_local_read_in_a_read_only_savepoint_is_no_conflict(connection, items):
+    connection.execute("BEGIN; SAVEPOINT s; SET TRANSACTION READ ONLY; SELECT * FROM quorate_statements")
+    with pytest.raises(errors.FeatureNotSupported):
+        connection.execute(f"ROLLBACK TO s; INSERT INTO {items} (amount) VALUES (2); COMMIT")
+
+
 def test_retry_does_not_repeat_a_write_in_a_view(connection, items):
     batch = f"INSERT INTO {items} VALUES (100, 2) WITH (request_id = '{items}'); SELECT * FROM {items}_job"
     connection.execute(batch)

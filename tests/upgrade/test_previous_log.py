@@ -34,13 +34,16 @@ REFUSED_STATEMENTS = [
 ]
 
 
-def crash_previous_release(deploy, scripts):
+def crash_previous_release(deploy, scripts, failing_scripts=()):
     """Returns the deployment, and the rows of QUERY before the crash."""
     deployment = deploy()
     deployment.start_nodes(Path(os.environ["QUORATE_PREVIOUS_BINARY"]))
     [node] = deployment.nodes
     for script in scripts:
         node.query(script)
+    for script in failing_scripts:
+        with pytest.raises(psycopg.ProgrammingError):
+            node.query(script)
     rows = wait_until(lambda: node.query(QUERY), "accounts has rows")
     deployment.kill_node(node)
     return deployment, rows
@@ -152,5 +155,14 @@ def test_batch_with_a_request_id_after_setval_is_replayed(deploy):
         "SELECT setval('accounts_id_seq', 50); INSERT INTO accounts DEFAULT VALUES WITH (request_id = 'a')",
         "BEGIN; UPDATE accounts SET name = 'b' WITH (request_id = 'b'); "
         "SAVEPOINT s; DELETE FROM accounts; ROLLBACK TO s; COMMIT"])
+    deployment.start_nodes()
+    assert deployment.nodes[0].query(QUERY) == expected_rows
+
+
+def test_batch_that_failed_at_a_session_function_is_replayed(deploy):
+    deployment, expected_rows = crash_previous_release(
+        deploy, ["CREATE TABLE accounts (id SERIAL, name TEXT); INSERT INTO accounts DEFAULT VALUES"],
+        [f"SELECT {call}; DELETE FROM accounts"
+         for call in ("set_config('quorate.request_id', ('a'), true)", "current_setting(('TimeZone'))")])
     deployment.start_nodes()
     assert deployment.nodes[0].query(QUERY) == expected_rows

@@ -240,6 +240,7 @@ std::optional<Operand> read_operand(TokenCursor& cursor) {
   cursor.read_token();
   if (cursor.accept_token("::")) convert_value(operand.literal, cursor.read_type());
   if (has_parentheses && !cursor.accept_token(")")) return std::nullopt;
+  if (has_parentheses && cursor.accept_token("::")) convert_value(operand.literal, cursor.read_type());
   return operand;
 }
 

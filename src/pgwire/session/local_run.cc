@@ -26,6 +26,12 @@ bool is_retry_error(const Error& error) {
          error.sqlstate.starts_with("57") || error.sqlstate == sqlstate::kRequestIdReused;
 }
 
+bool needs_escalation(std::span<const sql::Statement> statements, const sql::CommandResult& result) {
+  return result.error && result.error->sqlstate == sqlstate::kReadOnlySqlTransaction &&
+         std::ranges::none_of(statements,
+                              [](const sql::Statement& statement) { return statement.is_read_only.value; });
+}
+
 LocalRunResult execute_local_run(node::LocalTransaction& transaction, LocalRun run) {
   LocalRunResult result{.commit_index = transaction.get_commit_index()};
   ResultSize result_size;
@@ -49,6 +55,8 @@ LocalRunResult execute_local_run(node::LocalTransaction& transaction, LocalRun r
     }
   } catch (const SqlException& exception) {
     result.command.error = exception.get_error();
+    if (run.can_escalate && needs_escalation(run.statements, result.command))
+      return {.escalated_statements = std::move(run.statements)};
     if (executed_count < run.statements.size() && run.statements[executed_count].expectation)
       ++executed_count;
   }

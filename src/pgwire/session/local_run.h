@@ -13,6 +13,7 @@ struct LocalRun {
   // In ascending order: the queries whose error must not end the run. An empty statement replaces a failed
   // one.
   std::vector<size_t> cursor_indexes;
+  bool can_escalate = false;  // See LocalRunResult::escalated_statements.
 };
 
 struct LocalRunResult {
@@ -24,10 +25,16 @@ struct LocalRunResult {
   bool has_attempted_write = false;              // In any statement of the transaction so far.
   std::vector<std::pair<size_t, Error>> cursor_errors;  // With their elements of LocalRun::cursor_indexes.
   Duration execution_time{};
+  // With LocalRun::can_escalate: all statements if needs_escalation holds. The rest is then void.
+  std::vector<sql::Statement> escalated_statements;
 };
 
 // Whether the error concerns a whole command, and invites the client to send it again.
 bool is_retry_error(const Error& error);
+
+// Whether `statements` failed only because they ran as reads: a view can write, which their text does not
+// show.
+bool needs_escalation(std::span<const sql::Statement> statements, const sql::CommandResult& result);
 
 // Runs the statements up to the first error.
 LocalRunResult execute_local_run(node::LocalTransaction& transaction, LocalRun run);

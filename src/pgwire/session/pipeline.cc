@@ -4,6 +4,8 @@
 #include "base/limits.h"
 #include "base/metrics.h"
 #include "dialect/memory_size.h"
+#include "execution/interrupt_errors.h"
+#include "pgwire/session/local_run.h"
 #include "pgwire/session/settings.h"
 
 namespace quorate::pgwire {
@@ -68,7 +70,10 @@ sql::CommandResult read_statements(node::LocalTransaction& transaction, const st
 
 void Pipeline::submit_write(node::WriteRequest request, size_t command_bytes) {
   QUORATE_CHECK(!has_reads());
-  Entry& entry = push_open_reply(command_bytes);
+  start_write(push_open_reply(command_bytes), std::move(request));
+}
+
+void Pipeline::start_write(Entry& entry, node::WriteRequest request) {
   entry.is_write = entry.is_running = true;
   entry.start_time = sample_start_time();
   ++write_count_;
@@ -85,13 +90,13 @@ void Pipeline::submit_write(node::WriteRequest request, size_t command_bytes) {
   });
 }
 
-void Pipeline::submit_read(std::string user, std::vector<sql::Statement> statements,
-                           node::SnapshotRequest snapshot) {
+void Pipeline::submit_read(node::WriteRequest request, node::SnapshotRequest snapshot) {
   QUORATE_CHECK(!has_writes());
   size_t command_bytes = 0;
-  for (const sql::Statement& statement : statements) command_bytes += pgwire::estimate_bytes(statement);
+  for (const sql::Statement& statement : request.command.statements)
+    command_bytes += pgwire::estimate_bytes(statement);
   Entry& entry = push_open_reply(command_bytes);
-  entry.read = std::make_shared<const ReadRequest>(ReadRequest{std::move(user), std::move(statements)});
+  entry.read = std::make_shared<const node::WriteRequest>(std::move(request));
   entry.read_interrupt = snapshot.interrupt;
   entry.start_time = sample_start_time();
   ++read_count_;
@@ -106,7 +111,7 @@ void Pipeline::start_read(Entry& entry, node::SnapshotRequest snapshot) {
                    is_front](node::LocalTransaction& transaction) {
     ReadOutcome outcome{transaction.get_commit_index()};
     if (!is_front && !can_read_ahead(*result_bytes)) return outcome;
-    sql::CommandResult result = read_statements(transaction, read->user, read->statements);
+    sql::CommandResult result = read_statements(transaction, read->command.user, read->command.statements);
     outcome.is_slow = transaction.is_postponed();
     if (outcome.is_slow) return outcome;
     outcome.result = std::move(result);
@@ -142,6 +147,16 @@ bool Pipeline::restart_read_if_needed(Entry& entry) {
   entry.result.reset();
   entry.commit_index = {};
   start_read(entry, {false, min_commit_index, entry.read_interrupt});
+  return true;
+}
+
+bool Pipeline::escalate_read_if_needed(Entry& entry) {
+  if (!needs_escalation(entry.read->command.statements, *entry.result)) return false;
+  if (*entry.read_interrupt.is_cancelled) {
+    entry.result = {.error = execution::make_cancellation_error()};
+    return false;
+  }
+  start_write(entry, *entry.read);
   return true;
 }
 
@@ -210,7 +225,9 @@ bool Pipeline::render_finished_replies() {
   bool has_rendered = false;
   while (!queue_.empty() && can_add_output()) {
     Entry& entry = queue_.front();
-    if (entry.is_running || (entry.read && restart_read_if_needed(entry))) break;
+    if (entry.is_running) break;
+    if (entry.read && !entry.is_write && (restart_read_if_needed(entry) || escalate_read_if_needed(entry)))
+      break;
     render_entry(entry);
     if (entry.is_write) --write_count_;
     if (entry.read) --read_count_;

@@ -13,7 +13,8 @@ namespace quorate::pgwire {
 // A connection's replies: the open one that the session is adding to, the queue of those that wait for
 // the database, and the rendered bytes. Replies are rendered in order, whatever the order of the results.
 //
-// Writes overlap with writes, and reads with reads. The queue never holds both.
+// Writes overlap with writes, and reads with reads. The queue holds both only if its first read has turned
+// out to write, as through a view. The later reads then run again.
 class Pipeline {
  public:
   Pipeline(DatabaseClient& client, Event& event, MemoryAccount& memory)
@@ -24,7 +25,7 @@ class Pipeline {
   // Each queues the open reply, to be rendered with the result. An error is sent to the client and leaves
   // the session as it is. The caller has awaited wait_for_reads or wait_for_writes.
   void submit_write(node::WriteRequest request, size_t command_bytes);
-  void submit_read(std::string user, std::vector<sql::Statement> statements, node::SnapshotRequest snapshot);
+  void submit_read(node::WriteRequest request, node::SnapshotRequest snapshot);
 
   // Each queues an open reply that has no deferred statement. The second also queues ReadyForQuery.
   void flush_open_reply();
@@ -54,11 +55,6 @@ class Pipeline {
   void consume_output(size_t byte_count);
 
  private:
-  struct ReadRequest {
-    std::string user;
-    std::vector<sql::Statement> statements;
-  };
-
   struct ReadOutcome {
     Index commit_index;
     std::optional<sql::CommandResult> result;  // Absent if the read was postponed.
@@ -69,7 +65,7 @@ class Pipeline {
   struct Entry {
     Reply reply;
     bool is_write = false;
-    std::shared_ptr<const ReadRequest> read;
+    std::shared_ptr<const node::WriteRequest> read;
     node::Interrupt read_interrupt;
     bool is_slow_read = false;  // The node has postponed it.
     std::optional<sql::CommandResult> result;
@@ -84,6 +80,8 @@ class Pipeline {
   Entry& push_open_reply(size_t command_bytes);
   void start_read(Entry& entry, node::SnapshotRequest snapshot);
   bool restart_read_if_needed(Entry& entry);
+  void start_write(Entry& entry, node::WriteRequest request);
+  bool escalate_read_if_needed(Entry& entry);
   bool can_add_output() const;
   void record_commit_index(Index commit_index);
   void render_entry(Entry& entry);

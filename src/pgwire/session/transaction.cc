@@ -285,7 +285,7 @@ Task<> Transaction::reject_deferred_statements(Error error) {
   resolve_local_run({.command = {.error = std::move(error)}});
 }
 
-Task<> Transaction::run_deferred_statements(bool ends_with_savepoint) {
+Task<> Transaction::run_deferred_statements(bool ends_with_savepoint, bool can_escalate) {
   const std::string& request_id = context_.settings.get_values().request_id;
   const bool must_check_request_id = !request_id.empty() && request_id != state_.checked_request_id &&
                                      state_.status != TransactionStatus::kFailed;
@@ -293,7 +293,8 @@ Task<> Transaction::run_deferred_statements(bool ends_with_savepoint) {
 
   LocalRun run{.user = context_.user,
                .statements = std::exchange(state_.deferred, {}),
-               .request_id = must_check_request_id ? request_id : ""};
+               .request_id = must_check_request_id ? request_id : "",
+               .can_escalate = can_escalate};
   if (state_.is_read_only) run.read_count = run.statements.size() - (ends_with_savepoint ? 1 : 0);
   if (must_check_request_id) state_.checked_request_id = request_id;
   const auto cursors = std::exchange(state_.deferred_cursors, {});
@@ -301,6 +302,12 @@ Task<> Transaction::run_deferred_statements(bool ends_with_savepoint) {
     if (!portal->has_received_execute) run.cursor_indexes.push_back(index);
   }
   LocalRunResult result = co_await run_locally(std::move(run), Index{});
+  if (!result.escalated_statements.empty()) {
+    state_.deferred = std::move(result.escalated_statements);
+    state_.deferred_cursors = cursors;
+    state_.has_write = true;
+    co_return;
+  }
   for (auto& [index, error] : result.cursor_errors) {
     cursors.at(index)->query_error = std::make_shared<Error>(std::move(error));
     cursors.at(index)->is_query_skipped = true;
@@ -479,6 +486,10 @@ Task<> Transaction::commit_and_wait() {
   bool has_all_results = false;
   try {
     if (has_request_id_after_setval()) co_await run_deferred_statements();  // Throws 22023 or 0A000.
+    if (!state_.has_write && !state_.deferred.empty()) {
+      const bool can_escalate = !std::exchange(state_.is_read_only, true);
+      co_await run_deferred_statements(/*ends_with_savepoint=*/false, can_escalate);
+    }
     if (state_.has_write) {
       co_await context_.pipeline.wait_for_reads();
       if (state_.is_cancelled) co_await reject_deferred_statements(execution::make_cancellation_error());
@@ -493,9 +504,6 @@ Task<> Transaction::commit_and_wait() {
       Outcome outcome{std::move(written.result), 0, is_committed};
       skip_begin_after_failure(outcome);
       context_.pipeline.resolve_open_reply(std::move(outcome), written.commit_index);
-    } else if (!state_.deferred.empty()) {
-      state_.is_read_only = true;
-      co_await run_deferred_statements();
     }
   } catch (const SqlException& exception) {
     has_failed_before_commit_ = state_.status != TransactionStatus::kIdle && !has_all_results &&
@@ -545,8 +553,7 @@ void Transaction::submit_to_pipeline() {
   if (state_.has_write) {
     context_.pipeline.submit_write(take_write_request(), state_.bytes);
   } else {
-    skip_unused_cursor_queries();
-    context_.pipeline.submit_read(context_.user, std::move(state_.deferred), make_snapshot_request());
+    context_.pipeline.submit_read(take_write_request(), make_snapshot_request());
   }
   end_transaction(/*is_committed=*/true);
 }

@@ -119,7 +119,7 @@ class Transaction {
   void record_access(const sql::ParsedStatement& parsed);
   bool check_needs_master(const sql::ParsedStatement& parsed);
   void check_request_id_is_used() const;
-  Task<> run_deferred_statements(bool ends_with_savepoint = false);
+  Task<> run_deferred_statements(bool ends_with_savepoint = false, bool can_escalate = false);
   Task<> run_cursor_savepoint_statement(std::string_view verb);
   void skip_unused_cursor_queries();
   node::SnapshotRequest make_snapshot_request() const;

@@ -102,7 +102,7 @@ RequestRecord decode_request_record(std::string_view value) {
   Decoder decoder(value);
   auto record = decoder.read<RequestRecord>();
   if (record.version == FingerprintVersion::kTyped && !decoder.is_at_end())
-    decoder.read_into(record.undone_write_sqlstates.value);
+    decoder.read_into(record.undone_write_outcomes.value);
   if (auto* result = std::get_if<StatementResult>(&record.outcome)) result->is_repeated.value = true;
   return record;
 }

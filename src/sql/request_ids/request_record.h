@@ -31,9 +31,9 @@ struct RequestRecord {
   // Of the statement with its arguments converted. It identifies a retry in another wire format.
   Fingerprint converted_fingerprint{};
   std::variant<StatementResult, Error> outcome;
-  // If the request was the first of a block that undid all its writes without an ID: the distinct outcomes of
-  // those that followed it. They are appended to the record only if there are any.
-  Unencoded<std::vector<std::string>> undone_write_sqlstates;
+  // If the request was the first of a block that undid all its writes without an ID: the outcomes of
+  // those that followed it, in order. They are appended to the record only if there are any.
+  Unencoded<std::vector<std::string>> undone_write_outcomes;
 };
 
 // Throws SqlException unless `request_id` has a valid size.

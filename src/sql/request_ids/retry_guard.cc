@@ -5,7 +5,14 @@
 namespace quorate::sql {
 namespace {
 
-constexpr std::string_view kSuccessfulCompletion = "00000";
+constexpr std::string_view kSuccessOutcome;
+
+// Covers the statement, because a client that reads the first attempt's rows may then skip a write.
+std::string make_failure_outcome(const Statement& statement, const Error& error) {
+  Hasher hasher;
+  hasher.add_values(error.sqlstate, statement.text, statement.parameters, statement.copy_data);
+  return encode(hasher.take_digest());
+}
 
 bool is_write(const ParsedStatement& parsed) {
   return parsed.kind >= StatementKind::kWrite && parsed.kind <= StatementKind::kCopyFrom;
@@ -18,8 +25,8 @@ void RetryGuard::reset() {
   is_retry_ = false;
   has_block_request_id_ = false;
   has_request_id_after_setval_ = false;
-  write_sqlstates_.clear();
-  context_.undone_write_sqlstates.clear();
+  write_outcomes_.clear();
+  context_.undone_write_outcomes.clear();
   roll_back_to({});
 }
 
@@ -48,7 +55,7 @@ void RetryGuard::begin_statement(const ParsedStatement& parsed, bool has_savepoi
 
 void RetryGuard::end_statement(const ParsedStatement& parsed, const Statement& statement) {
   if (!is_enabled_) return;
-  if (!parsed.request_id) return end_uncovered_statement(parsed, kSuccessfulCompletion);
+  if (!parsed.request_id) return end_uncovered_statement(parsed, kSuccessOutcome);
   // A new request has written its record.
   if (std::string key = make_key(*parsed.request_id, statement); !context_.records.has_write(key)) {
     is_retry_ = true;
@@ -58,38 +65,42 @@ void RetryGuard::end_statement(const ParsedStatement& parsed, const Statement& s
   if (!can_postpone_check()) check_transaction();
 }
 
-void RetryGuard::fail_statement(const ParsedStatement& parsed, const Error& error) {
+void RetryGuard::fail_statement(const ParsedStatement& parsed, const Statement& statement,
+                                const Error& error) {
   if (is_enabled_ && !parsed.request_id && !context_.is_from_earlier_release)
-    end_uncovered_statement(parsed, error.sqlstate);
+    end_uncovered_statement(parsed, make_failure_outcome(statement, error));
 }
 
-void RetryGuard::end_uncovered_statement(const ParsedStatement& parsed, std::string_view sqlstate) {
+void RetryGuard::end_uncovered_statement(const ParsedStatement& parsed, std::string_view outcome) {
   // A view or an argument of CALL can write although the statement's kind does not show it.
   if (context_.write_check_count != initial_write_check_count_) {
     uncovered_writes_.emplace_back();
   } else if (!is_write(parsed)) {
     return;
   }
-  if (has_savepoint_ && has_statement_request_id_) write_sqlstates_.emplace(sqlstate);
-  if (!can_postpone_check() || std::ranges::count(context_.undone_write_sqlstates, sqlstate) == 0)
+  if (!has_savepoint_ || !has_statement_request_id_) return check_transaction();
+  const size_t index = write_outcomes_.size();
+  write_outcomes_.emplace_back(outcome);
+  const std::vector<std::string>& first_outcomes = context_.undone_write_outcomes;
+  if (!can_postpone_check() || index >= first_outcomes.size() || first_outcomes[index] != outcome)
     check_transaction();
 }
 
 // Whether ROLLBACK TO may yet undo the uncovered writes, as in the first attempt. It does not undo setval.
 bool RetryGuard::can_postpone_check() const {
-  return has_savepoint_ && !context_.undone_write_sqlstates.empty() &&
-         !context_.sequences.has_called_setval && context_.sequences.changed.empty();
+  return has_savepoint_ && !context_.undone_write_outcomes.empty() && !context_.sequences.has_called_setval &&
+         context_.sequences.changed.empty();
 }
 
 void RetryGuard::record_undone_writes() {
-  if (write_sqlstates_.empty() || first_request_key_.empty() || context_.is_from_earlier_release) return;
+  if (write_outcomes_.empty() || first_request_key_.empty() || context_.is_from_earlier_release) return;
   for (const std::string& procedure_name : uncovered_writes_) {
     if (procedure_name.empty() || context_.schema.find_procedure(procedure_name) == nullptr ||
         can_write(procedure_name))
       return;
   }
   context_.records.append_to_record(first_request_key_,
-                                    encode(std::vector(write_sqlstates_.begin(), write_sqlstates_.end())));
+                                    encode(std::vector(write_outcomes_.begin(), write_outcomes_.end())));
 }
 
 void RetryGuard::check_transaction() {

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <set>
-
 #include "sql/plan_cache.h"
 
 namespace quorate::sql {
@@ -11,7 +9,7 @@ namespace quorate::sql {
 // are SqlException (22023).
 //
 // If the first attempt has undone all its uncovered writes, the retry may run them too, after a savepoint.
-// Each must end as one of them did then: a new error would make the client take a committed block for a
+// Each must end as it did then: a new error would make the client take a committed block for a
 // failed one.
 class RetryGuard {
  public:
@@ -30,7 +28,7 @@ class RetryGuard {
   // Call these before a statement runs, and after it has succeeded or failed.
   void begin_statement(const ParsedStatement& parsed, bool has_savepoint);
   void end_statement(const ParsedStatement& parsed, const Statement& statement);
-  void fail_statement(const ParsedStatement& parsed, const Error& error);
+  void fail_statement(const ParsedStatement& parsed, const Statement& statement, const Error& error);
   // Call these before the commit.
   void check_transaction();
   void record_undone_writes();
@@ -50,7 +48,7 @@ class RetryGuard {
 
  private:
   void note_request_id(bool& has_request_id);
-  void end_uncovered_statement(const ParsedStatement& parsed, std::string_view sqlstate);
+  void end_uncovered_statement(const ParsedStatement& parsed, std::string_view outcome);
   bool can_postpone_check() const;
   std::string make_key(const Operand& request_id, const Statement& statement) const;
   bool has_committed(const std::string& key);
@@ -64,9 +62,9 @@ class RetryGuard {
   bool has_statement_request_id_ = false;
   bool has_request_id_after_setval_ = false;
   bool has_savepoint_ = false;
-  std::string first_request_key_;           // Of the first new request that has not been undone, or empty.
-  std::set<std::string> write_sqlstates_;   // Of the uncovered writes after a request ID and a savepoint.
-  uint64_t initial_write_check_count_ = 0;  // At the start of the current statement.
+  std::string first_request_key_;            // Of the first new request that has not been undone, or empty.
+  std::vector<std::string> write_outcomes_;  // Of the uncovered writes after a request ID and a savepoint.
+  uint64_t initial_write_check_count_ = 0;   // At the start of the current statement.
   // For a CALL, which may only read, the procedure's name. Empty for any other write.
   std::vector<std::string> uncovered_writes_;
   size_t read_only_count_ = 0;  // This many leading `uncovered_writes_` are known not to write.
