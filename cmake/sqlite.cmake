@@ -7,6 +7,7 @@ add_custom_command(OUTPUT ${patched_sqlite}
   COMMAND ${CMAKE_SOURCE_DIR}/scripts/patch_sqlite.sh ${QUORATE_SQLITE_DIRECTORY} ${CMAKE_SOURCE_DIR}/patches/sqlite
           ${patched_sqlite}
   DEPENDS ${CMAKE_SOURCE_DIR}/scripts/patch_sqlite.sh ${QUORATE_SQLITE_DIRECTORY}/sqlite3.c ${sqlite_patches}
+          ${CMAKE_SOURCE_DIR}/patches/sqlite  # Its time changes when a patch is removed.
   VERBATIM)
 
 add_library(sqlite3 STATIC ${patched_sqlite})

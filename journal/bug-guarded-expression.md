@@ -10,10 +10,10 @@
 - **Second fix:** a volatile `FILTER` condition cannot be repeated, so it moves into the `CASE` around the first argument, whose NULL the aggregate skips.
   SQLite's `json_group_array` and `json_group_object` keep NULLs, and so their `FILTER`. When SQLite inlined a subquery in `FROM`, it did not mark the outer
   expression as having a call, so the patch missed it. It now does.
-- **Third fix:** `window-keeps-guard.patch` inlines a simple subquery before the rewrite for window functions, if the select list has a condition.
-  20,000 generated queries of that shape agreed with PostgreSQL. The patch leaves alone an earlier release's log, a grouped query, a statement with a volatile call,
-  and a subquery that is correlated, selects a subquery or is the nullable side of a join.
-- **Open:** SQLite computes all used columns of a subquery that it does not inline: in those cases, in a `FULL JOIN`, and on the right of a `LEFT JOIN`
+- **Failed attempt:** A patch inlined simple subqueries before the rewrite for window functions, and 25,000 generated queries agreed with PostgreSQL. An independent
+  tester of the fixes (a model) showed that each window then buffers the inputs of a computed column: a report over `scan IS NOT NULL` of 4,000 large values
+  got 54000. Any guarded column of a wide value would do so, and that is worse than this bug, so the patch was removed.
+- **Open:** SQLite computes all used columns of a subquery that it does not inline: under a window function, in a `FULL JOIN`, and on the right of a `LEFT JOIN`
   if it is a join itself or the query is `DISTINCT`. PostgreSQL inlines those. The second fix was tried on each, and does not reach them.
   As in PostgreSQL, a join or a correlated subquery can still reorder conditions.
 - **Cost:** a term with a call that an index covers now follows the table lookup of an earlier term. Not measured.

@@ -61,7 +61,7 @@ CompiledStatement::CompiledStatement(TransactionContext& context, std::string_vi
   if (skips_locked_rows_ && verb_.starts_with("CREATE")) throw SqlException(make_skip_locked_error());
   // The patches in patches/sqlite that keep their earlier behavior for an earlier release's log read these.
   for (const char* name : {"drop_runs_actions", "add_needs_empty_table", "restrict_follows_cascade",
-                           "newest_index_first", "window_precedes_flattening", "keeps_earlier_actions"}) {
+                           "newest_index_first", "keeps_earlier_actions"}) {
     if (sqlite3_set_clientdata(context_.connection.get_handle(), name, &context_.is_from_earlier_release,
                                nullptr) != SQLITE_OK)
       throw std::bad_alloc();

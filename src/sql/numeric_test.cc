@@ -155,6 +155,22 @@ TEST(NumericTest, UntypedOperandAcceptsShortValuesAndQuotients) {
   }
 }
 
+TEST(NumericTest, ValueBesideAnErrorKeepsItsType) {
+  TestDatabase database;
+  database.run_all({"CREATE TABLE t (price NUMERIC(12,2), quantity INT, day DATE)",
+                    "INSERT INTO t VALUES (0.70, 3, '2026-01-31')"});
+  for (const auto& [value, expected] :
+       {std::pair("round(coalesce(price, fail('x')) * 0.05, 2)", "0.04"),
+        {"price * coalesce(quantity, fail('x'))", "2.10"},
+        {"CAST(CASE WHEN price > 0 THEN price ELSE fail('x') END AS INTEGER)", "1"},
+        {"coalesce(day, fail('x')) + 1", "2026-02-01"},
+        {"NOT CASE WHEN price > 0 THEN 1 ELSE fail('x') END", "0"},
+        {"CASE quantity WHEN 1 THEN price WHEN 3 THEN 'none' ELSE fail('x') END", "none"},
+        {"coalesce(nullif(price, 0.7), fail('x'))", "P0001"}}) {
+    EXPECT_EQ(database.run(fmt::format("SELECT {} FROM t", value)), expected) << value;
+  }
+}
+
 TEST(NumericTest, ComputedValuesSortAndGroupByValue) {
   TestDatabase database;
   database.run_all(

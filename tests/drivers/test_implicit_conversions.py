@@ -48,3 +48,9 @@ def test_index_of_a_long_numeric_serves_an_integer_parameter(connection, unique_
     query = f"SELECT name FROM {unique_name} WHERE n = %s"
     assert connection.execute(query, [5]).fetchall() == [("equal",)]
     assert connection.execute(f"EXPLAIN QUERY PLAN {query}", [5]).fetchall()[0][3].startswith("SEARCH")
+
+
+def test_index_serves_a_parameter_between_a_column_and_a_computed_numeric(connection, unique_name):
+    connection.execute(f"CREATE TABLE {unique_name} (low NUMERIC(12,2) UNIQUE, name TEXT)")
+    query = f"EXPLAIN QUERY PLAN SELECT name FROM {unique_name} WHERE %s BETWEEN low AND low + 10"
+    assert connection.execute(query, [5]).fetchall()[0][3].startswith("SEARCH")

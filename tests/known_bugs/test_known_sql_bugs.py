@@ -25,12 +25,16 @@ def test_row_that_was_altered_under_a_valid_checksum_is_not_served(start_cluster
         assert node.query("SELECT value FROM t") == [("original",)]
 
 
-def test_guard_protects_a_cast(connection, unique_name):
+@pytest.mark.parametrize("query", [
+    "SELECT (kind = 'number' AND n > 0)::int * rank() OVER () FROM (SELECT kind, value::int AS n FROM {}) q "
+    "ORDER BY 1 DESC LIMIT 1",
+    "SELECT max((kind = 'number' AND n > 0)::int) FROM (SELECT 'word' AS kind) k "
+    "FULL JOIN (SELECT kind, value::int AS n FROM {}) q USING (kind)",
+])
+def test_guard_protects_a_cast(connection, unique_name, query):
     connection.execute(f"""CREATE TABLE {unique_name} (kind TEXT, value TEXT);
                            INSERT INTO {unique_name} VALUES ('number', '1'), ('word', 'a')""")
-    query = f"""SELECT max((kind = 'number' AND n > 0)::int) FROM (SELECT 'word' AS kind) k
-                FULL JOIN (SELECT kind, value::int AS n FROM {unique_name}) q USING (kind)"""
-    assert connection.execute(query).fetchall() == [(1,)]
+    assert connection.execute(query.format(unique_name)).fetchall() == [(1,)]
 
 
 @pytest.mark.parametrize("condition", [

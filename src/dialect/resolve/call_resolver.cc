@@ -68,6 +68,21 @@ size_t guard_window_arguments(std::span<const Expression> arguments, const Expre
   return copy_count;
 }
 
+// An INTEGER holds 64 bits, but a position, a length or a count has 32. A computed one is checked here only
+// for JSON, so that the other calls still match the indexes of earlier releases.
+void add_width_checks(const Expression& call, std::string_view name, const Signature& signature,
+                      Rewriter& rewriter) {
+  if (is_integer_type(signature.result) || signature.has_trait(kAggregate)) return;
+  for (size_t index = 0; index < call.operands.size(); ++index) {
+    const Expression& argument = call.operands[index];
+    const bool needs_check = argument.constant
+                                 ? !std::in_range<int32_t>(get_integer_constant(argument).value_or(0))
+                                 : argument.parameter_number != 0 || name.starts_with("->");
+    if (needs_check && signature.get_parameter(index) == kInt4)
+      rewriter.wrap_range(argument.range, "quorate_int4(", ")");
+  }
+}
+
 }  // namespace
 
 void Resolver::resolve_call(Expression& call, const Scope& scope) {
@@ -210,11 +225,7 @@ void Resolver::apply_signature(Expression& call, const std::string& name, const 
   if (call.is_distinct || signature.has_trait(kComparing)) {
     for (Expression& argument : call.operands) coercer_.make_comparable(argument);
   }
-  // An INTEGER holds 64 bits, but the index of a JSON array has 32.
-  if (name.starts_with("->") && signature.parameters.back() == kInt4 && has_current_rules() &&
-      !std::in_range<int32_t>(get_integer_constant(call.operands.back()).value_or(INT64_MAX))) {
-    rewriter_.wrap_range(call.operands.back().range, "quorate_int4(", ")");
-  }
+  if (has_current_rules()) add_width_checks(call, name, signature, rewriter_);
   std::string sql(signature.local_sql.empty() || coercer_.runs_in_utc() ? signature.sql
                                                                         : signature.local_sql);
   if (call.window != nullptr && signature.has_trait(kHasWindowVariant)) sql += "_window";

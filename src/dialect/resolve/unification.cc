@@ -233,10 +233,15 @@ ValueType Coercer::convert_to_common_type(Values values, std::string_view constr
   const CommonType common = choose_common_type(values);
   if (common.is_dynamic) {
     std::vector<Expression*> results(values.begin(), values.end());
-    // An error is untyped, but is no reason to convert an exact NUMERIC to a double.
-    if (has_current_rules() && !std::ranges::all_of(values, has_stored_form) &&
+    // An error is untyped, but gives no value, so the other values keep their type.
+    if (has_current_rules() && common.type.type != kUnknown &&
         std::erase_if(results, [&](const Expression* value) { return raises_error(*value, cursor_); }) != 0) {
-      for (Expression* value : results) value->type.typing = std::max(value->type.typing, Typing::kLoose);
+      const auto is_valid = [](const Expression* value) { return is_valid_input(*value, kNumeric); };
+      // SQLite's rules still accept such an integer as a condition, but its CAST would truncate a NUMERIC.
+      if (common.type.type != kNumeric || common.mismatch != nullptr ||
+          !std::ranges::all_of(results, is_valid)) {
+        for (Expression* value : results) value->type.typing = std::max(value->type.typing, Typing::kLoose);
+      }
       return convert_to_common_type(results, construct);
     }
     const bool is_number = std::ranges::all_of(values, is_number_type, &Expression::get_type);
@@ -444,9 +449,12 @@ void Coercer::convert_text_items(Values operands) {
 // A key orders like its exact value against any stored form, so a column stays as it is and keeps its
 // indexes. Two keys may be equal although their values differ.
 void Coercer::align_numeric_forms(Values operands) {
+  // A parameter has no index to keep, so it is converted instead of an exact column that it is compared with.
+  const bool keeps_parameters =
+      is_from_earlier_release_ || (operands.size() > 2 && has_stored_form(operands.front()));
   const auto is_stored_variable = [&](const Expression* operand) {
     return has_stored_form(operand) && !operand->constant &&
-           (operand->parameter_number == 0 || is_from_earlier_release_);
+           (operand->parameter_number == 0 || keeps_parameters);
   };
   const bool uses_keys =
       is_stored_variable(operands.front()) ||

@@ -26,5 +26,3 @@ INSERT INTO w (id, k, s) VALUES (1, 'number', '1'), (2, 'word', 'a'); SELECT sum
 INSERT INTO w (id, k, s) VALUES (1, 'number', '1'), (2, 'word', 'a'); SELECT k = 'number' AND v > 0 FROM t LEFT JOIN (SELECT id, k, s::int AS v FROM w) q USING (id);
 INSERT INTO w (id, k, s) VALUES (1, 'number', '1'), (2, 'word', 'a'); SELECT k = 'number' AND v > 0 FROM (SELECT k, (SELECT s::int) AS v FROM w) q;
 SELECT q.b FROM (VALUES ((true)), ((false)), ((true))) q (b) WHERE q.b;
-INSERT INTO w (id, k, s) VALUES (1, 'number', '1'), (2, 'word', 'a'); SELECT k = 'number' AND v > 0, rank() OVER (ORDER BY k), count(*) OVER () FROM (SELECT k, s::int AS v FROM w) q;
-INSERT INTO w (id, k, s) VALUES (1, 'number', '1'), (2, 'word', 'a'); CREATE VIEW q AS SELECT id, k, s::int AS v FROM w; WITH r AS (SELECT * FROM q) SELECT CASE k WHEN 'number' THEN v END, coalesce(nullif(id, 1), v), lag(k) OVER (ORDER BY id) FROM r JOIN t USING (id);

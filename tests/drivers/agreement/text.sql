@@ -81,3 +81,6 @@ SELECT json_array_length(details::json) FROM expenses;
 SELECT json_agg(amount ORDER BY id) FROM expenses;
 SELECT key, value FROM json_each('{"a": "x", "b": true}');
 SELECT json_object('{a,b}', '{1,2}');
+
+-- expect: error
+SELECT substring(s, $1::integer, NULL::int) FROM t \bind '-9223372036854775808';
