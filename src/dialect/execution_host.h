@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bit>
 #include <cstddef>
 #include <utility>
 
@@ -16,6 +17,8 @@ class ExecutionHost {
   static void reserve_memory(size_t byte_count) {
     if (current_host != nullptr) current_host->reserve_bytes(byte_count);
   }
+  // Likewise for a container that has grown to `byte_count`, and that doubles its capacity.
+  static void reserve_growth(size_t byte_count) { reserve_memory(std::bit_ceil(byte_count)); }
   // Call every few milliseconds of a long loop. Throws, but no SqlException, if the execution must stop.
   static void check_interrupt() {
     if (current_host != nullptr) current_host->poll_interrupt();

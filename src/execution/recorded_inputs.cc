@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/limits.h"
 #include "base/sqlstate.h"
+#include "dialect/execution_host.h"
 #include "execution/worker_pool.h"
 #include "sql/request_ids/request_record.h"
 
@@ -50,6 +51,7 @@ sql::RandomSeed RecordingEnvironment::get_random_seed() {
 
 std::optional<std::string> RecordingEnvironment::read_record(std::string_view key) {
   read_set_.push_back(make_record_resource(key));
+  sql::ExecutionHost::reserve_growth(read_set_.size() * sizeof(Resource));
   if (const std::optional<int64_t> time_ms = sql::parse_request_time_ms(key)) {
     oldest_request_time_ms_ = std::min(*time_ms, oldest_request_time_ms_.value_or(*time_ms));
   }

@@ -1,6 +1,7 @@
 """Caches and copies count toward memory_limit, and a node serves again once the load has ended."""
 
 import contextlib
+import json
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
@@ -105,3 +106,29 @@ def test_statement_past_its_working_memory(node, name):
                f"CREATE TABLE texts (id SERIAL, t TEXT); INSERT INTO texts (t) VALUES ({LARGE_TEXT})")
     with node.connect(autocommit=False) as connection, expect_sqlstate("54000"):
         connection.execute(OVERSIZED_QUERIES[name])
+
+
+GROWING_VALUES = {
+    "replace": ("length(replace(%s, '0', %s))", ["0" * 10_000, "x" * 10_000]),
+    "format": ("length(format('%60000000s', 'x'))", None),
+    "jsonb_numbers": ("%s::jsonb ->> 0", [f"[{'1e1999,' * 100_000}1]"]),
+    "jsonb_members": ("%s::jsonb ->> '0'", [json.dumps(dict.fromkeys(range(500_000), 1))]),
+    "array": ("'a' = ANY(%s::text[])", [f"{{{'b,' * 990_000}b}}"]),
+}
+
+
+@pytest.mark.parametrize("name", GROWING_VALUES)
+def test_value_counts_while_it_grows(node, name):
+    expression, parameters = GROWING_VALUES[name]
+
+    def compute_value(connection, _):
+        with expect_sqlstate("54000", "53000"):
+            connection.execute(f"SELECT {expression}", parameters)
+
+    run_clients(node, 4 if name == "jsonb_members" else 12, compute_value)
+
+
+def test_read_set_of_records_counts_as_working_memory(node):
+    node.query("CREATE TABLE results (value BIGINT)")
+    with node.connect(options="-c statement_timeout=1h") as connection, expect_sqlstate("54000"):
+        connection.execute(f"INSERT INTO results SELECT count(job_state(i)) FROM ({make_series(1_500_000)})")

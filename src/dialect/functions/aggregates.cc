@@ -1,16 +1,14 @@
 #include "dialect/functions/aggregates.h"
 
-#include <fmt/format.h>
-
 #include <deque>
 #include <map>
 #include <numeric>
 #include <set>
 
 #include "base/error.h"
-#include "base/limits.h"
 #include "base/sqlstate.h"
 #include "dialect/functions/arguments.h"
+#include "dialect/functions/text.h"
 #include "dialect/memory_size.h"
 #include "dialect/types/decimal.h"
 
@@ -84,12 +82,6 @@ class FloatSum final : public Aggregate {
   int64_t row_count_ = 0;
   std::deque<double> frame_;
 };
-
-void check_value_size(size_t byte_count) {
-  if (byte_count > limits::kMaxValueBytes)
-    throw SqlException(sqlstate::kProgramLimitExceeded,
-                       fmt::format("a value exceeds the limit of {} bytes", limits::kMaxValueBytes));
-}
 
 // As a window function, SQLite's group_concat returns a NUL character in place of an empty text.
 class WindowConcatenation final : public Aggregate {

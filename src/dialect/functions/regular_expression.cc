@@ -90,8 +90,8 @@ class PatternTranslator {
   std::string translate_pattern() {
     read_options();
     bool can_repeat = false;
-    for (size_t atom_count = 1; !rest_.empty(); ++atom_count) {
-      if (atom_count % kAtomsBetweenInterruptChecks == 0) ExecutionHost::check_interrupt();
+    while (!rest_.empty()) {
+      count_atom();
       if (!translate_quantifier()) {
         can_repeat = translate_atom();
       } else if (!std::exchange(can_repeat, false)) {
@@ -111,6 +111,10 @@ class PatternTranslator {
     size_t uncaptured_offset = 0;  // In `output_`, of the alternatives that follow the last captured ones.
     size_t uncaptured_operator_count = 0;
   };
+
+  void count_atom() {
+    if (++atom_count_ % kAtomsBetweenInterruptChecks == 0) ExecutionHost::check_interrupt();
+  }
 
   void add_optional_operands(size_t operand_count) {
     groups_.back().optional_count += operand_count;
@@ -210,6 +214,7 @@ class PatternTranslator {
     const bool is_negated = accept_text("^");
     const auto is_at_range_operator = [&] { return rest_.starts_with('-') && !rest_.starts_with("-]"); };
     do {
+      count_atom();
       if (!accept_named_class(set) && !accept_class_escape(set)) {
         const UChar32 first = read_character();
         const UChar32 last = is_at_range_operator() && accept_text("-") ? read_character() : first;
@@ -292,6 +297,7 @@ class PatternTranslator {
   bool ignores_case_;
   bool is_subject_ascii_;
   std::string output_;
+  size_t atom_count_ = 0;
   std::vector<Group> groups_ = std::vector<Group>(1);  // The pattern, and each open group.
   size_t operand_optional_count_ = 0;                  // Of what a quantifier would repeat.
 };

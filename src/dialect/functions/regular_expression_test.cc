@@ -42,8 +42,11 @@ TEST(RegularExpressionTest, InterruptStopsASlowMatchAndKeepsItsProgramUsable) {
 }
 
 TEST(RegularExpressionTest, InterruptStopsTheTranslationOfALongPattern) {
-  InterruptingHost host;
-  EXPECT_THROW(match_regular_expression("", std::string(5000, 'a'), true), InterruptingHost::Interruption);
+  const std::string letters(5000, 'a');
+  for (const std::string& pattern : {letters, fmt::format("[{}]", letters)}) {
+    InterruptingHost host;
+    EXPECT_THROW(match_regular_expression("", pattern, true), InterruptingHost::Interruption);
+  }
 }
 
 // The translation adds capturing groups to such patterns.

@@ -13,6 +13,7 @@
 #include "base/error.h"
 #include "base/limits.h"
 #include "base/sqlstate.h"
+#include "dialect/execution_host.h"
 #include "dialect/syntax/ascii.h"
 
 namespace quorate::sql {
@@ -114,7 +115,7 @@ void pad_with_spaces(std::string& text, int64_t character_count) {
 }
 
 void check_value_size(size_t size_bytes) {
-  if (size_bytes <= limits::kMaxValueBytes) return;
+  if (size_bytes <= limits::kMaxValueBytes) return ExecutionHost::reserve_growth(size_bytes);
   throw SqlException(sqlstate::kProgramLimitExceeded,
                      fmt::format("a value exceeds the limit of {} MiB", limits::kMaxValueBytes / kMiB));
 }

@@ -23,7 +23,8 @@ std::string convert_to_upper_case(std::string_view text);
 // Appends spaces until `text` has at least `character_count` characters.
 void pad_with_spaces(std::string& text, int64_t character_count);
 
-// Throws SqlException (54000) past limits::kMaxValueBytes.
+// Call as a value grows. Throws SqlException (54000) past limits::kMaxValueBytes, and bad_alloc past the
+// working memory.
 void check_value_size(size_t size_bytes);
 
 // Replaces each NUL and each malformed sequence with a question mark.

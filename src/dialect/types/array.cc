@@ -86,6 +86,7 @@ void check_array_size(size_t element_count) {
     throw SqlException(sqlstate::kProgramLimitExceeded,
                        fmt::format("array exceeds the limit of {} elements", limits::kMaxArrayElements));
   }
+  ExecutionHost::reserve_growth(element_count * sizeof(Value));
 }
 
 std::vector<Value> parse_array(std::string_view text, Type element_type) {

@@ -64,6 +64,7 @@ std::vector<Value> parse_array(std::string_view text, Type element_type);
 // Throws 22P02 if `type` is an array type, and parse_array would take the client's `text` for a stored form.
 void check_array_input(std::string_view text, Type type);
 bool resembles_stored_array(std::string_view text);
+// Call as an array grows. Throws SqlException (54000) past its limit, and bad_alloc past the working memory.
 void check_array_size(size_t element_count);
 // Returns the stored form of an array.
 std::string format_array(std::span<const Value> elements, Type element_type);

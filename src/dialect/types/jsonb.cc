@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "base/sqlstate.h"
+#include "dialect/execution_host.h"
 #include "dialect/functions/text.h"
 #include "dialect/syntax/ascii.h"
 #include "dialect/types/json_reader.h"
@@ -68,10 +69,14 @@ struct KeyOrder {
 template <typename Callback>
 std::map<std::string, std::string, KeyOrder> read_members(JsonReader& reader, Callback append_value) {
   std::map<std::string, std::string, KeyOrder> members;
+  constexpr size_t kMapNodeBytes = 96;
+  size_t byte_count = 0;
   reader.read_container([&] {
     std::string& value = members[reader.read_key()];
     value.clear();
     append_value(value);
+    byte_count += kMapNodeBytes + value.size();
+    ExecutionHost::reserve_growth(byte_count);
   });
   return members;
 }
