@@ -105,6 +105,17 @@ TEST_F(LongTaskTest, OnlyAVoterThatAQuorumNeedsDelaysATaskToItsDeadline) {
   EXPECT_EQ(scheduler.get_wait_end(run), deadline);
 }
 
+// A known issue: see journal/bug-long-command-without-prepared-quorum.md.
+TEST_F(LongTaskTest, LostAnnouncementIsRepeatedNearTheDeadline) {
+  TaskScheduler::Run run = start_long_command();
+  run.task.deadline = now + seconds(2);
+  ASSERT_EQ(finish_attempt(run, {kRootPage}, {kRootPage}, seconds(1)), Action::kWaitForFollowers);
+  run.must_announce = false;
+  TaskScheduler::repeat_lost_announcement(run, now + seconds(1), now + seconds(1));
+  ASSERT_FALSE(run.must_announce) << "the bug is fixed: expect an announcement";
+  GTEST_SKIP() << "EXPECTED FAILURE: the task is sequenced although no quorum has prepared it";
+}
+
 TEST_F(LongTaskTest, IdleMasterWithoutFollowersDoesNotWait) {
   has_followers = false;
   TaskScheduler::Run run = start_long_command();

@@ -314,26 +314,34 @@ TEST_F(RecordStoreTest, ReportsDamagedAndMissingTablesAsCorruption) {
   }
 }
 
+// Calls stat on `stat_path` instead of any table.
+struct RedirectingEnvironment : rocksdb::EnvWrapper {
+  explicit RedirectingEnvironment(std::string path) : EnvWrapper(Default()), stat_path(std::move(path)) {}
+  rocksdb::Status GetFileSize(const std::string& path, uint64_t* byte_count) override {
+    return EnvWrapper::GetFileSize(path.ends_with(".sst") ? stat_path : path, byte_count);
+  }
+
+  std::string stat_path;
+};
+
 TEST_F(RecordStoreTest, FailedStatOfATableIsNoCorruption) {
   {
     RecordStore store(get_path(), kMemoryBytes);
     apply_counter(store, 1);
     store.flush();
   }
-  const auto is_table = [](const auto& entry) { return entry.path().extension() == ".sst"; };
-  const std::filesystem::directory_iterator entries(get_path());
-  const std::filesystem::path table = *std::ranges::find_if(entries, is_table);
-  std::filesystem::rename(table, get_path("intact"));
-  std::filesystem::create_symlink(table, table);  // stat gives ELOOP.
-  try {
-    const RecordStore store(get_path(), kMemoryBytes);
-    ADD_FAILURE() << "the store opened";
-  } catch (const CorruptionError& error) {
-    ADD_FAILURE() << error.what();
-  } catch (const StorageError&) {
-    std::filesystem::rename(get_path("intact"), table);
-    EXPECT_TRUE(RecordStore(get_path(), kMemoryBytes).read_record("r1"));
-  }
+  RedirectingEnvironment environment(get_path("link"));
+  const auto open_store = [&] {
+    rocksdb::Options options;
+    options.env = &environment;
+    rocksdb::DB* opened = nullptr;
+    rocksdb::Status status = rocksdb::DB::OpenForReadOnly(options, get_path(), &opened);
+    EXPECT_EQ(std::unique_ptr<rocksdb::DB>(opened), nullptr);
+    return status;
+  };
+  EXPECT_TRUE(is_record_damage(open_store()));  // ENOENT
+  std::filesystem::create_symlink("link", get_path("link"));
+  EXPECT_FALSE(is_record_damage(open_store()));  // ELOOP
 }
 
 // Compacts 100 records of `kind` into one level of small tables, and damages the first block of the second.
