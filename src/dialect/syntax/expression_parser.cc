@@ -75,9 +75,10 @@ void Parser::allow_keyword_names() {
   }
 }
 
-bool Parser::is_at_name() const {
-  return (cursor_.peek_token().is_identifier() && !is_reserved_word(cursor_.peek_token())) ||
-         (allows_keyword_names_ && is_keyword_name(cursor_, cursor_.get_index()));
+bool Parser::is_at_name(uint32_t distance) const {
+  const Token& token = cursor_.peek_token(distance);
+  return (token.is_identifier() && !is_reserved_word(token)) ||
+         (allows_keyword_names_ && is_keyword_name(cursor_, cursor_.get_index() + distance));
 }
 
 // As in DATE '2026-04-15'. SQLite would take the string for an alias.
@@ -281,7 +282,7 @@ void Parser::parse_call(Expression& expression) {
     cursor_.expect_token(")");
   }
   const Token& next = cursor_.peek_token(1);
-  if ((next.is("(") || (next.is_identifier() && !is_reserved_word(next))) && cursor_.accept_token("OVER")) {
+  if ((next.is("(") || is_at_name(1)) && cursor_.accept_token("OVER")) {
     expression.window =
         std::make_unique<Window>(next.is("(") ? parse_window() : Window{.base_name = cursor_.read_name()});
   }

@@ -87,7 +87,7 @@ class Parser {
   Window parse_window();
   void parse_expressions(std::vector<Expression>& expressions);
   void finish_expression(Expression& expression);
-  bool is_at_name() const;
+  bool is_at_name(uint32_t distance = 0) const;
   bool is_at_typed_literal() const;
 
   // query_parser.cc

@@ -104,3 +104,6 @@ WITH users AS (SELECT * FROM users WHERE is_active) SELECT id FROM users;
 WITH a AS (SELECT count(*) AS n FROM rates), rates AS (SELECT 1) SELECT n FROM a;
 SELECT id FROM reports WHERE (submitted_at, approved_at) IS NOT NULL;
 SELECT id FROM reports WHERE status = 'submitted' ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED;
+
+-- expect: answer
+SELECT rank() OVER index FROM t WINDOW index AS (ORDER BY id);
