@@ -72,6 +72,7 @@ std::optional<std::string_view> find_unchecked_form(std::string_view function_na
       {"quorate_int4", "({})"},
       {"quorate_int8", "({})"},
       {"quorate_single", "({})"},
+      {"quorate_fail_null", "NULL"},
       {"quorate_limit", "coalesce({}, -1)"},
       {"quorate_offset", "coalesce({}, 0)"},
       {"quorate_integer_divide", "(({}) / ({}))"},

@@ -77,6 +77,13 @@ void create_procedure(TransactionContext& context, std::string_view text, const 
 
 void drop_procedure(TransactionContext& context, const ProcedureDetails& procedure) {
   if (procedure.if_exists && context.schema.find_procedure(procedure.name) == nullptr) return;
+  if (!procedure.signature.empty() && !context.is_from_earlier_release &&
+      !has_signature(context.schema.get_procedure(procedure.name), procedure.signature)) {
+    if (procedure.if_exists) return;
+    throw SqlException(
+        sqlstate::kUndefinedFunction,
+        fmt::format("procedure \"{}\" with these parameter types does not exist", procedure.name));
+  }
   record_dropped_procedure(context, context.schema.get_procedure(procedure.name));
   retain_procedure_definition(context, procedure.name);
   context.connection.run_query(fmt::format("DELETE FROM {} WHERE name = ?1", kProcedureTable),

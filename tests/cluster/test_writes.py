@@ -157,3 +157,24 @@ def test_trigger_and_procedure_may_name_a_conflict_constraint(connection, table)
     connection.execute(f"ALTER TABLE {table}_sum RENAME COLUMN k TO name")
     connection.execute(f"INSERT INTO {table} VALUES (2, 'b'); CALL {table}_add()")
     assert connection.execute(f"SELECT * FROM {table}_sum").fetchall() == [("a", 4)]
+
+
+@pytest.mark.parametrize("event, source, is_assigned", [
+    ("AFTER INSERT ON receipts", "VALUES (new.category)", False),
+    ("AFTER INSERT ON receipts", "SELECT new.category", False),
+    ("AFTER INSERT ON receipts", "SELECT * FROM receipts", False),
+    ("AFTER INSERT ON receipts", "VALUES (NULL)", True),
+    ("AFTER INSERT ON receipts", "SELECT NULL FROM receipts", True),
+    ("INSTEAD OF INSERT ON inbox", "VALUES (new.category)", True)])
+def test_trigger_assigns_only_an_omitted_key(block, event, source, is_assigned):
+    block.execute(f"""
+        CREATE TABLE totals (category INTEGER PRIMARY KEY); CREATE TABLE receipts (category INTEGER);
+        CREATE VIEW inbox AS SELECT * FROM receipts;
+        CREATE TRIGGER add_total {event} BEGIN INSERT INTO totals {source}; END""")
+    insertion = f"INSERT INTO {event.split()[-1]} VALUES (NULL)"
+    if is_assigned:
+        block.execute(insertion)
+        assert block.execute("SELECT * FROM totals").fetchall() == [(1,)]
+    else:
+        with expect_sqlstate("23502"):
+            block.execute(insertion)

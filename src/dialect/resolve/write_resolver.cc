@@ -71,6 +71,28 @@ bool is_star(const ResultItem& item) {
   return !item.expression;
 }
 
+// Whether a NULL in the `value` of an INTEGER PRIMARY KEY stands for an omitted key in the trigger of
+// `cursor`: it is SQLite's literal for that, or an INSERT into a view may have omitted the column.
+bool may_omit_key(const TokenCursor& cursor, const Expression* value) {
+  if (value != nullptr && equals_ignoring_case(cursor.get_text(value->range), "NULL")) return true;
+  for (uint32_t index = 0; index < cursor.get_token_count() && !cursor.get_token(index).is("ON"); ++index) {
+    if (cursor.get_token(index).is("OF") && cursor.get_token(index + 1).is("INSERT")) return true;
+  }
+  return false;
+}
+
+// The expression of result column `index` in the first block of `query`, or null if a * may supply it.
+const Expression* find_result_expression(const Query& query, size_t index, size_t column_count) {
+  const QueryBlock& block = query.blocks.front();
+  if (!block.rows.empty()) return &block.rows.front()[index];
+  const std::span<const ResultItem> items = block.items;
+  if (index < items.size() && std::ranges::none_of(items.first(index + 1), is_star))
+    return &*items[index].expression;
+  const size_t count = column_count - index;
+  if (count > items.size() || std::ranges::any_of(items.last(count), is_star)) return nullptr;
+  return &*items.last(count).front().expression;
+}
+
 }  // namespace
 
 ResolvedColumns Resolver::translate_data_statement() {
@@ -334,7 +356,8 @@ void Resolver::assign_row(std::span<Expression> row, std::span<const TableColumn
       assign_column(value, target->type);
       const bool may_be_null = !value.constant || *value.constant == Value();
       if (auto [prefix, suffix] = format_null_key_check(*target);
-          may_be_null && !is_stored_ && !prefix.empty())
+          may_be_null && !prefix.empty() &&
+          (!is_stored_ || (has_current_rules() && !may_omit_key(cursor_, &value))))
         rewriter_.wrap_range(value.range, std::move(prefix), std::move(suffix));
     } catch (const SqlException& exception) {
       Error error = exception.get_error();
@@ -356,9 +379,16 @@ void Resolver::assign_query(const Query& query, std::span<Expression* const> fie
                             std::span<const TableColumn> targets, RowCount row_count) {
   if (fields.size() != targets.size()) return;  // SQLite reports it.
   for (size_t index = 0; index < fields.size(); ++index) {
+    const bool is_not_null = fields[index]->type.is_not_null;
     coercer_.assign_to(*fields[index], targets[index].type);
-    if (auto [prefix, suffix] = format_null_key_check(targets[index]); !is_stored_ && !prefix.empty())
-      rewriter_.wrap_range(fields[index]->range, std::move(prefix), std::move(suffix));
+    auto [prefix, suffix] = format_null_key_check(targets[index]);
+    if (prefix.empty()) continue;
+    if (is_stored_) {
+      const Expression* value = find_result_expression(query, index, fields.size());
+      // A check would keep a * from taking added columns.
+      if (!has_current_rules() || may_omit_key(cursor_, value) || (value == nullptr && is_not_null)) continue;
+    }
+    rewriter_.wrap_range(fields[index]->range, std::move(prefix), std::move(suffix));
   }
   select_subquery_fields(query, fields, row_count);
 }

@@ -78,6 +78,26 @@ void read_body(TokenCursor& cursor, ProcedureDetails& procedure) {
 
 }  // namespace
 
+bool has_signature(const ProcedureDetails& procedure, std::string_view signature) {
+  TokenCursor cursor(signature);
+  std::vector<DeclaredType> types;
+  cursor.expect_token("(");
+  while (!cursor.accept_token(")")) {
+    if (!types.empty()) cursor.expect_token(",");
+    cursor.accept_token("IN");
+    if (const Token& next = cursor.peek_token(1);
+        next.is_identifier() && !next.is_any({"PRECISION", "VARYING", "WITH", "WITHOUT"}))
+      cursor.read_folded_name();
+    types.push_back(cursor.read_type());
+  }
+  const auto get_postgres_type = [](const DeclaredType& type) {
+    return type.resolves_as_int4 ? Type::kInt4 : type.type;
+  };
+  return std::ranges::equal(
+      types, procedure.parameters, {}, get_postgres_type,
+      [&](const ProcedureParameter& parameter) { return get_postgres_type(parameter.type); });
+}
+
 bool parse_procedure_statement(TokenCursor& cursor, ParsedStatement& statement) {
   ProcedureDetails procedure;
   procedure.or_replace = cursor.accept_sequence({"CREATE", "OR", "REPLACE", "PROCEDURE"});
@@ -99,7 +119,10 @@ bool parse_procedure_statement(TokenCursor& cursor, ParsedStatement& statement) 
     read_parameters(cursor, procedure);
     read_body(cursor, procedure);
   } else if (statement.kind == StatementKind::kCall || !cursor.is_at_end()) {
+    const uint32_t begin = cursor.get_index();
     cursor.skip_parentheses();
+    if (statement.kind != StatementKind::kCall)
+      procedure.signature = cursor.get_text(cursor.get_range_from(begin));
   }
   statement.details = std::move(procedure);
   return true;

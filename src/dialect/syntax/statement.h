@@ -68,7 +68,11 @@ struct ProcedureDetails {
   bool if_exists = false;
   std::vector<ProcedureParameter> parameters;
   std::vector<std::string> statements;  // Each is a kRead or a kWrite, with :name parameters.
+  std::string signature;                // The parenthesized list of DROP PROCEDURE, or empty.
 };
+
+// Whether `signature` lists the types of the parameters of `procedure`. Throws if it is malformed.
+bool has_signature(const ProcedureDetails& procedure, std::string_view signature);
 
 enum class Role { kReadOnly, kReadWrite, kAdmin };
 

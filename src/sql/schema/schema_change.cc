@@ -10,6 +10,7 @@
 #include "sql/schema/constraint_change.h"
 #include "sql/schema/definition_checks.h"
 #include "sql/schema/dropped_columns.h"
+#include "sql/schema/name_checks.h"
 #include "sql/writes/reference_check.h"
 #include "sqlite/authorizer.h"
 
@@ -126,6 +127,11 @@ void add_schema_effects(TransactionContext& context, const CompiledStatement& st
 // Returns whether the statement created an object.
 bool run_ddl(TransactionContext& context, StatementPlan& plan, std::span<const Value> parameters) {
   const std::vector<SchemaObject> old_objects = context.schema.list_objects();
+  const std::string& verb = plan.get_parsed().verb;
+  const bool checks_names = !context.is_from_earlier_release && !context.inputs.is_import();
+  if (checks_names && verb.ends_with(" INDEX") &&
+      !check_index_name(context.schema, plan.get_text(), old_objects))
+    return false;
   CompiledStatement& statement = plan.compile(context);
   if (statement.get_translation().is_skipped) return false;
   if (const std::string& sql = statement.get_translation().reduced_table_sql; !sql.empty()) {
@@ -140,7 +146,6 @@ bool run_ddl(TransactionContext& context, StatementPlan& plan, std::span<const V
     StatementPlan index_drop("DROP INDEX " + quote_identifier(index_name), {});
     run_ddl(context, index_drop, {});
   }
-  const std::string& verb = plan.get_parsed().verb;
   if (const std::optional<SchemaObject> subject = find_subject(plan, old_objects)) {
     retain_table_columns(context, plan, *subject);
     verb == "ALTER TABLE" ? alter_table(context, statement, *subject, plan.get_text())
@@ -158,6 +163,7 @@ bool run_ddl(TransactionContext& context, StatementPlan& plan, std::span<const V
   if (has_created) {
     const SchemaObject& created = objects[old_objects.size()];
     check_new_object(context, created);
+    if (checks_names) check_column_names(context, created, plan.get_text());
     if (created.type == "table") {
       if (!context.inputs.is_import()) check_foreign_keys(context, created.name);
       context.rows.check_new_table(created.name);
