@@ -17,7 +17,12 @@
   and rows, except 6 with the difference below. Both refused 19 with different SQLSTATEs. The tester's five scripts pass.
 - **Costs:** such a statement opens a temporary table, and can search a `NO ACTION` child twice for each parent. A cascade to 600,000 orders with an item
   each succeeded with a `memory_limit` of 512 MiB; one to 1,000,000 met the limit of changed pages, as before.
+- **Regressions of the fix,** which an independent tester (a model) found, and which are corrected: `DO UPDATE` without a target opened a queue for each unique index,
+  and ran only the last; queued checks that no action could affect met the limit of temporary files; and with a trigger, `RESTRICT` within one table refused a valid
+  deletion beside `SET NULL`, and let a newer cascade go first.
 - **Remaining differences:**
+  - With a trigger, a row that both the statement and a cascade delete still counts as referring. Leaving that `RESTRICT` to SQLite's order was tried, and caused the last
+    regression above. Expected to fail: `test_restrict_allows_deleting_all_rows_beside_a_cascade_and_a_trigger`.
   - SQLite and earlier releases did not record when `ADD COLUMN` added a key, so no fix can recover that order.
   - PostgreSQL also queues the check that an updated row has a parent, even for an unchanged key if the transaction wrote the row before. Quorate checks that after
     the statement, and so accepts a row that a later action repairs or deletes. The same answers would need to know which transaction wrote each row, which

@@ -18,6 +18,8 @@ struct ConnectionHistoryTest : testing::Test {
           "CREATE TABLE accounts (id INT PRIMARY KEY, parent_id INT REFERENCES accounts ON UPDATE CASCADE)",
           "CREATE TABLE entries (account_id INT REFERENCES accounts ON UPDATE CASCADE ON DELETE RESTRICT)",
           "CREATE TRIGGER audit AFTER UPDATE ON accounts BEGIN SELECT 1; END",
+          "CREATE TABLE tree (id INT PRIMARY KEY, parent_id INT REFERENCES tree ON UPDATE CASCADE)",
+          "INSERT INTO tree VALUES (1, NULL), (2, 1), (3, 2)",
           "INSERT INTO accounts VALUES (1, NULL), (2, 1), (3, 2)", "INSERT INTO entries VALUES (3)"}) {
       ASSERT_FALSE(execute_on_both({"admin", {{text}}}).error) << text;
     }
@@ -122,6 +124,7 @@ TEST_F(ConnectionHistoryTest, SeededLogReplaysOnColdConnections) {
   const std::vector<std::string> texts = {
       kInvalidInsert,
       kRefusedUpdate,
+      "UPDATE tree SET id = id + 10 RETURNING *",
       kExplainDelete,
       "INSERT INTO notes VALUES ('a'), ('b')",
       "INSERT INTO entries VALUES (3)",

@@ -2,6 +2,7 @@
 
 import contextlib
 import random
+import re
 
 import psycopg
 import pytest
@@ -33,6 +34,14 @@ def make_random_case(generator):
         f"DELETE FROM {table}", f"DELETE FROM {table} WHERE id = 1", f"UPDATE {table} SET id = id + 10")]
 
 
+def check_references(connection, script):
+    """Asserts that each row has the parents that the keys in script require."""
+    for definition in script:
+        for column, parent in re.findall(r"([abc])(?: INT|\)) REFERENCES (\w+)", definition):
+            query = f"SELECT * FROM {definition.split()[2]} WHERE {column} IS NOT NULL"
+            assert not connection.execute(f"{query} AND {column} NOT IN (SELECT id FROM {parent})").fetchall()
+
+
 def run_case(connection, script, statements):
     """Returns each statement's error, or its row count and the rows of TABLES. Drops the tables."""
     results = []
@@ -42,6 +51,7 @@ def run_case(connection, script, statements):
             with connection.transaction(force_rollback=True):
                 results.append([connection.execute(statement).rowcount] + [
                     connection.execute(f"SELECT * FROM {table} ORDER BY 1").fetchall() for table in TABLES])
+                check_references(connection, script)
         except psycopg.IntegrityError as error:
             results.append(error)
     connection.execute("; ".join([f"ALTER TABLE {table} DROP COLUMN IF EXISTS c" for table in TABLES]
@@ -84,15 +94,18 @@ def test_triggers_keep_the_order_of_sqlite(connection):
         INSERT INTO documents VALUES (1, 1)""", True),
     ("""ALTER TABLE users ADD parent INT REFERENCES users ON DELETE RESTRICT;
         ALTER TABLE users ADD root INT REFERENCES users ON DELETE CASCADE;
+        INSERT INTO users VALUES (3, 1, 1)""", True),
+    ("""ALTER TABLE users ADD manager INT REFERENCES users ON DELETE RESTRICT;
+        ALTER TABLE users ADD mentor INT REFERENCES users ON DELETE SET NULL;
         INSERT INTO users VALUES (2, 1, 1)""", False),
-], ids=["added_restrict", "added_cascade", "self_reference"])
+], ids=["added_restrict", "added_cascade", "own_cascade", "own_set_null"])
 def test_restrict_beside_a_cascade_and_a_trigger(connection, script, is_refused):
     with connection.transaction(force_rollback=True):
         connection.execute(f"""
             CREATE TABLE users (id INT PRIMARY KEY); INSERT INTO users VALUES (1); {script};
             CREATE TRIGGER audit AFTER DELETE ON users BEGIN SELECT 1; END""")
         with pytest.raises(psycopg.errors.RestrictViolation) if is_refused else contextlib.nullcontext():
-            connection.execute("DELETE FROM users")
+            connection.execute("DELETE FROM users WHERE id < 3")
 
 
 @pytest.mark.parametrize("constraint_clause, statement_clause",
@@ -108,6 +121,43 @@ def test_replace_deletes_the_children_of_an_updated_row(connection, constraint_c
             INSERT INTO projects VALUES (1, 'ANN', NULL), (2, 'Ann', NULL);
             UPDATE {statement_clause} users SET name = lower(name)""")
         assert connection.execute("SELECT id, owner FROM projects").fetchall() == [(2, "ann")]
+
+
+def test_upsert_without_a_target_cascades(connection):
+    with connection.transaction(force_rollback=True):
+        connection.execute("""
+            CREATE TABLE users (name TEXT PRIMARY KEY, email TEXT UNIQUE);
+            CREATE TABLE messages (sender TEXT REFERENCES users ON UPDATE CASCADE,
+                                   recipient TEXT REFERENCES users ON UPDATE CASCADE);
+            INSERT INTO users VALUES ('ann', 'a'); INSERT INTO messages VALUES ('ann', 'ann');
+            INSERT INTO users VALUES ('anna', 'a'), ('ann', 'b')
+                ON CONFLICT DO UPDATE SET name = excluded.name""")
+        assert connection.execute("SELECT * FROM messages").fetchall() == [("anna", "anna")]
+
+
+def test_key_that_no_action_reaches_is_not_queued(connection, unique_name):
+    def count_queue_insertions():
+        return sum(row[1] == "NewRowid" for row in connection.execute(f"EXPLAIN DELETE FROM {unique_name}"))
+
+    reference = f"INT REFERENCES {unique_name}"
+    connection.execute(f"""
+        CREATE TABLE {unique_name} (id INT PRIMARY KEY);
+        CREATE TABLE {unique_name}_tasks (a {reference}, b {reference} ON DELETE SET NULL)""")
+    assert count_queue_insertions() == 2
+    connection.execute(f"CREATE TABLE {unique_name}_notes (a {reference}, b {reference})")
+    assert count_queue_insertions() == 2
+
+
+@pytest.mark.parametrize("event, write", [("DELETE", "DELETE FROM t"), ("UPDATE", "UPDATE t SET parent = 2")])
+def test_before_trigger_that_changes_its_row_hides_no_orphan(connection, event, write):
+    with connection.transaction(force_rollback=True):
+        connection.execute(f"""
+            CREATE TABLE t (id INT PRIMARY KEY, parent INT REFERENCES t);
+            INSERT INTO t VALUES (1, NULL), (2, 1), (3, 1);
+            CREATE TRIGGER detach_row BEFORE {event} ON t BEGIN
+                UPDATE t SET parent = NULL WHERE id = 2; UPDATE t SET id = 9 WHERE id = 1; END""")
+        with pytest.raises(psycopg.errors.ForeignKeyViolation):
+            connection.execute(f"{write} WHERE id = 2")
 
 
 def test_catalog_omits_the_rank_of_an_added_key(run_client):

@@ -70,3 +70,11 @@ def test_numeric_refers_to_an_untyped_number(connection, unique_name):
         CREATE TABLE {unique_name} (id PRIMARY KEY);
         CREATE TABLE {unique_name}_child (id NUMERIC REFERENCES {unique_name});
         INSERT INTO {unique_name} VALUES (7); INSERT INTO {unique_name}_child VALUES (7)""")
+
+
+def test_restrict_allows_deleting_all_rows_beside_a_cascade_and_a_trigger(connection, unique_name):
+    connection.execute("""
+        CREATE TABLE {0} (id INT PRIMARY KEY, parent INT REFERENCES {0} ON DELETE RESTRICT,
+                          root INT REFERENCES {0} ON DELETE CASCADE);
+        CREATE TRIGGER {0}_audit AFTER DELETE ON {0} BEGIN SELECT 1; END;
+        INSERT INTO {0} VALUES (1, NULL, NULL), (2, 1, 1); DELETE FROM {0}""".format(unique_name))
