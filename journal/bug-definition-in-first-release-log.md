@@ -7,5 +7,6 @@
 - Rejected: Accepting every definition that succeeds now. A `DROP` or a trigger that 279b3df had refused would take effect.
 - Why it was undone: An independent tester of the fix (a model) found meanings that its list lacked. `CAST(x AS CHAR)` became `CHAR(1)`, so a trigger stored '5' for 5678, and a `SELECT *` view lost a column that the log added later. A refusal changes no data.
 - Fix: A small translator repeats the text that 279b3df stored for column types, defaults, constants, indexes and plain views. It recognizes that release's statements by their closing comment. The digest must still match, and the migration then treats the definition as one from a checkpoint. Archives use the same path.
+- Regression: An independent tester of the fix (a model) found four forms, such as `CHECK (email ~ '@')`, that only the general translator spells as 279b3df did. An entry whose digest differs is now executed once more with that translator, and counts only if its digest then matches. `tests/upgrade/test_corrected_commands.py` shows it.
 - Open: A definition that converts a computed value, as most triggers with arithmetic do, is still refused. Its text needs the whole parser and resolver of 279b3df, about 3,500 lines. A clean stop of 279b3df avoids the refusal.
 - Tests: `tests/upgrade/test_earlier_log_definitions.py`, whose case with computed values is expected to fail.

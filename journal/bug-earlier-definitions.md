@@ -29,6 +29,14 @@
 - Cost: More tables are rewritten. A correct view must be created again if both tables of such an alias have a column list, as two nested `(VALUES …) v (x)`.
 - Tests: `test_views_of_2843095_follow_converted_columns` and the two after it.
 
+## Regressions of those fixes
+
+- Found by: An independent tester of the fixes (a model).
+- Conflict targets: A trigger of 2843095 that upserted through an index on `round(x)`, or on a comparison of an integer with a double, got 42P10. The upgrade respelled only the index. It now respells the conflict targets of triggers too, and `round` in views and triggers.
+- Other values: A trigger that was translated again for a converted column also got the new meanings of `json()` and of `enqueue`'s arguments. A column is now converted only if each dependent has the same keywords, operators, constants and calls in both releases.
+- Cost: Fewer columns are converted. The log names the others.
+- Tests: `test_views_and_triggers_of_2843095_find_their_indexes` and the one after it.
+
 ## Still open
 
 `tests/known_bugs/test_earlier_definitions.py` shows each.

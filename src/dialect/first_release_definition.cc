@@ -197,6 +197,13 @@ bool has_first_release_mark(std::string_view text) {
   return text.ends_with("\n/*r2*/");
 }
 
+bool disable_first_release_translation(std::string& text) {
+  if (!has_first_release_mark(text) || !Tokenizer(text).read_token().is_any({"CREATE", "ALTER"}))
+    return false;
+  text += ' ';
+  return true;
+}
+
 std::optional<Translation> translate_first_release_definition(std::string_view text, Schema& schema) {
   return DefinitionTranslator(text, schema).translate_definition();
 }

@@ -12,6 +12,10 @@ namespace quorate::sql {
 // Whether `text` ends in the comment that 279b3df appended to each logged statement.
 bool has_first_release_mark(std::string_view text);
 
+// If `text` is a definition with that mark, appends a space so that it no longer ends in it, and returns
+// true.
+bool disable_first_release_translation(std::string& text);
+
 // Covers column types, constants and the current time, but not the conversions of computed values. Returns
 // nullopt unless `text` adds a table, a column, an index or a view, or if it has a cast that SQLite lacks.
 std::optional<Translation> translate_first_release_definition(std::string_view text, Schema& schema);

@@ -8,6 +8,7 @@
 #include "base/check.h"
 #include "base/metrics.h"
 #include "base/sqlstate.h"
+#include "dialect/first_release_definition.h"
 #include "dialect/memory_size.h"
 #include "sql/jobs/jobs.h"
 #include "sql/request_ids/former_tables.h"
@@ -184,7 +185,11 @@ void Session::run_command(const Command& command, CommandResult& result) {
     context_.records.write_record(
         std::move(key), encode_request_record({}, {}, StatementResult(), FingerprintVersion::kUntyped));
   }
-  if (command.statements.size() == 1) retry_guard_.disable();
+  // Release 279b3df accepted a retry with writes that have no request ID.
+  const bool is_from_first_release =
+      context_.is_from_earlier_release &&
+      std::ranges::any_of(command.statements, has_first_release_mark, &Statement::text);
+  if (command.statements.size() == 1 || is_from_first_release) retry_guard_.disable();
   prepare_sequence_replay(context_, command.statements);
   result.statements.reserve(command.statements.size());
   const bool has_block_request_id = !command.block_request_id.empty();

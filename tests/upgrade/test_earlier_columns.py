@@ -11,6 +11,7 @@ import psycopg
 import pytest
 
 from support.sql import expect_sqlstate
+from support.waiting import wait_until
 
 pytestmark = pytest.mark.skipif(not {"QUORATE_EARLIER_BINARY", "QUORATE_PREVIOUS_BINARY"} <= set(os.environ),
                                 reason="needs QUORATE_EARLIER_BINARY and QUORATE_PREVIOUS_BINARY")
@@ -88,6 +89,40 @@ def test_upsert_finds_an_index_on_round(deploy, binaries):
         assert node.query(f"INSERT INTO prices VALUES (1) ON CONFLICT ({key}) DO NOTHING RETURNING 1") == []
 
 
+def test_views_and_triggers_of_2843095_find_their_indexes(deploy):
+    targets = ["(round(amount))", "(id) WHERE round(round(amount) * 2) > 0", "(id) WHERE cents > cap",
+               "(id, (cents > cap)) WHERE totals{0}.cents > totals{0}.cap AND round(amount) > 0"]
+    upsert = "INSERT INTO totals{0} VALUES (1, 1.2, 9, 5, 1) ON CONFLICT {1} DO UPDATE SET uses = uses + 1;"
+    script = "CREATE TABLE sales (id INT);"
+    for index, pattern in enumerate(targets):
+        target = pattern.format(index)
+        script += f"""
+            CREATE TABLE totals{index} (id INT, amount NUMERIC, cents INT, cap FLOAT, uses INT);
+            CREATE UNIQUE INDEX by_key{index} ON totals{index} {target};
+            CREATE TRIGGER count{index} AFTER INSERT ON sales BEGIN {upsert.format(index, target) * 2} END;"""
+    node = upgrade_script(deploy, [PREVIOUS_BINARY], f"""{script} INSERT INTO sales VALUES (1);
+        CREATE VIEW rounded AS SELECT round(amount), uses FROM totals0""")
+    node.query("INSERT INTO sales VALUES (2)")
+    for index in range(len(targets)):
+        assert node.query(f"SELECT uses FROM totals{index}") == [(4,)]
+    assert node.query("SELECT * FROM rounded WHERE round = 1") == [(1, 4)]
+    assert "by_key0" in str(node.query("EXPLAIN QUERY PLAN SELECT * FROM rounded WHERE round = 1"))
+
+
+@pytest.mark.parametrize("statement, expected", [
+    ("INSERT INTO audit VALUES (json(new.options))", '{"size":1}'),
+    ("SELECT enqueue('log_text', new.is_gift)", "1")])
+def test_trigger_beside_an_inexact_column_keeps_its_values(deploy, statement, expected):
+    node = upgrade_script(deploy, [EARLIER_BINARY, PREVIOUS_BINARY], """
+        CREATE TABLE orders (amount NUMERIC, options TEXT, is_gift BOOLEAN)""", f"""
+        CREATE TABLE audit (body TEXT);
+        CREATE PROCEDURE log_text(body TEXT) AS $$ INSERT INTO audit VALUES (:body); $$;
+        CREATE TRIGGER log_order AFTER INSERT ON orders BEGIN {statement}; END""")
+    node.query("""INSERT INTO orders VALUES (5, '{"size": 1}', true)""")
+    assert wait_until(lambda: node.query("SELECT * FROM audit"), "audit has a row") == [(expected,)]
+    assert "still holds 15 digits" in node.read_log()
+
+
 def test_alias_that_a_subquery_may_have_captured_is_refused(deploy):
     query = "SELECT (SELECT number FROM (SELECT 0 AS id) b) AS id FROM bills b (number)"
     node = upgrade_script(deploy, [PREVIOUS_BINARY], f"""
@@ -129,6 +164,23 @@ def test_archive_of_2843095_follows_a_backup_of_279b3df(deploy, tmp_path):
             node.query("INSERT INTO prices VALUES (1.50)")
     node = deploy().start_from_backup(tmp_path / "backup", "--archive", tmp_path / "archive")
     assert node.query("SELECT amount::text FROM prices ORDER BY rowid") == [("1.5",), ("1.50",)]
+
+
+def test_upsert_in_an_archive_of_2843095_finds_an_index_of_279b3df(deploy, tmp_path):
+    deployment = deploy()
+    [node] = deployment.nodes
+    deployment.start_nodes(EARLIER_BINARY)
+    node.query("""CREATE TABLE alerts (cents INT, cap FLOAT);
+                  CREATE UNIQUE INDEX by_cents ON alerts (cents) WHERE cents > cap""")
+    subprocess.run([EARLIER_BINARY, "backup", "--config", deployment.config_file,
+                    "--output", tmp_path / "backup"], check=True)
+    deployment.stop_node(node)
+    deployment.start_nodes(PREVIOUS_BINARY)
+    upsert = "INSERT INTO alerts VALUES (9, 5) ON CONFLICT (cents) WHERE cents > cap DO NOTHING RETURNING 1"
+    with deployment.run_archiver(tmp_path / "archive", binary=PREVIOUS_BINARY):
+        node.query(upsert)
+    restored = deploy().start_from_backup(tmp_path / "backup", "--archive", tmp_path / "archive")
+    assert restored.query(upsert) == []
 
 
 def test_rows_with_a_decimal_that_2843095_imported_can_be_updated(deploy, tmp_path):

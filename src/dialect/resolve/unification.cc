@@ -382,7 +382,7 @@ void Coercer::convert_float_operands(Values operands, const DeclaredType& type) 
     if (!is_column) convert_to(*operand, type, CastContext::kImplicit);
     (is_column && operand->get_type() == kInt8 ? columns : others).push_back(operand);
   }
-  if (columns.empty()) return;
+  if (columns.empty() || is_from_earlier_release_) return;
   if (std::ranges::any_of(others, may_be_inexact_integer)) {
     for (Expression* column : columns) convert_to(*column, type, CastContext::kImplicit);
     return;

@@ -193,7 +193,7 @@ void Replayer::execute_next_slot(Lock& lock) {
   update_ready_count();
   lock.unlock();
   try {
-    slot.attempt = execute_entry(slot, is_next);
+    slot.attempt = execute_entry(slot, slot.entry.work, is_next);
   } catch (const AttemptAbandoned&) {
     lock.lock();
     if (is_next && !first_retry_time_) first_retry_time_ = Clock::now();
@@ -205,7 +205,7 @@ void Replayer::execute_next_slot(Lock& lock) {
   finished_bytes_ += slot.attempt_bytes;
 }
 
-std::unique_ptr<Attempt> Replayer::execute_entry(const Slot& slot, bool is_next) {
+std::unique_ptr<Attempt> Replayer::execute_entry(const Slot& slot, std::string_view work, bool is_next) {
   if (has_crashed_repeatedly(slot)) return nullptr;
   std::optional<TimePoint> first_check_at;
   const auto check_interrupt = [&] {
@@ -222,7 +222,7 @@ std::unique_ptr<Attempt> Replayer::execute_entry(const Slot& slot, bool is_next)
   ReplayingEnvironment environment(slot.entry.inputs, get_limit(get_memory_shares().max_working_bytes),
                                    check_interrupt);
   std::unique_ptr<Attempt> attempt =
-      replay_work(replica_, crashes_, slot.get_position(), slot.get_position(), slot.entry.work, environment,
+      replay_work(replica_, crashes_, slot.get_position(), slot.get_position(), work, environment,
                   get_limit(replica_.get_max_overlay_bytes()));
   if (attempt && slot.entry.id.origin != origin_ && !handlers_.on_difference) attempt->result = {};
   return attempt;
@@ -276,27 +276,40 @@ std::unique_ptr<Attempt> Replayer::take_valid_attempt(Slot& slot) {
   static auto& conflict_count =
       metrics::get_counter("quorate_replay_conflicts_total", "Replayed entries that were executed again");
   if (has_other_payload_version(slot.batch->executed.batch)) return nullptr;
-  if (slot.entry.id == kAnnouncementId) return execute_entry(slot, /*is_next=*/true);
+  if (slot.entry.id == kAnnouncementId) return execute_entry(slot, slot.entry.work, /*is_next=*/true);
   std::unique_ptr<Attempt> attempt =
       slot.preparation ? preparer_.take_valid_attempt(*slot.preparation, workers_) : std::move(slot.attempt);
   if (attempt && replica_.is_valid(*attempt)) return attempt;
   conflict_count.Increment();
   attempt.reset();
-  return execute_entry(slot, /*is_next=*/true);
+  return execute_entry(slot, slot.entry.work, /*is_next=*/true);
+}
+
+bool Replayer::is_reproduced(const Slot& slot, const Attempt* attempt) const {
+  return attempt != nullptr &&
+         (attempt->digest == slot.entry.digest ||
+          (handlers_.accepts_new_translations && attempt->repeats_earlier_schema_change(slot.entry.digest)));
+}
+
+// Returns null unless this release's translation reproduces an entry of 279b3df. Throws AttemptAbandoned.
+std::unique_ptr<Attempt> Replayer::try_general_translation(const Slot& slot) {
+  if (has_other_payload_version(slot.batch->executed.batch)) return nullptr;
+  const std::optional<std::string> work = make_work_for_general_translation(slot.entry.work);
+  std::unique_ptr<Attempt> attempt = work ? execute_entry(slot, *work, /*is_next=*/true) : nullptr;
+  return attempt && attempt->digest == slot.entry.digest ? std::move(attempt) : nullptr;
 }
 
 Replayer::Outcome Replayer::install_entry(Slot& slot) {
   std::unique_ptr<Attempt> attempt;
   try {
     attempt = take_valid_attempt(slot);
+    if (!is_reproduced(slot, attempt.get())) {
+      if (auto second_attempt = try_general_translation(slot)) attempt = std::move(second_attempt);
+    }
   } catch (const AttemptAbandoned&) {
     return Outcome::kAbandoned;
   }
-  const bool is_reproduced =
-      attempt &&
-      (attempt->digest == slot.entry.digest ||
-       (handlers_.accepts_new_translations && attempt->repeats_earlier_schema_change(slot.entry.digest)));
-  if (!is_reproduced) {
+  if (!is_reproduced(slot, attempt.get())) {
     if (!handlers_.on_difference || has_other_payload_version(slot.batch->executed.batch)) {
       if (has_crashed_repeatedly(slot)) {
         spdlog::error(

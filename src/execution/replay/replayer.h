@@ -85,11 +85,13 @@ class Replayer {
   void update_ready_count();
   void decode_batch(Lock& lock);
   void execute_next_slot(Lock& lock);
-  std::unique_ptr<Attempt> execute_entry(const Slot& slot, bool is_next);
+  std::unique_ptr<Attempt> execute_entry(const Slot& slot, std::string_view work, bool is_next);
   bool has_crashed_repeatedly(const Slot& slot) const;
   void install_finished_slots(Lock& lock);
   Outcome install_slot(Slot& slot);
   std::unique_ptr<Attempt> take_valid_attempt(Slot& slot);
+  bool is_reproduced(const Slot& slot, const Attempt* attempt) const;
+  std::unique_ptr<Attempt> try_general_translation(const Slot& slot);
   Outcome install_entry(Slot& slot);
   void release_slot(const Slot& slot);
 

@@ -23,13 +23,13 @@ struct TablePlan {
   Sources check_sources;
 };
 
-// Returns a source that 2843095 translates to `stored_text`, and that this release accepts.
+// Returns a source that 2843095 translates to `stored_text`, and that has the same meaning in this release.
 std::optional<std::string> recover_source(TransactionContext& context, std::string_view stored_text,
                                           absl::FunctionRef<std::string(const std::string&)> translate) {
   const absl::Cleanup reset_release = [&] { context.is_from_earlier_release = false; };
   try {
     std::string source = restore_typed_source(stored_text);
-    translate(source);
+    if (!has_same_operations(add_round_scales(stored_text), translate(source))) return std::nullopt;
     context.is_from_earlier_release = true;
     return is_same_translation(stored_text, translate(source)) ? std::optional(source) : std::nullopt;
   } catch (const SqlException& exception) {

@@ -15,11 +15,11 @@
 #include "sql/schema/definition_translation.h"
 #include "sql/schema/dependent_upgrade.h"
 #include "sql/schema/duplicate_exemption.h"
+#include "sql/schema/index_spelling.h"
 #include "sql/schema/legacy_source.h"
 #include "sql/schema/numeric_upgrade.h"
 #include "sql/schema/stored_definition.h"
 #include "sql/schema/table_expressions.h"
-#include "sql/schema/typed_source.h"
 #include "sql/sql_functions.h"
 #include "storage/damage_state.h"
 
@@ -76,6 +76,7 @@ class SchemaMigration {
       // The index of a constraint is left to refresh_generated_columns.
       if (object.type == "index" && !object.sql.empty()) refresh_index(object);
     }
+    refresh_index_uses();
     std::vector<std::string> refreshed_tables;
     for (const SchemaObject& table : objects) {
       if (table.type != "table") continue;
@@ -117,7 +118,8 @@ class SchemaMigration {
     }
     // Indexes read virtual columns, and a row's update needs current indexes.
     for (const SchemaObject& table : list_of_type("table")) migrate_expressions(table, /*are_checks=*/false);
-    for (const SchemaObject& index : list_of_type("index")) migrate_index(index);
+    for (const SchemaObject& index : list_of_type("index"))
+      migrate_index(index, options.precedes_earlier_log);
     for (const SchemaObject& table : list_of_type("table")) {
       if (const auto error = try_reporting_step(
               [&](TransactionContext& context) { return refresh_generated_columns(context, table.name); }))
@@ -190,15 +192,22 @@ class SchemaMigration {
     });
   }
 
-  // A query or an upsert finds the index only if it has the same spelling.
   void refresh_index(SchemaObject index) {
-    try_step([&](TransactionContext& context) {
-      index.sql = add_round_scales(index.sql);
-      const std::string sql =
-          translate_definition(context, restore_legacy_source(index.sql, /*restores_scales=*/false));
-      index.sql = copy_float_casts(index.sql, sql);
-    });
-    warn_if_stale(index, try_build_index(index));
+    try_step([&](TransactionContext& context) { index.sql = respell_index(context, index.sql); });
+    const std::optional<Error> error = try_build_index(index);
+    // Conflict targets get the new spelling even if the entries cannot be computed.
+    if (error) try_step([&](TransactionContext& context) { store_definition(context, index, index.sql); });
+    warn_if_stale(index, error);
+  }
+
+  void refresh_index_uses() {
+    for (const SchemaObject& object : list_affected_objects()) {
+      if (object.type != "view" && object.type != "trigger") continue;
+      try_migration(object, "its definition", [&](TransactionContext& context) {
+        const std::string sql = respell_index_uses(context, object.sql);
+        if (sql != object.sql) store_definition(context, object, sql);
+      });
+    }
   }
 
   // Reads every page of every table and index.
@@ -271,11 +280,12 @@ class SchemaMigration {
     }
   }
 
-  void migrate_index(const SchemaObject& index) {
+  void migrate_index(const SchemaObject& index, bool precedes_earlier_log) {
     if (index.sql.empty()) return;  // That of a constraint is left to refresh_generated_columns.
     SchemaObject translated = index;
     std::optional<Error> error = try_step([&](TransactionContext& context) {
       // A query uses the index only if it has the same spelling.
+      context.is_from_earlier_release = precedes_earlier_log;
       translated.sql =
           translate_definition(context, restore_legacy_source(index.sql, /*restores_scales=*/false));
     });

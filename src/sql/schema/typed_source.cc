@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <map>
+#include <set>
 
 #include "dialect/resolve/view_summary.h"
 #include "dialect/syntax/rewriter.h"
@@ -40,6 +41,22 @@ std::vector<std::string> list_compared_tokens(std::string_view text) {
   for (TokenCursor cursor(text); !cursor.is_at_end();) {
     const Token& token = cursor.read_token();
     if (!token.is_any({"(", ")"})) tokens.emplace_back(token.text);
+  }
+  return tokens;
+}
+
+// Returns the keywords, operators, constants and function names. `names` are the other words, in lower case.
+std::vector<std::string_view> list_operation_tokens(std::string_view text,
+                                                    const std::set<std::string>& names) {
+  std::vector<std::string_view> tokens;
+  for (TokenCursor cursor(text); !cursor.is_at_end();) {
+    if (cursor.accept_token("INTO")) cursor.read_token();
+    const Token& token = cursor.read_token();
+    const Token& next = cursor.peek_token();
+    const bool is_name =
+        token.kind == TokenKind::kQuotedIdentifier || next.is(".") ||
+        (token.kind == TokenKind::kWord && !next.is("(") && names.contains(to_lower(token.text)));
+    if (!is_name && !token.is_any({"(", ")", ",", ".", "AS"})) tokens.push_back(token.text);
   }
   return tokens;
 }
@@ -94,13 +111,25 @@ bool is_same_translation(std::string_view stored_text, std::string_view new_text
                             });
 }
 
+bool has_same_operations(std::string_view stored_text, std::string_view new_text) {
+  std::set<std::string> names;
+  for (TokenCursor cursor(new_text); !cursor.is_at_end();) {
+    const Token& token = cursor.read_token();
+    if (token.kind == TokenKind::kQuotedIdentifier) names.insert(to_lower(unquote_token(token)));
+  }
+  return list_operation_tokens(stored_text, names) == list_operation_tokens(new_text, names);
+}
+
 std::string add_round_scales(std::string_view stored_text) {
   TokenCursor cursor(stored_text);
-  Rewriter rewriter(cursor);
+  std::set<size_t, std::greater<>> offsets;
   visit_internal_calls(cursor, [&](uint32_t, std::string_view name, std::span<const TokenRange> arguments) {
-    if (name == "numeric_round" && arguments.size() == 1) rewriter.replace_token(arguments[0].end, ", 0)");
+    if (name == "numeric_round" && arguments.size() == 1)
+      offsets.insert(cursor.get_offset(cursor.get_token(arguments[0].end)));
   });
-  return rewriter.render_range({0, cursor.get_token_count()});
+  std::string text(stored_text);
+  for (const size_t offset : offsets) text.insert(offset, ", 0");
+  return text;
 }
 
 }  // namespace quorate::sql

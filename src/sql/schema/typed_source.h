@@ -13,7 +13,11 @@ std::string restore_typed_source(std::string_view stored_text);
 // Compares the tokens other than parentheses, and the declared types of a view's columns.
 bool is_same_translation(std::string_view stored_text, std::string_view new_text);
 
-// Returns `stored_text` with the scale 0 in each call of a NUMERIC's round that has none.
+// Whether `new_text`, this release's translation of the source of `stored_text`, differs only in how it names
+// tables and columns.
+bool has_same_operations(std::string_view stored_text, std::string_view new_text);
+
+// Returns `stored_text` with the scale 0 in each call of a NUMERIC's round that has none. Keeps comments.
 std::string add_round_scales(std::string_view stored_text);
 
 }  // namespace quorate::sql
