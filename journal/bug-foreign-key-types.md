@@ -8,5 +8,6 @@
 - Second fix: The differential tester found a false 23503 from `TEXT` to `CHAR` and from `BIGINT` to `FLOAT`, and a tester one from 0.00001 to a `NUMERIC`. `foreign-key-cast.patch` now puts a cast inside SQLite's key check, with a range that keeps the child's index. That also allows keys from `TIMESTAMP` to `TIMESTAMPTZ` again, in any zone.
   A row that was written in another zone can lack its parent, and its change would cancel a real violation in SQLite's counter. So a statement that can change such rows first scans the referring table, and gives 0A000 if it finds one.
 - Third fix: An independent tester of the fixes (a model) found that a generated key column escaped that scan, that rows from two zones could not be deleted, and that the range hid an index's later columns. All three are corrected.
+- Fourth fix: The differential tester found that a cascade from a `NUMERIC(22,6)` rounded a `BIGINT` above 2⁵³, which then had no parent or another one. The cascade now casts it exactly.
 - Cost: That scan. With rows from two zones, it still refuses every update of the key, and a deletion that could violate another key. A `NUMERIC` of more than 15 digits, or of no precision, can refer only to another such column.
 - Test: `tests/drivers/agreement/foreign_keys.sql` and `tests/cluster/test_added_foreign_key.py`.

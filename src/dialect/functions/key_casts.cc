@@ -94,7 +94,8 @@ Value cast_cascaded_key(Arguments arguments) {
   if (child.is_exact)
     convert_to_exact_numeric(arguments[0],
                              std::max(parse_declared_type(get_text_argument(arguments[2])).scale, 0));
-  convert_value(arguments[0], child.type == Type::kUnknown ? DeclaredType{Type::kNumeric} : child);
+  convert_value(arguments[0],
+                child.is_exact || is_float_type(child.type) ? child : DeclaredType{Type::kNumeric});
   return std::move(arguments[0]);
 }
 
@@ -160,8 +161,10 @@ const char* find_cascade_cast(const DeclaredType& child, const DeclaredType& par
   if (child.is_exact && parent.is_exact)
     return child.length >= 0 && child.scale != parent.scale ? kCascadeCast : nullptr;
   if (child.is_exact) return find_key_cast(child, parent) != nullptr ? kCascadeCast : nullptr;
-  return parent.is_exact && (is_float_type(child.type) || child.type == Type::kUnknown) ? kCascadeCast
-                                                                                        : nullptr;
+  return parent.is_exact &&
+                 (is_float_type(child.type) || child.type == Type::kInt8 || child.type == Type::kUnknown)
+             ? kCascadeCast
+             : nullptr;
 }
 
 std::span<const ScalarFunction> get_key_cast_functions() {
