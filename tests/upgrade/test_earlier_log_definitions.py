@@ -9,6 +9,7 @@ import psycopg
 import pytest
 
 from support.sql import expect_sqlstate
+from support.waiting import wait_until
 
 pytestmark = pytest.mark.skipif("QUORATE_EARLIER_BINARY" not in os.environ,
                                 reason="needs QUORATE_EARLIER_BINARY")
@@ -101,3 +102,19 @@ def test_definition_is_not_replayed_with_another_result(deploy, statement, has_f
     deployment.kill_node(node)
     assert deployment.start_node(node).wait(60) == 1
     assert "start the earlier release on all nodes" in node.read_log()
+
+
+@pytest.mark.parametrize("expression, expected", [("substr('abc', -1)", "c"), ("CAST(1234 AS CHAR)", "1234")])
+def test_replayed_view_does_not_get_another_meaning(deploy, expression, expected):
+    deployment = deploy()
+    [node] = deployment.nodes
+    deployment.start_nodes(EARLIER_BINARY)
+    node.query(f"CREATE VIEW labels AS SELECT {expression} AS label")
+    assert node.query("SELECT * FROM labels") == [(expected,)]
+    deployment.kill_node(node)
+    process = deployment.start_node(node)
+    wait_until(lambda: process.poll() is not None or node.is_healthy(), "the node exits or serves")
+    if process.poll() is None:
+        assert node.query("SELECT * FROM labels") == [(expected,)]
+    else:
+        assert "start the earlier release on all nodes" in node.read_log()

@@ -168,8 +168,9 @@ def test_upgrade_does_not_wait_for_a_voter_that_the_log_has_removed(deployment):
 
 
 @pytest.mark.parametrize("statements", [
-    ["CREATE TABLE fees (amount INTEGER)", "INSERT INTO fees VALUES (7)"],
-    ["CREATE TABLE fees (amount INTEGER); INSERT INTO fees VALUES (7)"]], ids=["logged_commit", "last_batch"])
+    ["CREATE TABLE fees (amount NUMERIC)", "INSERT INTO fees VALUES (1.10)"],
+    ["CREATE TABLE fees (amount NUMERIC); INSERT INTO fees VALUES (1.10)"]],
+    ids=["logged_commit", "last_batch"])
 def test_second_attempt_ends_after_the_same_history_has_continued(deployment, statements):
     *earlier_nodes, upgraded_node = deployment.nodes
     upgraded_node.query("CREATE TABLE bills (id SERIAL, amount NUMERIC); INSERT INTO bills VALUES (1, 1.50)")
@@ -192,10 +193,10 @@ def test_second_attempt_ends_after_the_same_history_has_continued(deployment, st
     for node in earlier_nodes:
         deployment.kill_node(node)
     processes = [deployment.start_node(node) for node in deployment.nodes]
-    wait_until(lambda: any(process.poll() == 1 for process in processes), "a node refuses the upgrade")
+    wait_until(lambda: all(process.poll() == 1 for process in processes[:2]), "a1 and b1 refuse the upgrade")
     assert any("node c1 was upgraded" in node.read_log() for node in earlier_nodes)
     for node in deployment.nodes:
         deployment.kill_node(node)
     shutil.rmtree(upgraded_node.data_directory)
     deployment.start_nodes()
-    assert upgraded_node.query("SELECT * FROM fees") == [(7,)]
+    assert upgraded_node.query("SELECT amount::text FROM fees") == [("1.10",)]
