@@ -54,6 +54,15 @@ Each seed ran `python3 -m differential --seed N --statements 20000 --processes 3
 | 3c47f33 | 4001, of 600,000 cases | | aborted | a query over nested views met the memory limit, which ends the savepoints |
 | b8793d2 | 4002 to 4006 | 612,836 | 1, 0, 1, 0, 0 | PostgreSQL's 22003 for a cascade that has no row to update; a misjudged wide integer |
 | 13aa19d | 4007 to 4015 | 1,103,944 | 0, 0, 3, 1, 1, 1, 1, 2, 0 | [booleans in `VALUES`](bug-boolean-in-values.md), eight times; the cascade without a row again |
+| 9ef8507 | 4007 to 4014 again | 983,148 | 0, 0, 1, 0, 0, 0, 0, 0 | the cascade without a row |
+| 9ef8507 | 5001 to 5005 | 611,239 | 1, 0, 0, 1, 0 | [a wide JSON index](bug-wide-json-index.md); the cascade without a row |
+| d73504f before its rebase | 5006 to 5008 | 368,630 | 0, 1, 0 | [the cascade without a row](bug-reference-depends-on-plan-cache.md) |
+| 7d5d52d before its rebase | 5009 to 5017 | 1,104,700 | 0, 0, 0, 0, 0, 1, 0, 0, 0 | a wrong answer of PostgreSQL |
+| 68fc65f | 5018 to 5026 | 1,101,618 | 0, 0, 0, 0, 0, 0, 0, 1, 0 | [a wide parameter of `substring`](bug-wide-json-index.md) |
+| 0378748 | 5027 to 5035 | 1,104,939 | 1, 0, 0, 0, 0, 1, 0, 0, 0 | a false 23503 for a cascade of 9007199254740993 from `NUMERIC(22,6)` to `BIGINT`; [a filtered `WITH` query](bug-filtered-common-table.md) |
 
 Seed 3022 aborted, and is not counted: an `UPDATE` whose `RETURNING` reads a recursive view for each row met the limit of 30 s, which also ends the
 savepoints that the tester needs. Since seed 4001, that only ends the case. The misjudged cases are answers with 64-bit integers that no excuse covers, such as `j -> CAST(k AS INTEGER)`. The excuses were not widened.
+
+In seed 5014, PostgreSQL 18.6 contradicts itself. A subquery with nested `FULL JOIN`s of `VALUES` gives one row whose `u` is NULL. Under `WHERE u <> …` it gives that row with a
+constant as `u`. With `OFFSET 0` in the subquery it gives no row, as Quorate does. No excuse was added.

@@ -54,3 +54,8 @@ def test_index_serves_a_parameter_between_a_column_and_a_computed_numeric(connec
     connection.execute(f"CREATE TABLE {unique_name} (low NUMERIC(12,2) UNIQUE, name TEXT)")
     query = f"EXPLAIN QUERY PLAN SELECT name FROM {unique_name} WHERE %s BETWEEN low AND low + 10"
     assert connection.execute(query, [5]).fetchall()[0][3].startswith("SEARCH")
+
+
+def test_cast_of_an_untyped_value_selects_the_format_of_postgres(connection):
+    query = """SELECT format(json_extract('"%L"', '$')::text, 'a')"""
+    assert connection.execute(query).fetchone() == ("'a'",)

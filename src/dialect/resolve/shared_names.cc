@@ -53,7 +53,12 @@ std::optional<bool> Resolver::has_sqlite_meaning(const Expression& call, std::st
     cursor_.throw_unsupported(call.token_index, "json_object of arrays");
   }
   if (name == "json_array") return !std::ranges::all_of(call.operands, is_strict_value);
-  if (name == "format") return !is_strict_value(first);
+  if (name == "format") {
+    // Only PostgreSQL has this syntax of a cast.
+    const bool has_postgres_cast =
+        cursor_.get_token(skip_parentheses(first).token_index).is("::") && has_current_rules();
+    return !is_strict_value(first) && !has_postgres_cast;
+  }
   if (call.operands.size() > 1) return std::nullopt;
   if (name == "json")
     return !has_current_rules() || !is_strict_value(first) ||
