@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "transport/hello.h"
+#include "transport/tcp_tuning.h"
 
 namespace quorate::transport {
 namespace {
@@ -49,6 +50,7 @@ void Link::maintain_connection(TimePoint now, PeerAddress* address) {
   queued_bytes_.Set(established_ ? static_cast<double>(established_->get_queued_bytes()) : 0);
   // A stalled connection stays until its replacement is ready, since it may recover first.
   const bool needs_connection = (!established_ || established_->poll_stall(now)) && address != nullptr;
+  if (!needs_connection) has_dialed_during_stall_ = false;
   if (established_ && address != nullptr && channel_ != Channel::kSnapshot) {
     established_->tune_for_latency(now, address->get_address().port);
   }
@@ -118,9 +120,20 @@ void Link::start_attempt(TimePoint now, PeerAddress& address) {
   next_dial_time_ = now + kDialInterval;
   ConnectionObserver& observer = *this;
   attempts_
-      .emplace_back(std::make_shared<Connection>(Socket(local_node_.io_context), *endpoint,
-                                                 local_node_.tls_context, observer))
+      .emplace_back(
+          std::make_shared<Connection>(make_socket(*endpoint), *endpoint, local_node_.tls_context, observer))
       ->start_as_client();
+}
+
+// If the first attempt of a stall succeeds, the path delivers a handshake but not the retransmissions. It may
+// drop large packets without an ICMP error, so that attempt uses small segments. An outage fails it too, and
+// ends with a later attempt, which has the full size.
+Socket Link::make_socket(const Endpoint& endpoint) {
+  Socket socket(local_node_.io_context);
+  if (!established_ || std::exchange(has_dialed_during_stall_, true)) return socket;
+  boost::system::error_code error;  // Connecting opens the socket if this fails, and reports its own error.
+  if (!socket.open(endpoint.protocol(), error)) limit_segment_size(socket.native_handle());
+  return socket;
 }
 
 void Link::send_hello(Connection& connection) const {

@@ -39,6 +39,7 @@ class Link final : private ConnectionObserver {
   void handle_failure(Connection& connection, const std::string& reason, bool is_misconfigured) override;
 
   void start_attempt(TimePoint now, PeerAddress& address);
+  Socket make_socket(const Endpoint& endpoint);
   void send_hello(Connection& connection) const;
   void adopt_connection(ConnectionHandle connection);
   bool admit_message(size_t message_bytes);
@@ -55,6 +56,7 @@ class Link final : private ConnectionObserver {
   std::vector<ConnectionHandle> attempts_;
   size_t attempt_count_ = 0;
   TimePoint next_dial_time_;
+  bool has_dialed_during_stall_ = false;
 
   prometheus::Counter& sent_bytes_;
   prometheus::Counter& received_bytes_;

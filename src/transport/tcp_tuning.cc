@@ -17,6 +17,7 @@ constexpr int kTcpRtoMinUs = 45;  // TCP_RTO_MIN_US of Linux 6.15, which older h
 constexpr int kMinRetransmissionTimeoutUs = 11'000;
 constexpr int kKeepaliveIntervalSeconds = 2;
 constexpr int kDeadPeerTimeoutMs = 10'000;
+constexpr int kLimitedSegmentBytes = 1024;  // The base size of RFC 4821, section 7.2, and of Linux.
 
 template <typename Value>
 bool set_option(int descriptor, int level, int option, std::string_view description, const Value& value) {
@@ -47,6 +48,10 @@ void tune_socket(int descriptor) {
   set_option(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, "TCP_KEEPIDLE", kKeepaliveIntervalSeconds);
   set_option(descriptor, IPPROTO_TCP, TCP_KEEPINTVL, "TCP_KEEPINTVL", kKeepaliveIntervalSeconds);
   set_option(descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, "TCP_USER_TIMEOUT", kDeadPeerTimeoutMs);
+}
+
+void limit_segment_size(int descriptor) {
+  set_option(descriptor, IPPROTO_TCP, TCP_MAXSEG, "TCP_MAXSEG", kLimitedSegmentBytes);
 }
 
 void restart_congestion_control(int descriptor) {

@@ -7,6 +7,8 @@ namespace quorate::transport {
 
 // Logs once for each option that the kernel refuses, and goes on without it.
 void tune_socket(int descriptor);
+// Call before connecting. Limits the segments of both directions to a size that fits any tunnel's MTU.
+void limit_segment_size(int descriptor);
 
 // Every 10 s, BBR cuts its window to 4 packets for 200 ms to measure the round trip. Restarting it more
 // often than that avoids the pause, and keeps the window.

@@ -8,6 +8,7 @@ import psycopg
 import pytest
 
 from support.load import Load
+from support.packet_loss import drop_large_packets
 from support.sql import Outcome, expect_sqlstate, receive_outcomes, send_commands
 from support.waiting import wait_until
 
@@ -38,6 +39,21 @@ def test_writes_go_on_during_a_network_fault(emulated_cluster, faults):
         load.wait_for_progress(50)
         emulated_cluster.control("heal")
         load.wait_for_progress()
+
+
+@pytest.mark.parametrize("sites", ["a", "bc"])
+def test_large_writes_commit_over_a_path_mtu_black_hole(emulated_cluster, sites):
+    def try_insert(node):
+        with contextlib.suppress(psycopg.OperationalError):  # A reconnection can lose an escalated write.
+            with node.connect(options="-c statement_timeout=10s") as connection:
+                return connection.execute("INSERT INTO items VALUES (%s)", [value]).rowcount
+
+    value = secrets.token_urlsafe(20_000)
+    for node in emulated_cluster.nodes:
+        if node.site in sites:
+            drop_large_packets(emulated_cluster, node, 1200)  # Also drops full datagram copies.
+    for node in emulated_cluster.nodes:
+        wait_until(lambda: try_insert(node), f"a large write at {node.name} commits")
 
 
 def test_datagram_copies_overtake_tcp_on_lossy_links(emulated_cluster):

@@ -18,8 +18,9 @@ def run_tc(cluster: Cluster, node: Node, arguments: str) -> "subprocess.Complete
                            *arguments.split()], capture_output=True, text=True)
 
 
-def drop_large_packets(cluster: Cluster, node: Node) -> None:
-    """Drops the packets above 1,400 bytes that `node` sends to its peers, without an ICMP error."""
-    result = run_tc(cluster, node, "qdisc add dev emulated0 root tbf rate 100mbit burst 1400 latency 50ms")
+def drop_large_packets(cluster: Cluster, node: Node, max_packet_bytes: int) -> None:
+    """Drops the packets above `max_packet_bytes` that `node` sends to its peers, without an ICMP error."""
+    result = run_tc(cluster, node,
+                    f"qdisc add dev emulated0 root tbf rate 100mbit burst {max_packet_bytes} latency 50ms")
     if result.returncode != 0:
         pytest.skip(f"cannot add a tbf queueing discipline: {result.stderr}")
