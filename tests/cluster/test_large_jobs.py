@@ -42,3 +42,17 @@ def test_oversized_work_fails_while_others_hold_memory(start_cluster, statement)
         node.query("SELECT enqueue('exceed_limit')")
         wait_for_jobs(node)
     assert node.query("SELECT state, left(error, 5) FROM quorate_jobs") == [("failed", "54000")]
+
+
+@pytest.mark.parametrize("statement", ["SELECT enqueue('measure_blob')", "CALL match_name('José')"])
+def test_work_that_fits_commits_while_a_read_holds_a_third_of_the_pool(start_cluster, statement):
+    [node] = start_cluster("--layout", "1", "--no-emulation", "--memory-limit", "256MiB").nodes
+    node.query(r"""CREATE TABLE results (value BOOLEAN);
+        CREATE PROCEDURE measure_blob() AS $$ INSERT INTO results VALUES (randomblob(24000000) NOTNULL) $$;
+        CREATE PROCEDURE match_name(name TEXT) AS $$ INSERT INTO results VALUES (:name ~ '^\w{3,30}') $$""")
+    with contextlib.closing(node.connect(options="-c statement_timeout=1h")) as holder:
+        holder.pgconn.send_query(f"SELECT randomblob(12000000), ({ENDLESS_QUERY})".encode())
+        wait_until(lambda: node.get_metric('quorate_pool_bytes{pool="working"}') > 0, "memory is held")
+        node.query(statement)
+        wait_for_jobs(node)
+        assert node.query("SELECT value FROM results") == [(True,)]

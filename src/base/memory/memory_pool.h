@@ -45,6 +45,13 @@ class MemoryLease {
   // Ordinary commands stay below this, so they are never refused and touch no shared state.
   static constexpr size_t kFreeBytes = 256 * kKiB;
 
+  // While it exists, what others hold of a pool refuses no lease on this thread. For one execution at a time.
+  struct Exemption {
+    Exemption() { is_thread_exempt = true; }
+    Exemption(const Exemption&) = delete;
+    ~Exemption() { is_thread_exempt = false; }
+  };
+
   MemoryLease(MemoryPool& pool, size_t max_bytes) : pool_(pool), max_bytes_(max_bytes) {}
   MemoryLease(MemoryLease&& other) noexcept
       : pool_(other.pool_),
@@ -78,7 +85,8 @@ class MemoryLease {
     const size_t added_bytes = total_bytes - leased_bytes_;
     const size_t limit_bytes = std::max(max_bytes_, pool_.limit_bytes_.load());
     const size_t other_bytes = pool_.used_bytes_.fetch_add(added_bytes) - leased_bytes_;
-    if (total_bytes + (other_bytes > limit_bytes / 4 ? other_bytes : 0) > limit_bytes) {
+    const bool counts_others = !is_thread_exempt && other_bytes > limit_bytes / 4;
+    if (total_bytes + (counts_others ? other_bytes : 0) > limit_bytes) {
       pool_.used_bytes_ -= added_bytes;
       pool_.last_full_at_ = Clock::now();
       return false;
@@ -89,6 +97,8 @@ class MemoryLease {
   }
 
  private:
+  static inline constinit thread_local bool is_thread_exempt = false;
+
   MemoryPool& pool_;
   const size_t max_bytes_;
   size_t leased_bytes_ = 0;

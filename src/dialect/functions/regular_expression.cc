@@ -367,7 +367,11 @@ std::shared_ptr<CompiledPattern> compile_pattern(std::string_view pattern, bool 
   if (translation.size() < kSmallProgramBytes / 8) program = compile_program(translation, kSmallProgramBytes);
   // A program that fills its memory leaves none for the automaton, and matches slowly.
   if (program == nullptr || !program->ok() || program->ProgramSize() > kMaxSmallInstructionCount) {
-    ExecutionHost::reserve_memory(kLargeCompilationBytes);
+    // Most of these, such as \w{3,30} over Unicode, need far less than the compiler's peak.
+    ExecutionHost::reserve_memory(limits::kMaxRegularExpressionBytes);
+    if (translation.size() > kSmallProgramBytes ||
+        !compile_program(translation, limits::kMaxRegularExpressionBytes / 3)->ok())
+      ExecutionHost::reserve_memory(kLargeCompilationBytes);
     program = compile_program(translation, limits::kMaxRegularExpressionBytes);
   }
   // RE2's message ends with a part of the translation.

@@ -118,6 +118,9 @@ Master::Action Master::execute_and_sequence(Run& run, TimePoint started_at) {
 Attempt Master::execute_work(const Task& task, const Work& work, RecordingEnvironment& environment) {
   const auto on_crash = [&](const Error& error) { fail_crashed_task(task, error); };
   const CrashGuard guard(on_crash);
+  // Steady reads could starve such a job. Followers exceed their pools for it in the same way.
+  std::optional<MemoryLease::Exemption> exemption;
+  if (task.has_sole_permit) exemption.emplace();
   try {
     return {replica_.get_pages(), work, environment, replica_.get_max_overlay_bytes()};
   } catch (const SqlException&) {

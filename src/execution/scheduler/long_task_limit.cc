@@ -4,7 +4,7 @@ namespace quorate::execution {
 
 bool LongTaskLimit::has_free_permit(size_t class_index) const {
   const Class& target = classes_[class_index];
-  if (target.sole_lane != nullptr) return false;
+  if (target.has_sole_task) return false;
   if (class_index == CommandQueue::kJobClassIndex && !queue_.can_start_long_job()) return false;
   return target.permit_count <
          (target.sole_waiters.empty() ? CommandQueue::kMaxRunningCounts[class_index] / 4 * 3 : 1);
@@ -22,7 +22,7 @@ void LongTaskLimit::resume_waiters(size_t class_index) {
     auto& waiters = needs_sole_permit ? target.sole_waiters : target.waiters;
     CommandQueue::Lane& lane = *waiters.front();
     waiters.pop_front();
-    if (needs_sole_permit) target.sole_lane = &lane;
+    target.has_sole_task = lane.get_current_task().has_sole_permit = needs_sole_permit;
     grant_permit(lane);
     queue_.unpark(lane);
   }
@@ -40,7 +40,7 @@ void LongTaskLimit::release(CommandQueue::Lane& lane) {
   if (!std::exchange(lane.get_current_task().has_long_permit, false)) return;
   Class& target = classes_[lane.get_class_index()];
   --target.permit_count;
-  target.sole_lane = nullptr;
+  target.has_sole_task = lane.get_current_task().has_sole_permit = false;
   resume_waiters(lane.get_class_index());
 }
 

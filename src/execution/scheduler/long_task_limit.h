@@ -22,9 +22,6 @@ class LongTaskLimit {
   // Releases the permit of a running lane, and sets it aside until its task has the only permit of its class.
   // Such tasks go first.
   void postpone_until_alone(CommandQueue::Lane& lane);
-  bool is_alone(const CommandQueue::Lane& lane) const {
-    return classes_[lane.get_class_index()].sole_lane == &lane;
-  }
   // Resumes the jobs that can have a permit by now. Call often.
   void resume_jobs() { resume_waiters(CommandQueue::kJobClassIndex); }
   // Resumes the tasks that are cancelled or past their deadline, so that they can fail.
@@ -35,7 +32,7 @@ class LongTaskLimit {
     size_t permit_count = 0;
     std::deque<CommandQueue::Lane*> waiters;
     std::deque<CommandQueue::Lane*> sole_waiters;
-    const CommandQueue::Lane* sole_lane = nullptr;
+    bool has_sole_task = false;
 
     bool has_waiters() const { return !waiters.empty() || !sole_waiters.empty(); }
   };

@@ -38,6 +38,7 @@ struct Task {
   std::shared_ptr<LongTask> long_task;  // Null until an attempt runs long.
   bool was_deferred = false;
   bool has_long_permit = false;
+  bool has_sole_permit = false;  // It is the only long task of its class.
 
   bool is_job() const { return id.origin == OriginId{}; }
 

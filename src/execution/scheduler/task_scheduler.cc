@@ -248,7 +248,7 @@ void TaskScheduler::fail_stale_attempt(Run& run, std::span<const Resource> read_
 TaskScheduler::Action TaskScheduler::fail_attempt(Run& run, const Error& error, TimePoint now) {
   end_follower_wait(run, now);
   // Jobs that each fit a memory pool, but not together, would otherwise fail each other for ever.
-  if (run.task.is_job() && error.sqlstate == sqlstate::kBusy && !long_tasks_.is_alone(run.lane)) {
+  if (run.task.is_job() && error.sqlstate == sqlstate::kBusy && !run.task.has_sole_permit) {
     reservations_.release(run.task);
     run.task.long_task.reset();
     long_tasks_.postpone_until_alone(run.lane);
