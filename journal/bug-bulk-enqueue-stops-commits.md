@@ -26,8 +26,9 @@ The master still reserves, validates and records each key, and logs each job's I
 `pending_job_count` became negative. It now counts both: `test_salvage_counts_the_jobs_of_a_bulk_enqueue`.
 
 **Tests.** `test_commands_do_not_wait_for_the_flush_of_a_bulk_enqueue` in tests/cluster/test_record_store_stalls.py shows the second cause.
-`test_follower_serves_during_a_bulk_enqueue` in tests/cluster/test_commit_gaps.py shows it for a follower's clients. Both suspend the flush thread, and fail on 2843095.
+`test_follower_serves_while_a_bulk_enqueue_awaits_its_flush` in tests/cluster/test_commit_gaps.py shows it for a follower's clients. Both suspend the flush thread, and fail on 2843095.
 An earlier version stopped that thread only when it opened a file, after it had stored the entry, and so passed on 2843095.
+`test_follower_serves_during_a_bulk_enqueue` requires writes and reads while a command that has queued 300,000 jobs is still running.
 The first cause shows only as time, which no test measures.
 `RecordState.BulkWritesArePreparedBeforeTheirInstallation` and the record store's comparison with an ordered map check the new path's results.
 `test_job_that_would_exceed_the_backlog_bound_fails` no longer tolerates 57P03.

@@ -12,7 +12,7 @@
    That thread also reported a backlog of batches only after the last, although the timeout of a flush allows only for the oldest batch's size.
 
 **Fix.** A write or batch of 256 KiB or more is an *attachment*: a frame of its own, which the sender writes from the shared value and the receiver reads into its final buffer.
-The log thread copies with `memcpy`, and reports each frame.
+The log thread copies with `memcpy`, and reports each frame. Under the sanitizer, five of five runs then had no election.
 
 **An attempt that did not suffice.** A flush of unsent writes stops after 8 MiB. The test still failed in 3 of 3 runs. The limit remains for smaller writes.
 

@@ -1,8 +1,16 @@
-# Deep pipelines got a light connection refused
+# A few deep pipelines made a node refuse a light connection
 
-- Found by: an independent tester of limits (a model).
-- Symptom: two connections that pipelined 100 kB writes on a narrow link made a third of the small `high` writes of another connection fail with 53000.
-- Cause: the limit on the bytes of a node's outstanding writes knew neither connections nor priorities.
-- Fix: a write of up to 16 KiB from a connection with fewer than four outstanding ones may pass the limit, the further the higher its priority.
-- Cost: outstanding writes can take up to three times their share of 1/64 of `memory_limit`.
-- Test: `WriteTrackerTest.AdmitsLightConnectionWhilePipelinesFillTheShare`.
+**Found by** an independent tester of request histories (a model).
+
+**Symptom.** Beside eight deep pipelines, a connection with no outstanding write got 53000 for 724 of 799 writes.
+
+**Cause.** A quarter of an equal share of the window is rounded down, and is 0 for five connections in a window of 16. The count also included connections of other priorities.
+
+**Fix.** Connections are counted by priority, and 16 of them may always have one write each. The same script then had no refusal in 329 writes.
+
+**A rejected rule.** Admitting an idle connection while the window has one write for each connection raised a retry storm's median latency from 206 to 341 ms to 299 to 602 ms.
+Admitting every idle connection would not limit a storm of single writes at all, so [limits.md](../docs/limits.md) now states the rounding.
+
+**Cost.** A full window can be exceeded by 15 more writes.
+
+**Test.** `AdmissionTest.SmallestWindowAdmitsTheFirstWriteOfSixteenConnections`.

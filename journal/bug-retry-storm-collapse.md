@@ -20,16 +20,44 @@ and those need over 300 ms.
 
 **Test.** `WriteTrackerTest.RetriesOfABacklogStartTheWindowAtOnce`.
 
-## Still open: frequent stalls during an overload
+## Frequent stalls during an overload
 
-The window takes recurring stalls of 100 ms or more for a queue, and stays too small. `HoldsGoodputThroughLongStalls` remains an expected failure.
+**Symptom.** With recurring stalls of up to 100 and 250 ms, the model completed 69% and 23% of its capacity.
 
-Another attempt measured the gaps between advances of the commit index, which a saturated bottleneck should not have, and held the target latency at 1.85 times
+**Cause.** A trace showed latencies of 17 to 260 ms in consecutive rounds, whatever the window's size. Each slow round cut the window by 30%. The test for reductions without effect
+compares two rounds, so the noise passed as a rising or a falling queue. When the target did rise, the next fast round reset it.
+
+**Fix.** `StallAllowance` adds 1.3 times the recurring gap between commits to the target, but only after the log's rate has fallen by a fifth under the window. It undoes a raise that
+gains nothing, and gives none while clients resend over 5% of the writes. Without that last rule, a retry storm had about four times as many timeouts and no more goodput.
+
+Three nodes, links of 10 Mbit/s, 150 connections, and load averages of 30 to 85 on 32 cores. The stalls stop both followers for up to 200 ms, 40% of the time.
+
+| goodput a second | runs | before | after |
+| --- | --- | --- | --- |
+| `burst --rate 5000` with stalls, before the rule on retries | 1 | 1,832 | 2,670 |
+| the same without stalls | 1 | 3,087 | 2,769 |
+| late in `retry-storm --rate 2500` with stalls | 3 | 2,023 to 2,768 | 2,422 to 2,936 |
+| the same without stalls | 3 | 3,783 to 4,180 | 3,496 to 4,207 |
+
+**Cost.** Admitted writes wait longer during such an overload: the storm with stalls had 1.6 to 2.9 times as many client timeouts. On a narrow link, whose batches leave gaps too,
+the allowance outlasts the stalls until it has decayed. It adds no work for each write.
+
+**Tests.** `HoldsGoodputThroughLongStalls` asserts again, with the same seeds and thresholds. `DoesNotTakeTheGapsBetweenBatchesForStalls` models the link that defeated the next attempt below.
+`StallAllowanceTest` checks each rule.
+
+### Failed attempts
+
+One attempt measured the gaps between advances of the commit index, which a saturated bottleneck should not have, and held the target latency at 1.85 times
 the recurring gap. In the model, 59 of 60 seeds then kept their goodput. On the real cluster without stalls, the windows grew to 350 writes and the latency to over 500 ms,
 and 6 of 13 runs abandoned writes after the storm, against none of 18 with the earlier code. A larger window seems to cause longer gaps by itself. The change was not kept.
 
 A further attempt, in the model only, added a multiple of the latency's mean change between rounds to the target. Three settings held the goodput on all ten seeds, but on 9 or 10 of them
 the latency did not return to its target after the stalls. A fourth, with a slower mean, passed the other tests and still failed 10 of the 20 assertions on goodput. None was kept.
 
-`test_goodput_returns_unaided_after_a_retry_storm` still runs alone. It passed 44 of 44 times on saturated CPUs. But on one CPU beside 4 busy loops,
-2 of 15 runs of its load abandoned up to 9 writes after the storm, which the test forbids.
+## Still open: the window outlasts the overload
+
+`test_goodput_returns_unaided_after_a_retry_storm` still runs alone. With the fix it passed 19 of 20 runs at load averages of 25 to 49; the other abandoned one write after the storm.
+With injected stalls, up to 11 were abandoned at 10 Mbit/s, against up to 20 before.
+
+The likely cause, from reading: each stall fills the window, and each refusal keeps it for another 500 ms. A client that ignores `retry_after_ms` then uses its ten attempts within one stall.
+The allowance did not remove this. `test_no_write_is_abandoned_after_a_retry_storm_with_stalls` is an expected failure.

@@ -1,7 +1,8 @@
-"""Concurrent clients make progress while a fault suspends the record store's flushes or compactions."""
+"""Concurrent clients make progress during a bulk enqueue, and while flushes or compactions cannot run."""
 
 import contextlib
 import functools
+import itertools
 import threading
 import time
 import uuid
@@ -9,11 +10,18 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 
-from support.processes import suspend_thread, suspend_thread_at_file_open
-from support.sql import ENDLESS_QUERY, make_series
+from support.processes import starve_thread, suspend_thread, suspend_thread_at_file_open
+from support.sql import ENDLESS_QUERY, expect_sqlstate, make_series
 from support.waiting import wait_until
 
 RETRYABLE_SQLSTATES = ("53000", "57P03", "40003")
+INSERT_RECEIPT = "INSERT INTO receipts VALUES (1) WITH (request_id = '{request_id}')"
+
+
+def make_update(result_bytes):
+    """Returns a statement for run_clients, whose recorded result fills the record store."""
+    return (f"UPDATE counters SET value = value + 1 RETURNING randomblob({result_bytes})"
+            " WITH (request_id = '{request_id}')")
 
 
 @contextlib.contextmanager
@@ -54,16 +62,42 @@ def wait_for_completions(completion_times, additional_count):
 
 
 def test_follower_serves_during_a_bulk_enqueue(start_cluster):
+    """The command cannot end before its cancellation, so no client can succeed by waiting for it."""
+    cluster = start_cluster("--layout", "1,1,1", "--memory-limit", "1GiB", "--preferred-master-site", "a")
+    master, follower = cluster.wait_for_master_in("a"), cluster.get_node("b1")
+    master.query("CREATE TABLE receipts (amount INTEGER); CREATE TABLE tags (id SERIAL PRIMARY KEY);"
+                 "CREATE PROCEDURE r() AS $$ SELECT 1 $$")
+    command = f"SELECT count(enqueue('r')) FROM ({make_series(300_000)}); SELECT nextval('tags_id_seq');"
+    poll_counts = itertools.count(1)
+    with (run_clients(follower, INSERT_RECEIPT) as writes,
+          run_clients(follower, "SELECT 1 FROM receipts LIMIT 1") as reads,
+          master.connect(options="-c statement_timeout=1h") as connection,
+          ThreadPoolExecutor() as executor):
+        outcome = executor.submit(connection.execute, command + ENDLESS_QUERY)
+        try:
+            wait_until(lambda: master.query("SELECT nextval('tags_id_seq')")[0][0] > next(poll_counts),
+                       "the command has queued its jobs and drawn a value")
+            wait_for_completions(writes, 50)
+            wait_for_completions(reads, 50)
+            assert not outcome.done()
+        finally:
+            connection.cancel()
+        with expect_sqlstate("57014", "40003"):
+            outcome.result()
+    query = "SELECT count(*), (SELECT count(*) FROM quorate_jobs) FROM receipts"
+    assert master.query(query) == [(len(writes), 0)]
+
+
+def test_follower_serves_while_a_bulk_enqueue_awaits_its_flush(start_cluster):
     job_count = 300_000  # Larger than the write buffer.
     cluster = start_cluster("--layout", "1,1,1", "--memory-limit", "1GiB", "--preferred-master-site", "a")
     master, follower = cluster.wait_for_master_in("a"), cluster.get_node("b1")
     # No job finishes, since their records would fill the write buffer too.
     master.query("CREATE TABLE receipts (amount INTEGER); CREATE TABLE results (value BIGINT);"
                  f"CREATE PROCEDURE r() AS $$ {ENDLESS_QUERY} $$")
-    insert = "INSERT INTO receipts VALUES (1) WITH (request_id = '{request_id}')"
     with (suspend_thread(cluster.get_process_id(master), "record_flush"),
           suspend_thread(cluster.get_process_id(follower), "record_flush"),
-          run_clients(follower, insert) as writes,
+          run_clients(follower, INSERT_RECEIPT) as writes,
           run_clients(follower, "SELECT 1 FROM receipts LIMIT 1") as reads,
           master.connect(options="-c statement_timeout=1h") as connection):
         connection.execute(f"INSERT INTO results SELECT count(enqueue('r')) FROM ({make_series(job_count)})")
@@ -73,16 +107,30 @@ def test_follower_serves_during_a_bulk_enqueue(start_cluster):
     assert master.query(query) == [(job_count, len(writes))]
 
 
-def test_writes_go_on_while_compactions_lack_cpu_time(start_cluster):
+def test_writes_go_on_while_a_compaction_is_suspended(start_cluster):
     cluster = start_cluster("--layout", "1", "--memory-limit", "512MiB")
     node = cluster.wait_for_master()
     node.query("CREATE TABLE counters AS SELECT 0 AS value")
-    # The recorded result fills the record store quickly.
-    update = ("UPDATE counters SET value = value + 1 RETURNING randomblob(250000)"
-              " WITH (request_id = '{request_id}')")
     with (suspend_thread_at_file_open(cluster.get_process_id(node), "rocksdb:low") as compaction_stop,
-          run_clients(node, update, client_count=8) as writes):
+          run_clients(node, make_update(result_bytes=250_000), client_count=8) as writes):
         wait_until(compaction_stop.is_set, "a compaction is suspended")
         for _ in range(12):  # 300 MB, several times the record store's memory.
+            wait_for_completions(writes, 100)
+    assert node.query("SELECT value FROM counters") == [(len(writes),)]
+
+
+def test_writes_go_on_while_compactions_lack_cpu_time(deploy):
+    """Unlike a suspension, a preemption can fall anywhere in a compaction, also inside RocksDB's locks."""
+    deployment = deploy("a1")
+    deployment.set_keys(memory_limit="256MiB")
+    deployment.start_nodes()
+    [node] = deployment.nodes
+    node.query("CREATE TABLE counters AS SELECT 0 AS value")
+    update = make_update(result_bytes=30_000)  # Compactions do not rewrite larger values.
+    with (starve_thread(deployment.get_process_id(node), "rocksdb:low"),
+          run_clients(node, update, client_count=8) as writes):
+        # A compaction starts at 12 tables, and by default RocksDB stops writes at 36.
+        while len(list(node.data_directory.glob("state/records/*.sst"))) < 50:
+            assert len(writes) < 20_000, "the compactions are not starved"
             wait_for_completions(writes, 100)
     assert node.query("SELECT value FROM counters") == [(len(writes),)]

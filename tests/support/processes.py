@@ -5,6 +5,8 @@ import ctypes
 import os
 import re
 import resource
+import subprocess
+import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -51,6 +53,23 @@ def find_thread_ids(process_id: int, thread_name: str) -> list[int]:
                 thread_ids.append(int(task.name))
     assert thread_ids, f"process {process_id} has no thread named {thread_name}"
     return thread_ids
+
+
+@contextlib.contextmanager
+def starve_thread(process_id: int, thread_name: str) -> Iterator[None]:
+    """Pins each thread named thread_name to one CPU, beside three busy loops. It keeps the idle priority."""
+    cpus = os.sched_getaffinity(process_id)
+    busy_loop = f"import os\nwhile os.getppid() == {os.getpid()}: pass"
+    with contextlib.ExitStack() as stack:
+        for _ in range(3):
+            competitor = stack.enter_context(subprocess.Popen([sys.executable, "-c", busy_loop]))
+            stack.callback(competitor.kill)
+            os.sched_setaffinity(competitor.pid, {max(cpus)})
+        for thread_id in find_thread_ids(process_id, thread_name):
+            os.sched_setscheduler(thread_id, os.SCHED_IDLE, os.sched_param(0))
+            os.sched_setaffinity(thread_id, {max(cpus)})
+            stack.callback(os.sched_setaffinity, thread_id, cpus)
+        yield
 
 
 @contextlib.contextmanager

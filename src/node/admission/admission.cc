@@ -14,6 +14,9 @@ using std::chrono::milliseconds;
 
 // So few connections are held back well enough by the depth of their pipelines.
 constexpr size_t kMinContendingConnectionCount = 3;
+// So many connections may have a write outstanding, however small the window is. Without a bound, a storm of
+// connections with one write each would not be limited.
+constexpr size_t kGuaranteedConnectionCount = 16;
 constexpr Duration kContentionHoldPeriod = milliseconds(1000);
 constexpr Duration kMinRetryDelay = milliseconds(5);
 constexpr Duration kMaxRetryDelay = milliseconds(1000);
@@ -43,7 +46,7 @@ std::optional<Error> Admission::admit_write(Priority priority, size_t connection
   if (has_room(target, connection_write_count)) {
     ++target.outstanding_count;
     // Otherwise a flood would pass as a few connections until the network thread has counted them.
-    if (connection_write_count == 0) ++busy_connection_count_;
+    if (connection_write_count == 0) ++target.busy_connection_count;
     return std::nullopt;
   }
   ++target.refusal_count;
@@ -56,9 +59,17 @@ bool Admission::has_room(const PriorityClass& target, size_t connection_write_co
   if (outstanding_count >= get_memory_shares().outstanding_write_count) return false;
   if (outstanding_count < window_size) return true;
   // Deep pipelines may fill the window, but a connection with far less than an equal share is admitted.
-  const size_t connection_count = std::max<size_t>(busy_connection_count_, 1);
-  return (connection_count < kMinContendingConnectionCount && !is_contended_) ||
-         connection_write_count < window_size / connection_count / 4;
+  const size_t connection_count = std::max<size_t>(target.busy_connection_count, 1);
+  if (connection_write_count < window_size / connection_count / 4) return true;
+  if (connection_write_count == 0 && connection_count < kGuaranteedConnectionCount) return true;
+  return !is_contended_ && !has_contending_connections();
+}
+
+bool Admission::has_contending_connections() const {
+  size_t connection_count = 0;
+  for (const PriorityClass& priority_class : classes_)
+    connection_count += priority_class.busy_connection_count;
+  return connection_count >= kMinContendingConnectionCount;
 }
 
 void Admission::record_commit(Priority priority, TimePoint submitted_at, Index index, TimePoint now) {
@@ -77,11 +88,11 @@ void Admission::record_retry(Priority priority, TimePoint now) {
   if (target.window.record_retry(target.outstanding_count, now)) target.publish_window();
 }
 
-void Admission::check_backlogs(TimePoint now) {
-  if (busy_connection_count_ >= kMinContendingConnectionCount) contended_until_ = now + kContentionHoldPeriod;
+void Admission::check_backlogs(Index commit_index, TimePoint now) {
+  if (has_contending_connections()) contended_until_ = now + kContentionHoldPeriod;
   is_contended_ = now < contended_until_;
   for (PriorityClass& target : classes_) {
-    if (target.window.check_backlog(target.outstanding_count, now)) target.publish_window();
+    if (target.window.check_backlog(target.outstanding_count, commit_index, now)) target.publish_window();
   }
 }
 

@@ -30,10 +30,12 @@ class Admission {
   void set_latency_floor(Duration floor) { latency_floor_ = floor; }
   // The nodes that are each due an equal share of the log.
   void set_origin_count(size_t count) { origin_count_ = std::max<size_t>(count, 1); }
-  // The number of connections that have outstanding writes.
-  void set_busy_connection_count(size_t count) { busy_connection_count_ = count; }
+  // The number of connections that have outstanding writes, the first of which had `priority`.
+  void set_busy_connection_count(Priority priority, size_t count) {
+    get_class(priority).busy_connection_count = count;
+  }
   // Call every few milliseconds while there is a master.
-  void check_backlogs(TimePoint now);
+  void check_backlogs(Index commit_index, TimePoint now);
   void restart_measurement(TimePoint now);
   void update_metrics() const;
 
@@ -46,6 +48,7 @@ class Admission {
     std::atomic<Duration> retry_delay{};
 
     std::atomic<size_t> outstanding_count = 0;
+    std::atomic<size_t> busy_connection_count = 0;
     std::atomic<uint64_t> refusal_count = 0;
 
     alignas(64) WriteWindow window;
@@ -58,9 +61,9 @@ class Admission {
 
   PriorityClass& get_class(Priority priority) { return classes_[static_cast<size_t>(priority)]; }
   bool has_room(const PriorityClass& target, size_t connection_write_count) const;
+  bool has_contending_connections() const;
 
   std::array<PriorityClass, kPriorityCount> classes_;
-  std::atomic<size_t> busy_connection_count_ = 0;
   // Several connections have had outstanding writes recently. In a storm their count can be low for a moment,
   // while clients reconnect.
   std::atomic<bool> is_contended_ = false;

@@ -23,7 +23,7 @@ class AdmissionTest : public testing::Test {
                                start + index * std::chrono::microseconds(100));
       admission_.release_write(Priority::kNormal);
     }
-    admission_.set_busy_connection_count(connection_count);
+    admission_.set_busy_connection_count(Priority::kNormal, connection_count);
     while (!admission_.admit_write(Priority::kNormal, kDeepPipelineCount)) ++admitted_count_;
   }
 
@@ -48,9 +48,19 @@ TEST_F(AdmissionTest, DeepPipelineCrowdsOutNoOtherConnectionOrPriority) {
   EXPECT_FALSE(admission_.admit_write(Priority::kLow, kDeepPipelineCount));
 }
 
+TEST_F(AdmissionTest, SmallestWindowAdmitsTheFirstWriteOfSixteenConnections) {
+  for (size_t index = 0; index < 300; ++index) admission_.admit_write(Priority::kNormal, index);
+  for (int count = 0; count < 30; ++count) admission_.record_retry(Priority::kNormal, TimePoint());
+  admission_.set_busy_connection_count(Priority::kNormal, 15);
+  admission_.set_busy_connection_count(Priority::kLow, 1000);
+  EXPECT_TRUE(admission_.admit_write(Priority::kNormal, 1));
+  EXPECT_FALSE(admission_.admit_write(Priority::kNormal, 0));
+  EXPECT_TRUE(admission_.admit_write(Priority::kNormal, 0));
+}
+
 TEST_F(AdmissionTest, FloodOfConnectionsDoesNotPassAsALonePipeline) {
   fill_window(10);
-  admission_.set_busy_connection_count(1);
+  admission_.set_busy_connection_count(Priority::kNormal, 1);
   size_t newcomer_count = 0;
   while (!admission_.admit_write(Priority::kNormal, 0)) ++newcomer_count;
   EXPECT_LT(newcomer_count, admitted_count_);
@@ -59,21 +69,21 @@ TEST_F(AdmissionTest, FloodOfConnectionsDoesNotPassAsALonePipeline) {
 TEST_F(AdmissionTest, PipelineIsNotLoneWhileOtherClientsReconnect) {
   const TimePoint start = TimePoint() + std::chrono::hours(2);
   fill_window(10);
-  admission_.check_backlogs(start);
-  admission_.set_busy_connection_count(1);
-  admission_.check_backlogs(start + milliseconds(100));
+  admission_.check_backlogs(Index(), start);
+  admission_.set_busy_connection_count(Priority::kNormal, 1);
+  admission_.check_backlogs(Index(), start + milliseconds(100));
   EXPECT_TRUE(admission_.admit_write(Priority::kNormal, kDeepPipelineCount));
-  admission_.check_backlogs(start + milliseconds(2000));
+  admission_.check_backlogs(Index(), start + milliseconds(2000));
   EXPECT_FALSE(admission_.admit_write(Priority::kNormal, kDeepPipelineCount));
 }
 
 TEST_F(AdmissionTest, WindowIsRemovedOnAnIdleNode) {
   const TimePoint start = TimePoint() + std::chrono::hours(2);
   fill_window(10);
-  admission_.check_backlogs(start);
+  admission_.check_backlogs(Index(), start);
   for (size_t index = 0; index < admitted_count_; ++index) admission_.release_write(Priority::kNormal);
   for (int elapsed_ms = 10; elapsed_ms <= 700; elapsed_ms += 10)
-    admission_.check_backlogs(start + milliseconds(elapsed_ms));
+    admission_.check_backlogs(Index(), start + milliseconds(elapsed_ms));
   for (size_t index = 0; index < 2 * admitted_count_; ++index)
     ASSERT_FALSE(admission_.admit_write(Priority::kNormal, kDeepPipelineCount));
 }

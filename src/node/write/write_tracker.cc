@@ -54,7 +54,8 @@ bool WriteTracker::has_room(const SubmittedWrite& write) const {
   const size_t share_bytes = get_memory_shares().outstanding_write_bytes;
   if (outstanding_bytes_ < share_bytes) return true;
   const auto connection = numbers_by_connection_.find(write.connection_id);
-  const size_t write_count = connection == numbers_by_connection_.end() ? 0 : connection->second.size();
+  const size_t write_count =
+      connection == numbers_by_connection_.end() ? 0 : connection->second.numbers.size();
   return write.work->size() <= kMaxSmallWriteBytes && write_count < kMaxLightWriteCount &&
          small_write_bytes_ <
              share_bytes + share_bytes / get_weight(Priority::kHigh) * get_weight(write.priority);
@@ -64,7 +65,10 @@ void WriteTracker::track_write(SubmittedWrite write) {
   const uint64_t number = ++last_number_;
   outstanding_bytes_ += write.work->size();
   if (write.work->size() <= kMaxSmallWriteBytes) small_write_bytes_ += write.work->size();
-  numbers_by_connection_[write.connection_id].insert(number);
+  const auto [connection, was_idle] =
+      numbers_by_connection_.try_emplace(write.connection_id, ConnectionWrites{write.priority});
+  if (was_idle) ++busy_connection_counts_[static_cast<size_t>(write.priority)];
+  connection->second.numbers.insert(number);
   if (write.deadline != TimePoint::max()) deadlines_.emplace(write.deadline, number);
   writes_.emplace_hint(writes_.end(), number, std::make_unique<TrackedWrite>(TrackedWrite{std::move(write)}));
 }
@@ -75,7 +79,7 @@ void WriteTracker::cancel(ConnectionId connection_id, TimePoint now) {
   }
   const auto found = numbers_by_connection_.find(connection_id);
   if (found == numbers_by_connection_.end()) return;
-  for (const uint64_t number : absl::btree_set<uint64_t>(found->second)) {
+  for (const uint64_t number : absl::btree_set<uint64_t>(found->second.numbers)) {
     TrackedWrite& write = *writes_.at(number);
     if (write.sent_term_count == 0) {
       fail_write(number, execution::make_cancellation_error());
@@ -93,7 +97,9 @@ void WriteTracker::set_deadline(uint64_t number, TrackedWrite& write, TimePoint 
 }
 
 void WriteTracker::flush(TimePoint now) {
-  admission_.set_busy_connection_count(numbers_by_connection_.size());
+  for (size_t index = 0; index < kPriorityCount; ++index) {
+    admission_.set_busy_connection_count(static_cast<Priority>(index), busy_connection_counts_[index]);
+  }
   if (!has_master()) return;
   // A cancellation covers what the master has when it arrives, so it goes ahead of later writes.
   while (sent_cancellation_count_ < cancellations_.size()) {
@@ -166,6 +172,7 @@ void WriteTracker::discard_results_after(Index index) {
 
 void WriteTracker::complete_through(Index commit_index, TimePoint now) {
   static const metrics::Phase phase("submit_to_commit");
+  commit_index_ = commit_index;
   for (; !uncommitted_results_.empty() && uncommitted_results_.front().index <= commit_index;
        uncommitted_results_.pop_front()) {
     execution::OwnResult& own = uncommitted_results_.front();
@@ -193,7 +200,7 @@ void WriteTracker::expire_writes(TimePoint now) {
   }
   index_slow_writes(now);
   flush(now);  // The retries of attempts that have failed.
-  if (has_master()) admission_.check_backlogs(now);
+  if (has_master()) admission_.check_backlogs(commit_index_, now);
   admission_.update_metrics();
 }
 
@@ -231,8 +238,11 @@ void WriteTracker::finish(WriteMap::iterator position, WriteOutcome outcome) {
   if (request.work->size() <= kMaxSmallWriteBytes) small_write_bytes_ -= request.work->size();
   deadlines_.erase({request.deadline, number});
   const auto connection = numbers_by_connection_.find(request.connection_id);
-  connection->second.erase(number);
-  if (connection->second.empty()) numbers_by_connection_.erase(connection);
+  connection->second.numbers.erase(number);
+  if (connection->second.numbers.empty()) {
+    --busy_connection_counts_[static_cast<size_t>(connection->second.priority)];
+    numbers_by_connection_.erase(connection);
+  }
   if (number <= last_indexed_number_) {
     for (SubmittedWrite& retry : retries_.remove_attempt(request)) {
       // An error may belong to the attempt alone, as its cancellation does. The copy of a result with a lease

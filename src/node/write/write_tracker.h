@@ -60,6 +60,10 @@ class WriteTracker {
     ConnectionId connection_id = 0;
     uint64_t last_number = 0;  // Of all writes that were submitted before it.
   };
+  struct ConnectionWrites {
+    Priority priority = Priority::kNormal;  // Of its first write.
+    absl::btree_set<uint64_t> numbers;
+  };
   using WriteMap = absl::btree_map<uint64_t, std::unique_ptr<TrackedWrite>>;
 
   bool has_room(const SubmittedWrite& write) const;
@@ -75,6 +79,7 @@ class WriteTracker {
   const std::function<void(const Escalation&)> send_to_master_;
 
   Term term_;
+  Index commit_index_;
   std::optional<TimePoint> masterless_since_;
   uint64_t last_number_ = 0;
   uint64_t last_sent_number_ = 0;           // On the present link to the master.
@@ -82,7 +87,8 @@ class WriteTracker {
   size_t sent_cancellation_count_ = 0;      // On the present link to the master.
 
   WriteMap writes_;
-  absl::flat_hash_map<ConnectionId, absl::btree_set<uint64_t>> numbers_by_connection_;
+  absl::flat_hash_map<ConnectionId, ConnectionWrites> numbers_by_connection_;
+  std::array<size_t, kPriorityCount> busy_connection_counts_{};
   absl::btree_set<std::pair<TimePoint, uint64_t>> deadlines_;
   std::deque<execution::OwnResult> uncommitted_results_;
   size_t outstanding_bytes_ = 0;
