@@ -22,3 +22,13 @@ An independent tester of the request history (a model) found these cases.
 - Cause: It pings remote peers every 2 s, and left its source only after three missed pings.
 - Fix: An unanswered fetch triggers a ping, and a source that has not answered a ping for 500 ms comes last. The fetch itself has no timeout, since a large reply may take long.
 - Test: `ReplicationTest.RemoteNonVoterLeavesAStoppedSource`.
+
+## It discarded a large fetch after one lost ping
+
+An independent tester of the core's fixes (a model) found this regression of the previous fix.
+
+- Symptom: With a round trip of 200 ms and 3% loss, a non-voter downloaded one write of 12 MiB 7 to 21 times, and was behind for 41 to 62 s. Before that fix, it took one copy and 24 to 31 s.
+- Cause: One lost ping exceeded the 500 ms. Each change of the source, and each change back, used a new request ID, so the reply in transit was dropped and another was queued.
+- Fix: A request for committed batches keeps its ID when the source changes, and a former source's batches are accepted. The ping timeout also grows by two round trips, up to 1.5 s.
+- Cost: A change of the source still starts one more transfer. In three runs, the links had carried 1.4 to 1.7 copies when the write arrived, after 25 to 28 s.
+- Test: `ReplicationTest.RemoteNonVoterKeepsALargeFetchDespiteLostPings`.

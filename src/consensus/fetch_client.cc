@@ -12,7 +12,8 @@ constexpr Duration kCommitSampleInterval = 5 * kPingInterval;
 }  // namespace
 
 void FetchClient::on_reply(NodeId from, Term term, const FetchReply& reply) {
-  if (!request_time_ || reply.id != request_id_ || from != source_->id) return;
+  if (!request_time_ || reply.id != request_id_) return;
+  if (from != source_->id && reply.batches.empty()) return;
   request_time_.reset();
   if (context_.master == context_.self) return;
   const bool names_master =
@@ -41,8 +42,12 @@ void FetchClient::run_timers() {
   if (now - choice_time_ >= kTickInterval) {
     choice_time_ = now;
     if (const auto source = choose_source(); source != source_) {
+      // Committed batches are the same at every source. The request is resent at once with the same ID, so
+      // that a reply in transit stays valid, and no source sends its batches twice.
+      const bool keeps_request =
+          request_time_ && source && !source->includes_uncommitted && !source_->includes_uncommitted;
+      request_time_ = keeps_request ? std::optional(now - kResendTimeout) : std::nullopt;
       source_ = source;
-      request_time_.reset();
     }
   }
   if (!source_ || context_.log.get_queued_bytes() >= context_.options.max_unvoted_bytes / 2) return;

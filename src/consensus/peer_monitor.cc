@@ -88,7 +88,9 @@ void PeerMonitor::run_timers() {
   for (auto& [id, peer] : peers_) {
     if (now - peer.ping_time < peer.ping_interval) continue;
     peer.ping_time = now;
-    peer.reply_deadline = std::min(peer.reply_deadline, now + kPingReplyTimeout);
+    // Allows for the reply's round trip, and for one retransmission.
+    const Duration timeout = kPingReplyTimeout + 2 * std::min(peer.get_least_round_trip(), kPingReplyTimeout);
+    peer.reply_deadline = std::min(peer.reply_deadline, now + timeout);
     context_.send_message(id, Ping{false, to_microseconds(now.time_since_epoch()), make_status()});
   }
 }

@@ -267,6 +267,30 @@ TEST_F(ReplicationTest, RemoteNonVoterLeavesAStoppedSource) {
   }
 }
 
+TEST_F(ReplicationTest, RemoteNonVoterKeepsALargeFetchDespiteLostPings) {
+  form_with_master_a1("a1 b1 c1 dn1");
+  cluster_->run_for(8s);
+  get_network().options.site_bytes_per_second = 200e3;  // The write takes over 5 s on each link.
+  const NodeId non_voter = get_node("dn1").get_id();
+  std::vector<NodeId> senders;
+  bool drops_pings = false;
+  get_network().should_drop = [&](NodeId from, NodeId to, const Message& message) {
+    if (to != non_voter) return false;
+    const auto* reply = std::get_if<consensus::FetchReply>(&message.body);
+    if (reply != nullptr && !reply->batches.empty()) senders.push_back(from);
+    return drops_pings && from == senders.front() && has_body<consensus::Ping>(message);
+  };
+  const Index index = get_node("a1").submit_write(kMiB)->index;
+  ASSERT_TRUE(cluster_->run_until([&] { return !senders.empty(); }, 20s));
+  for (int round = 0; round < 6; ++round) {
+    drops_pings = !drops_pings;
+    cluster_->run_for(1200ms);
+  }
+  EXPECT_GE(get_node("dn1").get_core().get_commit_index(), index);
+  EXPECT_LE(senders.size(), 2U);
+  get_network().should_drop = nullptr;
+}
+
 TEST_F(ReplicationTest, DeposedMasterAndItsSiteAnswerNoRead) {
   form_with_master_a1("a1 a2 an1 b1 b2 c1 c2");
   cluster_->isolate_nodes("a1 a2 an1");
