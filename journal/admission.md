@@ -177,7 +177,7 @@ so the gain is not shown.
 ## The stall tests are back
 
 Two tests left with the search by the log's rate. `LatencyReturnsToItsTargetAfterTheStalls` passes for all ten seeds. `HoldsGoodputThroughLongStalls` fails all 20 assertions:
-the first seed completes 71% of the capacity with stalls of up to 100 ms, and the test requires 90%. It was a skip until [the fix](bug-retry-storm-collapse.md).
+the first seed completes 71% of the capacity with stalls of up to 100 ms, and the test requires 90%. It reports that as a skip, and fails if it starts to pass.
 
 ## Two leaks in a storm
 

@@ -20,14 +20,14 @@ and those need over 300 ms.
 
 **Test.** `WriteTrackerTest.RetriesOfABacklogStartTheWindowAtOnce`.
 
-## Frequent stalls during an overload
+## Still open: frequent stalls during an overload
 
 **Symptom.** With recurring stalls of up to 100 and 250 ms, the model completed 69% and 23% of its capacity.
 
 **Cause.** A trace showed latencies of 17 to 260 ms in consecutive rounds, whatever the window's size. Each slow round cut the window by 30%. The test for reductions without effect
 compares two rounds, so the noise passed as a rising or a falling queue. When the target did rise, the next fast round reset it.
 
-**Fix.** `StallAllowance` adds 1.3 times the recurring gap between commits to the target, but only after the log's rate has fallen by a fifth under the window. It undoes a raise that
+**Attempt, in b81a41e.** `StallAllowance` adds 1.3 times the recurring gap between commits to the target, but only after the log's rate has fallen by a fifth under the window. It undoes a raise that
 gains nothing, and gives none while clients resend over 5% of the writes. Without that last rule, a retry storm had about four times as many timeouts and no more goodput.
 
 Three nodes, links of 10 Mbit/s, 150 connections, and load averages of 30 to 85 on 32 cores. The stalls stop both followers for up to 200 ms, 40% of the time.
@@ -42,10 +42,11 @@ Three nodes, links of 10 Mbit/s, 150 connections, and load averages of 30 to 85 
 **Cost.** Admitted writes wait longer during such an overload: the storm with stalls had 1.6 to 2.9 times as many client timeouts. On a narrow link, whose batches leave gaps too,
 the allowance outlasts the stalls until it has decayed. It adds no work for each write.
 
-**Tests.** `HoldsGoodputThroughLongStalls` asserts again, with the same seeds and thresholds. `DoesNotTakeTheGapsBetweenBatchesForStalls` models the link that defeated the next attempt below.
-`StallAllowanceTest` checks each rule.
+**Undone.** It passed `HoldsGoodputThroughLongStalls`. But an independent tester of the fixes (a model) overloaded those links with 9,000 commands a second and no stalls.
+The far site's reads then had a p99 of 3.9 to 8.5 s instead of at most 0.8 s, and 2,306 to 7,504 outcomes were unknown instead of at most 31. That is worse than the bug,
+so the test is an expected failure again. Two runs without the allowance had a p99 of 0.35 and 0.51 s.
 
-### Failed attempts
+### Earlier attempts
 
 One attempt measured the gaps between advances of the commit index, which a saturated bottleneck should not have, and held the target latency at 1.85 times
 the recurring gap. In the model, 59 of 60 seeds then kept their goodput. On the real cluster without stalls, the windows grew to 350 writes and the latency to over 500 ms,
@@ -56,7 +57,7 @@ the latency did not return to its target after the stalls. A fourth, with a slow
 
 ## Still open: the window outlasts the overload
 
-`test_goodput_returns_unaided_after_a_retry_storm` still runs alone. With the fix it passed 19 of 20 runs at load averages of 25 to 49; the other abandoned one write after the storm.
+`test_goodput_returns_unaided_after_a_retry_storm` still runs alone. With the allowance it passed 19 of 20 runs at load averages of 25 to 49; the other abandoned one write after the storm.
 With injected stalls, up to 11 were abandoned at 10 Mbit/s, against up to 20 before.
 
 The likely cause, from reading: each stall fills the window, and each refusal keeps it for another 500 ms. A client that ignores `retry_after_ms` then uses its ten attempts within one stall.

@@ -6,6 +6,11 @@ on one 32-core machine. [docs/performance.md](../docs/performance.md#burst) has 
 - The master took 78 to 81 µs a command against 75 to 79, and a follower 62 to 67 against 58 to 64.
 - The p99 in site a was 25, 36 and 26 ms against 102, 23 and 22. All six runs committed all that was offered.
 
+## A later measurement, of b81a41e
+
+That commit has a change of admission that was [undone](bug-retry-storm-collapse.md). The goodput was 39,976, 39,976 and 39,968, all that was offered.
+The master took 79 to 81 µs against 74 to 81, and the p99 in site a was 32, 29 and 25 ms against 77, 22 and 23.
+
 ## An earlier measurement, of b8793d2
 
 The goodput was 40,017, 40,062 and 40,055, with at most 0.3 CPUs stolen.

@@ -88,11 +88,11 @@ void Admission::record_retry(Priority priority, TimePoint now) {
   if (target.window.record_retry(target.outstanding_count, now)) target.publish_window();
 }
 
-void Admission::check_backlogs(Index commit_index, TimePoint now) {
+void Admission::check_backlogs(TimePoint now) {
   if (has_contending_connections()) contended_until_ = now + kContentionHoldPeriod;
   is_contended_ = now < contended_until_;
   for (PriorityClass& target : classes_) {
-    if (target.window.check_backlog(target.outstanding_count, commit_index, now)) target.publish_window();
+    if (target.window.check_backlog(target.outstanding_count, now)) target.publish_window();
   }
 }
 

@@ -35,7 +35,7 @@ class Admission {
     get_class(priority).busy_connection_count = count;
   }
   // Call every few milliseconds while there is a master.
-  void check_backlogs(Index commit_index, TimePoint now);
+  void check_backlogs(TimePoint now);
   void restart_measurement(TimePoint now);
   void update_metrics() const;
 

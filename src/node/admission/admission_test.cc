@@ -69,21 +69,21 @@ TEST_F(AdmissionTest, FloodOfConnectionsDoesNotPassAsALonePipeline) {
 TEST_F(AdmissionTest, PipelineIsNotLoneWhileOtherClientsReconnect) {
   const TimePoint start = TimePoint() + std::chrono::hours(2);
   fill_window(10);
-  admission_.check_backlogs(Index(), start);
+  admission_.check_backlogs(start);
   admission_.set_busy_connection_count(Priority::kNormal, 1);
-  admission_.check_backlogs(Index(), start + milliseconds(100));
+  admission_.check_backlogs(start + milliseconds(100));
   EXPECT_TRUE(admission_.admit_write(Priority::kNormal, kDeepPipelineCount));
-  admission_.check_backlogs(Index(), start + milliseconds(2000));
+  admission_.check_backlogs(start + milliseconds(2000));
   EXPECT_FALSE(admission_.admit_write(Priority::kNormal, kDeepPipelineCount));
 }
 
 TEST_F(AdmissionTest, WindowIsRemovedOnAnIdleNode) {
   const TimePoint start = TimePoint() + std::chrono::hours(2);
   fill_window(10);
-  admission_.check_backlogs(Index(), start);
+  admission_.check_backlogs(start);
   for (size_t index = 0; index < admitted_count_; ++index) admission_.release_write(Priority::kNormal);
   for (int elapsed_ms = 10; elapsed_ms <= 700; elapsed_ms += 10)
-    admission_.check_backlogs(Index(), start + milliseconds(elapsed_ms));
+    admission_.check_backlogs(start + milliseconds(elapsed_ms));
   for (size_t index = 0; index < 2 * admitted_count_; ++index)
     ASSERT_FALSE(admission_.admit_write(Priority::kNormal, kDeepPipelineCount));
 }

@@ -96,8 +96,7 @@ bool WriteWindow::record_retry(size_t outstanding_count, TimePoint now) {
   return true;
 }
 
-bool WriteWindow::check_backlog(size_t outstanding_count, Index commit_index, TimePoint now) {
-  stall_allowance_.record_sample(commit_index, outstanding_count, size_.has_value(), now);
+bool WriteWindow::check_backlog(size_t outstanding_count, TimePoint now) {
   if (outstanding_count > 0 || period_.completion_count > 0) last_write_at_ = now;
   // Without writes there are no refusals, and no completions for adjust_size to remove the window.
   if (size_ && now - last_write_at_ > kRecoveryDuration) {
@@ -107,7 +106,6 @@ bool WriteWindow::check_backlog(size_t outstanding_count, Index commit_index, Ti
   }
   if (now - period_.start < kBacklogPeriod) return false;
   const BacklogPeriod period = std::exchange(period_, {now, outstanding_count});
-  stall_allowance_.record_outcomes(period.completion_count, period.retry_count);
   peak_rate_ = std::max(peak_rate_ * kPeakRateDecay,
                         static_cast<double>(period.completion_count) / Seconds(now - period.start).count());
   const bool is_excessive =
@@ -179,11 +177,8 @@ void WriteWindow::adjust_size(const Measurement& measurement, TimePoint now) {
   retry_delay_ = latency + latency * static_cast<int64_t>(refusal_count) / round_.completion_count;
 
   double& size = *size_;
-  const Duration allowance = stall_allowance_.get_latency();
-  const Duration total_target =
-      std::max(target_latency_, std::min(target_latency_ + allowance, kMaxTargetLatency));
-  const Duration max_target = (latency - allowance) * kMaxTargetPercent / 100;
-  const double factor = (total_target + kSmallShareQueueDelay * std::max(0.0, 1 - relative_share)) / latency;
+  const double factor =
+      (target_latency_ + kSmallShareQueueDelay * std::max(0.0, 1 - relative_share)) / latency;
   if (latency > previous_latency_ * kRisingPercent / 100) reduction_count_ = 0;
   if (reduction_count_ == 0) {
     log_rate_before_reductions_ = log_rate;
@@ -196,14 +191,14 @@ void WriteWindow::adjust_size(const Measurement& measurement, TimePoint now) {
     // The sum favors small windows, so the nodes converge to equal sizes.
     if (refusal_count > 0) size = size * std::min(factor, kMaxSizeFactor) + std::sqrt(size);
     reduction_count_ = 0;
-    target_latency_ = std::min(target_latency_ * kTargetDecayPercent / 100, max_target);
+    target_latency_ = std::min(target_latency_ * kTargetDecayPercent, latency * kMaxTargetPercent) / 100;
   } else if (reduction_count_ < kMaxReductionCount || has_given_way ||
              latency < previous_latency_ * kFallingPercent / 100) {
     size = std::max(kMinSize, size * std::max(factor * kReductionMargin, kMinSizeFactor));
     ++reduction_count_;
   } else {
     // This latency is not that of a queue, and a window that aimed below it would shrink to nothing.
-    target_latency_ = max_target;
+    target_latency_ = latency * kMaxTargetPercent / 100;
     size = size_before_reductions_;
     reduction_count_ = 0;
   }

@@ -3,7 +3,6 @@
 #include <optional>
 
 #include "base/types.h"
-#include "node/admission/stall_allowance.h"
 
 namespace quorate::node {
 
@@ -32,7 +31,7 @@ class WriteWindow {
   bool record_retry(size_t outstanding_count, TimePoint now);
   // Starts the window in a flood that leaves too few completions to measure a latency, and removes it on an
   // idle node. Call every few milliseconds while there is a master. Returns whether it has done either.
-  bool check_backlog(size_t outstanding_count, Index commit_index, TimePoint now);
+  bool check_backlog(size_t outstanding_count, TimePoint now);
   // Ignores the latency of earlier writes, which a change of master makes meaningless.
   void restart_measurement(TimePoint now);
 
@@ -91,8 +90,7 @@ class WriteWindow {
   double peak_rate_ = 0;            // Completions a second in the best recent period.
   std::optional<Congestion> congestion_;
   std::optional<double> size_;
-  Duration target_latency_{};  // Without the allowance for stalls.
-  StallAllowance stall_allowance_;
+  Duration target_latency_{};
   int reduction_count_ = 0;  // Consecutive.
   double log_rate_before_reductions_ = 0;
   double size_before_reductions_ = 0;

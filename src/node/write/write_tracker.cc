@@ -172,7 +172,6 @@ void WriteTracker::discard_results_after(Index index) {
 
 void WriteTracker::complete_through(Index commit_index, TimePoint now) {
   static const metrics::Phase phase("submit_to_commit");
-  commit_index_ = commit_index;
   for (; !uncommitted_results_.empty() && uncommitted_results_.front().index <= commit_index;
        uncommitted_results_.pop_front()) {
     execution::OwnResult& own = uncommitted_results_.front();
@@ -200,7 +199,7 @@ void WriteTracker::expire_writes(TimePoint now) {
   }
   index_slow_writes(now);
   flush(now);  // The retries of attempts that have failed.
-  if (has_master()) admission_.check_backlogs(commit_index_, now);
+  if (has_master()) admission_.check_backlogs(now);
   admission_.update_metrics();
 }
 

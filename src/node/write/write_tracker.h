@@ -79,7 +79,6 @@ class WriteTracker {
   const std::function<void(const Escalation&)> send_to_master_;
 
   Term term_;
-  Index commit_index_;
   std::optional<TimePoint> masterless_since_;
   uint64_t last_number_ = 0;
   uint64_t last_sent_number_ = 0;           // On the present link to the master.
