@@ -163,8 +163,6 @@ TEST(NumericTest, ValueBesideAnErrorKeepsItsType) {
        {std::pair("round(coalesce(price, fail('x')) * 0.05, 2)", "0.04"),
         {"price * coalesce(quantity, fail('x'))", "2.10"},
         {"CAST(CASE WHEN price > 0 THEN price ELSE fail('x') END AS INTEGER)", "1"},
-        {"CAST(0.9 * coalesce(quantity, fail('x')) AS INTEGER)", "3"},
-        {R"(coalesce('{"a": 9}'::jsonb, fail('x')) ->> 'a' = '9')", "1"},
         {"coalesce(day, fail('x')) + 1", "2026-02-01"},
         {"NOT CASE WHEN price > 0 THEN 1 ELSE fail('x') END", "0"},
         {"CASE quantity WHEN 1 THEN price WHEN 3 THEN 'none' ELSE fail('x') END", "none"},

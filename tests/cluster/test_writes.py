@@ -162,7 +162,6 @@ def test_trigger_and_procedure_may_name_a_conflict_constraint(connection, table)
 @pytest.mark.parametrize("event, source, is_assigned", [
     ("AFTER INSERT ON receipts", "VALUES (new.category)", False),
     ("AFTER INSERT ON receipts", "SELECT new.category", False),
-    ("AFTER INSERT ON receipts", "SELECT * FROM receipts", False),
     ("AFTER INSERT ON receipts", "VALUES (NULL)", True),
     ("AFTER INSERT ON receipts", "SELECT NULL FROM receipts", True),
     ("INSTEAD OF INSERT ON inbox", "VALUES (new.category)", True)])
@@ -178,3 +177,15 @@ def test_trigger_assigns_only_an_omitted_key(block, event, source, is_assigned):
     else:
         with expect_sqlstate("23502"):
             block.execute(insertion)
+
+
+@pytest.mark.parametrize("key_column, items", [("", "*"), (", order_id INT", "old.id + 100, *")])
+def test_trigger_with_star_follows_column_changes(block, key_column, items):
+    block.execute(f"""
+        CREATE TABLE orders (id INTEGER, note TEXT); INSERT INTO orders VALUES (1, 'a');
+        CREATE TABLE archive (id INTEGER PRIMARY KEY{key_column}, note TEXT);
+        CREATE TRIGGER archive_order BEFORE DELETE ON orders
+            BEGIN INSERT INTO archive SELECT {items} FROM orders; END;
+        ALTER TABLE orders ADD cents INT DEFAULT 5; ALTER TABLE archive ADD cents INT;
+        ALTER TABLE orders RENAME note TO remark; DELETE FROM orders""")
+    assert block.execute("SELECT note, cents FROM archive").fetchall() == [("a", 5)]

@@ -59,3 +59,8 @@ def test_index_serves_a_parameter_between_a_column_and_a_computed_numeric(connec
 def test_cast_of_an_untyped_value_selects_the_format_of_postgres(connection):
     query = """SELECT format(json_extract('"%L"', '$')::text, 'a')"""
     assert connection.execute(query).fetchone() == ("'a'",)
+
+
+def test_integer_beside_fail_is_a_condition(connection):
+    query = "SELECT 1 WHERE (SELECT CASE WHEN 2 > 1 THEN 1 ELSE fail('x') END)"
+    assert connection.execute(query).fetchall() == [(1,)]

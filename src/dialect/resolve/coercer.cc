@@ -201,10 +201,7 @@ void Coercer::wrap_value(Expression& expression, std::string prefix, std::string
 
 void Coercer::require_boolean(Expression& expression, std::string_view construct) {
   suggest_type(expression, {kBoolean});
-  // Earlier releases accepted CASE WHEN ... THEN 1 ELSE fail(...) END.
-  const auto is_error = [&](const Expression& operand) { return raises_error(operand, cursor_); };
-  if (expression.get_type() != kBoolean && expression.type.is_strict() &&
-      (is_from_earlier_release_ || std::ranges::none_of(skip_parentheses(expression).operands, is_error))) {
+  if (expression.get_type() != kBoolean && expression.type.is_strict()) {
     cursor_.throw_error(expression.range.begin, sqlstate::kDatatypeMismatch,
                         fmt::format("argument of {} must be type boolean, not type {}", construct,
                                     describe_type(expression)));

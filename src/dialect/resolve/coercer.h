@@ -125,9 +125,6 @@ std::string describe_type(const Expression& expression);
 // used.
 bool may_be_inexact_integer(const Expression* operand);
 
-// Whether `value` is a call of fail or RAISE.
-bool raises_error(const Expression& value, const TokenCursor& cursor);
-
 // The value of an integer constant.
 std::optional<int64_t> get_integer_constant(const Expression& expression);
 

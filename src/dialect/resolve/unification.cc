@@ -30,6 +30,12 @@ bool may_be_rounded_numeric(const Expression* value) {
   return value->type.is_untyped() && value->type.is_inexact;
 }
 
+bool raises_error(const Expression& value, const TokenCursor& cursor) {
+  const Expression& inner = skip_parentheses(value);
+  return inner.kind == ExpressionKind::kRaise ||
+         (inner.kind == ExpressionKind::kFunction && cursor.get_token(inner.token_index).is("fail"));
+}
+
 bool is_valid_input(const Expression& expression, Type type) {
   if (!expression.is_flexible || !expression.constant) return true;
   try {
@@ -197,12 +203,6 @@ DeclaredType choose_declared_type(Type signature_type, Values values) {
   return is_narrow ? DeclaredType{kInt4} : kIntegerType;
 }
 
-bool raises_error(const Expression& value, const TokenCursor& cursor) {
-  const Expression& inner = skip_parentheses(value);
-  return inner.kind == ExpressionKind::kRaise ||
-         (inner.kind == ExpressionKind::kFunction && cursor.get_token(inner.token_index).is("fail"));
-}
-
 bool may_be_inexact_integer(const Expression* operand) {
   if (!operand->constant) return operand->parameter_number == 0;
   const auto* real = std::get_if<double>(&*operand->constant);
@@ -236,8 +236,10 @@ ValueType Coercer::convert_to_common_type(Values values, std::string_view constr
     // An error is untyped, but gives no value, so the other values keep their type.
     if (has_current_rules() && common.type.type != kUnknown &&
         std::erase_if(results, [&](const Expression* value) { return raises_error(*value, cursor_); }) != 0) {
-      const auto is_valid = [&](const Expression* value) { return is_valid_input(*value, common.type.type); };
-      if (common.mismatch != nullptr || !std::ranges::all_of(results, is_valid)) {
+      const auto is_valid = [](const Expression* value) { return is_valid_input(*value, kNumeric); };
+      // SQLite's rules still accept such an integer as a condition, but its CAST would truncate a NUMERIC.
+      if (common.type.type != kNumeric || common.mismatch != nullptr ||
+          !std::ranges::all_of(results, is_valid)) {
         for (Expression* value : results) value->type.typing = std::max(value->type.typing, Typing::kLoose);
       }
       return convert_to_common_type(results, construct);

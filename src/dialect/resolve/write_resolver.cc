@@ -81,16 +81,14 @@ bool may_omit_key(const TokenCursor& cursor, const Expression* value) {
   return false;
 }
 
-// The expression of result column `index` in the first block of `query`, or null if a * may supply it.
-const Expression* find_result_expression(const Query& query, size_t index, size_t column_count) {
-  const QueryBlock& block = query.blocks.front();
+bool has_star_item(const QueryBlock& block) {
+  return std::ranges::any_of(block.items, is_star);
+}
+
+// The expression of result column `index` in `block`, which has no *.
+const Expression* find_result_expression(const QueryBlock& block, size_t index) {
   if (!block.rows.empty()) return &block.rows.front()[index];
-  const std::span<const ResultItem> items = block.items;
-  if (index < items.size() && std::ranges::none_of(items.first(index + 1), is_star))
-    return &*items[index].expression;
-  const size_t count = column_count - index;
-  if (count > items.size() || std::ranges::any_of(items.last(count), is_star)) return nullptr;
-  return &*items.last(count).front().expression;
+  return index < block.items.size() ? &*block.items[index].expression : nullptr;
 }
 
 }  // namespace
@@ -379,14 +377,14 @@ void Resolver::assign_query(const Query& query, std::span<Expression* const> fie
                             std::span<const TableColumn> targets, RowCount row_count) {
   if (fields.size() != targets.size()) return;  // SQLite reports it.
   for (size_t index = 0; index < fields.size(); ++index) {
-    const bool is_not_null = fields[index]->type.is_not_null;
     coercer_.assign_to(*fields[index], targets[index].type);
     auto [prefix, suffix] = format_null_key_check(targets[index]);
     if (prefix.empty()) continue;
     if (is_stored_) {
-      const Expression* value = find_result_expression(query, index, fields.size());
       // A check would keep a * from taking added columns.
-      if (!has_current_rules() || may_omit_key(cursor_, value) || (value == nullptr && is_not_null)) continue;
+      if (!has_current_rules() || std::ranges::any_of(query.blocks, has_star_item) ||
+          may_omit_key(cursor_, find_result_expression(query.blocks.front(), index)))
+        continue;
     }
     rewriter_.wrap_range(fields[index]->range, std::move(prefix), std::move(suffix));
   }

@@ -17,9 +17,8 @@ std::optional<std::string> find_constraint_table(SchemaCache& schema, const std:
   std::vector<SchemaObject> tables;
   for (const SchemaObject& object : objects) {
     if (object.type != "trigger" && equals_ignoring_case(object.name, name)) return std::nullopt;
-    // The name is generated from the table's, or else declared.
-    if (object.type == "table" &&
-        (name.starts_with(to_lower(object.name)) || to_lower(object.sql).find(name) != std::string::npos))
+    // Only a declared name counts: a generated one changes with a rename, unlike PostgreSQL's.
+    if (object.type == "table" && to_lower(object.sql).find(name) != std::string::npos)
       tables.push_back(object);
   }
   for (const CatalogClass& entry : load_catalog_classes(schema, tables)) {

@@ -17,12 +17,19 @@ struct NameChecksTest : testing::Test {
 
 TEST_F(NameChecksTest, IndexOfConstraintHasItsName) {
   expect_results({{"DROP INDEX IF EXISTS by_email", "2BP01"},
-                  {"DROP INDEX public.USERS_PKEY", "2BP01"},
+                  {"DROP INDEX public.BY_EMAIL", "2BP01"},
                   {"CREATE UNIQUE INDEX CONCURRENTLY by_email ON users (id)", "42P07"},
                   {"CREATE INDEX IF NOT EXISTS by_email ON users (id)", "CREATE INDEX"},
                   {"SELECT count(*) FROM sqlite_schema WHERE name = 'by_email'", "0"},
                   {"CREATE INDEX users_email_key ON users (email)", "CREATE INDEX"},
                   {"DROP INDEX users_email_key", "DROP INDEX"}});
+}
+
+TEST_F(NameChecksTest, RenameDoesNotReserveIndexName) {
+  expect_results({{"CREATE TABLE t (mail TEXT UNIQUE)", "CREATE TABLE"},
+                  {"ALTER TABLE t RENAME mail TO email", "ALTER TABLE"},
+                  {"CREATE UNIQUE INDEX IF NOT EXISTS t_email_key ON t (lower(email))", "CREATE INDEX"},
+                  {"INSERT INTO t VALUES ('a'), ('A')", "23505"}});
 }
 
 TEST_F(NameChecksTest, ViewCannotRepeatColumnName) {
