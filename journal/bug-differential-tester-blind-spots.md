@@ -61,6 +61,8 @@ Each seed ran `python3 -m differential --seed N --statements 20000 --processes 3
 | 68fc65f | 5018 to 5026 | 1,101,618 | 0, 0, 0, 0, 0, 0, 0, 1, 0 | [a wide parameter of `substring`](bug-wide-json-index.md) |
 | 0378748 | 5027 to 5035 | 1,104,939 | 1, 0, 0, 0, 0, 1, 0, 0, 0 | a false 23503 for a cascade of 9007199254740993 from `NUMERIC(22,6)` to `BIGINT`; [a filtered `WITH` query](bug-filtered-common-table.md) |
 | d59b9ed | 5027 and 5032 again | 245,365 | 0, 0 | |
+| 5e2692d, with SQLite's assertions | 6000 | 121,492 | 1 | [a double's text](bug-double-text-ties.md) |
+| 9e45f3a | 6001 to 6009 | 1,099,480 | 0, 0, 0, 0, 0, 0, 0, 0, 0 | |
 
 Seed 3022 aborted, and is not counted: an `UPDATE` whose `RETURNING` reads a recursive view for each row met the limit of 30 s, which also ends the
 savepoints that the tester needs. Since seed 4001, that only ends the case. The misjudged cases are answers with 64-bit integers that no excuse covers, such as `j -> CAST(k AS INTEGER)`. The excuses were not widened.

@@ -43,7 +43,7 @@ Three nodes, links of 10 Mbit/s, 150 connections, and load averages of 30 to 85 
 the allowance outlasts the stalls until it has decayed. It adds no work for each write.
 
 **Undone.** It passed `HoldsGoodputThroughLongStalls`. But an independent tester of the fixes (a model) overloaded those links with 9,000 commands a second and no stalls.
-The far site's reads then had a p99 of 3.9 to 8.5 s instead of at most 0.8 s, and 2,306 to 7,504 outcomes were unknown instead of at most 31. That is worse than the bug,
+The far site's reads then had a p99 of 3.9 to 8.5 s in 5 of 7 runs, instead of at most 0.9 s. Three runs had 2,306 to 7,504 unknown outcomes, instead of at most 40. That is worse than the bug,
 so the test is an expected failure again. Two runs without the allowance had a p99 of 0.35 and 0.51 s.
 
 ### Earlier attempts
