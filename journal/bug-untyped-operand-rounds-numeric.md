@@ -9,4 +9,7 @@
 - Rejected: Keeping a long value as untyped text, which would sort after every number. Comparing constants exactly, which would make `u = 0.33333333333333333333` miss the row that this literal wrote, and lose the index of `u`.
 - Cost: Statements that rounded now fail. A value of over 15 characters is parsed as a decimal; not measured. Logs and definitions of earlier releases, and imported definitions, round as before.
 - Test: `UntypedOperandRoundsNoValueSilently` and `UntypedOperandAcceptsShortValuesAndQuotients` in `src/sql/numeric_test.cc`.
-- Open: Testers of the fixes (models) found two more cases (`tests/known_bugs/test_known_wrong_answers.py`). Beside `fail`, a type other than `NUMERIC` selects SQLite's `CAST` and `->>`. Strict typing corrected that, but gave 42804 for procedures of 2843095 with a nested integer condition, so it was reverted (`test_integer_beside_fail_is_a_condition`). And `raises_error` recognizes only a direct call, so a `fail` in a nested `CASE` or a subquery makes a `NUMERIC` a double; no fix was attempted.
+- Further symptoms: Testers of the fixes (models) found that a type other than `NUMERIC` beside `fail` selected SQLite's `CAST` and `->>`, and that a `fail` in a nested `CASE` or a subquery still made a `NUMERIC` a double, because only a direct call was recognized.
+- Failed attempt: Strict typing alone gave 42804 for procedures of 2843095 with a nested integer condition, and was reverted (`test_integer_beside_fail_is_a_condition`).
+- Third fix: An expression that can only raise an error or give NULL is marked in its type, so the mark passes through `CASE`, operators and subqueries. The value beside it, or its cast, is typed strictly. If that refuses the statement, it is translated again with SQLite's rules for those values, and each is then made strict again if the statement stays valid (`ValueBesideANestedErrorKeepsItsType`, `DefinitionsTypeEachErrorSeparately`).
+- Cost of that: Such a statement, or an invalid one with `fail`, is translated up to twice for each call; not measured. If its size times the number of further calls exceeds 4 MiB, it gets the type error. A view does not store the mark, so its column that is only a `fail` stays untyped.

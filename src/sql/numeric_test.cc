@@ -163,12 +163,53 @@ TEST(NumericTest, ValueBesideAnErrorKeepsItsType) {
        {std::pair("round(coalesce(price, fail('x')) * 0.05, 2)", "0.04"),
         {"price * coalesce(quantity, fail('x'))", "2.10"},
         {"CAST(CASE WHEN price > 0 THEN price ELSE fail('x') END AS INTEGER)", "1"},
+        {"CAST(0.9 * coalesce(quantity, fail('x')) AS INTEGER)", "3"},
+        {R"(coalesce('{"a": 9}'::jsonb, fail('x')) ->> 'a' = '9')", "1"},
+        {"CAST(coalesce('a', fail('x')) AS INTEGER)", "22P02"},
+        {"(SELECT CAST(0.9 * coalesce(quantity, fail('x')) AS INTEGER) WHERE (SELECT coalesce(1, "
+         "fail('y'))))",
+         "3"},
+        {"(SELECT coalesce(price, e) * 0.05 FROM (SELECT CASE WHEN false THEN fail('x') END AS e) q)",
+         "0.0350"},
+        {"coalesce(price, fail('x')) + missing", "42703"},
         {"coalesce(day, fail('x')) + 1", "2026-02-01"},
         {"NOT CASE WHEN price > 0 THEN 1 ELSE fail('x') END", "0"},
         {"CASE quantity WHEN 1 THEN price WHEN 3 THEN 'none' ELSE fail('x') END", "none"},
         {"coalesce(nullif(price, 0.7), fail('x'))", "P0001"}}) {
     EXPECT_EQ(database.run(fmt::format("SELECT {} FROM t", value)), expected) << value;
   }
+}
+
+TEST(NumericTest, ValueBesideANestedErrorKeepsItsType) {
+  TestDatabase database;
+  database.run_all({"CREATE TABLE t (price NUMERIC(12,2))", "INSERT INTO t VALUES (0.70)"});
+  for (const char* error :
+       {"CASE WHEN price > 0 THEN fail('a') ELSE fail('b') END", "coalesce(NULL, fail('x'))",
+        "(SELECT fail('x') FROM t)", "iif(price > 0, fail('a'), NULL)", "CAST(fail('x') AS INTEGER)",
+        "fail('x')::numeric", "-fail('x')"}) {
+    EXPECT_EQ(
+        database.run(fmt::format(
+            "SELECT round(coalesce(price, {0}) * 0.05, 2), CAST(coalesce(price, {0}) AS INTEGER) FROM t",
+            error)),
+        "0.04|1")
+        << error;
+  }
+}
+
+TEST(NumericTest, DefinitionsTypeEachErrorSeparately) {
+  TestDatabase database;
+  database.run_all({"CREATE TABLE t (quantity INT)", "CREATE TABLE copies (quantity INT)",
+                    R"(CREATE TRIGGER copy_row AFTER INSERT ON t BEGIN
+                         INSERT INTO copies SELECT CAST(0.9 * coalesce(new.quantity, RAISE(ABORT, 'x')) AS INTEGER)
+                         WHERE (SELECT coalesce(new.quantity, RAISE(IGNORE)));
+                       END)",
+                    R"(CREATE PROCEDURE add_row(quantity INT) AS $$
+                         INSERT INTO t SELECT CAST(0.9 * coalesce(:quantity, fail('x')) AS INTEGER)
+                         FROM (SELECT CASE WHEN :quantity > 0 THEN 1 ELSE fail('y') END AS is_valid) q
+                         WHERE is_valid $$)",
+                    "CALL add_row(3)"});
+  EXPECT_EQ(database.run("CALL add_row(0)"), "P0001");
+  EXPECT_EQ(database.run("SELECT * FROM t, copies"), "3|3");
 }
 
 TEST(NumericTest, ComputedValuesSortAndGroupByValue) {

@@ -64,3 +64,12 @@ def test_cast_of_an_untyped_value_selects_the_format_of_postgres(connection):
 def test_integer_beside_fail_is_a_condition(connection):
     query = "SELECT 1 WHERE (SELECT CASE WHEN 2 > 1 THEN 1 ELSE fail('x') END)"
     assert connection.execute(query).fetchall() == [(1,)]
+
+
+@pytest.mark.parametrize("expression, expected", [
+    ("round(coalesce(price, CASE WHEN quantity > 0 THEN fail('a') ELSE fail('b') END) * 0.05, 2)", "0.04"),
+    ("CAST(0.9 * coalesce(quantity, fail('x')) AS INTEGER)", "3")])
+def test_value_beside_fail_keeps_postgres_rules(connection, unique_name, expression, expected):
+    connection.execute(f"""CREATE TABLE {unique_name} (price NUMERIC(12,2), quantity INT);
+                           INSERT INTO {unique_name} VALUES (0.70, 3)""")
+    assert str(connection.execute(f"SELECT {expression} FROM {unique_name}").fetchone()[0]) == expected

@@ -14,15 +14,6 @@ def test_untyped_parameter_matches_untyped_number(connection, unique_name, condi
     assert connection.execute(query + condition, ["7"]).fetchone() == expected
 
 
-@pytest.mark.parametrize("expression, expected", [
-    ("round(coalesce(price, CASE WHEN quantity > 0 THEN fail('a') ELSE fail('b') END) * 0.05, 2)", "0.04"),
-    ("CAST(0.9 * coalesce(quantity, fail('x')) AS INTEGER)", "3")])
-def test_value_beside_fail_keeps_postgres_rules(connection, unique_name, expression, expected):
-    connection.execute(f"""CREATE TABLE {unique_name} (price NUMERIC(12,2), quantity INT);
-                           INSERT INTO {unique_name} VALUES (0.70, 3)""")
-    assert str(connection.execute(f"SELECT {expression} FROM {unique_name}").fetchone()[0]) == expected
-
-
 def test_trigger_with_star_refuses_null_key(connection, unique_name):
     connection.execute("""
         CREATE TABLE {0} (id INTEGER); CREATE TABLE {0}_copy (id INTEGER PRIMARY KEY);

@@ -219,9 +219,13 @@ ValueType Resolver::convert_arguments(Expression& call, const std::string& name,
 }
 
 void Resolver::apply_signature(Expression& call, const std::string& name, const Signature& signature) {
+  const bool is_error =
+      name == "fail" || (call.kind == ExpressionKind::kOperator &&
+                         std::ranges::any_of(call.operands, &ValueType::is_error, &Expression::type));
   call.type = convert_arguments(call, name, signature);
   // These three are syntax in PostgreSQL. No function's result has a type modifier.
   if (name != "coalesce" && name != "greatest" && name != "least") call.type.modifier = {};
+  call.type.is_error |= call.type.is_untyped() && has_current_rules() && is_error;
   if (call.is_distinct || signature.has_trait(kComparing)) {
     for (Expression& argument : call.operands) coercer_.make_comparable(argument);
   }

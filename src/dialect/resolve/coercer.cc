@@ -33,6 +33,7 @@ bool is_mutable_cast(Type source, Type target) {
 ValueType change_type(ValueType type, const DeclaredType& declared, bool is_stored_form = true) {
   type.typing = type.is_strict() ? Typing::kStrict : Typing::kLoose;
   type.is_inexact &= !is_stored_form;
+  type.is_error = false;
   type.declared = declared;
   type.is_stored_form = is_stored_form;
   return type;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "dialect/functions/required_digits.h"
 #include "dialect/signatures/casts.h"
 #include "dialect/syntax/syntax.h"
@@ -12,14 +14,21 @@ using ParameterTypes = std::vector<DeclaredType>;
 // The type of a choice between CHAR values of different lengths. Its values include their trailing spaces.
 inline constexpr DeclaredType kPaddedCharType{Type::kChar, 0};
 
+// The expressions with ValueType::is_error that take a type from a cast or from alternative values.
+struct TypedErrors {
+  std::set<uint32_t> token_indexes;        // Output: those that resolution has reached.
+  std::set<uint32_t> loose_token_indexes;  // Input: those whose result has Typing::kLoose.
+};
+
 // Converts resolved expressions to the types that their contexts need. Errors are SqlException.
 class Coercer {
  public:
-  Coercer(const TokenCursor& cursor, Rewriter& rewriter, ParameterTypes& parameters, Typing typing,
-          bool is_from_earlier_release)
+  Coercer(const TokenCursor& cursor, Rewriter& rewriter, ParameterTypes& parameters,
+          TypedErrors& typed_errors, Typing typing, bool is_from_earlier_release)
       : cursor_(cursor),
         rewriter_(rewriter),
         parameters_(parameters),
+        typed_errors_(typed_errors),
         typing_(typing),
         is_from_earlier_release_(is_from_earlier_release) {}
 
@@ -70,6 +79,8 @@ class Coercer {
   // unification.cc
   // Converts alternative values, such as the results of a CASE, to their common type and form.
   ValueType unify_values(std::span<Expression* const> values, std::string_view construct);
+  // Records `error` in TypedErrors, and returns the rules for the value that gives it a type.
+  Typing choose_error_typing(const Expression& error);
   // Converts text values to kPaddedCharType.
   ValueType unify_padded_values(std::span<Expression* const> values);
   // Prepares the comparison of the first operand with each other one, whose operator is at `token_index`.
@@ -97,6 +108,7 @@ class Coercer {
 
   // unification.cc
   ValueType convert_to_common_type(std::span<Expression* const> values, std::string_view construct);
+  std::optional<ValueType> unify_with_errors(std::span<Expression* const> values, std::string_view construct);
   void convert_operand(Expression& operand, const DeclaredType& type);
   Type prepare_text_operands(std::span<Expression* const> operands, uint32_t token_index);
   void convert_float_operands(std::span<Expression* const> operands, const DeclaredType& type);
@@ -107,6 +119,7 @@ class Coercer {
   const TokenCursor& cursor_;
   Rewriter& rewriter_;
   ParameterTypes& parameters_;
+  TypedErrors& typed_errors_;
   Typing typing_;  // Of the statement.
   bool is_from_earlier_release_;
   size_t mutable_conversion_count_ = 0;

@@ -31,7 +31,7 @@ Resolver::Resolver(std::string_view text, ResolverContext& context)
       cursor_(text),
       rewriter_(cursor_),
       parser_(cursor_, rewriter_),
-      coercer_(cursor_, rewriter_, context.parameters, context.typing,
+      coercer_(cursor_, rewriter_, context.parameters, context.typed_errors, context.typing,
                context.schema.is_from_earlier_release()) {
   if (!context.schema.is_from_earlier_release()) parser_.allow_keyword_names();
 }
@@ -103,6 +103,7 @@ void Resolver::resolve_by_kind(Expression& expression, const Scope& scope) {
         resolve_expression(message, scope);
         coercer_.cast_to(message, {Type::kText});
       }
+      expression.type.is_error = has_current_rules();
       return;
     case kDefault:
       cursor_.throw_error(expression.token_index, sqlstate::kSyntaxError,
@@ -270,6 +271,8 @@ void Resolver::resolve_cast(Expression& expression, const Scope& scope) {
   const DeclaredType target = expression.type.declared;
   resolve_argument(operand, scope);
   if (operand.get_type() == Type::kInterval && target.type != Type::kInterval) refuse_interval(operand);
+  if (operand.type.is_error)
+    operand.type = {.declared = remove_modifiers(target), .typing = coercer_.choose_error_typing(operand)};
   if (is_sqlite_cast(expression)) {
     if (operand.parameter_number != 0) coercer_.suggest_type(operand, target);
     expression.type.typing = Typing::kLoose;

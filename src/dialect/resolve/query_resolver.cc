@@ -247,6 +247,9 @@ ResolvedColumns Resolver::fix_recursive_columns(const Query& query, QueryResult&
     if (columns[index].type.declared.type == Type::kChar)
       columns[index].type = coercer_.unify_padded_values(result.values[index]);
     columns[index].type.is_not_null = false;
+    // The recursive term reads this column as untyped, and may give it values.
+    columns[index].type.is_error = false;
+    for (Expression* value : result.values[index]) value->type.is_error = false;
   }
   return columns;
 }

@@ -34,6 +34,7 @@ struct ResolverContext {
   // The first token of a recursive query and the index of a number column whose type its recursion changes.
   // Resolution adds one when it fails for that reason, and gives those that it is given SQLite's rules.
   std::set<std::pair<uint32_t, size_t>> untyped_recursive_columns;
+  TypedErrors typed_errors;
 };
 
 // Whether `expression` makes a volatile call outside any subquery. `fail` returns no value, so it does not

@@ -44,8 +44,8 @@ void Resolver::isolate_set_operands(QueryResult& result) {
       operand.values.emplace_back(values.begin(), values.end());
       // The rows of VALUES already have one type.
       const Expression& value = *values.front();
-      operand.types.push_back(value.is_flexible         ? kUnknown
-                              : value.type.is_untyped() ? kUntyped
+      operand.types.push_back(value.is_flexible || value.type.is_error ? kUnknown
+                              : value.type.is_untyped()                ? kUntyped
                                                         : get_signature_type(value.type.declared));
     }
     row_index += part->row_count;

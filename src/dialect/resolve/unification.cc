@@ -30,10 +30,8 @@ bool may_be_rounded_numeric(const Expression* value) {
   return value->type.is_untyped() && value->type.is_inexact;
 }
 
-bool raises_error(const Expression& value, const TokenCursor& cursor) {
-  const Expression& inner = skip_parentheses(value);
-  return inner.kind == ExpressionKind::kRaise ||
-         (inner.kind == ExpressionKind::kFunction && cursor.get_token(inner.token_index).is("fail"));
+bool is_error(const Expression* value) {
+  return value->type.is_error;
 }
 
 bool is_valid_input(const Expression& expression, Type type) {
@@ -229,21 +227,35 @@ ValueType Coercer::unify_values(Values values, std::string_view construct) {
   return result;
 }
 
+Typing Coercer::choose_error_typing(const Expression& error) {
+  typed_errors_.token_indexes.insert(error.token_index);
+  return typed_errors_.loose_token_indexes.contains(error.token_index) ? Typing::kLoose : Typing::kStrict;
+}
+
+// An error gives no value, so it takes the type of the other values. Returns nothing if `values` has no
+// error, or if the result is untyped.
+std::optional<ValueType> Coercer::unify_with_errors(Values values, std::string_view construct) {
+  const auto error = std::ranges::find_if(values, is_error);
+  if (error == values.end()) return std::nullopt;
+  std::vector<Expression*> results;
+  std::ranges::remove_copy_if(values, std::back_inserter(results), is_error);
+  const bool is_flexible = std::ranges::all_of(results, &Expression::is_flexible);
+  if (is_flexible && std::ranges::all_of(results, is_null_constant)) return (*error)->type;
+  const Typing typing = choose_error_typing(**error);
+  for (Expression* value : results) value->type.typing = std::max(value->type.typing, typing);
+  if (is_flexible && results.front()->type.typing != Typing::kStrict) return std::nullopt;
+  ValueType type = convert_to_common_type(results, construct);
+  type.is_not_null = false;
+  for (Expression* value : values) {
+    if (is_error(value)) value->type = type;
+  }
+  return type;
+}
+
 ValueType Coercer::convert_to_common_type(Values values, std::string_view construct) {
+  if (const std::optional<ValueType> type = unify_with_errors(values, construct)) return *type;
   const CommonType common = choose_common_type(values);
   if (common.is_dynamic) {
-    std::vector<Expression*> results(values.begin(), values.end());
-    // An error is untyped, but gives no value, so the other values keep their type.
-    if (has_current_rules() && common.type.type != kUnknown &&
-        std::erase_if(results, [&](const Expression* value) { return raises_error(*value, cursor_); }) != 0) {
-      const auto is_valid = [](const Expression* value) { return is_valid_input(*value, kNumeric); };
-      // SQLite's rules still accept such an integer as a condition, but its CAST would truncate a NUMERIC.
-      if (common.type.type != kNumeric || common.mismatch != nullptr ||
-          !std::ranges::all_of(results, is_valid)) {
-        for (Expression* value : results) value->type.typing = std::max(value->type.typing, Typing::kLoose);
-      }
-      return convert_to_common_type(results, construct);
-    }
     const bool is_number = std::ranges::all_of(values, is_number_type, &Expression::get_type);
     expose_all(values, common.type, RequiredDigits::kAllInCast);
     return {{is_number ? kFloat8 : kUnknown},

@@ -37,6 +37,8 @@ struct ValueType {
   bool is_not_null = false;
   // The modifiers of `declared` describe the values, so max(n) keeps those of n. It has no type modifier.
   TypeModifier modifier;
+  // Evaluation raises an error or gives NULL, as with fail and RAISE, so any type suits the expression.
+  bool is_error = false;
 
   bool is_untyped() const { return declared.type == Type::kUnknown || typing == Typing::kDynamic; }
   bool is_strict() const { return declared.type != Type::kUnknown && typing == Typing::kStrict; }
