@@ -71,6 +71,54 @@ TEST_F(TranslationTest, UntypedParameterFollowsTheValueOfAnUntypedColumn) {
   EXPECT_EQ(run("SELECT $1 = json_extract('[5]', '$[0]')", {"5"}), "42P18");
 }
 
+TEST_F(TranslationTest, UntypedParameterMatchesNumbersAndTextInEachFormOfEquality) {
+  database_.run_all({"CREATE TABLE t (id INT, a, b)",
+                     "INSERT INTO t VALUES (1, 7, 'y'), (2, '7', 1), (3, '07', 1), (4, 'x', NULL), (5, NULL, "
+                     "1), (6, 1.5, NULL)"});
+  for (const char* condition : {"a = ($1)",
+                                "($1) = a",
+                                "a IN (($1))",
+                                "CASE a WHEN $1 THEN true END",
+                                "CASE +a WHEN 'z' THEN false WHEN $1 THEN true END",
+                                "CASE $1 WHEN b THEN false WHEN a THEN true END",
+                                "nullif(a, $1) IS NULL AND a IS NOT NULL",
+                                "nullif($1, +a) IS NULL",
+                                "$1 IN (b, a)",
+                                "$1 IN (a, 'z')",
+                                "$1 IN (SELECT t.a)",
+                                "$1 = ANY(SELECT t.a)",
+                                "($1, id) IN (SELECT a, id FROM t)",
+                                "($1, 1) IN ((b, 1), (a, 1))",
+                                "(a, 1) IN (($1, 1), ('z', 2))",
+                                "a = ANY(ARRAY[$1, 'z'])",
+                                "NOT a <> ALL(ARRAY[$1])",
+                                "$1 = ANY(ARRAY[b, a])",
+                                "a IS NOT DISTINCT FROM ($1)",
+                                "$1 BETWEEN a AND +a"}) {
+    for (const auto& [parameter, expected] : {std::pair("7", "1;2"), {"07", "3"}, {"x", "4"}, {"1.5", "6"}})
+      EXPECT_EQ(run(std::string("SELECT id FROM t WHERE ") + condition, {parameter}), expected) << condition;
+  }
+  EXPECT_EQ(run("SELECT CASE coalesce(a, random()) WHEN $1 THEN 1 END FROM t", {"7"}), "42P18");
+}
+
+TEST_F(TranslationTest, UntypedParameterIsOrderedLikeEachUntypedValue) {
+  database_.run_all(
+      {"CREATE TABLE t (a, b)", "INSERT INTO t VALUES (20, 30), (NULL, 20), ('20', '9'), (5, '6')"});
+  EXPECT_EQ(run("SELECT greatest(a, $1), least($1, b) FROM t", {"7"}), "20|7;7|7;7|7;7|6");
+  EXPECT_EQ(run("SELECT $1 NOT BETWEEN a AND b FROM t", {"7"}), "t;NULL;f;t");
+}
+
+TEST_F(TranslationTest, CopyOfAnUntypedParameterKeepsAHighNumber) {
+  database_.run_all({"CREATE TABLE t (a)", "INSERT INTO t VALUES ('x')"});
+  std::string query = "SELECT count(*) FROM t WHERE 'y' IN ('z'";
+  for (int number = 1; number < 1000; ++number) query += ", $" + std::to_string(number);
+  std::vector<Value> parameters(999, "y");
+  parameters.emplace_back("x");
+  for (const char* condition :
+       {"$1000 = a", "nullif(a, $1000) IS NULL", "CASE a WHEN $1000 THEN true END", "$1000 IN (a)"})
+    EXPECT_EQ(run(query + ") AND " + condition, parameters), "1") << condition;
+}
+
 TEST_F(TranslationTest, ProcedureDefinitionMayBeginWithComments) {
   database_.run_all({"\n/*r2*/\n/*r3*/CREATE PROCEDURE p() AS $$ SELECT mod(9007199254740993, 10)::int $$"});
   EXPECT_EQ(run("CALL p()"), "3");

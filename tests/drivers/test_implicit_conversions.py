@@ -73,3 +73,13 @@ def test_value_beside_fail_keeps_postgres_rules(connection, unique_name, express
     connection.execute(f"""CREATE TABLE {unique_name} (price NUMERIC(12,2), quantity INT);
                            INSERT INTO {unique_name} VALUES (0.70, 3)""")
     assert str(connection.execute(f"SELECT {expression} FROM {unique_name}").fetchone()[0]) == expected
+
+
+@pytest.mark.parametrize("condition", [
+    "CASE u WHEN %s THEN true END", "CASE %s WHEN u THEN true END", "nullif(u, %s) IS NULL", "u = (%s)",
+    "u = ANY(ARRAY[%s])", "%s IN (SELECT u)", "greatest(u, %s) = u"])
+def test_untyped_parameter_matches_untyped_number(connection, unique_name, condition):
+    connection.execute(f"CREATE TABLE {unique_name} (u); INSERT INTO {unique_name} VALUES (7)")
+    query = f"SELECT count(*) FROM {unique_name} WHERE "
+    expected = connection.execute(query + "u = %s", ["7"]).fetchone()
+    assert connection.execute(query + condition, ["7"]).fetchone() == expected

@@ -227,6 +227,8 @@ void Resolver::apply_signature(Expression& call, const std::string& name, const 
   if (name != "coalesce" && name != "greatest" && name != "least") call.type.modifier = {};
   call.type.is_error |= call.type.is_untyped() && has_current_rules() && is_error;
   if (call.is_distinct || signature.has_trait(kComparing)) {
+    const std::vector<Expression*> arguments = get_pointers(call.operands);
+    if (!signature.has_trait(kAggregate)) adapt_untyped_parameters(arguments, arguments);
     for (Expression& argument : call.operands) coercer_.make_comparable(argument);
   }
   if (has_current_rules()) add_width_checks(call, name, signature, rewriter_);
@@ -303,7 +305,7 @@ void Resolver::type_nullif(Expression& call) {
   if (!call.type.is_stored_form || call.type.declared == kPaddedCharType)
     return coercer_.make_comparable(value);
   coercer_.unify_operands(operands, call.token_index);
-  if (call.type.is_untyped()) return;
+  if (call.type.is_untyped()) return match_nullif_parameter(value, call.operands[1]);
   // PostgreSQL compares two types of integers, or of dates, without converting either.
   const bool keeps_type =
       is_datetime_type(own_type.type) || (is_integer_type(own_type.type) && is_integer_type(call.get_type()));

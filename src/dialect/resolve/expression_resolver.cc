@@ -302,8 +302,10 @@ void Resolver::resolve_case(Expression& expression, const Scope& scope) {
   const bool is_simple = expression.kind == ExpressionKind::kSimpleCase;
   Expression& subject = expression.clauses.front();
   Expansion subject_size;
+  uint32_t parameter_number = 0;
   if (is_simple) {
     subject_size = expansion_.measure_part([&] { resolve_expression(subject, scope); });
+    parameter_number = get_untyped_parameter_number(subject);
     coercer_.suggest_type(subject, {Type::kText});
   }
   // The order of resolution decides the type of a parameter that occurs twice.
@@ -320,8 +322,12 @@ void Resolver::resolve_case(Expression& expression, const Scope& scope) {
     }
     resolve_expression(result, scope);
   }
-  if (is_simple && !split_simple_case(get_pointers(expression.clauses), subject_size.node_count))
-    coercer_.unify_operands(get_pointers(expression.clauses), expression.token_index);
+  if (const std::vector<Expression*> clauses = get_pointers(expression.clauses);
+      is_simple && !split_simple_case(clauses, subject_size.node_count)) {
+    coercer_.unify_operands(clauses, expression.token_index);
+    match_untyped_values(parameter_number, clauses);
+    adapt_untyped_parameters(clauses, std::array{&subject});
+  }
   std::vector<Expression*> results = get_pointers(expression.operands);
   // Among types that convert to each other, that of ELSE is preferred.
   const bool has_else = cursor_.get_token(results.back()->range.begin - 1).is("ELSE");

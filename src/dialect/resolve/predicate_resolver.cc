@@ -123,6 +123,7 @@ void Resolver::compare_rows(Expression& comparison, const Scope& scope) {
     if (!has_rows && fields.front()->is_flexible &&
         split_comparison(comparison, fields, first_node_count, scope))
       return;
+    const uint32_t parameter_number = get_untyped_parameter_number(*fields.front());
     infer_field_types(comparison, fields);
     const std::string range = format_local_time_range(comparison);
     if (!range.empty()) rewriter_.wrap_range(comparison.range, "(", range + ")");
@@ -143,7 +144,7 @@ void Resolver::compare_rows(Expression& comparison, const Scope& scope) {
       if (comparison.query == nullptr) return select_listed_integers(std::span(fields).subspan(1));
       array_index = index;
     }
-    if (comparison.query == nullptr) order_untyped_parameters(comparison, fields);
+    compare_untyped_fields(comparison, fields, parameter_number);
   }
   for (size_t index = 0; has_rows && index < comparison.operands.size(); ++index) {
     const Expression& operand = skip_parentheses(comparison.operands[index]);
@@ -222,15 +223,24 @@ void Resolver::resolve_array_constructor(Expression& expression, const Scope& sc
   // Only between CHAR and other text does the comparison depend on the type of the array.
   const auto char_count = std::ranges::count(operands, Type::kChar, &Expression::get_type);
   const bool has_mixed_text = char_count != 0 && char_count != std::ssize(operands) && has_current_rules();
-  if (!has_cast && (has_mixed_text || std::ranges::any_of(operands, &Expression::is_flexible)))
+  Expression& left = expression.operands.front();
+  const uint32_t parameter_number = get_untyped_parameter_number(left);
+  // As in an IN list, the parameters get no type from an untyped value.
+  const bool stays_untyped = has_current_rules() && !left.is_flexible && left.type.is_untyped() &&
+                             std::ranges::all_of(operands, &Expression::is_flexible) &&
+                             std::ranges::any_of(operands, &Expression::parameter_number);
+  if (!has_cast && !stays_untyped &&
+      (has_mixed_text || std::ranges::any_of(operands, &Expression::is_flexible)))
     coercer_.unify_values(operands, "ARRAY");
   for (Expression* element : operands) {
     const DeclaredType& type = array.type.declared;
     if (has_cast) coercer_.cast_to(*element, {get_element_type(type.type), type.length, type.scale});
   }
-  operands.insert(operands.begin(), &expression.operands.front());
+  operands.insert(operands.begin(), &left);
   if (unify_with_integer_column(expression, operands, scope))
     select_listed_integers(std::span(operands).subspan(1));
+  match_untyped_values(parameter_number, operands);
+  if (has_current_rules()) list_both_readings(left, constructor.operands);
   rewriter_.erase_range({array.range.begin, constructor.range.begin + 2});
   rewriter_.erase_range({constructor.range.end - 1, array.range.end});
 }

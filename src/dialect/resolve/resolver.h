@@ -181,6 +181,23 @@ class Resolver {
   void type_json_array(Expression& call);
 
   // untyped_comparison.cc
+  bool is_untyped_parameter(const Expression& operand) const;
+  // Returns 0 for any other operand, and for a statement without the current rules.
+  uint32_t get_untyped_parameter_number(const Expression& operand) const;
+  std::string copy_untyped_value(const Expression& value, uint32_t parameter_number);
+  // Reads each untyped one of `parameters` as a number if the first untyped one of `values` that is not NULL
+  // is one.
+  void adapt_untyped_parameters(std::span<Expression* const> parameters, std::span<Expression* const> values);
+  // Replaces each untyped one of `values` by the text parameter `parameter_number`, unless that is 0, in the
+  // rows where it is the number that the parameter spells.
+  void match_untyped_values(uint32_t parameter_number, std::span<Expression* const> values);
+  // If `value` is untyped, follows each untyped parameter of the list `items` by the number that it spells.
+  void list_both_readings(const Expression& value, std::span<const Expression> items);
+  void match_nullif_parameter(Expression& value, Expression& other);
+  // `first_parameter_number` is get_untyped_parameter_number of the first of `fields` before their
+  // unification.
+  void compare_untyped_fields(const Expression& comparison, std::span<Expression* const> fields,
+                              uint32_t first_parameter_number);
   void compare_untyped_parameters(Expression& comparison);
   void order_untyped_parameters(const Expression& comparison, std::span<Expression* const> operands);
 
@@ -323,6 +340,8 @@ class Resolver {
       false;  // SQLite's json_each has columns, such as id, that PostgreSQL's lacks.
   ExpansionMeter expansion_;
   CallCounts call_counts_;
+  // The numbers of untyped parameters that keep both readings, although a comparison may have made them text.
+  std::set<uint32_t> adapted_parameters_;
   std::deque<Expression> placeholders_;
   const Expression* unchecked_operation_ = nullptr;  // See resolve_assignments.
 };
