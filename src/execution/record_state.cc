@@ -21,14 +21,6 @@ int64_t decode_counter(const std::optional<std::string>& value) {
   return value ? decode<int64_t>(*value) : 0;
 }
 
-// Returns 0 for an ordinary entry. The limit on unapplied entries bounds those.
-size_t count_large_entry_bytes(std::span<const storage::RecordWrite> writes) {
-  constexpr size_t kMaxOrdinaryBytes = 2 * kKiB;
-  size_t bytes = writes.size_bytes();
-  for (const storage::RecordWrite& write : writes) bytes += write.value ? write.value->size() : 0;
-  return bytes > kMaxOrdinaryBytes ? bytes : 0;
-}
-
 std::vector<sql::PendingJobHeader> list_pending_jobs(std::span<const storage::RecordWrite> writes) {
   std::vector<sql::PendingJobHeader> jobs;
   for (const storage::RecordWrite& write : writes) {
@@ -45,6 +37,14 @@ void RecordChanges::prepare_bulk_writes() {
   prepared_writes =
       std::make_unique<PreparedWrites>(storage::WriteSegment(writes), list_pending_jobs(writes));
   writes = std::vector<storage::RecordWrite>();
+}
+
+size_t RecordChanges::count_large_entry_bytes() const {
+  constexpr size_t kMaxOrdinaryBytes = 2 * kKiB;
+  if (prepared_writes) return prepared_writes->segment.get_bytes();
+  size_t bytes = std::span(writes).size_bytes();
+  for (const storage::RecordWrite& write : writes) bytes += write.value ? write.value->size() : 0;
+  return bytes > kMaxOrdinaryBytes ? bytes : 0;
 }
 
 RecordState::RecordState(storage::RecordStore& store)
@@ -83,10 +83,9 @@ int64_t RecordState::draw_sequence_values(std::string_view name, int64_t count) 
 
 void RecordState::install(Index index, RecordChanges changes) {
   if (index <= initial_index_) return;
-  UnappliedEntry entry{index, count_large_entry_bytes(changes.writes), changes.pending_job_delta,
+  UnappliedEntry entry{index, changes.count_large_entry_bytes(), changes.pending_job_delta,
                        list_pending_jobs(changes.writes), request_horizon_ms_};
   if (changes.prepared_writes) {
-    entry.bytes = changes.prepared_writes->segment.get_bytes();
     entry.pending_jobs = std::move(changes.prepared_writes->pending_jobs);
     store_.install(index, std::move(changes.prepared_writes->segment));
   }

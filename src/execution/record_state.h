@@ -35,6 +35,8 @@ struct RecordChanges {
   // Moves `writes` to `prepared_writes` if they are very many. Every later entry waits for an installation,
   // so the thread that has executed this one calls it first.
   void prepare_bulk_writes();
+  // The memory of the writes, or 0 for an ordinary entry. Limits on the number of entries bound those.
+  size_t count_large_entry_bytes() const;
 };
 
 // The records and sequences as of the last installed entry. Thread-safe, except that install and

@@ -8,6 +8,7 @@
 #include "base/sqlstate.h"
 #include "sql/sequence_functions.h"
 #include "sql/writes/copy_loader.h"
+#include "sqlite/memory_budget.h"
 #include "sqlite/sqlite_error.h"
 
 namespace quorate::sql {
@@ -33,6 +34,7 @@ Value make_random_blob(Inputs& inputs, Value& size_argument) {
   const auto size =
       static_cast<size_t>(requested_size == nullptr ? 1 : std::max<int64_t>(*requested_size, 1));
   if (size > limits::kMaxValueBytes) throw make_value_size_error();
+  MemoryBudget::reserve_bytes(size);
   Blob blob{std::string(size, '\0')};
   inputs.fill_random_bytes({reinterpret_cast<uint8_t*>(blob.bytes.data()), size});
   return blob;

@@ -28,6 +28,10 @@ constexpr size_t kLookaheadLimitDivisor = 16;
 // next.
 constexpr Duration kMaxLookaheadDuration = std::chrono::seconds(2);
 
+size_t count_change_bytes(const Attempt& attempt) {
+  return attempt.pages.written.size() * storage::kPageBytes + attempt.records.count_large_entry_bytes();
+}
+
 }  // namespace
 
 Replayer::Replayer(Replica& replica, const CrashHistory& crashes, OriginId origin, Handlers handlers)
@@ -199,7 +203,7 @@ void Replayer::execute_next_slot(Lock& lock) {
     if (is_next && !first_retry_time_) first_retry_time_ = Clock::now();
     return schedule_.add_entry(slot.index, slot.dependency);
   }
-  if (slot.attempt) slot.attempt_bytes = slot.attempt->pages.written.size() * storage::kPageBytes;
+  if (slot.attempt) slot.attempt_bytes = count_change_bytes(*slot.attempt);
   lock.lock();
   slot.is_finished = true;
   finished_bytes_ += slot.attempt_bytes;
