@@ -112,7 +112,8 @@ GROWING_VALUES = {
     "replace": ("length(replace(%s, '0', %s))", ["0" * 10_000, "x" * 10_000]),
     "format": ("length(format('%60000000s', 'x'))", None),
     "jsonb_numbers": ("%s::jsonb ->> 0", [f"[{'1e1999,' * 100_000}1]"]),
-    "jsonb_members": ("%s::jsonb ->> '0'", [json.dumps(dict.fromkeys(range(500_000), 1))]),
+    "jsonb_members": ("replace(%s, 'x', %s)::jsonb ->> ''", ["{" + "x" * 2200 + '"":1}', '"":1,' * 1000]),
+    "randomblob": ("length(randomblob(60000000))", None),
     "array": ("'a' = ANY(%s::text[])", [f"{{{'b,' * 990_000}b}}"]),
 }
 
@@ -126,6 +127,11 @@ def test_value_counts_while_it_grows(node, name):
             connection.execute(f"SELECT {expression}", parameters)
 
     run_clients(node, 4 if name == "jsonb_members" else 12, compute_value)
+
+
+def test_object_with_many_keys_fits_up_to_the_size_of_a_command(node):
+    document = json.dumps(dict.fromkeys(range(600_000), 1))
+    assert node.query("SELECT length(%s::jsonb::text)", document) == [(len(document),)]
 
 
 def test_read_set_of_records_counts_as_working_memory(node):

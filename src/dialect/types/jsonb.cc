@@ -2,7 +2,8 @@
 
 #include <fmt/format.h>
 
-#include <map>
+#include <algorithm>
+#include <vector>
 
 #include "base/error.h"
 #include "base/sqlstate.h"
@@ -59,27 +60,48 @@ std::string format_json_number(const JsonNumber& number) {
   return text;
 }
 
-struct KeyOrder {
-  bool operator()(const std::string& left, const std::string& right) const {
-    return left.size() != right.size() ? left.size() < right.size() : left < right;
+// The keys of an object in PostgreSQL's order, each with its last value. They share one buffer, since a map
+// would take about eight times the size of an object with short members.
+class ObjectMembers {
+ public:
+  // Consumes an object. `append_value` consumes a value, and appends its new form to a string.
+  template <typename Callback>
+  ObjectMembers(JsonReader& reader, Callback append_value) {
+    reader.read_container([&] {
+      const auto key_offset = static_cast<uint32_t>(buffer_.size());
+      const auto value_offset = static_cast<uint32_t>(buffer_.append(reader.read_key()).size());
+      append_value(buffer_);
+      members_.push_back({key_offset, value_offset, static_cast<uint32_t>(buffer_.size())});
+      ExecutionHost::reserve_memory(buffer_.capacity() + members_.capacity() * sizeof(Member));
+    });
+    std::ranges::sort(members_, {}, [this](const Member& member) {
+      return std::tuple(get_key(member).size(), get_key(member), -int64_t{member.key_offset});
+    });
+    const auto duplicates =
+        std::ranges::unique(members_, {}, [this](const Member& member) { return get_key(member); });
+    members_.erase(duplicates.begin(), duplicates.end());
   }
-};
 
-// Consumes an object, and maps each key to what `append_value` wrote for its last value.
-template <typename Callback>
-std::map<std::string, std::string, KeyOrder> read_members(JsonReader& reader, Callback append_value) {
-  std::map<std::string, std::string, KeyOrder> members;
-  constexpr size_t kMapNodeBytes = 96;
-  size_t byte_count = 0;
-  reader.read_container([&] {
-    std::string& value = members[reader.read_key()];
-    value.clear();
-    append_value(value);
-    byte_count += kMapNodeBytes + value.size();
-    ExecutionHost::reserve_growth(byte_count);
-  });
-  return members;
-}
+  size_t get_count() const { return members_.size(); }
+  std::string_view get_key(size_t index) const { return get_key(members_[index]); }
+  std::string_view get_value(size_t index) const {
+    return {buffer_.data() + members_[index].value_offset, buffer_.data() + members_[index].end_offset};
+  }
+
+ private:
+  struct Member {
+    uint32_t key_offset = 0;
+    uint32_t value_offset = 0;
+    uint32_t end_offset = 0;
+  };
+
+  std::string_view get_key(const Member& member) const {
+    return {buffer_.data() + member.key_offset, buffer_.data() + member.value_offset};
+  }
+
+  std::string buffer_;
+  std::vector<Member> members_;
+};
 
 class Normalizer {
  public:
@@ -98,20 +120,23 @@ class Normalizer {
         output += ']';
         return;
       case JsonKind::kObject:
-        output += '{';
-        for (const auto& [key, value] :
-             read_members(reader_, [&](std::string& text) { append_value(text); })) {
-          append_json_string(output += std::exchange(separator, ", "), key);
-          output.append(": ").append(value);
-        }
-        output += '}';
-        return;
+        return append_object(output);
       default:
         output += reader_.read_value();
     }
   }
 
  private:
+  void append_object(std::string& output) {
+    const ObjectMembers members(reader_, [&](std::string& text) { append_value(text); });
+    output += '{';
+    for (size_t index = 0; index < members.get_count(); ++index) {
+      append_json_string(output += index == 0 ? "" : ", ", members.get_key(index));
+      output.append(": ").append(members.get_value(index));
+    }
+    output += '}';
+  }
+
   void append_number(std::string& output) {
     const std::string text = format_json_number(parse_json_number(reader_.read_value()));
     // An exponent makes a few bytes of input many kilobytes of output.
@@ -160,11 +185,11 @@ void append_sort_key(std::string& key, JsonReader& reader) {
     });
     std::ranges::copy(format_ordered_count(element_count), &key[count_offset]);
   } else if (kind == JsonKind::kObject) {
-    const auto members = read_members(reader, [&](std::string& value) { append_sort_key(value, reader); });
-    key += format_ordered_count(members.size());
-    for (const auto& [name, value] : members) {
-      append_string_key(key, name);
-      key += value;
+    const ObjectMembers members(reader, [&](std::string& value) { append_sort_key(value, reader); });
+    key += format_ordered_count(members.get_count());
+    for (size_t index = 0; index < members.get_count(); ++index) {
+      append_string_key(key, members.get_key(index));
+      key += members.get_value(index);
     }
   } else {
     key += reader.read_value();
