@@ -240,7 +240,7 @@ StatementResult Session::run_block_statement(const Statement& statement) {
     try {
       result = runner_.run_statement(*plan, statement);
     } catch (const SqlException& exception) {
-      retry_guard_.fail_statement(parsed, statement, exception.get_error());
+      retry_guard_.fail_statement(*plan, statement, exception.get_error());
       throw;
     }
     retry_guard_.end_statement(parsed, statement);

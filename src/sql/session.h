@@ -59,7 +59,7 @@ class Session {
   TransactionContext context_;
   PlanCache plans_;
   StatementRunner runner_;
-  RetryGuard retry_guard_{context_, plans_};
+  RetryGuard retry_guard_{context_, plans_, runner_};
   const JournalMode journal_mode_;
   const uint64_t schema_version_;
   bool is_broken_ = false;

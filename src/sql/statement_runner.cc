@@ -1,6 +1,7 @@
 #include "sql/statement_runner.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/functional/function_ref.h>
 
 #include "base/sqlstate.h"
 #include "dialect/types/conversion.h"
@@ -52,6 +53,16 @@ void convert_parameter(const Translation& translation, uint32_t number, Value& v
     Error error = exception.get_error();
     name_parameter(translation, number, error);
     throw SqlException(std::move(error));
+  }
+}
+
+// Returns false if `function` throws SqlException.
+bool try_call(absl::FunctionRef<void()> function) {
+  try {
+    function();
+    return true;
+  } catch (const SqlException&) {
+    return false;
   }
 }
 
@@ -223,6 +234,24 @@ Fingerprint StatementRunner::compute_converted_fingerprint(StatementPlan& plan, 
   for (const Value& argument : has_numeric_argument_ ? stored_forms : arguments_)
     add_argument(fingerprint_hasher_, argument);
   return take_fingerprint(fingerprint_hasher_);
+}
+
+Fingerprint StatementRunner::compute_failure_fingerprint(StatementPlan& plan, const Statement& statement) {
+  const ParsedStatement& parsed = plan.get_parsed();
+  std::vector<Value> arguments = statement.parameters;
+  arguments.resize(parsed.parameter_count);
+  std::vector<Type> types(statement.parameter_types.begin(), statement.parameter_types.end());
+  if (!arguments.empty() && has_translated_parameters(parsed.kind))
+    try_call([&] { types = plan.compile(context_).get_translation().parameter_types; });
+  for (size_t index = 0; index < std::min(arguments.size(), types.size()); ++index) {
+    Value value = arguments[index];
+    try_call([&] {
+      convert_parameter_value(value, types[index]);
+      convert_value(value, types[index]);
+      arguments[index] = std::move(value);
+    });
+  }
+  return compute_fingerprint(plan, statement, arguments, types, FingerprintVersion::kTyped);
 }
 
 void StatementRunner::convert_arguments(StatementPlan& plan, const Statement& statement) {

@@ -20,6 +20,10 @@ class StatementRunner {
   void record_request_error(const Error& error);
   void forget_request() { request_.reset(); }
 
+  // A fingerprint of a failed statement that does not depend on the wire format of its arguments. Throws no
+  // SqlException, even if the statement does not compile or an argument is invalid.
+  Fingerprint compute_failure_fingerprint(StatementPlan& plan, const Statement& statement);
+
   void run_job_call(const std::string& procedure_name, std::vector<Value> arguments);
 
   // Drops whatever depends on the schema.

@@ -1,9 +1,11 @@
 """Request IDs: a retry changes nothing and returns the first result."""
 
+import contextlib
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
 
 import pytest
+from psycopg import errors
 
 from support.protocol import Client, open_session_socket
 from support.sql import expect_sqlstate
@@ -192,6 +194,29 @@ def test_retry_gets_the_error_that_its_first_attempt_handled(cluster, connection
             connection.execute(f"INSERT INTO {table} VALUES (1, 'b')")
         connection.execute("ROLLBACK TO s; COMMIT")
     assert cluster.query_replicas(f"SELECT * FROM {table}") == [(1, "a")]
+
+
+@pytest.mark.parametrize("key, code", [("1", "23505"), ("invalid", "22P02")])
+@pytest.mark.parametrize("write", ["INSERT INTO {} VALUES", "CALL {}"])
+def test_retry_compares_the_arguments_of_an_undone_write_by_value(
+        cluster, connection, unique_name, write, key, code):
+    def run_block(placeholder, amount):
+        with connection.transaction():
+            connection.execute(f"INSERT INTO {unique_name} (id) VALUES (1) "
+                               f"WITH (request_id = '{unique_name}')")
+            with contextlib.suppress(errors.lookup(code)), connection.transaction():
+                connection.execute(f"{write.format(unique_name)} (%t{f', {placeholder}' * 4})",
+                                   [key, 7, True, b"data", Decimal(amount)])
+
+    columns = "size INTEGER, is_open BOOLEAN, content BYTEA, amount NUMERIC"
+    connection.execute(f"CREATE TABLE {unique_name} (id INTEGER PRIMARY KEY, {columns}); "
+                       f"CREATE PROCEDURE {unique_name}(id INTEGER, {columns}) AS $$ "
+                       f"INSERT INTO {unique_name} VALUES (:id, :size, :is_open, :content, :amount) $$")
+    run_block("%b", "1.5")
+    run_block("%t", "1.50")
+    with expect_sqlstate("22023"):
+        run_block("%b", "2.5")
+    assert cluster.query_replicas(f"SELECT id FROM {unique_name}") == [(1,)]
 
 
 @pytest.mark.parametrize("ending", ["RELEASE s", "ROLLBACK TO s; {} WITH (request_id = '{}-2')"])

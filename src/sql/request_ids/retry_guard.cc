@@ -5,13 +5,23 @@
 namespace quorate::sql {
 namespace {
 
-constexpr std::string_view kSuccessOutcome;
-
-// Covers the statement, because a client that reads the first attempt's rows may then skip a write.
-std::string make_failure_outcome(const Statement& statement, const Error& error) {
+// Covers the statement, because a client that reads the first attempt's rows may then skip a write. Like a
+// RequestRecord, it has one fingerprint of the raw arguments and one of the converted ones. The outcome of a
+// success is empty.
+std::string make_failure_outcome(const Statement& statement, const Fingerprint& converted_fingerprint,
+                                 const Error& error) {
   Hasher hasher;
   hasher.add_values(error.sqlstate, statement.text, statement.parameters, statement.copy_data);
-  return encode(hasher.take_digest());
+  std::string outcome = encode(take_fingerprint(hasher));
+  hasher.add_values(error.sqlstate, statement.text, converted_fingerprint);
+  encode_to(outcome, take_fingerprint(hasher));
+  return outcome;
+}
+
+bool is_same_outcome(std::string_view left, std::string_view right) {
+  const size_t fingerprint_size = left.size() / 2;
+  return left.size() == right.size() && (right.starts_with(left.substr(0, fingerprint_size)) ||
+                                         right.ends_with(left.substr(fingerprint_size)));
 }
 
 bool is_write(const ParsedStatement& parsed) {
@@ -55,7 +65,7 @@ void RetryGuard::begin_statement(const ParsedStatement& parsed, bool has_savepoi
 
 void RetryGuard::end_statement(const ParsedStatement& parsed, const Statement& statement) {
   if (!is_enabled_) return;
-  if (!parsed.request_id) return end_uncovered_statement(parsed, kSuccessOutcome);
+  if (!parsed.request_id) return end_uncovered_statement(parsed, [] { return std::string(); });
   // A new request has written its record.
   if (std::string key = make_key(*parsed.request_id, statement); !context_.records.has_write(key)) {
     is_retry_ = true;
@@ -65,13 +75,15 @@ void RetryGuard::end_statement(const ParsedStatement& parsed, const Statement& s
   if (!can_postpone_check()) check_transaction();
 }
 
-void RetryGuard::fail_statement(const ParsedStatement& parsed, const Statement& statement,
-                                const Error& error) {
-  if (is_enabled_ && !parsed.request_id && !context_.is_from_earlier_release)
-    end_uncovered_statement(parsed, make_failure_outcome(statement, error));
+void RetryGuard::fail_statement(StatementPlan& plan, const Statement& statement, const Error& error) {
+  if (!is_enabled_ || plan.get_parsed().request_id || context_.is_from_earlier_release) return;
+  end_uncovered_statement(plan.get_parsed(), [&] {
+    return make_failure_outcome(statement, runner_.compute_failure_fingerprint(plan, statement), error);
+  });
 }
 
-void RetryGuard::end_uncovered_statement(const ParsedStatement& parsed, std::string_view outcome) {
+void RetryGuard::end_uncovered_statement(const ParsedStatement& parsed,
+                                         absl::FunctionRef<std::string()> make_outcome) {
   // A view or an argument of CALL can write although the statement's kind does not show it.
   if (context_.write_check_count != initial_write_check_count_) {
     uncovered_writes_.emplace_back();
@@ -80,9 +92,10 @@ void RetryGuard::end_uncovered_statement(const ParsedStatement& parsed, std::str
   }
   if (!has_savepoint_ || !has_statement_request_id_) return check_transaction();
   const size_t index = write_outcomes_.size();
-  write_outcomes_.emplace_back(outcome);
+  const std::string& outcome = write_outcomes_.emplace_back(make_outcome());
   const std::vector<std::string>& first_outcomes = context_.undone_write_outcomes;
-  if (!can_postpone_check() || index >= first_outcomes.size() || first_outcomes[index] != outcome)
+  if (!can_postpone_check() || index >= first_outcomes.size() ||
+      !is_same_outcome(first_outcomes[index], outcome))
     check_transaction();
 }
 

@@ -1,6 +1,8 @@
 #pragma once
 
-#include "sql/plan_cache.h"
+#include <absl/functional/function_ref.h>
+
+#include "sql/statement_runner.h"
 
 namespace quorate::sql {
 
@@ -18,7 +20,8 @@ class RetryGuard {
     bool has_statement_request_id = false;
   };
 
-  RetryGuard(TransactionContext& context, PlanCache& plans) : context_(context), plans_(plans) {}
+  RetryGuard(TransactionContext& context, PlanCache& plans, StatementRunner& runner)
+      : context_(context), plans_(plans), runner_(runner) {}
 
   // Starts a transaction.
   void reset();
@@ -28,7 +31,7 @@ class RetryGuard {
   // Call these before a statement runs, and after it has succeeded or failed.
   void begin_statement(const ParsedStatement& parsed, bool has_savepoint);
   void end_statement(const ParsedStatement& parsed, const Statement& statement);
-  void fail_statement(const ParsedStatement& parsed, const Statement& statement, const Error& error);
+  void fail_statement(StatementPlan& plan, const Statement& statement, const Error& error);
   // Call these before the commit.
   void check_transaction();
   void record_undone_writes();
@@ -48,7 +51,7 @@ class RetryGuard {
 
  private:
   void note_request_id(bool& has_request_id);
-  void end_uncovered_statement(const ParsedStatement& parsed, std::string_view outcome);
+  void end_uncovered_statement(const ParsedStatement& parsed, absl::FunctionRef<std::string()> make_outcome);
   bool can_postpone_check() const;
   std::string make_key(const Operand& request_id, const Statement& statement) const;
   bool has_committed(const std::string& key);
@@ -56,6 +59,7 @@ class RetryGuard {
 
   TransactionContext& context_;
   PlanCache& plans_;
+  StatementRunner& runner_;
   bool is_enabled_ = true;
   bool is_retry_ = false;
   bool has_block_request_id_ = false;
