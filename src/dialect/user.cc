@@ -18,4 +18,15 @@ void check_user_generation(const std::string& name, std::optional<int64_t> store
   }
 }
 
+SqlException make_missing_role_error(std::string_view operation, Role required_role, std::string_view user) {
+  return {sqlstate::kInsufficientPrivilege,
+          fmt::format("permission denied: {} needs the role {}, which user \"{}\" lacks", operation,
+                      required_role == Role::kAdmin ? "admin" : "read_write", user)};
+}
+
+bool is_missing_write_role(const Error& error) {
+  return error.sqlstate == sqlstate::kInsufficientPrivilege &&
+         error.message.find(" needs the role read_write,") != std::string::npos;
+}
+
 }  // namespace quorate::sql

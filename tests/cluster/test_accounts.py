@@ -124,6 +124,31 @@ def test_restored_role_applies_to_a_connection_that_was_idle(start_cluster):
             assert client.execute("INSERT INTO notes VALUES (1)").rowcount == 1
 
 
+@pytest.mark.parametrize("openings", [[], ["BEGIN"], ["BEGIN", "SAVEPOINT s"]],
+                         ids=["query", "block", "savepoint"])
+def test_restored_role_applies_to_a_view_that_writes(start_cluster, openings):
+    def read_next_key():
+        for statement in openings:
+            client.execute(statement)
+        return client.execute("SELECT * FROM next_key").fetchone()[0]
+
+    cluster = start_cluster("--layout", "1,1,1", "--preferred-master-site", "a", "--far-round-trip-ms", "200")
+    master, follower = cluster.wait_for_master_in("a"), cluster.get_node("c1")
+    master.query("CREATE TABLE items (id SERIAL); CREATE USER clerk PASSWORD 'old'; "
+                 "CREATE VIEW next_key AS SELECT nextval('items_id_seq')")
+    with master.connect() as admin, follower.connect(user="clerk", password="old") as client:
+        client.execute("SET quorate.read_consistency = 'session'")
+        for key in (1, 2):
+            follower.query("ALTER USER clerk ROLE read_only")
+            follower.query("SELECT 1")
+            with expect_sqlstate("42501"):
+                read_next_key()
+            client.execute("ROLLBACK")
+            admin.execute("ALTER USER clerk ROLE read_write")
+            assert read_next_key() == key
+            assert client.execute("COMMIT").statusmessage == "COMMIT"
+
+
 def test_node_that_is_behind_does_not_accept_a_replaced_password(start_cluster):
     cluster = start_cluster("--layout", "1,1,1", "--preferred-master-site", "a")
     master, follower = cluster.wait_for_master_in("a"), cluster.get_node("c1")

@@ -1,6 +1,7 @@
 #include "pgwire/session/local_run.h"
 
 #include "base/sqlstate.h"
+#include "dialect/user.h"
 #include "pgwire/session/portal.h"
 
 namespace quorate::pgwire {
@@ -19,6 +20,11 @@ std::optional<Error> find_query_error(node::LocalTransaction& transaction, const
   return std::nullopt;
 }
 
+bool allows_writes(std::span<const sql::Statement> statements) {
+  return std::ranges::none_of(statements,
+                              [](const sql::Statement& statement) { return statement.is_read_only.value; });
+}
+
 }  // namespace
 
 bool is_retry_error(const Error& error) {
@@ -28,8 +34,11 @@ bool is_retry_error(const Error& error) {
 
 bool needs_escalation(std::span<const sql::Statement> statements, const sql::CommandResult& result) {
   return result.error && result.error->sqlstate == sqlstate::kReadOnlySqlTransaction &&
-         std::ranges::none_of(statements,
-                              [](const sql::Statement& statement) { return statement.is_read_only.value; });
+         allows_writes(statements);
+}
+
+bool needs_current_role(std::span<const sql::Statement> statements, const sql::CommandResult& result) {
+  return result.error && sql::is_missing_write_role(*result.error) && allows_writes(statements);
 }
 
 LocalRunResult execute_local_run(node::LocalTransaction& transaction, LocalRun run) {

@@ -36,6 +36,10 @@ bool is_retry_error(const Error& error);
 // show.
 bool needs_escalation(std::span<const sql::Statement> statements, const sql::CommandResult& result);
 
+// Whether `statements` failed only because their snapshot gives the user the role read_only. Unless that
+// snapshot was linearizable, the role may have changed before the client sent them.
+bool needs_current_role(std::span<const sql::Statement> statements, const sql::CommandResult& result);
+
 // Runs the statements up to the first error.
 LocalRunResult execute_local_run(node::LocalTransaction& transaction, LocalRun run);
 

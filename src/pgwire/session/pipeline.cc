@@ -105,6 +105,7 @@ void Pipeline::submit_read(node::WriteRequest request, node::SnapshotRequest sna
 
 void Pipeline::start_read(Entry& entry, node::SnapshotRequest snapshot) {
   entry.is_running = true;
+  entry.is_linearizable_read |= snapshot.is_linearizable;
   snapshot.use = entry.is_slow_read ? node::SnapshotUse::kPostponedRead : node::SnapshotUse::kRead;
   const bool is_front = &entry == &queue_.front();
   auto run_read = [read = entry.read, result_bytes = read_result_bytes_,
@@ -137,16 +138,19 @@ void Pipeline::start_read(Entry& entry, node::SnapshotRequest snapshot) {
 
 // Overlapping reads may get their snapshots out of order. A read that is older than the one before it runs
 // again, as does a postponed one. Its first snapshot met its consistency level, so a newer one does too.
+// A write in a view is refused only on a linearizable snapshot, which has the user's current role.
 bool Pipeline::restart_read_if_needed(Entry& entry) {
+  const bool must_confirm_role = entry.result && !entry.is_linearizable_read &&
+                                 needs_current_role(entry.read->command.statements, *entry.result);
   if (entry.result) {
     *read_result_bytes_ -= sql::estimate_memory_bytes(*entry.result);
     const bool has_no_snapshot = entry.result->error && entry.commit_index == Index{};
-    if (has_no_snapshot || entry.commit_index >= commit_index_) return false;
+    if (has_no_snapshot || (entry.commit_index >= commit_index_ && !must_confirm_role)) return false;
   }
   const Index min_commit_index = std::max(commit_index_, entry.commit_index);
   entry.result.reset();
   entry.commit_index = {};
-  start_read(entry, {false, min_commit_index, entry.read_interrupt});
+  start_read(entry, {must_confirm_role, min_commit_index, entry.read_interrupt});
   return true;
 }
 

@@ -67,6 +67,7 @@ class Pipeline {
     bool is_write = false;
     std::shared_ptr<const node::WriteRequest> read;
     node::Interrupt read_interrupt;
+    bool is_linearizable_read = false;
     bool is_slow_read = false;  // The node has postponed it.
     std::optional<sql::CommandResult> result;
     std::unique_ptr<MemoryLease> read_lease;  // Of a read's result that is not small.

@@ -358,14 +358,18 @@ Task<> Transaction::refresh_snapshot(node::SnapshotRequest request) {
   state_.is_snapshot_linearizable |= request.is_linearizable;
 }
 
-Task<LocalRunResult> Transaction::run_locally(LocalRun run, Index min_commit_index) {
-  co_await context_.pipeline.wait_until_empty();
+Task<LocalRunResult> Transaction::run_on_snapshot(LocalRun run, node::SnapshotRequest request) {
   auto execute = [run = std::move(run)](node::LocalTransaction& transaction) mutable {
     const TimePoint started_at = Clock::now();
     LocalRunResult result = execute_local_run(transaction, std::move(run));
     result.execution_time = Clock::now() - started_at;
     return result;
   };
+  return context_.client.run_local(state_.local, std::move(request), std::move(execute));
+}
+
+Task<LocalRunResult> Transaction::run_locally(LocalRun run, Index min_commit_index) {
+  co_await context_.pipeline.wait_until_empty();
   node::SnapshotRequest request = make_snapshot_request();
   request.min_commit_index = std::max(request.min_commit_index, min_commit_index);
   request.use = state_.is_commit_requested ? node::SnapshotUse::kLookup : node::SnapshotUse::kBlock;
@@ -384,7 +388,17 @@ Task<LocalRunResult> Transaction::run_locally(LocalRun run, Index min_commit_ind
     } else if (may_snapshot_be_stale()) {
       co_await refresh_snapshot(request);
     }
-    result = co_await context_.client.run_local(state_.local, std::move(request), std::move(execute));
+    // A view can write, and this node may not have applied the role that allows it yet.
+    std::optional<LocalRun> second_run;
+    if (context_.account.user.role == sql::Role::kReadOnly && !state_.is_snapshot_linearizable &&
+        !state_.has_used_snapshot)
+      second_run = run;
+    result = co_await run_on_snapshot(std::move(run), request);
+    if (second_run && needs_current_role(second_run->statements, result.command)) {
+      request.is_linearizable = true;
+      co_await refresh_snapshot(request);
+      result = co_await run_on_snapshot(std::move(*second_run), request);
+    }
     state_.snapshot_index = result.commit_index;
     state_.has_used_snapshot |= has_queries;
     if (result.command.error && result.command.error->sqlstate == sqlstate::kRequestIdReused) {

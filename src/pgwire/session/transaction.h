@@ -125,6 +125,7 @@ class Transaction {
   node::SnapshotRequest make_snapshot_request() const;
   bool may_snapshot_be_stale() const;
   Task<> refresh_snapshot(node::SnapshotRequest request);
+  Task<LocalRunResult> run_on_snapshot(LocalRun run, node::SnapshotRequest request);
   Task<LocalRunResult> run_locally(LocalRun run, Index min_commit_index);
   bool has_request_id_after_setval() const;
   Task<> commit_sequence_updates(LocalRunResult& result);
