@@ -35,6 +35,7 @@ class SessionHost final : public ExecutionHost {
  private:
   void reserve_bytes(size_t byte_count) override { MemoryBudget::reserve_bytes(byte_count); }
   void poll_interrupt() override { session_.check_interrupt(); }
+  bool has_earlier_command() const override { return session_.get_context().is_from_earlier_release; }
 
   Session& session_;
 };

@@ -78,3 +78,11 @@ def test_large_match_gives_its_answer(connection, pattern):
     text = "a " * 500_000
     arguments = [text, pattern, text + "merchant_name_7x@example.org", pattern]
     assert connection.execute("SELECT %s ~ %s, %s ~ %s", arguments).fetchone() == (False, True)
+
+
+@pytest.mark.parametrize("word_count, form", [(4000, "({})+"), (4000, "(x|({}) ?)+"), (1334, "({}){{1,3}}")])
+def test_many_repeated_alternatives_need_a_short_text(connection, word_count, form):
+    pattern = form.format("|".join(map(str, range(word_count))))
+    assert connection.execute("SELECT %s ~ %s", ["7".rjust(12_490), pattern]).fetchone() == (True,)
+    with expect_sqlstate("54000"):
+        connection.execute("SELECT %s ~ %s", ["7".rjust(12_501), pattern])

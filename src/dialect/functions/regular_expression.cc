@@ -30,6 +30,13 @@ constexpr int kMaxRepetitionCount = 255;  // PostgreSQL's.
 constexpr size_t kMaxUninterruptibleSteps = 25'000'000;
 // RE2's compiler has no hooks, and its time can be quadratic in this number.
 constexpr size_t kMaxOptionalOperandCount = 20'000;
+// Each new state of the automaton can visit every alternative, and tens of thousands of states fit between
+// two interrupt checks. A byte adds at most one state. So a match that exceeds both limits is split, or
+// refused.
+constexpr size_t kMaxAlternativeCount = 2'500;
+constexpr size_t kMaxAlternativeSteps = 50'000'000;
+constexpr size_t kAlternativesPerPart = kMaxAlternativeCount / 2;
+constexpr int kMaxSplitDepth = 3;
 constexpr size_t kMaxUncapturedOperatorCount = 500;  // See PatternTranslator::end_alternative.
 constexpr size_t kAtomsBetweenInterruptChecks = 1024;
 constexpr size_t kStepsBetweenInterruptChecks = 1'000'000;
@@ -81,14 +88,22 @@ const UnicodeSet& get_character_class(std::string_view name) {
   return entry->second;
 }
 
+// The alternatives of one group, or of the whole pattern.
+struct Alternation {
+  // In the pattern: the start of each alternative, and then the end of the last one plus 1.
+  std::vector<size_t> offsets;
+  size_t operator_count = 0;  // Of "|", with nested ones, and with each copy that a bound makes.
+};
+
 class PatternTranslator {
  public:
   // With `is_subject_ascii`, the result serves only subjects of ASCII characters, and is much smaller.
   PatternTranslator(std::string_view pattern, bool ignores_case, bool is_subject_ascii)
-      : rest_(pattern), ignores_case_(ignores_case), is_subject_ascii_(is_subject_ascii) {}
+      : pattern_(pattern), rest_(pattern), ignores_case_(ignores_case), is_subject_ascii_(is_subject_ascii) {}
 
   std::string translate_pattern() {
     read_options();
+    begin_alternative();
     bool can_repeat = false;
     while (!rest_.empty()) {
       count_atom();
@@ -102,15 +117,46 @@ class PatternTranslator {
         throw_invalid_pattern(
             fmt::format("it has more than {} optional repetitions", kMaxOptionalOperandCount));
     }
+    end_operand();
+    end_group(pattern_.size() + 1);
     return std::move(output_);
   }
 
+  // These describe the translated pattern.
+  size_t get_alternative_count() const { return groups_.front().alternation.operator_count + 1; }
+  const Alternation& get_largest_alternation() const { return groups_.front().largest_alternation; }
+
  private:
   struct Group {
-    size_t optional_count = 0;     // The quantifiers, with x{2,5} counted as xxx?x?x?.
-    size_t uncaptured_offset = 0;  // In `output_`, of the alternatives that follow the last captured ones.
+    Alternation alternation;
+    Alternation largest_alternation;  // Among those in the group that no quantifier repeats.
+    size_t optional_count = 0;        // The quantifiers, with x{2,5} counted as xxx?x?x?.
+    size_t uncaptured_offset = 0;     // In `output_`, of the alternatives that follow the last captured ones.
     size_t uncaptured_operator_count = 0;
   };
+
+  size_t get_offset() const { return pattern_.size() - rest_.size(); }
+
+  void begin_alternative() { groups_.back().alternation.offsets.push_back(get_offset()); }
+
+  void end_group(size_t next_offset) {
+    Group& group = groups_.back();
+    group.alternation.offsets.push_back(next_offset);
+    // Splitting this group would not help if a nested one has nearly all of its alternatives.
+    const size_t nested_count = group.largest_alternation.operator_count;
+    const bool prefers_nested = nested_count >= kAlternativesPerPart &&
+                                group.alternation.operator_count - nested_count < kAlternativesPerPart;
+    if (group.alternation.offsets.size() > 2 && !prefers_nested)
+      group.largest_alternation = group.alternation;
+  }
+
+  // Call once no quantifier can follow.
+  void end_operand() {
+    Alternation& largest = groups_.back().largest_alternation;
+    if (operand_.largest_alternation.operator_count > largest.operator_count)
+      largest = std::move(operand_.largest_alternation);
+    operand_ = {};
+  }
 
   void count_atom() {
     if (++atom_count_ % kAtomsBetweenInterruptChecks == 0) ExecutionHost::check_interrupt();
@@ -164,18 +210,20 @@ class PatternTranslator {
       output_ += fmt::format("{{{}{}{}}}", min_count, comma, max_count);
       const int copy_count = std::max({max_count.empty() ? 0 : std::stoi(max_count), min_count, 1});
       const bool is_unbounded = !comma.empty() && max_count.empty();
-      add_optional_operands(operand_optional_count_ * (copy_count - 1) +
+      groups_.back().alternation.operator_count += operand_.alternation.operator_count * (copy_count - 1);
+      add_optional_operands(operand_.optional_count * (copy_count - 1) +
                             (is_unbounded ? 1 : copy_count - min_count));
     } else {
       return false;
     }
+    operand_.largest_alternation = {};
     accept_text("?");  // Greediness does not change whether there is a match.
     return true;
   }
 
   // Returns whether a quantifier may follow.
   bool translate_atom() {
-    operand_optional_count_ = 0;
+    end_operand();
     constexpr std::pair<std::string_view, std::string_view> kOperators[] = {
         {"(?:", "(?:"}, {"(", "(?:"}, {")", ")"},   {".", "."},     {"|", "|"},    {"^", "^"},
         {"$", "$"},     {"\\A", "^"}, {"\\Z", "$"}, {"\\y", "\\b"}, {"\\Y", "\\B"}};
@@ -189,12 +237,17 @@ class PatternTranslator {
       output_ += translation;
       if (source.starts_with('(')) {
         groups_.push_back({.uncaptured_offset = output_.size()});
+        begin_alternative();
+      } else if (source == "|") {
+        ++groups_.back().alternation.operator_count;
+        begin_alternative();
       } else if (source == ")" && groups_.size() > 1) {
-        const Group group = groups_.back();
+        end_group(get_offset());
+        operand_ = std::move(groups_.back());
         groups_.pop_back();
-        operand_optional_count_ = group.optional_count;
-        groups_.back().optional_count += group.optional_count;
-        groups_.back().uncaptured_operator_count += group.uncaptured_operator_count;
+        groups_.back().alternation.operator_count += operand_.alternation.operator_count;
+        groups_.back().optional_count += operand_.optional_count;
+        groups_.back().uncaptured_operator_count += operand_.uncaptured_operator_count;
       }
       return source == ")" || source == ".";
     }
@@ -293,13 +346,14 @@ class PatternTranslator {
     output_ += ']';
   }
 
+  std::string_view pattern_;
   std::string_view rest_;
   bool ignores_case_;
   bool is_subject_ascii_;
   std::string output_;
   size_t atom_count_ = 0;
   std::vector<Group> groups_ = std::vector<Group>(1);  // The pattern, and each open group.
-  size_t operand_optional_count_ = 0;                  // Of what a quantifier would repeat.
+  Group operand_;                                      // What a quantifier would repeat.
 };
 
 struct CompiledPattern {
@@ -308,13 +362,16 @@ struct CompiledPattern {
   Key get_key() const { return {text, ignores_case, is_subject_ascii}; }
   // RE2 builds its automaton while it matches, up to `max_mem`.
   size_t get_max_bytes() const {
-    return program->options().max_mem() + text.size() + program->pattern().size();
+    return program->options().max_mem() + text.size() + program->pattern().size() +
+           largest_alternation.offsets.size() * sizeof(size_t);
   }
 
   std::string text;
   bool ignores_case;
   bool is_subject_ascii;
   std::unique_ptr<RE2> program;
+  size_t alternative_count;
+  Alternation largest_alternation;
 };
 
 // The recently used patterns of all threads, within 1/32 of memory_limit. Thread-safe.
@@ -377,7 +434,8 @@ std::shared_ptr<CompiledPattern> compile_pattern(std::string_view pattern, bool 
   // RE2's message ends with a part of the translation.
   if (!program->ok()) throw_invalid_pattern(split_once(program->error(), ':').first);
   auto compiled = std::make_shared<CompiledPattern>(std::string(pattern), ignores_case, is_subject_ascii,
-                                                    std::move(program));
+                                                    std::move(program), translator.get_alternative_count(),
+                                                    translator.get_largest_alternation());
   cache.add_pattern(compiled);
   return compiled;
 }
@@ -419,17 +477,52 @@ bool match_interruptibly(std::string_view subject, const RE2& program) {
   }
 }
 
-}  // namespace
-
-bool match_regular_expression(std::string_view subject, std::string_view pattern, bool ignores_case) {
-  const bool is_subject_ascii = std::ranges::all_of(subject, absl::ascii_isascii);
-  const std::shared_ptr<CompiledPattern> compiled = compile_pattern(pattern, ignores_case, is_subject_ascii);
-  const RE2& program = *compiled->program;
+bool match_program(std::string_view subject, const RE2& program) {
   const size_t step_count = subject.size() * program.ProgramSize();
   const bool is_match = step_count > kMaxUninterruptibleSteps ? match_interruptibly(subject, program)
                                                               : RE2::PartialMatch(subject, program);
   if (step_count > kStepsBetweenInterruptChecks) ExecutionHost::check_interrupt();
   return is_match;
+}
+
+SqlException make_subject_size_error(size_t subject_bytes, size_t alternative_count) {
+  return SqlException(
+      Error{.sqlstate = sqlstate::kProgramLimitExceeded,
+            .message = fmt::format(
+                "a text of {} bytes exceeds the limit of {} for this regular expression with {} alternatives",
+                subject_bytes, kMaxAlternativeSteps / alternative_count, alternative_count),
+            .hint = fmt::format("Use at most {} alternatives, or put them in one group without a quantifier.",
+                                kMaxAlternativeCount)});
+}
+
+bool match_pattern(std::string_view subject, const CompiledPattern& pattern, int split_depth) {
+  if (pattern.alternative_count <= kMaxAlternativeCount ||
+      subject.size() <= kMaxAlternativeSteps / pattern.alternative_count ||
+      ExecutionHost::is_earlier_release())
+    return match_program(subject, *pattern.program);
+  const auto& [offsets, operator_count] = pattern.largest_alternation;
+  if (operator_count < kAlternativesPerPart || split_depth == kMaxSplitDepth)
+    throw make_subject_size_error(subject.size(), pattern.alternative_count);
+  // x(a|b)y matches if x(a)y or x(b)y does.
+  const size_t alternative_count = offsets.size() - 1;
+  const size_t part_size =
+      std::max<size_t>(alternative_count * kAlternativesPerPart / (operator_count + 1), 1);
+  for (size_t index = 0; index < alternative_count; index += part_size) {
+    const size_t end_offset = offsets[std::min(index + part_size, alternative_count)] - 1;
+    std::string part = pattern.text;
+    part.erase(end_offset, offsets.back() - 1 - end_offset).erase(offsets[0], offsets[index] - offsets[0]);
+    if (match_pattern(subject, *compile_pattern(part, pattern.ignores_case, pattern.is_subject_ascii),
+                      split_depth + 1))
+      return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+bool match_regular_expression(std::string_view subject, std::string_view pattern, bool ignores_case) {
+  const bool is_subject_ascii = std::ranges::all_of(subject, absl::ascii_isascii);
+  return match_pattern(subject, *compile_pattern(pattern, ignores_case, is_subject_ascii), /*split_depth=*/0);
 }
 
 }  // namespace quorate::sql

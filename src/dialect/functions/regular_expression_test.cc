@@ -65,6 +65,36 @@ TEST(RegularExpressionTest, ManyAlternativesAndDeepGroupsKeepTheirMatches) {
   EXPECT_FALSE(match_regular_expression(std::string(1999, 'a') + "x", nested, false));
 }
 
+std::string make_alternatives(int count) {
+  std::string alternatives = "0";
+  for (int number = 1; number < count; ++number) alternatives += fmt::format("|{}", number);
+  return alternatives;
+}
+
+// The subject is too uniform to fill the automaton's state cache.
+TEST(RegularExpressionTest, InterruptStopsAMatchWithManyAlternatives) {
+  const std::string subject(30'000, ' ');
+  const std::string pattern = make_alternatives(5000);
+  EXPECT_FALSE(match_regular_expression(subject, pattern, false));
+  InterruptingHost host;
+  EXPECT_THROW(match_regular_expression(subject, pattern, false), InterruptingHost::Interruption);
+}
+
+TEST(RegularExpressionTest, SplitPatternKeepsItsMatches) {
+  for (const char* form : {"<({})>", "(?i)X<(?:{})>$", "y|^ *x(<(a|({})|b)>|[|)])(c|)|z"}) {
+    const std::string pattern = fmt::format(fmt::runtime(form), make_alternatives(2600));
+    for (const int number : {0, 1, 1249, 1250, 2499, 2500, 2599, 2600}) {
+      EXPECT_EQ(match_regular_expression(fmt::format("{:>20000}<{}>", 'x', number), pattern, false),
+                number < 2600)
+          << form << number;
+    }
+    EXPECT_FALSE(match_regular_expression(fmt::format("{:>20000}<>", 'x'), pattern, false)) << form;
+  }
+  const std::string subject = fmt::format("{:>20000}", 'x');
+  EXPECT_TRUE(match_regular_expression(subject, make_alternatives(2600) + "|", false));
+  EXPECT_TRUE(match_regular_expression(subject, fmt::format("(?i){}|X", make_alternatives(2600)), false));
+}
+
 TEST(RegularExpressionTest, RefusesAPatternThatWouldCompileSlowly) {
   std::string pattern = "z";
   for (int index = 0; index < 10; ++index) pattern += "|a{1,255}|b{1,255}";
