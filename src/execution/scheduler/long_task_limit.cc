@@ -2,12 +2,12 @@
 
 namespace quorate::execution {
 
-bool LongTaskLimit::has_free_permit(size_t class_index) const {
+bool LongTaskLimit::has_free_permit(size_t class_index, bool uses_reserve) const {
   const Class& target = classes_[class_index];
   if (target.has_sole_task) return false;
   if (class_index == CommandQueue::kJobClassIndex && !queue_.can_start_long_job()) return false;
-  return target.permit_count <
-         (target.sole_waiters.empty() ? CommandQueue::kMaxRunningCounts[class_index] / 4 * 3 : 1);
+  const size_t max_count = CommandQueue::kMaxRunningCounts[class_index] / 8 * (uses_reserve ? 7 : 6);
+  return target.permit_count < (target.sole_waiters.empty() ? max_count : 1);
 }
 
 void LongTaskLimit::grant_permit(CommandQueue::Lane& lane) {
@@ -31,7 +31,12 @@ void LongTaskLimit::resume_waiters(size_t class_index) {
 bool LongTaskLimit::try_acquire(CommandQueue::Lane& lane) {
   if (lane.get_current_task().has_long_permit) return true;
   const size_t class_index = lane.get_class_index();
-  if (classes_[class_index].has_waiters() || !has_free_permit(class_index)) return false;
+  // Conflicting long tasks resume one at a time. If each then waited for a permit, it would resume the next,
+  // and all would run together and conflict again.
+  const bool uses_reserve = lane.get_current_task().long_task != nullptr;
+  const Class& target = classes_[class_index];
+  const bool must_wait = uses_reserve ? !target.sole_waiters.empty() : target.has_waiters();
+  if (must_wait || !has_free_permit(class_index, uses_reserve)) return false;
   grant_permit(lane);
   return true;
 }

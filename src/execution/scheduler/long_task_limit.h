@@ -8,7 +8,8 @@
 namespace quorate::execution {
 
 // Keeps long tasks from taking all threads of their class. One that gets no permit stops, and waits without a
-// thread, first in, first out. Not thread-safe.
+// thread, first in, first out. One that runs again after a conflict passes those, and has a reserve of
+// permits. Not thread-safe.
 class LongTaskLimit {
  public:
   explicit LongTaskLimit(CommandQueue& queue) : queue_(queue) {}
@@ -37,7 +38,7 @@ class LongTaskLimit {
     bool has_waiters() const { return !waiters.empty() || !sole_waiters.empty(); }
   };
 
-  bool has_free_permit(size_t class_index) const;
+  bool has_free_permit(size_t class_index, bool uses_reserve = false) const;
   void grant_permit(CommandQueue::Lane& lane);
   void resume_waiters(size_t class_index);
 

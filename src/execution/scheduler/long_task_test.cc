@@ -65,6 +65,30 @@ TEST_F(LongTaskTest, ParkedTaskResumesAtItsDeadlineOrCancellation) {
   EXPECT_EQ(scheduler.start_task(now).value().task.id.number, 3);
 }
 
+TEST_F(LongTaskTest, ResumedLongTasksPassTheWaitersForPermitsButLeaveFourThreads) {
+  TaskScheduler::Run first_run = start_long_command();
+  scheduler.fail_stale_attempt(first_run, Resources{kRootPage}, {});
+  TaskScheduler::Run parked_run = start_command(2);
+  ASSERT_TRUE(scheduler.try_continue_long_attempt(parked_run));
+  ASSERT_EQ(finish_attempt(parked_run, {kRootPage}, {kRootPage}), Action::kStop);
+  // These take the other 23 permits, and then wait for one.
+  for (uint64_t number = 3; number < 100; ++number) {
+    TaskScheduler::Run run = start_command(number);
+    if (!scheduler.try_continue_long_attempt(run)) scheduler.postpone_task(run);
+  }
+  scheduler.finish_task(first_run, Index{1}, now);
+  std::set<uint64_t> resumed_numbers;
+  while (std::optional<TaskScheduler::Run> run = scheduler.start_task(now)) {
+    if (scheduler.try_continue_long_attempt(*run)) resumed_numbers.insert(run->task.id.number);
+  }
+  EXPECT_EQ(resumed_numbers, (std::set<uint64_t>{2, 26}));
+  for (uint64_t number = 100; number < 105; ++number) {
+    TaskScheduler::Run run = start_command(number);
+    ASSERT_EQ(scheduler.finish_attempt(run, {.has_used_long_cpu_time = true}, now), Action::kExecute);
+    EXPECT_EQ(scheduler.try_continue_long_attempt(run), number < 103);
+  }
+}
+
 TEST_F(LongTaskTest, IdleMasterAnnouncesALongTask) {
   TaskScheduler::Run run = start_long_command();
   EXPECT_EQ(finish_attempt(run, {kRootPage}, {kRootPage}, seconds(1)), Action::kWaitForFollowers);
