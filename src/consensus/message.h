@@ -38,7 +38,8 @@ struct PeerStatus {
   // Lower is a better master; nullopt if it cannot be master now.
   std::optional<uint64_t> placement_cost_us;
   LogPosition log_end;
-  uint64_t wall_time_ms = 0;  // See Options::get_wall_time_ms.
+  uint64_t wall_time_ms = 0;             // See Options::get_wall_time_ms.
+  std::vector<LogPosition> resumptions;  // See DurableState.
 };
 
 struct Ping {

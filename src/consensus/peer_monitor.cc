@@ -106,7 +106,8 @@ PeerStatus PeerMonitor::make_status() const {
           .reachable_voter_count = count_reachable_voters(),
           .placement_cost_us = get_placement_cost_us(context_.self),
           .log_end = log.get_end(),
-          .wall_time_ms = context_.options.get_wall_time_ms()};
+          .wall_time_ms = context_.options.get_wall_time_ms(),
+          .resumptions = context_.durable.resumptions};
 }
 
 // Returns the round trip to the nearest quorum. A peer that is unreachable or cannot vote counts with its

@@ -58,9 +58,10 @@ void Recovery::on_read_index(Index index) {
   needs_read_index_ = false;
 }
 
-// The sender takes this node for a member, so it may know a later membership than the log and the cluster
-// file.
 void Recovery::on_ping(NodeId from, const PeerStatus& status) {
+  adopt_resumptions(status);
+  // The sender takes this node for a member, so it may know a later membership than the log and the cluster
+  // file.
   if ((context_.is_recovered && !(status.is_following && has_lost_voters())) || context_.conflicting_commit)
     return;
   if (std::ranges::count(peers_.get_peer_ids(), from) == 0) context_.send_message(from, RecoveryRequest{});
@@ -136,12 +137,25 @@ void Recovery::restart() {
 void Recovery::record_resumption() {
   const LocalLog& log = context_.log;
   if (std::exchange(committed_term_, log.get_committed().term) == log.get_committed().term) return;
-  std::vector<LogPosition>& resumptions = context_.durable.resumptions;
   for (const LogPosition& start : log.get_shape().term_starts) {
-    const bool is_new =
-        start.term <= committed_term_ && (resumptions.empty() || start.term > resumptions.back().term);
-    if (is_new && start.term > log.get_term_at(start.index - 1) + kTrustTermGap) resumptions.push_back(start);
+    if (start.term <= committed_term_ && start.term > log.get_term_at(start.index - 1) + kTrustTermGap)
+      add_resumption(start);
   }
+}
+
+// A snapshot does not show the resumptions before it. A peer without a master may have another history.
+void Recovery::adopt_resumptions(const PeerStatus& status) {
+  if (!status.is_following || context_.conflicting_commit) return;
+  for (const LogPosition& start : status.resumptions) {
+    if (start.index <= context_.log.get_shape().start.index && !context_.contradicts_commit(start))
+      add_resumption(start);
+  }
+}
+
+void Recovery::add_resumption(LogPosition start) {
+  std::vector<LogPosition>& resumptions = context_.durable.resumptions;
+  const auto next = std::ranges::lower_bound(resumptions, start.term, {}, &LogPosition::term);
+  if (next == resumptions.end() || next->term != start.term) resumptions.insert(next, start);
 }
 
 void Recovery::run_timers() {

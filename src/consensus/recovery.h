@@ -83,6 +83,8 @@ class Recovery {
   void adopt_formation_id();
   void complete();
   void record_resumption();
+  void adopt_resumptions(const PeerStatus& status);
+  void add_resumption(LogPosition start);
 
   Context& context_;
   const PeerMonitor& peers_;

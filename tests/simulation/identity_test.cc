@@ -371,6 +371,40 @@ TEST_F(IdentityTest, SideWithoutAQuorumYieldsAfterSeveralResumptions) {
   }
 }
 
+// The new disks' logs start after the resumption.
+TEST_F(IdentityTest, VotersWithReplacedDisksDetectCommitsFromBeforeAResumption) {
+  for (const std::string_view replaced_names : {"b1 b2", "b1 b2 c1 c2"}) {
+    cluster_.emplace(1, kSixVoters);
+    cluster_->environment.options.log_tail_bytes = 0;
+    start_and_settle(kSixVoters);
+    cluster_->kill_processes("c1 c2");
+    const Index common_index = cluster_->get_commit_index();
+    const DiskCopies copies = copy_disks("b1 b2");
+    commit_writes(5);
+    cluster_->kill_processes(kSixVoters);
+    restore_disks(copies, /*is_detectable=*/false);
+    cluster_->environment.checker.discard_commits_after(common_index);
+    cluster_->start_processes("b1 b2 c1 c2");
+    commit_writes(1);
+    cluster_->set_write_load(10ms, 4 * kKiB);
+    cluster_->run_for(1s);
+    for (Node* node : cluster_->get_nodes("b1 b2 c1 c2")) node->write_checkpoint();
+    for (const Node* node : cluster_->get_nodes(replaced_names)) {
+      wipe_and_restart(node->get_name());
+      cluster_->run_for(5s);
+      ASSERT_GE(node->get_snapshot_count(), 1) << cluster_->describe_nodes();
+      commit_writes(1);
+    }
+    for (Node* node : cluster_->get_nodes("a1 a2")) node->is_checked = false;
+    cluster_->start_processes("a1 a2");
+    cluster_->run_for(5s);
+    for (const Node* node : cluster_->get_all_nodes())
+      EXPECT_EQ(node->get_core().get_alarm().has_value(), node->get_config().site == "a") << node->get_name();
+    for (const Node* node : cluster_->get_nodes("a1 a2")) EXPECT_EQ(node->get_snapshot_count(), 0);
+    EXPECT_TRUE(cluster_->commit_write(1s));
+  }
+}
+
 TEST_F(IdentityTest, NonVoterDetectsThatTheVotersResumedFromCopies) {
   form_cluster("a1 an1 b1 c1");
   cluster_->kill_processes("a1 an1 b1 c1");
