@@ -137,6 +137,8 @@ void restrict_secret_files(const std::vector<std::string>& paths) {
 
   std::unique_ptr<node::Node> node;
   try {
+    // Before the node creates or upgrades its data directory.
+    pgwire::check_tls_settings(config, node_config);
     node = start_node(config, options, signals, restarter);
     pgwire::Server sql_server(config, node_config, node->get_database());
     // Second, so that /health never succeeds before the SQL port listens.

@@ -28,6 +28,27 @@ def transfer_master(deployment, expected_exit_code=0):
     return deployment.run_command("transfer-master", "--to", "a1", expected_exit_code=expected_exit_code)
 
 
+@pytest.mark.parametrize("mistake, expected_error", [
+    ("certificate", "cannot load tls_certificate_file"), ("key", "cannot load tls_key_file"),
+    ("plaintext", "is not loopback")])
+def test_invalid_tls_settings_leave_no_data_directory(deploy, tmp_path, mistake, expected_error):
+    deployment = deploy()
+    [node] = deployment.nodes
+    keys = make_certificate(tmp_path, "node", "ed25519")
+    if mistake == "certificate":
+        keys["tls_certificate_file"].write_text("not a certificate")
+    elif mistake == "key":
+        keys["tls_key_file"] = make_certificate(tmp_path, "other", "ed25519")["tls_key_file"]
+    else:
+        keys = {}
+        text = deployment.config_file.read_text()
+        deployment.config_file.write_text(text.replace('sql_address = "127.0.0.1', 'sql_address = "0.0.0.0'))
+    deployment.set_keys(**keys)
+    assert deployment.start_node(node).wait(60) == 1
+    assert expected_error in node.read_log()
+    assert not node.data_directory.exists()
+
+
 def test_tls_1_2_needs_forward_secrecy(deploy, tmp_path):
     node = start_deployment(deploy, make_certificate(tmp_path, "node", "rsa:2048")).nodes[0]
 

@@ -26,26 +26,42 @@ size_t choose_loop_count(size_t cores_per_loop, size_t max_count) {
   return std::clamp<size_t>(std::thread::hardware_concurrency() / cores_per_loop, 1, max_count);
 }
 
+[[noreturn]] void throw_listen_error(const Address& address, const boost::system::error_code& error) {
+  throw ConfigError(
+      fmt::format("cannot listen on sql_address {}: {}", format_address(address), error.message()));
+}
+
+tcp::endpoint resolve_sql_address(const ClusterConfig& cluster, const Address& address) {
+  asio::io_context io_context;
+  boost::system::error_code error;
+  const auto endpoints = tcp::resolver(io_context).resolve(address.host, std::to_string(address.port), error);
+  if (error) throw_listen_error(address, error);
+  tcp::endpoint endpoint = *endpoints.begin();
+  if (!endpoint.address().is_loopback() && cluster.tls_certificate_file.empty() &&
+      !cluster.allow_plaintext_clients) {
+    throw ConfigError(
+        fmt::format("sql_address {} is not loopback: set tls_certificate_file and tls_key_file, or "
+                    "allow_plaintext_clients = true",
+                    format_address(address)));
+  }
+  return endpoint;
+}
+
 tcp::acceptor open_acceptor(asio::io_context& io_context, const ClusterConfig& cluster,
                             const Address& address) {
   try {
-    const tcp::endpoint endpoint =
-        *tcp::resolver(io_context).resolve(address.host, std::to_string(address.port)).begin();
-    if (!endpoint.address().is_loopback() && cluster.tls_certificate_file.empty() &&
-        !cluster.allow_plaintext_clients) {
-      throw ConfigError(
-          fmt::format("sql_address {} is not loopback: set tls_certificate_file and tls_key_file, or "
-                      "allow_plaintext_clients = true",
-                      format_address(address)));
-    }
-    return {io_context, endpoint};
+    return {io_context, resolve_sql_address(cluster, address)};
   } catch (const boost::system::system_error& error) {
-    throw ConfigError(
-        fmt::format("cannot listen on sql_address {}: {}", format_address(address), error.code().message()));
+    throw_listen_error(address, error.code());
   }
 }
 
 }  // namespace
+
+void check_tls_settings(const ClusterConfig& cluster, const NodeConfig& node) {
+  if (!cluster.tls_certificate_file.empty()) make_tls_context(cluster);
+  resolve_sql_address(cluster, node.sql_address);
+}
 
 class Server::Impl {
  public:

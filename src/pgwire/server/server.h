@@ -8,6 +8,9 @@
 
 namespace quorate::pgwire {
 
+// Throws ConfigError if Server would refuse the certificate, its key, or their absence on node.sql_address.
+void check_tls_settings(const ClusterConfig& cluster, const NodeConfig& node);
+
 // Accepts clients on its own threads. `database` must outlive it. Callbacks that `database` makes after
 // the destructor has run are ignored.
 class Server {
