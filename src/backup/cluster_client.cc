@@ -1,6 +1,7 @@
 #include "backup/cluster_client.h"
 
 #include <boost/asio/ip/host_name.hpp>
+#include <fstream>
 #include <random>
 
 namespace quorate::backup {
@@ -14,6 +15,17 @@ constexpr Duration kFirstAttemptTimeout = std::chrono::milliseconds(50);
 constexpr Duration kReadIndexTimeout = std::chrono::seconds(10);
 constexpr Duration kReadIndexPollInterval = std::chrono::milliseconds(5);
 
+// Names the scope of abstract socket addresses: one network namespace of one kernel. Machines and containers
+// may have the same host name.
+std::string describe_network_namespace() {
+  std::string id;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> id;
+  std::error_code ignored;  // Without /proc, only the host name remains.
+  id += std::filesystem::read_symlink("/proc/thread-self/ns/net", ignored).string();
+  return fmt::format("{} ({:08x})", boost::asio::ip::host_name(),
+                     static_cast<uint32_t>(XXH3_64bits(id.data(), id.size())));
+}
+
 // Nodes keep one link, one session and some metrics for each name. So clients that run at once need different
 // names, and later ones must reuse them. Binding `reservation` to an abstract socket address holds a name
 // until the process ends. No node's name has a space.
@@ -22,7 +34,7 @@ std::string reserve_client_name(boost::asio::local::datagram_protocol::socket& r
   for (int number = 1;; ++number) {
     boost::system::error_code error;
     std::ignore = reservation.bind(fmt::format("{}quorate-client-{}", '\0', number), error);
-    if (!error) return fmt::format("client {} on {}", number, boost::asio::ip::host_name());
+    if (!error) return fmt::format("client {} on {}", number, describe_network_namespace());
     if (error != boost::asio::error::address_in_use) throw boost::system::system_error(error, "bind");
   }
 }

@@ -6,6 +6,18 @@
 namespace quorate::backup {
 namespace {
 
+std::string describe_omission(const std::string& node_name, std::string_view reason) {
+  return fmt::format("node {} was not compared: {}", node_name, reason);
+}
+
+// Returns the members as the most current of `sources` knows them.
+const std::vector<std::string>& get_member_names(const std::vector<Source>& sources) {
+  const auto latest = std::ranges::max_element(sources, {}, [](const Source& source) {
+    return std::pair(source.state.is_current, source.state.commit_index);
+  });
+  return latest->state.member_names;
+}
+
 // Calls `step` for all nodes at once, and returns the results by name. A node whose step throws is removed
 // from `names` and added to `problems`.
 template <typename Step>
@@ -18,7 +30,7 @@ auto run_for_each_node(std::set<std::string>& names, std::vector<std::string>& p
     try {
       results.emplace(name, future.get());
     } catch (const std::runtime_error& error) {
-      problems.push_back(fmt::format("node {} was not compared: {}", name, error.what()));
+      problems.push_back(describe_omission(name, error.what()));
       names.erase(name);
     }
   }
@@ -32,9 +44,15 @@ Verification verify_nodes(const ClusterConfig& config, const std::set<std::strin
   for (const std::string& name : node_names) config.get_node(name);
   const OutputDirectory scratch(scratch_directory);
   ClusterClient cluster(config);
-  const std::vector<Source> sources = cluster.find_sources(node_names);
-  Verification result{cluster.get_read_index(sources)};
   std::set<std::string> names = node_names;
+  if (names.empty())
+    std::ranges::transform(config.nodes, std::inserter(names, names.end()), &NodeConfig::name);
+  const std::vector<Source> sources = cluster.find_sources(names);
+  Verification result{cluster.get_read_index(sources)};
+  for (const std::string& name : get_member_names(sources)) {
+    if (node_names.empty() && !names.contains(name))
+      result.problems.push_back(describe_omission(name, "it is a member, but the cluster file lacks it"));
+  }
 
   report_step("copying {} nodes to {}", names.size(), scratch.get_path().string());
   const auto copies = run_for_each_node(names, result.problems, [&](const std::string& name) {

@@ -13,9 +13,9 @@ struct Verification {
   std::vector<std::string> problems;             // Differences, and nodes that could not be read.
 };
 
-// Compares the contents of the nodes `node_names` at one commit index. It copies each node into
-// `scratch_directory`, which must be missing or empty, and rolls all copies forward to that index. So no node
-// holds a snapshot open, however long the scan takes. See journal/backup.md.
+// Compares the contents of the nodes `node_names`, or of all members if it is empty, at one commit index. It
+// copies each node into `scratch_directory`, which must be missing or empty, and rolls all copies forward to
+// that index. So no node holds a snapshot open, however long the scan takes. See journal/backup.md.
 Verification verify_nodes(const ClusterConfig& config, const std::set<std::string>& node_names,
                           size_t max_bytes_per_second, const std::filesystem::path& scratch_directory);
 

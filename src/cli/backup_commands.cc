@@ -250,10 +250,8 @@ void add_export_command(CLI::App& app) {
   add_copy_options(command, *options);
 }
 
-void run_verification(const Options& options, std::set<std::string> node_names) {
+void run_verification(const Options& options, const std::set<std::string>& node_names) {
   const ClusterConfig config = load_running_cluster(options.config_path);
-  if (node_names.empty())
-    std::ranges::transform(config.nodes, std::inserter(node_names, node_names.end()), &NodeConfig::name);
   const fs::path scratch_directory = options.output_path / fmt::format("quorate-verify-{}", getpid());
   const backup::Verification result =
       backup::verify_nodes(config, node_names, options.max_bytes_per_second, scratch_directory);

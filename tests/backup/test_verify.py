@@ -35,6 +35,27 @@ def test_equal_nodes_pass_and_a_stopped_node_is_named(deployment, tmp_path):
     assert "2 nodes have the same" in deployment.run_command("verify", "--node", "a1", "b1")
 
 
+def test_member_that_the_cluster_file_lacks_is_named(deployment):
+    deployment.config_file.write_text(deployment.config_file.read_text().rpartition("[[nodes]]")[0])
+    assert "node c1 was not compared" in deployment.run_command("verify", expected_exit_code=1)
+    assert "2 nodes have the same" in deployment.run_command("verify", "--node", "a1", "b1")
+
+
+def test_client_name_depends_on_the_network_namespace(deployment, tmp_path):
+    """Clients with the same name would replace each other's connections."""
+    def list_client_hosts(node):
+        return set(re.findall(r'peer="client \d+ on ([^"]+)"', node.fetch("/metrics")[1]))
+
+    for _ in range(2):
+        deployment.run_command("verify")
+    [host] = list_client_hosts(deployment.nodes[0])
+    with run_cluster("--layout", "1,1,1", "--directory", str(tmp_path / "dev"),
+                     needs_emulation=True) as cluster:
+        run_quorate("verify", "--config", cluster.config_file)
+        [emulated_host] = list_client_hosts(cluster.nodes[0])
+    assert emulated_host != host
+
+
 def test_cluster_with_emulated_links_is_reached(tmp_path):
     with run_cluster("--layout", "1,1,1", "--directory", str(tmp_path), needs_emulation=True) as cluster:
         assert "3 nodes have the same" in run_quorate("verify", "--config", cluster.config_file)

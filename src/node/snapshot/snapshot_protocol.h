@@ -62,6 +62,7 @@ struct SourceState {
   int64_t quorum_time_us = 0;  // See Core::get_quorum_time_ms.
   uint64_t database_bytes = 0;
   Semantics semantics;
+  std::vector<std::string> member_names;  // Of the committed membership.
 };
 
 // This request and the following ones need no session.

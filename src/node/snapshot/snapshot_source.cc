@@ -136,6 +136,8 @@ protocol::SourceState SnapshotSource::describe_state() const {
              // Above the flushed index, the disk may still hold the batches of a deposed master.
              .readable_index = std::min(core.get_commit_index(), core.get_flushed_index()),
              .quorum_time_us = static_cast<int64_t>(core.get_quorum_time_ms()) * 1000};
+    for (const consensus::Member& member : core.get_committed_membership().members)
+      state.member_names.push_back(member.config.name);
   });
   state.log_start_index = log_.get_start().index;
   state.time_us = get_wall_time_us();
