@@ -9,6 +9,8 @@ namespace quorate::cli {
 namespace {
 
 constexpr std::chrono::milliseconds kPollInterval{200};
+// Under load no voter is ever level with the commit index, so even --wait-seconds 0 allows this long.
+constexpr std::chrono::seconds kMinApplyTimeout{3};
 
 struct StatusOptions {
   std::filesystem::path config_path;
@@ -70,22 +72,43 @@ bool can_all_members_serve(const ClusterReport& report) {
          });
 }
 
-ClusterReport wait_for_report(const ClusterConfig& config, std::chrono::seconds timeout) {
-  for (const TimePoint deadline = Clock::now() + timeout;; std::this_thread::sleep_for(kPollInterval)) {
-    ClusterReport report = make_report(config, fetch_cluster_view(config));
-    if (can_all_members_serve(report) || Clock::now() >= deadline) return report;
+bool have_all_voters_applied(const ClusterReport& report, Index index) {
+  return std::ranges::all_of(report.nodes, [&](const NodeReport& node) {
+    return !node.is_voter || (node.lag_count && report.commit_index >= index + *node.lag_count);
+  });
+}
+
+// Renews `report` until every member serves, and every voter has applied what had committed by then. One that
+// has restarted may still have to execute a long command, and votes for nothing meanwhile. Returns false
+// after `timeout`.
+bool wait_until_ready(const ClusterConfig& config, std::chrono::seconds timeout, ClusterReport& report) {
+  const TimePoint deadline = Clock::now() + timeout;
+  std::optional<Index> target_index;
+  TimePoint apply_deadline;
+  while (true) {
+    if (!can_all_members_serve(report)) {
+      target_index.reset();
+    } else if (!target_index) {
+      target_index = report.commit_index;
+      apply_deadline = std::max(deadline, Clock::now() + kMinApplyTimeout);
+    }
+    if (target_index && have_all_voters_applied(report, *target_index)) return true;
+    if (Clock::now() >= (target_index ? apply_deadline : deadline)) return false;
+    std::this_thread::sleep_for(kPollInterval);
+    report = make_report(config, fetch_cluster_view(config));
   }
 }
 
 void print_status(const StatusOptions& options) {
   const ClusterConfig config = load_cluster_config(options.config_path);
-  const ClusterReport report =
-      wait_for_report(config, std::chrono::seconds(options.wait_seconds.value_or(0)));
+  ClusterReport report = make_report(config, fetch_cluster_view(config));
+  const bool has_timed_out =
+      options.wait_seconds && !wait_until_ready(config, std::chrono::seconds(*options.wait_seconds), report);
   fmt::print("{}\n",
              options.prints_json ? boost::json::serialize(convert_to_json(report)) : format_table(report));
   std::fflush(stdout);
   if (!report.master) throw std::runtime_error("no node of the cluster file is the master");
-  if (options.wait_seconds && !can_all_members_serve(report)) {
+  if (has_timed_out) {
     throw std::runtime_error(
         fmt::format("not every member serves and votes after {} s", *options.wait_seconds));
   }
@@ -99,8 +122,9 @@ void add_status_command(CLI::App& app) {
   command.footer("Example:\n  quorate status --config cluster.toml");
   command.add_option("--config", options->config_path, "The cluster file")->required();
   command.add_flag("--json", options->prints_json, "Print JSON instead of a table");
-  command.add_option("--wait-seconds", options->wait_seconds,
-                     "Wait up to this long until every member serves, and fail otherwise");
+  command.add_option(
+      "--wait-seconds", options->wait_seconds,
+      "Wait up to this long until every member serves and every voter has caught up, and fail otherwise");
   command.callback([options] { print_status(*options); });
 }
 

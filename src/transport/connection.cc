@@ -2,6 +2,7 @@
 
 #include <openssl/err.h>
 
+#include <bit>
 #include <boost/asio/post.hpp>
 #include <boost/asio/ssl/error.hpp>
 
@@ -16,9 +17,16 @@ namespace asio = boost::asio;
 using boost::system::error_code;
 
 constexpr auto kStallDuration = std::chrono::milliseconds(200);
+// The sum is the time in which the cumulative acknowledgement must advance.
+constexpr auto kAcknowledgementTimeout = std::chrono::seconds(1);
+constexpr int kAcknowledgementRoundTripCount = 4;
 // More than either is a backlog. The second is 160 Mbit/s between two samples.
 constexpr size_t kMaxUnsentBytes = 32 * kKiB;
 constexpr size_t kMaxUnsampledBytes = kMiB;
+constexpr size_t kMaxSegmentLimitBytes = 1024;  // The base size of RFC 4821, section 7.2, and of Linux.
+constexpr size_t kMinSegmentLimitBytes = 88;    // The minimum of TCP_MAXSEG. A heartbeat is larger.
+// Exceeds a handshake and a hello by more than kMaxSegmentLimitBytes.
+constexpr size_t kSegmentProbeBytes = 3 * kKiB;
 // Then other handlers run.
 constexpr int kMaxRecordsPerStep = 4;
 
@@ -83,9 +91,19 @@ bool Connection::poll_stall(TimePoint now) {
   // Most connections are idle, and need no system call.
   is_sample_current_ =
       std::exchange(has_written_since_sample_, false) || !sample_.is_idle || !is_authenticated_;
+  const uint64_t acknowledged_bytes = sample_.acknowledged_bytes;
   if (is_sample_current_) sample_ = sample_connection(socket_.native_handle());
+  if (sample_.is_idle || !sample_.is_peer_window_open || sample_.acknowledged_bytes != acknowledged_bytes) {
+    unacknowledged_since_.reset();
+  } else if (!unacknowledged_since_) {
+    unacknowledged_since_ = now;
+  }
   // One sample could fall within the repair of a single lost packet on an idle connection.
-  if (sample_.silence < kStallDuration / 4) last_progress_time_ = now;
+  const bool is_silent = sample_.silence >= kStallDuration / 4;
+  // While a large segment is lost again and again, small packets can keep the connection from being silent.
+  const bool is_blocked = now - unacknowledged_since_.value_or(now) >
+                          kAcknowledgementTimeout + kAcknowledgementRoundTripCount * sample_.round_trip;
+  if (!is_silent && !is_blocked) last_progress_time_ = now;
   return now - last_progress_time_ >= kStallDuration;
 }
 
@@ -106,6 +124,19 @@ void Connection::prime_window(size_t bytes_per_second) {
   if (byte_count == 0) return;
   send_queue_.push_padding(byte_count);
   schedule_write();
+}
+
+void Connection::probe_segment_size() {
+  if (sample_connection(socket_.native_handle()).segment_bytes > kMaxSegmentLimitBytes) return;
+  send_queue_.push_padding(kSegmentProbeBytes);
+  schedule_write();
+}
+
+size_t Connection::choose_next_segment_limit() const {
+  if (sample_.segment_bytes > kMaxSegmentLimitBytes || sample_.acknowledged_bytes >= kSegmentProbeBytes)
+    return kMaxSegmentLimitBytes;
+  // Rounding up adds the TCP options, which the limit includes.
+  return std::max(std::bit_ceil(sample_.segment_bytes) / 2, kMinSegmentLimitBytes);
 }
 
 void Connection::start_handshake() {

@@ -66,12 +66,18 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Requires authentication. Takes the stream's bytes from datagrams too, if those arrive first.
   void open_redundant_path(std::shared_ptr<DatagramSocket> socket);
 
-  // Call periodically. Returns whether the path has stopped delivering packets.
+  // Call periodically. Returns whether the path has stopped delivering the stream.
   bool poll_stall(TimePoint now);
   // Call after poll_stall on a connection with a redundant path. `peer_port` is the peer's listening port.
   void tune_for_latency(TimePoint now, uint16_t peer_port);
   // Call after poll_stall. Prepares an idle connection for a sudden load of `bytes_per_second`.
   void prime_window(size_t bytes_per_second);
+
+  // Call after the hellos. If the segment size is limited, sends padding that fills some segments.
+  void probe_segment_size();
+  // Call after poll_stall. Returns the segment limit for the replacement of this stalled connection: half of
+  // its own limit if it has not delivered the padding, and otherwise the highest limit.
+  size_t choose_next_segment_limit() const;
 
  private:
   using Step = void (Connection::*)();
@@ -104,6 +110,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   ConnectionObserver* observer_;  // Null once closed.
   const TimePoint creation_time_ = Clock::now();
   TimePoint last_progress_time_ = creation_time_;
+  // Since when data could be sent, but the cumulative acknowledgement has not advanced.
+  std::optional<TimePoint> unacknowledged_since_;
   TimePoint congestion_control_start_time_ = creation_time_;
   TcpSample sample_;  // The latest.
   bool has_written_since_sample_ = true;

@@ -50,7 +50,8 @@ void Link::maintain_connection(TimePoint now, PeerAddress* address) {
   queued_bytes_.Set(established_ ? static_cast<double>(established_->get_queued_bytes()) : 0);
   // A stalled connection stays until its replacement is ready, since it may recover first.
   const bool needs_connection = (!established_ || established_->poll_stall(now)) && address != nullptr;
-  if (!needs_connection) has_dialed_during_stall_ = false;
+  const bool is_stalled = needs_connection && established_;
+  if (!std::exchange(was_stalled_, is_stalled) && is_stalled) limit_next_attempt(*established_.get());
   if (established_ && address != nullptr && channel_ != Channel::kSnapshot) {
     established_->tune_for_latency(now, address->get_address().port);
   }
@@ -58,9 +59,14 @@ void Link::maintain_connection(TimePoint now, PeerAddress* address) {
     const Duration age = now - attempt->get_creation_time();
     if (!attempt->is_connected()) return !needs_connection || age > kConnectTimeout;
     // Once the hello is sent, the peer may have switched to this attempt.
-    return (!needs_connection && !attempt->is_authenticated()) || age > kHandshakeTimeout ||
-           attempt->poll_stall(now);
+    if (!needs_connection && !attempt->is_authenticated()) return true;
+    const bool has_expired = age > kHandshakeTimeout;
+    // Only the peer's kernel knows of a lost reply to the hello. A paused peer does not authenticate.
+    const bool has_stalled = attempt->poll_stall(now) || (has_expired && attempt->is_authenticated());
+    if (has_stalled) limit_next_attempt(*attempt.get());
+    return has_stalled || has_expired;
   });
+  if (!needs_connection) next_segment_limit_.reset();
   if (needs_connection && now >= next_dial_time_ &&
       std::ranges::none_of(attempts_, &Connection::is_connected, &ConnectionHandle::get)) {
     start_attempt(now, *address);
@@ -125,14 +131,20 @@ void Link::start_attempt(TimePoint now, PeerAddress& address) {
       ->start_as_client();
 }
 
-// If the first attempt of a stall succeeds, the path delivers a handshake but not the retransmissions. It may
-// drop large packets without an ICMP error, so that attempt uses small segments. An outage fails it too, and
-// ends with a later attempt, which has the full size.
+// If the first attempt after a stall connects, the path delivers a SYN but not the retransmissions. It may
+// drop large packets without an ICMP error, so that attempt uses smaller segments. An outage fails it too,
+// and ends with a later attempt, which has the full size.
+void Link::limit_next_attempt(const Connection& stalled_connection) {
+  next_segment_limit_ =
+      std::min(next_segment_limit_.value_or(SIZE_MAX), stalled_connection.choose_next_segment_limit());
+}
+
 Socket Link::make_socket(const Endpoint& endpoint) {
   Socket socket(local_node_.io_context);
-  if (!established_ || std::exchange(has_dialed_during_stall_, true)) return socket;
+  const std::optional<size_t> segment_limit = std::exchange(next_segment_limit_, std::nullopt);
+  if (!segment_limit) return socket;
   boost::system::error_code error;  // Connecting opens the socket if this fails, and reports its own error.
-  if (!socket.open(endpoint.protocol(), error)) limit_segment_size(socket.native_handle());
+  if (!socket.open(endpoint.protocol(), error)) limit_segment_size(socket.native_handle(), *segment_limit);
   return socket;
 }
 
@@ -150,6 +162,7 @@ void Link::adopt_connection(ConnectionHandle connection) {
   established_ = std::move(connection);
   attempts_.clear();
   if (channel_ != Channel::kSnapshot) established_->open_redundant_path(local_node_.datagram_socket);
+  established_->probe_segment_size();
   connection_count_.Increment();
   if (channel_ == Channel::kControl) spdlog::info("{}", describe_event("connected"));
   local_node_.handlers.on_connected(peer_id_, channel_);

@@ -39,6 +39,7 @@ class Link final : private ConnectionObserver {
   void handle_failure(Connection& connection, const std::string& reason, bool is_misconfigured) override;
 
   void start_attempt(TimePoint now, PeerAddress& address);
+  void limit_next_attempt(const Connection& stalled_connection);
   Socket make_socket(const Endpoint& endpoint);
   void send_hello(Connection& connection) const;
   void adopt_connection(ConnectionHandle connection);
@@ -56,7 +57,8 @@ class Link final : private ConnectionObserver {
   std::vector<ConnectionHandle> attempts_;
   size_t attempt_count_ = 0;
   TimePoint next_dial_time_;
-  bool has_dialed_during_stall_ = false;
+  bool was_stalled_ = false;
+  std::optional<size_t> next_segment_limit_;  // For the next attempt only.
 
   prometheus::Counter& sent_bytes_;
   prometheus::Counter& received_bytes_;

@@ -17,7 +17,6 @@ constexpr int kTcpRtoMinUs = 45;  // TCP_RTO_MIN_US of Linux 6.15, which older h
 constexpr int kMinRetransmissionTimeoutUs = 11'000;
 constexpr int kKeepaliveIntervalSeconds = 2;
 constexpr int kDeadPeerTimeoutMs = 10'000;
-constexpr int kLimitedSegmentBytes = 1024;  // The base size of RFC 4821, section 7.2, and of Linux.
 
 template <typename Value>
 bool set_option(int descriptor, int level, int option, std::string_view description, const Value& value) {
@@ -50,8 +49,8 @@ void tune_socket(int descriptor) {
   set_option(descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, "TCP_USER_TIMEOUT", kDeadPeerTimeoutMs);
 }
 
-void limit_segment_size(int descriptor) {
-  set_option(descriptor, IPPROTO_TCP, TCP_MAXSEG, "TCP_MAXSEG", kLimitedSegmentBytes);
+void limit_segment_size(int descriptor, size_t segment_bytes) {
+  set_option(descriptor, IPPROTO_TCP, TCP_MAXSEG, "TCP_MAXSEG", static_cast<int>(segment_bytes));
 }
 
 void restart_congestion_control(int descriptor) {
@@ -74,8 +73,11 @@ TcpSample sample_connection(int descriptor) {
           .retransmission_count = info.tcpi_total_retrans,
           .duplicate_count = info.tcpi_dsack_dups,
           .window_bytes = size_t{info.tcpi_snd_cwnd} * info.tcpi_snd_mss,
+          .segment_bytes = info.tcpi_snd_mss,
+          .acknowledged_bytes = info.tcpi_bytes_acked,
           .unsent_bytes = info.tcpi_notsent_bytes,
           .is_idle = is_idle,
+          .is_peer_window_open = info.tcpi_snd_wnd >= info.tcpi_snd_mss,
           .silence = std::chrono::milliseconds(is_repairing ? info.tcpi_last_ack_recv : 0)};
 }
 

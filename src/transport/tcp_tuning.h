@@ -7,8 +7,8 @@ namespace quorate::transport {
 
 // Logs once for each option that the kernel refuses, and goes on without it.
 void tune_socket(int descriptor);
-// Call before connecting. Limits the segments of both directions to a size that fits any tunnel's MTU.
-void limit_segment_size(int descriptor);
+// Call before connecting. Limits the segments of both directions to `segment_bytes`, TCP options included.
+void limit_segment_size(int descriptor, size_t segment_bytes);
 
 // Every 10 s, BBR cuts its window to 4 packets for 200 ms to measure the round trip. Restarting it more
 // often than that avoids the pause, and keeps the window.
@@ -27,8 +27,11 @@ struct TcpSample {
   uint32_t retransmission_count = 0;
   uint32_t duplicate_count = 0;  // Retransmissions that the receiver reported as needless.
   size_t window_bytes = 0;       // The congestion window.
+  size_t segment_bytes = 0;      // The payload of a full segment.
+  uint64_t acknowledged_bytes = 0;
   size_t unsent_bytes = 0;
-  bool is_idle = true;  // Everything is sent and acknowledged.
+  bool is_idle = true;               // Everything is sent and acknowledged.
+  bool is_peer_window_open = false;  // A full segment fits. A paused process closes its window.
   // While the kernel is retransmitting or probing, the time since the last acknowledgement, else 0. A slow
   // link or a paused process still acknowledges.
   Duration silence{};

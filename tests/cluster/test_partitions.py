@@ -42,7 +42,8 @@ def test_writes_go_on_during_a_network_fault(emulated_cluster, faults):
 
 
 @pytest.mark.parametrize("sites", ["a", "bc"])
-def test_large_writes_commit_over_a_path_mtu_black_hole(emulated_cluster, sites):
+@pytest.mark.parametrize("max_packet_bytes", [1200, 800, 400])  # Each also drops full datagram copies.
+def test_large_writes_commit_over_a_path_mtu_black_hole(emulated_cluster, sites, max_packet_bytes):
     def try_insert(node):
         with contextlib.suppress(psycopg.OperationalError):  # A reconnection can lose an escalated write.
             with node.connect(options="-c statement_timeout=10s") as connection:
@@ -51,7 +52,7 @@ def test_large_writes_commit_over_a_path_mtu_black_hole(emulated_cluster, sites)
     value = secrets.token_urlsafe(20_000)
     for node in emulated_cluster.nodes:
         if node.site in sites:
-            drop_large_packets(emulated_cluster, node, 1200)  # Also drops full datagram copies.
+            drop_large_packets(emulated_cluster, node, max_packet_bytes)
     for node in emulated_cluster.nodes:
         wait_until(lambda: try_insert(node), f"a large write at {node.name} commits")
 

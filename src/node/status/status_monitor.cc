@@ -120,10 +120,13 @@ void StatusMonitor::sample_refusal(TimePoint now) {
   if (!std::exchange(has_irreproducible_entry_, true)) spdlog::critical("{}", *sample_.alarm);
 }
 
-// A hung log or a command that cannot execute stops the votes, while the node may still serve.
+// A hung log or a command that cannot execute stops the votes, while the node may still serve. If that
+// happens to most voters, the commit index stops too, so the master's vote also counts.
 void StatusMonitor::sample_votes(const consensus::Core& core, TimePoint now) {
-  const Duration delay = vote_backlog_.update(core.get_cluster_commit_index(),
-                                              core.get_voted_index(self_id_).value_or(Index()), now);
+  const auto get_vote = [&](NodeId id) { return core.get_voted_index(id).value_or(Index()); };
+  const Index target_index =
+      std::max(core.get_cluster_commit_index(), get_vote(core.get_master().value_or(self_id_)));
+  const Duration delay = vote_backlog_.update(target_index, get_vote(self_id_), now);
   sample_.can_vote.reset();
   if (core.get_membership().has_voter(self_id_))
     sample_.can_vote = core.can_serve_reads() && delay < kMaxVoteDelay && !storage::is_awaiting_repair();
