@@ -208,10 +208,11 @@ Translation translate_with_parameters(std::string_view body, const ParsedStateme
 }  // namespace
 
 Translation translate_statement(std::string_view text, const ParsedStatement& parsed, Schema& schema,
-                                std::span<const Type> declared_types, Typing typing) {
+                                std::span<const Type> declared_types, Typing typing,
+                                bool is_restored_source) {
   if (parsed.kind == StatementKind::kCopyFrom)
     return translate_copy_from(std::get<CopyDetails>(parsed.details), schema);
-  ResolverContext context{.schema = schema, .typing = typing};
+  ResolverContext context{.schema = schema, .typing = typing, .is_restored_source = is_restored_source};
   for (const Type type : declared_types) context.parameters.push_back({type});
   context.parameters.resize(std::max<size_t>(parsed.parameter_count, declared_types.size()));
   std::string buffer;

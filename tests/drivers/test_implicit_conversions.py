@@ -1,5 +1,6 @@
 """An integer column keeps its index against a double, and SQLite's date functions read CURRENT_TIME."""
 
+import psycopg
 import pytest
 
 
@@ -83,3 +84,11 @@ def test_untyped_parameter_matches_untyped_number(connection, unique_name, condi
     query = f"SELECT count(*) FROM {unique_name} WHERE "
     expected = connection.execute(query + "u = %s", ["7"]).fetchone()
     assert connection.execute(query + condition, ["7"]).fetchone() == expected
+
+
+@pytest.mark.parametrize("argument", ["%s", "%s::jsonb"])
+def test_jsonb_each_of_postgres_is_refused(connection, argument):
+    with pytest.raises(psycopg.errors.FeatureNotSupported):
+        connection.execute(f"SELECT value FROM jsonb_each({argument})", ['{"a": true}'])
+    query = f"SELECT key FROM jsonb_each({argument}, '$')"
+    assert connection.execute(query, ['{"a": true}']).fetchall() == [("a",)]

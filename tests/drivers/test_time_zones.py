@@ -175,3 +175,25 @@ def test_stored_value_cannot_depend_on_the_zone(connection, unique_name, express
                       f"g BOOLEAN GENERATED ALWAYS AS (({expression}) IS NULL) STORED)"]:
         with pytest.raises(psycopg.errors.InvalidObjectDefinition):
             connection.execute(statement)
+
+
+def test_literal_in_a_trigger_body_has_the_zone_of_the_writer(connection, unique_name):
+    connection.execute("""
+        CREATE TABLE {0} (z TIMESTAMPTZ);
+        CREATE TABLE {0}_log (id INT, z TIMESTAMPTZ);
+        CREATE UNIQUE INDEX {0}_key ON {0}_log (id) WHERE z > '2020-01-01';
+        CREATE TRIGGER {0}_insert AFTER INSERT ON {0} WHEN new.z = '2025-01-01' BEGIN
+          INSERT INTO {0}_log VALUES (1, '2025-01-01'), (2, TIMESTAMPTZ '2025-01-01'),
+              (3, ('2025-01-01')::timestamptz(0)), (4, ifnull(nullif(new.z, new.z), '2025-01-01')),
+              (5, '2025-01-01 05:00+00'), (6, new.z), (7, NULL);
+          INSERT INTO {0}_log VALUES (6, new.z)
+              ON CONFLICT (id) WHERE z > '2020-01-01' DO UPDATE SET z = '2025-01-01';
+          DELETE FROM {0}_log
+              WHERE id = 7 AND new.z < '2025-01-01' AND new.z = ANY('{{"2024-12-31 19:00"}}');
+        END""".format(unique_name))
+    with connection.transaction():
+        connection.execute("SET LOCAL TIME ZONE 'America/New_York'")
+        connection.execute(f"INSERT INTO {unique_name} VALUES (%s)", [NEW_YEAR_UTC])
+    connection.execute(f"ALTER TABLE {unique_name}_log RENAME z TO logged_at")
+    rows = connection.execute(f"SELECT logged_at FROM {unique_name}_log").fetchall()
+    assert rows == [(NEW_YEAR_UTC.replace(hour=5),)] * 6

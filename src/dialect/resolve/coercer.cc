@@ -140,6 +140,9 @@ void Coercer::convert_to(Expression& expression, const DeclaredType& target, Cas
       is_text_type(target.type)) {
     cast_to(expression, {kText});
   }
+  if (defers_local_literals_ && expression.is_flexible && expression.constant &&
+      is_zone_dependent(kText, target.type))
+    return convert_local_literal(expression, target, context);
   // As in PostgreSQL, a definition fixes the zone of a string, but not that of a cast.
   if (expression.constant && !(is_definition() && needs_session_zone(expression, target.type)))
     return fold_constant(expression, target, context);

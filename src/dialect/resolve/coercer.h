@@ -37,6 +37,8 @@ class Coercer {
   // False for a statement that was written for SQLite, or that an earlier release has already accepted.
   bool has_current_rules() const { return typing_ == Typing::kStrict && !is_from_earlier_release_; }
   bool runs_in_utc() const;
+  // From now on, a TIMESTAMPTZ literal without an offset takes the zone of the session that evaluates it.
+  void defer_local_literals() { defers_local_literals_ = true; }
   // Counts the conversions that PostgreSQL does not take for immutable, because they depend on its settings.
   size_t get_mutable_conversion_count() const { return mutable_conversion_count_; }
 
@@ -97,6 +99,8 @@ class Coercer {
  private:
   // constants.cc
   void fold_constant(Expression& expression, const DeclaredType& target, CastContext context);
+  // Like fold_constant, but converts at run time if the result depends on the session's zone.
+  void convert_local_literal(Expression& literal, const DeclaredType& target, CastContext context);
   void set_constant(Expression& expression, Value value, const DeclaredType& type);
 
   // coercer.cc
@@ -122,6 +126,7 @@ class Coercer {
   TypedErrors& typed_errors_;
   Typing typing_;  // Of the statement.
   bool is_from_earlier_release_;
+  bool defers_local_literals_ = false;
   size_t mutable_conversion_count_ = 0;
 };
 

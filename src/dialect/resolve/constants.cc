@@ -34,6 +34,30 @@ DeclaredType get_literal_type(int64_t integer) {
   return std::in_range<int32_t>(integer) ? kIntegerType : DeclaredType{kInt8};
 }
 
+// Whether `text`, which is valid input for `target` in some zone, has another value in another zone.
+bool depends_on_zone(const Value& text, const DeclaredType& target) {
+  const auto convert_text = [&](std::string_view zone_name) {
+    Value value = text;
+    try {
+      cast_value(value, kText, target, *TimeZone::parse_name(zone_name));
+    } catch (const SqlException&) {
+      value = Null();  // Out of range in this zone.
+    }
+    return value;
+  };
+  return convert_text("0") != convert_text("1");
+}
+
+// Whether the token at `index` lies between ON CONFLICT and DO.
+bool is_in_conflict_target(const TokenCursor& cursor, uint32_t index) {
+  for (; index > 0 && !cursor.get_token(index).is_any({"DO", ";"}); --index) {
+    if (cursor.get_token(index - 1).is("ON") && cursor.get_token(index).is("CONFLICT") &&
+        cursor.get_token(index + 1).is("("))
+      return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 void Coercer::type_literal(Expression& expression) {
@@ -84,6 +108,17 @@ void Coercer::fold_constant(Expression& expression, const DeclaredType& target, 
     cursor_.throw_error(expression.range.begin, exception.get_error());
   }
   set_constant(expression, std::move(value), target);
+}
+
+void Coercer::convert_local_literal(Expression& literal, const DeclaredType& target, CastContext context) {
+  const Value text = *literal.constant;
+  fold_constant(literal, target, context);
+  // The predicate of a conflict target must equal that of its partial index.
+  if (!depends_on_zone(text, target) || is_in_conflict_target(cursor_, literal.range.begin)) return;
+  const Typing typing = std::exchange(literal.type.typing, Typing::kStrict);
+  set_constant(literal, text, {kText});
+  wrap_conversion(literal, target, CastContext::kExplicit);
+  literal.type.typing = typing;
 }
 
 // The `value` of a NUMERIC is its exact form. Its translation is the stored form, if it has one.

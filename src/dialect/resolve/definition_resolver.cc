@@ -139,6 +139,8 @@ void Resolver::translate_create_trigger() {
     resolve_condition(condition, scope, "WHEN");
   }
   cursor_.expect_token("BEGIN");
+  // PostgreSQL parses a trigger's function in the session that fires it, but its WHEN clause at creation.
+  if (has_current_rules() && !context_.is_restored_source) coercer_.defer_local_literals();
   do {
     // The checks of check_truncate would not hold when the trigger fires.
     if (cursor_.peek_token().is("TRUNCATE") && has_current_rules())

@@ -20,6 +20,7 @@ struct ResolverContext {
   const ProcedureDetails* procedure = nullptr;  // Whose body holds the statement.
   ParameterTypes parameters;
   Typing typing = Typing::kStrict;  // No expression is typed more strictly than this.
+  bool is_restored_source = false;  // See translate_statement.
   std::vector<ParameterColumn> parameter_columns;
   std::vector<ParameterAssignment> parameter_assignments;
   // See Translation.

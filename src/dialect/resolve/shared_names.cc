@@ -70,11 +70,16 @@ std::optional<bool> Resolver::has_sqlite_meaning(const Expression& call, std::st
 
 // SQLite's json_each, which also takes arrays and paths, lists the source text of the object's members.
 std::optional<ResolvedColumns> Resolver::resolve_json_each(TableReference& table) {
-  if (!equals_ignoring_case(table.name, "json_each") || table.arguments.size() != 1) return std::nullopt;
+  const bool is_jsonb_each = equals_ignoring_case(table.name, "jsonb_each") && has_current_rules();
+  if ((!is_jsonb_each && !equals_ignoring_case(table.name, "json_each")) || table.arguments.size() != 1)
+    return std::nullopt;
   Expression& object = table.arguments.front();
   const bool may_be_object =
       object.constant ? has_constant_prefix(object, '{') : object.is_flexible && has_current_rules();
   if (!is_strict_value(object) || !(is_json_type(object.get_type()) || may_be_object)) return std::nullopt;
+  if (is_jsonb_each)
+    cursor_.throw_unsupported(table.name_range.begin, "jsonb_each",
+                              "Use json_each(value::json), or SQLite's jsonb_each(value, '$').");
   if (object.get_type() == kJsonb) {
     cursor_.throw_error(table.name_range.begin, sqlstate::kUndefinedFunction,
                         "function json_each(jsonb) does not exist",

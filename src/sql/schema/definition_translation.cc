@@ -30,7 +30,9 @@ bool is_local_error(const Error& error) {
 std::string translate_definition(TransactionContext& context, const std::string& source) {
   const ParsedStatement parsed = parse_statement(source);
   try {
-    return translate_statement(source, parsed, context.schema, {}).text;
+    return translate_statement(source, parsed, context.schema, {}, Typing::kStrict,
+                               /*is_restored_source=*/true)
+        .text;
   } catch (const SqlException&) {
     return translate_statement(source, parsed, context.schema, {}, Typing::kLoose).text;
   }
