@@ -1,9 +1,9 @@
-# Concurrent inserts exhausted a `SMALLSERIAL`
+# Concurrent inserts exhaust a `SMALLSERIAL`
 
-- Found by: an independent tester of the core's fixes (a model).
+Open. An independent tester of the core's fixes (a model) found it, and made the measurements.
+
 - Symptom: Eight autocommit clients each copied 1,000 rows three times. After 8,000 to 10,000 rows, every insert got 22003. One client at a time stored all 24,000.
-- Cause: Each attempt of a command or job on the master drew new values, as after a conflict.
-- Fix: A task keeps the values that it has drawn, and its next attempt gets them first. With twelve clients, the largest key of 467,046 rows was 467,046. Before, that of 511,422 rows was 1,133,511.
-  A task that calls `setval` reuses nothing: `setval(s, nextval(s) + 49)` would start below keys that have committed meanwhile. Job IDs are not reused either.
-- Cost: One allocation for each command that draws a key. Concurrent inserts outside a block can commit out of key order, as in PostgreSQL.
-- Test: `test_concurrent_inserts_do_not_exhaust_a_small_sequence` in `tests/cluster/test_sequences.py`, and `src/execution/reusable_sequence_values_test.cc`.
+- Cause: Each attempt that fails validation on the master draws new values. Only an announced long task reuses them (`master_attempts.cc`, `task_scheduler.cc`).
+- Failed attempt: In 18be533 a command kept its values for its next attempt, which ended the gaps. An independent tester of the fix (a model) showed that it then read newer rows but wrote an older key.
+  800 deposits by `INSERT … SELECT balance + 1 … ORDER BY id DESC LIMIT 1` ended at 702. That is worse than 22003, so it was reverted.
+- Test: `test_concurrent_inserts_do_not_exhaust_a_small_sequence` in `tests/known_bugs/test_known_sequence_bugs.py`, an expected failure.

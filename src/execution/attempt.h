@@ -10,8 +10,6 @@ namespace quorate::execution {
 
 // Ends an attempt whose work must run again, as when its worker pool is pausing.
 struct AttemptAbandoned : std::exception {};
-// Ends an attempt that has used outdated inputs. The master starts the next one at once.
-struct AttemptStale : AttemptAbandoned {};
 
 // One execution of some work on the newest installed snapshot. It may be installed only if nothing in
 // its read set was written after that snapshot. Otherwise its destructor returns its pages.

@@ -65,8 +65,7 @@ std::vector<storage::Record> RecordingEnvironment::scan_records(std::string_view
 }
 
 int64_t RecordingEnvironment::get_last_drawn_value(std::string_view name, int64_t count) {
-  return record_answer(count == 1 ? sequence_values_.draw_value(records_, name)
-                                  : records_.draw_sequence_values(name, count));
+  return record_answer(records_.draw_sequence_values(name, count));
 }
 
 sql::RandomSeed generate_random_seed() {

@@ -6,7 +6,6 @@
 #include "base/codec.h"
 #include "execution/conflict_table.h"
 #include "execution/record_state.h"
-#include "execution/reusable_sequence_values.h"
 #include "sqlite/environment.h"
 #include "storage/pages/page_transaction.h"
 
@@ -49,15 +48,10 @@ struct ReusableInputs {
 // Answers from the clock, the random generator and the installed records, and records the answers.
 class RecordingEnvironment final : public EntryEnvironment {
  public:
-  // Prefers the answers in `reusable_inputs` and `sequence_values`, and adds the missing ones to them.
+  // Prefers the answers in `reusable_inputs`, and adds the missing ones to it.
   RecordingEnvironment(RecordState& records, ReusableInputs& reusable_inputs,
-                       ReusableSequenceValues& sequence_values, absl::FunctionRef<void()> check_interrupt)
-      : EntryEnvironment(check_interrupt),
-        records_(records),
-        reusable_inputs_(reusable_inputs),
-        sequence_values_(sequence_values) {
-    sequence_values.begin_attempt();
-  }
+                       absl::FunctionRef<void()> check_interrupt)
+      : EntryEnvironment(check_interrupt), records_(records), reusable_inputs_(reusable_inputs) {}
 
   bool is_first_execution() const override { return true; }
   int64_t get_time_us() override;
@@ -80,7 +74,6 @@ class RecordingEnvironment final : public EntryEnvironment {
 
   RecordState& records_;
   ReusableInputs& reusable_inputs_;
-  ReusableSequenceValues& sequence_values_;
   std::string inputs_;
   ResourceSet read_set_;
   std::optional<int64_t> oldest_request_time_ms_;

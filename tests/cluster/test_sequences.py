@@ -1,7 +1,5 @@
 """setval and nextval, although each node caches blocks of values."""
 
-from concurrent.futures import ThreadPoolExecutor
-
 import pytest
 
 from support.sql import expect_sqlstate
@@ -372,16 +370,3 @@ def test_blocks_waste_few_values_of_a_small_sequence(cluster, connection, unique
             block.execute(f"INSERT INTO {unique_name} (name) VALUES " + ", ".join(["('a')"] * 2000))
     key, = connection.execute(f"INSERT INTO {unique_name} DEFAULT VALUES RETURNING id").fetchone()
     assert 4000 < key < 5000
-
-
-def test_concurrent_inserts_do_not_exhaust_a_small_sequence(cluster, connection, unique_name):
-    def copy_rows(_):
-        with cluster.nodes[0].connect() as client:
-            for _ in range(3):
-                with client.cursor().copy(f"COPY {unique_name} (name) FROM STDIN") as copy:
-                    copy.write("a\n" * 1000)
-
-    connection.execute(f"CREATE TABLE {unique_name} (id SMALLSERIAL PRIMARY KEY, name TEXT)")
-    with ThreadPoolExecutor(8) as executor:
-        list(executor.map(copy_rows, range(8)))
-    assert cluster.query_replicas(f"SELECT count(*), max(id) FROM {unique_name}") == [(24_000, 24_000)]

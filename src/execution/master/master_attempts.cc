@@ -27,6 +27,7 @@ constexpr Duration kCrashCommitTimeout = milliseconds(1000);
 constexpr Duration kCrashPollInterval = milliseconds(20);
 
 struct AttemptPostponed : AttemptAbandoned {};
+struct AttemptStale : AttemptAbandoned {};
 
 void check_interruption(const CommandQueue::Lane& lane, TimePoint now) {
   if (lane.is_interrupted(now))
@@ -80,7 +81,7 @@ Master::Action Master::execute_and_sequence(Run& run, TimePoint started_at) {
     if (++check_count >= kLongTaskCheckCount) check_long_attempt(run, *environment);
   };
   ReusableInputs reusable_inputs = task.long_task ? task.long_task->reusable_inputs : ReusableInputs{};
-  environment.emplace(replica_.get_records(), reusable_inputs, run.task.sequence_values, check_interrupt);
+  environment.emplace(replica_.get_records(), reusable_inputs, check_interrupt);
   Attempt attempt = execute_work(task, decoded.get_work(), *environment);
   environment->add_read_set_to(attempt.read_set);
 
@@ -214,8 +215,7 @@ void Master::fail_crashed_task(const Task& task, const Error& error) {
   std::optional<Index> index;
   while (!index) {
     ReusableInputs reusable_inputs;
-    RecordingEnvironment environment(replica_.get_records(), reusable_inputs, failure.sequence_values,
-                                     ignore_interrupts);
+    RecordingEnvironment environment(replica_.get_records(), reusable_inputs, ignore_interrupts);
     Attempt attempt(replica_.get_pages(), decode<Work>(*failure.work), environment,
                     replica_.get_max_overlay_bytes());
     environment.add_read_set_to(attempt.read_set);

@@ -30,8 +30,6 @@ struct Task {
   SharedBytes work;            // An encoded Work.
   int64_t enqueued_at_us = 0;  // Of a job.
 
-  ReusableSequenceValues sequence_values;  // Belongs to the worker that runs the task.
-
   // The rest belongs to the TaskScheduler.
   uint64_t reservation_ticket = 0;  // Orders tasks that need a reservation; 0 until this one does.
   // What it read before it was parked. It reserves that when it runs again.

@@ -10,6 +10,7 @@ namespace quorate::sql {
 namespace {
 
 constexpr std::string_view kSequenceNamePrefix = "serial_";
+constexpr std::string_view kSequenceNameCounter = "sequence";
 
 std::string to_lower_case(std::string_view name) {
   return absl::AsciiStrToLower({name.data(), name.size()});

@@ -110,8 +110,6 @@ bool may_name_schema_table(std::string_view text);
 // Returns the lower-case name in a text such as 'public."T"'.
 std::string parse_relation_name(std::string_view text);
 
-// The counter from which make_sequence_name draws.
-constexpr std::string_view kSequenceNameCounter = "sequence";
 // Whether make_sequence_name could have returned `name`.
 bool is_sequence_name(std::string_view name);
 // The draw from which make_sequence_name made `name`.
