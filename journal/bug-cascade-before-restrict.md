@@ -21,11 +21,8 @@
   and ran only the last; queued checks that no action could affect met the limit of temporary files; and with a trigger, `RESTRICT` within one table refused a valid
   deletion beside `SET NULL`, and let a newer cascade go first.
 - **Remaining differences:**
-  - With a trigger, a row that both the statement and a cascade delete still counts as referring. Leaving that `RESTRICT` to SQLite's order was tried, and caused the last
-    regression above. Expected to fail: `test_restrict_allows_deleting_all_rows_beside_a_cascade_and_a_trigger`.
+  - With a trigger, cascades between tables run depth first. [`RESTRICT` within a table](bug-restrict-beside-own-cascade.md) has its own fix.
   - SQLite and earlier releases did not record when `ADD COLUMN` added a key, so no fix can recover that order.
-  - PostgreSQL also queues the check that an updated row has a parent, even for an unchanged key if the transaction wrote the row before. Quorate checks that after
-    the statement, and so accepts a row that a later action repairs or deletes. The same answers would need to know which transaction wrote each row, which
-    SQLite does not store. Expected to fail: `test_updated_row_is_checked_before_a_later_cascade`.
+  - Only some of PostgreSQL's [checks that a written row has a parent](bug-action-hides-missing-parent.md) are queued.
 - **Test:** `tests/drivers/test_foreign_key_order.py`, `tests/drivers/agreement/foreign_keys.sql`, `test_cascade_past_an_older_key_is_replayed` and
   `test_import_keeps_the_age_of_an_exported_key`.

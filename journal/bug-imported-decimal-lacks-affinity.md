@@ -8,5 +8,5 @@
 - Regression: Each deleted parent scanned the whole index of a `NUMERIC` child, as a tester of the fix showed. The bounds included all text, and a rowid parent had none. Bounds around the parent's number were undone, since a tester (a model) showed that they orphaned a child with an explicit `COLLATE`.
 - Second fix: The bounds now name the type's collation, so they hold under any `COLLATE`, and a rowid parent has the cast and the bounds too. `ON UPDATE CASCADE`, which gave 42804 or 0A000, casts the key to the child's type. A `DECIMAL` refers to a text parent without its trailing zeros.
 - Cost: A change of the parent scans the index of an untyped child, or of one with `COLLATE`.
-- Still open: A `DECIMAL` does not find a number in an untyped parent. The import's error now names that cause. A cast was rejected, because 2843095 matches such a key by its text, so existing rows would lose their parents. Expected to fail: `test_numeric_refers_to_an_untyped_number`.
+- Later: [a `DECIMAL` child of an untyped parent](bug-numeric-misses-untyped-parent.md).
 - Test: `test_view_compares_a_number_with_text_as_in_its_file`, `test_cascade_deletes_a_decimal_child`, `test_keys_of_decimals_cascade_as_in_their_file`, `test_deletion_uses_the_index_of_a_decimal_child`, `test_decimal_refers_to_a_large_rowid_exactly` and `test_foreign_key_to_a_decimal_is_enforced` in `tests/backup/test_imported_keys.py`.

@@ -6,4 +6,5 @@
 - Fix: Only that literal is exempt, and an `INSTEAD OF INSERT` trigger, whose `NEW` cannot tell an omitted column from a NULL. An export omits the check.
 - Cost: A trigger of 2843095, or an imported one, keeps SQLite's meaning until it is created again.
 - Test: `test_trigger_assigns_only_an_omitted_key`.
-- Open: A select list with `*` has no check (`tests/known_bugs/test_known_wrong_answers.py`). The check wraps the query in a fixed column list, and an independent tester of the fixes (a model) showed that this blocked `ADD COLUMN` and `RENAME COLUMN`, so that part was reverted (`test_trigger_with_star_follows_column_changes`).
+- Failed attempt for a select list with `*`: The same check wraps the query in a fixed column list. An independent tester of the fixes (a model) showed that this blocked `ADD COLUMN` and `RENAME COLUMN`.
+- Fix for `*`: The stored `INSERT` has the comment `/*quorate_key_not_null*/`, for which `trigger-null-key.patch` checks the key after SQLite has expanded the list. If the key lies between two stars, any literal `NULL` between them exempts it. Tests: `test_trigger_with_star_follows_column_changes` and `test_literal_null_beside_a_star_omits_the_key`.

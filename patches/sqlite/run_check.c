@@ -66,6 +66,10 @@ static const char* find_key_cast(const char* child_type, const char* parent_type
   return strcmp(parent_type, "ROUNDED") == 0 ? "round_key" : NULL;
 }
 
+static const char* find_optional_cast(const char* child_type, const char* parent_type) {
+  return strcmp(child_type, "ROUNDED") == 0 ? "round_key" : NULL;
+}
+
 int main(int argc, char** argv) {
   sqlite3* database = NULL;
   int row_count = 0;
@@ -74,6 +78,7 @@ int main(int argc, char** argv) {
   sqlite3_create_function(database, "count_progress", 1, SQLITE_UTF8, NULL, count_progress, NULL, NULL);
   sqlite3_create_function(database, "round_key", -1, SQLITE_UTF8, NULL, round_key, NULL, NULL);
   sqlite3_set_clientdata(database, "find_key_cast", find_key_cast, NULL);
+  sqlite3_set_clientdata(database, "find_optional_cast", find_optional_cast, NULL);
   const int volatile_flag = 0x30000000;  // From volatile-calls.patch and volatile-offset.patch.
   sqlite3_create_function(database, "has_sign_bit", 1, SQLITE_UTF8, NULL, has_sign_bit, NULL, NULL);
   sqlite3_create_function(database, "count_call", 0, SQLITE_UTF8 | volatile_flag, NULL, count_call, NULL, NULL);

@@ -124,6 +124,7 @@ int bind_dialect(sqlite3* handle, std::exception_ptr* exception) {
   }
   for (const auto& [name, find] :
        {std::pair("find_key_cast", &find_for_declared_types<find_key_cast>),
+        std::pair("find_optional_cast", &find_for_declared_types<find_optional_cast>),
         std::pair("find_bound_collation", &find_for_declared_types<find_bound_collation>),
         std::pair("find_cascade_cast", &find_for_declared_types<find_cascade_cast>)}) {
     const int code = sqlite3_set_clientdata(handle, name, reinterpret_cast<void*>(find), nullptr);

@@ -35,6 +35,15 @@ def test_keys_are_found_and_stay_unique(deploy, tmp_path):
             node.query(f"INSERT INTO t{number} VALUES ({literal})")
 
 
+def test_decimal_refers_to_an_untyped_number(deploy, tmp_path):
+    import_script(tmp_path, """
+        CREATE TABLE parents (id PRIMARY KEY); INSERT INTO parents VALUES (7), (2.5);
+        CREATE TABLE children (id DECIMAL REFERENCES parents); INSERT INTO children VALUES (7), (2.5)""")
+    node = deploy().start_from_backup(tmp_path / "backup")
+    with expect_sqlstate("23503"):
+        node.query("DELETE FROM parents WHERE id = 7")
+
+
 def test_imported_columns_keep_the_digits_and_signs_of_later_writes(deploy, tmp_path):
     import_script(tmp_path, "CREATE TABLE numbers (amount NUMERIC, rate REAL)")
     node = deploy().start_from_backup(tmp_path / "backup")
@@ -237,8 +246,8 @@ def test_keys_of_decimals_cascade_as_in_their_file(deploy, tmp_path):
 
 def test_import_names_the_types_that_lose_a_parent(tmp_path):
     assert "Declare both with one type" in import_script(tmp_path, """
-        CREATE TABLE accounts (number PRIMARY KEY); INSERT INTO accounts VALUES (7);
-        CREATE TABLE receipts (account DECIMAL REFERENCES accounts); INSERT INTO receipts VALUES (7)""", 1)
+        CREATE TABLE parents (id REAL PRIMARY KEY); CREATE TABLE children (id TEXT REFERENCES parents);
+        INSERT INTO parents VALUES (7); INSERT INTO children VALUES ('7')""", 1)
 
 
 def test_decimal_refers_to_a_large_rowid_exactly(deploy, tmp_path):

@@ -162,6 +162,10 @@ def test_trigger_and_procedure_may_name_a_conflict_constraint(connection, table)
 @pytest.mark.parametrize("event, source, is_assigned", [
     ("AFTER INSERT ON receipts", "VALUES (new.category)", False),
     ("AFTER INSERT ON receipts", "SELECT new.category", False),
+    ("AFTER INSERT ON receipts", "SELECT * FROM receipts", False),
+    ("AFTER INSERT ON receipts", "SELECT * FROM receipts ON CONFLICT DO NOTHING", False),
+    ("AFTER INSERT ON receipts", "SELECT 5 UNION ALL SELECT * FROM receipts", False),
+    ("INSTEAD OF INSERT ON inbox", "SELECT * FROM (SELECT new.category)", True),
     ("AFTER INSERT ON receipts", "VALUES (NULL)", True),
     ("AFTER INSERT ON receipts", "SELECT NULL FROM receipts", True),
     ("INSTEAD OF INSERT ON inbox", "VALUES (new.category)", True)])
@@ -189,3 +193,22 @@ def test_trigger_with_star_follows_column_changes(block, key_column, items):
         ALTER TABLE orders ADD cents INT DEFAULT 5; ALTER TABLE archive ADD cents INT;
         ALTER TABLE orders RENAME note TO remark; DELETE FROM orders""")
     assert block.execute("SELECT note, cents FROM archive").fetchall() == [("a", 5)]
+    with expect_sqlstate("23502"):
+        block.execute("INSERT INTO orders DEFAULT VALUES; DELETE FROM orders")
+
+
+@pytest.mark.parametrize("columns, items", [
+    ("id, a, b", "{}, o.*, o.*"), ("a, id, b", "o.*, {}, o.*"), ("a, b, id", "o.*, o.*, {}")])
+def test_literal_null_beside_a_star_omits_the_key(block, columns, items):
+    def create_trigger(event, key):
+        block.execute(f"""CREATE TRIGGER archive_{event} BEFORE {event} ON orders BEGIN
+            INSERT INTO archive ({columns}) SELECT {items.format(key)} FROM orders o; END""")
+
+    block.execute("""CREATE TABLE orders (cents INT); INSERT INTO orders VALUES (NULL);
+                     CREATE TABLE archive (id INTEGER PRIMARY KEY, a INT, b INT)""")
+    create_trigger("update", "NULL")
+    create_trigger("delete", "old.cents")
+    block.execute("UPDATE orders SET cents = NULL")
+    assert block.execute("SELECT id FROM archive").fetchall() == [(1,)]
+    with expect_sqlstate("23502"):
+        block.execute("DELETE FROM orders")

@@ -72,6 +72,66 @@ def test_random_keys_agree_with_postgres(connection, postgres_database):
                     assert getattr(actual, "sqlstate", None) in ("23001", "23503"), case
 
 
+@pytest.mark.parametrize("key_type, table_option", [("INTEGER", ""), ("FLOAT8", "WITHOUT ROWID")])
+def test_new_foreign_key_is_checked_before_later_actions(connection, postgres_database, key_type,
+                                                         table_option):
+    def list_results(database, option):
+        results = run_case(database, [
+            f"""CREATE TABLE t0 (id {key_type} PRIMARY KEY,
+                                 a INT REFERENCES t0 ON UPDATE CASCADE,
+                                 b INT REFERENCES t0 ON UPDATE SET NULL) {option}""",
+            "CREATE TABLE t1 (id INT PRIMARY KEY)",
+            "CREATE TABLE t2 (id INT PRIMARY KEY)",
+            f"""CREATE TABLE t3 (id {key_type} PRIMARY KEY, a INT REFERENCES t2 ON DELETE CASCADE,
+                                 b INT DEFAULT 9 REFERENCES t1 ON DELETE SET DEFAULT,
+                                 c INT REFERENCES t1 ON DELETE CASCADE) {option}""",
+            "ALTER TABLE t2 ADD c INT REFERENCES t1 ON DELETE CASCADE",
+            """INSERT INTO t0 VALUES (1, 3, NULL), (2, NULL, NULL), (3, NULL, NULL);
+               INSERT INTO t1 VALUES (1), (2); INSERT INTO t2 VALUES (1, 1);
+               INSERT INTO t3 VALUES (1, 1, 1, NULL), (2, NULL, 2, 2)"""], refused + accepted)
+        return [getattr(result, "sqlstate", result) for result in results]
+
+    update = "UPDATE t0 SET id = id + 10, "
+    upsert = "INSERT INTO t0 (id, a) VALUES {} ON CONFLICT (id) DO UPDATE SET id = 12"
+    refused = [update + "a = 2", update + "b = 2", "DELETE FROM t1 WHERE id = 1",
+               upsert.format("(5, 2), (2, NULL)")]
+    accepted = [update + "a = 1", update + "b = 1", update + "a = a", update + "a = 13", update + "a = id",
+                update + "a = 2, b = 1", "DELETE FROM t1 WHERE id = 2", upsert.format("(2, NULL), (5, 2)")]
+    connection.prepare_threshold = None
+    with psycopg.connect(postgres_database, autocommit=True, prepare_threshold=None) as postgres:
+        expected = list_results(postgres, "")
+    assert [result == "23503" for result in expected] == [True] * len(refused) + [False] * len(accepted)
+    assert list_results(connection, table_option) == expected
+
+
+@pytest.mark.parametrize("table_option", ["", "WITHOUT ROWID"])
+@pytest.mark.parametrize("is_restrict_older", [True, False])
+def test_restrict_allows_deleting_a_tree_beside_a_cascade_and_a_trigger(connection, table_option,
+                                                                        is_restrict_older):
+    keys = ["parent INT REFERENCES replies ON DELETE RESTRICT",
+            "root INT REFERENCES replies ON DELETE CASCADE"]
+    with connection.transaction(force_rollback=True):
+        connection.execute(f"""
+            CREATE TABLE topics (id INT PRIMARY KEY); INSERT INTO topics VALUES (1), (2);
+            CREATE TABLE replies (id INT PRIMARY KEY, topic INT REFERENCES topics ON DELETE CASCADE,
+                                  {", ".join(keys if is_restrict_older else keys[::-1])}) {table_option};
+            CREATE TABLE deletions (id INT);
+            CREATE TRIGGER audit AFTER DELETE ON replies BEGIN INSERT INTO deletions VALUES (old.id); END;
+            INSERT INTO replies (id, topic, parent, root)
+                VALUES (1, 1, NULL, NULL), (2, 1, 1, 1), (3, 1, 2, 1), (4, 2, NULL, NULL)""")
+        for target in ["replies WHERE id < 4", "topics WHERE id = 1",
+                       "replies WHERE id < 3" if is_restrict_older else "replies WHERE id = 1"]:
+            with connection.transaction(force_rollback=True):
+                connection.execute(f"DELETE FROM {target}")
+                assert sorted(connection.execute("SELECT id FROM deletions")) == [(1,), (2,), (3,)]
+        with pytest.raises(psycopg.errors.RestrictViolation), connection.transaction():
+            connection.execute("DELETE FROM replies WHERE id = 2")
+        connection.execute("""CREATE TRIGGER keep_reply BEFORE DELETE ON replies WHEN old.id = 3
+                              BEGIN SELECT RAISE(IGNORE); END""")
+        with pytest.raises(psycopg.errors.ForeignKeyViolation):
+            connection.execute("DELETE FROM replies")
+
+
 def test_triggers_keep_the_order_of_sqlite(connection):
     with connection.transaction(force_rollback=True):
         connection.execute("""

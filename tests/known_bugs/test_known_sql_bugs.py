@@ -56,25 +56,10 @@ def test_index_serves_a_join(connection, unique_name, key, value):
     assert any(row[3].startswith("SEARCH") for row in plan)
 
 
-def test_updated_row_is_checked_before_a_later_cascade(connection, unique_name):
-    connection.execute(f"""
-        CREATE TABLE {unique_name} (id INT PRIMARY KEY,
-                                    parent INT REFERENCES {unique_name} ON UPDATE CASCADE);
-        INSERT INTO {unique_name} VALUES (1, NULL), (2, NULL)""")
-    with pytest.raises(psycopg.errors.ForeignKeyViolation):
-        connection.execute(f"UPDATE {unique_name} SET id = id + 10, parent = 2")
-
-
-def test_numeric_refers_to_an_untyped_number(connection, unique_name):
-    connection.execute(f"""
-        CREATE TABLE {unique_name} (id PRIMARY KEY);
-        CREATE TABLE {unique_name}_child (id NUMERIC REFERENCES {unique_name});
-        INSERT INTO {unique_name} VALUES (7); INSERT INTO {unique_name}_child VALUES (7)""")
-
-
-def test_restrict_allows_deleting_all_rows_beside_a_cascade_and_a_trigger(connection, unique_name):
+def test_restrict_allows_separate_cascades_beside_a_trigger(connection, unique_name):
     connection.execute("""
-        CREATE TABLE {0} (id INT PRIMARY KEY, parent INT REFERENCES {0} ON DELETE RESTRICT,
-                          root INT REFERENCES {0} ON DELETE CASCADE);
+        CREATE TABLE {0} (id INT PRIMARY KEY); INSERT INTO {0} VALUES (1), (2);
+        CREATE TABLE {0}_replies (id INT PRIMARY KEY REFERENCES {0} ON DELETE CASCADE,
+                                  parent INT REFERENCES {0}_replies ON DELETE RESTRICT);
         CREATE TRIGGER {0}_audit AFTER DELETE ON {0} BEGIN SELECT 1; END;
-        INSERT INTO {0} VALUES (1, NULL, NULL), (2, 1, 1); DELETE FROM {0}""".format(unique_name))
+        INSERT INTO {0}_replies VALUES (1, NULL), (2, 1); DELETE FROM {0}""".format(unique_name))

@@ -88,6 +88,29 @@ Value cast_digits_key(Arguments arguments) {
   return text;
 }
 
+// An untyped parent may hold the number that the child's exact text spells. Without such an integer or
+// double, the text is returned.
+Value cast_number_key(Arguments arguments) {
+  Value& value = arguments[0];
+  if (!is_bound(arguments)) {
+    std::array bound_arguments = {value, Value(int64_t{1})};
+    Value number = cast_numeric_key(bound_arguments);
+    if (!std::holds_alternative<double>(number)) return number == Value() ? value : number;
+    std::array digits = {number};
+    digits[0] = cast_real_key(digits);
+    return std::isfinite(std::get<double>(number)) && cast_digits_key(digits) == cast_digits_key(arguments)
+               ? number
+               : value;
+  }
+  if (auto* text = std::get_if<std::string>(&value)) {
+    text->resize(text->find_last_not_of(' ') + 1);  // The parent may have the collation RTRIM.
+  } else if (const auto* real = std::get_if<double>(&value);
+             real != nullptr && std::abs(*real) < 0x1p63 && std::trunc(*real) == *real) {
+    value = static_cast<int64_t>(*real);
+  }
+  return cast_real_key(arguments.first(1));
+}
+
 // Takes the parent's value, and the declared types of the child and the parent.
 Value cast_cascaded_key(Arguments arguments) {
   const DeclaredType child = parse_declared_type(get_text_argument(arguments[1]));
@@ -115,6 +138,7 @@ constexpr const char* kRealCast = "quorate_real_reference";
 constexpr const char* kUntypedCast = "quorate_untyped_reference";
 constexpr const char* kExactCast = "quorate_exact_reference";
 constexpr const char* kDigitsCast = "quorate_digits_reference";
+constexpr const char* kNumberCast = "quorate_number_reference";
 constexpr const char* kCascadeCast = "quorate_cascaded_key";
 constexpr const char* kTimestampCast = "quorate_local_reference";
 constexpr bool kUsesTimeZone = true;
@@ -134,6 +158,8 @@ constexpr auto kFunctions = std::to_array<ScalarFunction>({
     {kExactCast, 2, call_strict<cast_exact_key>},
     {kDigitsCast, 1, call_strict<cast_digits_key>},
     {kDigitsCast, 2, call_strict<cast_digits_key>},
+    {kNumberCast, 1, call_strict<cast_number_key>},
+    {kNumberCast, 2, call_strict<cast_number_key>},
     {kCascadeCast, 3, call_strict<cast_cascaded_key>},
     {kTimestampCast, 1, call_strict<cast_timestamp_key>, kUsesTimeZone},
     {kTimestampCast, 2, call_strict<cast_timestamp_key>, kUsesTimeZone},
@@ -153,6 +179,10 @@ const char* find_key_cast(const DeclaredType& child, const DeclaredType& parent)
   return parent.type == Type::kTimestampTz && child.type == Type::kTimestamp ? kTimestampCast : nullptr;
 }
 
+const char* find_optional_cast(const DeclaredType& child, const DeclaredType& parent) {
+  return child.is_exact && parent.type == Type::kUnknown ? kNumberCast : nullptr;
+}
+
 const char* find_bound_collation(const DeclaredType& child, const DeclaredType& /*parent*/) {
   return child.is_exact ? "quorate_numeric" : nullptr;
 }
@@ -160,7 +190,8 @@ const char* find_bound_collation(const DeclaredType& child, const DeclaredType& 
 const char* find_cascade_cast(const DeclaredType& child, const DeclaredType& parent) {
   if (child.is_exact && parent.is_exact)
     return child.length >= 0 && child.scale != parent.scale ? kCascadeCast : nullptr;
-  if (child.is_exact) return find_key_cast(child, parent) != nullptr ? kCascadeCast : nullptr;
+  if (child.is_exact)
+    return find_key_cast(child, parent) != nullptr || parent.type == Type::kUnknown ? kCascadeCast : nullptr;
   return parent.is_exact &&
                  (is_float_type(child.type) || child.type == Type::kInt8 || child.type == Type::kUnknown)
              ? kCascadeCast

@@ -85,10 +85,36 @@ bool has_star_item(const QueryBlock& block) {
   return std::ranges::any_of(block.items, is_star);
 }
 
-// The expression of result column `index` in `block`, which has no *.
-const Expression* find_result_expression(const QueryBlock& block, size_t index) {
-  if (!block.rows.empty()) return &block.rows.front()[index];
-  return index < block.items.size() ? &*block.items[index].expression : nullptr;
+// Whether may_omit_key holds for result column `index` of the `column_count` in the first block of `query`.
+bool may_omit_key(const TokenCursor& cursor, const Query& query, size_t index, size_t column_count) {
+  const QueryBlock& block = query.blocks.front();
+  if (!block.rows.empty())
+    return index < block.rows.front().size() && may_omit_key(cursor, &block.rows.front()[index]);
+  std::span<const ResultItem> items = block.items;
+  // Narrows `items` to those that can supply the column. Several remain only between two stars.
+  size_t later_count = column_count - index - 1;
+  for (; index > 0 && !items.empty() && !is_star(items.front()); --index) items = items.subspan(1);
+  if (!items.empty() && !is_star(items.front())) return may_omit_key(cursor, &*items.front().expression);
+  for (; later_count > 0 && !items.empty() && !is_star(items.back()); --later_count)
+    items = items.first(items.size() - 1);
+  if (!items.empty() && !is_star(items.back())) items = items.last(1);
+  return may_omit_key(cursor, nullptr) || std::ranges::any_of(items, [&](const ResultItem& item) {
+           return !is_star(item) && may_omit_key(cursor, &*item.expression);
+         });
+}
+
+// format_null_key_check would keep a trigger's * from taking added columns. So such an INSERT gets the
+// comment that patches/sqlite/trigger-null-key.patch reads.
+void add_null_key_marker(const TokenCursor& cursor, Rewriter& rewriter, const Write& write,
+                         std::span<const TableColumn> targets) {
+  const auto key =
+      std::ranges::find_if(targets, [](const TableColumn& column) { return !column.rowid_table.empty(); });
+  if (key == targets.end() || std::ranges::none_of(write.source->blocks, has_star_item) ||
+      may_omit_key(cursor, *write.source, key - targets.begin(), targets.size()))
+    return;
+  uint32_t end = write.target.name_range.begin;
+  while (!cursor.get_token(end - 1).is("INTO")) --end;
+  rewriter.wrap_range({end - 1, end}, "", " /*quorate_key_not_null*/");
 }
 
 }  // namespace
@@ -204,6 +230,7 @@ void Resolver::resolve_inserted_rows(Write& write, const Table& table, const Sco
   }
   if (!write.overrides_identity) check_identity_values(targets, {});
   assign_query(source, fields, targets, RowCount::kAnyInserted);
+  if (is_stored_ && has_current_rules()) add_null_key_marker(cursor_, rewriter_, write, targets);
   context_.has_outdated_insert |=
       is_stored_ && write.columns.empty() && is_insert_outdated(source, fields, targets.size());
   // SQLite needs a WHERE between a FROM and ON CONFLICT.
@@ -381,9 +408,8 @@ void Resolver::assign_query(const Query& query, std::span<Expression* const> fie
     auto [prefix, suffix] = format_null_key_check(targets[index]);
     if (prefix.empty()) continue;
     if (is_stored_) {
-      // A check would keep a * from taking added columns.
       if (!has_current_rules() || std::ranges::any_of(query.blocks, has_star_item) ||
-          may_omit_key(cursor_, find_result_expression(query.blocks.front(), index)))
+          may_omit_key(cursor_, query, index, fields.size()))
         continue;
     }
     rewriter_.wrap_range(fields[index]->range, std::move(prefix), std::move(suffix));

@@ -32,8 +32,11 @@ std::string format_orphan_query(SchemaCache& schema, const std::string& table,
       conditions += column + " NOT NULL AND ";
       const auto [type, parent_type] = get_key_types(schema, table, key, index);
       const char* cast = find_key_cast(type, parent_type);
-      matches.push_back(fmt::format("parent.{} = {}({})", quote_identifier(key.parent_columns[index]),
-                                    cast != nullptr ? cast : "+", column));
+      const char* optional_cast = find_optional_cast(type, parent_type);
+      matches.push_back("parent." + quote_identifier(key.parent_columns[index]) +
+                        (optional_cast != nullptr
+                             ? fmt::format(" IN (+{0}, {1}({0}))", column, optional_cast)
+                             : fmt::format(" = {}({})", cast != nullptr ? cast : "+", column)));
     }
     conditions += fmt::format("NOT EXISTS (SELECT 1 FROM {} parent WHERE {})", quote_identifier(key.parent),
                               fmt::join(matches, " AND "));
