@@ -78,6 +78,7 @@ void Connection::configure(JournalMode journal_mode) {
     check_result(sqlite3_db_config(get_handle(), option, value, nullptr));
   }
   sqlite3_limit(get_handle(), SQLITE_LIMIT_ATTACHED, 0);
+  sqlite3_limit(get_handle(), SQLITE_LIMIT_COLUMN, limits::kMaxColumnCount);
   sqlite3_limit(get_handle(), SQLITE_LIMIT_LENGTH, limits::kMaxValueBytes);
 
   const char* allowed_modules[] = {"json_each", "json_tree", nullptr};

@@ -88,6 +88,7 @@ bool has_signature(const ProcedureDetails& procedure, std::string_view signature
     if (const Token& next = cursor.peek_token(1);
         next.is_identifier() && !next.is_any({"PRECISION", "VARYING", "WITH", "WITHOUT"}))
       cursor.read_folded_name();
+    cursor.accept_token("IN");  // The mode may also follow the name.
     types.push_back(cursor.read_type());
   }
   const auto get_postgres_type = [](const DeclaredType& type) {

@@ -130,6 +130,10 @@ class SourceRestorer {
     std::string text;
     while (!cursor_.is_at_end() && !cursor_.peek_token().is_any({",", ")"})) {
       const Token& token = cursor_.read_token();
+      if (token.is("ON") && cursor_.peek_token().is("CONFLICT") && cursor_.peek_token(1).is("("))
+        is_in_conflict_target_ = true;
+      if (token.is("DO") && cursor_.peek_token().is_any({"NOTHING", "UPDATE"}))
+        is_in_conflict_target_ = false;
       if (token.is("(")) {
         text += fmt::format("({})", fmt::join(restore_parenthesized_list(), ", "));
       } else if (token.kind == TokenKind::kWord && cursor_.accept_token("(")) {
@@ -164,7 +168,7 @@ class SourceRestorer {
     const std::string field = is_extract ? unquote_token(cursor_.peek_token()) : "";
     const Arguments arguments = restore_parenthesized_list();
     if (is_extract) return fmt::format("extract({} FROM {})", field, arguments.back());
-    return restore_call(name, arguments, restores_scales_)
+    return restore_call(name, arguments, restores_scales_ && !is_in_conflict_target_)
         .value_or(fmt::format("{}({})", name, fmt::join(arguments, ", ")));
   }
 
@@ -176,6 +180,7 @@ class SourceRestorer {
 
   TokenCursor cursor_;
   const bool restores_scales_;
+  bool is_in_conflict_target_ = false;  // It needs the spelling of its index, whose scales are not restored.
 };
 
 bool is_cast_to_float(const TokenCursor& cursor, uint32_t index) {

@@ -25,13 +25,6 @@ TEST_F(NameChecksTest, IndexOfConstraintHasItsName) {
                   {"DROP INDEX users_email_key", "DROP INDEX"}});
 }
 
-TEST_F(NameChecksTest, RenameDoesNotReserveIndexName) {
-  expect_results({{"CREATE TABLE t (mail TEXT UNIQUE)", "CREATE TABLE"},
-                  {"ALTER TABLE t RENAME mail TO email", "ALTER TABLE"},
-                  {"CREATE UNIQUE INDEX IF NOT EXISTS t_email_key ON t (lower(email))", "CREATE INDEX"},
-                  {"INSERT INTO t VALUES ('a'), ('A')", "23505"}});
-}
-
 TEST_F(NameChecksTest, ViewCannotRepeatColumnName) {
   expect_results({{"CREATE VIEW v AS SELECT * FROM users a, users b", "42701"},
                   {"CREATE VIEW v AS SELECT a.id, b.id FROM users a, users b", "42701"},

@@ -20,6 +20,20 @@ SchemaObject make_schema_object(const Row& row) {
   return {get_text(row[0]), get_text(row[1]), get_text(row[2]), get_text(row[3])};
 }
 
+// Removes a suffix from `sql_name` only if it can be generated, unlike that of "09:30". The resolver appends
+// the column's index, and SQLite the number of repetitions.
+std::string restore_view_column_name(const std::string& sql_name,
+                                     std::span<const TableColumn> earlier_columns) {
+  const std::string stem(strip_duplicate_suffix(sql_name));
+  if (stem == sql_name) return sql_name;
+  const auto repetition_count = std::ranges::count_if(
+      earlier_columns, [&](const TableColumn& column) { return equals_ignoring_case(column.name, stem); });
+  const std::string suffix = sql_name.substr(stem.size() + 1);
+  const bool is_repeated = repetition_count > 0 && (suffix == std::to_string(earlier_columns.size()) ||
+                                                    suffix == std::to_string(repetition_count));
+  return is_repeated || Token{.text = stem}.is_any({"true", "false"}) ? stem : sql_name;
+}
+
 }  // namespace
 
 const Table* SchemaCache::find_table(std::string_view name) {
@@ -47,7 +61,7 @@ const Table* SchemaCache::find_table(std::string_view name) {
     const int64_t hidden = std::get<int64_t>(row[kColumnHidden]);
     const std::string column_name = get_text(row[kColumnName]);
     table.columns.push_back(
-        {.name = table.view_sql.empty() ? column_name : std::string(strip_duplicate_suffix(column_name)),
+        {.name = table.view_sql.empty() ? column_name : restore_view_column_name(column_name, table.columns),
          .type = parse_declared_type(get_text(row[kColumnType])),
          .default_expression = get_text(row[kColumnDefault]),
          .is_hidden = hidden == kHiddenColumn,
