@@ -51,14 +51,15 @@ class Exporter {
       }
     }
     // Otherwise each counter is the largest exported key.
-    if (try_transaction([&] { output_.copy_autoincrement_counters(source_); }))
+    if (try_transaction("sqlite_sequence", [&] { output_.copy_autoincrement_counters(source_); }))
       damaged_tables_.insert("sqlite_sequence");
     return {damaged_tables_.begin(), damaged_tables_.end()};
   }
 
  private:
   // If an expression or a constraint fails in `write`, undoes its changes and returns the message.
-  std::optional<std::string> try_transaction(absl::FunctionRef<void()> write) {
+  // A read error, which SQLite reports as corruption, also marks `name` as damaged.
+  std::optional<std::string> try_transaction(const std::string& name, absl::FunctionRef<void()> write) {
     try {
       output_.run_query("BEGIN");
       write();
@@ -66,6 +67,7 @@ class Exporter {
       return std::nullopt;
     } catch (const SqliteError& error) {
       if (!error.is_statement_error() && !error.is_corruption()) throw;
+      if (error.is_corruption()) damaged_tables_.insert(name);
       output_.run_query("ROLLBACK");
       return fmt::format("of this error: {}", error.what());
     }
@@ -136,10 +138,11 @@ class Exporter {
           "note: table {} loses the DEFAULT, CHECK or GENERATED clauses that need Quorate's functions", name);
     }
     // An inconsistent unique index may have let in duplicates.
-    if (const auto error = try_transaction([&] { create_and_fill_table(table.name, definition); })) {
+    if (const auto error =
+            try_transaction(table.name, [&] { create_and_fill_table(table.name, definition); })) {
       report_step("note: table {} loses its types, constraints and generated columns, because {}", name,
                   *error);
-      if (const auto last_error = try_transaction([&] { export_untyped_rows(table); }))
+      if (const auto last_error = try_transaction(table.name, [&] { export_untyped_rows(table); }))
         throw std::runtime_error(fmt::format("cannot export table {}, because {}", name, *last_error));
     }
   }
@@ -185,7 +188,7 @@ class Exporter {
     const bool is_plain = is_plain_sql(entry.sql);
     if (!(is_plain || (entry.type == "index" && can_run_in_sqlite(entry.sql))) || uses_replaced_view(entry))
       return "it needs Quorate's functions";
-    auto error = try_transaction([&] { output_.run_query(sql::remove_view_summary(entry.sql)); });
+    auto error = try_transaction(entry.name, [&] { output_.run_query(sql::remove_view_summary(entry.sql)); });
     if (!error && !is_plain)
       report_step("note: index {} uses SQLite's lower, upper, substr or LIKE", quote_identifier(entry.name));
     return error;
@@ -195,7 +198,7 @@ class Exporter {
     const std::string name = quote_identifier(view.name);
     if (!replaced_views_.contains(absl::AsciiStrToLower(view.name))) return create_if_plain(view);
     if (auto error = find_view_error(view)) return error;
-    std::optional<std::string> error = try_transaction([&] { export_untyped_rows(view); });
+    std::optional<std::string> error = try_transaction(view.name, [&] { export_untyped_rows(view); });
     if (!error)
       report_step("note: view {} becomes a table of its rows, because it needs Quorate's functions", name);
     return error;

@@ -20,7 +20,8 @@ std::vector<std::string> write_output_file(const fs::path& output_file,
                                            absl::FunctionRef<fs::path(const fs::path&)> prepare_state) {
   if (!output_file.has_filename())
     throw ConfigError(fmt::format("{} names a directory, not a file", output_file.string()));
-  check_file_absent(output_file);
+  // SQLite would apply another database's journal to the new file.
+  for (const char* suffix : {"", "-wal", "-journal"}) check_file_absent(output_file.string() + suffix);
   const OutputDirectory scratch(output_file.string() + ".partial");
   const fs::path state_directory = prepare_state(scratch.get_path() / "state");
   const fs::path path = scratch.get_path() / "export.sqlite";

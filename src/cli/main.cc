@@ -7,6 +7,7 @@
 
 #include "base/memory/allocator_options.h"
 #include "cli/commands.h"
+#include "sqlite/nondeterministic_error.h"
 #include "tools/bench/command.h"
 
 const char* malloc_conf = quorate::kAllocatorOptions;
@@ -57,6 +58,8 @@ int main(int argument_count, char** arguments) {
     fmt::print(stderr, "{}", app.help());
   } catch (const CLI::ParseError& error) {
     return app.exit(error);
+  } catch (const quorate::sql::NondeterministicError& failure) {
+    fmt::print(stderr, "error: {}\n", failure.error.message);
   } catch (const std::exception& error) {
     fmt::print(stderr, "error: {}\n", error.what());
   }

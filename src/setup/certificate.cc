@@ -1,5 +1,6 @@
 #include "setup/certificate.h"
 
+#include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
@@ -121,8 +122,15 @@ CertifiedKey make_server_certificate(const std::vector<std::string>& hosts, std:
 }
 
 std::chrono::sys_seconds get_expiry_time(const std::string& certificate_pem) {
+  Certificate earliest = parse_certificate(certificate_pem);
+  const auto chain = open_buffer(certificate_pem);
+  while (Certificate next{PEM_read_bio_X509(chain.get(), nullptr, nullptr, nullptr)}) {
+    if (ASN1_TIME_compare(X509_get0_notAfter(next.get()), X509_get0_notAfter(earliest.get())) < 0)
+      earliest = std::move(next);
+  }
+  ERR_clear_error();  // The end of the chain is reported as an error.
   std::tm time{};
-  if (ASN1_TIME_to_tm(X509_get0_notAfter(parse_certificate(certificate_pem).get()), &time) != 1) {
+  if (ASN1_TIME_to_tm(X509_get0_notAfter(earliest.get()), &time) != 1) {
     throw ConfigError("the certificate's expiry time is malformed");
   }
   return std::chrono::sys_seconds(std::chrono::seconds(timegm(&time)));

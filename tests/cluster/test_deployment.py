@@ -2,6 +2,7 @@
 
 import os
 import secrets
+import subprocess
 import time
 from pathlib import Path
 
@@ -61,6 +62,17 @@ def test_certificate_is_rotated_under_load(deployment, tmp_path):
         node.connect(host="localhost", hostaddr="127.0.0.1", **verification).close()
         expiry_time = node.get_metric("quorate_certificate_expiry_timestamp_seconds")
         assert round((expiry_time - time.time()) / 86400) == 730
+
+
+def test_expiry_gauge_reports_the_earliest_certificate_of_a_chain(deploy, tmp_path):
+    for name, day_count in (("server", 300), ("intermediate", 10)):
+        subprocess.run(f"openssl req -x509 -newkey rsa:2048 -nodes -subj /CN={name} -days {day_count} "
+                       f"-keyout {name}.key >>chain.crt", shell=True, cwd=tmp_path, check=True)
+    deployment = deploy()
+    deployment.set_keys(tls_certificate_file=tmp_path / "chain.crt", tls_key_file=tmp_path / "server.key")
+    deployment.start_nodes()
+    expiry_time = deployment.nodes[0].get_metric("quorate_certificate_expiry_timestamp_seconds")
+    assert round((expiry_time - time.time()) / 86400) == 10
 
 
 @pytest.mark.skipif("QUORATE_PREVIOUS_BINARY" not in os.environ, reason="needs QUORATE_PREVIOUS_BINARY")
