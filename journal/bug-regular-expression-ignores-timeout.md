@@ -13,3 +13,4 @@
   With a timeout of 100 ms on a loaded machine, eight matches with 2,500 to 35,000 alternatives ended within 0.6 s instead of 3.8 s. Parts that do not all fit the cache are compiled again for each long text.
 - Cost: A match that defeats the automaton is slower (6.0 s instead of 1.2 s in that example), compiles its pattern again, and needs 24 MiB of working memory, or 192 bytes for each instruction.
 - Test: `tests/cluster/test_interrupts.py` and `src/dialect/functions/regular_expression_test.cc`.
+- Regression of the sixth fix: An independent tester of the fixes (a model) got 54000 for a group with `?` or `{1}`. Those do not repeat it, so it is split too (`test_many_optional_alternatives_match_a_long_text`).

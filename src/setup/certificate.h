@@ -22,6 +22,7 @@ CertifiedKey make_server_certificate(const std::vector<std::string>& hosts, std:
                                      const CertifiedKey* authority);
 
 // Of the first certificate in `certificate_pem`. Throws ConfigError if there is none.
+// Of the certificate in the chain that expires first.
 std::chrono::sys_seconds get_expiry_time(const std::string& certificate_pem);
 
 }  // namespace quorate::setup

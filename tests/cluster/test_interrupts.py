@@ -86,3 +86,10 @@ def test_many_repeated_alternatives_need_a_short_text(connection, word_count, fo
     assert connection.execute("SELECT %s ~ %s", ["7".rjust(12_490), pattern]).fetchone() == (True,)
     with expect_sqlstate("54000"):
         connection.execute("SELECT %s ~ %s", ["7".rjust(12_501), pattern])
+
+
+@pytest.mark.parametrize("quantifier", ["?", "{1}", "{0,1}"])
+def test_many_optional_alternatives_match_a_long_text(connection, quantifier):
+    pattern = f"<({'|'.join(map(str, range(2700)))}){quantifier}>"
+    for text, expected in (("<2699>", True), ("<2700>", False), ("<>", quantifier != "{1}")):
+        assert connection.execute("SELECT %s ~ %s", [text.rjust(21_000), pattern]).fetchone() == (expected,)

@@ -195,6 +195,7 @@ class PatternTranslator {
   }
 
   bool translate_quantifier() {
+    bool repeats_operand = !rest_.starts_with('?');
     static const RE2 kBound(R"(\{0*(\d{1,3})(,?)(?:0*(\d{1,3}))??\})");
     if (contains_character("*+?", rest_.front())) {
       output_ += static_cast<char>(read_literal());
@@ -210,13 +211,14 @@ class PatternTranslator {
       output_ += fmt::format("{{{}{}{}}}", min_count, comma, max_count);
       const int copy_count = std::max({max_count.empty() ? 0 : std::stoi(max_count), min_count, 1});
       const bool is_unbounded = !comma.empty() && max_count.empty();
+      repeats_operand = is_unbounded || copy_count > 1;
       groups_.back().alternation.operator_count += operand_.alternation.operator_count * (copy_count - 1);
       add_optional_operands(operand_.optional_count * (copy_count - 1) +
                             (is_unbounded ? 1 : copy_count - min_count));
     } else {
       return false;
     }
-    operand_.largest_alternation = {};
+    if (repeats_operand) operand_.largest_alternation = {};
     accept_text("?");  // Greediness does not change whether there is a match.
     return true;
   }
