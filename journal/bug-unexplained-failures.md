@@ -12,3 +12,15 @@
 
 Defects with similar symptoms have since been fixed: [split votes](bug-repeated-split-votes.md) for the first, and [elections without a backoff](bug-election-without-backoff.md) and
 [links that large writes closed](bug-large-writes-close-link.md) for the third. Nothing proves that they were the causes.
+
+## Leads without a script
+
+Independent testers (models) reported these. Nobody has isolated or confirmed them.
+
+- An upgrade with damaged records hung in one of eight runs.
+- Under faults and schema changes, an identical retry of an acknowledged block got 22023 at `COMMIT` 26 times, without a second effect.
+- A retry passes although its undone write has `true` in place of the integer `1` for `$1::text`.
+- Unlike in PostgreSQL: `"time"(ts)` drops the fraction, `json_object($1, $2)` of lists has SQLite's meaning, names are not cut to 63 bytes, and a read-only transaction accepts `FOR UPDATE`.
+- `enqueue` gives 22001 for excess trailing spaces that `CALL` accepts.
+- A node that restarted every 2 s under a file size limit raised no alert, and `status` mostly said that any site could be lost.
+- `transfer-master` is refused midway through a rotation to or from an Ed25519 authority. An upgrade of 1,340 tables took 278 s.

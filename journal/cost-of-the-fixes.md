@@ -1,12 +1,17 @@
 # What did the fixes since 2843095 cost the burst?
 
-About 5% more CPU time a command. `quorate bench burst --seconds 30 --preferred-master-site a` ran three times on 3a788b4, alternating with 2843095,
+About 6% more CPU time. `quorate bench burst --seconds 30 --preferred-master-site a` ran three times on 521a80c, alternating with 2843095,
 on one 32-core machine. [docs/performance.md](../docs/performance.md#burst) has the figures.
+
+- The master took 80 to 82 µs a command against 74 to 78, and a follower 63 to 67 against 59 to 64.
+- The p99 in site a was 32, 26 and 28 ms against 213, 21 and 22.
+
+## An earlier measurement, of 3a788b4
 
 - The master took 78 to 81 µs a command against 75 to 79, and a follower 62 to 67 against 58 to 64.
 - The p99 in site a was 25, 36 and 26 ms against 102, 23 and 22. All six runs committed all that was offered.
 
-## A later measurement, of b81a41e
+## An earlier measurement, of b81a41e
 
 That commit has a change of admission that was [undone](bug-retry-storm-collapse.md). The goodput was 39,976, 39,976 and 39,968, all that was offered.
 The master took 79 to 81 µs against 74 to 81, and the p99 in site a was 32, 29 and 25 ms against 77, 22 and 23.

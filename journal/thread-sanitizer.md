@@ -1,6 +1,6 @@
 # The thread sanitizer with SQLite built from source
 
-Both suites passed whole in the [fifth attempt](#fifth-attempt). In the first attempt parts of the thread sanitizer's suite ran, on a machine with a load average of 50 to 90.
+Both suites passed whole in the [fifth attempt](#fifth-attempt), but [not since](#the-thread-sanitizer-at-2b78a81). In the first attempt parts of the thread sanitizer's suite ran, on a machine with a load average of 50 to 90.
 SQLite used to be a system library without instrumentation. Building it from source exposed two races, and made its statements much slower.
 
 | finding | cause | change |
@@ -115,3 +115,16 @@ No report from it or from the undefined-behavior sanitizer; 1,186 tests passed a
 
 No report; 809 tests passed and one failed, on a saturated machine. In `test_large_writes_never_overflow_the_link_to_the_master`, b1 answered nothing for 15 s while it took 40 writes
 of 16 MiB. a1 lost its quorum, and a write got 40003. The network thread was [copying the writes](bug-large-writes-block-heartbeats.md).
+
+## The thread sanitizer at 2b78a81
+
+No report; the 17 unit programs and 1,580 tests passed, and four failed, on a shared machine. None of these failures has been diagnosed.
+
+| test | failure |
+| --- | --- |
+| `test_slow_follower_keeps_every_node_within_its_memory_limit` | a login was refused, because the node had no master or was behind |
+| `test_job_that_crashes_every_follower_does_not_block_the_log` | timeout of 1,200 s |
+| `test_job_is_announced_again_after_its_followers_restart`, `test_handover_leaves_an_announced_job_to_the_successor` | timeout of 1,200 s; probably the job exceeds its 30 s under the sanitizer |
+
+At 46a3d3f, `test_follower_whose_temporary_file_fails_retries_the_command` got 57P03, and `test_follower_that_keeps_crashing_on_an_entry_takes_a_snapshot` saw no snapshot in 240 s.
+Before that, a transport test timed out once. These three passed in this run, which does not explain them.

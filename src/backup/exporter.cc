@@ -80,11 +80,11 @@ class Exporter {
             .list_writable_columns(table);
     SqliteStatement insert = output_.prepare_statement(format_insert(table, columns));
     uint64_t row_count = 0;
-    const bool is_intact = scan_readable_rows(source_, table, columns, [&](const sql::Row& row) {
+    const auto insert_row = [&](const sql::Row& row) {
       insert.run_with(row);
       progress_.report_progress("exported {} rows of {}", ++row_count, table);
-    });
-    if (!is_intact) damaged_tables_.insert(table);
+    };
+    scan_readable_rows(source_, table, columns, insert_row, [&] { damaged_tables_.insert(table); });
   }
 
   // Whether NUMERIC affinity keeps every digit of `column`, which holds decimals as text.

@@ -66,17 +66,19 @@ int64_t find_last_rowid_of_page(const SqliteDatabase& database, uint32_t page_nu
 
 }  // namespace
 
-bool scan_readable_rows(const SqliteDatabase& database, const std::string& table, const TableColumns& columns,
-                        absl::FunctionRef<void(const sql::Row&)> visit_row) {
+void scan_readable_rows(const SqliteDatabase& database, const std::string& table, const TableColumns& columns,
+                        absl::FunctionRef<void(const sql::Row&)> visit_row,
+                        absl::FunctionRef<void()> on_damage) {
   const std::string query = format_select(table, columns);
   const std::optional<std::string> rowid_name = database.find_rowid_name(table);
   if (!rowid_name) {
-    if (visit_rows(database, query, visit_row)) return true;
-    // This scan ends at the last damaged page, so it repeats no row.
+    if (visit_rows(database, query, visit_row)) return;
+    on_damage();
+    // This scan ends at the last damaged page, so it repeats rows only after a transient read error.
     database.run_query("PRAGMA reverse_unordered_selects = ON");
     visit_rows(database, query, visit_row);
     database.run_query("PRAGMA reverse_unordered_selects = OFF");
-    return false;
+    return;
   }
 
   const auto format_scan_from = [&](std::string_view select, int64_t rowid) {
@@ -88,21 +90,20 @@ bool scan_readable_rows(const SqliteDatabase& database, const std::string& table
                             .run_query("SELECT rootpage FROM sqlite_schema WHERE type = 'table' AND name = " +
                                        sql::quote_literal(table))
                             .at(0)[0]));
-  bool is_intact = true;
-  for (int64_t next_rowid = RowidLimits::min();; is_intact = false) {
+  for (int64_t next_rowid = RowidLimits::min();;) {
     const auto visit_and_advance = [&](const sql::Row& row) {
       visit_row(row);
       next_rowid = std::min(std::get<int64_t>(row[0]), RowidLimits::max() - 1) + 1;
     };
-    if (visit_rows(database, format_scan_from(query, next_rowid), visit_and_advance)) break;
+    if (visit_rows(database, format_scan_from(query, next_rowid), visit_and_advance)) return;
+    on_damage();
     // If the next rowid can be read, only an overflow page of its row is damaged.
     int64_t last_skipped_rowid = find_last_rowid_of_page(database, root_page_number, next_rowid);
     visit_rows(database, format_scan_from(rowid_query, next_rowid) + " LIMIT 1",
                [&](const sql::Row& row) { last_skipped_rowid = std::get<int64_t>(row[0]); });
-    if (last_skipped_rowid == RowidLimits::max()) return false;
+    if (last_skipped_rowid == RowidLimits::max()) return;
     next_rowid = std::max(last_skipped_rowid, next_rowid) + 1;
   }
-  return is_intact;
 }
 
 }  // namespace quorate::backup

@@ -6,9 +6,10 @@
 
 namespace quorate::backup {
 
-// Visits the rows of `table` once each, and skips those on damaged pages. Returns false if it met such a
+// Visits the rows of `table`, and skips those on damaged pages. Calls `on_damage` when it meets such a
 // page. If the table has a rowid, that must be the first of `columns`. Throws SqliteError for other errors.
-bool scan_readable_rows(const SqliteDatabase& database, const std::string& table, const TableColumns& columns,
-                        absl::FunctionRef<void(const sql::Row&)> visit_row);
+void scan_readable_rows(const SqliteDatabase& database, const std::string& table, const TableColumns& columns,
+                        absl::FunctionRef<void(const sql::Row&)> visit_row,
+                        absl::FunctionRef<void()> on_damage);
 
 }  // namespace quorate::backup
