@@ -24,3 +24,6 @@ Independent testers (models) reported these. Nobody has isolated or confirmed th
 - `enqueue` gives 22001 for excess trailing spaces that `CALL` accepts.
 - A node that restarted every 2 s under a file size limit raised no alert, and `status` mostly said that any site could be lost.
 - `transfer-master` is refused midway through a rotation to or from an Ed25519 authority. An upgrade of 1,340 tables took 278 s.
+
+Two control runs of the testers' scripts could not finish on a saturated machine, for unknown reasons. In `old_password_with_quorum`, a node that was catching up gave no `/status`, at df18bbe and at 521a80c.
+In `lose_majority_wrong_survivor`, the cluster did not serve within 60 s, at 521a80c.

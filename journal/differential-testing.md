@@ -91,3 +91,7 @@ by accident; the refusal is intended, because the old manual taught paths. One w
 
 One million statements on a6e036f against PostgreSQL 18, seed 20270108, in one run: no silent difference. 715,874 agreed, both refused 146,323, and only Quorate refused 136,326 (13.6%).
 The other 1,477 fall into the five accepted classes of the first table.
+
+## At 521a80c
+
+Seeds 8001 to 8009, 1,103,125 statements against PostgreSQL 18: no silent difference. A developer also ran 10,000 cases of seed 7311 on the typing fixes, with the same counts as before them.

@@ -118,13 +118,13 @@ of 16 MiB. a1 lost its quorum, and a write got 40003. The network thread was [co
 
 ## The thread sanitizer at 2b78a81
 
-No report; the 17 unit programs and 1,580 tests passed, and four failed, on a shared machine. None of these failures has been diagnosed.
+1,578 tests passed and four failed, on a shared machine. The output has no report of the sanitizer. **None of the four is fixed.** The causes come from the run's output alone; none was reproduced.
 
-| test | failure |
-| --- | --- |
-| `test_slow_follower_keeps_every_node_within_its_memory_limit` | a login was refused, because the node had no master or was behind |
-| `test_job_that_crashes_every_follower_does_not_block_the_log` | timeout of 1,200 s |
-| `test_job_is_announced_again_after_its_followers_restart`, `test_handover_leaves_an_announced_job_to_the_successor` | timeout of 1,200 s; probably the job exceeds its 30 s under the sanitizer |
+| test | observed | probable cause |
+| --- | --- | --- |
+| `test_slow_follower_keeps_every_node_within_its_memory_limit` | A login in `Load`'s final comparison got 57P03. c1 had just restarted to install an optional snapshot. | The comparison raced with that restart. |
+| `test_job_that_crashes_every_follower_does_not_block_the_log` | Both followers ended on the test's `SIGSEGV` during their replay at startup, so the quorum was lost. c1 had just crashed at indexes 1384, 1294 and 998. | The test signals a thread after 0.3 s of uninterrupted CPU time, which a replay of short entries reaches under the sanitizer. The last signals arrived outside a command. |
+| `test_job_is_announced_again_after_its_followers_restart`, `test_handover_leaves_an_announced_job_to_the_successor` | No announcement in 1,200 s, before any fault. | 25 million rows exceed a job's 30 s limit. The job's state was not recorded. |
 
-At 46a3d3f, `test_follower_whose_temporary_file_fails_retries_the_command` got 57P03, and `test_follower_that_keeps_crashing_on_an_entry_takes_a_snapshot` saw no snapshot in 240 s.
-Before that, a transport test timed out once. These three passed in this run, which does not explain them.
+Two tests failed in an earlier run, passed in this one, and are unexplained: `test_follower_that_keeps_crashing_on_an_entry_takes_a_snapshot` (no snapshot in 240 s)
+and `test_follower_whose_temporary_file_fails_retries_the_command` (57P03 at login). It is also unexplained why `test_timeout_stops_slow_function_calls[many_calls]` took 990 s to pass.
