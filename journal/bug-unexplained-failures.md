@@ -27,3 +27,5 @@ Independent testers (models) reported these. Nobody has isolated or confirmed th
 
 Two control runs of the testers' scripts could not finish on a saturated machine, for unknown reasons. In `old_password_with_quorum`, a node that was catching up gave no `/status`, at df18bbe and at 521a80c.
 In `lose_majority_wrong_survivor`, the cluster did not serve within 60 s, at 521a80c.
+
+`test_node_that_missed_the_announcement_serves_on_while_it_executes_the_command` failed once at 521a80c, on a saturated machine: c1 reported `can_serve` as false while it executed the command. The cause is unknown.
