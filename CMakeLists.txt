@@ -9,6 +9,7 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")  # QUORATE_CHECK stays on; the libraries' assertions do not.
 
 set(QUORATE_SANITIZERS "" CACHE STRING "Value of -fsanitize, such as address,undefined or thread")
+option(QUORATE_LINK_TIME_OPTIMIZATION "Optimize the server at link time, which adds minutes to every build" ON)
 add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers -fno-omit-frame-pointer)
 # GCC 12 reports the first two falsely (GCC bugs 105329 and 80635), and the last for fences in Asio.
 add_compile_options("$<$<CXX_COMPILER_ID:GNU>:-Wno-restrict;-Wno-maybe-uninitialized;-Wno-tsan>")
@@ -16,7 +17,7 @@ add_link_options(-fuse-ld=mold)
 if(QUORATE_SANITIZERS)
   add_compile_options(-fsanitize=${QUORATE_SANITIZERS} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${QUORATE_SANITIZERS})
-elseif(CMAKE_CXX_COMPILER_ID STREQUAL GNU)
+elseif(QUORATE_LINK_TIME_OPTIMIZATION AND CMAKE_CXX_COMPILER_ID STREQUAL GNU)
   # Link-time optimization takes minutes of CPU time, so only the targets that set OPTIMIZES_AT_LINK_TIME get it.
   # See journal/retained-cache.md. GCC 12 fails if mold links such objects from archives, and it
   # mistakes the names of temporaries in coroutine frames for violations of the one-definition rule.
