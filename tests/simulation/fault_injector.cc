@@ -48,6 +48,51 @@ void FaultInjector::start_phase() {
   }
 }
 
+void FaultInjector::start_fork_phase() {
+  const std::vector<Node*> returning_site = absent_site_;
+  if (absent_site_.empty() || scheduler_.draw_chance(0.7))
+    absent_site_ = scheduler_.draw_chance(0.9) ? draw_site() : std::vector<Node*>();
+  std::vector<Node*> present_nodes = cluster_.get_all_nodes();
+  std::erase_if(present_nodes, [&](const Node* node) { return std::ranges::count(absent_site_, node) > 0; });
+  for (Node* node : cluster_.get_all_nodes()) node->write_checkpoint();
+  if (disk_copies_.empty() || scheduler_.draw_chance(0.15)) {
+    trace_fault("copy disks");
+    for (const Node* node : cluster_.get_all_nodes()) disk_copies_[node->get_id()] = node->copy_disk();
+  }
+
+  network_.heal_all_links();
+  const bool is_partition = scheduler_.draw_chance(0.3);
+  trace_fault(is_partition ? "isolate" : "power off", absent_site_);
+  for (Node* node : absent_site_) {
+    if (!is_partition) node->lose_power();
+    for (const Node* other : present_nodes) cluster_.cut_links(node->get_name(), other->get_name());
+  }
+  // When one site returns and another leaves, the third alone links the two quorums.
+  std::vector<Node*> linking_site = present_nodes;
+  std::erase_if(linking_site, [&](const Node* node) { return std::ranges::count(returning_site, node) > 0; });
+  const bool is_swap = !returning_site.empty() && !absent_site_.empty() && returning_site != absent_site_;
+  const std::vector<Node*> restarted_nodes =
+      scheduler_.draw_chance(is_swap ? 0.9 : 0.5) ? present_nodes : draw_nodes();
+  trace_fault("power loss", restarted_nodes);
+  for (Node* node : restarted_nodes) node->lose_power();
+  if (scheduler_.draw_chance(is_swap ? 0.9 : 0.4))
+    replace_site_disks(is_swap ? linking_site : draw_site(), scheduler_.draw_chance(is_swap ? 0.8 : 0.3));
+  cluster_.run_for(scheduler_.draw_duration(0ms, 100ms));
+  for (Node* node : present_nodes) {
+    if (scheduler_.draw_chance(0.95)) node->start_process();
+  }
+}
+
+void FaultInjector::replace_site_disks(const std::vector<Node*>& site, bool is_rollback) {
+  for (Node* node : site) {
+    if (!can_damage_disk(*node)) continue;
+    trace_fault(is_rollback ? "rollback" : "wipe", {node});
+    node->kill_process();
+    is_rollback ? node->restore_disk(*disk_copies_.at(node->get_id()), /*is_detectable=*/false)
+                : node->wipe_disk();
+  }
+}
+
 // Cuts a site from all other nodes, from another site, or from one node.
 void FaultInjector::cut_site_links() {
   const std::vector<Node*> site = draw_site();

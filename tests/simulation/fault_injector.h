@@ -20,6 +20,9 @@ class FaultInjector {
   // Replaces all faults by one of the links, one of the processes and one of a node's health, each optional.
   // They last until the next call, and most strike whole sites.
   void start_phase();
+  // Makes at most one site unreachable, and may restart the others, one of them on old or empty disks. A
+  // sequence of these phases leaves the fault model.
+  void start_fork_phase();
   // Wipes disks of any site, also while others catch up, but never all. Writes may then stop for good.
   void wipe_many_disks();
   // Ends all faults, and starts every node.
@@ -48,6 +51,7 @@ class FaultInjector {
   void inject_divergence();
   void cut_site_links();
   void restart_nodes();
+  void replace_site_disks(const std::vector<Node*>& site, bool is_rollback);
 
   // Returns one node (often the master), a site, a random subset or all nodes.
   std::vector<Node*> draw_nodes();
@@ -67,6 +71,7 @@ class FaultInjector {
   const bool is_tracing_;
   std::vector<Fault> faults_;  // A fault's weight is its count here.
   std::map<NodeId, std::unique_ptr<SimulatedFileSystem>> disk_copies_;
+  std::vector<Node*> absent_site_;  // Of the last start_fork_phase.
 };
 
 }  // namespace quorate::simulation

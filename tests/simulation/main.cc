@@ -6,7 +6,7 @@
 #include <thread>
 
 #include "base/types.h"
-#include "tests/simulation/random_run.h"
+#include "tests/simulation/fork_run.h"
 
 namespace {
 
@@ -37,6 +37,8 @@ struct Totals {
     sum.snapshot_count += result.snapshot_count;
     sum.optional_snapshot_count += result.optional_snapshot_count;
     sum.dropped_command_count += result.dropped_command_count;
+    sum.fork_count += result.fork_count;
+    sum.alarm_count += result.alarm_count;
   }
 
   std::mutex mutex;
@@ -52,6 +54,7 @@ int main(int argc, char** argv) {
   uint64_t first_seed = 0;
   uint64_t seed_count = 1;
   size_t thread_count = 1;
+  bool runs_forks = false;
   quorate::simulation::RunOptions options;
   CLI::App app("Deterministic simulator of Quorate's consensus core and log");
   app.add_option("--seed", first_seed, "First seed");
@@ -59,7 +62,10 @@ int main(int argc, char** argv) {
   app.add_option("--threads", thread_count, "Number of threads")->check(CLI::PositiveNumber);
   app.add_option("--phases", options.phase_count, "Number of phases of lasting faults in each run");
   app.add_flag("--trace", options.is_tracing, "Print each fault and the nodes' state before it");
+  app.add_flag("--forks", runs_forks, "Resume from old copies of disks, and check the conflicting commits");
   CLI11_PARSE(app, argc, argv);
+  const auto run_simulation =
+      runs_forks ? quorate::simulation::run_fork_simulation : quorate::simulation::run_random_simulation;
   std::signal(SIGABRT, report_abort);
 
   Totals totals;
@@ -69,7 +75,7 @@ int main(int argc, char** argv) {
     for (std::jthread& thread : threads) {
       thread = std::jthread([&] {
         while ((current_seed = next_seed++) < first_seed + seed_count) {
-          totals.add_result(current_seed, quorate::simulation::run_random_simulation(current_seed, options));
+          totals.add_result(current_seed, run_simulation(current_seed, options));
         }
       });
     }
@@ -80,6 +86,7 @@ int main(int argc, char** argv) {
   fmt::print("{} events, {} commits, {} masterships, {} snapshots ({} optional), {} dropped commands\n",
              totals.sum.event_count, totals.sum.commit_count, totals.sum.mastership_count,
              totals.sum.snapshot_count, totals.sum.optional_snapshot_count, totals.sum.dropped_command_count);
+  fmt::print("{} forks, {} alarms\n", totals.sum.fork_count, totals.sum.alarm_count);
   fmt::print("a healthy, current quorum committed within {} ms of each lasting fault\n",
              totals.sum.longest_resume_time / std::chrono::milliseconds(1));
   return totals.failure_count == 0 ? 0 : 1;

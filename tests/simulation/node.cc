@@ -40,7 +40,7 @@ struct Node::Process {
   bool has_accepted_snapshot = false;
   bool has_served_reads = false;
   Index executed_index;
-  Index commit_index;
+  LogPosition committed;
   std::optional<consensus::Refusal> refusal;
 
   std::optional<consensus::StartSequencer> sequencer;  // Its last_index follows the submitted batches.
@@ -88,11 +88,15 @@ void Node::start_process() {
   consensus::Options options = environment_.options;
   options.nodes = make_cluster_file();
   options.node_name = config_.name;
+  options.get_wall_time_ms = [this] {
+    return std::max<int64_t>((scheduler_.get_time() + conditions.clock_offset).time_since_epoch() / 1ms, 0);
+  };
   options.random_seed = scheduler_.draw_bits();
   process->core.emplace(std::move(options), state, scheduler_.get_time() + conditions.clock_offset);
 
   process_ = std::move(process);
-  process_->executed_index = process_->commit_index = process_->storage.get_checkpoint().position.index;
+  process_->committed = process_->storage.get_checkpoint().position;
+  process_->executed_index = process_->committed.index;
   max_start_index_ = std::max(max_start_index_, process_->executed_index);
   if (!state.has_installed_snapshot) commit_index_at_start_ = environment_.checker.get_commit_index();
   record_disk_contents();
@@ -179,6 +183,7 @@ void Node::process_output() {
     if (environment_.nodes.contains(to)) environment_.network.send_message(id_, to, message);
   }
 
+  had_alarm_ |= core.get_alarm().has_value();
   // A peer that knew a start before the rollback may reveal it late. The node then recovers again.
   if (has_restored_disk_ && !core.get_alarm() && !core.get_restart_state().is_recovered)
     is_recovering_again_ |= std::exchange(has_recovered_, false);
@@ -232,7 +237,7 @@ void Node::schedule_execution() {
   const auto next = process_->find_batch_after(process_->executed_index);
   if (next == process_->batches.end()) return;
   process_->is_execution_scheduled = true;
-  const bool is_replay = next->last_index < process_->commit_index;
+  const bool is_replay = next->last_index < process_->committed.index;
   schedule_input((is_replay ? environment_.replay_delay : 0ms) +
                      scheduler_.draw_duration(0us, conditions.max_execution_time),
                  [this](Core&) {
@@ -288,7 +293,7 @@ Checkpoint Node::make_checkpoint(Index index) const {
 
 void Node::write_checkpoint() {
   if (!is_running() || is_paused_ || conditions.is_disk_hung || process_->has_accepted_snapshot) return;
-  const Index index = std::min(process_->commit_index, *get_core().get_voted_index(id_));
+  const Index index = std::min(process_->committed.index, *get_core().get_voted_index(id_));
   process_->storage.store_checkpoint(make_checkpoint(index));
   process_->storage.trim_log();
   process_->batches.erase(process_->batches.begin(), process_->find_batch_after(index));
@@ -301,7 +306,7 @@ void Node::record_disk_contents() {
 }
 
 void Node::run_action(const consensus::TruncateLog& action) {
-  if (action.index < process_->commit_index)
+  if (action.index < process_->committed.index)
     throw PromiseViolation(get_name() + ": truncated committed batches");
   process_->batches.erase(process_->find_batch_after(action.index), process_->batches.end());
   process_->executed_index = std::min(process_->executed_index, action.index);
@@ -325,11 +330,12 @@ void Node::run_action(const consensus::ReadLog& action) {
 }
 
 void Node::run_action(const consensus::Commit& action) {
-  while (process_->commit_index < action.index) {
-    const Batch& batch = *process_->find_batch_after(process_->commit_index);
+  while (process_->committed.index < action.index) {
+    const Batch& batch = *process_->find_batch_after(process_->committed.index);
     QUORATE_CHECK(batch.last_index <= action.index);
     if (is_checked) environment_.checker.on_commit(*this, batch);
-    process_->commit_index = batch.last_index;
+    environment_.history_checker.on_commit(get_name(), process_->committed, batch);
+    process_->committed = get_end(batch);
   }
 }
 
@@ -362,7 +368,9 @@ void Node::run_action(const consensus::FetchSnapshot& action) {
   schedule_input(scheduler_.draw_duration(20ms, 300ms), [this, action](Core& core) {
     const std::optional<NodeId> source = core.get_snapshot_source(action.min_index);
     auto checkpoint = source ? copy_checkpoint(*source, action.min_index) : std::nullopt;
-    checkpoint ? install_snapshot(std::move(*checkpoint)) : run_action(action);
+    if (!checkpoint) return run_action(action);
+    schedule_input(scheduler_.draw_duration(0ms, 100ms),
+                   [this, checkpoint](Core&) { install_snapshot(*checkpoint); });
   });
 }
 
@@ -391,6 +399,7 @@ std::optional<Checkpoint> Node::copy_checkpoint(NodeId source, Index min_index) 
 }
 
 void Node::install_snapshot(Checkpoint checkpoint) {
+  environment_.history_checker.on_snapshot(get_name(), process_->committed, checkpoint.position);
   if (checkpoint.position.index > checkpoint_index_)
     process_->storage.store_checkpoint(std::move(checkpoint));
   ++snapshot_count_;
@@ -415,7 +424,7 @@ const Core& Node::get_core() const {
 }
 
 Index Node::get_applied_index() const {
-  return is_running() ? std::min(process_->commit_index, process_->executed_index) : Index();
+  return is_running() ? std::min(process_->committed.index, process_->executed_index) : Index();
 }
 
 size_t Node::get_unexecuted_bytes() const {

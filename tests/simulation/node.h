@@ -9,6 +9,7 @@
 #include "consensus/core.h"
 #include "testing/simulated_file_system.h"
 #include "tests/simulation/checker.h"
+#include "tests/simulation/history_checker.h"
 #include "tests/simulation/network.h"
 #include "tests/simulation/node_storage.h"
 
@@ -21,6 +22,7 @@ struct Environment {
   Scheduler scheduler;
   Network network{scheduler};
   Checker checker;
+  HistoryChecker history_checker;
   std::map<NodeId, Node*> nodes;
   consensus::Options options;          // Without the name and the seed.
   bool updates_cluster_files = false;  // Whether a node starts with a file of the committed membership.
@@ -86,6 +88,7 @@ class Node {
   // It had recovered in this run, and then learned that its disk is an old copy.
   bool is_recovering_again() const { return is_recovering_again_; }
   bool has_ever_recovered() const { return has_ever_recovered_; }
+  bool had_alarm() const { return had_alarm_; }  // About conflicting commits, ever.
   bool has_bad_disk() const { return has_bad_disk_; }
   bool has_undetectable_rollback() const { return has_undetectable_rollback_; }
 
@@ -151,6 +154,7 @@ class Node {
   bool has_recovered_ = false;
   bool is_recovering_again_ = false;
   bool has_ever_recovered_ = false;
+  bool had_alarm_ = false;
   bool has_bad_disk_ = true;
   bool has_restored_disk_ = false;  // Ever.
   bool has_undetectable_rollback_ = false;

@@ -24,25 +24,6 @@ T draw_one(Scheduler& scheduler, std::initializer_list<T> values) {
   return values.begin()[scheduler.draw_index(values.size())];
 }
 
-void draw_options(Cluster& cluster) {
-  Environment& environment = cluster.environment;
-  Scheduler& scheduler = environment.scheduler;
-  environment.min_tick_interval = 20ms;
-  environment.network.options.stall_probability = draw_one(scheduler, {0.0, 0.01, 0.05});
-  environment.network.options.disorder_probability = draw_one(scheduler, {0.0, 0.0, 0.01, 0.1});
-
-  consensus::Options& options = environment.options;
-  options.sends_to_each_voter = scheduler.draw_chance(0.2);
-  options.shares_votes_between_sites = scheduler.draw_chance(0.4);
-  options.max_unvoted_bytes = draw_one(scheduler, {kKiB, 4 * kKiB, kMiB});
-  options.max_append_bytes = draw_one<size_t>(scheduler, {1, 256, kMiB});
-  options.log_tail_bytes = draw_one<size_t>(scheduler, {0, kKiB, kMiB});
-  options.snapshot_overhead = draw_one<Duration>(scheduler, {0ms, 100ms, 5s});
-  options.min_replay_sample_count = 1;
-  environment.replay_delay = draw_one<Duration>(scheduler, {0ms, 15ms});
-  if (scheduler.draw_chance(0.2)) options.preferred_master_site = options.nodes.back().site;
-}
-
 // Adds the machines that changes of membership can bring in.
 void draw_machines(Cluster& cluster) {
   Environment& environment = cluster.environment;
@@ -184,6 +165,38 @@ void run_phases(Cluster& cluster, FaultInjector& injector, size_t phase_count, R
 
 }  // namespace
 
+void draw_options(Cluster& cluster) {
+  Environment& environment = cluster.environment;
+  Scheduler& scheduler = environment.scheduler;
+  environment.min_tick_interval = 20ms;
+  environment.network.options.stall_probability = draw_one(scheduler, {0.0, 0.01, 0.05});
+  environment.network.options.disorder_probability = draw_one(scheduler, {0.0, 0.0, 0.01, 0.1});
+
+  consensus::Options& options = environment.options;
+  options.sends_to_each_voter = scheduler.draw_chance(0.2);
+  options.shares_votes_between_sites = scheduler.draw_chance(0.4);
+  options.max_unvoted_bytes = draw_one(scheduler, {kKiB, 4 * kKiB, kMiB});
+  options.max_append_bytes = draw_one<size_t>(scheduler, {1, 256, kMiB});
+  options.log_tail_bytes = draw_one<size_t>(scheduler, {0, kKiB, kMiB});
+  options.snapshot_overhead = draw_one<Duration>(scheduler, {0ms, 100ms, 5s});
+  options.min_replay_sample_count = 1;
+  environment.replay_delay = draw_one<Duration>(scheduler, {0ms, 15ms});
+  if (scheduler.draw_chance(0.2)) options.preferred_master_site = options.nodes.back().site;
+}
+
+void add_totals(Cluster& cluster, RunResult& result) {
+  const Checker& checker = cluster.environment.checker;
+  const HistoryChecker& history_checker = cluster.environment.history_checker;
+  result.event_count = cluster.environment.scheduler.get_event_count();
+  result.commit_count = history_checker.get_latest_commit().index.value;
+  result.mastership_count = checker.get_mastership_count();
+  result.dropped_command_count = checker.get_dropped_commands().size();
+  result.has_forced_votes = checker.has_forced_votes();
+  for (const Node* node : cluster.get_all_nodes()) result.snapshot_count += node->get_snapshot_count();
+  result.optional_snapshot_count = cluster.environment.optional_snapshot_count;
+  result.fork_count = history_checker.get_fork_count();
+}
+
 RunResult run_random_simulation(uint64_t seed, const RunOptions& options) {
   const std::string_view layout = kLayouts.at(seed % kLayouts.size());
   Cluster cluster(seed, layout);
@@ -209,13 +222,7 @@ RunResult run_random_simulation(uint64_t seed, const RunOptions& options) {
     if (!result.has_exceeded_fault_model)
       result.violation = fmt::format("{}\n{}", violation.what(), cluster.describe_nodes());
   }
-  result.event_count = cluster.environment.scheduler.get_event_count();
-  result.commit_count = checker.get_commit_index().value;
-  result.mastership_count = checker.get_mastership_count();
-  result.dropped_command_count = checker.get_dropped_commands().size();
-  result.has_forced_votes = checker.has_forced_votes();
-  for (const Node* node : cluster.get_all_nodes()) result.snapshot_count += node->get_snapshot_count();
-  result.optional_snapshot_count = cluster.environment.optional_snapshot_count;
+  add_totals(cluster, result);
   return result;
 }
 

@@ -8,6 +8,8 @@
 
 namespace quorate::simulation {
 
+class Cluster;
+
 struct RunOptions {
   size_t phase_count = 12;
   bool is_tracing = false;
@@ -22,6 +24,8 @@ struct RunResult {
   uint64_t snapshot_count = 0;
   uint64_t optional_snapshot_count = 0;
   uint64_t dropped_command_count = 0;
+  uint64_t fork_count = 0;
+  uint64_t alarm_count = 0;  // Of the nodes that end with conflicting commits.
   // Phases without a commit, because the healthy quorum needed a node that then had to recover again.
   uint64_t excused_phase_count = 0;
   bool has_forced_votes = false;
@@ -29,6 +33,11 @@ struct RunResult {
 
   bool operator==(const RunResult&) const = default;
 };
+
+// Draws the options of the network and of the cores.
+void draw_options(Cluster& cluster);
+// Sets the counts of `result` that the cluster has kept.
+void add_totals(Cluster& cluster, RunResult& result);
 
 // Runs a random layout under load and random faults, then ends the faults and requires that every member
 // applies a new write and answers a read. Phases of lasting faults follow, in which any connected, healthy

@@ -1,0 +1,42 @@
+#include "tests/simulation/history_checker.h"
+
+#include "consensus/log_shape.h"
+#include "tests/simulation/checker.h"
+
+namespace quorate::simulation {
+
+void HistoryChecker::on_commit(const std::string& node_name, LogPosition previous, const Batch& batch) {
+  const auto [entry, is_new] =
+      commits_.try_emplace({batch.last_index, batch.term}, Commit{previous, batch.payload});
+  if (is_new) {
+    latest_commit_ = consensus::get_end(batch);
+    if (std::exchange(commits_[{previous.index, previous.term}].has_successor, true)) ++fork_count_;
+  } else if (entry->second.previous != previous || *entry->second.payload != *batch.payload) {
+    throw PromiseViolation(fmt::format("{}: committed a second batch at index {} of term {}", node_name,
+                                       batch.last_index, batch.term));
+  }
+}
+
+void HistoryChecker::on_snapshot(const std::string& node_name, LogPosition committed,
+                                 LogPosition snapshot) const {
+  if (!have_diverged(committed, snapshot)) return;
+  throw PromiseViolation(
+      fmt::format("{}: replaced its commit at index {} of term {} by a snapshot at index {} of term {}",
+                  node_name, committed.index, committed.term, snapshot.index, snapshot.term));
+}
+
+void HistoryChecker::on_discard(const std::string& node_name, std::span<const Batch> batches) const {
+  for (const Batch& batch : batches) {
+    if (!commits_.contains({batch.last_index, batch.term})) continue;
+    throw PromiseViolation(fmt::format("{}: discarded the committed batch at index {} of term {}", node_name,
+                                       batch.last_index, batch.term));
+  }
+}
+
+bool HistoryChecker::have_diverged(LogPosition left, LogPosition right) const {
+  if (left.index > right.index) std::swap(left, right);
+  while (right.index > left.index) right = commits_.at({right.index, right.term}).previous;
+  return left != right;
+}
+
+}  // namespace quorate::simulation
