@@ -7,12 +7,14 @@
 
 #include "consensus/context.h"
 #include "consensus/peer_monitor.h"
+#include "consensus/recovery_decision.h"
 
 namespace quorate::consensus {
 
 // A node cannot tell a restart from a restore, so at every start it relearns from its peers whatever it
 // may have promised: it hears from a set that intersects every quorum it can have been part of, and
-// catches up with the most recent log in that set. The same exchange forms a new cluster.
+// catches up with the most recent log in that set. The same exchange forms a new cluster. This class
+// collects the evidence, and carries out what decide_recovery returns for it.
 class Recovery {
  public:
   // Sets the context's incarnation, and continues from `state.restart_state` if that is valid.
@@ -43,43 +45,20 @@ class Recovery {
   RestartState get_restart_state() const;
 
  private:
-  // In order of trust. kUnconfirmed has restarted, so its disk may be an undetectable old copy.
-  enum class DiskState { kUnknown, kSuspect, kUnconfirmed, kIntact };
-
-  struct Response {
-    Incarnation incarnation;
+  struct Receipt {
+    Incarnation incarnation;  // Of the sender.
     TimePoint time;
-    RecoveryReply reply;
   };
 
-  const RecoveryReply* find_reply(NodeId id) const;
+  RecoveryReply make_reply() const;
+  RecoveryEvidence collect_evidence() const;
+  void apply_decision(RecoveryDecision decision);
   std::optional<NodeId> find_most_recent_peer() const;
   LogPosition get_most_recent_end() const;
-  bool has_lost_commits(NodeId id) const;
   bool has_lost_voters() const;
   bool is_from_later_voter(NodeId from, const RecoveryReply& reply) const;
   bool has_heard_of_cluster() const;
-  bool is_cluster_new() const;
-  bool has_recovered_voter() const;
-  bool has_heard_of_later_commit() const;
-  bool is_discovering() const { return context_.now - start_time_ < kDiscoveryPeriod; }
-  bool may_have_grown() const;
-  std::vector<std::string> list_silent_witnesses() const;
-  bool may_fork_history() const;
-  bool is_undisputed_member() const;
-  DiskState get_disk_state(NodeId id) const;
-  bool can_restore_own_state(const Membership& membership) const;
-  bool covers_any_bad_site(const Membership& membership) const;
-  bool is_confirmed_by_peers() const;
   bool is_in_same_outage(const RecoveryReply& reply) const;
-  bool has_all_lost_power() const;
-  bool has_all_replies() const;
-  bool has_enough_replies() const;
-  bool has_plausible_quorum() const;
-  bool may_faults_hide_growth() const;
-  bool lacks_only_witnesses() const;
-  bool may_trust_disks();
-  void update_target();
   void adopt_formation_id();
   void complete();
   void record_resumption();
@@ -88,7 +67,9 @@ class Recovery {
 
   Context& context_;
   const PeerMonitor& peers_;
-  std::map<NodeId, Response> responses_;
+  std::map<NodeId, RecoveryReply> replies_;
+  std::map<NodeId, Receipt> receipts_;  // Of `replies_`.
+  std::optional<std::string> wait_reason_;  // Of the last decision.
   TimePoint start_time_ = context_.now;
   TimePoint request_time_;
   TimePoint report_time_ = context_.now + 2 * kDiskTrustDelay;

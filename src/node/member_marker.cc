@@ -31,7 +31,7 @@ struct MarkerRecord {
   std::vector<NodeId> peer_voter_ids;  // Sorted.
   bool spans_two_sites = false;
   // A log that ends before it may lack the addition of a voter to a single site. See
-  // Recovery::may_have_grown.
+  // may_have_grown in recovery_decision.cc.
   Index growth_index;
   // The sorted IDs of each cluster file that the node has served with, and of each membership.
   std::vector<std::vector<NodeId>> cluster_files;
