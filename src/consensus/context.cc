@@ -26,7 +26,7 @@ DurableState restore_durable_state(const Options& options, const InitialState& s
   durable.is_disk_suspect |= state.has_lost_data || detect_lost_commits(state);
   durable.is_log_partial |= durable.is_disk_suspect && state.log.end == LogPosition();
   // After an accepted loss of such an entry, it would contradict this node's own later commits.
-  std::erase_if(durable.resumptions, [&](LogPosition start) { return start.index > state.log.end.index; });
+  std::erase_if(durable.unlogged_resumptions, [&](LogPosition start) { return start.index > state.log.end.index; });
   return durable;
 }
 
@@ -41,7 +41,7 @@ Context::Context(Options core_options, const InitialState& state)
       may_predate_growth(state.may_predate_growth),
       marker_cluster_id(state.marker_cluster_id),
       durable(restore_durable_state(options, state)),
-      log(options, state, output.actions) {}
+      log(options, state, durable.term, output.actions) {}
 
 bool Context::is_fed_by_master() const {
   const Member* member = get_quorum().find_member(self);
@@ -58,19 +58,25 @@ bool Context::can_be_master() const {
 }
 
 bool Context::contradicts_commit(LogPosition position) const {
-  // In one history, terms never decrease as indexes increase.
-  const auto contradicts = [&](LogPosition own) {
-    return (position.index >= own.index && position.term < own.term) ||
-           (position.index <= own.index && position.term > own.term);
-  };
+  const auto contradicts = [&](LogPosition own) { return are_incompatible(position, own); };
   const Index nearest_index = std::clamp(position.index, log.get_shape().start.index, log.get_commit_index());
   return contradicts(get_position(log.get_shape(), nearest_index)) ||
-         std::ranges::any_of(durable.resumptions, contradicts);
+         std::ranges::any_of(durable.unlogged_resumptions, contradicts);
+}
+
+bool Context::contradicts_history(const History& history) const {
+  return contradicts_commit(history.committed) || have_diverged(log.get_history(), history);
 }
 
 void Context::send_message(NodeId to, MessageBody body) {
-  Message message{durable.cluster_id, incarnation,         durable.term,
-                  std::move(body),    log.get_committed(), log.get_reproduced_index()};
+  const History history = log.get_history();
+  Message message{.cluster_id = durable.cluster_id,
+                  .incarnation = incarnation,
+                  .term = durable.term,
+                  .body = std::move(body),
+                  .committed = history.committed,
+                  .last_resumption = history.get_last_resumption(),
+                  .reproduced_index = log.get_reproduced_index()};
   if (to == self) {
     messages_to_self.push_back(std::move(message));
   } else {

@@ -27,6 +27,7 @@ struct Context {
   bool can_be_master() const;
   // Whether a log that is committed up to `position` provably has another history than this node's.
   bool contradicts_commit(LogPosition position) const;
+  bool contradicts_history(const History& history) const;
 
   void send_message(NodeId to, MessageBody body);
   void request_wakeup(TimePoint time) { wake_time = std::min(wake_time, time); }
@@ -73,7 +74,7 @@ struct Context {
   TimePoint other_cluster_contact_time;           // Of the last message that had another, final ID.
   bool has_heard_other_master = false;            // Such a message was a heartbeat.
 
-  // A commit of this node that the cluster lacks. The node then only answers pings, and changes no data.
+  // A commit of this node that the cluster lacks. The node then only answers pings and recovery requests, and changes no data.
   std::optional<LogPosition> conflicting_commit;
 
   std::optional<NodeId> master;

@@ -53,6 +53,7 @@ struct Core::Components {
   }
 
   void receive_message(NodeId from, Message message);
+  void dispatch_other_history(NodeId from, Message& message);
   void dispatch_any_term(NodeId from, Message& message);
   void dispatch_current_term(NodeId from, Message& message);
   Follower& get_follower();
@@ -87,9 +88,10 @@ void Core::Components::receive_message(NodeId from, Message message) {
   if (!identity.admit_message(from, message)) return;
   if (!history_guard.admit_message(from, message)) {
     if (history_guard.must_yield() && !context.conflicting_commit) exclude_self();
-    return;
+    return dispatch_other_history(from, message);
   }
-  if (context.conflicting_commit && !std::holds_alternative<Ping>(message.body)) return;
+  if (context.conflicting_commit && !std::holds_alternative<Ping>(message.body))
+    return dispatch_other_history(from, message);
   if (const Incarnation latest = context.get_incarnation(from); message.incarnation < latest) {
     // Two nodes may each know a later incarnation of the other.
     if (const auto* notice = std::get_if<StaleIncarnation>(&message.body)) {
@@ -111,6 +113,18 @@ void Core::Components::receive_message(NodeId from, Message message) {
   check_incarnation();
 }
 
+// A node of an abandoned history has voted for no batch of the later one, so its reply counts toward a recovery
+// there. Its term, and what it knows of other nodes, do not apply.
+void Core::Components::dispatch_other_history(NodeId from, Message& message) {
+  if (std::holds_alternative<RecoveryRequest>(message.body)) recovery.on_request(from, message.incarnation);
+  auto* reply = std::get_if<RecoveryReply>(&message.body);
+  if (reply == nullptr || context.conflicting_commit) return;
+  reply->is_recovered = false;
+  reply->incarnations.clear();
+  reply->is_disk_suspect |= message.incarnation < context.get_incarnation(from);
+  recovery.on_reply(from, context.get_incarnation(from), std::move(*reply));
+}
+
 void Core::Components::dispatch_any_term(NodeId from, Message& message) {
   std::visit(
       Overloaded{
@@ -122,7 +136,7 @@ void Core::Components::dispatch_any_term(NodeId from, Message& message) {
           [&](RecoveryRequest&) { recovery.on_request(from, message.incarnation); },
           [&](RecoveryReply& reply) { recovery.on_reply(from, message.incarnation, std::move(reply)); },
           [&](FetchRequest& request) { fetch_server.on_request(from, std::move(request)); },
-          [&](FetchReply& reply) { fetch_client.on_reply(from, message.term, reply); },
+          [&](FetchReply& reply) { fetch_client.on_reply(from, message.term, std::move(reply)); },
           [&](ReadIndexReply& reply) { read_client.on_reply(reply); },
           [&](LogUnavailable& notice) {
             if (!master && notice.first_index > context.log.get_commit_index()) {
@@ -136,6 +150,9 @@ void Core::Components::dispatch_any_term(NodeId from, Message& message) {
 
 void Core::Components::dispatch_current_term(NodeId from, Message& message) {
   if (master) {
+    // Before this term's first commit, a node of another history is not yet in conflict with this one. It would
+    // acknowledge its own commits as this master's batches.
+    if (lacks_commit(context.log.get_shape(), message.committed)) return;
     std::visit(Overloaded{
                    [&](Acknowledgement& body) {
                      master->get_replicator().on_acknowledgement(from, std::move(body));
@@ -511,6 +528,17 @@ bool Core::is_far_behind() const {
 
 bool Core::accept_snapshot(Index index) {
   return components_->catch_up.accept_snapshot(index);
+}
+
+std::optional<SnapshotAdmission> Core::admit_snapshot(LogPosition position, const std::optional<Batch>& membership_batch) {
+  LocalLog& log = components_->context.log;
+  const MembershipRecord record = membership_batch ? decode_membership_record(*membership_batch->payload) : MembershipRecord();
+  if (components_->context.conflicting_commit || components_->peers.is_abandoned({position, record.resumptions}))
+    return std::nullopt;
+  log.close();  // A further batch could be of another history than the snapshot's.
+  const Index index = log.get_commit_index();
+  const bool keeps_tail = lacks_commit(log.get_shape(), position) && log.may_tail_have_committed(index, position.term);
+  return SnapshotAdmission{keeps_tail ? std::optional(index) : std::nullopt};
 }
 
 }  // namespace quorate::consensus

@@ -37,7 +37,7 @@ class CoreTest : public testing::Test {
     receive(from, log_end.term.value,
             RecoveryReply{.requester = incarnation_,
                           .is_recovered = is_recovered,
-                          .log_end = log_end,
+                          .log = make_shape(log_end),
                           .memberships = {make_membership(make_six_nodes())}});
   }
 
@@ -128,7 +128,7 @@ TEST_F(CoreTest, RecoveryWaitsUntilTheMostRecentLogIsFlushed) {
   receive_recovery_reply("b1", /*is_recovered=*/true, make_position(5, 1));
   for (const char* name : {"b2", "c1"}) receive_recovery_reply(name, /*is_recovered=*/true);
   receive_append(1, 1, {make_commands(4, 5, 1)});
-  receive("c1", 2, VoteRequest{.log_end = make_position(9, 1)});
+  receive("c1", 2, VoteRequest{.log = make_shape(make_position(9, 1))});
   EXPECT_THAT(get_sent<VoteGrant>(), IsEmpty());
   report_done(LogEpoch{0}, make_position(5, 1));
   EXPECT_EQ(core_->get_role(), Role::kFollower);
@@ -136,7 +136,7 @@ TEST_F(CoreTest, RecoveryWaitsUntilTheMostRecentLogIsFlushed) {
 
 TEST_F(CoreTest, VotesOnceInEachTermAfterThatOfItsRecovery) {
   recover();
-  const VoteRequest request{.log_end = make_position(3, 1)};
+  const VoteRequest request{.log = make_shape(make_position(3, 1))};
   receive("b1", 1, request);
   EXPECT_THAT(get_sent<VoteGrant>(), IsEmpty());
   receive("b1", 2, request);
@@ -148,7 +148,7 @@ TEST_F(CoreTest, VotesOnceInEachTermAfterThatOfItsRecovery) {
 
 TEST_F(CoreTest, RefusesACandidateWithAnOlderLog) {
   recover();
-  receive("b1", 2, VoteRequest{.log_end = make_position(2, 1)});
+  receive("b1", 2, VoteRequest{.log = make_shape(make_position(2, 1))});
   EXPECT_THAT(get_sent<VoteGrant>(), IsEmpty());
 }
 

@@ -32,9 +32,9 @@ struct DurableState {
   // The last committed change of membership. Without it a restart could wait for removed nodes.
   LogPosition committed_membership;
   std::vector<NodeIncarnation> incarnations;  // The latest known of each node, this one included.
-  // The first commit after each outage that ended with trusted disks, in order. They outlast the log, to show
-  // a voter that returns late whether the cluster lacks some of its commits.
-  std::vector<LogPosition> resumptions;
+  // The starts of resumptions that a release before MembershipRecord::resumptions has seen, in order. Unlike
+  // that list, this one may be incomplete.
+  std::vector<LogPosition> unlogged_resumptions;
   bool has_held_commits = false;  // If so, an empty log has lost them.
   // The log was empty at a start, and no recovery has completed since. What it holds now is an arbitrary
   // prefix of the cluster's log, and no copy of what this node has voted for.

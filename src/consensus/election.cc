@@ -29,8 +29,8 @@ void Election::on_vote_request(NodeId from, Incarnation incarnation, const VoteR
 bool Election::decide_pre_vote(NodeId from, const VoteRequest& request) {
   // A candidate that needs the grant of a node which cannot vote for batches could not commit.
   if (has_live_master() || !context_.can_vote()) return false;
-  const LogPosition log_end = context_.log.get_end();
-  if (is_more_recent(log_end, request.log_end)) {
+  const LogShape log = context_.log.get_uncommitted_shape();
+  if (is_more_recent(log, request.log)) {
     // The candidate may be unable to win without this vote, so waiting for the timer only costs time.
     if (phase_ == Phase::kIdle && context_.now >= yield_end_ && context_.can_be_master() &&
         !is_vote_pending()) {
@@ -39,7 +39,7 @@ bool Election::decide_pre_vote(NodeId from, const VoteRequest& request) {
     return false;
   }
   const bool is_better =
-      is_more_recent(request.log_end, log_end) ||
+      is_more_recent(request.log, log) ||
       std::pair(request.placement_cost_us, from) < std::pair(campaign_cost_us_, context_.self);
   if (phase_ != Phase::kIdle && !is_better) return context_.now - timer_start_ >= kYieldPeriod;
   // A candidate that cannot be reached will not hear this grant.
@@ -51,7 +51,7 @@ bool Election::decide_pre_vote(NodeId from, const VoteRequest& request) {
 bool Election::decide_vote(NodeId from, const VoteRequest& request) {
   NodeId& voted_for = context_.durable.voted_for;
   if (voted_for != NodeId() && voted_for != from) return false;
-  if (is_more_recent(context_.log.get_end(), request.log_end)) return false;
+  if (is_more_recent(context_.log.get_uncommitted_shape(), request.log)) return false;
   voted_for = from;
   reset();
   timer_start_ += peers_.get_round_trip(from).value_or(Duration());
@@ -159,7 +159,7 @@ void Election::send_requests() {
   for (const NodeId voter : context_.get_quorum().get_voters()) {
     if (voter == context_.self) continue;
     context_.send_message(voter,
-                          VoteRequest{phase_ == Phase::kPreVote, context_.log.get_end(), campaign_cost_us_});
+                          VoteRequest{phase_ == Phase::kPreVote, context_.log.get_uncommitted_shape(), campaign_cost_us_});
   }
 }
 

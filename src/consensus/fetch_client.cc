@@ -11,7 +11,7 @@ constexpr Duration kCommitSampleInterval = 5 * kPingInterval;
 
 }  // namespace
 
-void FetchClient::on_reply(NodeId from, Term term, const FetchReply& reply) {
+void FetchClient::on_reply(NodeId from, Term term, FetchReply reply) {
   if (!request_time_ || reply.id != request_id_) return;
   if (from != source_->id && reply.batches.empty()) return;
   request_time_.reset();
@@ -24,10 +24,9 @@ void FetchClient::on_reply(NodeId from, Term term, const FetchReply& reply) {
   // Uncommitted batches may replace others only if they come from a more recent log, which proves that
   // the replaced ones have not committed, and only while this node votes for no master.
   const bool is_voting = context_.is_recovered && context_.has_heard_master_within(kMasterSilenceTimeout);
-  const bool may_merge =
-      !reply.batches.empty() && (reply.batches.back().last_index <= reply.committed.index ||
-                                 (!is_voting && is_more_recent(reply.log_end, log.get_end())));
-  if (may_merge && log.merge_batches(reply.previous_term, reply.batches)) {
+  if (is_voting || !is_more_recent(reply.log_end, log.get_end()))
+    std::erase_if(reply.batches, [&](const Batch& batch) { return batch.last_index > reply.committed.index; });
+  if (!reply.batches.empty() && log.merge_batches(reply.previous_term, reply.batches)) {
     log.commit_through(std::min(reply.committed.index, reply.batches.back().last_index));
   }
   log.learn_commit(reply.committed);
@@ -93,7 +92,7 @@ std::optional<NodeId> FetchClient::find_most_recent_peer() const {
   LogPosition best_end = context_.log.get_end();
   for (const NodeId id : peers_.get_peers_by_distance()) {
     const PeerStatus& status = *peers_.find_status(id);
-    if (!status.can_vote || !is_more_recent(status.log_end, best_end)) continue;
+    if (!status.can_vote || !is_more_recent(status.log_end, best_end) || peers_.is_abandoned(status.get_history())) continue;
     best = id;
     best_end = status.log_end;
   }

@@ -16,7 +16,7 @@ class FetchClient {
   FetchClient(Context& context, PeerMonitor& peers, const Recovery& recovery)
       : context_(context), peers_(peers), recovery_(recovery) {}
 
-  void on_reply(NodeId from, Term term, const FetchReply& reply);
+  void on_reply(NodeId from, Term term, FetchReply reply);
   void run_timers();
   // Returns the node that it pulls from, if that is a voter of this site.
   std::optional<NodeId> find_local_voter_source() const;

@@ -14,7 +14,7 @@ bool HistoryGuard::admit_message(NodeId from, const Message& message) {
   }
   const auto* ping = std::get_if<Ping>(&message.body);
   if (ping == nullptr) return false;
-  // Only the side with the higher commit index can always detect the conflict.
+  // The sender may lack the evidence, such as DurableState::unlogged_resumptions.
   context_.send_message(from, CommitConflict{message.committed});
   // Old copies of one site's disks can be a whole quorum, of the membership before the cluster grew. A node
   // that follows a master pings only its members.
@@ -30,7 +30,13 @@ bool HistoryGuard::must_yield() const {
 }
 
 bool HistoryGuard::proves_conflict(const Message& message) const {
-  if (context_.contradicts_commit(message.committed)) return true;
+  if (context_.contradicts_commit(message.committed) ||
+      have_diverged(context_.log.get_history(), message.committed, message.last_resumption))
+    return true;
+  if (const auto* ping = std::get_if<Ping>(&message.body))
+    return context_.contradicts_history(ping->status.get_history());
+  if (const auto* reply = std::get_if<RecoveryReply>(&message.body))
+    return context_.contradicts_history(reply->get_history());
   const auto* notice = std::get_if<CommitConflict>(&message.body);
   // The notice may concern data that an operator has since replaced.
   return notice != nullptr && notice->committed.index <= context_.log.get_commit_index() &&

@@ -3,11 +3,12 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "consensus/timing.h"
 
 namespace quorate::consensus {
 
-LocalLog::LocalLog(const Options& options, const InitialState& state, std::vector<Action>& actions)
-    : actions_(actions),
+LocalLog::LocalLog(const Options& options, const InitialState& state, const Term& term, std::vector<Action>& actions)
+    : term_(term), actions_(actions),
       shape_(state.log),
       cache_(options, actions),
       memberships_(make_membership(options.nodes)),
@@ -34,8 +35,25 @@ void LocalLog::append_batch(const Batch& batch, bool needs_execution) {
   commit_through(batch.commit_index);
 }
 
+void LocalLog::append_membership(MembershipRecord record, uint64_t time_ms) {
+  const Index index = shape_.end.index + 1;
+  record.resumptions = memberships_.get_latest().resumptions;
+  if (term_ > shape_.end.term + kTrustTermGap) {
+    const uint64_t previous_time_ms = record.resumptions.empty() ? 0 : record.resumptions.back().time_ms;
+    record.resumptions.push_back({{index, term_}, shape_.end.term, std::max(time_ms, previous_time_ms + 1)});
+  }
+  append_batch({.kind = BatchKind::kMembership,
+                .term = term_,
+                .first_index = index,
+                .last_index = index,
+                .commit_index = commit_index_,
+                .payload = encode_membership_record(record)},
+               /*needs_execution=*/true);
+}
+
 void LocalLog::truncate_after(Index index) {
   QUORATE_CHECK(index >= commit_index_);
+  const bool may_have_committed = may_tail_have_committed(index, term_);
   shape_.end = get_position(shape_, index);
   std::erase_if(shape_.term_starts, [&](LogPosition start) { return start.index > index; });
   cache_.truncate_after(index);
@@ -46,7 +64,11 @@ void LocalLog::truncate_after(Index index) {
   executed_index_ = std::min(executed_index_, index);
   if (refusal_ && refusal_->batch_first_index > index) refusal_.reset();
   ++epoch_;
-  actions_.emplace_back(TruncateLog{index});
+  actions_.emplace_back(TruncateLog{index, may_have_committed});
+}
+
+bool LocalLog::may_tail_have_committed(Index index, Term term) const {
+  return index < shape_.end.index && std::max(term, term_) > get_term_at(index) + kTrustTermGap / 2;
 }
 
 bool LocalLog::merge_batches(Term previous_term, const std::vector<Batch>& batches) {

@@ -14,9 +14,13 @@ namespace quorate::consensus {
 // for the driver. All indexes are ends of batches.
 class LocalLog {
  public:
-  LocalLog(const Options& options, const InitialState& state, std::vector<Action>& actions);
+  // `term` refers to this node's current term.
+  LocalLog(const Options& options, const InitialState& state, const Term& term, std::vector<Action>& actions);
 
   void append_batch(const Batch& batch, bool needs_execution);
+  // Appends `record` in the current term, with the log's resumptions. If that term follows a skip, the batch is
+  // a further one, at `time_ms`.
+  void append_membership(MembershipRecord record, uint64_t time_ms);
   void truncate_after(Index index);
   // Writes those of `batches` that the log lacks, replacing any that conflict. Returns false, and does
   // nothing, if the log lacks the position before them, or they conflict with committed ones.
@@ -58,6 +62,10 @@ class LocalLog {
   // commit a batch that perhaps only one site can execute, so only this index lets a write be acknowledged.
   Index get_reproduced_index() const { return std::min(reproduced_index_, commit_index_); }
   LogPosition get_committed() const { return get_position(shape_, commit_index_); }
+  History get_history() const { return {get_committed(), memberships_.get_committed().resumptions}; }
+  // Whether the batches after `index` may have committed, although a history of `term` lacks them. That takes a
+  // resumption after `index` in either history. A node may have reached some of the skipped terms.
+  bool may_tail_have_committed(Index index, Term term) const;
   Index get_flushed_index() const { return flushed_index_; }
   Index get_executed_index() const { return executed_index_; }
   Index get_voted_index() const { return std::min(flushed_index_, executed_index_); }
@@ -76,6 +84,7 @@ class LocalLog {
  private:
   void raise_vote_bound(Index index);
 
+  const Term& term_;
   std::vector<Action>& actions_;
   LogShape shape_;
   LogCache cache_;

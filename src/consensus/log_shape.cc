@@ -18,6 +18,15 @@ bool contains_position(const LogShape& shape, LogPosition position) {
          get_position(shape, position.index) == position;
 }
 
+bool lacks_commit(const LogShape& shape, LogPosition committed) {
+  return committed.index > shape.start.index && !contains_position(shape, committed);
+}
+
+bool is_more_recent(const LogShape& left, const LogShape& right) {
+  return lacks_commit(right, left.start) ||
+         (!lacks_commit(left, right.start) && is_more_recent(left.end, right.end));
+}
+
 LogShape get_suffix(const LogShape& shape, Index index) {
   const auto first = std::ranges::upper_bound(shape.term_starts, index, {}, &LogPosition::index);
   return {get_position(shape, index), {first, shape.term_starts.end()}, shape.end};

@@ -48,15 +48,7 @@ void Master::append_membership(Membership membership, std::optional<LogPosition>
   ClusterId cluster_id = log.get_memberships().get_latest().cluster_id;
   if (cluster_id == ClusterId()) cluster_id = context_.durable.formation_id;
   if (is_provisional(cluster_id)) cluster_id = make_final_id(cluster_id, context_.random());
-  const Index index = log.get_end().index + 1;
-  log.append_batch(
-      {.kind = BatchKind::kMembership,
-       .term = context_.durable.term,
-       .first_index = index,
-       .last_index = index,
-       .commit_index = log.get_commit_index(),
-       .payload = encode_membership_record({cluster_id, std::move(membership), dropped_command})},
-      /*needs_execution=*/true);
+  log.append_membership({cluster_id, std::move(membership), dropped_command}, context_.options.get_wall_time_ms());
 }
 
 bool Master::append(Batch batch) {

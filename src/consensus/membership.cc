@@ -10,7 +10,7 @@
 namespace quorate::consensus {
 namespace {
 
-constexpr uint32_t kMembershipRecordVersion = 1;
+constexpr uint32_t kMembershipRecordVersion = 2;
 
 }  // namespace
 
@@ -102,11 +102,16 @@ SharedBytes encode_membership_record(const MembershipRecord& record) {
 
 MembershipRecord decode_membership_record(std::string_view payload) {
   Decoder decoder(payload);
-  if (const auto version = decoder.read<uint32_t>(); version != kMembershipRecordVersion) {
+  const auto version = decoder.read<uint32_t>();
+  if (version == 0 || version > kMembershipRecordVersion) {
     throw DecodeError(
-        fmt::format("membership record has version {}, expected {}", version, kMembershipRecordVersion));
+        fmt::format("membership record has version {}, expected 1 to {}", version, kMembershipRecordVersion));
   }
-  auto record = decoder.read<MembershipRecord>();
+  MembershipRecord record;
+  decoder.read_into(record.cluster_id);
+  decoder.read_into(record.membership);
+  decoder.read_into(record.dropped_command);
+  if (version > 1) decoder.read_into(record.resumptions);
   if (!decoder.is_at_end()) throw DecodeError("membership record has trailing bytes");
   // Earlier releases stored the hash of the name alone.
   for (Member& member : record.membership.members) member.id = make_node_id(member.config);

@@ -9,6 +9,7 @@
 #include "base/batch.h"
 #include "base/cluster_config.h"
 #include "consensus/cluster_id.h"
+#include "consensus/history.h"
 
 namespace quorate::consensus {
 
@@ -62,6 +63,9 @@ struct MembershipRecord {
   Membership membership;
   // The command that followers refused, if this batch opens the term that dropped it.
   std::optional<LogPosition> dropped_command;
+  // All of the log up to this batch. A checkpoint stores the record, so they outlast the log and travel with
+  // snapshots. Version 1 lacks this field.
+  std::vector<Resumption> resumptions;
 };
 
 SharedBytes encode_membership_record(const MembershipRecord& record);

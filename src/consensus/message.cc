@@ -5,7 +5,7 @@
 namespace quorate::consensus {
 namespace {
 
-constexpr uint32_t kProtocolVersion = 4;
+constexpr uint32_t kProtocolVersion = 5;
 // Leaves room for arithmetic on terms, indexes and incarnations.
 constexpr uint64_t kMaxCounter = uint64_t{1} << 62;
 
@@ -68,7 +68,11 @@ void validate_message(const Message& message) {
                  [&](const FetchReply& body) { validate_batches(body.batches, body.previous_term, term); },
                  [&](const ProbeReply& body) { validate_shape(body.log, term); },
                  [&](const FetchRequest& body) { validate_shape(body.log, term); },
-                 [](const RecoveryReply& body) { validate_memberships(body.memberships); },
+                 [&](const VoteRequest& body) { validate_shape(body.log, term); },
+                 [&](const RecoveryReply& body) {
+                   validate_shape(body.log, term);
+                   validate_memberships(body.memberships);
+                 },
                  [](const Resignation& body) { validate_refusal(body.dropped); },
                  [](const Acknowledgement& body) { validate_refusal(body.refusal); },
                  [](const auto&) {},

@@ -39,7 +39,10 @@ struct PeerStatus {
   std::optional<uint64_t> placement_cost_us;
   LogPosition log_end;
   uint64_t wall_time_ms = 0;             // See Options::get_wall_time_ms.
-  std::vector<LogPosition> resumptions;  // See DurableState.
+  std::vector<Resumption> resumptions;  // See History.
+  bool has_conflicting_commit = false;  // See Context.
+
+  History get_history() const { return {committed, resumptions}; }
 };
 
 struct Ping {
@@ -69,23 +72,26 @@ struct RecoveryReply {
   bool has_lost_commits = false;  // See Context::has_lost_commits.
   // The requester's incarnation when the sender completed its own recovery, or 0 if it had no reply from it.
   Incarnation trusted_requester;
-  LogPosition log_end;
-  Index commit_index;
+  LogShape log;  // From the commit index on.
+  std::vector<Resumption> resumptions;  // See History.
   std::vector<Membership> memberships;  // Those in effect: the committed one, then any pending one.
+  bool has_conflicting_commit = false;  // See Context.
   std::vector<NodeIncarnation> incarnations;
   bool is_log_partial = false;     // See DurableState.
   bool has_skipped_terms = false;  // In its last recovery.
   ClusterId formation_id;          // See DurableState.
-  // Either prevents a formation: see the methods of Recovery with the same names.
-  bool is_discovering = false;
-  bool has_heard_of_cluster = false;
+  // Either prevents a formation.
+  bool is_discovering = false;  // See kDiscoveryPeriod.
+  bool has_heard_of_cluster = false;  // See the method of Recovery.
+
+  History get_history() const { return {log.start, resumptions}; }
 };
 
 // ---- Elections. A pre-vote asks about the term after the header's, and changes no durable state.
 
 struct VoteRequest {
   bool is_pre_vote = false;
-  LogPosition log_end;
+  LogShape log;  // From the commit index on.
   uint64_t placement_cost_us = 0;
 };
 
@@ -224,7 +230,9 @@ struct Message {
   Incarnation incarnation;
   Term term;
   MessageBody body;
-  LogPosition committed;   // The sender's, which identifies its history.
+  // These two identify the sender's history.
+  LogPosition committed;
+  LogPosition last_resumption;
   Index reproduced_index;  // The sender's. See LocalLog::get_reproduced_index.
 };
 

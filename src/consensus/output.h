@@ -18,6 +18,7 @@ using ReadId = StrongInteger<struct ReadIdTag>;
 // If that removes a refused command, execution resumes. A WriteBatch always follows.
 struct TruncateLog {
   Index index;
+  bool must_keep_copy = false;  // The removed batches may have committed before a resumption.
 };
 
 // Append `batch` to the log, then call on_flushed(epoch, ...). If `needs_execution`, also execute it, in
@@ -67,8 +68,8 @@ struct SetPeers {
   std::vector<NodeConfig> peers;
 };
 
-// Fetch a snapshot at or above `min_index` from get_snapshot_source(), then
-// restart on it. Keep the DurableState, and the log if it holds the snapshot's position. Occurs once.
+// Fetch a snapshot at or above `min_index` from get_snapshot_source(), then restart on it if
+// Core::admit_snapshot agrees. Keep the DurableState, and the log if it holds the snapshot's position. Occurs once.
 struct FetchSnapshot {
   Index min_index;
   bool has_diverged = false;  // A command that this node refused has committed.
@@ -95,6 +96,11 @@ struct SnapshotProposal {
   NodeId source;
   Index min_index;
   uint64_t max_bytes = 0;
+};
+
+// The conditions under which a snapshot may replace this node's state.
+struct SnapshotAdmission {
+  std::optional<Index> kept_tail_index;  // First copy the batches after it, as for TruncateLog::must_keep_copy.
 };
 
 struct OutgoingMessage {

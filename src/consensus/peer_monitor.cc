@@ -107,7 +107,8 @@ PeerStatus PeerMonitor::make_status() const {
           .placement_cost_us = get_placement_cost_us(context_.self),
           .log_end = log.get_end(),
           .wall_time_ms = context_.options.get_wall_time_ms(),
-          .resumptions = context_.durable.resumptions};
+          .resumptions = log.get_memberships().get_committed().resumptions,
+          .has_conflicting_commit = context_.conflicting_commit.has_value()};
 }
 
 // Returns the round trip to the nearest quorum. A peer that is unreachable or cannot vote counts with its
@@ -177,6 +178,14 @@ bool PeerMonitor::has_reported_recovery(NodeId id) const {
   const auto entry = peers_.find(id);
   return entry != peers_.end() && entry->second.status.is_recovered &&
          context_.now - entry->second.status_time < kMissedPingLimit * kPingInterval;
+}
+
+bool PeerMonitor::is_abandoned(const History& history) const {
+  return context_.contradicts_history(history) || std::ranges::any_of(peers_, [&](const auto& entry) {
+    const PeerStatus* status = find_status(entry.first);
+    return status != nullptr && !status->has_conflicting_commit && is_later(status->get_history(), history) &&
+           have_diverged(status->get_history(), history) && !context_.contradicts_history(status->get_history());
+  });
 }
 
 std::vector<NodeId> PeerMonitor::get_peer_ids() const {

@@ -44,7 +44,6 @@ void Recovery::on_read_index(Index index) {
 }
 
 void Recovery::on_ping(NodeId from, const PeerStatus& status) {
-  adopt_resumptions(status);
   // The sender takes this node for a member, so it may know a later membership than the log and the cluster
   // file.
   if ((context_.is_recovered && !(status.is_following && has_lost_voters())) || context_.conflicting_commit)
@@ -64,9 +63,10 @@ RecoveryReply Recovery::make_reply() const {
   return {.is_recovered = context_.is_recovered,
           .is_disk_suspect = context_.durable.is_disk_suspect,
           .has_lost_commits = context_.has_lost_commits(),
-          .log_end = context_.log.get_end(),
-          .commit_index = context_.log.get_commit_index(),
+          .log = context_.log.get_uncommitted_shape(),
+          .resumptions = context_.log.get_memberships().get_committed().resumptions,
           .memberships = context_.get_quorum().get_memberships(),
+          .has_conflicting_commit = context_.conflicting_commit.has_value(),
           .incarnations = context_.durable.incarnations,
           .is_log_partial = context_.durable.is_log_partial,
           .has_skipped_terms = has_skipped_terms_,
@@ -79,7 +79,7 @@ void Recovery::on_reply(NodeId from, Incarnation incarnation, RecoveryReply repl
   // Recovery takes its peers from the most recent log, and so dials the new address.
   if (context_.is_recovered && reply.requester == context_.incarnation && is_from_later_voter(from, reply))
     return restart();
-  if (context_.is_recovered || reply.requester != context_.incarnation) return;
+  if (context_.is_recovered || reply.requester != context_.incarnation || !is_usable(reply)) return;
   context_.merge_incarnations(reply.incarnations);
   if (is_in_same_outage(reply)) {
     recovered_peers_.erase(from);
@@ -88,6 +88,16 @@ void Recovery::on_reply(NodeId from, Incarnation incarnation, RecoveryReply repl
   }
   replies_[from] = std::move(reply);
   receipts_[from] = {incarnation, context_.now};
+}
+
+// A reply whose log this node cannot copy is of use only if a later history supersedes it.
+bool Recovery::is_usable(const RecoveryReply& reply) const {
+  History history = context_.log.get_history();
+  if (!context_.contradicts_history(reply.get_history())) {
+    if (!reply.has_conflicting_commit) return true;
+    history = find_latest_history(history, replies_);
+  }
+  return is_later(history, reply.get_history()) && have_diverged(history, reply.get_history());
 }
 
 // Whether this node is no voter, and none of the voters that it knows leads it to a master.
@@ -106,7 +116,7 @@ bool Recovery::is_from_later_voter(NodeId from, const RecoveryReply& reply) cons
   const Membership& membership = reply.memberships.back();
   return has_lost_voters() && reply.is_recovered && !context_.get_quorum().has_voter(from) &&
          membership.has_voter(from) && membership.find_member(context_.self) != nullptr &&
-         is_more_recent(reply.log_end, context_.log.get_end());
+         is_more_recent(reply.log.end, context_.log.get_end());
 }
 
 void Recovery::restart() {
@@ -124,32 +134,7 @@ void Recovery::restart() {
   is_target_trusted_ = must_skip_terms_ = has_skipped_terms_ = false;
 }
 
-void Recovery::record_resumption() {
-  const LocalLog& log = context_.log;
-  if (std::exchange(committed_term_, log.get_committed().term) == log.get_committed().term) return;
-  for (const LogPosition& start : log.get_shape().term_starts) {
-    if (start.term <= committed_term_ && start.term > log.get_term_at(start.index - 1) + kTrustTermGap)
-      add_resumption(start);
-  }
-}
-
-// A snapshot does not show the resumptions before it. A peer without a master may have another history.
-void Recovery::adopt_resumptions(const PeerStatus& status) {
-  if (!status.is_following || context_.conflicting_commit) return;
-  for (const LogPosition& start : status.resumptions) {
-    if (start.index <= context_.log.get_shape().start.index && !context_.contradicts_commit(start))
-      add_resumption(start);
-  }
-}
-
-void Recovery::add_resumption(LogPosition start) {
-  std::vector<LogPosition>& resumptions = context_.durable.resumptions;
-  const auto next = std::ranges::lower_bound(resumptions, start.term, {}, &LogPosition::term);
-  if (next == resumptions.end() || next->term != start.term) resumptions.insert(next, start);
-}
-
 void Recovery::run_timers() {
-  record_resumption();
   if (context_.is_recovered) return;
   const TimePoint now = context_.now;
   if (now - request_time_ >= kRequestInterval) {
@@ -158,7 +143,8 @@ void Recovery::run_timers() {
   }
   std::erase_if(receipts_, [&](const auto& entry) {
     const auto& [id, receipt] = entry;
-    return now - receipt.time > kReplyLifetime || receipt.incarnation != context_.get_incarnation(id);
+    return now - receipt.time > kReplyLifetime || receipt.incarnation != context_.get_incarnation(id) ||
+           !is_usable(replies_.at(id));
   });
   std::erase_if(replies_, [&](const auto& entry) { return !receipts_.contains(entry.first); });
 
@@ -252,10 +238,9 @@ void Recovery::adopt_formation_id() {
 
 void Recovery::complete() {
   if (context_.durable.is_log_partial) adopt_formation_id();
-  for (const auto& [id, reply] : replies_) {
-    peer_commit_index_ = std::max(peer_commit_index_, reply.commit_index);
-    trusted_peers_[id] = receipts_.at(id).incarnation;
-  }
+  const History history = find_latest_history(context_.log.get_history(), replies_);
+  peer_commit_index_ = std::max(peer_commit_index_, history.committed.index);
+  for (const auto& [id, receipt] : receipts_) trusted_peers_[id] = receipt.incarnation;
   needs_read_index_ = is_target_trusted_;
   has_skipped_terms_ = std::exchange(must_skip_terms_, false);
   if (has_skipped_terms_) {
@@ -288,12 +273,12 @@ bool Recovery::is_in_same_outage(const RecoveryReply& reply) const {
 }
 
 std::optional<NodeId> Recovery::find_most_recent_peer() const {
-  return find_most_recent_reply(context_.log.get_end(), replies_);
+  return find_most_recent_reply(context_.log.get_history(), context_.log.get_shape(), replies_);
 }
 
 LogPosition Recovery::get_most_recent_end() const {
   const auto peer = find_most_recent_peer();
-  return peer ? replies_.at(*peer).log_end : context_.log.get_end();
+  return peer ? replies_.at(*peer).log.end : context_.log.get_end();
 }
 
 const std::vector<Membership>& Recovery::get_memberships() const {
@@ -306,7 +291,9 @@ std::optional<NodeId> Recovery::get_log_source() const {
   const bool needs_log =
       target_ ? is_more_recent(*target_, context_.log.get_end())
               : !context_.durable.is_disk_suspect && context_.now - start_time_ >= kMasterSilenceTimeout;
-  return needs_log ? find_most_recent_peer() : std::nullopt;
+  // A log that ends in an abandoned term must be replaced before it can reach any target.
+  const bool has_abandoned_tail = is_more_recent(context_.log.get_end(), get_most_recent_end());
+  return needs_log || has_abandoned_tail ? find_most_recent_peer() : std::nullopt;
 }
 
 }  // namespace quorate::consensus

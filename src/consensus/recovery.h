@@ -51,6 +51,7 @@ class Recovery {
   };
 
   RecoveryReply make_reply() const;
+  bool is_usable(const RecoveryReply& reply) const;
   RecoveryEvidence collect_evidence() const;
   void apply_decision(RecoveryDecision decision);
   std::optional<NodeId> find_most_recent_peer() const;
@@ -61,9 +62,6 @@ class Recovery {
   bool is_in_same_outage(const RecoveryReply& reply) const;
   void adopt_formation_id();
   void complete();
-  void record_resumption();
-  void adopt_resumptions(const PeerStatus& status);
-  void add_resumption(LogPosition start);
 
   Context& context_;
   const PeerMonitor& peers_;
@@ -80,7 +78,6 @@ class Recovery {
   bool has_skipped_terms_ = false;
   bool needs_read_index_ = false;
   Index peer_commit_index_;
-  Term committed_term_;            // As of the last call of record_resumption.
   Incarnation first_incarnation_;  // See RestartState.
   // The peers whose last reply, however old, showed that they ran on or recovered since this node's start.
   std::set<NodeId> recovered_peers_;

@@ -51,7 +51,7 @@ class RecoveryRules {
   explicit RecoveryRules(const RecoveryEvidence& evidence)
       : evidence_(evidence),
         own_(evidence.own_reply),
-        source_(find_most_recent_reply(own_.log_end, evidence.replies)),
+        source_(find_most_recent_reply(own_.get_history(), own_.log, evidence.replies)),
         most_recent_(source_ ? evidence.replies.at(*source_) : own_),
         quorum_(most_recent_.memberships),
         membership_(most_recent_.memberships.back()),
@@ -95,18 +95,22 @@ RecoveryDecision RecoveryRules::make_decision() const {
   const bool is_new = is_cluster_new();
   if (is_new && !own_.is_discovering && !has_any_reply(&RecoveryReply::is_discovering)) return Form{};
 
+  // This log lacks a commit, but ends in the later term of an abandoned resumption, so no target could show when
+  // it has caught up.
+  if (is_more_recent(own_.log.end, most_recent_.log.end)) return Wait{};
+
   const bool is_confirmed = is_confirmed_by_peers();
   const bool are_replies_sufficient = is_confirmed || has_all_replies();
   const bool is_growth_possible = may_have_grown();
   const std::string possible_voter_names = is_growth_possible ? list_unresponsive_configured_voters() : "";
   // This is meaningful only while no node can commit.
-  const bool has_heard_of_later_commit = evidence_.cluster_commit_index > most_recent_.log_end.index;
+  const bool has_heard_of_later_commit = evidence_.cluster_commit_index > most_recent_.log.end.index;
   const bool is_membership_current =
       !is_growth_possible ||
       (!own_.is_discovering && !has_heard_of_later_commit && possible_voter_names.empty());
   const bool is_member = is_undisputed_member();
   if (!is_new && is_member && are_replies_sufficient && is_membership_current)
-    return CatchUp{most_recent_.log_end, !is_confirmed && may_fork_history(), is_confirmed};
+    return CatchUp{most_recent_.log.end, !is_confirmed && may_fork_history(), is_confirmed};
 
   Wait wait{describe_wait(possible_voter_names)};
   if (!is_member || has_heard_of_later_commit || !has_plausible_quorum()) return wait;
@@ -115,7 +119,7 @@ RecoveryDecision RecoveryRules::make_decision() const {
       are_replies_sufficient && !possible_voter_names.empty() && !may_faults_hide_growth();
   if (!have_all_voters_restarted() && !lacks_only_non_members) return wait;
   // One skip for each outage suffices, since messages carry the term.
-  return TrustDisks{most_recent_.log_end, !evidence_.has_peer_skipped_terms, std::move(wait)};
+  return TrustDisks{most_recent_.log.end, !evidence_.has_peer_skipped_terms, std::move(wait)};
 }
 
 const RecoveryReply* RecoveryRules::find_reply(NodeId id) const {
@@ -138,10 +142,10 @@ bool RecoveryRules::has_any_reply(bool RecoveryReply::*flag) const {
 // Whether every node of the cluster file has an empty log, none has lost an earlier one, and no cluster
 // that has grown beyond the file has contacted any of them.
 bool RecoveryRules::is_cluster_new() const {
-  return own_.log_end == LogPosition() && evidence_.cluster_id == ClusterId() && !own_.has_heard_of_cluster &&
+  return own_.log.end == LogPosition() && evidence_.cluster_id == ClusterId() && !own_.has_heard_of_cluster &&
          std::ranges::all_of(own_.memberships.front().members, [&](const Member& member) {
            const RecoveryReply* reply = find_reply(member.id);
-           return reply != nullptr && reply->log_end == LogPosition() && !reply->has_lost_commits &&
+           return reply != nullptr && reply->log.end == LogPosition() && !reply->has_lost_commits &&
                   reply->memberships == own_.memberships && !reply->has_heard_of_cluster;
          });
 }
@@ -149,7 +153,7 @@ bool RecoveryRules::is_cluster_new() const {
 // If no known log has a membership and a peer's cluster file differs from this node's, this node's may list
 // voters that were never added, and its quorums prove nothing.
 bool RecoveryRules::is_undisputed_member() const {
-  const bool is_disputed = most_recent_.log_end == LogPosition() &&
+  const bool is_disputed = most_recent_.log.end == LogPosition() &&
                            std::ranges::any_of(evidence_.replies, [&](const auto& entry) {
                              return entry.second.memberships != own_.memberships;
                            });
@@ -209,15 +213,18 @@ bool RecoveryRules::has_all_replies() const {
   const auto has_replied = [&](NodeId id) { return find_reply(id) != nullptr; };
   const auto has_data = [&](NodeId id) {
     const RecoveryReply& reply = *find_reply(id);
-    const bool is_copy = !reply.is_log_partial && reply.log_end != LogPosition();
+    const bool is_copy = !reply.is_log_partial && reply.log.end != LogPosition();
     return get_disk_state(id) != DiskState::kSuspect || (is_copy && !reply.has_lost_commits);
   };
   return std::ranges::all_of(quorum_.get_voters(), has_replied) && quorum_.is_blocked(has_data);
 }
 
-// Whether this node's disk, and those of a quorum, are neither empty, damaged nor detectably copies.
+// Whether this node's disk, and those of a quorum, are neither empty, damaged, detectably copies nor of an abandoned history.
 bool RecoveryRules::has_plausible_quorum() const {
-  const auto is_plausible = [&](NodeId id) { return get_disk_state(id) >= DiskState::kUnconfirmed; };
+  const auto is_plausible = [&](NodeId id) {
+    return get_disk_state(id) >= DiskState::kUnconfirmed &&
+           !have_diverged(find_reply(id)->get_history(), most_recent_.get_history());
+  };
   return is_plausible(evidence_.self) && quorum_.is_reached(is_plausible);
 }
 
@@ -372,13 +379,25 @@ RecoveryDecision decide_recovery(const RecoveryEvidence& evidence) {
   return RecoveryRules(evidence).make_decision();
 }
 
-std::optional<NodeId> find_most_recent_reply(LogPosition log_end,
-                                             const std::map<NodeId, RecoveryReply>& replies) {
-  std::optional<NodeId> best;
+History find_latest_history(History own_history, const std::map<NodeId, RecoveryReply>& replies) {
   for (const auto& [id, reply] : replies) {
-    if (!is_more_recent(reply.log_end, log_end)) continue;
+    if (is_later(reply.get_history(), own_history)) own_history = reply.get_history();
+  }
+  return own_history;
+}
+
+std::optional<NodeId> find_most_recent_reply(const History& own_history, const LogShape& own_log,
+                                             const std::map<NodeId, RecoveryReply>& replies) {
+  const History latest = find_latest_history(own_history, replies);
+  std::optional<NodeId> best;
+  std::optional<LogPosition> best_end;
+  if (!lacks_commit(own_log, latest.committed)) best_end = own_log.end;
+  for (const auto& [id, reply] : replies) {
+    if ((best_end && !is_more_recent(reply.log.end, *best_end)) || have_diverged(reply.get_history(), latest) ||
+        lacks_commit(reply.log, latest.committed))
+      continue;
     best = id;
-    log_end = reply.log_end;
+    best_end = reply.log.end;
   }
   return best;
 }

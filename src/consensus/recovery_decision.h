@@ -64,8 +64,11 @@ using RecoveryDecision = std::variant<recovery_decision::Wait, recovery_decision
 // A pure function of `evidence`.
 RecoveryDecision decide_recovery(const RecoveryEvidence& evidence);
 
-// Returns the peer whose log the node must adopt, or nullopt if none is more recent than its own `log_end`.
-std::optional<NodeId> find_most_recent_reply(LogPosition log_end,
+// Returns the latest among `own_history` and those of `replies`.
+History find_latest_history(History own_history, const std::map<NodeId, RecoveryReply>& replies);
+// Returns the peer with the most recent log that continues the latest history, or nullopt if `own_log` is such a
+// log.
+std::optional<NodeId> find_most_recent_reply(const History& own_history, const LogShape& own_log,
                                              const std::map<NodeId, RecoveryReply>& replies);
 
 }  // namespace quorate::consensus

@@ -28,6 +28,11 @@ inline LogPosition make_position(uint64_t index, uint64_t term) {
   return {{index}, {term}};
 }
 
+// A log of one term, of which nothing has committed.
+inline LogShape make_shape(LogPosition end) {
+  return {{}, {{Index{1}, end.term}}, end};
+}
+
 inline Batch make_commands(uint64_t first_index, uint64_t last_index, uint64_t term) {
   return {.term = {term},
           .first_index = {first_index},

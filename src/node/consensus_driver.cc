@@ -112,6 +112,17 @@ bool ConsensusDriver::accept_snapshot(Index index) {
   return is_accepted;
 }
 
+std::future<bool> ConsensusDriver::admit_snapshot(const storage::CheckpointMetadata& snapshot) {
+  const auto admission = use_core().admit_snapshot(snapshot.position, snapshot.membership.empty() ? std::nullopt : std::optional(decode<Batch>(snapshot.membership)));
+  const auto is_admitted = std::make_shared<std::promise<bool>>();
+  log_writer_.run_in_order([this, admission, is_admitted] {
+    if (admission && admission->kept_tail_index)
+      parts_.directory.keep_log_tail(parts_.log, *admission->kept_tail_index);
+    is_admitted->set_value(admission.has_value());
+  });
+  return is_admitted->get_future();
+}
+
 void ConsensusDriver::prepare_restart() {
   if (state_thread_.joinable()) state_thread_.join();  // The exported recovery must be durable.
   export_restart_state(core_.get_restart_state());
@@ -270,17 +281,9 @@ void ConsensusDriver::discard_executed_after(Index index) {
   if (executed_.index > index) executed_ = {index, Term{}};
 }
 
-// If the cluster has resumed from trusted disks since this node's last batch, and one was an old copy, the
-// batches after `index` may have committed. This node may have reached some of the skipped terms.
-void ConsensusDriver::keep_tail_from_before_resumption(Index index) {
-  log_writer_.run_in_order([this, index, term = core_.get_term()] {
-    if (term > parts_.log.get_end().term + consensus::kTrustTermGap / 2)
-      parts_.directory.keep_log_tail(parts_.log, index);
-  });
-}
-
 void ConsensusDriver::perform_action(const consensus::TruncateLog& action) {
-  keep_tail_from_before_resumption(action.index);
+  if (action.must_keep_copy)
+    log_writer_.run_in_order([this, index = action.index] { parts_.directory.keep_log_tail(parts_.log, index); });
   log_writer_.truncate_after(action.index);
   discard_executed_after(action.index);
 }
@@ -348,7 +351,6 @@ void ConsensusDriver::perform_action(const consensus::SetPeers& action) {
 }
 
 void ConsensusDriver::perform_action(const consensus::FetchSnapshot& action) {
-  keep_tail_from_before_resumption(core_.get_commit_index());
   needs_snapshot_ = true;
   log_writer_.run_in_order([this, action] { parts_.fetch_snapshot(action); });
 }

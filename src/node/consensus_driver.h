@@ -1,5 +1,6 @@
 #pragma once
 
+#include <future>
 #include <set>
 
 #include "base/mailbox.h"
@@ -55,6 +56,8 @@ class ConsensusDriver {
   std::optional<consensus::SnapshotProposal> propose_snapshot() const;
   // See Core::accept_snapshot.
   bool accept_snapshot(Index index);
+  // See Core::admit_snapshot. The result is ready once any batches that the snapshot would destroy are copied.
+  std::future<bool> admit_snapshot(const storage::CheckpointMetadata& snapshot);
   // Lets the run that installs a snapshot continue this run's recovery.
   void prepare_restart();
   // Call in every turn of the network thread. Returns the time by which it needs the next.
@@ -91,7 +94,6 @@ class ConsensusDriver {
   void perform_action(const consensus::CommandDropped& action);
   void perform_action(const consensus::Alarm& action);
   void discard_executed_after(Index index);
-  void keep_tail_from_before_resumption(Index index);
 
   const Parts parts_;
   const NodeId self_id_;

@@ -11,6 +11,8 @@ namespace quorate::simulation {
 // The base of the scripted scenarios. The checker watches each of them, and fails it by throwing.
 class ClusterTest : public testing::Test {
  protected:
+  using DiskCopies = std::vector<std::pair<Node*, std::unique_ptr<SimulatedFileSystem>>>;
+
   // Starts `names`, waits until they have all applied a write, and lets the master's placement settle.
   void form_cluster(std::string_view names = kSixVoters, uint64_t seed = 1) {
     cluster_.emplace(seed, names);
@@ -59,6 +61,26 @@ class ClusterTest : public testing::Test {
     cluster_->kill_processes(names);
     for (Node* node : cluster_->get_nodes(names)) node->wipe_disk();
     cluster_->start_processes(names);
+  }
+
+  void commit_writes(int count) {
+    for (int index = 0; index < count; ++index)
+      ASSERT_TRUE(cluster_->commit_write(6s)) << cluster_->describe_nodes();
+    cluster_->run_for(200ms);
+  }
+
+  DiskCopies copy_disks(std::string_view names) {
+    DiskCopies copies;
+    for (Node* node : cluster_->get_nodes(names)) copies.emplace_back(node, node->copy_disk());
+    return copies;
+  }
+
+  void restore_disks(const DiskCopies& copies, bool is_detectable) {
+    for (const auto& [node, copy] : copies) {
+      node->kill_process();
+      node->restore_disk(*copy, is_detectable);
+    }
+    cluster_->run_for(100ms);  // Delivers the messages in transit.
   }
 
   // Runs for `duration`, and returns the longest time in which nothing committed.

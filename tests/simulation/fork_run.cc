@@ -47,17 +47,19 @@ void check_outcome(Cluster& cluster, FaultInjector& injector, RunResult& result)
     return std::ranges::count(outdated_nodes, id, &Node::get_id) == 0;
   };
   // The latest history must prevail if a node that knows it is left, and the other histories block no quorum.
-  const bool must_prevail =
+  bool must_prevail =
       is_quorum(consensus::make_membership(cluster.environment.options.nodes), is_current) &&
       std::ranges::none_of(cluster.get_all_nodes(), [](const Node* node) { return node->had_alarm(); }) &&
       std::ranges::any_of(cluster.get_all_nodes(), [&](const Node* node) {
         const LogPosition committed = node->get_core().get_committed();
         return node->get_config().is_voter && committed.term == latest_commit.term;
       });
+  const size_t fork_count = checker.get_fork_count();
   cluster.commit_write(kResumeTimeout);
   if (checker.get_fork_count() > 0) cluster.run_for(2 * consensus::kRemoteNonVoterPingInterval);
   const bool has_committed = cluster.commit_write(kResumeTimeout);
   const LogPosition committed = checker.get_latest_commit();
+  must_prevail &= checker.get_fork_count() == fork_count;  // A resumption may have been under way.
   if (must_prevail && checker.have_diverged(latest_commit, committed))
     throw PromiseViolation("the cluster has returned to an abandoned history");
   for (const Node* node : cluster.get_all_nodes()) {

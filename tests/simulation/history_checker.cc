@@ -25,9 +25,10 @@ void HistoryChecker::on_snapshot(const std::string& node_name, LogPosition commi
                   node_name, committed.index, committed.term, snapshot.index, snapshot.term));
 }
 
-void HistoryChecker::on_discard(const std::string& node_name, std::span<const Batch> batches) const {
+void HistoryChecker::on_discard(const std::string& node_name, std::span<const Batch> batches, LogPosition snapshot) const {
   for (const Batch& batch : batches) {
     if (!commits_.contains({batch.last_index, batch.term})) continue;
+    if (snapshot != LogPosition() && !have_diverged(consensus::get_end(batch), snapshot)) continue;
     throw PromiseViolation(fmt::format("{}: discarded the committed batch at index {} of term {}", node_name,
                                        batch.last_index, batch.term));
   }

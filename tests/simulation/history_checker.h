@@ -16,8 +16,9 @@ class HistoryChecker {
   void on_commit(const std::string& node_name, LogPosition previous, const Batch& batch);
   // A snapshot at `snapshot` replaces only commits of its own history.
   void on_snapshot(const std::string& node_name, LogPosition committed, LogPosition snapshot) const;
-  // The node discards `batches` and keeps no copy, so none of them may have committed on any node.
-  void on_discard(const std::string& node_name, std::span<const Batch> batches) const;
+  // The node discards `batches` and keeps no copy. Those that have committed on any node must be covered by
+  // `snapshot`, which is position 0 for a truncation.
+  void on_discard(const std::string& node_name, std::span<const Batch> batches, LogPosition snapshot) const;
 
   // Whether neither committed position is a prefix of the other.
   bool have_diverged(LogPosition left, LogPosition right) const;

@@ -11,8 +11,6 @@ using testing::Optional;
 
 class IdentityTest : public ClusterTest {
  protected:
-  using DiskCopies = std::vector<std::pair<Node*, std::unique_ptr<SimulatedFileSystem>>>;
-
   // Adds `names`. Their cluster files list all machines.
   void grow_cluster(std::string_view names, bool are_members_connected = true) {
     for (size_t offset = 0; offset < names.size(); offset += 3)
@@ -42,12 +40,6 @@ class IdentityTest : public ClusterTest {
     for (const Node* other : cluster_->get_all_nodes()) node.listed_nodes.push_back(other->get_config());
   }
 
-  void commit_writes(int count) {
-    for (int index = 0; index < count; ++index)
-      ASSERT_TRUE(cluster_->commit_write(6s)) << cluster_->describe_nodes();
-    cluster_->run_for(200ms);
-  }
-
   // Starts `name` on an empty disk, and lets it receive the log only up to `last_index`.
   void start_partial_catch_up(std::string_view name, Index last_index) {
     Node& node = get_node(name);
@@ -60,20 +52,6 @@ class IdentityTest : public ClusterTest {
     wipe_and_restart(name);
     ASSERT_TRUE(cluster_->run_until([&] { return node.get_core().get_flushed_index() == last_index; }, 5s));
     ASSERT_FALSE(node.has_recovered());
-  }
-
-  DiskCopies copy_disks(std::string_view names) {
-    DiskCopies copies;
-    for (Node* node : cluster_->get_nodes(names)) copies.emplace_back(node, node->copy_disk());
-    return copies;
-  }
-
-  void restore_disks(const DiskCopies& copies, bool is_detectable) {
-    for (const auto& [node, copy] : copies) {
-      node->kill_process();
-      node->restore_disk(*copy, is_detectable);
-    }
-    cluster_->run_for(100ms);  // Delivers the messages in transit.
   }
 
   // Forms a cluster whose log travels one batch at a time, and returns its commit index.

@@ -308,6 +308,9 @@ void Node::record_disk_contents() {
 void Node::run_action(const consensus::TruncateLog& action) {
   if (action.index < process_->committed.index)
     throw PromiseViolation(get_name() + ": truncated committed batches");
+  if (!action.must_keep_copy) {
+    environment_.history_checker.on_discard(get_name(), {process_->find_batch_after(action.index), process_->batches.cend()}, LogPosition());
+  }
   process_->batches.erase(process_->find_batch_after(action.index), process_->batches.end());
   process_->executed_index = std::min(process_->executed_index, action.index);
   if (process_->refusal && process_->refusal->batch_first_index > action.index) process_->refusal.reset();
@@ -369,8 +372,9 @@ void Node::run_action(const consensus::FetchSnapshot& action) {
     const std::optional<NodeId> source = core.get_snapshot_source(action.min_index);
     auto checkpoint = source ? copy_checkpoint(*source, action.min_index) : std::nullopt;
     if (!checkpoint) return run_action(action);
-    schedule_input(scheduler_.draw_duration(0ms, 100ms),
-                   [this, checkpoint](Core&) { install_snapshot(*checkpoint); });
+    schedule_input(scheduler_.draw_duration(0ms, 100ms), [this, checkpoint, action](Core&) {
+      if (!try_install_snapshot(*checkpoint)) run_action(action);
+    });
   });
 }
 
@@ -388,7 +392,7 @@ void Node::consider_optional_snapshot() {
     process_->has_accepted_snapshot = true;
     ++environment_.optional_snapshot_count;
     schedule_input(scheduler_.draw_duration(0ms, 50ms),
-                   [this, checkpoint](Core&) { install_snapshot(*checkpoint); });
+                   [this, checkpoint](Core&) { try_install_snapshot(*checkpoint); });
   });
 }
 
@@ -398,8 +402,12 @@ std::optional<Checkpoint> Node::copy_checkpoint(NodeId source, Index min_index) 
   return node.make_checkpoint(node.get_applied_index());
 }
 
-void Node::install_snapshot(Checkpoint checkpoint) {
-  environment_.history_checker.on_snapshot(get_name(), process_->committed, checkpoint.position);
+bool Node::try_install_snapshot(Checkpoint checkpoint) {
+  const auto admission = process_->core->admit_snapshot(checkpoint.position, checkpoint.membership_batch);
+  if (!admission) return false;
+  const HistoryChecker& checker = environment_.history_checker;
+  checker.on_snapshot(get_name(), process_->committed, checkpoint.position);
+  if (!admission->kept_tail_index) checker.on_discard(get_name(), process_->batches, checkpoint.position);
   if (checkpoint.position.index > checkpoint_index_)
     process_->storage.store_checkpoint(std::move(checkpoint));
   ++snapshot_count_;
@@ -408,6 +416,7 @@ void Node::install_snapshot(Checkpoint checkpoint) {
   kill_process();
   has_recovered_ = has_recovered;
   start_process();
+  return true;
 }
 
 void Node::run_action(const consensus::CommandDropped& action) {

@@ -120,7 +120,8 @@ class Node {
   void consider_optional_snapshot();
   // Returns the checkpoint that `source` would send, unless it is cut off or behind `min_index`.
   std::optional<Checkpoint> copy_checkpoint(NodeId source, Index min_index) const;
-  void install_snapshot(Checkpoint checkpoint);
+  // Restarts the process on `checkpoint`, unless the core refuses it.
+  bool try_install_snapshot(Checkpoint checkpoint);
   void record_disk_contents();
   Checkpoint make_checkpoint(Index index) const;
 

@@ -2,10 +2,13 @@
 
 #include <gtest/gtest.h>
 
+#include "tests/simulation/fork_run.h"
+
 namespace quorate::simulation {
 namespace {
 
 constexpr uint64_t kSeedCount = 320;
+constexpr uint64_t kForkSeedCount = 200;
 
 TEST(RandomRunTest, KeepsThePromisesAndResumes) {
   uint64_t verdict_count = 0;
@@ -22,6 +25,17 @@ TEST(RandomRunTest, KeepsThePromisesAndResumes) {
   EXPECT_GT(verdict_count, kSeedCount * 9 / 10);
   EXPECT_GT(optional_snapshot_count, 0);
   EXPECT_LE(excused_phase_count, 1);
+}
+
+TEST(RandomRunTest, NodesKeepTheCommitsThatTheClusterHasLost) {
+  uint64_t alarm_count = 0;
+  for (uint64_t seed = 0; seed < kForkSeedCount; ++seed) {
+    const RunResult result = run_fork_simulation(seed);
+    ASSERT_FALSE(result.violation) << "replay with: simulate --forks --trace --seed " << seed << "\n"
+                                   << *result.violation;
+    alarm_count += result.alarm_count;
+  }
+  EXPECT_GT(alarm_count, 0);
 }
 
 TEST(RandomRunTest, SeedDeterminesTheRun) {

@@ -335,7 +335,17 @@ fs::path SnapshotFetcher::get_source_path() const {
   return directory_.get_incoming_path() / "source";
 }
 
+// Returns only if the snapshot is of another history, or this node has conflicting commits.
 void SnapshotFetcher::install_snapshot(SnapshotClient& client) {
+  const storage::CheckpointMetadata snapshot = read_checkpoint_metadata(directory_.get_incoming_path());
+  std::future<bool> is_admitted;
+  visit_driver_([&](ConsensusDriver& driver) { is_admitted = driver.admit_snapshot(snapshot); });
+  if (!is_admitted.get()) {
+    spdlog::warn("discarding the snapshot at index {} of term {}: this node must keep to another history",
+                 snapshot.position.index, snapshot.position.term);
+    client.close_session();
+    return discard_transfer();
+  }
   directory_.get_file_system().remove_file(get_source_path());
   directory_.complete_incoming_snapshot();
   client.close_session();
