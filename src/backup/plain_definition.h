@@ -19,7 +19,7 @@ bool is_plain_sql(std::string_view text);
 // plain.
 std::string make_plain_table_definition(std::string_view text);
 
-// Declares as REAL each column of a CREATE TABLE that has sql::kStoredFloatType.
+// Declares as REAL each column of a CREATE TABLE that has sql::kStoredFloatType or sql::kStoredFloat4Type.
 std::string restore_float_types(std::string_view text);
 
 // Removes Quorate's collations from the columns of an index's key, as make_plain_table_definition does from a

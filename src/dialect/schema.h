@@ -12,14 +12,15 @@ namespace quorate::sql {
 // A row of PRAGMA table_xinfo.
 struct TableColumn {
   std::string name;
-  DeclaredType type;               // parse_declared_type of the `type` field.
+  DeclaredType type;
   std::string default_expression;  // Or empty.
   bool is_hidden = false;          // hidden = 1: a virtual table's hidden column.
   bool is_generated = false;       // hidden = 2 or 3.
   bool is_key = false;             // Part of the primary key.
   bool is_not_null = false;
-  std::string rowid_table;  // The table's name, if the column is its INTEGER PRIMARY KEY.
+  std::string rowid_table;  // The table's name, if the column is an alias of its rowid.
   std::string sql_name;     // Of a column named true or false: SQLite's name, with a suffix in a view.
+  bool is_assigned_key = false;  // A rowid alias that an INSERT may omit.
 
   const std::string& get_sql_name() const { return sql_name.empty() ? name : sql_name; }
 };

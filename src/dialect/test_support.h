@@ -83,8 +83,7 @@ inline void fuzz_value(std::string_view input, Type type) {
     if (type == Type::kInterval) continue;  // It is never a result.
     std::string bytes;
     append_binary_value(bytes, value, type);
-    QUORATE_CHECK(type == Type::kFloat4 || type == Type::kFloat4Array ||
-                  decode_binary_value(bytes, type) == value);
+    QUORATE_CHECK(decode_binary_value(bytes, type) == value);
   }
 }
 

@@ -72,7 +72,7 @@ void create_procedure(TransactionContext& context, std::string_view text, const 
       "CREATE TABLE IF NOT EXISTS {} (name TEXT PRIMARY KEY, definition TEXT NOT NULL) WITHOUT ROWID",
       kProcedureTable));
   context.connection.run_query(fmt::format("REPLACE INTO {} VALUES (?1, ?2)", kProcedureTable),
-                               {procedure.name, std::string(text)});
+                               {procedure.name, context.is_from_earlier_release ? std::string(text) : format_stored_procedure(text)});
 }
 
 void drop_procedure(TransactionContext& context, const ProcedureDetails& procedure) {

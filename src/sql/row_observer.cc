@@ -28,7 +28,9 @@ void check_value_fits(sqlite3_value* stored, const DeclaredType& type) {
   if (storage_class == SQLITE_NULL || type.type == Type::kUnknown) return;
   if (storage_class == SQLITE_INTEGER) {
     // A record holds an integral REAL as an integer.
-    if (type.type == Type::kInt8 || type.type == Type::kFloat8 || type.type == Type::kFloat4) return;
+    if (type.type == Type::kInt8 || type.type == Type::kFloat8) return;
+    if (type.type == Type::kInt4 && std::in_range<int32_t>(sqlite3_value_int64(stored))) return;
+    if (type.type == Type::kFloat4) return;
   } else if (storage_class == SQLITE_BLOB && type.type == Type::kBytea) {
     return;
   }
@@ -55,8 +57,9 @@ sqlite3_value* get_changed_value(sqlite3* handle, decltype(sqlite3_preupdate_new
 
 }  // namespace
 
-RowObserver::RowObserver(Connection& connection, Hasher& effects, const bool& is_from_earlier_release)
+RowObserver::RowObserver(Connection& connection, Schema& schema, Hasher& effects, const bool& is_from_earlier_release)
     : connection_(connection),
+      schema_(schema),
       effects_(effects),
       is_from_earlier_release_(is_from_earlier_release),
       tracker_(connection) {
@@ -103,7 +106,7 @@ void RowObserver::on_change(void* observer, sqlite3* handle, int operation, cons
     self.effects_.add_values(operation, layout.name);
     if (layout.has_rowid) {
       self.effects_.add_values(int64_t{old_rowid}, int64_t{new_rowid});
-      if (operation != SQLITE_DELETE) self.observe_new_rowid(layout, new_rowid);
+      if (operation != SQLITE_DELETE && layout.assigns_rowids) self.observe_new_rowid(layout, new_rowid);
     } else if (operation != SQLITE_INSERT) {
       self.observe_old_key(layout);
     }
@@ -127,7 +130,12 @@ const RowObserver::TableLayout& RowObserver::get_layout(const char* table) {
     StoredColumn column{get_text(row[kColumnName]), parse_declared_type(get_text(row[kColumnType])),
                         table_index++, std::get<int64_t>(row[kColumnKeyRank]) != 0};
     if (std::get<int64_t>(row[kColumnHidden]) == kVirtualColumn) continue;
-    if (column.is_key && !has_key_index) layout.rowid_alias_index = layout.columns.size();
+    if (column.is_key && !has_key_index) {
+      layout.rowid_alias_index = layout.columns.size();
+      const TableColumn& key = schema_.find_table(table)->columns.at(column.table_index);
+      column.type = key.type;
+      layout.assigns_rowids = key.is_assigned_key;
+    }
     column.uncast_key = find_uncast_key(connection_, layout.name, column.name, column.type);
     layout.columns.push_back(std::move(column));
   }

@@ -2,7 +2,7 @@
 
 #include <absl/container/node_hash_map.h>
 
-#include "dialect/types/types.h"
+#include "dialect/schema.h"
 #include "sql/hasher.h"
 #include "sql/writes/change_tracker.h"
 #include "sql/writes/uncast_keys.h"
@@ -18,7 +18,7 @@ inline constexpr const char* kIgnoredDefaultFunction = "quorate_fail_ignored_def
 class RowObserver {
  public:
   // Must be constructed before any write is prepared: SQLite compiles the hook into statements.
-  RowObserver(Connection& connection, Hasher& effects, const bool& is_from_earlier_release);
+  RowObserver(Connection& connection, Schema& schema, Hasher& effects, const bool& is_from_earlier_release);
   RowObserver(const RowObserver&) = delete;
   RowObserver& operator=(const RowObserver&) = delete;
 
@@ -46,6 +46,7 @@ class RowObserver {
     std::string name;
     std::vector<StoredColumn> columns;
     bool has_rowid = true;
+    bool assigns_rowids = true;
     std::optional<size_t> rowid_alias_index;  // In `columns`.
   };
 
@@ -63,6 +64,7 @@ class RowObserver {
   void create_rowid_trigger(const TableLayout& layout);
 
   Connection& connection_;
+  Schema& schema_;
   Hasher& effects_;
   const bool& is_from_earlier_release_;
   ChangeTracker tracker_;

@@ -33,7 +33,7 @@ struct TransactionContext {
   TransactionContext(storage::PageTransaction& pages, JournalMode journal_mode)
       : connection(pages, journal_mode, inputs),
         schema(connection, inputs, is_from_earlier_release),
-        rows(connection, effects, is_from_earlier_release) {}
+        rows(connection, schema, effects, is_from_earlier_release) {}
 
   // Throws 25006 or 42501 unless the user may run `operation`, which writes and needs `required_role`.
   void check_may_write(std::string_view operation, Role required_role) const;

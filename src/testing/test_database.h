@@ -203,20 +203,20 @@ class TestDatabase {
 inline void create_ledger(TestDatabase& database) {
   database.run_all({
       R"(CREATE TABLE accounts (user_id INTEGER PRIMARY KEY, receipt_count INTEGER NOT NULL,
-           total_cents INTEGER NOT NULL))",
-      R"(CREATE TABLE receipts (user_id INTEGER NOT NULL, receipt_id INTEGER NOT NULL, spent_on TEXT NOT NULL,
+           total_cents BIGINT NOT NULL))",
+      R"(CREATE TABLE receipts (user_id INTEGER NOT NULL, receipt_id BIGINT NOT NULL, spent_on TEXT NOT NULL,
            merchant TEXT NOT NULL, category TEXT NOT NULL, amount_cents INTEGER NOT NULL CHECK (amount_cents > 0),
            note TEXT NOT NULL, PRIMARY KEY (user_id, receipt_id)) WITHOUT ROWID)",
       "CREATE INDEX receipts_by_category ON receipts (user_id, category, amount_cents)",
       R"(CREATE TABLE summary_cache (user_id INTEGER NOT NULL, category TEXT NOT NULL,
-           receipt_count INTEGER NOT NULL, total_cents INTEGER NOT NULL,
+           receipt_count INTEGER NOT NULL, total_cents BIGINT NOT NULL,
            PRIMARY KEY (user_id, category)) WITHOUT ROWID)",
       R"(CREATE PROCEDURE rebuild_summary(user_id INTEGER) AS $$
            DELETE FROM summary_cache WHERE user_id = :user_id;
            INSERT INTO summary_cache SELECT user_id, category, count(*), sum(amount_cents) FROM receipts
              WHERE user_id = :user_id GROUP BY category;
          $$)",
-      R"(CREATE PROCEDURE add_receipt(user_id INTEGER, receipt_id INTEGER, spent_on TEXT, merchant TEXT,
+      R"(CREATE PROCEDURE add_receipt(user_id INTEGER, receipt_id BIGINT, spent_on TEXT, merchant TEXT,
            category TEXT, amount_cents INTEGER, note TEXT) AS $$
            INSERT INTO receipts VALUES (:user_id, :receipt_id, :spent_on, :merchant, :category, :amount_cents, :note);
            INSERT INTO accounts VALUES (:user_id, 1, :amount_cents) ON CONFLICT (user_id) DO UPDATE

@@ -13,7 +13,7 @@ from differential.oracle import Oracle, Outcome, connect_oracle
 from differential.report import FAILURES
 from differential.runner import load_schema, run_cases, start_oracle
 from differential.session import Codec, Session
-from differential.syntax import Case, Node, Statement, concatenate, parse_statement
+from differential.syntax import Case, parse_statement
 from support.cluster import BINARY
 from support.postgres import create_database
 
@@ -118,15 +118,7 @@ def test_injected_fault_is_detected(connect_faulty_oracle, subject, pattern, rep
     assert any((verdict.outcome, verdict.cause) == (Outcome.SILENT_DIFFERENCE, cause) for verdict in verdicts)
 
 
-def make_integer(text):
-    return Node((text,), "int")
-
-
 @pytest.mark.parametrize("case, pattern, replacement", [
-    # An overflow in one operand, and a wrong value beside it.
-    (Case((Statement(concatenate("SELECT ", make_integer("(2147483647 + 1)"), ", ", make_integer("5"))),)),
-     r"2147483647 \+ 1(.*)5|(?<=2147483647)(?= \+ 1)", lambda match: "2147483648" + match[1] + "6" if match[1]
-     else "::bigint"),
     (parse_script("SELECT 1 / 3.0"), "3.0", "3.0 + 1e-19"),
     (parse_script("SELECT 0.1::float8 + 0.2"), r"0.1::float8 \+ 0.2", '0.3::float8 "?column?"'),
     (parse_script("SELECT 1 / 0; SELECT 2"), "2", "3"),
@@ -135,7 +127,7 @@ def make_integer(text):
                   undo_script="DELETE FROM received"),
      "^DELETE", "BEGIN; INSERT INTO received (id) VALUES (1); COMMIT; DELETE"),
     (parse_script("SELECT 1 / 0"), "SELECT 1 / 0", "DO $$BEGIN RAISE internal_error; END$$"),
-], ids=["wide integer", "division", "double", "second statement", "failed write", "internal error"])
+], ids=["division", "double", "second statement", "failed write", "internal error"])
 def test_excuse_covers_only_its_reason(connect_faulty_oracle, case, pattern, replacement):
     assert connect_faulty_oracle(pattern, replacement).judge_case(case).outcome in FAILURES
 

@@ -7,16 +7,16 @@ namespace quorate::bench {
 namespace {
 
 constexpr const char* kReceiptColumns =
-    "user_id INTEGER NOT NULL, receipt_id INTEGER NOT NULL, spent_on TEXT NOT NULL, merchant TEXT NOT NULL, "
+    "user_id INTEGER NOT NULL, receipt_id BIGINT NOT NULL, spent_on TEXT NOT NULL, merchant TEXT NOT NULL, "
     "category TEXT NOT NULL, amount_cents INTEGER NOT NULL CHECK (amount_cents > 0), note TEXT NOT NULL";
 
 // `auto_key` is the dialect's definition of an auto-assigned key column.
 std::vector<std::string> make_table_statements(const SchemaOptions& options, std::string_view auto_key) {
   std::vector<std::string> statements = {
       "CREATE TABLE accounts (user_id INTEGER PRIMARY KEY, receipt_count INTEGER NOT NULL, "
-      "total_cents INTEGER NOT NULL)",
+      "total_cents BIGINT NOT NULL)",
       "CREATE TABLE summary_cache (user_id INTEGER NOT NULL, category TEXT NOT NULL, "
-      "receipt_count INTEGER NOT NULL, total_cents INTEGER NOT NULL, PRIMARY KEY (user_id, category)) "
+      "receipt_count INTEGER NOT NULL, total_cents BIGINT NOT NULL, PRIMARY KEY (user_id, category)) "
       "WITHOUT ROWID"};
   if (options.has_auto_key) {
     statements.push_back(fmt::format("CREATE TABLE receipts ({}, {})", auto_key, kReceiptColumns));
@@ -36,7 +36,7 @@ constexpr const char* kRebuildSummary = R"(CREATE PROCEDURE rebuild_summary(user
     WHERE user_id = :user_id GROUP BY category;
 $$)";
 
-constexpr const char* kAddReceipt = R"(CREATE PROCEDURE add_receipt(user_id INTEGER, receipt_id INTEGER,
+constexpr const char* kAddReceipt = R"(CREATE PROCEDURE add_receipt(user_id INTEGER, receipt_id BIGINT,
     spent_on TEXT, merchant TEXT, category TEXT, amount_cents INTEGER, note TEXT) AS $$
   INSERT INTO receipts (user_id, receipt_id, spent_on, merchant, category, amount_cents, note)
     VALUES (:user_id, :receipt_id, :spent_on, :merchant, :category, :amount_cents, :note);
@@ -113,7 +113,7 @@ Schema make_postgres_schema(Engine engine, const SchemaOptions& options) {
                 .job_statement = "CALL run_jobs({0}, {1})"};
   for (const std::string& statement : make_table_statements(options, "id bigserial PRIMARY KEY")) {
     schema.create_statements.push_back(
-        absl::StrReplaceAll(statement, {{"INTEGER", "bigint"}, {" WITHOUT ROWID", ""}}));
+        absl::StrReplaceAll(statement, {{" WITHOUT ROWID", ""}}));
   }
   schema.create_statements.insert(schema.create_statements.end(), kPostgresStatements.begin(),
                                   kPostgresStatements.end());

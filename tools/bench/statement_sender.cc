@@ -6,6 +6,7 @@ namespace quorate::bench {
 namespace {
 
 constexpr uint32_t kInt8 = 20;
+constexpr uint32_t kInt4 = 23;
 constexpr uint32_t kText = 25;
 constexpr const char* kWriteName = "write";
 constexpr std::array<const char*, kBlockStatements.size()> kBlockNames = {"receipt", "account", "enqueue"};
@@ -49,10 +50,10 @@ void send_setup_statements(Pipeline& pipeline, const Schema& schema, Channel cha
       pipeline.prepare_statement(kBlockNames[index], kBlockStatements[index], {});
   } else if (request.is_write()) {
     pipeline.prepare_statement(kWriteName, schema.write_statement,
-                               std::array{kInt8, kInt8, kText, kText, kText, kInt8, kText, kText});
+                               std::array{kInt4, kInt8, kText, kText, kText, kInt4, kText, kText});
   } else if (request.is_read()) {
     for (size_t index = 0; index < kReadStatements.size(); ++index) {
-      pipeline.prepare_statement(kReadNames[index], kReadStatements[index], std::array{kInt8});
+      pipeline.prepare_statement(kReadNames[index], kReadStatements[index], std::array{kInt4});
     }
   }
 }

@@ -9,9 +9,7 @@ from psycopg.postgres import types as postgres_types
 
 from differential.session import Answer, Row
 
-_INT4, _INT8, _FLOAT8, _NUMERIC = (postgres_types[name] for name in ("int4", "int8", "float8", "numeric"))
-# INTEGER holds 64 bits.
-_WIDENED_TYPES = {_INT4.oid: _INT8.oid, _INT4.array_oid: _INT8.array_oid}
+_FLOAT4, _FLOAT8, _NUMERIC = (postgres_types[name] for name in ("float4", "float8", "numeric"))
 # By result type. A sum of doubles depends on the order of its terms, and PostgreSQL's functions on its libm.
 _INEXACT_OPERATIONS = {
     _NUMERIC.oid: re.compile(r"\b(sqrt|exp|ln|log|log10|pow|power)\(", re.I),
@@ -32,11 +30,6 @@ def _get_type_names(type_oids: Sequence[int]) -> str:
                     else str(oid) for oid in type_oids)
 
 
-def _are_types_equal(expected: Sequence[int], actual: Sequence[int]) -> bool:
-    return len(expected) == len(actual) and all(
-        actual_oid in (oid, _WIDENED_TYPES.get(oid)) for oid, actual_oid in zip(expected, actual))
-
-
 def _differs_past_exact_digits(expected_text: str | None, actual_text: str | None) -> bool:
     if not (expected_text and actual_text and _is_number(expected_text) and _is_number(actual_text)):
         return False
@@ -50,7 +43,7 @@ def _get_value_sort_key(value: str | None, type_oid: int) -> tuple[int, Decimal 
     """Numbers that differ only in their text, as 1.0 and 1.00 do, are ties for ORDER BY."""
     if value is None:
         return 0, ""
-    if type_oid in (_FLOAT8.oid, _NUMERIC.oid) and _is_number(value):
+    if type_oid in (_FLOAT4.oid, _FLOAT8.oid, _NUMERIC.oid) and _is_number(value):
         return 1, Decimal(value)
     return 2, value
 
@@ -87,16 +80,15 @@ def _is_number(text: str) -> bool:
 
 def compare_answers(expected: Answer, actual: Answer, sql: str, is_ordered: bool) -> Difference | None:
     """Returns the first difference between PostgreSQL's answer to sql (expected) and Quorate's (actual)."""
-    if not _are_types_equal(expected.column_types, actual.column_types):
+    if expected.column_types != actual.column_types:
         return Difference("result type", *map(_get_type_names, (expected.column_types, actual.column_types)))
     if difference := compare_rows(expected, actual, sql, is_ordered):
         return difference
     if expected.command_tag != actual.command_tag:
         return Difference("command tag", expected.command_tag, actual.command_tag)
-    # Identifiers ignore case.
-    if list(map(str.lower, expected.column_names)) != list(map(str.lower, actual.column_names)):
+    if expected.column_names != actual.column_names:
         return Difference("column name", expected.column_names, actual.column_names)
-    if not _are_types_equal(expected.parameter_types, actual.parameter_types):
+    if expected.parameter_types != actual.parameter_types:
         return Difference("parameter type",
                           *map(_get_type_names, (expected.parameter_types, actual.parameter_types)))
     return None

@@ -7,8 +7,7 @@ from psycopg.postgres import types as postgres_types
 
 from differential.expressions import ExpressionGenerator
 from differential.schema import EDGE_ROW_COUNT, VALUE_COLUMNS, Column, define_columns, list_column_values
-from differential.syntax import (Case, Node, Parameter, Part, Statement, Variant, concatenate,
-                                 make_declaration, make_statement)
+from differential.syntax import (Case, Node, Parameter, Part, Statement, Variant, concatenate, make_statement)
 from differential.values import DATE_TYPES, NUMBER_TYPES, TYPES, quote_text
 
 
@@ -23,7 +22,7 @@ def choose_related_column(generator: random.Random, column: Column) -> Column:
 def make_column_replacement(table: str, column: Column) -> list[Statement]:
     """Gives the table's column of that name the declaration of column."""
     definition = define_columns([replace(column, name="replacement")])
-    return [make_statement(make_declaration(f"ALTER TABLE {table} {change}")) for change in (
+    return [make_statement(f"ALTER TABLE {table} {change}") for change in (
         f"ADD COLUMN {definition}", f"DROP COLUMN {column.name}",
         f"RENAME COLUMN replacement TO {column.name}")]
 
@@ -81,7 +80,7 @@ def make_reference_case(generator: random.Random) -> Case:
         f"UPDATE referenced SET code = {values[2]} WHERE id = 0", "DELETE FROM referenced WHERE id = 1",
         "SELECT * FROM referenced", "SELECT * FROM referring"]
     # Only a cascade's custom plan casts the new key although no row refers to the old one.
-    return Case(tuple(make_statement(make_declaration(text)) for text in texts), is_write=True,
+    return Case(tuple(make_statement(text) for text in texts), is_write=True,
                 has_generic_plans=True)
 
 
@@ -94,7 +93,7 @@ def make_prepared_case(generator: random.Random) -> Case:
         concatenate(f"INSERT INTO created (id, {column.name}) VALUES (2, ", parameter, ")"),
         concatenate(f"UPDATE created SET {column.name} = ", parameter))), is_cached=True)
     definition = make_statement(
-        make_declaration(f"CREATE TABLE created (id INTEGER, {define_columns([column])})"))
+        f"CREATE TABLE created (id INTEGER, {define_columns([column])})")
     return Case((definition, make_statement("INSERT INTO created (id) VALUES (1)"), write,
                  *make_column_replacement("created", new_column), write,
                  make_statement("SELECT * FROM created")),

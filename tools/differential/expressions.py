@@ -11,7 +11,7 @@ from psycopg.postgres import types as postgres_types
 
 from differential.operations import OPERATIONS, Operation
 from differential.schema import Column
-from differential.syntax import Node, Parameter, Part, Precedence, make_declaration
+from differential.syntax import Node, Parameter, Part, Precedence
 from differential.values import DATE_TYPES, FRAGMENTS, NUMBER_TYPES, TYPES, format_array, quote_text
 
 Scope = Sequence[Column]
@@ -68,8 +68,6 @@ class ExpressionGenerator:
         def fill_slot(name: str) -> Node:
             if name in FRAGMENTS:
                 return Node((self.random.choice(FRAGMENTS[name]),), name)
-            if name == "real":
-                return Node((make_declaration("REAL"),))
             if name.endswith("_array"):
                 return self._make_array(name.removesuffix("_array"))
             return self.make_expression(name, scope, self.random.randint(0, depth))

@@ -6,12 +6,10 @@ import re
 from dataclasses import dataclass, replace
 from typing import Iterator
 
-from psycopg.postgres import types as postgres_types
-
 from differential.comparison import compare_answers, compare_rows
 from differential.session import Answer, Codec, Refusal, Reply, Session
-from differential.syntax import Case, Node, Statement, Variant, concatenate
-from differential.values import TYPES, quote_text, widen_type_names
+from differential.syntax import Case, Node, Statement, concatenate
+from differential.values import TYPES, quote_text
 
 
 class Outcome(enum.Enum):
@@ -21,7 +19,6 @@ class Outcome(enum.Enum):
     BOTH_REFUSE = "both refuse"
     OTHER_SQLSTATE = "both refuse, with different SQLSTATEs"
     OTHER_PARAMETER_TYPE = "same answer, with another inferred parameter type"
-    WIDE_INTEGER = "INTEGER holds 64 bits"
     SQLITE_FUNCTION = "a function that only SQLite has"
     POSTGRES_DEFECT = "PostgreSQL finds no collation in a generated column, or no plan for a FULL JOIN"
     EVALUATION_ORDER = "PostgreSQL fails in an operand that the answer does not need"
@@ -51,7 +48,6 @@ class Verdict:
 
 # Prefixes of SQLSTATEs that make a claim about the data or the names, so are wrong if PostgreSQL answers.
 _FACTUAL_ERRORS = ("21", "23", "42702", "42703", "42P01")
-_INT4_OVERFLOW = re.compile(r"^integer out of range|out of range for type integer")
 _CHANGED_AFTER_POSTGRES_15 = re.compile(
     r"json_array\(|0x1F|1_000|pow(er)?\(| \^ |(?i:infinity)|ALWAYS AS \(|'null'")
 _JSON_OPERATOR = re.compile(r"operator does not exist: (text|character varying) ->>? (unknown|text)")
@@ -109,23 +105,6 @@ def _judge_statements(case: Case, expected: list[Reply], actual: list[Reply]) ->
     return max(verdicts, key=lambda verdict: list(Outcome).index(verdict.outcome))
 
 
-def _widen_integers(node: Node, is_shifted: bool = False) -> Node:
-    """Makes every integer expression a BIGINT. Unlike a cast, the addition keeps a wider type."""
-    is_shift = " << " in node.parts or " >> " in node.parts
-    parts = tuple(_widen_integers(part, is_shift and part is node.parts[0]) if isinstance(part, Node) else
-                  widen_type_names(part.postgres_text) if isinstance(part, Variant) else
-                  widen_type_names(part) if isinstance(part, str) else part
-                  for part in node.parts)
-    node = replace(node, parts=parts)
-    return concatenate("((", node, ") + 0::bigint)") if node.type_name == "int" or is_shifted else node
-
-
-def _may_be_due_to_integer_width(case: Case, expected: Reply) -> bool:
-    return bool(re.search(" << | >> ", str(case)) or isinstance(expected, Refusal) and (
-        _INT4_OVERFLOW.search(expected.message)
-        or expected.detail in ("integer versus bigint", "bigint versus integer")))
-
-
 def _make_probe(case: Case, expression: Node) -> Case:
     """Returns a case that evaluates one expression of case alone."""
     return Case((Statement(concatenate("SELECT ", expression, case.row_source)),), time_zone=case.time_zone)
@@ -135,14 +114,6 @@ def _make_constant(type_name: str, value_index: int | None) -> Node:
     sql_type = TYPES[type_name]
     text = None if value_index is None else sql_type.common_values[value_index]
     return concatenate(f"CAST({quote_text(text)} AS {sql_type.sql_name})")
-
-
-def _make_result_literal(answer: Answer) -> Node:
-    """Returns a literal with the value and type of the answer's one field."""
-    value, type_name = answer.rows[0][0], postgres_types[answer.column_types[0]].name
-    if type_name == "int8" and -2**31 <= int(value or 0) < 2**31:
-        type_name = "int4"
-    return concatenate(f"CAST({quote_text(value)} AS {type_name})")
 
 
 def _have_equal_rows(case: Case, expected: list[Reply], actual: list[Reply]) -> bool:
@@ -171,8 +142,6 @@ class Oracle:
         verdict = _judge_statements(case, expected, actual)
         if verdict.outcome == Outcome.SILENT_DIFFERENCE:
             reply = expected[verdict.statement_index]
-            if _may_be_due_to_integer_width(case, reply) and self._is_due_to_integer_width(case, actual):
-                return Verdict(Outcome.WIDE_INTEGER)
             is_data_error = isinstance(reply, Refusal) and reply.sqlstate[:2] in ("22", "0A")
             if is_data_error and (self._skips_operands(case, actual) or self._skips_assignment(case, actual)):
                 return Verdict(Outcome.EVALUATION_ORDER)
@@ -182,47 +151,6 @@ class Oracle:
         """Returns PostgreSQL's replies. It undoes each statement that Quorate refused in actual."""
         return self.postgres.run_case(
             case, [index for index, reply in enumerate(actual) if isinstance(reply, Refusal)])
-
-    def _run_widened(self, case: Case, actual: list[Reply]) -> list[Reply]:
-        """The schema `wide`, if there is one, has copies of the tables with BIGINT for INTEGER."""
-        self.postgres.run_script("SET search_path = wide, public")
-        replies = self._run_reference(case.substitute(
-            {statement.tree: _widen_integers(statement.tree) for statement in case.statements}), actual)
-        self.postgres.run_script("RESET search_path")
-        return replies
-
-    def _is_due_to_integer_width(self, case: Case, actual: list[Reply]) -> bool:
-        """Whether PostgreSQL gives Quorate's rows once all integers, or the operands that need it, are wide.
-
-        Such an operand is replaced with Quorate's value, so the rest of the case is still compared.
-        """
-        if _have_equal_rows(case, self._run_widened(case, actual), actual):
-            return True
-        for node in reversed(list(case.walk())):  # Operands come before their operators.
-            if node.type_name in TYPES and (literal := self._evaluate_wide_operand(_make_probe(case, node))):
-                case = case.substitute({node: literal})
-                return (_have_equal_rows(case, self._run_reference(case, actual), actual)
-                        or self._is_due_to_integer_width(case, actual) or self._skips_operands(case, actual))
-        return False
-
-    def _evaluate_wide_operand(self, probe: Case) -> Node | None:
-        """Returns Quorate's value if it differs from PostgreSQL's only because 32 bits are too few.
-
-        Where PostgreSQL lacks the function or cast for BIGINT, there is no value to compare it with.
-        """
-        expected, actual = self.postgres.run_case(probe), self.quorate.run_case(probe)
-        if not isinstance(answer := actual[0], Answer) or not answer.rows:
-            return None
-        if _have_equal_rows(probe, expected, actual):
-            return None
-        widened = self._run_widened(probe, actual)
-        if isinstance(error := expected[0], Refusal) and isinstance(widened_error := widened[0], Refusal):
-            is_explained = (_may_be_due_to_integer_width(probe, error) or "bigint" in error.message) and (
-                widened_error.sqlstate in ("42883", "42846") or _INT4_OVERFLOW.search(widened_error.message))
-        else:
-            is_explained = (_may_be_due_to_integer_width(probe, error)
-                            and _have_equal_rows(probe, widened, actual))
-        return _make_result_literal(answer) if is_explained else None
 
     def _skips_operands(self, case: Case, actual: list[Reply]) -> bool:
         """Whether Quorate skipped failing operands, as SQL allows in `false AND 1 / 0 = 1`.

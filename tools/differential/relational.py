@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from typing import Collection, Sequence, TypeVar
 
 from differential.schema import VALUE_COLUMNS, Column, choose_repeated_value, list_column_values
-from differential.syntax import Node, Part, concatenate, join_parts, make_declaration, make_optional
+from differential.syntax import Node, Part, concatenate, join_parts, make_optional
 from differential.values import FRAGMENTS, format_array, quote_text
 
 Option = TypeVar("Option")
@@ -116,7 +116,7 @@ class RelationalGenerator:
         if fields:
             value = concatenate(self.make_reference(self.random.choice(fields), scope))
         else:
-            declaration = make_declaration(COLUMNS[name].declaration)
+            declaration = COLUMNS[name].declaration
             value = concatenate(f"CAST({self.make_constant(name)} AS ", declaration, ")")
         if not is_local and self._spend_subquery("value", 0.15):
             value = Node((self.make_scalar_query(name, scope),), alternatives=(value,))

@@ -12,7 +12,6 @@ from differential.report import FAILURES, Group, Report
 from differential.schema import list_schema_statements
 from differential.shrinker import get_shape, shrink_case
 from differential.syntax import Case
-from differential.values import widen_type_names
 from support.deployment import Deployment
 from support.postgres import create_database
 
@@ -23,8 +22,6 @@ def load_schema(oracle: Oracle) -> None:
     for session in (oracle.postgres, oracle.quorate):
         for statement in list_schema_statements(session.is_postgres):
             session.run_script(statement)
-    copies = map(widen_type_names, list_schema_statements(is_postgres=True))
-    oracle.postgres.run_script("; ".join(("CREATE SCHEMA wide", "SET LOCAL search_path = wide", *copies)))
 
 
 @contextlib.contextmanager

@@ -4,7 +4,6 @@ import random
 from dataclasses import dataclass
 from typing import Iterable
 
-from differential.syntax import make_declaration
 from differential.values import TYPES, quote_text
 
 
@@ -89,9 +88,8 @@ def make_insert(table: str) -> str:
 
 def list_schema_statements(is_postgres: bool) -> list[str]:
     """The procedure store_x writes its argument to the column x of `received`."""
-    declarations = [make_declaration(f"CREATE TABLE {table} ({define_columns(columns)})")
-                    for table, columns in (TABLES | {"received": TABLES["plain"]}).items()]
-    tables = [item.postgres_text if is_postgres else item.quorate_text for item in declarations]
+    tables = [f"CREATE TABLE {table} ({define_columns(columns)})"
+              for table, columns in (TABLES | {"received": TABLES["plain"]}).items()]
     indexes = [f"CREATE INDEX keyed_{number} ON keyed {index}" for number, index in enumerate(_INDEXES)]
     procedures = [f"CREATE PROCEDURE store_{column.name}(number INTEGER, argument {column.declaration}) AS $$"
                   f"INSERT INTO received (id, {column.name}) VALUES (:number, :argument)$$"

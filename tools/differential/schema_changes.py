@@ -6,7 +6,7 @@ from differential.conversions import choose_related_column, make_column_replacem
 from differential.plans import make_table_check, make_view, make_write
 from differential.relational import COLUMNS, Relation, RelationalGenerator, Scope
 from differential.schema import Column, define_columns
-from differential.syntax import (Case, Node, Statement, Variant, concatenate, make_declaration,
+from differential.syntax import (Case, Node, Statement, Variant, concatenate,
                                  make_statement)
 
 _TABLES = ("alpha", "beta", "gamma")
@@ -19,7 +19,7 @@ def _create_tables(generator: RelationalGenerator) -> list[Statement]:
         generator.relations[table] = Relation(["id", *names], 6)
         definitions = define_columns(COLUMNS[name] for name in names)
         statements += [
-            make_statement(make_declaration(f"CREATE TABLE {table} (id INTEGER PRIMARY KEY, {definitions})")),
+            make_statement(f"CREATE TABLE {table} (id INTEGER PRIMARY KEY, {definitions})"),
             make_statement(f"INSERT INTO {table} SELECT id - {6 * index}, {', '.join(names)} FROM medium "
                            f"WHERE id BETWEEN {6 * index + 1} AND {6 * index + 6}")]
     return statements
@@ -35,8 +35,8 @@ def _make_change(generator: RelationalGenerator, can_drop_table: bool) -> Statem
                                          f"t{generator.random.randint(1, 4)}"))
     changes = [f"DROP COLUMN {name}", f"DROP COLUMN {name}", f"RENAME TO {new_table}",
                f"ADD COLUMN {define_columns([COLUMNS[other_name]])}", f"RENAME COLUMN {name} TO {other_name}"]
-    return make_statement(make_declaration(generator.random.choice(
-        [f"ALTER TABLE {table} {change}" for change in changes] + [f"DROP TABLE {table}"] * can_drop_table)))
+    return make_statement(generator.random.choice(
+        [f"ALTER TABLE {table} {change}" for change in changes] + [f"DROP TABLE {table}"] * can_drop_table))
 
 
 def make_view_change_case(random_generator: random.Random) -> Case:
@@ -88,7 +88,7 @@ def make_trigger_change_case(random_generator: random.Random) -> Case:
 
     def create_audit_table() -> Statement:
         definition = define_columns([choose_column()])
-        return make_statement(make_declaration(f"CREATE TABLE audit (id INTEGER, {definition})"))
+        return make_statement(f"CREATE TABLE audit (id INTEGER, {definition})")
 
     value = random_generator.choice((f"new.{name}", f"new.{name}", "DEFAULT"))
     body = concatenate(f"INSERT INTO audit (id, copied) VALUES (new.id, {value})")

@@ -57,11 +57,6 @@ class Variant:
         return self.quorate_text
 
 
-def make_declaration(text: str) -> Variant:
-    """Takes SQL with type names. Quorate's REAL is a double."""
-    return Variant(text, text.replace("REAL", "DOUBLE PRECISION"))
-
-
 Part = Union[str, Parameter, Variant, "Node"]
 
 

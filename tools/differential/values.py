@@ -26,10 +26,6 @@ def format_array(values: Iterable[str | None]) -> str:
                           for value in values) + "}"
 
 
-def widen_type_names(sql: str) -> str:
-    return re.sub(r"(?i)\b(integer|int)\b", "bigint", sql)
-
-
 _JSON_VALUES = (
     '{"a": 1, "b": "x"}|{"a": 10, "b": true, "c": [1, 2]}|{"a": 9, "c": {"a": null}}|[1, "a", null]|{}',
     r'{"b":2,"a":1.50,"a":3}|{"caf\u00e9": 1, "a.b": 2, "": 3}|[]|null|true|"a"|"1"|1|1.0|1e2|-0.10'

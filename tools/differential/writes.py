@@ -3,7 +3,7 @@
 from differential.expressions import Scope
 from differential.queries import QueryGenerator
 from differential.schema import TABLES, VALUE_COLUMNS, Column, make_insert, qualify_columns
-from differential.syntax import (Case, Node, Part, Statement, concatenate, join_parts, make_declaration,
+from differential.syntax import (Case, Node, Part, Statement, concatenate, join_parts,
                                  make_optional)
 from differential.values import SORTABLE_TYPES
 
@@ -46,7 +46,7 @@ class WriteGenerator(QueryGenerator):
         first, second, third = columns
         definitions = [self._define_column(column) for column in columns]
         has_generated_column = self.draw(0.3)
-        generated = make_optional(f", {third.name} ", make_declaration(third.declaration),
+        generated = make_optional(f", {third.name} ", third.declaration,
                                   " GENERATED ALWAYS AS (",
                                   self.make_key(third.type_name, columns[:2]), ") STORED")
         trees = [concatenate(
@@ -77,7 +77,7 @@ class WriteGenerator(QueryGenerator):
         declaration = self.random.choice([column.declaration, *_DECLARATIONS.get(column.type_name, [])])
         default = make_optional(" DEFAULT (", self.make_expression(column.type_name, [], self.draw(0.3)), ")",
                                 " NOT NULL" * self.draw(0.3))
-        return concatenate(make_declaration(f"{column.name} {declaration}"), default
+        return concatenate(f"{column.name} {declaration}", default
                            if self.draw(0.6) else "")
 
     def _make_value(self, column: Column, scope: Scope) -> Part:

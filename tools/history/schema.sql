@@ -1,10 +1,10 @@
 -- The padding spreads lists and counters over pages, so that commands on different keys execute in parallel.
 CREATE TABLE history_elements (
-  key INTEGER, position INTEGER, element INTEGER NOT NULL, padding BLOB, PRIMARY KEY (key, position)
+  key INTEGER, position INTEGER, element BIGINT NOT NULL, padding BLOB, PRIMARY KEY (key, position)
 ) WITHOUT ROWID;
-CREATE TABLE history_counters (key INTEGER PRIMARY KEY, total INTEGER NOT NULL, padding BLOB);
+CREATE TABLE history_counters (key INTEGER PRIMARY KEY, total BIGINT NOT NULL, padding BLOB);
 CREATE TABLE history_summaries (key INTEGER PRIMARY KEY, length INTEGER NOT NULL);
-CREATE TABLE history_job_runs (element INTEGER NOT NULL);
+CREATE TABLE history_job_runs (element BIGINT NOT NULL);
 CREATE TABLE history_blobs (id INTEGER PRIMARY KEY, logged_bytes BLOB, generated_bytes BLOB);
 
 CREATE VIEW history_lists AS
@@ -16,7 +16,7 @@ INSERT INTO history_counters
   SELECT key, 0, zeroblob(3000) FROM keys;
 INSERT INTO history_summaries SELECT key, 0 FROM history_counters;
 
-CREATE PROCEDURE history_run_job(element INTEGER) AS $$
+CREATE PROCEDURE history_run_job(element BIGINT) AS $$
   INSERT INTO history_job_runs VALUES (:element);
   SELECT fail('planned failure') WHERE :element % {failing_job_divisor} = 0;
 $$;
@@ -25,21 +25,21 @@ CREATE PROCEDURE history_summarize(key INTEGER) AS $$
   UPDATE history_summaries SET length = (SELECT length FROM history_lists WHERE key = :key) WHERE key = :key;
 $$;
 
-CREATE PROCEDURE history_append(key INTEGER, element INTEGER) AS $$
+CREATE PROCEDURE history_append(key INTEGER, element BIGINT) AS $$
   {append}
 $$;
 
-CREATE PROCEDURE history_append_if_even(key INTEGER, element INTEGER) AS $$
+CREATE PROCEDURE history_append_if_even(key INTEGER, element BIGINT) AS $$
   SELECT fail(key || ' ' || length || ' ' || total) FROM history_lists WHERE key = :key AND length % 2 = 1;
   {append}
 $$;
 
-CREATE PROCEDURE history_append_with_job(key INTEGER, element INTEGER) AS $$
+CREATE PROCEDURE history_append_with_job(key INTEGER, element BIGINT) AS $$
   SELECT enqueue('history_run_job', :element);
   {append}
 $$;
 
-CREATE PROCEDURE history_append_with_unique_job(key INTEGER, element INTEGER) AS $$
+CREATE PROCEDURE history_append_with_unique_job(key INTEGER, element BIGINT) AS $$
   SELECT enqueue_unique('history_summarize', :key);
   {append}
 $$;

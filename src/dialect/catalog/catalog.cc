@@ -4,6 +4,7 @@
 
 #include "dialect/catalog/catalog_model.h"
 #include "dialect/syntax/ascii.h"
+#include "dialect/catalog/sequences.h"
 
 namespace quorate::sql {
 namespace {
@@ -41,6 +42,16 @@ CatalogRows list_classes(Schema& schema) {
   for (const CatalogClass& entry : load_catalog_classes(schema)) {
     rows.push_back({entry.oid, entry.name, kPublicNamespaceOid, std::string(1, entry.kind), kOwnerOid,
                     entry.kind == 'i' ? kBtreeOid : kHeapOid, "p"});
+  }
+  constexpr int64_t kFirstSequenceOid = int64_t{1} << 30;
+  for (const SchemaObject& object : schema.list_objects()) {
+    if (object.type != "table") continue;
+    for (const TableColumn& column : schema.find_table(object.name)->columns) {
+      if (const auto sequence = find_column_sequence(object.name, column)) {
+        rows.push_back({kFirstSequenceOid + std::ssize(rows), sequence->name, kPublicNamespaceOid, "S",
+                        kOwnerOid, int64_t{0}, "p"});
+      }
+    }
   }
   return rows;
 }

@@ -7,6 +7,7 @@
 #include "dialect/resolve/scope.h"
 #include "dialect/syntax/parser.h"
 #include "dialect/syntax/table_names.h"
+#include "dialect/catalog/stored_columns.h"
 
 namespace quorate::sql {
 namespace {
@@ -21,26 +22,11 @@ CatalogClass& add_class(std::vector<CatalogClass>& classes, CatalogClass added) 
 // Returns `name` in lower case, as PostgreSQL would store it, unless the definition `sql` has it in quotes.
 // The digests of an earlier release's log cover names in their declared case.
 std::string fold_name(const std::string& name, std::string_view sql, const Schema& schema) {
-  if (schema.is_from_earlier_release()) return name;
-  std::string lower_name = to_lower(name);
-  const auto is_quoted_name = [&](const Token& token, const Token&) {
-    return token.is_identifier() && token.kind != TokenKind::kWord && unquote_token(token) == name;
-  };
-  return lower_name != name && has_token(sql, is_quoted_name) ? name : lower_name;
+  return schema.is_from_earlier_release() ? name : fold_stored_name(name, sql);
 }
 
-// The same for a column of the table or view `sql`. In a table, only the column's own declaration counts.
 std::string fold_column_name(const std::string& name, std::string_view sql, const Schema& schema) {
-  if (!sql.starts_with("CREATE TABLE") || schema.is_from_earlier_release())
-    return fold_name(name, sql, schema);
-  std::string lower_name = to_lower(name);
-  int depth = 0;
-  const auto precedes_quoted_name = [&](const Token& token, const Token& next) {
-    depth += static_cast<int>(token.is("(")) - static_cast<int>(token.is(")"));
-    return depth == 1 && token.is_any({"(", ","}) && next.kind != TokenKind::kWord &&
-           unquote_token(next) == name;
-  };
-  return lower_name != name && has_token(sql, precedes_quoted_name) ? name : lower_name;
+  return schema.is_from_earlier_release() ? name : fold_stored_column_name(name, sql);
 }
 
 // A view whose table or column has been dropped has no columns, and must not hide the other objects.

@@ -11,6 +11,7 @@
 #include "dialect/functions/text.h"
 #include "dialect/memory_size.h"
 #include "dialect/types/decimal.h"
+#include "dialect/types/conversion.h"
 
 namespace quorate::sql {
 namespace {
@@ -46,15 +47,19 @@ class NumericSum final : public Aggregate {
   std::map<int, int64_t> row_counts_by_scale_;  // The sum has the largest scale that is still in the frame.
 };
 
+double add_float4s(double left, double right) {
+  return round_to_float4(add_floats(left, right));
+}
+
 // A subtraction would not undo the rounding of an addition, so a frame is summed again after it has lost
 // rows.
-template <Statistic statistic, bool keeps_frame>
+template <Statistic statistic, bool keeps_frame, double (*add_terms)(double, double) = add_floats>
 class FloatSum final : public Aggregate {
  public:
   void add_row(Arguments arguments) override {
     if (std::holds_alternative<Null>(arguments[0])) return;
     const double term = get_float_argument(arguments[0]);
-    if (total_) total_ = add_floats(*total_, term);
+    if (total_) total_ = add_terms(*total_, term);
     ++row_count_;
     if (keeps_frame) frame_.push_back(term);
   }
@@ -68,7 +73,7 @@ class FloatSum final : public Aggregate {
 
   Value compute_result() override {
     if (row_count_ == 0) return {};
-    if (!total_) total_ = std::accumulate(frame_.begin(), frame_.end(), kEmptyTotal, add_floats);
+    if (!total_) total_ = std::accumulate(frame_.begin(), frame_.end(), kEmptyTotal, add_terms);
     return statistic == Statistic::kAverage ? *total_ / static_cast<double>(row_count_) : *total_;
   }
 
@@ -188,6 +193,8 @@ constexpr auto kFunctions = std::to_array<AggregateFunction>({
     {"quorate_float_avg", 1, create_state<FloatSum<Statistic::kAverage, false>>},
     {"quorate_float_sum_window", 1, create_state<FloatSum<Statistic::kSum, true>>},
     {"quorate_float_avg_window", 1, create_state<FloatSum<Statistic::kAverage, true>>},
+    {"quorate_float4_sum", 1, create_state<FloatSum<Statistic::kSum, false, add_float4s>>},
+    {"quorate_float4_sum_window", 1, create_state<FloatSum<Statistic::kSum, true, add_float4s>>},
     {"group_concat_window", 1, create_state<WindowConcatenation>},
     {"group_concat_window", 2, create_state<WindowConcatenation>},
     {"quorate_distinct_string_agg", 2, create_state<DistinctConcatenation>},

@@ -106,6 +106,7 @@ Value list_rounding_integers(Arguments arguments) {
 
 constexpr auto kFunctions = std::to_array<ScalarFunction>({
     {"quorate_float", 1, call_strict<parse_float>},
+    {"quorate_float4", 1, call_strict<call_unary<round_to_float4>>},
     {"quorate_float_key", 1, call_strict<call_unary<check_integer_key>>},
     {"quorate_float_bound", 2, call_strict<call_integer_bound>},
     {"quorate_float_integers", 1, list_rounding_integers},

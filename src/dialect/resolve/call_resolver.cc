@@ -166,7 +166,12 @@ const Signature& Resolver::choose_signature(const Expression& call, const std::s
 
 // Returns the type of the result.
 ValueType Resolver::convert_arguments(Expression& call, const std::string& name, const Signature& signature) {
-  const DeclaredType integer_type = choose_declared_type(kInt4, get_pointers(call.operands));
+  const auto is_sqlite_integer = [](const Expression& argument) { return argument.type.declared.resolves_as_int4; };
+  const bool may_be_wide = cursor_.get_type_names() == TypeNames::kSqlite ||
+                           std::ranges::any_of(call.operands, is_sqlite_integer);
+  const DeclaredType integer_type = signature.has_trait(kSqlite) ? kIntegerType
+                                    : may_be_wide ? choose_declared_type(kInt4, get_pointers(call.operands))
+                                                  : DeclaredType{kInt4};
   const auto declare_type = [&](Type type) { return type == kInt4 ? integer_type : DeclaredType{type}; };
   ValueType result{.declared = declare_type(signature.result),
                    .is_stored_form = signature.result != kNumeric,
@@ -293,6 +298,7 @@ void Resolver::type_nullif(Expression& call) {
     for (Expression* operand : operands) coercer_.cast_to_unbounded_char(*operand);
   }
   const DeclaredType own_type = value.type.declared;
+  coercer_.widen_real_comparison(operands);
   // A conversion to TIMESTAMPTZ and back would shift a local time that the zone skips.
   if ((own_type.type == kTimestamp || own_type.type == kDate) && has_type(kTimestampTz) &&
       !coercer_.runs_in_utc() && !context_.schema.is_from_earlier_release()) {
@@ -308,7 +314,7 @@ void Resolver::type_nullif(Expression& call) {
   if (call.type.is_untyped()) return match_nullif_parameter(value, call.operands[1]);
   // PostgreSQL compares two types of integers, or of dates, without converting either.
   const bool keeps_type =
-      is_datetime_type(own_type.type) || (is_integer_type(own_type.type) && is_integer_type(call.get_type()));
+      is_datetime_type(own_type.type) || own_type.type == kFloat4 || (is_integer_type(own_type.type) && is_integer_type(call.get_type()));
   if (keeps_type || call.get_type() == kVarchar)
     coercer_.cast_to(call, keeps_type ? own_type : DeclaredType{kText});
 }

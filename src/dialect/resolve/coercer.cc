@@ -19,6 +19,7 @@ bool needs_conversion(const ValueType& source, const DeclaredType& target, CastC
   const Type type = source.declared.type;
   if (is_integer_type(type) && is_integer_type(target.type))
     return target.type != kInt8 && context != CastContext::kImplicit;
+  if (type == kFloat4 && target.type == kFloat8) return false;
   if (source.declared == kPaddedCharType || (target.type == kChar && type != kChar)) return true;
   if (is_text_type(target.type)) return !is_text_type(type) && type != kJson;
   if (type == kTimestamp && target.type == kTimestampTz) return false;
@@ -171,6 +172,8 @@ void Coercer::convert_to_numeric(Expression& expression) {
   if (!expression.type.is_untyped() && is_integer_type(expression.get_type())) {
     expression.type.declared = {kNumeric, -1, 0};
   } else {
+    if (expression.get_type() == kFloat4 && !expression.type.is_untyped())
+      wrap_conversion(expression, {kNumeric}, CastContext::kExplicit);
     if (expression.get_type() == kJsonb) wrap_value(expression, "nullif(", ", 'null')", expression.type);
     wrap_value(expression, "quorate_numeric(", ", 0)", change_type(expression.type, {kNumeric}, false));
   }
@@ -180,7 +183,7 @@ void Coercer::wrap_conversion(Expression& expression, const DeclaredType& target
   if (!is_number_type(target.type)) widen_numeric(expression);
   const Type source = expression.type.is_untyped() ? kUnknown : expression.get_type();
   const ValueType result = change_type(expression.type, target);
-  if (is_integer_type(source) && is_float_type(target.type))
+  if (is_integer_type(source) && target.type == kFloat8)
     return wrap_value(expression, "CAST(", " AS REAL)", result);
   // A cast also rounds a quotient to the digits that a NUMERIC column holds.
   const bool is_cast = context == CastContext::kExplicit ||

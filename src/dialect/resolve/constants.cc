@@ -30,8 +30,9 @@ std::string format_constant(const Value& value) {
   return fmt::format("quorate_float({})", quote_literal(number));
 }
 
-DeclaredType get_literal_type(int64_t integer) {
-  return std::in_range<int32_t>(integer) ? kIntegerType : DeclaredType{kInt8};
+DeclaredType get_literal_type(int64_t integer, TypeNames type_names) {
+  if (!std::in_range<int32_t>(integer)) return {kInt8};
+  return type_names == TypeNames::kSqlite ? kIntegerType : DeclaredType{kInt4};
 }
 
 // Whether `text`, which is valid input for `target` in some zone, has another value in another zone.
@@ -82,7 +83,7 @@ void Coercer::type_literal(Expression& expression) {
   int64_t integer = 0;
   const char* const text_end = text.data() + text.size();
   const auto [end, error] = std::from_chars(text.data(), text_end, integer, is_hexadecimal ? 16 : 10);
-  if (error == std::errc() && end == text_end) return keep_literal(integer, get_literal_type(integer));
+  if (error == std::errc() && end == text_end) return keep_literal(integer, get_literal_type(integer, cursor_.get_type_names()));
   if (is_hexadecimal)
     cursor_.throw_unsupported(expression.token_index, "a hexadecimal literal beyond bigint");
   keep_literal(std::move(text), {kText});
@@ -100,7 +101,7 @@ void Coercer::fold_constant(Expression& expression, const DeclaredType& target, 
     const Type source = expression.get_type();
     if (context == CastContext::kAssignment) {
       assign_value(value, source, target, get_session_time_zone());
-    } else if (target != DeclaredType{kNumeric}) {
+    } else if (target != DeclaredType{kNumeric} || source == kFloat4) {
       cast_value(value, source, target, get_session_time_zone());
     }
     if (target.type == kNumeric) convert_to_exact_numeric(value, target.scale);

@@ -3,6 +3,7 @@
 #include "dialect/resolve/resolver.h"
 #include "dialect/resolve/stored_expression.h"
 #include "dialect/resolve/view_summary.h"
+#include <fmt/format.h>
 
 namespace quorate::sql {
 
@@ -111,13 +112,23 @@ void Resolver::resolve_immutable(Expression& expression, const std::function<voi
 void Resolver::translate_create_view() {
   is_view_ = true;
   parse_new_name();
-  if (cursor_.peek_token().is("(")) cursor_.skip_parentheses();
+  const uint32_t list_begin = cursor_.get_index();
+  std::vector<std::string> names;
+  if (cursor_.peek_token().is("(")) names = cursor_.read_name_list();
+  const TokenRange list_range = cursor_.get_range_from(list_begin);
   cursor_.expect_token("AS");
   Query query = parser_.parse_query();
   cursor_.expect_end();
   ViewSummary summary;
   summary.expansion =
       expansion_.measure_part([&] { summary.columns = resolve_query(query, {}, {.is_table = true}); });
+  if (!names.empty() && has_current_rules()) {
+    if (names.size() > summary.columns.size())
+      cursor_.throw_error(list_begin, sqlstate::kSyntaxError, "CREATE VIEW specifies more column names than columns");
+    // SQLite needs a name for each column.
+    for (const ResolvedColumn& column : std::span(summary.columns).subspan(names.size())) names.push_back(column.name);
+    rewriter_.replace_range(list_range, fmt::format("({})", quote_identifiers(names)));
+  }
   if (has_earlier_spelling()) {
     for (ResolvedColumn& column : summary.columns) column.folding = Folding::kNone;
   }

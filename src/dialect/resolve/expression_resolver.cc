@@ -34,6 +34,9 @@ Resolver::Resolver(std::string_view text, ResolverContext& context)
       coercer_(cursor_, rewriter_, context.parameters, context.typed_errors, context.typing,
                context.schema.is_from_earlier_release()) {
   if (!context.schema.is_from_earlier_release()) parser_.allow_keyword_names();
+  if (context.schema.is_from_earlier_release()) cursor_.keep_name_case();
+  if (!has_current_rules() || context.is_restored_source) cursor_.set_type_names(TypeNames::kSqlite);
+  if (context.procedure != nullptr) cursor_.set_type_names(context.procedure->type_names);
 }
 
 Expression& Resolver::make_placeholder(const ValueType& type, std::string sql) {
@@ -274,7 +277,8 @@ void Resolver::resolve_cast(Expression& expression, const Scope& scope) {
   if (operand.type.is_error)
     operand.type = {.declared = remove_modifiers(target), .typing = coercer_.choose_error_typing(operand)};
   if (is_sqlite_cast(expression)) {
-    if (operand.parameter_number != 0) coercer_.suggest_type(operand, target);
+    expression.type.declared = parse_declared_type(cursor_.get_token(operand.range.end + 1).text);
+    if (operand.parameter_number != 0) coercer_.suggest_type(operand, expression.type.declared);
     expression.type.typing = Typing::kLoose;
     return;
   }

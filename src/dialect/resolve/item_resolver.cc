@@ -78,7 +78,10 @@ void Resolver::write_outputs(const std::vector<OutputColumn>& outputs, const Res
     const std::string& name = columns != nullptr ? (*columns)[index].sql_name : output.name;
     const std::string alias = columns != nullptr ? " AS " + quote_identifier(name) : "";
     if (output.item->expression) {
-      if (alias.empty() || output.item->name == name) continue;
+      // A view's stored text must show which names keep their case.
+      const bool is_folded =
+          is_view_ && output.item->name != unquote_token(cursor_.get_token(output.item->range.end - 1));
+      if (alias.empty() || (output.item->name == name && !is_folded)) continue;
       rewriter_.erase_range({range.end, output.item->range.end});
       rewriter_.wrap_range(range, "", alias);
       continue;
@@ -101,7 +104,7 @@ std::string Resolver::find_own_name(const Expression& expression, const Scope& s
     case ExpressionKind::kColumn: {
       const ResolvedColumn* column =
           scope.find_column(get_qualifier(expression), get_name(expression)).column;
-      return column != nullptr ? column->name : get_name(expression);
+      return column != nullptr ? column->name : fold_identifier(cursor_.get_token(expression.token_index));
     }
     case ExpressionKind::kFunction:
     case ExpressionKind::kExists:

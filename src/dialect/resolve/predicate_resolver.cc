@@ -86,6 +86,7 @@ void Resolver::infer_field_types(const Expression& comparison, std::span<Express
     std::remove_copy_if(fields.begin() + 1, fields.end(), std::back_inserter(constants),
                         [](const Expression* field) { return field->reads_own_row; });
     if (constants.size() > 2 && has_current_rules()) coercer_.convert_text_items(constants);
+    if (constants.size() > 2) coercer_.convert_real_items(constants);
     if (constants.size() == fields.size()) return;
     if (constants.size() > 2) coercer_.infer_common_type(constants);
   }
@@ -230,7 +231,8 @@ void Resolver::resolve_array_constructor(Expression& expression, const Scope& sc
                              std::ranges::all_of(operands, &Expression::is_flexible) &&
                              std::ranges::any_of(operands, &Expression::parameter_number);
   if (!has_cast && !stays_untyped &&
-      (has_mixed_text || std::ranges::any_of(operands, &Expression::is_flexible)))
+      (has_mixed_text || std::ranges::any_of(operands, &Expression::is_flexible) ||
+       std::ranges::count(operands, Type::kFloat4, &Expression::get_type) != 0))
     coercer_.unify_values(operands, "ARRAY");
   for (Expression* element : operands) {
     const DeclaredType& type = array.type.declared;

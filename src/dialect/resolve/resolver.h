@@ -325,6 +325,7 @@ class Resolver {
   void translate_create_table_as(const std::string& table_name);
   void translate_alter_table();
   void translate_columns(TableDefinition& table, Source source);
+  void declare_postgres_type(const TableDefinition& table, ColumnDefinition& column);
   void avoid_numeric_affinity(ColumnDefinition& column);
   void translate_column_type(std::string_view table, const ColumnDefinition& column, bool is_in_primary_key);
   void translate_default(ColumnDefinition& column);

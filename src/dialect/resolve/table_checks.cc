@@ -12,22 +12,6 @@
 namespace quorate::sql {
 namespace {
 
-// In "id INT name TEXT", SQLite takes three words for the type of one column.
-void check_single_type(const TokenCursor& cursor, TokenRange type_range) {
-  bool has_type = false;
-  for (uint32_t index = type_range.begin; index < type_range.end; ++index) {
-    const Token& word = cursor.get_token(index);
-    if (!word.is_identifier() || parse_declared_type(unquote_token(word)).type == Type::kUnknown) continue;
-    const Token& previous = cursor.get_token(index - 1);
-    const bool is_stored_spelling = (word.is("TEXT") && previous.is_any({"NUMERIC", "JSON", "JSONB"})) ||
-                                    (word.is("BLOB") && previous.is("quorate_float"));
-    if (std::exchange(has_type, true) && !is_stored_spelling) {
-      cursor.throw_error(index, sqlstate::kSyntaxError, "a column cannot have two types",
-                         "Check the comma between the columns.");
-    }
-  }
-}
-
 void check_actions(const TokenCursor& cursor, const TableDefinition& table, const Constraint& key) {
   const bool is_generated = std::ranges::any_of(key.columns, [&](const std::string& name) {
     const ColumnDefinition* column = find_by_name(table.columns, name);
@@ -115,11 +99,22 @@ std::string erase_constraints(const TokenCursor& cursor, std::span<const TokenRa
 
 }  // namespace
 
+void check_single_type(const TokenCursor& cursor, TokenRange type_range) {
+  bool has_type = false;
+  for (uint32_t index = type_range.begin; index < type_range.end; ++index) {
+    const Token& word = cursor.get_token(index);
+    if (!word.is_identifier() || parse_declared_type(unquote_token(word)).type == Type::kUnknown) continue;
+    if (std::exchange(has_type, true)) {
+      cursor.throw_error(index, sqlstate::kSyntaxError, "a column cannot have two types",
+                         "Check the comma between the columns.");
+    }
+  }
+}
+
 void check_table_syntax(const TokenCursor& cursor, Rewriter& rewriter, const TableDefinition& table) {
   for (const ColumnDefinition& column : table.columns) {
     if (const uint32_t name_index = column.type_range.begin - 1; cursor.get_token(name_index).is("LIKE"))
       cursor.throw_unsupported(name_index, "LIKE in a table's definition", "List the columns.");
-    check_single_type(cursor, column.type_range);
   }
   for (const Constraint& constraint : table.constraints) {
     check_actions(cursor, table, constraint);

@@ -11,6 +11,7 @@
 #include "dialect/resolve/table_checks.h"
 #include "dialect/syntax/table_names.h"
 #include "dialect/types/conversion.h"
+#include "dialect/catalog/stored_columns.h"
 
 namespace quorate::sql {
 namespace {
@@ -35,13 +36,57 @@ bool uses_key_default(const TokenCursor& cursor, const ColumnDefinition& key) {
          !has_token(cursor.get_text({0, cursor.get_token_count()}), is_autoincrement);
 }
 
+bool declares_sequence(const TokenCursor& cursor, const ColumnDefinition& column) {
+  const std::string first_name = column.type_range.is_empty() ? "" : unquote_token(cursor.get_token(column.type_range.begin));
+  return !column.identity_range.is_empty() ||
+         Token{.text = first_name}.is_any({"SERIAL", "BIGSERIAL", "SMALLSERIAL", "SERIAL2", "SERIAL4", "SERIAL8"});
+}
+
+// Whether `column` is an INTEGER or BIGINT key that can be stored as the rowid, which ignores a DEFAULT.
+// `cursor` is behind the definition of `table`.
+bool is_rowid_alias(const TokenCursor& cursor, const TableDefinition& table, const ColumnDefinition& column) {
+  const auto key = std::ranges::find(table.constraints, ConstraintKind::kPrimaryKey, &Constraint::kind);
+  const bool is_integer = equals_ignoring_case(unquote_token(cursor.get_token(column.type_range.begin)), "INTEGER");
+  const bool is_bigint = column.type.type == Type::kInt8 && !column.type.resolves_as_int4;
+  if (!(is_integer || is_bigint) || key == table.constraints.end() || key->columns.size() != 1 ||
+      !equals_ignoring_case(key->columns.front(), column.name) || cursor.peek_token().is("WITHOUT") ||
+      uses_key_default(cursor, column) || declares_sequence(cursor, column) || column.generated_value ||
+      (!key->is_table_constraint && cursor.get_token(key->range.end).is("DESC")))
+    return false;
+  // See RowObserver::check_new_table.
+  return is_integer || std::none_of(table.columns.data(), &column, [](const ColumnDefinition& earlier) {
+           return earlier.generated_value.has_value();
+         });
+}
+
+// A name for sqlite_schema under which SQLite's affinity changes no value of `type`.
+std::string format_stored_type(const DeclaredType& type) {
+  switch (type.type) {
+    case Type::kInt4:
+      return "INT4";
+    case Type::kFloat4:
+      return std::string(kStoredFloat4Type);
+    case Type::kFloat8:
+      return std::string(kStoredFloatType);
+    case Type::kSingleChar:
+      return std::string(kStoredSingleCharType);
+    case Type::kTime:
+      return type.scale < 0 ? "TIME TEXT" : fmt::format("TIME TEXT({})", type.scale);
+    case Type::kChar:
+      return type.length < 0 ? "BPCHAR" : fmt::format("CHAR({})", type.length);
+    default:
+      return to_upper(format_type_name(type));
+  }
+}
+
 // SQLite takes any words for a type, so a misspelled constraint or a missing comma would become part of one.
 void check_type_words(const TokenCursor& cursor, TokenRange type_range) {
   for (uint32_t index = type_range.begin + 1; index < type_range.end; ++index) {
     const Token& word = cursor.get_token(index);
     if (!word.is_identifier() || parse_declared_type(word.text).type != Type::kUnknown ||
         word.is_any({"BIG", "SIGNED", "UNSIGNED", "VARYING", "PRECISION", "LARGE", "OBJECT", "WITH",
-                     "WITHOUT", "TIME", "ZONE"})) {
+                     "WITHOUT", "TIME", "ZONE", "ARRAY"}) ||
+        cursor.get_token(index - 1).is(".")) {
       continue;
     }
     cursor.throw_error(
@@ -137,7 +182,6 @@ DeclaredType choose_column_type(const ValueType& result) {
 // How CREATE TABLE declares a column of `type`. Empty for an untyped column.
 std::string format_column_type(const DeclaredType& type) {
   if (type.type == Type::kUnknown) return "";
-  if (type.type == Type::kInt8 && type.resolves_as_int4) return "integer";
   if (type.type == Type::kChar && type.length < 0) return "bpchar";
   return format_type_name(type);
 }
@@ -207,6 +251,12 @@ void Resolver::translate_alter_table() {
     }
     return check_name_unreserved(new_name);
   }
+  if (cursor_.peek_token().is("RENAME") && has_current_rules()) {
+    // SQLite quotes the new name if the old one was quoted, so it must be folded first.
+    const uint32_t index = cursor_.get_token_count() - 1;
+    if (const Token& name_token = cursor_.get_token(index); name_token.kind == TokenKind::kWord)
+      rewriter_.replace_token(index, to_lower(name_token.text));
+  }
   const bool is_drop = has_current_rules() && cursor_.accept_token("DROP");
   if (!is_drop && !cursor_.accept_token("ADD")) return;
   cursor_.accept_token("COLUMN");
@@ -239,15 +289,21 @@ void Resolver::translate_alter_table() {
 
 // `source` holds the columns that the table already has.
 void Resolver::translate_columns(TableDefinition& table, Source source) {
+  if (has_current_rules()) check_table_syntax(cursor_, rewriter_, table);
   for (ColumnDefinition& column : table.columns) {
-    avoid_numeric_affinity(column);
+    const bool is_strict_table = cursor_.peek_token().is("STRICT") || cursor_.peek_token(3).is("STRICT");
     check_type_words(cursor_, column.type_range);
+    // A STRICT table is SQLite's, and so are its few type names.
+    if (cursor_.get_type_names() == TypeNames::kPostgres && !is_strict_table) {
+      declare_postgres_type(table, column);
+    } else {
+      avoid_numeric_affinity(column);
+    }
     column.type.is_exact |= needs_exact_form(column.type);
     source.columns.push_back({.name = column.name,
                               .type = {column.type, !column.type.is_exact},
                               .is_generated = column.generated_value.has_value()});
   }
-  if (has_current_rules()) check_table_syntax(cursor_, rewriter_, table);
   add_key_ranks(cursor_, rewriter_, table, context_.schema, context_.typing);
   const Scope scope{.sources = {std::move(source)}};
   for (ColumnDefinition& column : table.columns) {
@@ -267,6 +323,25 @@ void Resolver::translate_columns(TableDefinition& table, Source source) {
   }
 }
 
+// Sets the type of `column`, and gives it a name that parse_declared_type reads as that type.
+void Resolver::declare_postgres_type(const TableDefinition& table, ColumnDefinition& column) {
+  const TokenRange range = column.type_range;
+  if (range.is_empty()) return;
+  check_single_type(cursor_, range);
+  std::string_view name = cursor_.get_text(range);
+  if (cursor_.get_token(range.begin + 1).is(".")) name = cursor_.get_text({range.begin + 2, range.end});
+  const DeclaredType stored_type = column.type;
+  DeclaredType& type = column.type = parse_written_type(name);
+  if (type.type == Type::kUnknown || type.type == Type::kInterval || get_element_type(type.type) != Type::kUnknown)
+    cursor_.throw_error(range.begin, make_unknown_type_error(name));
+  if (is_rowid_alias(cursor_, table, column)) {
+    rewriter_.replace_range(range, format_rowid_type(type.type));
+  } else if (type != stored_type || is_float_type(type.type) || Token{.text = name}.is_any({"NAME"}) ||
+             name.size() != cursor_.get_text(range).size()) {
+    rewriter_.replace_range(range, format_stored_type(type));
+  }
+}
+
 // SQLite gives NUMERIC affinity to a type name that it does not know, and then stores '0930' as 930.
 void Resolver::avoid_numeric_affinity(ColumnDefinition& column) {
   const TokenRange range = column.type_range;
@@ -278,8 +353,7 @@ void Resolver::avoid_numeric_affinity(ColumnDefinition& column) {
   if (first_word.is("ANY") && (is_strict_table || context_.typing != Typing::kStrict)) return;
   if (first_word.is("TIME")) column.type = parse_written_type(cursor_.get_text(range));
   if (column.type.type == Type::kTime) {
-    rewriter_.replace_range(
-        range, column.type.scale < 0 ? "TIME TEXT" : fmt::format("TIME TEXT({})", column.type.scale));
+    rewriter_.replace_range(range, format_stored_type(column.type));
   } else if (first_word.is_any({"CHAR", "CHARACTER"}) && range.end == range.begin + 1) {
     // A stored CHAR without a length has no limit, as in SQLite.
     if (context_.typing == Typing::kStrict) {
@@ -287,7 +361,7 @@ void Resolver::avoid_numeric_affinity(ColumnDefinition& column) {
       rewriter_.replace_range(range, "CHAR(1)");
     }
   } else if (is_float_type(column.type.type)) {
-    if (!is_strict_table) rewriter_.replace_range(range, std::string(kStoredFloatType));
+    if (!is_strict_table) rewriter_.replace_range(range, format_stored_type(column.type));
   } else if (first_word.is("NAME")) {
     rewriter_.replace_range(range, "TEXT");
   } else if (column.type.type == Type::kUnknown || first_word.is("CITEXT") ||
@@ -316,19 +390,17 @@ void Resolver::translate_column_type(std::string_view table, const ColumnDefinit
   if (is_json_type(type.type))
     rewriter_.replace_range(range, type.type == Type::kJson ? "JSON TEXT" : "JSONB TEXT");
   // The collation makes keys compare by value. A stored "JSONB TEXT" keeps the order of its indexes.
-  if (type.type == Type::kJsonb && (range.end == range.begin + 1 || context_.typing != Typing::kStrict))
+  if (type.type == Type::kJsonb && (!cursor_.get_token(range.end - 1).is("TEXT") || context_.typing != Typing::kStrict))
     rewriter_.replace_range(range, "JSONB TEXT COLLATE quorate_jsonb");
   if (is_datetime_type(type.type) && type.scale >= 0) {
     rewriter_.replace_range(
         range, fmt::format("TIMESTAMP{}({})", type.type == Type::kTimestampTz ? "TZ" : "", type.scale));
   }
-  const bool has_sequence =
-      !column.identity_range.is_empty() ||
-      first_word.is_any({"SERIAL", "BIGSERIAL", "SMALLSERIAL", "SERIAL2", "SERIAL4", "SERIAL8"});
+  const bool has_sequence = declares_sequence(cursor_, column);
   std::string constraints = (is_in_primary_key || has_sequence) && !column.is_not_null ? " NOT NULL" : "";
   // An INTEGER PRIMARY KEY is the rowid, which ignores its DEFAULT.
   if (is_in_primary_key && first_word.is("INTEGER") && uses_key_default(cursor_, column) &&
-      has_current_rules())
+      has_current_rules() && type.type == Type::kInt8)
     rewriter_.replace_range(range, "INT");
   if (has_sequence) {
     if (!is_integer_type(type.type) || column.default_value) {

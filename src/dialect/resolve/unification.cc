@@ -320,7 +320,24 @@ void Coercer::unify_dynamic_operands(Values operands, const DeclaredType& type) 
   for (Expression* column : columns) wrap_value(*column, "CAST(", " AS NUMERIC)", column->type);
 }
 
+void Coercer::widen_real_comparison(Values operands) {
+  const auto is_other_number = [](const Expression* operand) {
+    return !operand->is_flexible && is_number_type(operand->get_type()) && operand->get_type() != kFloat4;
+  };
+  if (std::ranges::none_of(operands, is_other_number)) return;
+  for (Expression* operand : operands) {
+    if (operand->get_type() == kFloat4) convert_to(*operand, {kFloat8}, CastContext::kImplicit);
+  }
+}
+
+void Coercer::convert_real_items(Values operands) {
+  const CommonType common = choose_common_type(operands);
+  if (common.is_dynamic || common.mismatch != nullptr || common.type.type != kFloat4) return;
+  for (Expression* item : operands.subspan(1)) convert_to(*item, common.type, CastContext::kImplicit);
+}
+
 void Coercer::unify_operands(Values operands, uint32_t token_index) {
+  widen_real_comparison(operands);
   CommonType common = choose_common_type(operands);
   if (common.is_dynamic) return unify_dynamic_operands(operands, common.type);
   if (common.mismatch != nullptr) {

@@ -45,12 +45,29 @@ bool may_omit_columns(const Table& table, size_t value_count) {
          std::ranges::none_of(std::span(table.columns).first(value_count), &TableColumn::is_generated);
 }
 
+std::string format_null_key_error(const TableColumn& key) {
+  return fmt::format("quorate_fail_null({}, {})", quote_literal(key.rowid_table), quote_literal(key.name));
+}
+
 // The text before and after a value of `target`. SQLite would take a NULL in an INTEGER PRIMARY KEY for an
 // omitted key.
 std::pair<std::string, std::string> format_null_key_check(const TableColumn& target) {
   if (target.rowid_table.empty()) return {};
-  return {"ifnull(", fmt::format(", quorate_fail_null({}, {}))", quote_literal(target.rowid_table),
-                                 quote_literal(target.name))};
+  return {"ifnull(", fmt::format(", {})", format_null_key_error(target))};
+}
+
+// Makes an INSERT fail at its first row if it omits a rowid alias that must not be assigned.
+void refuse_omitted_key(const TokenCursor& cursor, Rewriter& rewriter, const Write& write, const Table& table,
+                        std::span<const TableColumn> targets) {
+  const auto key = std::ranges::find_if(table.columns, [](const TableColumn& column) {
+    return !column.rowid_table.empty() && !column.is_assigned_key;
+  });
+  if (key == table.columns.end() || find_by_name(targets, key->name) != nullptr) return;
+  const std::string error = format_null_key_error(*key);
+  if (write.source != nullptr) return rewriter.wrap_range(write.source->range, "SELECT * FROM (", ") WHERE " + error);
+  uint32_t index = write.target.name_range.end;
+  while (!cursor.get_token(index).is("DEFAULT")) ++index;
+  rewriter.replace_range({index, index + 2}, fmt::format("({}) VALUES ({})", quote_identifier(key->name), error));
 }
 
 // Empty if a subquery supplies the values of several columns.
@@ -110,7 +127,7 @@ void add_null_key_marker(const TokenCursor& cursor, Rewriter& rewriter, const Wr
   const auto key =
       std::ranges::find_if(targets, [](const TableColumn& column) { return !column.rowid_table.empty(); });
   if (key == targets.end() || std::ranges::none_of(write.source->blocks, has_star_item) ||
-      may_omit_key(cursor, *write.source, key - targets.begin(), targets.size()))
+      (key->is_assigned_key && may_omit_key(cursor, *write.source, key - targets.begin(), targets.size())))
     return;
   uint32_t end = write.target.name_range.begin;
   while (!cursor.get_token(end - 1).is("INTO")) --end;
@@ -146,6 +163,7 @@ ResolvedColumns Resolver::resolve_write(Write& write, const Scope& outer) {
   }
 
   if (write.source != nullptr) resolve_inserted_rows(write, table, statement_scope);
+  if (write.has_default_values) refuse_omitted_key(cursor_, rewriter_, write, table, {});
   resolve_conflict_targets(write, table);
   context_.has_index_predicate |= write.has_index_predicate;
 
@@ -226,13 +244,14 @@ void Resolver::resolve_inserted_rows(Write& write, const Table& table, const Sco
       resolve_row(row, scope);
       assign_row(row, targets);
     }
-    return;
+    return refuse_omitted_key(cursor_, rewriter_, write, table, targets);
   }
   if (!write.overrides_identity) check_identity_values(targets, {});
   assign_query(source, fields, targets, RowCount::kAnyInserted);
   if (is_stored_ && has_current_rules()) add_null_key_marker(cursor_, rewriter_, write, targets);
   context_.has_outdated_insert |=
       is_stored_ && write.columns.empty() && is_insert_outdated(source, fields, targets.size());
+  refuse_omitted_key(cursor_, rewriter_, write, table, targets);
   // SQLite needs a WHERE between a FROM and ON CONFLICT.
   if (write.has_upsert) rewriter_.wrap_range(source.range, "SELECT * FROM (", ") WHERE 1");
 }
@@ -371,7 +390,10 @@ void Resolver::assign_row(std::span<Expression> row, std::span<const TableColumn
       const bool has_default = target != nullptr && !target->default_expression.empty() &&
                                (target->rowid_table.empty() || !has_current_rules() ||
                                 !has_autoincrement_key(context_.schema, target->rowid_table));
-      rewriter_.replace_range(value.range, has_default ? "(" + target->default_expression + ")" : "NULL");
+      const bool needs_key = target != nullptr && !target->rowid_table.empty() && !target->is_assigned_key;
+      rewriter_.replace_range(value.range, needs_key     ? format_null_key_error(*target)
+                                           : has_default ? "(" + target->default_expression + ")"
+                                                         : "NULL");
       continue;
     }
     if (target == nullptr) continue;
@@ -382,7 +404,7 @@ void Resolver::assign_row(std::span<Expression> row, std::span<const TableColumn
       const bool may_be_null = !value.constant || *value.constant == Value();
       if (auto [prefix, suffix] = format_null_key_check(*target);
           may_be_null && !prefix.empty() &&
-          (!is_stored_ || (has_current_rules() && !may_omit_key(cursor_, &value))))
+          (!is_stored_ || !target->is_assigned_key || (has_current_rules() && !may_omit_key(cursor_, &value))))
         rewriter_.wrap_range(value.range, std::move(prefix), std::move(suffix));
     } catch (const SqlException& exception) {
       Error error = exception.get_error();
@@ -409,7 +431,7 @@ void Resolver::assign_query(const Query& query, std::span<Expression* const> fie
     if (prefix.empty()) continue;
     if (is_stored_) {
       if (!has_current_rules() || std::ranges::any_of(query.blocks, has_star_item) ||
-          may_omit_key(cursor_, query, index, fields.size()))
+          (targets[index].is_assigned_key && may_omit_key(cursor_, query, index, fields.size())))
         continue;
     }
     rewriter_.wrap_range(fields[index]->range, std::move(prefix), std::move(suffix));

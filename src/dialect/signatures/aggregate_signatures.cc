@@ -12,6 +12,7 @@ std::vector<Signature> list_aggregate_signatures() {
       {"sum", {kInt4}, kInt8, "", kAggregate},
       {"sum", {kInt8}, kNumeric, "quorate_numeric_sum", kAggregate},
       {"sum", {kNumeric}, kNumeric, "quorate_numeric_sum", kAggregate},
+      {"sum", {kFloat4}, kFloat4, "quorate_float4_sum", kAggregate | kHasWindowVariant},
       {"sum", {kFloat8}, kFloat8, "quorate_float_sum", kAggregate | kHasWindowVariant},
       {"avg", {kInt2}, kNumeric, "quorate_numeric_avg", kAggregate | kInexact},
       {"avg", {kInt4}, kNumeric, "quorate_numeric_avg", kAggregate | kInexact},

@@ -38,7 +38,8 @@ constexpr auto kCastRules = std::to_array<CastRule>({
 
 bool has_cast(Type source, Type target, CastContext context) {
   if (source == target) return true;
-  if (is_text_type(target)) return is_text_type(source) || context >= kAssignment;
+  if (is_text_type(target)) return is_text_type(source) || source == kSingleChar || context >= kAssignment;
+  if (is_text_type(source) && target == kSingleChar) return context >= kAssignment;
   if (is_text_type(source)) return context == kExplicit;
   if (get_element_type(source) != kUnknown && get_element_type(target) != kUnknown)
     return has_cast(get_element_type(source), get_element_type(target), context);

@@ -36,6 +36,14 @@ std::vector<Signature> list_number_signatures() {
       {"-", {kFloat8, kFloat8}, kFloat8, "quorate_float_subtract"},
       {"*", {kFloat8, kFloat8}, kFloat8, "quorate_float_multiply"},
       {"/", {kFloat8, kFloat8}, kFloat8, "quorate_float_divide"},
+      // Rounding the result of a double's operation gives that of the float's.
+      {"+", {kFloat4}, kFloat4},
+      {"-", {kFloat4}, kFloat4, "({0} * -1.0)"},
+      {"abs", {kFloat4}, kFloat4, "(abs({0}) + 0.0)"},
+      {"+", {kFloat4, kFloat4}, kFloat4, "quorate_float4(quorate_float_add({0}, {1}))"},
+      {"-", {kFloat4, kFloat4}, kFloat4, "quorate_float4(quorate_float_subtract({0}, {1}))"},
+      {"*", {kFloat4, kFloat4}, kFloat4, "quorate_float4(quorate_float_multiply({0}, {1}))"},
+      {"/", {kFloat4, kFloat4}, kFloat4, "quorate_float4(quorate_float_divide({0}, {1}))"},
       {"sign", {kFloat8}, kFloat8, "CAST(sign({0}) AS REAL)"},
       {"round", {kFloat8}, kFloat8, "quorate_float_round"},
       {"sqrt", {kFloat8}, kFloat8, "quorate_float_sqrt"},
@@ -69,6 +77,13 @@ std::vector<Signature> list_number_signatures() {
       {"~ sign", {kUntyped}, kInt4, "", kSqlite},
       {"& | << >>", {kUntyped, kUntyped}, kInt4, "", kSqlite},
   };
+  // These make a REAL beside any other type of number a double.
+  for (const std::vector<Type>& parameters : {std::vector{kFloat4, kFloat8}, std::vector{kFloat8, kFloat4}}) {
+    signatures.insert(signatures.end(), {{"+", parameters, kFloat8, "quorate_float_add"},
+                                         {"-", parameters, kFloat8, "quorate_float_subtract"},
+                                         {"*", parameters, kFloat8, "quorate_float_multiply"},
+                                         {"/", parameters, kFloat8, "quorate_float_divide"}});
+  }
   for (const Type integer : {kInt2, kInt4, kInt8}) {
     const std::initializer_list<Signature> integer_signatures = {
         {"+ ~", {integer}, integer},

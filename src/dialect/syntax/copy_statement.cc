@@ -127,6 +127,7 @@ std::string make_table_query(const CopyDetails& copy) {
 
 bool parse_copy_statement(TokenCursor& cursor, ParsedStatement& statement) {
   if (!cursor.accept_token("COPY")) return false;
+  cursor.keep_name_case();  // Stored request records have fingerprints of the names as they are written.
   CopyDetails copy;
   if (cursor.peek_token().is("(")) {
     copy.query = read_query(cursor);

@@ -11,6 +11,9 @@
 namespace quorate::sql {
 namespace {
 
+// Starts the stored text of a procedure that has TypeNames::kPostgres. No statement starts with it.
+constexpr std::string_view kPostgresTypesPrefix = "2:";
+
 bool has_parameter(const ProcedureDetails& procedure, std::string_view name) {
   return std::ranges::any_of(procedure.parameters, [&](const ProcedureParameter& parameter) {
     return equals_ignoring_case(parameter.name, name);
@@ -78,8 +81,22 @@ void read_body(TokenCursor& cursor, ProcedureDetails& procedure) {
 
 }  // namespace
 
+std::string format_stored_procedure(std::string_view text) {
+  return std::string(kPostgresTypesPrefix).append(text);
+}
+
+ProcedureDetails parse_stored_procedure(std::string_view stored_text) {
+  const bool has_prefix = consume_prefix(stored_text, kPostgresTypesPrefix);
+  TokenCursor cursor(stored_text);
+  cursor.set_type_names(has_prefix ? TypeNames::kPostgres : TypeNames::kSqlite);
+  ParsedStatement statement;
+  parse_procedure_statement(cursor, statement);
+  return std::get<ProcedureDetails>(std::move(statement.details));
+}
+
 bool has_signature(const ProcedureDetails& procedure, std::string_view signature) {
   TokenCursor cursor(signature);
+  cursor.set_type_names(procedure.type_names);
   std::vector<DeclaredType> types;
   cursor.expect_token("(");
   while (!cursor.accept_token(")")) {
@@ -100,7 +117,7 @@ bool has_signature(const ProcedureDetails& procedure, std::string_view signature
 }
 
 bool parse_procedure_statement(TokenCursor& cursor, ParsedStatement& statement) {
-  ProcedureDetails procedure;
+  ProcedureDetails procedure{.type_names = cursor.get_type_names()};
   procedure.or_replace = cursor.accept_sequence({"CREATE", "OR", "REPLACE", "PROCEDURE"});
   if (procedure.or_replace || cursor.accept_sequence({"CREATE", "PROCEDURE"})) {
     statement.kind = StatementKind::kCreateProcedure;

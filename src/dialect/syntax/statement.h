@@ -69,7 +69,12 @@ struct ProcedureDetails {
   std::vector<ProcedureParameter> parameters;
   std::vector<std::string> statements;  // Each is a kRead or a kWrite, with :name parameters.
   std::string signature;                // The parenthesized list of DROP PROCEDURE, or empty.
+  TypeNames type_names = TypeNames::kPostgres;
 };
+
+// Converts between a CREATE PROCEDURE statement and its stored form, which records its TypeNames.
+std::string format_stored_procedure(std::string_view text);
+ProcedureDetails parse_stored_procedure(std::string_view stored_text);
 
 // Whether `signature` lists the types of the parameters of `procedure`. Throws if it is malformed.
 bool has_signature(const ProcedureDetails& procedure, std::string_view signature);

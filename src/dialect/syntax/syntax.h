@@ -179,6 +179,7 @@ struct Write {
   std::vector<std::string> columns;
   std::unique_ptr<Query> source;
   bool overrides_identity = false;  // OVERRIDING SYSTEM VALUE.
+  bool has_default_values = false;
   bool has_upsert = false;
   bool has_index_predicate = false;            // ON CONFLICT (...) WHERE.
   std::vector<TokenRange> constraint_targets;  // Each ON CONSTRAINT name.

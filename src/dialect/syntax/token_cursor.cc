@@ -87,7 +87,7 @@ void TokenCursor::skip_parentheses() {
 std::string TokenCursor::read_name() {
   if (!peek_token().is_identifier() && peek_token().kind != TokenKind::kString) throw_syntax_error();
   check_identifier_size(index_);
-  return unquote_token(read_token());
+  return keeps_name_case_ ? unquote_token(read_token()) : fold_identifier(read_token());
 }
 
 std::string TokenCursor::read_folded_name() {
@@ -96,7 +96,7 @@ std::string TokenCursor::read_folded_name() {
   if (token.text.size() == 2 && token.kind == TokenKind::kQuotedIdentifier) {
     throw_error(index_ - 1, sqlstate::kSyntaxError, "zero-length delimited identifier");
   }
-  return token.kind == TokenKind::kWord ? to_lower(token.text) : unquote_token(token);
+  return fold_identifier(token);
 }
 
 std::string TokenCursor::read_string() {
@@ -117,15 +117,14 @@ std::vector<std::string> TokenCursor::read_name_list() {
 DeclaredType TokenCursor::read_type() {
   accept_sequence({"pg_catalog", "."});
   const uint32_t begin = index_;
+  accept_token("NATIONAL");
   read_folded_name();
   accept_any({"PRECISION", "VARYING"});
   skip_type_suffixes();
   const std::string_view name = get_text(get_range_from(begin));
-  const DeclaredType type = parse_written_type(name);
-  if (type.type == Type::kUnknown && !equals_ignoring_case(name, "ANY")) {
-    throw_error(begin, sqlstate::kUndefinedObject,
-                fmt::format("type {} is not supported", quote_for_message(name)));
-  }
+  const DeclaredType type = parse_written_type(name, type_names_);
+  if (type.type == Type::kUnknown && !equals_ignoring_case(name, "ANY"))
+    throw_error(begin, make_unknown_type_error(name));
   return type;
 }
 

@@ -31,6 +31,11 @@ class TokenCursor {
   // Discards the tokens from `index` on.
   void truncate_tokens(uint32_t index);
 
+  TypeNames get_type_names() const { return type_names_; }
+  void set_type_names(TypeNames type_names) { type_names_ = type_names; }
+  // Makes read_name return each name as it is written.
+  void keep_name_case() { keeps_name_case_ = true; }
+
   uint32_t get_index() const { return index_; }
   void set_index(uint32_t index) { index_ = index; }
   TokenRange get_range_from(uint32_t begin) const { return {begin, index_}; }
@@ -48,9 +53,9 @@ class TokenCursor {
   // Consumes a parenthesis and all up to its match.
   void skip_parentheses();
 
-  // An identifier as written. SQLite takes a string for one too.
+  // An identifier, in lower case unless it is quoted. SQLite takes a string for one too.
   std::string read_name();
-  // An identifier, in lower case unless it is quoted.
+  // Like read_name, but refuses a string and an empty name.
   std::string read_folded_name();
   std::string read_string();
   // A parenthesized list of names.
@@ -74,6 +79,8 @@ class TokenCursor {
   std::string_view text_;
   std::vector<Token> tokens_;  // Ends in kEnd.
   uint32_t index_ = 0;
+  TypeNames type_names_ = TypeNames::kPostgres;
+  bool keeps_name_case_ = false;
 };
 
 // n of the kParameter token $n at `token_index`.

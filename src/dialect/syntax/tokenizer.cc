@@ -209,6 +209,10 @@ std::string unquote_token(const Token& token) {
   return content;
 }
 
+std::string fold_identifier(const Token& token) {
+  return token.kind == TokenKind::kWord ? to_lower(token.text) : unquote_token(token);
+}
+
 uint32_t get_character_position(std::string_view text, size_t offset) {
   return static_cast<uint32_t>(count_characters(text.substr(0, offset)) + 1);
 }

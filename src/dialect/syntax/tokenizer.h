@@ -76,6 +76,9 @@ class Tokenizer {
 // The content of an identifier or string token, without quotes and escapes.
 std::string unquote_token(const Token& token);
 
+// The name that an identifier or a string stands for: in lower case, unless it is quoted.
+std::string fold_identifier(const Token& token);
+
 // The 1-based character position of a byte offset, for Error::position.
 uint32_t get_character_position(std::string_view text, size_t offset);
 

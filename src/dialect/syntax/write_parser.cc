@@ -97,7 +97,9 @@ void Parser::parse_insert(Write& write) {
     write.source = parse_subquery();
     rewriter_.replace_token(write.source->range.begin - 1, "");
     rewriter_.replace_token(write.source->range.end, "");
-  } else if (!cursor_.accept_sequence({"DEFAULT", "VALUES"})) {
+  } else if (cursor_.accept_sequence({"DEFAULT", "VALUES"})) {
+    write.has_default_values = true;
+  } else {
     write.source = std::make_unique<Query>(parse_query());
   }
 }

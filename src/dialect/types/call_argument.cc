@@ -9,6 +9,7 @@ namespace quorate::sql {
 
 void convert_argument(Value& value, Type source, DeclaredType target) {
   target.is_exact = target.type == Type::kNumeric;
+  if (source == Type::kFloat4 && target.is_exact) cast_value(value, source, {Type::kNumeric});
   if (source == Type::kUnknown || target.is_exact) return convert_value(value, target);
   if (source == Type::kNumeric && !is_text_type(target.type) && !is_json_type(target.type))
     convert_value(value, source);

@@ -72,15 +72,27 @@ void convert_to_integer(Value& value, Type type) {
   }
 }
 
+template <typename Float>
 void convert_to_float(Value& value, Type type) {
   if (const auto* integer = std::get_if<int64_t>(&value)) {
-    value = static_cast<double>(*integer);
-  } else if (!std::holds_alternative<double>(value)) {
-    value = read_number<double>(value, type);
+    value = double{static_cast<Float>(*integer)};
+  } else if (const auto* real = std::get_if<double>(&value)) {
+    value = std::is_same_v<Float, float> ? round_to_float4(*real) : *real;
+  } else {
+    value = double{read_number<Float>(value, type)};
   }
   if (std::isnan(std::get<double>(value))) {
     throw SqlException(sqlstate::kNumericValueOutOfRange, "NaN is not supported");
   }
+}
+
+// Keeps the first byte. One that is not ASCII is written as an octal escape.
+void convert_to_single_char(Value& value) {
+  std::string& text = get_text(value, Type::kSingleChar);
+  const bool is_escape = text.size() == 4 && text[0] == '\\' && (text[1] == '2' || text[1] == '3') &&
+                         text.find_first_not_of("01234567", 1) == std::string::npos;
+  if (text.empty() || is_escape) return;
+  text = absl::ascii_isascii(text[0]) ? text.substr(0, 1) : fmt::format("\\{:o}", static_cast<uint8_t>(text[0]));
 }
 
 void convert_to_boolean(Value& value) {
@@ -207,14 +219,23 @@ void round_to_integer(Value& value, Type source) {
   }
 }
 
+// A REAL becomes a NUMERIC with the digits that any float preserves.
+std::string format_float4_digits(Value value) {
+  convert_value(value, Type::kFloat4);
+  return fmt::format("{:.{}g}", std::get<double>(value), std::numeric_limits<float>::digits10);
+}
+
 // Replaces a value whose stored form would be misread as `target`.
 void prepare_source(Value& value, Type source, const DeclaredType& target, TimeZone zone) {
   check_integer_overflow(value, source);
   if (std::holds_alternative<Null>(value)) return;
   if (is_number_type(source) && is_integer_type(target.type)) round_to_integer(value, source);
   if (auto* text = std::get_if<std::string>(&value)) prepare_text_source(*text, source, target, zone);
+  if (source == Type::kFloat4 && target.type == Type::kNumeric) value = format_float4_digits(value);
   if (!is_text_type(target.type) && !is_json_type(target.type)) return;
-  if (source == Type::kBoolean) {
+  if (source == Type::kFloat4) {
+    value = format_value(value, source);
+  } else if (source == Type::kBoolean) {
     value = value == Value(int64_t{0}) ? "false" : "true";
   } else if (source == Type::kNumeric) {
     convert_result_value(value, {source, -1, target.scale});
@@ -238,6 +259,7 @@ void convert_elements(Value& value, Type source, const DeclaredType& target, Tim
   std::vector<Value> elements = parse_array(get_text(value, source), source_element);
   for (Value& element : elements) {
     if (target_element.type == Type::kNumeric) {
+      prepare_source(element, source_element, target_element, zone);
       convert_value(element, {Type::kNumeric, target.length, target.scale, false, /*is_exact=*/true});
     } else {
       convert(element, source_element, target_element, zone);
@@ -281,8 +303,11 @@ void convert_value(Value& value, const DeclaredType& type) {
       add_interval(0, std::get<std::string>(value), 0, TimeZone());  // Checks the syntax.
       return;
     case Type::kFloat4:
+      return convert_to_float<float>(value, type.type);
     case Type::kFloat8:
-      return convert_to_float(value, type.type);
+      return convert_to_float<double>(value, type.type);
+    case Type::kSingleChar:
+      return convert_to_single_char(value);
     case Type::kBoolean:
       return convert_to_boolean(value);
     case Type::kNumeric:
@@ -310,6 +335,16 @@ void convert_value(Value& value, const DeclaredType& type) {
       }
       value = format_array(parse_array(get_text(value, type.type), element_type), element_type);
   }
+}
+
+double round_to_float4(double real) {
+  const auto rounded = static_cast<float>(real);
+  const bool has_overflow = std::isinf(rounded) && !std::isinf(real);
+  if (has_overflow || (rounded == 0 && real != 0)) {
+    throw SqlException(sqlstate::kNumericValueOutOfRange,
+                       fmt::format("value out of range: {}", has_overflow ? "overflow" : "underflow"));
+  }
+  return rounded;
 }
 
 bool is_inexact_integer(double real) {
@@ -370,6 +405,8 @@ void cast_value(Value& value, Type source, const DeclaredType& target, TimeZone 
     return convert_elements(value, source, target, zone, cast_value);
   if (source == Type::kJsonb && (is_number_type(target.type) || target.type == Type::kBoolean))
     return cast_value(value, unwrap_jsonb_scalar(value, target.type), target);
+  if (source == Type::kFloat4 && target.type == Type::kNumeric)
+    return cast_value(value = format_float4_digits(value), Type::kText, target);
   if (target.type == Type::kNumeric && target.length < 0) {
     value = Decimal::convert_from_value(value).round_to_storable().convert_to_value();
   } else if (target.type == Type::kNumeric) {

@@ -34,6 +34,9 @@ inline bool is_formatted_type(Type type) {
   return is_datetime_type(type) || type == Type::kTime || type == Type::kUuid;
 }
 
+// Returns the nearest float. Throws 22003 if that turns a finite value into infinity, or another into zero.
+double round_to_float4(double real);
+
 // Whether several 64-bit integers round to `real`.
 bool is_inexact_integer(double real);
 

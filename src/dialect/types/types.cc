@@ -4,12 +4,15 @@
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
+#include <re2/re2.h>
 
 #include <array>
 
 #include "base/error.h"
 #include "base/sqlstate.h"
 #include "dialect/syntax/ascii.h"
+#include "dialect/functions/text.h"
+#include "dialect/syntax/tokenizer.h"
 
 namespace quorate::sql {
 namespace {
@@ -35,6 +38,7 @@ constexpr auto kTypes = std::to_array<TypeProperties>({
     {Type::kNumeric, Type::kNumericArray, -1, "numeric", "numeric"},
     {Type::kUuid, Type::kUuidArray, 16, "uuid", "uuid"},
     {Type::kOid, Type::kOidArray, 4, "oid", "oid"},
+    {Type::kSingleChar, Type::kSingleCharArray, 1, "\"char\"", "char"},
 });
 
 const TypeProperties* find_properties(Type type, Type TypeProperties::* field = &TypeProperties::type) {
@@ -43,7 +47,7 @@ const TypeProperties* find_properties(Type type, Type TypeProperties::* field = 
 }
 
 // `name` is in lower case, with single spaces and without modifiers.
-Type find_type_by_name(std::string_view name) {
+Type find_sqlite_type(std::string_view name) {
   static const absl::flat_hash_map<std::string_view, Type> kTypesByName = {
       {"bool", Type::kBoolean},
       {"boolean", Type::kBoolean},
@@ -75,6 +79,8 @@ Type find_type_by_name(std::string_view name) {
       {"timestamptz", Type::kTimestampTz},
       {"timestamp with time zone", Type::kTimestampTz},
       {kStoredFloatType, Type::kFloat8},
+      {kStoredFloat4Type, Type::kFloat4},
+      {kStoredSingleCharType, Type::kSingleChar},
       {"numeric", Type::kNumeric},
       {"numeric text", Type::kNumeric},
       {"decimal", Type::kNumeric},
@@ -90,6 +96,51 @@ Type find_type_by_name(std::string_view name) {
   if (contains("blob")) return Type::kBytea;
   if (contains("real") || contains("floa") || contains("doub")) return Type::kFloat8;
   return Type::kUnknown;
+}
+
+Type find_postgres_type(std::string_view name) {
+  using enum Type;
+  static const auto kTypesByName = [] {
+    absl::flat_hash_map<std::string_view, Type> types = {
+        {"int", kInt4},
+        {"serial", kInt4},
+        {"serial4", kInt4},
+        {"smallserial", kInt2},
+        {"serial2", kInt2},
+        {"bigserial", kInt8},
+        {"serial8", kInt8},
+        {"float", kFloat8},
+        {"decimal", kNumeric},
+        {"dec", kNumeric},
+        {"name", kText},
+        {"char", kChar},
+        {"nchar", kChar},
+        {"national char", kChar},
+        {"national character", kChar},
+        {"char varying", kVarchar},
+        {"nchar varying", kVarchar},
+        {"national char varying", kVarchar},
+        {"national character varying", kVarchar},
+        // The names in SQLite's documentation that PostgreSQL lacks.
+        {"tinyint", kInt8},
+        {"mediumint", kInt8},
+        {"unsigned big int", kInt8},
+        {"double", kFloat8},
+        {"nvarchar", kVarchar},
+        {"varying character", kVarchar},
+        {"native character", kVarchar},
+        {"clob", kText},
+        {"blob", kBytea},
+        {"datetime", kTimestamp},
+    };
+    for (const TypeProperties& properties : kTypes) {
+      types.emplace(properties.name, properties.type);
+      types.emplace(properties.internal_name, properties.type);
+    }
+    return types;
+  }();
+  const auto entry = kTypesByName.find(name);
+  return entry != kTypesByName.end() ? entry->second : kUnknown;
 }
 
 bool has_fractional_seconds(Type type) {
@@ -115,23 +166,46 @@ void apply_modifiers(DeclaredType& declared, std::string_view text) {
   declared.scale = second;
 }
 
-DeclaredType parse_type_name(std::string_view name, Type (*find_type)(std::string_view)) {
-  const bool is_array = consume_suffix(name, "[]");
-  std::string words = to_lower(name);
+struct TypeName {
+  std::string words;  // In lower case, with single spaces and without quotes.
   std::string modifiers;
+  bool is_array = false;
+};
+
+TypeName split_type_name(std::string_view name) {
+  static const RE2 kArraySuffix(R"((\s*\[\s*\d*\s*\])+\s*$|\s+array(\s*\[\s*\d*\s*\])?\s*$)");
+  TypeName parts{to_lower(name)};
+  std::string& words = parts.words;
+  if (contains_character(words, '[') || words.find("array") != std::string::npos)
+    parts.is_array = RE2::Replace(&words, kArraySuffix, "");
   const size_t open = words.find('(');
   if (const size_t close = words.find(')', open); close != std::string::npos) {
-    modifiers = words.substr(open + 1, close - open - 1);
+    parts.modifiers = words.substr(open + 1, close - open - 1);
     words.replace(open, close - open + 1, " ");
   }
-  DeclaredType declared{
-      find_type(absl::StrJoin(absl::StrSplit(words, absl::ByAnyChar(" \t\r\n\""), absl::SkipEmpty()), " "))};
-  apply_modifiers(declared, modifiers);
-  if (is_array) return {get_array_type(declared.type), declared.length, declared.scale};
-  declared.is_exact = declared.type == Type::kNumeric && words.find("text") != std::string::npos;
-  declared.resolves_as_int4 = declared.type == Type::kInt8 && words.find("big") == std::string::npos &&
-                              !contains_character(words, '8');
+  words = absl::StrJoin(absl::StrSplit(words, absl::ByAnyChar(" \t\r\n\""), absl::SkipEmpty()), " ");
+  return parts;
+}
+
+DeclaredType make_declared_type(const TypeName& name, Type type, TypeNames type_names) {
+  DeclaredType declared{type};
+  apply_modifiers(declared, name.modifiers);
+  if (name.is_array) return {get_array_type(type), declared.length, declared.scale};
+  declared.is_exact = type == Type::kNumeric && name.words.find("text") != std::string::npos;
+  declared.resolves_as_int4 = type == Type::kInt8 && !contains_character(name.words, '8') &&
+                              name.words.find("big") == std::string::npos &&
+                              (type_names == TypeNames::kSqlite || name.words.ends_with("int"));
   return declared;
+}
+
+// FLOAT(p) counts the bits of the significand.
+Type choose_float_type(std::string_view precision_text) {
+  int precision = 0;
+  if (!parse_number(strip_whitespace(precision_text), precision) || precision < 1 ||
+      precision > std::numeric_limits<double>::digits) {
+    throw SqlException(sqlstate::kDataException, "the precision of type float must be from 1 to 53 bits");
+  }
+  return precision <= std::numeric_limits<float>::digits ? Type::kFloat4 : Type::kFloat8;
 }
 
 }  // namespace
@@ -141,15 +215,38 @@ std::span<const TypeProperties> get_type_properties() {
 }
 
 DeclaredType parse_declared_type(std::string_view name) {
-  return parse_type_name(name, find_type_by_name);
+  const TypeName parts = split_type_name(name);
+  return make_declared_type(parts, find_sqlite_type(parts.words), TypeNames::kSqlite);
 }
 
-DeclaredType parse_written_type(std::string_view name) {
-  const std::string lower_name = to_lower(name);
-  if (lower_name == "char" || lower_name == "character") return {Type::kChar, 1};
-  return parse_type_name(name, [](std::string_view words) {
-    return words == "time" || words == "time without time zone" ? Type::kTime : find_type_by_name(words);
-  });
+DeclaredType parse_written_type(std::string_view name, TypeNames type_names) {
+  TypeName parts = split_type_name(name);
+  const std::string& words = parts.words;
+  if (type_names == TypeNames::kSqlite) {
+    if (Token{.text = name}.is_any({"char", "character"})) return {Type::kChar, 1};
+    const bool is_time = words == "time" || words == "time without time zone";
+    return make_declared_type(parts, is_time ? Type::kTime : find_sqlite_type(words), type_names);
+  }
+  Type type = find_postgres_type(words);
+  if (words == "char" && name.starts_with('"')) type = Type::kSingleChar;
+  if (words == "float" && !parts.modifiers.empty()) type = choose_float_type(parts.modifiers);
+  if (type == Type::kChar && words != "bpchar" && parts.modifiers.empty()) parts.modifiers = "1";
+  return make_declared_type(parts, type, type_names);
+}
+
+Error make_unknown_type_error(std::string_view name) {
+  static const RE2 kUnsupportedTypes(
+      "aclitem|bit( varying)?|box|cidr?|circle|inet|interval.*|jsonpath|line|lseg|macaddr8?|money|path|"
+      "pg_(lsn|snapshot)|point|polygon|record|refcursor|reg(collation|config|dictionary|oper|operator)|tid|"
+      "time with time zone|timetz|ts(query|vector)|txid_snapshot|varbit|void|xid8?|xml|citext|hstore|ltree|"
+      "(int[48]|num|ts|tstz|date)(multi)?range");
+  const std::string words = split_type_name(name).words;
+  if (find_postgres_type(words) != Type::kUnknown || RE2::FullMatch(words, kUnsupportedTypes)) {
+    return {.sqlstate = sqlstate::kFeatureNotSupported,
+            .message = fmt::format("type {} is not supported", quote_for_message(name))};
+  }
+  return {.sqlstate = sqlstate::kUndefinedObject,
+          .message = fmt::format("type {} does not exist", quote_for_message(words))};
 }
 
 std::string format_type_name(const DeclaredType& type) {

@@ -1,7 +1,7 @@
 // Type names, and the conversion of values to each type's canonical stored form:
 //
 //   integers, BOOLEAN        int64_t; a boolean is 0 or 1
-//   floats                   double, never NaN
+//   floats                   double, never NaN; that of a REAL equals a float
 //   NUMERIC                  int64_t if integral, else the double nearest to a decimal of up to 15 digits
 //   NUMERIC with is_exact    "1.50": all digits, without an exponent
 //   TEXT, VARCHAR, JSON      valid UTF-8 without NUL, unchanged
@@ -23,6 +23,7 @@
 #include <string_view>
 
 #include "dialect/types/value.h"
+#include "base/error.h"
 
 namespace quorate::sql {
 
@@ -32,9 +33,8 @@ struct DeclaredType {
   int32_t length = -1;  // n of VARCHAR(n), p of NUMERIC(p, s), or -1.
   int32_t scale = -1;   // s of NUMERIC(p, s), p of TIMESTAMP(p), or -1.
 
-  // A kInt8 that is declared as INTEGER. It holds 64 bits, but functions and operators take it for
-  // PostgreSQL's
-  // integer: its sum is a bigint, and not a numeric.
+  // A kInt8 that is SQLite's INTEGER: see TypeNames::kSqlite. It holds 64 bits, but functions and operators
+  // take it for PostgreSQL's integer: its sum is a bigint, and not a numeric.
   bool resolves_as_int4 = false;
 
   // A NUMERIC column that holds the exact form. The schema declares it as NUMERIC TEXT.
@@ -48,8 +48,19 @@ struct DeclaredType {
 
 inline constexpr DeclaredType kIntegerType{.type = Type::kInt8, .resolves_as_int4 = true};
 
-// How the schema declares a floating-point column. It has no affinity, so SQLite changes no value.
+// How the schema declares floating-point columns. They have no affinity, so SQLite changes no value.
 inline constexpr std::string_view kStoredFloatType = "quorate_float blob";
+inline constexpr std::string_view kStoredFloat4Type = "quorate_float4 blob";
+inline constexpr std::string_view kStoredSingleCharType = "quorate_char text";
+
+// What the type names and integer literals of a statement mean.
+enum class TypeNames : uint8_t {
+  kPostgres,
+  // INTEGER and integer literals are kIntegerType, REAL is a double, and any other name has the type of its
+  // SQLite affinity. It applies to sqlite_schema, to imported definitions, and to the procedures that releases
+  // up to e1da65a stored.
+  kSqlite,
+};
 
 struct TypeProperties {
   Type type;
@@ -62,12 +73,15 @@ struct TypeProperties {
 // One entry for each type that is not an array.
 std::span<const TypeProperties> get_type_properties();
 
-// Parses a name such as "VARCHAR(80)". An unknown name gets the type of its SQLite affinity, or
-// kUnknown, which accepts any value.
+// Parses a name in sqlite_schema, such as "VARCHAR(80)". An unknown name gets the type of its SQLite affinity,
+// or kUnknown, which accepts any value.
 DeclaredType parse_declared_type(std::string_view name);
-// Likewise for a name in a client's statement. It differs for TIME, which the schema stores as TIME TEXT: a
-// column that is stored as TIME was created by an early release, and holds any value.
-DeclaredType parse_written_type(std::string_view name);
+// Parses a name in a client's statement. Returns kUnknown if it is unknown. TypeNames::kSqlite differs from
+// parse_declared_type for TIME, which the schema stores as TIME TEXT: a column that is stored as TIME was
+// created by an early release, and holds any value.
+DeclaredType parse_written_type(std::string_view name, TypeNames type_names = TypeNames::kPostgres);
+// Returns 0A000 if PostgreSQL has the type `name`, which parse_written_type does not know, and else 42704.
+Error make_unknown_type_error(std::string_view name);
 
 // PostgreSQL's name for the type, such as "character varying(80)".
 std::string format_type_name(const DeclaredType& type);

@@ -13,6 +13,7 @@ enum class Type : uint32_t {
   kUnknown = 0,
   kBoolean = 16,
   kBytea = 17,
+  kSingleChar = 18,  // "char": one byte, stored as text.
   kInt8 = 20,
   kInt2 = 21,
   kInt4 = 23,
@@ -31,9 +32,17 @@ enum class Type : uint32_t {
   kNumeric = 1700,
   kUuid = 2950,
   kJsonb = 3802,
+  // OIDs that are written and shown as the names of their objects. No column has these types.
+  kRegProc = 24,
+  kRegProcedure = 2202,
+  kRegClass = 2205,
+  kRegType = 2206,
+  kRegNamespace = 4089,
+  kRegRole = 4096,
   // One-dimensional arrays, for parameters and expressions. No column has these types.
   kBooleanArray = 1000,
   kByteaArray = 1001,
+  kSingleCharArray = 1002,
   kInt2Array = 1005,
   kInt4Array = 1007,
   kTextArray = 1009,

@@ -20,6 +20,7 @@
 #include "dialect/types/conversion.h"
 #include "dialect/types/datetime.h"
 #include "dialect/types/decimal.h"
+#include "dialect/functions/text.h"
 
 namespace quorate::sql {
 namespace {
@@ -217,15 +218,12 @@ Value read_value(BinaryReader& reader, Type type) {
       return int64_t{reader.read_integer<int32_t>()};
     case Type::kInt8:
       return reader.read_integer<int64_t>();
-    case Type::kFloat4: {
-      // A fraction goes by its shortest text, because a REAL column holds a double and must return 0.1 for
-      // 0.1f. The shortest text of a large integer would be another integer.
-      const auto number = std::bit_cast<float>(reader.read_integer<uint32_t>());
-      if (std::trunc(number) == number && std::abs(number) <= 0x1p63F) return double{number};
-      return fmt::to_string(number);
-    }
+    case Type::kFloat4:
+      return double{std::bit_cast<float>(reader.read_integer<uint32_t>())};
     case Type::kFloat8:
       return std::bit_cast<double>(reader.read_integer<uint64_t>());
+    case Type::kSingleChar:
+      return std::string(split_once(reader.read_bytes(1), '\0').first);
     case Type::kNumeric:
       return read_numeric(reader);
     case Type::kBytea:
@@ -256,10 +254,10 @@ Value get_converted_value(Value value, Type type) {
   return value;
 }
 
-// The shortest text that reads back as `real`. PostgreSQL uses an exponent from 1e15, and fmt from 1e16.
-// Whether `text`, in scientific notation and at least 1e15 in magnitude, lies halfway between two doubles.
-bool is_between_doubles(std::string_view text) {
-  constexpr absl::uint128 kSignificandLimit = uint64_t{1} << std::numeric_limits<double>::digits;
+// Whether the large number `text`, in scientific notation, lies halfway between two values of type Float.
+template <typename Float>
+bool is_between_floats(std::string_view text) {
+  constexpr absl::uint128 kSignificandLimit = uint64_t{1} << std::numeric_limits<Float>::digits;
   const auto [mantissa, exponent_text] = split_once(text, '+');
   int exponent = 0;
   parse_number(exponent_text, exponent);
@@ -273,16 +271,18 @@ bool is_between_doubles(std::string_view text) {
   return exponent == 0 && odd_part / kSignificandLimit == 1;
 }
 
-// PostgreSQL's shortest text is nearer to `real` than to any other double, whereas that of to_chars may tie.
-std::string format_double(double real) {
+// PostgreSQL's shortest text is nearer to `real` than to any other Float, whereas that of to_chars may tie. It
+// has an exponent from 1e15 for a double, and from 1e6 for a float.
+template <typename Float>
+std::string format_float(Float real) {
   if (std::isinf(real)) return real < 0 ? "-Infinity" : "Infinity";
-  if (std::abs(real) < 1e15) return fmt::to_string(real);
+  if (std::abs(real) < (std::is_same_v<Float, float> ? 1e6 : 1e15)) return fmt::to_string(real);
   std::array<char, 32> buffer{};
   std::string text(buffer.begin(),
                    std::to_chars(buffer.begin(), buffer.end(), real, std::chars_format::scientific).ptr);
   // Rounding to more digits never moves the text away from `real`.
   for (auto precision = std::ranges::count_if(split_once(text, 'e').first, absl::ascii_isdigit);
-       is_between_doubles(text); ++precision)
+       is_between_floats<Float>(text); ++precision)
     text = fmt::format("{:.{}e}", real, precision);
   return text;
 }
@@ -293,7 +293,7 @@ void append_storage_class(std::string& output, const Value& value) {
                           const fmt::format_int digits(integer);
                           output.append(digits.data(), digits.size());
                         },
-                        [&](double real) { output += format_double(real); },
+                        [&](double real) { output += format_float(real); },
                         [&](const std::string& text) { output += text; },
                         [&](const Blob& blob) {
                           output += "\\x";
@@ -326,6 +326,8 @@ void append_text_value(std::string& output, const Value& value, Type type, TimeZ
     output += get_converted_value(value, type) == Value(int64_t{1}) ? 't' : 'f';
   } else if (type == Type::kNumeric) {
     output += format_numeric(value);
+  } else if (type == Type::kFloat4) {
+    output += format_float(static_cast<float>(std::get<double>(get_converted_value(value, type))));
   } else if (!is_storage_class_allowed(type, value.index())) {
     append_text_value(output, get_converted_value(value, type), type);
   } else if (const Type element_type = get_element_type(type); element_type != Type::kUnknown) {
@@ -367,6 +369,12 @@ void append_binary_value(std::string& output, const Value& value, Type type) {
       return append_integer<int64_t>(output, get_time());
     case Type::kTime:
       return append_integer<int64_t>(output, parse_time_of_day(std::get<std::string>(value)));
+    case Type::kSingleChar: {
+      const auto& text = std::get<std::string>(value);
+      size_t offset = 1;
+      output += text.size() > 1 ? read_backslash_escape(text, offset) : text.c_str()[0];
+      return;
+    }
     case Type::kBytea:
       output += std::get<Blob>(value).bytes;
       return;

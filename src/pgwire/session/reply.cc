@@ -5,6 +5,7 @@
 #include "dialect/types/conversion.h"
 #include "dialect/types/time_zone.h"
 #include "pgwire/errors.h"
+#include "dialect/syntax/ascii.h"
 
 namespace quorate::pgwire {
 namespace {
@@ -73,16 +74,33 @@ void add_missing_columns(sql::StatementResult& result, const std::vector<sql::Co
   result.columns = columns;
 }
 
-// An earlier release recorded some results with narrower types than the statement now has, such as bigint for
-// a sum.
-void widen_column_types(sql::StatementResult& result, const std::vector<sql::Column>& columns) {
+bool do_values_fit(const sql::StatementResult& result, size_t column_index, sql::Type type) {
+  try {
+    for (size_t offset = column_index; offset < result.values.size(); offset += result.columns.size()) {
+      sql::Value value = result.values[offset];
+      sql::convert_value(value, type);
+    }
+    return true;
+  } catch (const SqlException&) {
+    return false;
+  }
+}
+
+// An earlier release recorded some results with other types than the statement now has, such as bigint for a
+// sum or for an integer literal, and did not fold their names.
+void adapt_recorded_columns(sql::StatementResult& result, const std::vector<sql::Column>& columns) {
   const size_t column_count = result.columns.size();
   for (size_t index = 0; index < std::min(column_count, columns.size()); ++index) {
     sql::Type& type = result.columns[index].type;
     const sql::Type described_type = columns[index].type;
+    if (sql::to_lower(result.columns[index].name) == columns[index].name)
+      result.columns[index].name = columns[index].name;
     const bool becomes_numeric = described_type == sql::Type::kNumeric && sql::is_number_type(type);
+    const bool becomes_narrow = (type == sql::Type::kInt8 && described_type == sql::Type::kInt4) ||
+                                (type == sql::Type::kFloat8 && described_type == sql::Type::kFloat4);
     if (type == described_type ||
-        !(becomes_numeric || (sql::is_text_type(type) && sql::is_text_type(described_type))))
+        !(becomes_numeric || (becomes_narrow && do_values_fit(result, index, described_type)) ||
+          (sql::is_text_type(type) && sql::is_text_type(described_type))))
       continue;
     type = described_type;
     for (size_t offset = index; offset < result.values.size(); offset += column_count)
@@ -95,7 +113,7 @@ void render_rows(Portal& portal, size_t max_row_count, std::string& output, Memo
   const auto& expected_columns =
       cached_columns != nullptr ? *cached_columns : portal.statement->description.columns;
   if (portal.result->is_repeated.value && !portal.is_described_from_result) {
-    widen_column_types(*portal.result, expected_columns);
+    adapt_recorded_columns(*portal.result, expected_columns);
     add_missing_columns(*portal.result, expected_columns);
   }
   const sql::StatementResult& result = *portal.result;

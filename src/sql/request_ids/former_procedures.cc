@@ -65,7 +65,7 @@ StatementDescription describe_former_call(TransactionContext& context, const Sta
     for (const Row& row : context.connection.run_query(
              fmt::format("SELECT definition FROM {} WHERE name = ?1", kFormerProcedureTable),
              {std::get<ProcedureDetails>(plan.get_parsed().details).name})) {
-      const auto procedure = std::get<ProcedureDetails>(parse_statement(get_text(row[0])).details);
+      const ProcedureDetails procedure = parse_stored_procedure(get_text(row[0]));
       SchemaWithProcedure former_schema(schema, procedure);
       try {
         return describe_call(plan, former_schema);

@@ -126,8 +126,11 @@ std::vector<SchemaObject> list_callers(Schema& schema, const std::string& name) 
 std::string format_parameter_types(const ProcedureDetails& procedure) {
   std::vector<std::string> types;
   types.reserve(procedure.parameters.size());
-  for (const ProcedureParameter& parameter : procedure.parameters)
-    types.push_back(format_type_name({parameter.type.type}));
+  for (const ProcedureParameter& parameter : procedure.parameters) {
+    // The executor checks the range of each argument, so a caller serves both widths.
+    const Type type = parameter.type.type;
+    types.push_back(format_type_name({type == Type::kInt4 ? Type::kInt8 : type == Type::kFloat4 ? Type::kFloat8 : type}));
+  }
   return fmt::to_string(fmt::join(types, ", "));
 }
 

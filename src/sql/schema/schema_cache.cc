@@ -5,6 +5,8 @@
 #include "base/sqlstate.h"
 #include "dialect/syntax/statement_parsers.h"
 #include "sqlite/authorizer.h"
+#include "dialect/catalog/stored_columns.h"
+#include "dialect/syntax/table_names.h"
 
 namespace quorate::sql {
 namespace {
@@ -43,15 +45,17 @@ const Table* SchemaCache::find_table(std::string_view name) {
   const std::vector<Row> columns = run_pragma(connection_, "table_xinfo", key);
   if (columns.empty()) return nullptr;
   Table table{.name = key};
+  std::string sql;
   const auto listed = schema_rowids_.find(key);
   const int64_t first_rowid =
       listed != schema_rowids_.end() && !connection_.is_running_ddl() ? listed->second : 0;
   for (const Row& row : connection_.run_query(
-           "SELECT name, iif(type = 'view', sql, '') FROM sqlite_schema "
+           "SELECT name, sql, type FROM sqlite_schema "
            "WHERE rowid >= ?2 AND type IN ('table', 'view') AND name = ?1 COLLATE NOCASE LIMIT 1",
            {key, first_rowid})) {
     table.name = get_text(row[0]);
-    table.view_sql = get_text(row[1]);
+    sql = get_text(row[1]);
+    if (get_text(row[2]) == "view") table.view_sql = sql;
   }
   const auto is_key = [](const Row& row) { return std::get<int64_t>(row[kColumnKeyRank]) != 0; };
   const bool has_one_key_column = std::ranges::count_if(columns, is_key) == 1;
@@ -71,6 +75,13 @@ const Table* SchemaCache::find_table(std::string_view name) {
          .rowid_table = is_rowid ? table.name : ""});
     TableColumn& column = table.columns.back();
     if (Token{.text = column.name}.is_any({"true", "false"})) column.sql_name = column_name;
+    if (!is_from_earlier_release_) column.name = fold_stored_column_name(column.name, sql);
+    if (!is_rowid) continue;
+    const std::optional<Type> key_type = find_rowid_type(sql);
+    if (key_type) column.type = {*key_type};
+    column.is_assigned_key = key_type != Type::kInt8 || has_token(sql, [](const Token& token, const Token&) {
+      return token.is("AUTOINCREMENT");
+    });
   }
   return &tables_.emplace(std::move(key), std::move(table)).first->second;
 }
@@ -81,9 +92,7 @@ const ProcedureDetails* SchemaCache::find_procedure(std::string_view name) {
 
   const std::optional<Row> row = find_internal_row(kProcedureTable, "definition", key);
   if (!row) return nullptr;
-  ParsedStatement parsed = parse_statement(get_text(row->front()));
-  return &procedures_.emplace(std::move(key), std::get<ProcedureDetails>(std::move(parsed.details)))
-              .first->second;
+  return &procedures_.emplace(std::move(key), parse_stored_procedure(get_text(row->front()))).first->second;
 }
 
 std::vector<std::vector<IndexColumn>> SchemaCache::list_index_keys(const std::string& table) {
