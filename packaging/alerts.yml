@@ -30,6 +30,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer."
 
+      - alert: QuorateNodeRestarting
+        expr: changes(quorate_start_timestamp_seconds[30m]) > 3
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps restarting. Check whether the cluster can still lose a site."
+
       - alert: QuorateNodeNotServing
         expr: quorate_can_serve == 0
         for: 5m

@@ -8,6 +8,7 @@ tests:
       - {series: 'quorate_has_conflicting_commits{cluster="good", instance="a1"}', values: 0x20}
       - {series: 'quorate_has_irreproducible_entry{cluster="good", instance="a1"}', values: 0x20}
       - {series: 'quorate_can_serve{cluster="good", instance="a1"}', values: 1x20}
+      - {series: 'quorate_start_timestamp_seconds{cluster="good", instance="a1"}', values: 0x10 600x10}
       - {series: 'quorate_is_stalled_voter{cluster="good", instance="a1"}', values: 0x20}
       - {series: 'quorate_unreachable_voters{cluster="good", instance="a1"}', values: 0x20}
       - {series: 'quorate_term{cluster="good", instance="a1"}', values: 1x10 2x10}
@@ -24,6 +25,7 @@ tests:
       - {series: 'quorate_has_irreproducible_entry{cluster="bad", instance="a1"}', values: 1x20}
       - {series: 'quorate_can_serve{cluster="bad", instance="a1"}', values: 0x20}
       - {series: 'quorate_can_serve{cluster="bad", instance="b1"}', values: 1x20}
+      - {series: 'quorate_start_timestamp_seconds{cluster="bad", instance="b1"}', values: 0+60x20}
       - {series: 'quorate_is_stalled_voter{cluster="bad", instance="b1"}', values: 1x20}
       - {series: 'quorate_unreachable_voters{cluster="bad", instance="a1"}', values: 2x20}
       - {series: 'quorate_term{cluster="bad", instance="a1"}', values: 1+1x20}
@@ -46,6 +48,7 @@ tests:
           - {labels: '{alertname="QuorateNodeDown", cluster="down"}', value: 1}
           - {labels: '{alertname="QuorateConflictingCommits", cluster="bad"}', value: 1}
           - {labels: '{alertname="QuorateIrreproducibleEntry", cluster="bad"}', value: 1}
+          - {labels: '{alertname="QuorateNodeRestarting", cluster="bad"}', value: 1}
           - {labels: '{alertname="QuorateNodeNotServing", cluster="bad"}', value: 1}
           - {labels: '{alertname="QuorateVoterStalled", cluster="bad"}', value: 1}
           - {labels: '{alertname="QuorateVoterUnreachable", cluster="bad"}', value: 1}

@@ -49,6 +49,7 @@ ClusterReport make_report(const ClusterConfig& config, const ClusterView& view) 
     node.role = status->role;
     node.can_serve = view.can_serve(node.name);
     node.can_vote = node.is_voter && view.can_vote(node.name);
+    node.is_failing_repeatedly = status->is_failing_repeatedly == true;
     node.is_replaying = status->members.empty();
     node.wait_reason = status->wait_reason;
     node.alarm = status->alarm;
@@ -72,6 +73,7 @@ json::object convert_to_json(const ClusterReport& report) {
                      {"role", node.role},
                      {"can_serve", node.can_serve},
                      {"can_vote", node.can_vote},
+                     {"failing_repeatedly", node.is_failing_repeatedly},
                      {"replaying", node.is_replaying},
                      {"wait_reason", convert_optional(node.wait_reason)},
                      {"alarm", convert_optional(node.alarm)},

@@ -15,6 +15,7 @@ struct NodeReport {
   std::string role;
   bool can_serve = false;
   bool can_vote = false;
+  bool is_failing_repeatedly = false;
   bool is_replaying = false;  // Its log, at its start.
   std::optional<std::string> wait_reason;
   std::optional<std::string> alarm;

@@ -17,7 +17,7 @@ struct ClusterView {
 
   // Whether the node serves, under the master if there is one: it may belong to another cluster by now.
   bool can_serve(const std::string& name) const;
-  // Whether the node serves, and does not report that its votes have stalled.
+  // Whether the node serves, and does not report that its votes have stalled or that it keeps failing.
   bool can_vote(const std::string& name) const;
   // Whether the voters that answered would form a quorum.
   bool has_answering_quorum() const;

@@ -59,8 +59,11 @@ std::string format_table(const ClusterReport& report) {
   table += "\n" + format_summary(report);
   for (const NodeReport& node : report.nodes) {
     if (node.wait_reason) table += fmt::format("\n{} cannot recover yet: {}", node.name, *node.wait_reason);
-    if (node.is_voter && node.can_serve && !node.can_vote)
+    if (node.is_failing_repeatedly) {
+      table += fmt::format("\n{} keeps restarting after failures: check its log and its disk", node.name);
+    } else if (node.is_voter && node.can_serve && !node.can_vote) {
       table += fmt::format("\n{} cannot vote: check its log, its disk and its TMPDIR", node.name);
+    }
     if (node.alarm) table += fmt::format("\nALARM on {}: {}", node.name, *node.alarm);
   }
   return table;
@@ -68,7 +71,7 @@ std::string format_table(const ClusterReport& report) {
 
 bool can_all_members_serve(const ClusterReport& report) {
   return report.master && std::ranges::all_of(report.nodes, [](const NodeReport& node) {
-           return !node.is_member || (node.is_voter ? node.can_vote : node.can_serve);
+           return !node.is_member || (node.is_voter ? node.can_vote : node.can_serve && !node.is_failing_repeatedly);
          });
 }
 

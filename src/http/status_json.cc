@@ -31,6 +31,8 @@ void visit_fields(node::Status& status, Visit visit) {
   visit("pending_job_count", status.pending_job_count);
   visit("can_serve", status.can_serve);
   visit("can_vote", status.can_vote);
+  visit("failure_count", status.failure_count);
+  visit("failing_repeatedly", status.is_failing_repeatedly);
   visit("wait_reason", status.wait_reason);
   visit("alarm", status.alarm);
   visit("members", status.members);

@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "base/thread.h"
+#include "node/restart_state.h"
 
 namespace quorate::node {
 namespace {
@@ -32,6 +33,9 @@ void handle_node_failure(const std::exception& error, const DataDirectory* direc
     std::_Exit(EXIT_FAILURE);
   }
   has_failed = true;
+  FailureHistory history = get_failure_history();
+  history.record_failure(Clock::now());
+  export_failure_history(history);
   spdlog::critical("restarting after a failure: {}", error.what());
   try {
     if (is_corrupt && directory != nullptr) directory->mark_damaged();

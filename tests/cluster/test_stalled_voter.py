@@ -73,6 +73,26 @@ def test_status_reports_followers_that_do_not_vote_while_nothing_commits(deploy)
     assert "can lose any one site: yes" in deployment.run_command("status", "--wait-seconds", 100)
 
 
+def test_status_does_not_count_a_voter_that_keeps_restarting(deploy, tmp_path):
+    deployment = deploy("a1", "b1", "c1")
+    deployment.set_keys(preferred_master_site="a")
+    master, _, node = deployment.nodes
+    faults = DiskFaults(tmp_path / "faults")
+    for member in deployment.nodes:
+        deployment.start_node(member, env=faults.environment if member == node else None)
+    deployment.run_command("status", "--wait-seconds", 60)
+    wait_until(lambda: master.get_status()["role"] == "master", "a1 is master")
+    for failure_count in (1, 2):
+        faults.fail_next_flush("*.log")
+        master.query(f"CREATE TABLE items_{failure_count} (id INTEGER)")
+        wait_until(lambda: node.is_healthy() and node.get_status()["failure_count"] == failure_count
+                   and node.get_status()["can_vote"], "c1 has restarted and votes")
+        report = deployment.run_command("status", "--wait-seconds", 60 if failure_count == 1 else 0,
+                                        expected_exit_code=failure_count - 1)
+    assert "c1 keeps restarting" in report and "can lose any one site: no" in report
+    assert node.get_metric("quorate_failure_restarts") == 2
+
+
 def test_health_check_fails_while_the_network_thread_is_stopped(deploy):
     deployment = deploy()
     deployment.start_nodes()

@@ -31,6 +31,9 @@ struct Status {
   int64_t pending_job_count = 0;
   bool can_serve = false;
   std::optional<bool> can_vote;  // Whether its votes keep up with the commits. nullopt unless it is a voter.
+  // See FailureHistory. Earlier releases report neither.
+  std::optional<int64_t> failure_count;
+  std::optional<bool> is_failing_repeatedly;
   std::optional<std::string> wait_reason;  // Why recovery cannot proceed.
   std::vector<MemberStatus> members;
   std::optional<std::string> version;

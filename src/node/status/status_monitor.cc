@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/metrics.h"
+#include "node/restart_state.h"
 #include "storage/damage_state.h"
 
 namespace quorate::node {
@@ -17,6 +18,8 @@ constexpr Duration kMaxDiskStall = std::chrono::seconds(5);
 constexpr Duration kIrreproducibleEntryDelay = std::chrono::seconds(5);
 constexpr Duration kMaxVoteDelay = std::chrono::seconds(3);
 constexpr Duration kMaxSampleAge = std::chrono::seconds(3);
+// After a pause of the whole process, a request can be served before the network thread has sampled again.
+constexpr Duration kFreshSampleTimeout = std::chrono::milliseconds(100);
 // A node that is further behind the commit index reports that it cannot serve.
 constexpr uint64_t kMaxServingLagCount = 100'000;
 
@@ -48,6 +51,10 @@ StatusMonitor::StatusMonitor(const NodeConfig& self, execution::Engine& engine)
       replica_(engine.get_replica()),
       sample_{.name = self.name, .site = self.site},
       status_(sample_) {
+  metrics::get_gauge("quorate_failure_restarts", "Failures after which this process has restarted itself")
+      .Set(static_cast<double>(get_failure_history().failure_count));
+  metrics::get_gauge("quorate_start_timestamp_seconds", "When the node last started or restarted")
+      .SetToCurrentTime();
   sample(nullptr, /*has_master=*/false, Clock::now());  // /status can be read before the first poll.
 }
 
@@ -55,6 +62,8 @@ void StatusMonitor::sample(const consensus::Core* core, bool has_master, TimePoi
   sample_.commit_index = sample_.applied_index = replica_.get_applied_index();
   sample_.checkpoint_index = replica_.get_checkpointer().get_checkpoint_index();
   sample_.pending_job_count = replica_.get_records().get_pending_job_count();
+  sample_.failure_count = get_failure_history().failure_count;
+  sample_.is_failing_repeatedly = get_failure_history().is_failing_repeatedly(now);
   if (core != nullptr) {
     sample_consensus(*core);
     sample_refusal(now);
@@ -159,12 +168,14 @@ void StatusMonitor::publish_sample(TimePoint now) {
   const std::lock_guard lock(mutex_);
   status_ = sample_;
   published_at_ = now;
+  sample_published_.notify_all();
 }
 
 Status StatusMonitor::get_status() const {
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
+  const bool is_fresh = sample_published_.wait_for(lock, kFreshSampleTimeout, [this] { return Clock::now() - published_at_ <= kMaxSampleAge; });
   Status status = status_;
-  if (Clock::now() - published_at_ > kMaxSampleAge) {
+  if (!is_fresh) {
     status.can_serve = false;
     if (status.can_vote) status.can_vote = false;
   }

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <condition_variable>
 #include <mutex>
 
 #include "consensus/core.h"
@@ -47,6 +48,7 @@ class StatusMonitor {
   Status sample_;  // Overwritten in place and copied to `status_`, so that sampling allocates nothing.
 
   mutable std::mutex mutex_;
+  mutable std::condition_variable sample_published_;
   Status status_;
   TimePoint published_at_;
 };
