@@ -40,7 +40,8 @@ bool ClusterView::can_serve(const std::string& name) const {
 }
 
 bool ClusterView::can_vote(const std::string& name) const {
-  return can_serve(name) && find_status(name)->can_vote != false && find_status(name)->is_failing_repeatedly != true;
+  return can_serve(name) && find_status(name)->can_vote != false &&
+         find_status(name)->is_failing_repeatedly != true;
 }
 
 bool ClusterView::has_answering_quorum() const {

@@ -71,7 +71,8 @@ std::string format_table(const ClusterReport& report) {
 
 bool can_all_members_serve(const ClusterReport& report) {
   return report.master && std::ranges::all_of(report.nodes, [](const NodeReport& node) {
-           return !node.is_member || (node.is_voter ? node.can_vote : node.can_serve && !node.is_failing_repeatedly);
+           return !node.is_member ||
+                  (node.is_voter ? node.can_vote : node.can_serve && !node.is_failing_repeatedly);
          });
 }
 

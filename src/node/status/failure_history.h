@@ -11,7 +11,8 @@ namespace quorate::node {
 struct FailureHistory {
   void record_failure(TimePoint now) {
     ++failure_count;
-    previous_failure_us = std::exchange(last_failure_us, now.time_since_epoch() / std::chrono::microseconds(1));
+    previous_failure_us =
+        std::exchange(last_failure_us, now.time_since_epoch() / std::chrono::microseconds(1));
   }
 
   // Whether another failure must be expected: the last two were at most kMaxInterval apart, and the process

@@ -173,7 +173,8 @@ void StatusMonitor::publish_sample(TimePoint now) {
 
 Status StatusMonitor::get_status() const {
   std::unique_lock lock(mutex_);
-  const bool is_fresh = sample_published_.wait_for(lock, kFreshSampleTimeout, [this] { return Clock::now() - published_at_ <= kMaxSampleAge; });
+  const bool is_fresh = sample_published_.wait_for(
+      lock, kFreshSampleTimeout, [this] { return Clock::now() - published_at_ <= kMaxSampleAge; });
   Status status = status_;
   if (!is_fresh) {
     status.can_serve = false;
