@@ -1,5 +1,6 @@
 #include "backup/archiver.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include "base/error.h"
@@ -12,6 +13,8 @@ namespace protocol = node::snapshot_protocol;
 constexpr Duration kReplyTimeout = std::chrono::seconds(5);
 constexpr Duration kReadIndexTimeout = std::chrono::seconds(2);
 constexpr Duration kFlushPollInterval = std::chrono::milliseconds(5);
+// A member that is lost for good, and not removed, must not stop the archiving of later commands.
+constexpr Duration kGapTimeout = std::chrono::minutes(15);
 
 }  // namespace
 
@@ -23,12 +26,18 @@ Archiver::Archiver(const ClusterConfig& config, const std::filesystem::path& dir
   if (!lock_.try_lock())
     throw ConfigError(fmt::format("archive {} is in use by another process", directory_.string()));
 
-  const Source source = cluster_->find_sources().front();
-  cluster_id_ = source.state.cluster_id;
+  const std::vector<Source> sources = cluster_->find_sources();
+  cluster_id_ = sources.front().state.cluster_id;
   if (consensus::is_provisional(cluster_id_)) throw node::TransferError("the cluster has not formed yet");
   const std::vector<Index> segments = list_segments(directory_);
-  archived_index_ = source.state.log_start_index;
-  if (segments.empty()) return;
+  if (segments.empty()) {
+    archived_index_ = sources.front().state.log_start_index;
+    for (const auto& [name, state, round_trip] : sources) {
+      if (state.cluster_id == cluster_id_ && state.is_current)
+        archived_index_ = std::min(archived_index_, state.log_start_index);
+    }
+    return;
+  }
   last_batch_ = read_segment(directory_, segments.back(), cluster_id_).batches.back();
   archived_index_ = last_batch_->last_index;
 }
@@ -47,20 +56,15 @@ void Archiver::update_config(const ClusterConfig& config) {
 bool Archiver::archive_new_batches() {
   try {
     if (!source_name_) {
-      const Source source = find_best_source();
-      if (source.state.log_start_index > archived_index_) {
-        spdlog::error(
-            "the archive has a gap: no node that answers has the indexes {} to {}; take a new backup",
-            archived_index_ + 1, source.state.log_start_index);
-        archived_index_ = source.state.log_start_index;
-        last_batch_.reset();
-        has_gap_ = true;
-      }
+      const std::vector<Source> sources = find_cluster_sources();
+      if (choose_best_source(sources).state.log_start_index > archived_index_) skip_gap(sources);
+      const Source& source = choose_best_source(sources);
       source_name_ = source.name;
       spdlog::info("archiving from index {}, from node {}", archived_index_ + 1, source.name);
     }
     copy_from(*source_name_);
     failure_counts_.clear();
+    gap_deadline_.reset();
     return true;
   } catch (const node::TransferError& error) {
     spdlog::warn("archiving is interrupted after index {}: {}", archived_index_, error.what());
@@ -71,9 +75,7 @@ bool Archiver::archive_new_batches() {
   }
 }
 
-// Among the current nodes, one whose log continues the archive, or else one with the least gap. Of those, the
-// first that has failed least often.
-Source Archiver::find_best_source() {
+std::vector<Source> Archiver::find_cluster_sources() {
   std::vector<Source> sources = cluster_->find_sources();
   const Source first = sources.front();
   std::erase_if(sources, [this](const Source& source) { return source.state.cluster_id != cluster_id_; });
@@ -84,10 +86,44 @@ Source Archiver::find_best_source() {
                     "start a new archive",
                     first.name, first.state.cluster_id, cluster_id_));
   }
+  return sources;
+}
+
+// Prefers a node that can supply the next batch, then a current one, then the one that has failed least often.
+const Source& Archiver::choose_best_source(const std::vector<Source>& sources) {
   return *std::ranges::min_element(sources, {}, [this](const Source& source) {
-    return std::tuple(!source.state.is_current, std::max(source.state.log_start_index, archived_index_),
+    const protocol::SourceState& state = source.state;
+    const bool continues_archive =
+        state.log_start_index <= archived_index_ && (state.is_current || state.readable_index > archived_index_);
+    return std::tuple(!continues_archive, !state.is_current, std::max(state.log_start_index, archived_index_),
                       failure_counts_[source.name]);
   });
+}
+
+void Archiver::skip_gap(const std::vector<Source>& sources) {
+  const Source& latest =
+      *std::ranges::max_element(sources, {}, [](const Source& source) { return source.state.commit_index; });
+  std::set<std::string> possible_holders(latest.state.member_names.begin(), latest.state.member_names.end());
+  std::optional<Index> gap_end;
+  for (const auto& [name, state, round_trip] : sources) {
+    // A node whose log starts early enough may not know yet that the next batch has committed.
+    if (state.log_start_index <= archived_index_) continue;
+    possible_holders.erase(name);
+    gap_end = std::min(state.log_start_index, gap_end.value_or(state.log_start_index));
+  }
+  if (!gap_deadline_) gap_deadline_ = Clock::now() + kGapTimeout;
+  if (!possible_holders.empty() && Clock::now() < *gap_deadline_) {
+    throw node::TransferError(fmt::format(
+        "no node that answers has index {}; waiting up to {} more seconds for {}, which may have it",
+        archived_index_ + 1, (*gap_deadline_ - Clock::now()) / std::chrono::seconds(1),
+        fmt::join(possible_holders, ", ")));
+  }
+  spdlog::error("the archive has a gap: no node that answers has the indexes {} to {}; take a new backup",
+                archived_index_ + 1, *gap_end);
+  archived_index_ = *gap_end;
+  last_batch_.reset();
+  gap_deadline_.reset();
+  has_gap_ = true;
 }
 
 bool Archiver::is_other_history(const protocol::ReadLog::Reply& reply) const {
@@ -137,6 +173,7 @@ void Archiver::copy_from(const std::string& node_name) {
       write_segment(directory_, segment);
       last_batch_ = segment.batches.back();
       archived_index_ = last_batch_->last_index;
+      gap_deadline_.reset();
     }
     if (archived_index_ < state.readable_index) continue;
     if (!read_index)

@@ -9,7 +9,7 @@
 namespace quorate::backup {
 
 // Copies a cluster's committed log into an archive. It resumes after the last segment, and starts an empty
-// archive at the oldest batch that its source has. Not thread-safe.
+// archive at the oldest batch that a current node has. Not thread-safe.
 class Archiver {
  public:
   // Locks `directory`. Throws ConfigError if another archiver has, TransferError if no node answers, and
@@ -28,7 +28,12 @@ class Archiver {
   void update_config(const ClusterConfig& config);
 
  private:
-  Source find_best_source();
+  // Returns the answering nodes of the archive's cluster, of which there is at least one.
+  std::vector<Source> find_cluster_sources();
+  const Source& choose_best_source(const std::vector<Source>& sources);
+  // Moves past the batches that none of `sources` has. Throws TransferError instead while a member that may
+  // have them has not answered, until `gap_deadline_`.
+  void skip_gap(const std::vector<Source>& sources);
   void copy_from(const std::string& node_name);
   bool is_other_history(const node::snapshot_protocol::ReadLog::Reply& reply) const;
   [[noreturn]] void throw_lost_commits(const std::string& node_name) const;
@@ -40,6 +45,7 @@ class Archiver {
   std::map<std::string, int> failure_counts_;  // By source, since the last success.
   std::string last_error_;
   bool has_gap_ = false;
+  std::optional<TimePoint> gap_deadline_;  // Set while no source has the next batch.
   std::optional<std::string> source_name_;
   consensus::ClusterId cluster_id_;
   Index archived_index_;

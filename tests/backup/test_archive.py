@@ -173,3 +173,41 @@ def test_archiver_continues_after_the_log_was_trimmed(deploy, tmp_path, capsys):
     assert "the archive has a gap; take a new backup" in capsys.readouterr().out
     assert "has a gap" in get_refusal(deploy, SimpleNamespace(backup=tmp_path / "old", archive=archive))
     assert restore_numbers(deploy, SimpleNamespace(backup=tmp_path / "new", archive=archive)) == 1
+
+
+def test_archiver_waits_for_members_before_it_accepts_a_gap(deploy, tmp_path):
+    deployment = deploy("a1", "b1", "c1")
+    deployment.set_keys(log_retention="1MiB")
+    deployment.start_nodes()
+    first, second, wiped = deployment.nodes
+    history = SimpleNamespace(backup=tmp_path / "backup", archive=tmp_path / "archive")
+    first.query("CREATE TABLE numbers (value INTEGER); CREATE TABLE padding (bytes BLOB)")
+    for _ in range(20):
+        first.query("INSERT INTO padding SELECT %b WHERE false", os.urandom(2**20))
+    for node in deployment.nodes:  # The checkpoint of a backup trims its source's log.
+        deployment.run_command("backup", "--node", node.name, "--output", tmp_path / f"trim-{node.name}")
+    with deployment.run_archiver(history.archive):
+        first.query("INSERT INTO numbers VALUES (1)")
+        deployment.run_command("backup", "--output", history.backup)
+    first.query("INSERT INTO numbers VALUES (2)")
+    deployment.stop_node(wiped)
+    shutil.rmtree(wiped.data_directory)
+    deployment.start_node(wiped)
+    deployment.run_command("status", "--wait-seconds", 60)
+    assert "received a snapshot" in wiped.read_log()
+
+    deployment.kill_node(first)
+    deployment.kill_node(second)
+    command = [BINARY, "archive", "--config", deployment.config_file, "--output", history.archive]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+        try:
+            line = next(line for line in process.stderr if "no node that answers" in line)
+            assert "for a1, b1, which may have it" in line
+            deployment.start_node(first)
+            deployment.start_node(second)
+            deployment.run_command("status", "--wait-seconds", 60)
+        finally:
+            process.terminate()
+            print(process.communicate(timeout=60)[1])
+    assert process.returncode == 0
+    assert restore_numbers(deploy, history) == 2
