@@ -89,12 +89,13 @@ std::vector<Source> Archiver::find_cluster_sources() {
   return sources;
 }
 
-// Prefers a node that can supply the next batch, then a current one, then the one that has failed least often.
+// Prefers a node that can supply the next batch, then a current one, then the one that has failed least
+// often.
 const Source& Archiver::choose_best_source(const std::vector<Source>& sources) {
   return *std::ranges::min_element(sources, {}, [this](const Source& source) {
     const protocol::SourceState& state = source.state;
-    const bool continues_archive =
-        state.log_start_index <= archived_index_ && (state.is_current || state.readable_index > archived_index_);
+    const bool continues_archive = state.log_start_index <= archived_index_ &&
+                                   (state.is_current || state.readable_index > archived_index_);
     return std::tuple(!continues_archive, !state.is_current, std::max(state.log_start_index, archived_index_),
                       failure_counts_[source.name]);
   });
