@@ -30,6 +30,7 @@ struct Table {
   std::string name;
   std::vector<TableColumn> columns;
   std::string view_sql;  // Of a view: its CREATE VIEW text in sqlite_schema.
+  bool is_strict = false;  // SQLite's STRICT, which allows only its own few type names.
 };
 
 // A column of an index's key. An expression has an empty name.

@@ -27,7 +27,7 @@ TEST(TranslatorTest, LeavesSqliteSyntaxUnchanged) {
            "INSERT OR IGNORE INTO t (i, s) SELECT count(*) AS i, s AS s FROM t GROUP BY s",
            "INSERT INTO t (i) VALUES (1) ON CONFLICT (i) WHERE b DO UPDATE SET i = excluded.i RETURNING "
            "*",
-           "CREATE TABLE k (a INT NOT NULL REFERENCES t (i) ON DELETE SET NULL DEFERRABLE INITIALLY "
+           "CREATE TABLE k (a INT4 NOT NULL REFERENCES t (i) ON DELETE SET NULL DEFERRABLE INITIALLY "
            "DEFERRED, b, "
            "CONSTRAINT c PRIMARY KEY (a DESC) ON CONFLICT FAIL UNIQUE (b)) WITHOUT ROWID",
            "CREATE VIRTUAL TABLE f USING fts5(a, tokenize = 'porter')",

@@ -107,7 +107,7 @@ TEST_F(ConnectionHistoryTest, QueryPlanIgnoresCompiledForeignKeyActions) {
 }
 
 TEST_F(ConnectionHistoryTest, UpsertCannotObserveRandomRowid) {
-  run_batch({"CREATE TABLE items (id INTEGER PRIMARY KEY, code INT UNIQUE, other_id BIGINT)",
+  run_batch({"CREATE TABLE items (id INTEGER PRIMARY KEY, code INT UNIQUE, other_id INT) STRICT",
              "INSERT INTO items VALUES (9223372036854775806, 1, 0)"});
   EXPECT_EQ(run_batch({"INSERT INTO items (code) VALUES (2), (1) "
                        "ON CONFLICT (code) DO UPDATE SET other_id = excluded.id"}),

@@ -189,8 +189,8 @@ TEST_P(SeededTest, DigestIgnoresHistoryAndPageNumbers) {
 TEST(DigestTest, CoversEveryKindOfEffect) {
   const auto compute_digest = [](const std::string& text, uint8_t seed) {
     TestDatabase database;
-    database.run_all({"CREATE TABLE t (a INTEGER)", "CREATE TABLE k (a INTEGER PRIMARY KEY) WITHOUT ROWID",
-                      "CREATE PROCEDURE p(a INTEGER) AS $$ SELECT 1 $$",
+    database.run_all({"CREATE TABLE t (a INTEGER)", "CREATE TABLE k (a BIGINT PRIMARY KEY) WITHOUT ROWID",
+                      "CREATE PROCEDURE p(a BIGINT) AS $$ SELECT 1 $$",
                       fmt::format("INSERT INTO t (rowid) VALUES ({})", seed),
                       fmt::format("INSERT INTO k VALUES ({})", seed)});
     database.environment.seed[1] = seed;
@@ -232,10 +232,10 @@ TEST(DeterminismTest, CountersDoNotOutliveCommand) {
 
 TEST(DeterminismTest, NoKeyIsAssignedAfterLargestRowid) {
   TestDatabase database;
-  database.run_all({"CREATE TABLE t (id INTEGER PRIMARY KEY, a INTEGER)"});
+  database.run_all({"CREATE TABLE t (id INTEGER PRIMARY KEY, a INTEGER) STRICT"});
   // Only a trigger can give some keys of one INSERT and omit others.
   database.run_all(
-      {"CREATE TABLE source (i INTEGER)",
+      {"CREATE TABLE source (i BIGINT)",
        "CREATE TRIGGER fill AFTER INSERT ON source BEGIN INSERT INTO t VALUES (new.i, 1), (NULL, 2); END"});
   EXPECT_EQ(database.run("INSERT INTO source VALUES (9223372036854775807)"),
             sqlstate::kNumericValueOutOfRange);

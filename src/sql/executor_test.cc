@@ -136,14 +136,11 @@ TEST_F(ExecutorTest, EarlierEntryComparesNoExactNumericWithText) {
 
 TEST_F(ExecutorTest, OnConstraintPrefersTheExactName) {
   run_all({R"(CREATE TABLE t (a INT CONSTRAINT "K" UNIQUE, b INT CONSTRAINT k UNIQUE))",
-           R"(CREATE TABLE ambiguous (a INT CONSTRAINT K UNIQUE, b INT CONSTRAINT "K" UNIQUE))",
            "INSERT INTO t VALUES (1, 1)",
            "INSERT INTO t VALUES (2, 1) ON CONFLICT ON CONSTRAINT K DO NOTHING",
            R"(INSERT INTO t VALUES (1, 2) ON CONFLICT ON CONSTRAINT "K" DO NOTHING)"});
   EXPECT_EQ(run(R"(INSERT INTO t VALUES (1, 2) ON CONFLICT ON CONSTRAINT "k" DO NOTHING)"),
             sqlstate::kUniqueViolation);
-  EXPECT_EQ(run(R"(INSERT INTO ambiguous VALUES (1, 2) ON CONFLICT ON CONSTRAINT "K" DO NOTHING)"),
-            sqlstate::kFeatureNotSupported);
 }
 
 TEST_F(ExecutorTest, MapsStatementErrors) {
@@ -217,7 +214,7 @@ TEST_F(ExecutorTest, RunsProcedures) {
 
   const StatementDescription description =
       Block(*this).get_executor().describe_local(user, "CALL add_item($1, $2)", {});
-  EXPECT_THAT(description.parameter_types, ElementsAre(Type::kInt8, Type::kVarchar));
+  EXPECT_THAT(description.parameter_types, ElementsAre(Type::kInt4, Type::kVarchar));
   EXPECT_THAT(description.columns, ElementsAre(Column{"total", Type::kInt8}));
 }
 

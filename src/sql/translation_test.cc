@@ -43,7 +43,7 @@ class TranslationTest : public testing::Test {
 
   void create_typed_table() {
     database_.run_all(
-        {"CREATE TABLE t (i INTEGER, r REAL, s VARCHAR(5), b BOOLEAN, n NUMERIC(12,2), d DATE, "
+        {"CREATE TABLE t (i INTEGER, r FLOAT, s VARCHAR(5), b BOOLEAN, n NUMERIC(12,2), d DATE, "
          "ts TIMESTAMP, tz TIMESTAMP WITH TIME ZONE, u UUID, j JSON, y BYTEA)"});
   }
 
@@ -51,8 +51,9 @@ class TranslationTest : public testing::Test {
 };
 
 TEST_F(TranslationTest, RefusesColumnTypesThatWouldGetNumericAffinity) {
-  for (const char* type : {"TIMETZ", "TIME WITH TIME ZONE", "BIT(4)", "INET", "STRING", "ANY", "INT ARRAY"})
+  for (const char* type : {"TIMETZ", "TIME WITH TIME ZONE", "BIT(4)", "INET", "INT ARRAY"})
     EXPECT_EQ(run(fmt::format("CREATE TABLE t (a {})", type)), "0A000") << type;
+  expect_results({{"CREATE TABLE t (a STRING)", "42704"}, {"CREATE TABLE t (a ANY)", "42704"}});
   expect_results({{"CREATE TABLE t (a ANY) STRICT", "CREATE TABLE"},
                   {"INSERT INTO t VALUES ('007') RETURNING a", "007"},
                   {"CREATE VIEW v AS SELECT TIME '9:30' AS at, mod(7, 4) AS rest", "CREATE VIEW"},
@@ -181,17 +182,17 @@ TEST_F(TranslationTest, InfersParameterTypes) {
   create_typed_table();
   const auto infer_types = [&](const std::string& text) { return describe_statement(text).parameter_types; };
   EXPECT_THAT(infer_types("INSERT INTO t VALUES ($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11)"),
-              ElementsAre(kInt8, kFloat8, kVarchar, kBoolean, kNumeric, kDate, kTimestamp, kTimestampTz,
+              ElementsAre(kInt4, kFloat8, kVarchar, kBoolean, kNumeric, kDate, kTimestamp, kTimestampTz,
                           kUuid, kJson, kBytea));
   EXPECT_THAT(infer_types("SELECT s FROM t WHERE $2 < d AND $3 GROUP BY s HAVING sum(i) > $1 LIMIT $4"),
               ElementsAre(kInt8, kDate, kBoolean, kInt8));
   EXPECT_THAT(
       infer_types(
           "UPDATE t SET i = i + $1 + $2, u = coalesce($3, u) WHERE (d, r) > ($4, $5) WITH (request_id = $6)"),
-      ElementsAre(kInt8, kInt8, kUuid, kDate, kFloat8, kText));
+      ElementsAre(kInt4, kInt4, kUuid, kDate, kFloat8, kText));
   EXPECT_THAT(
       infer_types("SELECT $1::int, 1 FROM t WHERE i = ANY($2) AND $3 IN (SELECT u FROM t) AND s LIKE $4"),
-      ElementsAre(kInt8, kInt8Array, kUuid, kText));
+      ElementsAre(kInt4, kInt4Array, kUuid, kText));
   EXPECT_THAT(infer_types("INSERT INTO t (d, b) SELECT $1, $2"), ElementsAre(kDate, kBoolean));
   database_.run_all({"INSERT INTO t (i, s) VALUES (5, 'a'), (7, 'a')"});
   EXPECT_EQ(run("SELECT s FROM t GROUP BY s HAVING sum(i) > $1", {"10"}), "a");
@@ -221,11 +222,11 @@ TEST_F(TranslationTest, DescribesResultColumns) {
   EXPECT_THAT(get_column_types("SELECT * FROM v"), ElementsAre(kNumeric, kDate, kDate, kText));
   EXPECT_THAT(get_column_types("SELECT NULL, 1 UNION SELECT u, r FROM t"), ElementsAre(kUuid, kFloat8));
   EXPECT_THAT(get_column_types("WITH RECURSIVE c(x) AS (SELECT 1 UNION SELECT x + 1 FROM c) SELECT x FROM c"),
-              ElementsAre(kInt8));
+              ElementsAre(kInt4));
   EXPECT_THAT(
       describe_statement("SELECT count(*), I, t.i::text, 1, 2 AS \"Two\" FROM t GROUP BY t.i").columns,
-      ElementsAre(Column{"count", kInt8}, Column{"i", kInt8}, Column{"i", kText}, Column{"?column?", kInt8},
-                  Column{"Two", kInt8}));
+      ElementsAre(Column{"count", kInt8}, Column{"i", kInt4}, Column{"i", kText}, Column{"?column?", kInt4},
+                  Column{"Two", kInt4}));
   EXPECT_EQ(
       describe_statement("SELECT * FROM t JOIN v AS w (n) USING (n) NATURAL JOIN (SELECT 1 AS r, 2 AS z)")
           .columns.size(),
@@ -388,9 +389,9 @@ TEST_F(TranslationTest, AnswersCatalogQueries) {
   expect_results({
       {"select relname, relkind from pg_class c join pg_namespace n on n.oid = c.relnamespace "
        "where pg_catalog.pg_table_is_visible(c.oid) and nspname = 'public' order by 1",
-       "i|i;p|r;p_name_key|i;p_pkey|i;v|v"},
+       "i|i;p|r;p_id_seq|S;p_name_key|i;p_pkey|i;v|v"},
       {"SELECT column_name, data_type, is_nullable FROM information_schema.columns",
-       "id|bigint|NO;name|character varying|YES;n|bigint|YES"},
+       "id|integer|NO;name|character varying|YES;n|bigint|YES"},
       {"SELECT t.oid, typarray FROM pg_type t JOIN pg_namespace ns ON typnamespace = ns.oid WHERE typname = "
        "'hstore'",
        ""},
@@ -412,7 +413,7 @@ TEST_F(TranslationTest, ViewKeepsItsColumnsAndTypes) {
 }
 
 TEST_F(TranslationTest, RowCheckRefusesAnOverflowingAssignment) {
-  database_.run_all({"CREATE TABLE t (x INTEGER)", "INSERT INTO t VALUES (-9223372036854775807)"});
+  database_.run_all({"CREATE TABLE t (x BIGINT)", "INSERT INTO t VALUES (-9223372036854775807)"});
   expect_results({{"UPDATE t SET x = x - 2", "22003"}, {"UPDATE t SET x = x * 2 * 0", "22003"}});
 }
 

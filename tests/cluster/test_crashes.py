@@ -26,7 +26,7 @@ def test_kill_loses_and_duplicates_nothing(start_cluster, target):
 def test_request_id_outlives_checkpoints_and_restarts(start_cluster):
     cluster = start_cluster("--layout", "1,1,1")
     statement = "INSERT INTO items VALUES (random() * 1e18) RETURNING value WITH (request_id = 'first')"
-    cluster.nodes[0].query("CREATE TABLE items (value INTEGER)")
+    cluster.nodes[0].query("CREATE TABLE items (value BIGINT)")
     rows = cluster.nodes[0].query(statement)
     index = max(node.get_status()["commit_index"] for node in cluster.nodes)
     with Load(cluster) as load:

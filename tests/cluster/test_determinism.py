@@ -13,9 +13,9 @@ def test_clock_and_random_values_survive_a_replay(start_cluster):
     cluster = start_cluster("--layout", "1,1,1")
     cluster.control("kill c1")
     cluster.nodes[0].query("""
-        CREATE TABLE events (number INTEGER, bytes BLOB, text TEXT, stamp TIMESTAMP,
+        CREATE TABLE events (number BIGINT, bytes BLOB, text TEXT, stamp TIMESTAMP,
                              id UUID DEFAULT gen_random_uuid(), created TIMESTAMPTZ DEFAULT now());
-        CREATE TABLE audit (number INTEGER, created TIMESTAMPTZ);
+        CREATE TABLE audit (number BIGINT, created TIMESTAMPTZ);
         CREATE TRIGGER on_event AFTER INSERT ON events
         BEGIN INSERT INTO audit VALUES (random() * 1e18, now()); END""")
     for _ in range(10):
@@ -59,7 +59,7 @@ def test_statistics_give_the_same_rowids_after_a_restart(start_cluster):
 
 
 @pytest.mark.parametrize("statement, refusal_sqlstate", [
-    (f"INSERT INTO {{0}} VALUES ({2**63 - 1}, 'last'); INSERT INTO {{0}} (value) VALUES ('next')", "22003"),
+    (f"INSERT INTO {{0}} VALUES ({2**31 - 1}, 'last'); INSERT INTO {{0}} (value) VALUES ('next')", "22003"),
     ("INSERT INTO {0} (value) VALUES (last_insert_rowid() || ' ' || changes())", "55000"),
     ("INSERT INTO {0} (value) VALUES (total_changes())", "42883"),
     ("INSERT INTO {0} (value) VALUES (sqlite_version())", "42883"),

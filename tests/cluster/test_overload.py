@@ -66,7 +66,7 @@ def test_goodput_returns_unaided_after_a_retry_storm(start_cluster, tmp_path, ra
 def test_retry_joins_the_attempt_in_flight(start_cluster):
     cluster = start_cluster("--layout", "1,1,1")
     master = cluster.wait_for_master()
-    master.query("CREATE TABLE draws (value INTEGER)")
+    master.query("CREATE TABLE draws (value BIGINT)")
     statement = (f"INSERT INTO draws SELECT max(random()) * 1e18 FROM ({make_series(5_000_000)}) "
                  "RETURNING value "
                  "WITH (request_id = 'draw')")

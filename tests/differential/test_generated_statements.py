@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from differential.cases import SCRIPT_SUBJECTS, SUBJECTS, make_case
+from differential.comparison import compare_rows
 from differential.oracle import Oracle, Outcome, connect_oracle
 from differential.report import FAILURES
 from differential.runner import load_schema, run_cases, start_oracle
@@ -17,6 +18,7 @@ from differential.syntax import Case, parse_statement
 from support.cluster import BINARY
 from support.postgres import create_database
 
+FLOAT4_OID = 700
 SEED = 1
 CASE_COUNT = 500  # Of each subject.
 SCRIPT_CASE_COUNT = 120  # Of each subject whose cases have many statements.
@@ -66,9 +68,13 @@ def test_prepared_char_parameter_is_stripped_for_a_text_column(oracle):
 @pytest.mark.skipif("QUORATE_PREVIOUS_BINARY" not in os.environ, reason="needs QUORATE_PREVIOUS_BINARY")
 @pytest.mark.parametrize("subject",
                          ["plans", "names", "views", "triggers", "calls", "references", "prepared"])
-def test_finds_the_bugs_of_release_2843095(postgres_database, subject):
+def test_finds_the_bugs_of_release_2843095(postgres_database, subject, monkeypatch):
+    # That release has 64 bits in INTEGER and REAL, which would differ in nearly every case.
+    monkeypatch.setattr("differential.oracle.compare_answers", lambda expected, actual, sql, is_ordered: (
+        None if FLOAT4_OID in expected.column_types else compare_rows(expected, actual, sql, is_ordered)))
+    cases = (make_case(SEED, index, [subject]) for index in range(2 * CASE_COUNT))
     with start_oracle(postgres_database, Path(os.environ["QUORATE_PREVIOUS_BINARY"])) as oracle:
-        verdicts = (oracle.judge_case(make_case(SEED, index, [subject])) for index in range(2 * CASE_COUNT))
+        verdicts = (oracle.judge_case(case) for case in cases if not re.search(r"\bf\b|REAL", str(case)))
         causes = ("value", "row count", "command tag", "23503 FOREIGN KEY constraint failed")
         assert any(verdict.cause in causes for verdict in verdicts)
 

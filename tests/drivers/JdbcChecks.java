@@ -59,7 +59,7 @@ public class JdbcChecks {
   }
 
   private static void checkValues(Connection connection) throws SQLException {
-    execute(connection, "CREATE TABLE jdbc_values (a INTEGER, b REAL, c TEXT, d BLOB, e BOOLEAN, "
+    execute(connection, "CREATE TABLE jdbc_values (a BIGINT, b FLOAT, c TEXT, d BLOB, e BOOLEAN, "
         + "f NUMERIC(12, 2), g DATE, h TIMESTAMP, i UUID, j TIMESTAMPTZ)");
     Object[] values = {Long.MIN_VALUE, 0.1, "it's \u00e9", new byte[] {0, -1}, true, new BigDecimal("19.90"),
         Date.valueOf("2026-04-15"), Timestamp.valueOf("2026-04-15 23:30:00.25"), UUID.randomUUID(),

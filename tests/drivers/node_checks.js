@@ -7,7 +7,7 @@ const Cursor = require('pg-cursor');
 for (const oid of [types.builtins.DATE, types.builtins.TIMESTAMP]) types.setTypeParser(oid, String);
 
 async function checkValues(pool) {
-  await pool.query(`CREATE TABLE node_values (a INTEGER, b REAL, c TEXT, d BLOB, e BOOLEAN, f NUMERIC(12, 2),
+  await pool.query(`CREATE TABLE node_values (a BIGINT, b REAL, c TEXT, d BLOB, e BOOLEAN, f NUMERIC(12, 2),
                                               g DATE, h TIMESTAMP, i TIMESTAMPTZ, j JSON)`);
   const values = ['9007199254740993', 0.1, "it's é", Buffer.from([0, 255]), true, '19.90', new Date(2024, 1, 29),
                   new Date(2024, 1, 29, 23, 30), new Date(), { list: [1] }];
@@ -26,6 +26,10 @@ async function checkInferredParameters(pool) {
       'SELECT sum(amount) AS total FROM node_items WHERE id = ANY($1) GROUP BY amount HAVING sum(amount) > $2',
       [[1, 2, 3], 25]);
   assert.deepStrictEqual(rows, [{ total: '30' }]);
+  const { rows: [item] } = await pool.query('SELECT amount FROM node_items WHERE id = 1');
+  const updated = await pool.query('UPDATE node_items SET amount = $1 WHERE id = 1 RETURNING amount',
+                                   [item.amount + 100]);
+  assert.deepStrictEqual(updated.rows, [{ amount: 110 }]);
   await assert.rejects(pool.query('INSERT INTO node_items VALUES ($1, 0)', [1]), { code: '23505' });
 }
 

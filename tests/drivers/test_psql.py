@@ -62,7 +62,9 @@ def test_error_points_at_its_position(run_psql, table):
 
 @pytest.mark.parametrize("mode", ["simple", "extended", "prepared"])
 @pytest.mark.parametrize("script", ["{insert};\n{select};", "BEGIN;\n{insert};\n{select};\nCOMMIT;"])
-def test_pgbench(run_client, connection, table, mode, script):
+def test_pgbench(run_client, connection, unique_name, mode, script):
+    table = unique_name
+    connection.execute(f"CREATE TABLE {table} (id BIGINT PRIMARY KEY, value TEXT)")
     script = script.format(insert=f"INSERT INTO {table} VALUES (:id, 'a')",
                            select=f"SELECT value FROM {table} WHERE id = :id")
     run_client("pgbench", "-n", "-M", mode, "-c", "4", "-t", "25", "-f", "-",

@@ -25,8 +25,8 @@ def test_type_modifiers(postgres_database, cluster, query):
     assert describe_columns(cluster.nodes[-1].connection_string, schema, query) == expected
 
 
-def test_names_are_reported_as_declared(cluster):
+def test_unquoted_names_are_reported_in_lower_case(cluster):
     schema = 'CREATE TABLE Customers (CustomerID BIGINT PRIMARY KEY, "fullName" TEXT)'
     query = "SELECT *, customerid, 1 AS totalCount FROM customers"
     columns = describe_columns(cluster.nodes[-1].connection_string, schema, query)
-    assert [name for name, _ in columns] == [b"CustomerID", b"fullName", b"CustomerID", b"totalCount"]
+    assert [name for name, _ in columns] == [b"customerid", b"fullName", b"customerid", b"totalcount"]

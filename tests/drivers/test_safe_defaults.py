@@ -48,8 +48,8 @@ def test_stray_word_after_a_type_is_refused(connection, unique_name, columns):
 
 def test_types_of_several_words_are_accepted(connection, unique_name):
     connection.execute(f"""CREATE TABLE {unique_name} (a UNSIGNED BIG INT, b NATIONAL CHARACTER VARYING(5),
-        c DOUBLE PRECISION, d TIMESTAMP(3) WITH TIME ZONE, e TIME WITHOUT TIME ZONE, f INT UNSIGNED)""")
-    assert len(connection.execute(f"SELECT * FROM {unique_name}").description) == 6
+        c DOUBLE PRECISION, d TIMESTAMP(3) WITH TIME ZONE, e TIME WITHOUT TIME ZONE)""")
+    assert len(connection.execute(f"SELECT * FROM {unique_name}").description) == 5
 
 
 def test_unenforced_match_full_is_refused(connection, unique_name):

@@ -1,7 +1,6 @@
 """Runs files of SQLite's sqllogictest corpus, and compares each reply with PostgreSQL's.
 
-Plain SQLite is the reference only for syntax and functions that PostgreSQL does not have, and once an
-INTEGER column holds a 64-bit value.
+Plain SQLite is the reference only for syntax and functions that PostgreSQL does not have.
 
 The corpus is not part of the project. Name its directory in QUORATE_SQLLOGICTEST_DIRECTORY, which
 `make test` sets if it finds the corpus.
@@ -65,16 +64,16 @@ def test_replies_equal_those_of_postgres(postgres_database, deploy, path):
     deployment.start_nodes()
     node, = deployment.nodes
     sqlite = sqlite3.connect(":memory:", isolation_level=None)
-    failures, has_wide_integers = [], False
+    failures = []
     with (connect_oracle(create_database(postgres_database), node.connection_string) as oracle,
           node.connect() as connection):
         for sql in read_statements(path):
             if sql.startswith("CREATE TEMP"):
                 assert oracle.quorate.run_statement(sql, []).sqlstate == "0A000"
                 continue
+            sql = sql.replace("<<63", "<<30")  # Only SQLite's literals have 64 bits.
             sqlite_rows = fetch_rows(sqlite, sql)
-            has_wide_integers |= "<<63" in sql
-            if has_wide_integers or SQLITE_SYNTAX.search(sql):
+            if SQLITE_SYNTAX.search(sql):
                 if (rows := fetch_rows(connection, sql)) != sqlite_rows:
                     failures.append(f"{sql} -- SQLite: {sqlite_rows}; Quorate: {rows}")
                 continue

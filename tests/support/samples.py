@@ -4,7 +4,7 @@ import datetime
 import uuid
 from decimal import Decimal
 
-SAMPLE_COLUMNS = ("a INTEGER, b REAL, c TEXT, d BLOB, e BOOLEAN, f NUMERIC(12, 2), g DATE, h TIMESTAMP, "
+SAMPLE_COLUMNS = ("a BIGINT, b FLOAT, c TEXT, d BLOB, e BOOLEAN, f NUMERIC(12, 2), g DATE, h TIMESTAMP, "
                   "i TIMESTAMPTZ, j UUID")
 SAMPLE_ROW = (
     -2**63, 0.1, "it's \\ é 😀", b"\x00\xff", True, Decimal("19.90"), datetime.date(1969, 12, 31),

@@ -51,7 +51,7 @@ _FACTUAL_ERRORS = ("21", "23", "42702", "42703", "42P01")
 _CHANGED_AFTER_POSTGRES_15 = re.compile(
     r"json_array\(|0x1F|1_000|pow(er)?\(| \^ |(?i:infinity)|ALWAYS AS \(|'null'")
 _JSON_OPERATOR = re.compile(r"operator does not exist: (text|character varying) ->>? (unknown|text)")
-_SQLITE_FUNCTION = re.compile(r"function (round\(double precision, \w+\)|date\(.*\)) does not exist")
+_SQLITE_FUNCTION = re.compile(r"function (round\((double precision|real), \w+\)|date\(.*\)) does not exist")
 
 
 def _summarize_refusal(refusal: Refusal) -> str:

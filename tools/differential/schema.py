@@ -59,6 +59,8 @@ _CONSTRAINED_ROWS = {
 def list_column_values(column: Column, has_edge_values: bool) -> list[str]:
     sql_type = TYPES[column.type_name]
     edge_values = sql_type.edge_values + _WIDE_VALUES.get(column.name, [])
+    if column.declaration == "REAL":
+        edge_values = [value for value in edge_values if abs(float(value)) < 1e38]
     return sql_type.common_values + edge_values * has_edge_values
 
 

@@ -254,8 +254,8 @@ void Resolver::translate_alter_table() {
   if (cursor_.peek_token().is("RENAME") && has_current_rules()) {
     // SQLite quotes the new name if the old one was quoted, so it must be folded first.
     const uint32_t index = cursor_.get_token_count() - 1;
-    if (const Token& name_token = cursor_.get_token(index); name_token.kind == TokenKind::kWord)
-      rewriter_.replace_token(index, to_lower(name_token.text));
+    if (const Token& token = cursor_.get_token(index); fold_identifier(token) != unquote_token(token))
+      rewriter_.replace_token(index, quote_identifier(fold_identifier(token)));
   }
   const bool is_drop = has_current_rules() && cursor_.accept_token("DROP");
   if (!is_drop && !cursor_.accept_token("ADD")) return;
@@ -290,8 +290,10 @@ void Resolver::translate_alter_table() {
 // `source` holds the columns that the table already has.
 void Resolver::translate_columns(TableDefinition& table, Source source) {
   if (has_current_rules()) check_table_syntax(cursor_, rewriter_, table);
+  const bool is_strict_table = cursor_.get_token(0).is("ALTER")
+                                   ? context_.schema.find_table(source.name)->is_strict
+                                   : cursor_.peek_token().is("STRICT") || cursor_.peek_token(3).is("STRICT");
   for (ColumnDefinition& column : table.columns) {
-    const bool is_strict_table = cursor_.peek_token().is("STRICT") || cursor_.peek_token(3).is("STRICT");
     check_type_words(cursor_, column.type_range);
     // A STRICT table is SQLite's, and so are its few type names.
     if (cursor_.get_type_names() == TypeNames::kPostgres && !is_strict_table) {

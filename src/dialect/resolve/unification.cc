@@ -254,7 +254,7 @@ std::optional<ValueType> Coercer::unify_with_errors(Values values, std::string_v
 
 ValueType Coercer::convert_to_common_type(Values values, std::string_view construct) {
   if (const std::optional<ValueType> type = unify_with_errors(values, construct)) return *type;
-  const CommonType common = choose_common_type(values);
+  CommonType common = choose_common_type(values);
   if (common.is_dynamic) {
     const bool is_number = std::ranges::all_of(values, is_number_type, &Expression::get_type);
     expose_all(values, common.type, RequiredDigits::kAllInCast);
@@ -263,6 +263,10 @@ ValueType Coercer::convert_to_common_type(Values values, std::string_view constr
             Typing::kDynamic,
             std::ranges::any_of(values, may_be_rounded_numeric)};
   }
+  // A "char" converts to text, but is of another category.
+  if (const auto single = std::ranges::find(values, kSingleChar, &Expression::get_type);
+      single != values.end() && common.type.type != kSingleChar)
+    common.mismatch = *single;
   if (common.mismatch != nullptr) {
     cursor_.throw_error(
         common.mismatch->range.begin, sqlstate::kDatatypeMismatch,

@@ -56,6 +56,7 @@ const Table* SchemaCache::find_table(std::string_view name) {
     table.name = get_text(row[0]);
     sql = get_text(row[1]);
     if (get_text(row[2]) == "view") table.view_sql = sql;
+    table.is_strict = table.view_sql.empty() && has_name(std::string_view(sql).substr(sql.rfind(')') + 1), "STRICT");
   }
   const auto is_key = [](const Row& row) { return std::get<int64_t>(row[kColumnKeyRank]) != 0; };
   const bool has_one_key_column = std::ranges::count_if(columns, is_key) == 1;
