@@ -91,11 +91,11 @@ class PosixFile final : public File {
       const ssize_t byte_count =
           TEMP_FAILURE_RETRY(::pread(descriptor_, buffer.data() + total_bytes, buffer.size() - total_bytes,
                                      static_cast<off_t>(offset + total_bytes)));
-      if (byte_count < 0 && errno == EIO) {
+      if (const int error = errno; byte_count < 0 && std::ranges::count(kBadSectorErrors, error) != 0) {
         // Only a lasting failure is a bad sector.
         if (++failure_count == kMaxReadAttemptCount) {
           throw CorruptionError(fmt::format("cannot read {} at offset {}: {}", path_.string(),
-                                            offset + total_bytes, std::generic_category().message(EIO)));
+                                            offset + total_bytes, std::generic_category().message(error)));
         }
         std::this_thread::sleep_for(kReadRetryDelay);
         continue;

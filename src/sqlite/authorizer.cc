@@ -119,7 +119,8 @@ void check_internal_names_absent(std::string_view statement_text) {
 }
 
 bool is_builtin_function_allowed(std::string_view name) {
-  return std::ranges::count(kAllowedFunctions, name) != 0;
+  // Only code in patches/sqlite can name an internal function.
+  return name.starts_with(kInternalPrefix) || std::ranges::count(kAllowedFunctions, name) != 0;
 }
 
 }  // namespace quorate::sql

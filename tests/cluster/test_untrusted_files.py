@@ -1,6 +1,7 @@
 """A node detects files that are old, mixed or unreadable, and never serves a state that did not exist."""
 
 import contextlib
+import errno
 import os
 import shutil
 
@@ -136,19 +137,20 @@ def test_copy_with_pages_of_a_later_checkpoint_gives_no_wrong_rows(deploy, tmp_p
     assert query_until_available(node, "SELECT count(*) FROM receipts") == [(2000,)]
 
 
-@pytest.mark.parametrize("pattern, text", [
-    ("state/pages/database.sqlite", b"first-note"), ("state/pages/database.sqlite", b"SQLite format"),
-    ("state/records/*.sst", b"first-request"), ("log/*.log", b"127.0.0.1")])
-def test_unreadable_sector_is_repaired_from_a_peer(deploy, tmp_path, pattern, text):
+@pytest.mark.parametrize("pattern, text, error", [
+    ("state/pages/database.sqlite", b"first-note", errno.ENODATA),
+    ("state/pages/database.sqlite", b"SQLite format", errno.EIO),
+    ("state/records/*.sst", b"first-request", errno.ENODATA), ("log/*.log", b"127.0.0.1", errno.EILSEQ)])
+def test_unreadable_sector_is_repaired_from_a_peer(deploy, tmp_path, pattern, text, error):
     deployment = start_with_schema(deploy, *THREE_NODES)
     node = deployment.nodes[-1]
     stop_current_node(deployment, node)
     faults = DiskFaults(tmp_path / "faults")
     path = max(path for path in node.data_directory.glob(pattern) if text in path.read_bytes())
-    faults.make_unreadable(path, path.read_bytes().index(text))
+    faults.make_unreadable(path, path.read_bytes().index(text), error)
     deployment.start_node(node, env=faults.environment)
     assert query_until_available(node, "SELECT note FROM items") == [("first-note",)]
-    assert "Input/output error" in node.read_log()
+    assert os.strerror(error) in node.read_log()
 
 
 def test_node_restarts_if_the_first_flush_of_its_directory_fails(deploy, tmp_path):

@@ -197,6 +197,25 @@ def test_trigger_with_star_follows_column_changes(block, key_column, items):
         block.execute("INSERT INTO orders DEFAULT VALUES; DELETE FROM orders")
 
 
+@pytest.mark.parametrize("query, keys", [
+    ("SELECT NULL WHERE false UNION ALL SELECT * FROM inbox", None),
+    ("SELECT NULL WHERE false UNION SELECT new.id", None),
+    ("SELECT NULL WHERE false UNION ALL SELECT 5 UNION ALL VALUES (6), (new.id)", None),
+    ("VALUES (NULL), (new.id) UNION ALL SELECT 5", None),
+    ("SELECT 5 UNION ALL SELECT NULL", [5, 6]),
+    ("SELECT NULL EXCEPT SELECT * FROM inbox WHERE id > 0", [1])])
+def test_literal_null_key_exempts_no_other_branch(block, query, keys):
+    block.execute(f"""
+        CREATE TABLE inbox (id INTEGER); CREATE TABLE archive (id INTEGER PRIMARY KEY);
+        CREATE TRIGGER archive_row AFTER INSERT ON inbox BEGIN INSERT INTO archive {query}; END""")
+    if keys is None:
+        with expect_sqlstate("23502"):
+            block.execute("INSERT INTO inbox VALUES (NULL)")
+    else:
+        block.execute("INSERT INTO inbox VALUES (NULL)")
+        assert [key for key, in block.execute("SELECT id FROM archive ORDER BY id")] == keys
+
+
 @pytest.mark.parametrize("columns, items", [
     ("id, a, b", "{}, o.*, o.*"), ("a, id, b", "o.*, {}, o.*"), ("a, b, id", "o.*, o.*, {}")])
 def test_literal_null_beside_a_star_omits_the_key(block, columns, items):

@@ -58,3 +58,29 @@ def test_second_parent_of_a_child_hides_no_orphan(connection):
         INSERT INTO nodes VALUES ('7', 7)""")
     expect_violation(connection, "INSERT INTO nodes VALUES (1, 9), (7, NULL)")
     connection.execute("INSERT INTO nodes VALUES (1, 9), (7, NULL), (9, NULL)")
+
+
+@pytest.mark.parametrize("clause", ["", "ON DELETE RESTRICT", "ON DELETE CASCADE", "ON DELETE SET NULL"])
+@pytest.mark.parametrize("statement", ["DROP TABLE nodes", "DELETE FROM nodes"])
+def test_child_with_two_parents_goes_with_them(connection, clause, statement):
+    connection.execute(f"""
+        CREATE TABLE nodes (id PRIMARY KEY, parent NUMERIC REFERENCES nodes {clause});
+        INSERT INTO nodes VALUES (7, NULL), ('7', NULL), (8, 7); {statement}""")
+
+
+@pytest.mark.parametrize("first, second", [("7", "'7'"), ("'7'", "7")])
+@pytest.mark.parametrize("change", ["DELETE FROM parents", "UPDATE parents SET id = rowid + 100"])
+def test_child_needs_one_of_its_two_parents(connection, first, second, change):
+    connection.execute(f"""
+        CREATE TABLE parents (id PRIMARY KEY); CREATE TABLE children (id NUMERIC REFERENCES parents);
+        INSERT INTO parents VALUES ({first}), ({second}); INSERT INTO children VALUES (7)""")
+    expect_violation(connection, change)
+    connection.execute(f"{change} WHERE rowid = 1")
+    expect_violation(connection, f"{change} WHERE rowid = 2")
+
+
+def test_cascade_copies_an_equal_number_of_another_type(connection):
+    connection.execute("""
+        CREATE TABLE parents (id PRIMARY KEY); CREATE TABLE children (id REFERENCES parents ON UPDATE CASCADE);
+        INSERT INTO parents VALUES (7); INSERT INTO children VALUES (7); UPDATE parents SET id = 7::float8""")
+    assert connection.execute("SELECT typeof(id) FROM children").fetchall() == [("real",)]

@@ -43,10 +43,12 @@ ssize_t pread(int descriptor, void* buffer, size_t byte_count, off_t offset) {
   fstat(descriptor, &status);
   snprintf(name, sizeof name, "unreadable_%lu", (unsigned long)status.st_ino);
   get_fault_path(name, path);
-  const off_t bad_offset = readlink(path, text, sizeof text - 1) < 0 ? -1 : atol(text);
+  long bad_offset = -1;
+  int error = 0;
+  if (readlink(path, text, sizeof text - 1) > 0) sscanf(text, "%ld %d", &bad_offset, &error);
   if (bad_offset < offset || bad_offset >= offset + (off_t)byte_count)
     return syscall(SYS_pread64, descriptor, buffer, byte_count, offset);
-  errno = EIO;
+  errno = error;
   return -1;
 }
 

@@ -1,6 +1,7 @@
 """Injects disk faults into a node, through the preloaded library disk_faults.c."""
 
 import contextlib
+import errno
 import os
 import subprocess
 from pathlib import Path
@@ -23,11 +24,11 @@ class DiskFaults:
     def fail_next_flush(self, pattern: str) -> None:
         (self._directory / "failed_flush").symlink_to(pattern)
 
-    def make_unreadable(self, path: Path, offset: int) -> None:
-        """Reads that cover offset fail with EIO."""
+    def make_unreadable(self, path: Path, offset: int, error: int = errno.EIO) -> None:
+        """Reads that cover offset fail with error."""
         inode_number = path.stat().st_ino
         os.link(path, self._directory / f"inode_{inode_number}")  # Prevents the reuse of inode_number.
-        (self._directory / f"unreadable_{inode_number}").symlink_to(str(offset))
+        (self._directory / f"unreadable_{inode_number}").symlink_to(f"{offset} {error}")
 
     @contextlib.contextmanager
     def hang_calls(self, operation: str, pattern: str = "*") -> Iterator[None]:

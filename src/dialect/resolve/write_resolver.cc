@@ -85,22 +85,42 @@ bool has_star_item(const QueryBlock& block) {
   return std::ranges::any_of(block.items, is_star);
 }
 
-// Whether may_omit_key holds for result column `index` of the `column_count` in the first block of `query`.
-bool may_omit_key(const TokenCursor& cursor, const Query& query, size_t index, size_t column_count) {
-  const QueryBlock& block = query.blocks.front();
-  if (!block.rows.empty())
-    return index < block.rows.front().size() && may_omit_key(cursor, &block.rows.front()[index]);
+// The expressions of `block` that can supply result column `index` of `column_count`. Several remain only in
+// VALUES or between two stars, and none if a star supplies the column.
+std::vector<const Expression*> list_column_values(const QueryBlock& block, size_t index, size_t column_count) {
+  std::vector<const Expression*> values;
+  for (const std::vector<Expression>& row : block.rows) {
+    if (index < row.size()) values.push_back(&row[index]);
+  }
   std::span<const ResultItem> items = block.items;
-  // Narrows `items` to those that can supply the column. Several remain only between two stars.
   size_t later_count = column_count - index - 1;
   for (; index > 0 && !items.empty() && !is_star(items.front()); --index) items = items.subspan(1);
-  if (!items.empty() && !is_star(items.front())) return may_omit_key(cursor, &*items.front().expression);
+  if (!items.empty() && !is_star(items.front())) return {&*items.front().expression};
   for (; later_count > 0 && !items.empty() && !is_star(items.back()); --later_count)
     items = items.first(items.size() - 1);
   if (!items.empty() && !is_star(items.back())) items = items.last(1);
-  return may_omit_key(cursor, nullptr) || std::ranges::any_of(items, [&](const ResultItem& item) {
-           return !is_star(item) && may_omit_key(cursor, &*item.expression);
-         });
+  for (const ResultItem& item : items) {
+    if (!is_star(item)) values.push_back(&*item.expression);
+  }
+  return values;
+}
+
+// Whether may_omit_key holds for every NULL in result column `index` of the `column_count` in `query`.
+bool may_omit_key(const TokenCursor& cursor, const Query& query, size_t index, size_t column_count) {
+  const auto is_omitted = [&](const Expression* value) { return may_omit_key(cursor, value); };
+  const auto is_omitted_or_constant = [&](const Expression* value) {
+    return is_omitted(value) || (value->constant && *value->constant != Value());
+  };
+  bool has_omitted_key = false;
+  for (const QueryBlock& block : query.blocks) {
+    if (block.set_operator == SetOperator::kIntersect || block.set_operator == SetOperator::kExcept) continue;
+    const std::vector<const Expression*> values = list_column_values(block, index, column_count);
+    const bool omits_key = std::ranges::any_of(values, is_omitted);
+    has_omitted_key |= omits_key;
+    if (has_star_item(block) ? !omits_key : !std::ranges::all_of(values, is_omitted_or_constant))
+      return is_omitted(nullptr);
+  }
+  return has_omitted_key || is_omitted(nullptr);
 }
 
 // format_null_key_check would keep a trigger's * from taking added columns. So such an INSERT gets the

@@ -14,6 +14,7 @@
 #include <limits>
 
 #include "base/descriptor_shares.h"
+#include "base/file_system_features.h"
 #include "base/types.h"
 #include "storage/damage_state.h"
 #include "storage/records/record_store_numbered_keys.h"
@@ -107,7 +108,7 @@ bool is_record_damage(const rocksdb::Status& status) {
   if (status.IsCorruption()) return !absl::StrContains(text, "IO error: while stat");
   return status.IsIOError() &&
          (absl::StrContains(text, "While pread") || absl::StrContains(text, "While reading")) &&
-         text.ends_with(std::generic_category().message(EIO));
+         std::ranges::any_of(kBadSectorErrors, [&](int error) { return text.ends_with(std::generic_category().message(error)); });
 }
 
 // The buffer has two to four segments. A flush copies one into a batch, and that into a memtable.
