@@ -77,7 +77,7 @@ lint: configure
 	$(PYTHON) -m flake8
 	$(PYTHON) -m mypy
 	ninja -C $(BUILD_DIRECTORY) build.ninja
-	run-clang-tidy-19 -p $(BUILD_DIRECTORY) -j $(JOB_COUNT) -quiet -extra-arg=-Wno-unknown-warning-option
+	$(PYTHON) scripts/run_clang_tidy.py $(BUILD_DIRECTORY) --jobs $(JOB_COUNT)
 
 format:
 	@clang-format-19 -i $(CXX_FILES)

@@ -1,27 +1,32 @@
 #!/bin/bash
-# Applies the patches of the directory $2 to the amalgamation in the directory $1, and writes the file $3.
+# Applies the patches of the directory $2, in the order of their names, to the amalgamation in the directory $1,
+# and writes the file $3. That file also defines quorate_sqlite_digest, a hash of the patched source.
 #
-# Each patch has "Check:" lines: SQL that shows its defect. A later SQLite may have corrected or moved the code,
-# so a patch need not apply, but every check must pass.
+# Every patch must apply with all of its context. Its "Check:" lines, SQL that shows its defect, must then pass.
 set -euo pipefail
+export LC_ALL=C
 
 work_directory=$(mktemp --directory)
 trap 'rm -rf "$work_directory"' EXIT
 cp "$1"/sqlite3.[ch] "$work_directory"
 source_file=$work_directory/sqlite3.c
 
+fail() {
+  echo "patch_sqlite.sh: $1" >&2
+  exit 1
+}
+
 for patch_file in "$2"/*.patch; do
-  if patch --force --fuzz=1 --reject-file=- --output="$source_file.new" "$source_file" "$patch_file" >/dev/null; then
-    mv "$source_file.new" "$source_file"
-  fi
+  patch --force --fuzz=0 --quiet --reject-file=- --no-backup-if-mismatch "$source_file" "$patch_file" >&2 ||
+    fail "$(basename "$patch_file") does not apply to the SQLite in $1"
 done
 
 cc -w -o "$work_directory/run_check" -I "$work_directory" "$2/run_check.c" "$source_file" -lm
-exit_status=0
 for patch_file in "$2"/*.patch; do
-  "$work_directory/run_check" "$(sed -n 's/^Check: //p' "$patch_file")" && continue
-  echo "patch_sqlite.sh: the SQLite in $1 still has the defect of $(basename "$patch_file")." \
-    "Adapt the patch, or delete that directory and set SQLITE_ARCHIVE to the source tree of 3.53.4." >&2
-  exit_status=1
+  "$work_directory/run_check" "$(sed -n 's/^Check: //p' "$patch_file")" ||
+    fail "the patched SQLite still has the defect of $(basename "$patch_file")"
 done
-((exit_status == 0)) && mv "$source_file" "$3"
+
+digest=$(sha256sum <"$source_file")
+echo "const char quorate_sqlite_digest[] = \"${digest:0:16}\";" >>"$source_file"
+mv "$source_file" "$3"

@@ -20,20 +20,29 @@ PATCH = """Check: SELECT 1;
 """
 
 
-@pytest.mark.parametrize("source, expected_output", [
-    ('char* answer = "0";\n', 'char* answer = "1";\n'),
-    ('char *answer="1";\n', 'char *answer="1";\n'),
-    ('char *answer="0";\n', None),
-], ids=["patch applies", "corrected upstream", "defect moved"])
-def test_output_is_written_only_without_the_defect(tmp_path, source, expected_output):
-    (tmp_path / "sqlite3.h").touch()
-    (tmp_path / "sqlite3.c").write_text(source)
-    (tmp_path / "answer.patch").write_text(PATCH)
-    (tmp_path / "run_check.c").write_text(RUN_CHECK)
-    output = tmp_path / "output.c"
-    result = subprocess.run([ROOT / "scripts/patch_sqlite.sh", tmp_path, tmp_path, output],
-                            capture_output=True, text=True)
-    if expected_output:
-        assert result.returncode == 0 and output.read_text() == expected_output
-    else:
-        assert result.returncode == 1 and "defect of answer.patch" in result.stderr and not output.exists()
+def run_script(directory, source, patch=PATCH):
+    (directory / "sqlite3.h").touch()
+    (directory / "sqlite3.c").write_text(source)
+    (directory / "answer.patch").write_text(patch)
+    (directory / "run_check.c").write_text(RUN_CHECK)
+    return subprocess.run([ROOT / "scripts/patch_sqlite.sh", directory, directory, directory / "output.c"],
+                          capture_output=True, text=True)
+
+
+def test_digest_depends_on_the_patches(tmp_path):
+    digest_lines = set()
+    for answer in ('"1"', '"12"'):
+        assert run_script(tmp_path, 'char* answer = "0";\n', PATCH.replace('"1"', answer)).returncode == 0
+        patched_line, digest_line = (tmp_path / "output.c").read_text().splitlines()
+        assert patched_line == f"char* answer = {answer};" and "quorate_sqlite_digest" in digest_line
+        digest_lines.add(digest_line)
+    assert len(digest_lines) == 2
+
+
+@pytest.mark.parametrize("source, patch, expected_message", [
+    ('char *answer="1";\n', PATCH, "answer.patch does not apply"),
+    ('char* answer = "0";\n', PATCH.replace('"1"', '"2"'), "still has the defect of answer.patch")])
+def test_build_stops_unless_each_patch_applies_and_works(tmp_path, source, patch, expected_message):
+    result = run_script(tmp_path, source, patch)
+    assert result.returncode == 1 and expected_message in result.stderr
+    assert not (tmp_path / "output.c").exists()

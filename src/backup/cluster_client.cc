@@ -26,9 +26,10 @@ std::string describe_network_namespace() {
                      static_cast<uint32_t>(XXH3_64bits(id.data(), id.size())));
 }
 
-// Nodes keep one link, one session and some metrics for each name. So clients that run at once need different
-// names, and later ones must reuse them. Binding `reservation` to an abstract socket address holds a name
-// until the process ends. No node's name has a space.
+// Nodes keep one link and one session for each name. So clients that run at once need different names,
+// and a later one reuses a name, and so replaces the session that its predecessor has left. Binding
+// `reservation` to an abstract socket address holds a name until the process ends. No node's name has a
+// space.
 std::string reserve_client_name(boost::asio::local::datagram_protocol::socket& reservation) {
   reservation.open();
   for (int number = 1;; ++number) {
@@ -102,7 +103,7 @@ std::vector<Source> ClusterClient::find_sources(const std::set<std::string>& exp
   if (sources.empty()) {
     throw node::TransferError(
         "no node answers at its peer_address; check that the nodes run this release, with the same cluster "
-        "name and secret");
+        "name, and that the secret or backup key is the current one");
   }
   std::ranges::sort(sources, {}, [](const Source& source) {
     // Without a master, the node that knows the most commits is the best.

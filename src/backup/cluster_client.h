@@ -14,7 +14,8 @@ struct Source {
   Duration round_trip{};
 };
 
-// Links to the peer addresses of a cluster's nodes, authenticated and encrypted with its secret. Thread-safe.
+// Links to the peer addresses of a cluster's nodes, authenticated and encrypted with its secret or its backup
+// key. Thread-safe.
 class ClusterClient {
  public:
   explicit ClusterClient(const ClusterConfig& config);

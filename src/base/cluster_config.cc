@@ -139,6 +139,8 @@ void read_credentials(const TableReader& root, ClusterConfig& config) {
     config.tls_key_file = root.get_path("tls_key_file");
   }
   config.allow_plaintext_clients = root.get_boolean("allow_plaintext_clients", false);
+  config.allow_anonymous_monitoring =
+      root.get_boolean("allow_anonymous_monitoring", config.allow_plaintext_clients);
 
   for (const char* key : {"secret_file", "accepted_secret_file", "admin_password_file", "tls_key_file"}) {
     if (root.has_key(key) && is_world_readable(root.get_path(key)))
@@ -174,6 +176,9 @@ void read_sizes(const TableReader& root, ClusterConfig& config) {
   }
   if (root.has_key("request_id_retention")) {
     config.request_id_retention = root.parse_string("request_id_retention", parse_duration);
+  }
+  if (root.has_key("isolated_read_timeout")) {
+    config.isolated_read_timeout = root.parse_string("isolated_read_timeout", parse_duration);
   }
 }
 
@@ -262,11 +267,18 @@ const NodeConfig& ClusterConfig::get_node(std::string_view node_name) const {
 
 ClusterConfig load_cluster_config(const std::filesystem::path& path) {
   const toml::table table = parse_toml(path);
+  if (table.contains("backup_key_file")) {
+    throw ConfigError(fmt::format(
+        "{} has backup_key_file, which serves only backup, archive, export and verify of a running cluster; "
+        "use the cluster file that has secret_file",
+        path.string()));
+  }
   const TableReader root(
       path, table,
       {"name", "secret_file", "accepted_secret_file", "admin_password_file", "tls_certificate_file",
-       "tls_key_file", "allow_plaintext_clients", "allow_single_site", "preferred_master_site",
-       "memory_limit", "log_retention", "request_id_retention", "nodes"});
+       "tls_key_file", "allow_plaintext_clients", "allow_anonymous_monitoring", "isolated_read_timeout",
+       "allow_single_site", "preferred_master_site", "memory_limit", "log_retention", "request_id_retention",
+       "nodes"});
   ClusterConfig config;
   config.name = root.parse_string("name", parse_name);
   read_credentials(root, config);
@@ -275,6 +287,15 @@ ClusterConfig load_cluster_config(const std::filesystem::path& path) {
   read_placement(root, config);
   config.marker_directory = std::filesystem::absolute(path).parent_path();
   return config;
+}
+
+ClusterConfig load_backup_config(const std::filesystem::path& path) {
+  const toml::table table = parse_toml(path);
+  if (!table.contains("backup_key_file")) return load_cluster_config(path);
+  const TableReader root(path, table, {"name", "backup_key_file", "nodes"});
+  return {.name = root.parse_string("name", parse_name),
+          .secret = std::string(absl::StripAsciiWhitespace(read_secret(root, "backup_key_file"))),
+          .nodes = read_nodes(root)};
 }
 
 Address parse_address(std::string_view text) {

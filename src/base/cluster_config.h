@@ -36,18 +36,20 @@ NodeId make_node_id(const NodeConfig& node);
 
 struct ClusterConfig {
   std::string name;
-  std::string secret;                          // Contents of secret_file.
+  std::string secret;                          // Contents of secret_file, or else the backup key.
   std::optional<std::string> accepted_secret;  // Contents of accepted_secret_file.
   std::string admin_password;                  // Contents of admin_password_file.
   std::filesystem::path tls_certificate_file;
   std::filesystem::path tls_key_file;
   std::vector<std::string> world_readable_files;  // Among the secret, password and TLS key files.
   bool allow_plaintext_clients = false;
+  bool allow_anonymous_monitoring = false;
   bool allow_single_site = false;
   std::optional<std::string> preferred_master_site;
   size_t memory_limit_bytes = limits::kDefaultMemoryLimitBytes;
   size_t log_retention_bytes = 4 * kGiB;  // Log kept for followers that fall behind.
   std::optional<std::chrono::seconds> request_id_retention;
+  std::chrono::seconds isolated_read_timeout{30};
   std::vector<NodeConfig> nodes;
   std::filesystem::path marker_directory;  // See node::MemberMarker. By default that of the cluster file.
 
@@ -62,6 +64,8 @@ class ConfigError : public std::runtime_error {
 
 // Throws ConfigError, naming the file, the line and the key.
 ClusterConfig load_cluster_config(const std::filesystem::path& path);
+// Also accepts the file of a backup host, which has only the name, backup_key_file and the nodes.
+ClusterConfig load_backup_config(const std::filesystem::path& path);
 
 // Returns the contents of a small file. Throws ConfigError.
 std::string read_config_file(const std::filesystem::path& path);

@@ -66,7 +66,7 @@ ClusterConfig load_running_cluster(const fs::path& config_path) {
       throw ConfigError(fmt::format("the `quorate dev` of {} is not running", config_path.string()));
     emulator::enter_network_namespace(link);
   }
-  return load_cluster_config(config_path);
+  return load_backup_config(config_path);
 }
 
 ClusterConfig load_source_cluster(const Options& options) {
@@ -188,7 +188,7 @@ void run_archiver(const Options& options) {
   const auto archive_or_reload = [&] {
     if (archiver.archive_new_batches()) return true;
     try {
-      archiver.update_config(load_cluster_config(options.config_path));
+      archiver.update_config(load_backup_config(options.config_path));
     } catch (const ConfigError& error) {
       spdlog::warn("cannot read the cluster file again: {}", error.what());
     }

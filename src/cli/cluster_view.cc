@@ -4,6 +4,7 @@
 #include <future>
 #include <set>
 
+#include "base/derived_keys.h"
 #include "consensus/quorum.h"
 #include "http/client.h"
 
@@ -115,8 +116,9 @@ Address get_reachable_address(const NodeConfig& node, const Address& address) {
 ClusterView fetch_cluster_view(const ClusterConfig& config, std::chrono::milliseconds timeout) {
   std::map<std::string, std::future<std::optional<node::Status>>> replies;
   for (const NodeConfig& node : config.nodes) {
-    replies[node.name] = std::async(std::launch::async, [&node, timeout] {
-      return http::fetch_status(get_reachable_address(node, node.http_address), timeout);
+    replies[node.name] = std::async(std::launch::async, [&node, &config, timeout] {
+      return http::fetch_status(get_reachable_address(node, node.http_address), timeout,
+                                derive_monitoring_token(config.secret));
     });
   }
   ClusterView view;

@@ -1,10 +1,12 @@
-// `quorate init` writes the files of a new cluster, and `quorate issue-certificate` a new server certificate.
+// `quorate init` writes the files of a new cluster, `quorate issue-certificate` a new server certificate,
+// and `quorate issue-keys` the credentials of backup hosts and of monitoring.
 #include <absl/strings/str_split.h>
 
 #include <map>
 #include <set>
 
 #include "base/config_name.h"
+#include "base/derived_keys.h"
 #include "base/temporary_directory.h"
 #include "cli/cluster_view.h"
 #include "cli/commands.h"
@@ -18,6 +20,8 @@ namespace {
 constexpr const char* kClusterFile = "cluster.toml";
 constexpr const char* kAuthorityCertificateFile = "ca.crt";
 constexpr const char* kAuthorityKeyFile = "ca.key";
+constexpr const char* kBackupHostFile = "backup.toml";
+constexpr const char* kMonitoringTokenFile = "monitoring.token";
 // Apple's TLS libraries refuse a server certificate that is valid for over 825 days.
 constexpr std::chrono::days kCertificateValidity{730};
 
@@ -106,6 +110,12 @@ FileContents make_cluster_files(const ClusterConfig& config) {
           {setup::kPasswordFile, setup::make_password()}};
 }
 
+FileContents make_derived_key_files(const ClusterConfig& config, std::string_view secret) {
+  return {{kBackupHostFile, setup::format_backup_host_file(config)},
+          {setup::kBackupKeyFile, derive_backup_key(secret) + "\n"},
+          {kMonitoringTokenFile, derive_monitoring_token(secret) + "\n"}};
+}
+
 // Applies the rules that a node applies at its start. The temporary credentials are never used.
 void validate_config(const ClusterConfig& config) {
   const TemporaryDirectory directory;
@@ -120,7 +130,8 @@ void validate_config(const ClusterConfig& config) {
 void print_next_steps(const ClusterConfig& config, const std::filesystem::path& directory) {
   fmt::print(
       "Wrote {}. Copy cluster.toml, cluster.secret, admin.password, server.crt and server.key\n"
-      "to /etc/quorate on every host. Give ca.crt to clients, and keep ca.key off the hosts. Then start:\n\n",
+      "to /etc/quorate on every host. Give ca.crt to clients, backup.toml and backup.key to backup hosts,\n"
+      "and monitoring.token to Prometheus. Keep ca.key off the hosts. Then start:\n\n",
       directory.string());
   for (const NodeConfig& node : config.nodes) {
     fmt::print("  on {}: systemctl enable --now quorate@{}\n", node.peer_address.host, node.name);
@@ -144,6 +155,7 @@ void write_new_cluster(const InitOptions& options) {
   const setup::CertifiedKey authority = setup::make_authority(config.name);
   FileContents files = make_server_files(config, authority, {});
   files.merge(make_cluster_files(config));
+  files.merge(make_derived_key_files(config, files.at(setup::kSecretFile)));
   files[kAuthorityCertificateFile] = authority.certificate;
   files[kAuthorityKeyFile] = authority.private_key;
   create_files(options.output_directory, files);
@@ -200,11 +212,29 @@ void add_issue_certificate_command(CLI::App& app) {
   command.callback([options] { issue_certificate(*options); });
 }
 
+void add_issue_keys_command(CLI::App& app) {
+  const auto config_path = std::make_shared<std::filesystem::path>();
+  const auto output_directory = std::make_shared<std::filesystem::path>();
+  CLI::App& command = *app.add_subcommand(
+      "issue-keys", "Write the read-only credentials for backup hosts and for monitoring");
+  command.footer("Example:\n  quorate issue-keys --config cluster.toml --output keys");
+  command.add_option("--config", *config_path, "The cluster file")->required();
+  command.add_option("--output", *output_directory, "Directory of the files; none is overwritten")
+      ->required();
+  command.callback([config_path, output_directory] {
+    const ClusterConfig config = load_cluster_config(*config_path);
+    create_files(*output_directory, make_derived_key_files(config, config.secret));
+    fmt::print("Wrote {}, {} and {} to {}.\n", kBackupHostFile, setup::kBackupKeyFile, kMonitoringTokenFile,
+               output_directory->string());
+  });
+}
+
 }  // namespace
 
 void add_setup_commands(CLI::App& app) {
   add_init_command(app);
   add_issue_certificate_command(app);
+  add_issue_keys_command(app);
 }
 
 }  // namespace quorate::cli

@@ -5,6 +5,7 @@
 #include <boost/json/serialize.hpp>
 #include <future>
 
+#include "base/derived_keys.h"
 #include "base/metrics.h"
 #include "cli/cluster_report.h"
 #include "http/client.h"
@@ -40,8 +41,9 @@ json::object fetch_metrics(const ClusterConfig& config, const ClusterView& view)
   std::map<std::string, std::future<std::optional<http::Response>>> replies;
   for (const auto& [name, status] : view.statuses) {
     const NodeConfig& node = config.get_node(name);
-    replies[name] = std::async(std::launch::async, http::fetch,
-                               get_reachable_address(node, node.http_address), "/metrics", kMemberTimeout);
+    replies[name] =
+        std::async(std::launch::async, http::fetch, get_reachable_address(node, node.http_address),
+                   "/metrics", kMemberTimeout, derive_monitoring_token(config.secret));
   }
   json::object texts;
   for (auto& [name, reply] : replies) {

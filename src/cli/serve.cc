@@ -142,7 +142,8 @@ void restrict_secret_files(const std::vector<std::string>& paths) {
     node = start_node(config, options, signals, restarter);
     pgwire::Server sql_server(config, node_config, node->get_database());
     // Second, so that /health never succeeds before the SQL port listens.
-    const http::Server http_server(node_config, make_node_endpoints(config, *node, options.data_directory));
+    const http::Server http_server(node_config, http::AccessPolicy(config),
+                                   make_node_endpoints(config, *node, options.data_directory));
     publish_certificate_expiry(config);
     spdlog::info("node {} of cluster {} serves SQL on {} and HTTP on {}", node_config.name, config.name,
                  format_address(node_config.sql_address), format_address(node_config.http_address));

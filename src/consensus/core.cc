@@ -325,6 +325,10 @@ void Core::on_peer_connected(NodeId peer) {
   if (components_->master) components_->master->get_replicator().on_peer_connected(peer);
 }
 
+void Core::on_transfer_progress(NodeId peer) {
+  if (components_->master) components_->master->get_replicator().on_transfer_progress(peer);
+}
+
 bool Core::append(Batch batch) {
   return components_->master && components_->master->append(std::move(batch));
 }

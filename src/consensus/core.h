@@ -37,6 +37,8 @@ class Core {
   void step(NodeId from, Message message);
   // Earlier messages to `peer`, on either channel, may have been lost.
   void on_peer_connected(NodeId peer);
+  // `peer` is receiving a large message on the replication channel.
+  void on_transfer_progress(NodeId peer);
 
   // Appends a kCommands batch that this master has executed, and sets its commit_index. Returns false,
   // and does nothing, if the mastership of `batch.term` has ended: StopSequencer is or was in an Output.

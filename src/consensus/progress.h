@@ -33,7 +33,7 @@ struct Progress {
 
   Index next_index;
   Index received_index;
-  TimePoint receipt_time;  // When received_index last rose.
+  TimePoint receipt_time;  // When received_index last rose, or a part of a large batch arrived.
   Index announced_commit_index;
   Index announced_site_index;                // See Replicator::get_site_commit_index.
   std::optional<ReadIndexReply> read_reply;  // Waits for the next append.

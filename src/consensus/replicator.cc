@@ -117,6 +117,11 @@ void Replicator::on_peer_connected(NodeId peer) {
   if (Progress* follower = find_mutable_follower(peer)) start_probe(*follower);
 }
 
+// Otherwise a batch on a slow link would look lost, and its further copies would delay all later batches.
+void Replicator::on_transfer_progress(NodeId peer) {
+  if (Progress* follower = find_mutable_follower(peer)) follower->receipt_time = context_.now;
+}
+
 void Replicator::start_probe(Progress& follower) {
   follower.probe_id = ++probe_count_;
   follower.probe_time = {};

@@ -18,6 +18,7 @@ class Replicator {
   void on_acknowledgement(NodeId from, Acknowledgement acknowledgement);
   void on_probe_reply(NodeId from, const ProbeReply& reply);
   void on_peer_connected(NodeId peer);
+  void on_transfer_progress(NodeId peer);
 
   // Follows the membership, and forgets the votes of followers that have restarted.
   void update_followers();

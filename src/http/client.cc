@@ -18,7 +18,7 @@ namespace beast = boost::beast;
 using asio::ip::tcp;
 
 // Ends with an exception, leaving `result` empty, on any network error.
-asio::awaitable<void> send_request(const Address& address, const std::string& path,
+asio::awaitable<void> send_request(const Address& address, const std::string& path, const std::string& token,
                                    std::optional<Response>& result) {
   const auto executor = co_await asio::this_coro::executor;
   const auto endpoints = tcp::resolver(executor).resolve(address.host, std::to_string(address.port));
@@ -27,6 +27,7 @@ asio::awaitable<void> send_request(const Address& address, const std::string& pa
 
   beast::http::request<beast::http::empty_body> request(beast::http::verb::get, path, 11);
   request.set(beast::http::field::host, format_address(address));
+  if (!token.empty()) request.set(beast::http::field::authorization, "Bearer " + token);
   request.keep_alive(false);
   co_await beast::http::async_write(socket, request, asio::use_awaitable);
 
@@ -39,16 +40,17 @@ asio::awaitable<void> send_request(const Address& address, const std::string& pa
 }  // namespace
 
 std::optional<Response> fetch(const Address& address, const std::string& path,
-                              std::chrono::milliseconds timeout) {
+                              std::chrono::milliseconds timeout, const std::string& token) {
   std::optional<Response> result;
   asio::io_context io_context(1);
-  asio::co_spawn(io_context, send_request(address, path, result), asio::detached);
+  asio::co_spawn(io_context, send_request(address, path, token, result), asio::detached);
   io_context.run_for(timeout);
   return result;
 }
 
-std::optional<node::Status> fetch_status(const Address& address, std::chrono::milliseconds timeout) {
-  const std::optional<Response> response = fetch(address, "/status", timeout);
+std::optional<node::Status> fetch_status(const Address& address, std::chrono::milliseconds timeout,
+                                         const std::string& token) {
+  const std::optional<Response> response = fetch(address, "/status", timeout, token);
   if (!response || response->status_code != 200) return std::nullopt;
   return parse_status(response->body);
 }

@@ -12,6 +12,7 @@
 #include <map>
 
 #include "base/limits.h"
+#include "base/loopback.h"
 #include "base/thread.h"
 #include "http/page.h"
 #include "http/status_json.h"
@@ -53,6 +54,20 @@ Reply make_malformed_reply(const beast::error_code& error) {
   return reply;
 }
 
+Reply make_unauthorized_reply() {
+  Reply reply = make_reply(status::unauthorized,
+                           "this path needs the token of monitoring.token, as a bearer token or as the "
+                           "password of any user; `quorate issue-keys` writes that file\n");
+  reply.set(field::www_authenticate, R"(Basic realm="Quorate: enter monitoring.token as the password")");
+  return reply;
+}
+
+// A reverse proxy on this machine connects from loopback for a client that may be anywhere.
+bool is_local_request(const Request& request, const asio::ip::address& client_address) {
+  return is_loopback(client_address) && request.count("Forwarded") == 0 &&
+         request.count("X-Forwarded-For") == 0;
+}
+
 tcp::acceptor open_acceptor(asio::io_context& io_context, const Address& address) {
   try {
     const auto endpoints = tcp::resolver(io_context).resolve(address.host, std::to_string(address.port));
@@ -67,8 +82,9 @@ tcp::acceptor open_acceptor(asio::io_context& io_context, const Address& address
 
 class Server::Listener {
  public:
-  Listener(const Address& address, Endpoints endpoints)
-      : endpoints_(std::move(endpoints)),
+  Listener(const Address& address, AccessPolicy policy, Endpoints endpoints)
+      : policy_(std::move(policy)),
+        endpoints_(std::move(endpoints)),
         acceptor_(open_acceptor(io_context_, address)),
         port_(acceptor_.local_endpoint().port()) {
     asio::co_spawn(io_context_, accept_connections(), asio::detached);
@@ -93,12 +109,13 @@ class Server::Listener {
     }
   }
 
-  // Ends with an exception when a write fails.
+  // Ends with an exception when the socket fails.
   asio::awaitable<void> serve_connection(tcp::socket socket, uint64_t connection_number) {
     // Closing the oldest connection, not the newest, keeps idle clients from blocking health checks.
     if (connections_.size() >= limits::kMaxHttpConnections) {
       connections_.extract(connections_.begin()).mapped()->close();
     }
+    const asio::ip::address client_address = socket.remote_endpoint().address();
     beast::tcp_stream stream(std::move(socket));
     connections_[connection_number] = &stream;
     const absl::Cleanup unregister = [&] { connections_.erase(connection_number); };
@@ -117,43 +134,48 @@ class Server::Listener {
       if (error) {
         reply = make_malformed_reply(error);
       } else {
-        reply = co_await answer_request(parser.get());
+        reply = co_await answer_request(parser.get(), client_address);
       }
       keep_alive = reply.keep_alive();
       co_await beast::http::async_write(stream, reply, asio::use_awaitable);
     }
   }
 
-  asio::awaitable<Reply> answer_request(const Request& request) {
-    Reply reply = co_await route_request(request);
+  asio::awaitable<Reply> answer_request(const Request& request, asio::ip::address client_address) {
+    const bool is_authorized =
+        policy_.is_authorized(is_local_request(request, client_address), request[field::authorization]);
+    Reply reply = co_await route_request(request, is_authorized);
     reply.version(request.version());
     reply.keep_alive(request.keep_alive());
     if (request.method() == verb::head) reply.body().clear();
     co_return reply;
   }
 
-  asio::awaitable<Reply> route_request(const Request& request) {
+  asio::awaitable<Reply> route_request(const Request& request, bool is_authorized) {
     if (request.method() != verb::get && request.method() != verb::head) {
       Reply reply = make_reply(status::method_not_allowed, "only GET and HEAD are supported\n");
       reply.set(field::allow, "GET, HEAD");
       co_return reply;
     }
     const std::string_view path = request.target().substr(0, request.target().find('?'));
+    if (path == "/status" || path == "/health") co_return report_status(path, is_authorized);
+    if (!is_authorized) co_return make_unauthorized_reply();
     if (path != "/cluster") co_return answer_locally(path);
     std::string body = co_await asio::co_spawn(cluster_thread_, get_cluster_json(), asio::use_awaitable);
     co_return make_reply(status::ok, std::move(body), "application/json");
   }
 
+  Reply report_status(std::string_view path, bool is_authorized) const {
+    node::Status node_status = endpoints_.get_status();
+    if (!is_authorized) node_status = make_anonymous_status(node_status);
+    if (path == "/status") return make_reply(status::ok, format_status(node_status), "application/json");
+    if (node_status.can_serve) return make_reply(status::ok, "ok\n");
+    return make_reply(status::service_unavailable,
+                      node_status.alarm.value_or("this node cannot serve") + "\n");
+  }
+
   Reply answer_locally(std::string_view path) const {
     if (path == "/") return make_reply(status::ok, std::string(kStatusPage), "text/html; charset=utf-8");
-    if (path == "/status")
-      return make_reply(status::ok, format_status(endpoints_.get_status()), "application/json");
-    if (path == "/health") {
-      const node::Status node_status = endpoints_.get_status();
-      if (node_status.can_serve) return make_reply(status::ok, "ok\n");
-      return make_reply(status::service_unavailable,
-                        node_status.alarm.value_or("this node cannot serve") + "\n");
-    }
     if (path == "/metrics") {
       return make_reply(status::ok, endpoints_.serialize_metrics(),
                         "text/plain; version=0.0.4; charset=utf-8");
@@ -170,6 +192,7 @@ class Server::Listener {
     co_return cluster_json_;
   }
 
+  const AccessPolicy policy_;
   const Endpoints endpoints_;
   std::string cluster_json_;
   TimePoint cluster_json_expires_at_;
@@ -181,8 +204,8 @@ class Server::Listener {
   std::jthread thread_;
 };
 
-Server::Server(const NodeConfig& config, Endpoints endpoints)
-    : listener_(std::make_unique<Listener>(config.http_address, std::move(endpoints))) {}
+Server::Server(const NodeConfig& config, AccessPolicy policy, Endpoints endpoints)
+    : listener_(std::make_unique<Listener>(config.http_address, std::move(policy), std::move(endpoints))) {}
 
 Server::~Server() = default;
 

@@ -1,10 +1,11 @@
-// Serves the status page, /cluster, /status, /health and /metrics without a login.
+// Serves the status page, /cluster, /status, /health and /metrics.
 #pragma once
 
 #include <functional>
 #include <memory>
 
 #include "base/cluster_config.h"
+#include "http/access_policy.h"
 #include "node/status/status.h"
 
 namespace quorate::http {
@@ -20,7 +21,7 @@ class Server {
  public:
   // Listens on the node's http_address, or throws std::runtime_error. Requests are served on one
   // thread that runs until the destructor.
-  Server(const NodeConfig& config, Endpoints endpoints);
+  Server(const NodeConfig& config, AccessPolicy policy, Endpoints endpoints);
   ~Server();
 
   uint16_t get_port() const;

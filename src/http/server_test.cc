@@ -66,6 +66,7 @@ class HttpServerTest : public testing::Test {
  private:
   asio::io_context io_context_;
   Server server_{{.http_address = {"127.0.0.1", 0}},
+                 AccessPolicy({.secret = "secret"}),
                  {[this] { return make_status(can_serve); }, metrics::serialize_all,
                   [this] { return describe_cluster(); }}};
 };
@@ -139,7 +140,7 @@ TEST_F(HttpServerTest, IdleConnectionsDoNotBlockHealthChecks) {
 }
 
 TEST_F(HttpServerTest, ReportsAPortInUse) {
-  EXPECT_THAT([&] { Server({.http_address = get_address()}, {}); },
+  EXPECT_THAT([&] { Server({.http_address = get_address()}, AccessPolicy({}), {}); },
               testing::ThrowsMessage<std::runtime_error>(HasSubstr("cannot listen on http_address")));
 }
 

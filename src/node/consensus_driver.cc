@@ -82,6 +82,10 @@ void ConsensusDriver::report_connected(NodeId peer) {
   reconnected_peers_.insert(peer);
 }
 
+void ConsensusDriver::report_transfer_progress(NodeId peer) {
+  if (!held_output_) use_core().on_transfer_progress(peer);
+}
+
 TimePoint ConsensusDriver::process_output_if_due(TimePoint now) {
   for (const auto& [epoch, position] : flushes_.take_all()) use_core().on_flushed(epoch, position);
   if (!held_output_ || release_held_output()) {

@@ -45,6 +45,7 @@ class ConsensusDriver {
   consensus::Core& use_core();
   void receive_message(NodeId peer, std::string_view message, Attachments attachments);
   void report_connected(NodeId peer);
+  void report_transfer_progress(NodeId peer);
   const consensus::Core& get_core() const { return core_; }
   // False as soon as the log holds the removal of `id`, committed or not.
   bool is_member(NodeId id) const { return core_.get_membership().find_member(id) != nullptr; }

@@ -11,6 +11,9 @@
 #include "storage/checkpoint/checkpoint_manifest.h"
 #include "storage/records/record_store.h"
 
+// Defined by scripts/patch_sqlite.sh. The source ID would not tell builds with different patches apart.
+extern "C" const char quorate_sqlite_digest[];
+
 namespace quorate::node {
 namespace {
 
@@ -23,7 +26,7 @@ std::string describe_sqlite() {
   for (int index = 0; const char* option = sqlite3_compileoption_get(index); ++index) {
     if (!std::string_view(option).starts_with("COMPILER=")) encode_to(options, std::string_view(option));
   }
-  return fmt::format("{} of {} with options {}", sqlite3_libversion(), sqlite3_sourceid(),
+  return fmt::format("{} with source hash {} and options {}", sqlite3_libversion(), quorate_sqlite_digest,
                      format_hash(options));
 }
 

@@ -56,7 +56,11 @@ Runtime::Runtime(ClusterConfig config, const std::string& node_name, DataDirecto
       memory_guard_(get_memory_shares(), engine_.get_replica().get_pages()),
       transport_(network_, config_, self_, get_format_versions(),
                  {std::bind_front(&Runtime::receive_message, this),
-                  std::bind_front(&Runtime::report_connected, this)}),
+                  std::bind_front(&Runtime::report_connected, this),
+                  [this](NodeId peer, Channel channel) {
+                    if (consensus_ && channel == Channel::kReplication)
+                      consensus_->report_transfer_progress(peer);
+                  }}),
       writes_(request_turn_, transport_, make_node_id(self_), engine_.get_origin(),
               [this](Term term) { return consensus_->find_master(term); }),
       gateway_(engine_.get_replica(), writes_, reads_),
@@ -114,6 +118,7 @@ void Runtime::poll(TimePoint now) {
   next_sample_at_ = now + kSampleInterval;
   if (consensus_) consensus_->trim_log();
   if (consensus_) record_commits(now);
+  if (consensus_) update_isolation(now);
   expire_requests(now);
   sample_status(now);
   if (self_.is_voter) writes_.report_preparations(engine_.list_slow_preparations());
@@ -129,6 +134,7 @@ void Runtime::continue_replay() {
   state.has_installed_snapshot = directory_.has_installed_snapshot();
   state.idle_commit = idle_commit_file_.read_position();
   member_marker_.amend_initial_state(state);
+  master_known_at_ = Clock::now();
   spdlog::info("replayed the log to index {}", engine_.get_replica().get_installed_index());
   consensus_.emplace(
       ConsensusDriver::Parts{config_, self_, network_, disk_, directory_, log_, engine_, transport_, writes_,
@@ -185,12 +191,29 @@ void Runtime::sample_status(TimePoint now) {
 
 void Runtime::set_can_serve_reads(bool can_serve) {
   if (std::exchange(can_serve_reads_, can_serve) == can_serve) return;
-  if (!can_serve) return reads_.set_first_readable_index(std::nullopt);
+  update_first_readable_index();
+  if (!can_serve) return;
   lag_.end_start_up();
-  reads_.set_first_readable_index(std::max(consensus_->get_core().get_commit_index(),
-                                           engine_.get_replica().get_first_consistent_index()));
   boost::asio::post(disk_, [this] { directory_.clear_commit_loss(); });
   remove_recovered_files();
+}
+
+// A node that is cut off learns of no DROP USER or new password, so it must not serve session reads for ever.
+void Runtime::update_isolation(TimePoint now) {
+  if (consensus_->get_core().get_master()) master_known_at_ = now;
+  const bool is_isolated = now - master_known_at_ > config_.isolated_read_timeout;
+  if (std::exchange(is_isolated_, is_isolated) == is_isolated) return;
+  if (is_isolated) {
+    spdlog::warn("this node has had no master for {} s (isolated_read_timeout), and refuses all reads",
+                 config_.isolated_read_timeout.count());
+  }
+  update_first_readable_index();
+}
+
+void Runtime::update_first_readable_index() {
+  if (!can_serve_reads_ || is_isolated_) return reads_.set_first_readable_index(std::nullopt);
+  reads_.set_first_readable_index(std::max(consensus_->get_core().get_commit_index(),
+                                           engine_.get_replica().get_first_consistent_index()));
 }
 
 void Runtime::record_commits(TimePoint now) {

@@ -36,6 +36,8 @@ class Runtime {
   void expire_requests(TimePoint now);
   void sample_status(TimePoint now);
   void set_can_serve_reads(bool can_serve);
+  void update_isolation(TimePoint now);
+  void update_first_readable_index();
   void record_commits(TimePoint now);
   void remove_recovered_files();
   void request_read_index();
@@ -88,6 +90,8 @@ class Runtime {
   std::optional<ConsensusDriver> consensus_;
   std::optional<SnapshotFetcher> snapshot_fetcher_;
   bool can_serve_reads_ = false;
+  TimePoint master_known_at_;  // Or when consensus started.
+  bool is_isolated_ = false;   // It has known no master for isolated_read_timeout.
   std::atomic<bool> is_stopping_ = false;
   TimePoint polled_at_;
   TimePoint next_sample_at_;

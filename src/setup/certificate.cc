@@ -76,7 +76,11 @@ CertifiedKey make_certified_key(const std::string& common_name, std::chrono::day
         X509V3_EXT_conf_nid(nullptr, &context, id, value.c_str()));
     QUORATE_CHECK(extension && X509_add_ext(certificate.get(), extension.get(), -1) == 1);
   }
-  QUORATE_CHECK(X509_sign(certificate.get(), issuer_key, EVP_sha256()) > 0);
+  // A null digest selects the key's default, which is SHA-256, or none for Ed25519 and Ed448.
+  if (X509_sign(certificate.get(), issuer_key, /*md=*/nullptr) <= 0) {
+    throw ConfigError(fmt::format("cannot sign a certificate with the authority's key of type {}",
+                                  EVP_PKEY_get0_type_name(issuer_key)));
+  }
   return {format_pem([&](BIO* buffer) { return PEM_write_bio_X509(buffer, certificate.get()); }),
           format_pem([&](BIO* buffer) {
             return PEM_write_bio_PrivateKey(buffer, key.get(), nullptr, nullptr, 0, nullptr, nullptr);

@@ -61,6 +61,12 @@ std::string format_cluster_file(const ClusterConfig& config, bool use_tls) {
   return text;
 }
 
+std::string format_backup_host_file(const ClusterConfig& config) {
+  std::string text = format_entry("name", config.name) + format_entry("backup_key_file", kBackupKeyFile);
+  for (const NodeConfig& node : config.nodes) text += format_node_table(node);
+  return text;
+}
+
 void create_private_file(const std::filesystem::path& path, std::string_view contents) {
   const auto check_result = [&](auto result) {
     if (result < 0) throw std::system_error(errno, std::generic_category(), "cannot create " + path.string());

@@ -14,6 +14,7 @@ inline constexpr const char* kSecretFile = "cluster.secret";
 inline constexpr const char* kPasswordFile = "admin.password";
 inline constexpr const char* kCertificateFile = "server.crt";
 inline constexpr const char* kKeyFile = "server.key";
+inline constexpr const char* kBackupKeyFile = "backup.key";
 
 // Each returns a line of random hexadecimal digits.
 std::string make_secret();
@@ -21,6 +22,9 @@ std::string make_password();
 
 // Ignores the credentials in `config`, whose names and addresses must be valid.
 std::string format_cluster_file(const ClusterConfig& config, bool use_tls);
+
+// Returns the cluster file of a backup host, which refers to no credential but kBackupKeyFile.
+std::string format_backup_host_file(const ClusterConfig& config);
 
 // Creates a file that only its owner can read. Throws std::system_error, also if `path` exists.
 void create_private_file(const std::filesystem::path& path, std::string_view contents);

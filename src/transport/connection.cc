@@ -9,6 +9,7 @@
 #include "base/check.h"
 #include "base/codec.h"
 #include "transport/tcp_tuning.h"
+#include "transport/tls_context.h"
 
 namespace quorate::transport {
 namespace {
@@ -17,6 +18,9 @@ namespace asio = boost::asio;
 using boost::system::error_code;
 
 constexpr auto kStallDuration = std::chrono::milliseconds(200);
+// A replacement would start a large message again from its first byte, so that it might never cross a link
+// that flaps. TCP resumes within about twice an outage's duration, and a longer outage causes an election.
+constexpr auto kLargeMessageStallDuration = std::chrono::seconds(2);
 // The sum is the time in which the cumulative acknowledgement must advance.
 constexpr auto kAcknowledgementTimeout = std::chrono::seconds(1);
 constexpr int kAcknowledgementRoundTripCount = 4;
@@ -86,6 +90,15 @@ bool Connection::has_backlog() const {
          written_offset_ - sampled_offset_ > kMaxUnsampledBytes;
 }
 
+bool Connection::has_client_proved_secret() const {
+  return has_proved_secret(*tls_);
+}
+
+bool Connection::is_sending_large_message() const {
+  const uint64_t pending_bytes = get_queued_bytes() + sample_.unsent_bytes + sample_.unacknowledged_bytes;
+  return large_message_end_offset_ > 0 && get_queue_end_offset() - large_message_end_offset_ < pending_bytes;
+}
+
 bool Connection::poll_stall(TimePoint now) {
   sampled_offset_ = written_offset_;
   // Most connections are idle, and need no system call.
@@ -93,7 +106,8 @@ bool Connection::poll_stall(TimePoint now) {
       std::exchange(has_written_since_sample_, false) || !sample_.is_idle || !is_authenticated_;
   const uint64_t acknowledged_bytes = sample_.acknowledged_bytes;
   if (is_sample_current_) sample_ = sample_connection(socket_.native_handle());
-  if (sample_.is_idle || !sample_.is_peer_window_open || sample_.acknowledged_bytes != acknowledged_bytes) {
+  has_acknowledged_more_ = sample_.acknowledged_bytes != acknowledged_bytes;
+  if (sample_.is_idle || !sample_.is_peer_window_open || has_acknowledged_more_) {
     unacknowledged_since_.reset();
   } else if (!unacknowledged_since_) {
     unacknowledged_since_ = now;
@@ -104,7 +118,9 @@ bool Connection::poll_stall(TimePoint now) {
   const bool is_blocked = now - unacknowledged_since_.value_or(now) >
                           kAcknowledgementTimeout + kAcknowledgementRoundTripCount * sample_.round_trip;
   if (!is_silent && !is_blocked) last_progress_time_ = now;
-  return now - last_progress_time_ >= kStallDuration;
+  const bool has_large_message =
+      is_sending_large_message() || receive_buffer_.get_incomplete_message_bytes() >= kLargeMessageBytes;
+  return now - last_progress_time_ >= (has_large_message ? kLargeMessageStallDuration : kStallDuration);
 }
 
 void Connection::tune_for_latency(TimePoint now, uint16_t peer_port) {

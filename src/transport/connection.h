@@ -37,6 +37,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
  public:
   // The sending key is renewed after this many TLS records. RFC 8446, section 5.5 allows about 2^24.5.
   static constexpr size_t kRecordsPerKey = size_t{1} << 14;
+  // From this size on, a message can take long enough to cross a link that starting it again matters.
+  static constexpr size_t kLargeMessageBytes = 256 * kKiB;
 
   Connection(Socket socket, const Endpoint& remote_endpoint, boost::asio::ssl::context& tls_context,
              ConnectionObserver& observer);
@@ -51,7 +53,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // `arguments` are those of SendQueue::push_message.
   template <typename... Arguments>
   void send(Arguments&&... arguments) {
+    const size_t previous_bytes = get_queued_bytes();
     send_queue_.push_message(std::forward<Arguments>(arguments)...);
+    if (get_queued_bytes() - previous_bytes >= kLargeMessageBytes)
+      large_message_end_offset_ = get_queue_end_offset();
     schedule_write();
   }
 
@@ -59,6 +64,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   TimePoint get_creation_time() const { return creation_time_; }
   bool is_connected() const { return is_connected_; }
   bool is_authenticated() const { return is_authenticated_; }
+  // For an authenticated server: false if the client has only a backup key.
+  bool has_client_proved_secret() const;
   size_t get_queued_bytes() const { return send_queue_.get_byte_count(); }
   // Whether bytes may be waiting here or in the kernel, for the link or for a retransmission.
   bool has_backlog() const;
@@ -68,6 +75,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   // Call periodically. Returns whether the path has stopped delivering the stream.
   bool poll_stall(TimePoint now);
+  // Call after poll_stall. Whether the peer is acknowledging the bytes up to the end of a large message.
+  bool is_large_message_advancing() const { return has_acknowledged_more_ && is_sending_large_message(); }
   // Call after poll_stall on a connection with a redundant path. `peer_port` is the peer's listening port.
   void tune_for_latency(TimePoint now, uint16_t peer_port);
   // Call after poll_stall. Prepares an idle connection for a sudden load of `bytes_per_second`.
@@ -81,6 +90,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
  private:
   using Step = void (Connection::*)();
+
+  // Returns the position in the stream after all queued bytes.
+  uint64_t get_queue_end_offset() const { return send_queue_.get_total_byte_count(); }
+  bool is_sending_large_message() const;
 
   void start_handshake();
   void continue_handshake();
@@ -116,6 +129,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   TcpSample sample_;  // The latest.
   bool has_written_since_sample_ = true;
   bool is_sample_current_ = false;
+  bool has_acknowledged_more_ = false;  // Between the last two samples.
   bool is_connected_ = false;
   bool is_authenticated_ = false;
   bool is_writing_ = false;
@@ -129,7 +143,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   // Positions in the streams of plaintext.
   uint64_t written_offset_ = 0;
-  uint64_t sampled_offset_ = 0;  // `written_offset_` at the last sample.
+  uint64_t sampled_offset_ = 0;            // `written_offset_` at the last sample.
+  uint64_t large_message_end_offset_ = 0;  // Of the last one that was queued.
   uint64_t read_offset_ = 0;
   uint64_t delivered_offset_ = 0;  // Past read_offset_ while datagrams are ahead of TCP.
 };

@@ -71,6 +71,7 @@ void SendQueue::push_size(size_t message_bytes, uint32_t flags) {
   const SizePrefix prefix(message_bytes | flags);
   open_chunk_.append(reinterpret_cast<const char*>(prefix.data()), sizeof prefix);
   byte_count_ += sizeof prefix + message_bytes;
+  total_byte_count_ += sizeof prefix + message_bytes;
 }
 
 void SendQueue::seal_open_chunk() {
@@ -88,11 +89,13 @@ std::optional<std::string_view> ReceiveBuffer::read_message(std::string_view& in
     if (!body) break;
     partial_prefix_.clear();
     if ((*prefix & kPaddingFlag) != 0) {
+      incomplete_message_bytes_ = 0;
       clear_body();
     } else if ((*prefix & kAttachmentFlag) != 0) {
       add_attachment(*body);
     } else {
       is_message_complete_ = true;
+      incomplete_message_bytes_ = 0;
       return body;
     }
   }
@@ -108,9 +111,9 @@ std::optional<uint32_t> ReceiveBuffer::read_prefix(std::string_view& input) {
 }
 
 std::optional<std::string_view> ReceiveBuffer::read_body(std::string_view& input, size_t body_bytes) {
-  if (const size_t message_bytes = attachment_bytes_ + body_bytes;
-      message_bytes > limits::kMaxPeerMessageBytes) {
-    throw DecodeError(fmt::format("a message of {} bytes exceeds the limit of {}", message_bytes,
+  incomplete_message_bytes_ = attachment_bytes_ + body_bytes;
+  if (incomplete_message_bytes_ > limits::kMaxPeerMessageBytes) {
+    throw DecodeError(fmt::format("a message of {} bytes exceeds the limit of {}", incomplete_message_bytes_,
                                   limits::kMaxPeerMessageBytes));
   }
   if (partial_body_.empty() && body_bytes <= input.size()) return take_prefix(input, body_bytes);

@@ -22,6 +22,8 @@ class SendQueue {
 
   // Counts the current chunk too.
   size_t get_byte_count() const { return byte_count_; }
+  // Of all frames that were ever pushed.
+  uint64_t get_total_byte_count() const { return total_byte_count_; }
   // Drops the current chunk and returns the next, which is valid until the next call. Empty if none.
   std::string_view advance_chunk();
 
@@ -34,6 +36,7 @@ class SendQueue {
   std::deque<SharedBytes> sealed_chunks_;
   std::string open_chunk_;
   size_t byte_count_ = 0;
+  uint64_t total_byte_count_ = 0;
 };
 
 // Splits a stream into messages. It copies only those that span several parts of the stream.
@@ -45,6 +48,8 @@ class ReceiveBuffer {
   std::optional<std::string_view> read_message(std::string_view& input);
   // Of the message that read_message has just returned.
   Attachments get_attachments() const { return attachments_; }
+  // Returns the size that is known so far of a message that has begun to arrive, or 0.
+  size_t get_incomplete_message_bytes() const { return incomplete_message_bytes_; }
 
  private:
   // These return nullopt once `input` is used up.
@@ -57,6 +62,7 @@ class ReceiveBuffer {
   std::string partial_body_;
   std::vector<SharedBytes> attachments_;
   size_t attachment_bytes_ = 0;
+  size_t incomplete_message_bytes_ = 0;
   bool is_message_complete_ = false;
 };
 

@@ -31,7 +31,7 @@ Hello parse_hello(std::string_view message, const FormatVersions& versions, std:
   require_equal("cluster name", hello.cluster_name, cluster_name);
   require_equal("name for this node", hello.receiver_name, self.name);
   // A client may reach a node under another address, such as that of a tunnel.
-  if (hello.sender_address.port != 0) {
+  if (!is_tool_address(hello.sender_address)) {
     require_equal("peer_address for this node", format_address(hello.receiver_address),
                   format_address(self.peer_address));
   }

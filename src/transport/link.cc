@@ -17,37 +17,44 @@ constexpr auto kConnectTimeout = std::chrono::seconds(1);
 constexpr size_t kFailoverReplicationBytesPerSecond = 24 * kMiB;
 constexpr size_t kFailoverEscalationBytesPerSecond = 8 * kMiB;
 
-prometheus::Labels make_labels(const std::string& peer_name, Channel channel) {
-  return {{"peer", peer_name}, {"channel", std::string(kChannelNames[static_cast<size_t>(channel)])}};
+// Tools come under ever new names, so they share their series. No node's name has a parenthesis.
+prometheus::Labels make_labels(const NodeConfig& peer, Channel channel) {
+  return {{"peer", is_tool_address(peer.peer_address) ? "(tools)" : peer.name},
+          {"channel", std::string(kChannelNames[static_cast<size_t>(channel)])}};
 }
 
 }  // namespace
 
-Link::Link(LocalNode& local_node, RateLimitedLogger& logger, const NodeConfig& peer, Channel channel)
+Link::Link(LocalNode& local_node, RateLimitedLogger& logger, NodeId peer_id, const NodeConfig& peer,
+           Channel channel)
     : local_node_(local_node),
       logger_(logger),
       peer_name_(peer.name),
       peer_address_(peer.peer_address),
-      peer_id_(make_node_id(peer)),
+      peer_id_(peer_id),
       channel_(channel),
       sent_bytes_(metrics::get_counter("quorate_peer_sent_bytes_total", "Message bytes queued for a peer",
-                                       make_labels(peer_name_, channel))),
+                                       make_labels(peer, channel))),
       received_bytes_(metrics::get_counter("quorate_peer_received_bytes_total",
-                                           "Message bytes received from a peer",
-                                           make_labels(peer_name_, channel))),
+                                           "Message bytes received from a peer", make_labels(peer, channel))),
       connection_count_(metrics::get_counter("quorate_peer_connections_total",
                                              "Connections established with a peer",
-                                             make_labels(peer_name_, channel))),
+                                             make_labels(peer, channel))),
       queued_bytes_(metrics::get_gauge("quorate_peer_queued_bytes",
                                        "Bytes not yet written to a peer's socket",
-                                       make_labels(peer_name_, channel))) {}
+                                       make_labels(peer, channel))) {}
 
 Link::~Link() {
-  queued_bytes_.Set(0);
+  publish_queued_bytes(0);
+}
+
+void Link::publish_queued_bytes(size_t byte_count) {
+  queued_bytes_.Increment(static_cast<double>(byte_count));
+  queued_bytes_.Decrement(static_cast<double>(std::exchange(published_queued_bytes_, byte_count)));
 }
 
 void Link::maintain_connection(TimePoint now, PeerAddress* address) {
-  queued_bytes_.Set(established_ ? static_cast<double>(established_->get_queued_bytes()) : 0);
+  publish_queued_bytes(established_ ? established_->get_queued_bytes() : 0);
   // A stalled connection stays until its replacement is ready, since it may recover first.
   const bool needs_connection = (!established_ || established_->poll_stall(now)) && address != nullptr;
   const bool is_stalled = needs_connection && established_;
@@ -71,6 +78,11 @@ void Link::maintain_connection(TimePoint now, PeerAddress* address) {
       std::ranges::none_of(attempts_, &Connection::is_connected, &ConnectionHandle::get)) {
     start_attempt(now, *address);
   }
+}
+
+void Link::report_transfer_progress() const {
+  if (established_ && established_->is_large_message_advancing() && local_node_.handlers.on_transfer_progress)
+    local_node_.handlers.on_transfer_progress(peer_id_, channel_);
 }
 
 void Link::prepare_for_failover() {

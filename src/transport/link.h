@@ -15,7 +15,8 @@ namespace quorate::transport {
 // acceptor's reply makes the connection replace any older one.
 class Link final : private ConnectionObserver {
  public:
-  Link(LocalNode& local_node, RateLimitedLogger& logger, const NodeConfig& peer, Channel channel);
+  Link(LocalNode& local_node, RateLimitedLogger& logger, NodeId peer_id, const NodeConfig& peer,
+       Channel channel);
   ~Link();
 
   bool is_established() const { return static_cast<bool>(established_); }
@@ -23,6 +24,8 @@ class Link final : private ConnectionObserver {
 
   // Call periodically. Dials `address`, unless it is null, while the connection is missing or stalled.
   void maintain_connection(TimePoint now, PeerAddress* address);
+  // Call after maintain_connection. Calls Handlers::on_transfer_progress if that is due.
+  void report_transfer_progress() const;
   // Call after maintain_connection, if either end may become the master of the other.
   void prepare_for_failover();
   // Takes a connection whose hello has arrived from the peer.
@@ -44,6 +47,7 @@ class Link final : private ConnectionObserver {
   void send_hello(Connection& connection) const;
   void adopt_connection(ConnectionHandle connection);
   bool admit_message(size_t message_bytes);
+  void publish_queued_bytes(size_t byte_count);
   std::string describe_event(std::string_view event) const;
 
   LocalNode& local_node_;
@@ -64,6 +68,7 @@ class Link final : private ConnectionObserver {
   prometheus::Counter& received_bytes_;
   prometheus::Counter& connection_count_;
   prometheus::Gauge& queued_bytes_;
+  size_t published_queued_bytes_ = 0;  // This link's share of `queued_bytes_`.
 };
 
 }  // namespace quorate::transport

@@ -76,6 +76,7 @@ TcpSample sample_connection(int descriptor) {
           .segment_bytes = info.tcpi_snd_mss,
           .acknowledged_bytes = info.tcpi_bytes_acked,
           .unsent_bytes = info.tcpi_notsent_bytes,
+          .unacknowledged_bytes = size_t{info.tcpi_unacked} * info.tcpi_snd_mss,
           .is_idle = is_idle,
           .is_peer_window_open = info.tcpi_snd_wnd >= info.tcpi_snd_mss,
           .silence = std::chrono::milliseconds(is_repairing ? info.tcpi_last_ack_recv : 0)};

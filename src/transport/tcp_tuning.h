@@ -30,6 +30,7 @@ struct TcpSample {
   size_t segment_bytes = 0;      // The payload of a full segment.
   uint64_t acknowledged_bytes = 0;
   size_t unsent_bytes = 0;
+  size_t unacknowledged_bytes = 0;   // Sent ones, rounded up to full segments.
   bool is_idle = true;               // Everything is sent and acknowledged.
   bool is_peer_window_open = false;  // A full segment fits. A paused process closes its window.
   // While the kernel is retransmitting or probing, the time since the last acknowledgement, else 0. A slow

@@ -5,6 +5,7 @@
 #include <boost/asio/steady_timer.hpp>
 #include <csignal>
 
+#include "base/codec.h"
 #include "transport/hello.h"
 #include "transport/link.h"
 #include "transport/tls_context.h"
@@ -18,10 +19,16 @@ using boost::system::error_code;
 
 constexpr auto kMaintenanceInterval = std::chrono::milliseconds(50);
 
+// make_node_id is odd and no cryptographic hash. The holder of a backup key gets an even ID other than 0, so
+// that no choice of its name lets it take the links of a node.
+NodeId make_backup_tool_id(const NodeConfig& tool) {
+  return {(make_node_id(tool).value & ~uint64_t{1}) | 2};
+}
+
 struct Peer {
-  Peer(LocalNode& local_node, const NodeConfig& node) {
+  Peer(LocalNode& local_node, NodeId id, const NodeConfig& node) {
     for (size_t index = 0; index < links.size(); ++index) {
-      links[index] = std::make_unique<Link>(local_node, logger, node, static_cast<Channel>(index));
+      links[index] = std::make_unique<Link>(local_node, logger, id, node, static_cast<Channel>(index));
     }
   }
 
@@ -59,7 +66,7 @@ class Transport::Implementation final : public std::enable_shared_from_this<Impl
       if (node.name == local_node_.config.name) continue;
       std::shared_ptr<PeerAddress> address = old_addresses[make_node_id(node)];
       if (!address) address = std::make_shared<PeerAddress>(local_node_.io_context, node.peer_address);
-      Peer& peer = get_or_add_peer(node);
+      Peer& peer = get_or_add_peer(make_node_id(node), node);
       peer.address = std::move(address);
       peer.is_voter = node.is_voter;
     }
@@ -84,6 +91,7 @@ class Transport::Implementation final : public std::enable_shared_from_this<Impl
       return now - connection->get_creation_time() > kHandshakeTimeout;
     });
     maintain_links(now);
+    for (const auto& [id, peer] : peers_) std::ranges::for_each(peer->links, &Link::report_transfer_progress);
     absl::erase_if(peers_, [](const auto& entry) {
       return !entry.second->address && std::ranges::none_of(entry.second->links, &Link::is_established);
     });
@@ -111,15 +119,18 @@ class Transport::Implementation final : public std::enable_shared_from_this<Impl
     local_node_.datagram_socket->start_receiving();
   }
 
-  Peer& get_or_add_peer(const NodeConfig& node) {
-    std::unique_ptr<Peer>& peer = peers_[make_node_id(node)];
-    if (!peer) peer = std::make_unique<Peer>(local_node_, node);
+  Peer& get_or_add_peer(NodeId id, const NodeConfig& node) {
+    std::unique_ptr<Peer>& peer = peers_[id];
+    if (!peer) peer = std::make_unique<Peer>(local_node_, id, node);
     return *peer;
   }
 
   void maintain_links(TimePoint now) {
     for (const auto& [id, peer] : peers_) {
       for (const auto& link : peer->links) {
+        if (is_tool_address(local_node_.config.peer_address) &&
+            link.get() != &peer->get_link(Channel::kSnapshot))
+          continue;
         link->maintain_connection(now, peer->address.get());
         if (is_voter_ && peer->is_voter) link->prepare_for_failover();
       }
@@ -166,7 +177,11 @@ class Transport::Implementation final : public std::enable_shared_from_this<Impl
                       Attachments /*attachments*/) override {
     const Hello hello =
         parse_hello(message, local_node_.versions, local_node_.cluster_name, local_node_.config);
-    get_or_add_peer({.name = hello.sender_name, .peer_address = hello.sender_address})
+    const NodeConfig sender{.name = hello.sender_name, .peer_address = hello.sender_address};
+    const bool has_secret = connection.has_client_proved_secret();
+    if (!has_secret && (!is_tool_address(sender.peer_address) || hello.channel != Channel::kSnapshot))
+      throw DecodeError("the peer has only the backup key, but connects as a node");
+    get_or_add_peer(has_secret ? make_node_id(sender) : make_backup_tool_id(sender), sender)
         .get_link(hello.channel)
         .accept_connection(extract_anonymous_connection(connection));
   }

@@ -31,7 +31,15 @@ struct Handlers {
   // A new connection can carry messages to `peer`. Earlier messages on that channel may have been lost,
   // in either direction, and none of them arrives after this call. Both ends get it.
   std::function<void(NodeId peer, Channel channel)> on_connected;
+  // Optional. Called periodically while `peer` receives more of a large message, which so is not lost.
+  // It must not call set_peers.
+  std::function<void(NodeId peer, Channel channel)> on_transfer_progress;
 };
+
+// A tool, such as a backup, listens on no fixed port, is never dialed and uses only Channel::kSnapshot.
+inline bool is_tool_address(const Address& peer_address) {
+  return peer_address.port == 0;
+}
 
 // Runs on the one thread of its io_context, as do all calls and handlers. It must be destroyed before
 // the io_context, and not from within a handler.
@@ -43,7 +51,7 @@ class Transport {
   ~Transport();
 
   // Keeps connections to these nodes, ignoring `self` among them. Also accepts any other node that
-  // proves the cluster's secret.
+  // proves the cluster's secret, and any tool that proves the backup key.
   void set_peers(const std::vector<NodeConfig>& peers);
 
   // Queues `message`, or drops it if the channel is down. Messages arrive in order. A connection whose

@@ -79,3 +79,22 @@ def test_certificate_is_issued_for_another_host(output_directory):
     assert "exists" in run_in_directory(output_directory, f"{command} .").stderr
     (output_directory / "server.key").replace(output_directory / "ca.key")
     assert "does not match" in run_in_directory(output_directory, f"{command} other").stderr
+
+
+@pytest.mark.parametrize("key_type", ["ed25519", "ed448", "rsa:2048"])
+def test_certificate_is_issued_by_an_authority_with_any_key_type(output_directory, key_type):
+    command = (f"openssl req -x509 -newkey {key_type} -nodes -subj /CN=authority -keyout ca.key -out ca.crt "
+               "-addext keyUsage=keyCertSign")
+    subprocess.run(command.split(), cwd=output_directory, check=True, capture_output=True)
+    command = "issue-certificate --config cluster.toml --authority . --output new"
+    result = run_in_directory(output_directory, command)
+    assert result.returncode == 0, result.stderr
+    assert is_certified(output_directory / "ca.crt", output_directory / "new/server.crt")
+
+
+def test_keys_are_issued_again_as_init_wrote_them(output_directory):
+    result = run_in_directory(output_directory, "issue-keys --config cluster.toml --output ../keys")
+    assert result.returncode == 0, result.stderr
+    keys = read_files(output_directory.parent / "keys")
+    assert keys.keys() == {"backup.toml", "backup.key", "monitoring.token"}
+    assert keys.items() <= read_files(output_directory).items()

@@ -70,13 +70,6 @@ def test_restart_after_a_crash_needs_no_replay(deploy):
     assert wait_until(node.get_status, "a1 answers")["checkpoint_index"] >= index
 
 
-def test_peer_secret_alone_cannot_copy_the_database(deploy, tmp_path):
-    deployment = deploy()
-    deployment.start_nodes()
-    deployment.config_file.with_name("admin.password").write_text("another password")
-    deployment.run_command("backup", "--output", tmp_path / "backup", expected_exit_code=1)
-
-
 def test_single_site_restarts_although_its_file_lists_a_node_of_another_site(deploy):
     followers = restart_followers_after_removal(deploy("a1", "a2", "a3", "b1"))
     wait_until(lambda: all(node.is_healthy() for node in followers), "the followers serve", OBSERVATION_S)

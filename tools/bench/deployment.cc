@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/derived_keys.h"
 #include "http/client.h"
 
 namespace quorate::bench {
@@ -76,7 +77,9 @@ void Deployment::start_local_cluster(const DeploymentOptions& options) {
 // Takes the lowest round trip that any node has measured between each two sites.
 void Deployment::measure_round_trips() {
   for (const NodeConfig& node : topology_.config.nodes) {
-    const node::Status status = http::fetch_status(node.http_address).value_or(node::Status{});
+    const node::Status status = http::fetch_status(node.http_address, std::chrono::seconds(1),
+                                                   derive_monitoring_token(topology_.config.secret))
+                                    .value_or(node::Status{});
     for (const node::MemberStatus& member : status.members) {
       if (member.site == node.site || !member.round_trip_ms) continue;
       const auto round_trip = static_cast<Micros>(*member.round_trip_ms * kMillisecond);

@@ -7,6 +7,7 @@
 #include <map>
 #include <mutex>
 
+#include "base/derived_keys.h"
 #include "pgwire/auth/scram.h"
 #include "pgwire/protocol/backend_messages.h"
 #include "pgwire/protocol/message_reader.h"
@@ -50,8 +51,8 @@ class ScramClient {
     }
     const std::string message = "c=biws," + attributes[0];
     const pgwire::ScramKeys keys = get_cached_keys(password, salt, iteration_count);
-    std::string proof = pgwire::compute_hmac(
-        keys.stored_key, fmt::format("{},{},{}", bare_first_message_, server_message, message));
+    std::string proof =
+        compute_hmac(keys.stored_key, fmt::format("{},{},{}", bare_first_message_, server_message, message));
     for (size_t index = 0; index < proof.size(); ++index) {
       proof[index] = static_cast<char>(proof[index] ^ keys.client_key[index]);
     }

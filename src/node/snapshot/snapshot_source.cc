@@ -50,6 +50,11 @@ void SnapshotSource::close_idle_sessions() {
   std::erase_if(sessions_, [](const auto& element) {
     return Clock::now() - element.second.last_used_at > kSessionIdleTimeout;
   });
+  // A peer that still polls for one of these starts another.
+  std::erase_if(barriers_, [](const auto& element) {
+    const std::future<bool>& has_passed = element.second.has_passed;
+    return !has_passed.valid() || has_passed.wait_for(Duration()) == std::future_status::ready;
+  });
 }
 
 std::optional<uint64_t> SnapshotSource::answer_peer(NodeId peer, uint64_t, const protocol::Open& request) {

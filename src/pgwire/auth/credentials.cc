@@ -1,5 +1,6 @@
 #include "pgwire/auth/credentials.h"
 
+#include "base/derived_keys.h"
 #include "base/sqlstate.h"
 
 namespace quorate::pgwire {

@@ -6,6 +6,7 @@
 #include <boost/asio/steady_timer.hpp>
 
 #include "base/descriptor_shares.h"
+#include "base/loopback.h"
 #include "base/memory/memory_shares.h"
 #include "pgwire/protocol/message_reader.h"
 #include "pgwire/protocol/message_writer.h"
@@ -22,13 +23,6 @@ constexpr uint32_t kMaxProcessId = std::numeric_limits<int32_t>::max();
 
 // The client has closed the connection, or cannot be sent an error.
 struct Disconnection {};
-
-bool is_loopback(const asio::ip::address& address) {
-  if (address.is_v6() && address.to_v6().is_v4_mapped()) {
-    return asio::ip::make_address_v4(asio::ip::v4_mapped, address.to_v6()).is_loopback();
-  }
-  return address.is_loopback();
-}
 
 CancelKey make_cancel_key(node::ConnectionId connection_id) {
   return {static_cast<uint32_t>(connection_id % kMaxProcessId),
@@ -175,7 +169,8 @@ class Login : public std::enable_shared_from_this<Login> {
     co_return account;
   }
 
-  // Without a quorum it leaves `account` unconfirmed, so that session reads stay available.
+  // Without a quorum it leaves `account` unconfirmed, so that session reads stay available until
+  // isolated_read_timeout has passed.
   Task<std::optional<sql::User>> find_user(const std::string& name, CheckedAccount& account) {
     node::SnapshotRequest request{.interrupt = client_.make_interrupt(timer_.expiry()),
                                   .quorum_deadline = Clock::now() + kQuorumTimeout};

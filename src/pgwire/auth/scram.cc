@@ -3,13 +3,13 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
-#include <openssl/hmac.h>
 #include <openssl/rand.h>
 #include <openssl/sha.h>
 #include <unicode/unistr.h>
 #include <unicode/usprep.h>
 
 #include "base/check.h"
+#include "base/derived_keys.h"
 #include "pgwire/errors.h"
 
 namespace quorate::pgwire {
@@ -65,13 +65,6 @@ std::string_view take_attribute(std::string_view& message, char name) {
 }
 
 }  // namespace
-
-std::string compute_hmac(std::string_view key, std::string_view message) {
-  std::string code(kKeyBytes, '\0');
-  QUORATE_CHECK(HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()), get_bytes(message),
-                     message.size(), get_writable_bytes(code), nullptr) != nullptr);
-  return code;
-}
 
 std::string make_random_bytes(size_t size) {
   std::string bytes(size, '\0');

@@ -8,7 +8,6 @@
 
 namespace quorate::pgwire {
 
-std::string compute_hmac(std::string_view key, std::string_view message);
 std::string make_random_bytes(size_t size);
 
 struct ScramVerifier {
