@@ -4,6 +4,7 @@
 #include <future>
 #include <set>
 
+#include "base/derived_keys.h"
 #include "consensus/quorum.h"
 #include "http/client.h"
 
@@ -40,7 +41,8 @@ bool ClusterView::can_serve(const std::string& name) const {
 }
 
 bool ClusterView::can_vote(const std::string& name) const {
-  return can_serve(name) && find_status(name)->can_vote != false;
+  return can_serve(name) && find_status(name)->can_vote != false &&
+         find_status(name)->is_failing_repeatedly != true;
 }
 
 bool ClusterView::has_answering_quorum() const {
@@ -115,8 +117,9 @@ Address get_reachable_address(const NodeConfig& node, const Address& address) {
 ClusterView fetch_cluster_view(const ClusterConfig& config, std::chrono::milliseconds timeout) {
   std::map<std::string, std::future<std::optional<node::Status>>> replies;
   for (const NodeConfig& node : config.nodes) {
-    replies[node.name] = std::async(std::launch::async, [&node, timeout] {
-      return http::fetch_status(get_reachable_address(node, node.http_address), timeout);
+    replies[node.name] = std::async(std::launch::async, [&node, &config, timeout] {
+      return http::fetch_status(get_reachable_address(node, node.http_address), timeout,
+                                derive_monitoring_token(config.secret));
     });
   }
   ClusterView view;
