@@ -81,6 +81,7 @@ def test_child_needs_one_of_its_two_parents(connection, first, second, change):
 
 def test_cascade_copies_an_equal_number_of_another_type(connection):
     connection.execute("""
-        CREATE TABLE parents (id PRIMARY KEY); CREATE TABLE children (id REFERENCES parents ON UPDATE CASCADE);
+        CREATE TABLE parents (id PRIMARY KEY);
+        CREATE TABLE children (id REFERENCES parents ON UPDATE CASCADE);
         INSERT INTO parents VALUES (7); INSERT INTO children VALUES (7); UPDATE parents SET id = 7::float8""")
     assert connection.execute("SELECT typeof(id) FROM children").fetchall() == [("real",)]

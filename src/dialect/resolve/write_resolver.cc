@@ -87,7 +87,8 @@ bool has_star_item(const QueryBlock& block) {
 
 // The expressions of `block` that can supply result column `index` of `column_count`. Several remain only in
 // VALUES or between two stars, and none if a star supplies the column.
-std::vector<const Expression*> list_column_values(const QueryBlock& block, size_t index, size_t column_count) {
+std::vector<const Expression*> list_column_values(const QueryBlock& block, size_t index,
+                                                  size_t column_count) {
   std::vector<const Expression*> values;
   for (const std::vector<Expression>& row : block.rows) {
     if (index < row.size()) values.push_back(&row[index]);

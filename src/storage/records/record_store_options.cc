@@ -108,7 +108,9 @@ bool is_record_damage(const rocksdb::Status& status) {
   if (status.IsCorruption()) return !absl::StrContains(text, "IO error: while stat");
   return status.IsIOError() &&
          (absl::StrContains(text, "While pread") || absl::StrContains(text, "While reading")) &&
-         std::ranges::any_of(kBadSectorErrors, [&](int error) { return text.ends_with(std::generic_category().message(error)); });
+         std::ranges::any_of(kBadSectorErrors, [&](int error) {
+           return text.ends_with(std::generic_category().message(error));
+         });
 }
 
 // The buffer has two to four segments. A flush copies one into a batch, and that into a memtable.
