@@ -13,3 +13,12 @@ Debian's source changes over time, and a patch can then fail to apply because th
 The text cannot tell these apart. So each patch carries SQL that shows its defect, and the build runs all of it on the result, whether or not
 the patch applied. All eleven checks fail on unpatched 3.53.4. If a later version moves a defect without correcting it, the build stops
 and names the patch: wrong answers would be worse. No later version was available to try.
+
+## Pinning the source
+
+The rule above let two builds of one commit differ, and peers compared only SQLite's source ID, which patches leave unchanged. So builds with
+different patches could join one cluster and diverge, and a build with a later SQLite could not join at all.
+
+The source is now pinned by version and source ID, every patch must apply without fuzz, and peers compare a hash of the patched file.
+One of the 52 patches had been applying only with fuzz. Committing the amalgamation (9 MB) was rejected. Debian drops a version once it has
+a later one, so the script then downloads from SQLite's site; that path is tested only against a stand-in for `curl`.

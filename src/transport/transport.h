@@ -41,6 +41,11 @@ inline bool is_tool_address(const Address& peer_address) {
   return peer_address.port == 0;
 }
 
+// Whether `peer`, as a handler gets it, is a tool that has proved only the backup key. It may only read.
+inline bool has_only_backup_key(NodeId peer) {
+  return peer.value % 4 == 2;  // make_node_id returns odd values.
+}
+
 // Runs on the one thread of its io_context, as do all calls and handlers. It must be destroyed before
 // the io_context, and not from within a handler.
 class Transport {

@@ -95,6 +95,13 @@ TEST_F(LongTaskTest, IdleMasterAnnouncesALongTask) {
   EXPECT_TRUE(run.must_announce);
 }
 
+TEST_F(LongTaskTest, TaskThatTakesLongerToSendThanToExecuteIsNotAnnounced) {
+  TaskScheduler::Run run = start_long_command();
+  run.task.work = make_shared_bytes(std::string(48 * kMiB, 'x'));
+  EXPECT_EQ(finish_attempt(run, {kRootPage}, {kRootPage}, std::chrono::milliseconds(600)), Action::kInstall);
+  EXPECT_FALSE(run.must_announce);
+}
+
 TEST_F(LongTaskTest, ConflictDuringTheWaitForFollowersRepeatsTheAnnouncement) {
   TaskScheduler::Run run = start_long_command();
   ASSERT_EQ(finish_attempt(run, {kRootPage}, {kRootPage}, seconds(1)), Action::kWaitForFollowers);

@@ -22,6 +22,9 @@ constexpr Duration kInterruptScanInterval = milliseconds(20);
 
 constexpr Duration kMinAnnouncedExecutionTime = milliseconds(3);
 constexpr Duration kMinIdleAnnouncedExecutionTime = milliseconds(500);  // If no short task ran meanwhile.
+// An announcement sends the work a second time, which delays later entries as its execution would. This is half
+// of a link of 1 Gbit/s.
+constexpr size_t kAnnouncedBytesPerMicrosecond = 64;
 // Of the master's execution time, what followers get: without a report, and while one of them keeps
 // reporting.
 constexpr int kMinFollowerTimePercent = 125;
@@ -152,6 +155,8 @@ void TaskScheduler::reserve_after_conflict(Run& run, std::span<const Resource> r
 bool TaskScheduler::should_announce(const Task& task, const AttemptOutcome& outcome) const {
   if (!task.long_task) return false;
   if (task.long_task->inputs) return true;
+  if (outcome.execution_time < std::chrono::microseconds(task.work->size() / kAnnouncedBytesPerMicrosecond))
+    return false;
   if (last_short_index_ > outcome.snapshot_index) return outcome.execution_time >= kMinAnnouncedExecutionTime;
   return outcome.execution_time >= kMinIdleAnnouncedExecutionTime && options_.has_followers();
 }
