@@ -22,8 +22,8 @@ constexpr Duration kInterruptScanInterval = milliseconds(20);
 
 constexpr Duration kMinAnnouncedExecutionTime = milliseconds(3);
 constexpr Duration kMinIdleAnnouncedExecutionTime = milliseconds(500);  // If no short task ran meanwhile.
-// An announcement sends the work a second time, which delays later entries as its execution would. This is half
-// of a link of 1 Gbit/s.
+// An announcement sends the work a second time, which delays later entries as its execution would. This is
+// half of a link of 1 Gbit/s.
 constexpr size_t kAnnouncedBytesPerMicrosecond = 64;
 // Of the master's execution time, what followers get: without a report, and while one of them keeps
 // reporting.
