@@ -206,7 +206,8 @@ std::string restore_float_types(std::string_view text) {
   for (uint32_t index = 2; index + 2 <= cursor.get_token_count(); ++index) {
     const std::string_view type_name = cursor.get_text({index, index + 2});
     const bool follows_column_name = cursor.get_token(index - 2).is_any({"(", ","});
-    if (!follows_column_name || (type_name != sql::kStoredFloatType && type_name != sql::kStoredFloat4Type)) continue;
+    if (!follows_column_name || (type_name != sql::kStoredFloatType && type_name != sql::kStoredFloat4Type))
+      continue;
     definition.append(text.begin(), type_name.begin()).append("REAL");
     text = {type_name.end(), text.end()};
   }

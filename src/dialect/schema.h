@@ -18,8 +18,8 @@ struct TableColumn {
   bool is_generated = false;       // hidden = 2 or 3.
   bool is_key = false;             // Part of the primary key.
   bool is_not_null = false;
-  std::string rowid_table;  // The table's name, if the column is an alias of its rowid.
-  std::string sql_name;     // Of a column named true or false: SQLite's name, with a suffix in a view.
+  std::string rowid_table;       // The table's name, if the column is an alias of its rowid.
+  std::string sql_name;          // Of a column named true or false: SQLite's name, with a suffix in a view.
   bool is_assigned_key = false;  // A rowid alias that an INSERT may omit.
 
   const std::string& get_sql_name() const { return sql_name.empty() ? name : sql_name; }
@@ -29,7 +29,7 @@ struct TableColumn {
 struct Table {
   std::string name;
   std::vector<TableColumn> columns;
-  std::string view_sql;  // Of a view: its CREATE VIEW text in sqlite_schema.
+  std::string view_sql;    // Of a view: its CREATE VIEW text in sqlite_schema.
   bool is_strict = false;  // SQLite's STRICT, which allows only its own few type names.
 };
 

@@ -57,7 +57,8 @@ sqlite3_value* get_changed_value(sqlite3* handle, decltype(sqlite3_preupdate_new
 
 }  // namespace
 
-RowObserver::RowObserver(Connection& connection, Schema& schema, Hasher& effects, const bool& is_from_earlier_release)
+RowObserver::RowObserver(Connection& connection, Schema& schema, Hasher& effects,
+                         const bool& is_from_earlier_release)
     : connection_(connection),
       schema_(schema),
       effects_(effects),

@@ -47,13 +47,16 @@ void call_scalar(sqlite3_context* context, int argument_count, sqlite3_value** a
 // Every integer operation ends in this check, so its success skips the conversions to Value and back.
 template <typename Integer>
 void check_integer(sqlite3_context* context, int argument_count, sqlite3_value** arguments) {
-  if (sqlite3_value_type(*arguments) != SQLITE_INTEGER || !std::in_range<Integer>(sqlite3_value_int64(*arguments)))
+  if (sqlite3_value_type(*arguments) != SQLITE_INTEGER ||
+      !std::in_range<Integer>(sqlite3_value_int64(*arguments)))
     return call_scalar(context, argument_count, arguments);
   sqlite3_result_int64(context, sqlite3_value_int64(*arguments));
 }
 
 auto choose_scalar_callback(std::string_view name) {
-  return name == "quorate_int8" ? check_integer<int64_t> : name == "quorate_int4" ? check_integer<int32_t> : call_scalar;
+  return name == "quorate_int8"   ? check_integer<int64_t>
+         : name == "quorate_int4" ? check_integer<int32_t>
+                                  : call_scalar;
 }
 
 struct AggregateState {
@@ -110,8 +113,7 @@ int bind_dialect(sqlite3* handle, std::exception_ptr* exception) {
   for (const ScalarFunction& function : get_scalar_functions()) {
     const int code = sqlite3_create_function_v2(
         handle, function.name, function.argument_count, function.uses_time_zone ? SQLITE_UTF8 : kFlags,
-        new Binding{exception, function.call},
-        choose_scalar_callback(function.name), nullptr, nullptr,
+        new Binding{exception, function.call}, choose_scalar_callback(function.name), nullptr, nullptr,
         delete_binding);
     if (code != SQLITE_OK) return code;
   }

@@ -112,8 +112,7 @@ Schema make_postgres_schema(Engine engine, const SchemaOptions& options) {
                 .session_statements = {"SET enable_seqscan = off"},
                 .job_statement = "CALL run_jobs({0}, {1})"};
   for (const std::string& statement : make_table_statements(options, "id bigserial PRIMARY KEY")) {
-    schema.create_statements.push_back(
-        absl::StrReplaceAll(statement, {{" WITHOUT ROWID", ""}}));
+    schema.create_statements.push_back(absl::StrReplaceAll(statement, {{" WITHOUT ROWID", ""}}));
   }
   schema.create_statements.insert(schema.create_statements.end(), kPostgresStatements.begin(),
                                   kPostgresStatements.end());

@@ -3,8 +3,8 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "dialect/catalog/catalog_model.h"
-#include "dialect/syntax/ascii.h"
 #include "dialect/catalog/sequences.h"
+#include "dialect/syntax/ascii.h"
 
 namespace quorate::sql {
 namespace {

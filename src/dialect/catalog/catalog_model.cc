@@ -4,10 +4,10 @@
 #include <fmt/format.h>
 
 #include "dialect/catalog/key_ranks.h"
+#include "dialect/catalog/stored_columns.h"
 #include "dialect/resolve/scope.h"
 #include "dialect/syntax/parser.h"
 #include "dialect/syntax/table_names.h"
-#include "dialect/catalog/stored_columns.h"
 
 namespace quorate::sql {
 namespace {

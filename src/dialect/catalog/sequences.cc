@@ -27,7 +27,10 @@ std::optional<ColumnSequence> find_column_sequence(std::string_view table, const
   if (arguments.empty()) return std::nullopt;
   return ColumnSequence{arguments[0],
                         arguments.size() > 1 ? arguments[1] : format_sequence_name(table, column.name),
-                        arguments.size() > 2, column.type.type == Type::kInt2 ? INT16_MAX : column.type.type == Type::kInt4 ? INT32_MAX : INT64_MAX};
+                        arguments.size() > 2,
+                        column.type.type == Type::kInt2   ? INT16_MAX
+                        : column.type.type == Type::kInt4 ? INT32_MAX
+                                                          : INT64_MAX};
 }
 
 std::optional<ColumnSequence> find_sequence(Schema& schema, const std::string& name) {

@@ -14,7 +14,8 @@ std::optional<Type> find_rowid_type(std::string_view table_sql) {
     const auto starts_spelling = [&](const Token& token, const Token&) {
       return std::string_view(token.text.begin(), table_sql.end()).starts_with(spelling);
     };
-    if (table_sql.find(spelling) != std::string_view::npos && has_token(table_sql, starts_spelling)) return type;
+    if (table_sql.find(spelling) != std::string_view::npos && has_token(table_sql, starts_spelling))
+      return type;
   }
   return std::nullopt;
 }

@@ -10,8 +10,8 @@
 #include "dialect/functions/arguments.h"
 #include "dialect/functions/text.h"
 #include "dialect/memory_size.h"
-#include "dialect/types/decimal.h"
 #include "dialect/types/conversion.h"
+#include "dialect/types/decimal.h"
 
 namespace quorate::sql {
 namespace {

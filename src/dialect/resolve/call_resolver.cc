@@ -166,9 +166,11 @@ const Signature& Resolver::choose_signature(const Expression& call, const std::s
 
 // Returns the type of the result.
 ValueType Resolver::convert_arguments(Expression& call, const std::string& name, const Signature& signature) {
-  const auto is_sqlite_integer = [](const Expression& argument) { return argument.type.declared.resolves_as_int4; };
-  const bool may_be_wide = cursor_.get_type_names() == TypeNames::kSqlite ||
-                           std::ranges::any_of(call.operands, is_sqlite_integer);
+  const auto is_sqlite_integer = [](const Expression& argument) {
+    return argument.type.declared.resolves_as_int4;
+  };
+  const bool may_be_wide =
+      cursor_.get_type_names() == TypeNames::kSqlite || std::ranges::any_of(call.operands, is_sqlite_integer);
   const DeclaredType integer_type = signature.has_trait(kSqlite) ? kIntegerType
                                     : may_be_wide ? choose_declared_type(kInt4, get_pointers(call.operands))
                                                   : DeclaredType{kInt4};
@@ -313,8 +315,8 @@ void Resolver::type_nullif(Expression& call) {
   coercer_.unify_operands(operands, call.token_index);
   if (call.type.is_untyped()) return match_nullif_parameter(value, call.operands[1]);
   // PostgreSQL compares two types of integers, or of dates, without converting either.
-  const bool keeps_type =
-      is_datetime_type(own_type.type) || own_type.type == kFloat4 || (is_integer_type(own_type.type) && is_integer_type(call.get_type()));
+  const bool keeps_type = is_datetime_type(own_type.type) || own_type.type == kFloat4 ||
+                          (is_integer_type(own_type.type) && is_integer_type(call.get_type()));
   if (keeps_type || call.get_type() == kVarchar)
     coercer_.cast_to(call, keeps_type ? own_type : DeclaredType{kText});
 }

@@ -87,7 +87,8 @@ class Coercer {
   ValueType unify_padded_values(std::span<Expression* const> values);
   // Prepares the comparison of the first operand with each other one, whose operator is at `token_index`.
   void unify_operands(std::span<Expression* const> operands, uint32_t token_index);
-  // PostgreSQL compares a REAL with any other type of number as a double. Converts the REAL operands for that.
+  // PostgreSQL compares a REAL with any other type of number as a double. Converts the REAL operands for
+  // that.
   void widen_real_comparison(std::span<Expression* const> operands);
   // Converts the operands after the first to REAL, if that is the common type of all.
   void convert_real_items(std::span<Expression* const> operands);

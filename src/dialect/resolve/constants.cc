@@ -83,7 +83,8 @@ void Coercer::type_literal(Expression& expression) {
   int64_t integer = 0;
   const char* const text_end = text.data() + text.size();
   const auto [end, error] = std::from_chars(text.data(), text_end, integer, is_hexadecimal ? 16 : 10);
-  if (error == std::errc() && end == text_end) return keep_literal(integer, get_literal_type(integer, cursor_.get_type_names()));
+  if (error == std::errc() && end == text_end)
+    return keep_literal(integer, get_literal_type(integer, cursor_.get_type_names()));
   if (is_hexadecimal)
     cursor_.throw_unsupported(expression.token_index, "a hexadecimal literal beyond bigint");
   keep_literal(std::move(text), {kText});

@@ -1,9 +1,10 @@
 // Translates DROP and the definitions of indexes, views and triggers, and dispatches those of tables.
+#include <fmt/format.h>
+
 #include "base/sqlstate.h"
 #include "dialect/resolve/resolver.h"
 #include "dialect/resolve/stored_expression.h"
 #include "dialect/resolve/view_summary.h"
-#include <fmt/format.h>
 
 namespace quorate::sql {
 
@@ -124,9 +125,11 @@ void Resolver::translate_create_view() {
       expansion_.measure_part([&] { summary.columns = resolve_query(query, {}, {.is_table = true}); });
   if (!names.empty() && has_current_rules()) {
     if (names.size() > summary.columns.size())
-      cursor_.throw_error(list_begin, sqlstate::kSyntaxError, "CREATE VIEW specifies more column names than columns");
+      cursor_.throw_error(list_begin, sqlstate::kSyntaxError,
+                          "CREATE VIEW specifies more column names than columns");
     // SQLite needs a name for each column.
-    for (const ResolvedColumn& column : std::span(summary.columns).subspan(names.size())) names.push_back(column.name);
+    for (const ResolvedColumn& column : std::span(summary.columns).subspan(names.size()))
+      names.push_back(column.name);
     rewriter_.replace_range(list_range, fmt::format("({})", quote_identifiers(names)));
   }
   if (has_earlier_spelling()) {

@@ -5,13 +5,13 @@
 #include "base/sqlstate.h"
 #include "dialect/catalog/key_ranks.h"
 #include "dialect/catalog/sequences.h"
+#include "dialect/catalog/stored_columns.h"
 #include "dialect/functions/text.h"
 #include "dialect/resolve/resolver.h"
 #include "dialect/resolve/stored_expression.h"
 #include "dialect/resolve/table_checks.h"
 #include "dialect/syntax/table_names.h"
 #include "dialect/types/conversion.h"
-#include "dialect/catalog/stored_columns.h"
 
 namespace quorate::sql {
 namespace {
@@ -37,16 +37,19 @@ bool uses_key_default(const TokenCursor& cursor, const ColumnDefinition& key) {
 }
 
 bool declares_sequence(const TokenCursor& cursor, const ColumnDefinition& column) {
-  const std::string first_name = column.type_range.is_empty() ? "" : unquote_token(cursor.get_token(column.type_range.begin));
+  const std::string first_name =
+      column.type_range.is_empty() ? "" : unquote_token(cursor.get_token(column.type_range.begin));
   return !column.identity_range.is_empty() ||
-         Token{.text = first_name}.is_any({"SERIAL", "BIGSERIAL", "SMALLSERIAL", "SERIAL2", "SERIAL4", "SERIAL8"});
+         Token{.text = first_name}.is_any(
+             {"SERIAL", "BIGSERIAL", "SMALLSERIAL", "SERIAL2", "SERIAL4", "SERIAL8"});
 }
 
 // Whether `column` is an INTEGER or BIGINT key that can be stored as the rowid, which ignores a DEFAULT.
 // `cursor` is behind the definition of `table`.
 bool is_rowid_alias(const TokenCursor& cursor, const TableDefinition& table, const ColumnDefinition& column) {
   const auto key = std::ranges::find(table.constraints, ConstraintKind::kPrimaryKey, &Constraint::kind);
-  const bool is_integer = equals_ignoring_case(unquote_token(cursor.get_token(column.type_range.begin)), "INTEGER");
+  const bool is_integer =
+      equals_ignoring_case(unquote_token(cursor.get_token(column.type_range.begin)), "INTEGER");
   const bool is_bigint = column.type.type == Type::kInt8 && !column.type.resolves_as_int4;
   if (!(is_integer || is_bigint) || key == table.constraints.end() || key->columns.size() != 1 ||
       !equals_ignoring_case(key->columns.front(), column.name) || cursor.peek_token().is("WITHOUT") ||
@@ -334,7 +337,8 @@ void Resolver::declare_postgres_type(const TableDefinition& table, ColumnDefinit
   if (cursor_.get_token(range.begin + 1).is(".")) name = cursor_.get_text({range.begin + 2, range.end});
   const DeclaredType stored_type = column.type;
   DeclaredType& type = column.type = parse_written_type(name);
-  if (type.type == Type::kUnknown || type.type == Type::kInterval || get_element_type(type.type) != Type::kUnknown)
+  if (type.type == Type::kUnknown || type.type == Type::kInterval ||
+      get_element_type(type.type) != Type::kUnknown)
     cursor_.throw_error(range.begin, make_unknown_type_error(name));
   if (is_rowid_alias(cursor_, table, column)) {
     rewriter_.replace_range(range, format_rowid_type(type.type));
@@ -392,7 +396,8 @@ void Resolver::translate_column_type(std::string_view table, const ColumnDefinit
   if (is_json_type(type.type))
     rewriter_.replace_range(range, type.type == Type::kJson ? "JSON TEXT" : "JSONB TEXT");
   // The collation makes keys compare by value. A stored "JSONB TEXT" keeps the order of its indexes.
-  if (type.type == Type::kJsonb && (!cursor_.get_token(range.end - 1).is("TEXT") || context_.typing != Typing::kStrict))
+  if (type.type == Type::kJsonb &&
+      (!cursor_.get_token(range.end - 1).is("TEXT") || context_.typing != Typing::kStrict))
     rewriter_.replace_range(range, "JSONB TEXT COLLATE quorate_jsonb");
   if (is_datetime_type(type.type) && type.scale >= 0) {
     rewriter_.replace_range(

@@ -64,10 +64,12 @@ void refuse_omitted_key(const TokenCursor& cursor, Rewriter& rewriter, const Wri
   });
   if (key == table.columns.end() || find_by_name(targets, key->name) != nullptr) return;
   const std::string error = format_null_key_error(*key);
-  if (write.source != nullptr) return rewriter.wrap_range(write.source->range, "SELECT * FROM (", ") WHERE " + error);
+  if (write.source != nullptr)
+    return rewriter.wrap_range(write.source->range, "SELECT * FROM (", ") WHERE " + error);
   uint32_t index = write.target.name_range.end;
   while (!cursor.get_token(index).is("DEFAULT")) ++index;
-  rewriter.replace_range({index, index + 2}, fmt::format("({}) VALUES ({})", quote_identifier(key->name), error));
+  rewriter.replace_range({index, index + 2},
+                         fmt::format("({}) VALUES ({})", quote_identifier(key->name), error));
 }
 
 // Empty if a subquery supplies the values of several columns.
@@ -425,7 +427,8 @@ void Resolver::assign_row(std::span<Expression> row, std::span<const TableColumn
       const bool may_be_null = !value.constant || *value.constant == Value();
       if (auto [prefix, suffix] = format_null_key_check(*target);
           may_be_null && !prefix.empty() &&
-          (!is_stored_ || !target->is_assigned_key || (has_current_rules() && !may_omit_key(cursor_, &value))))
+          (!is_stored_ || !target->is_assigned_key ||
+           (has_current_rules() && !may_omit_key(cursor_, &value))))
         rewriter_.wrap_range(value.range, std::move(prefix), std::move(suffix));
     } catch (const SqlException& exception) {
       Error error = exception.get_error();

@@ -87,7 +87,8 @@ bool Parser::is_at_typed_literal() const {
   if (token.kind != TokenKind::kWord) return false;
   if (cursor_.peek_token(1).kind != TokenKind::kString)
     return token.is_any({"TIME", "TIMESTAMP"}) && cursor_.peek_token(1).is_any({"WITH", "WITHOUT"});
-  return token.is("INTERVAL") || parse_written_type(token.text, cursor_.get_type_names()).type != Type::kUnknown;
+  return token.is("INTERVAL") ||
+         parse_written_type(token.text, cursor_.get_type_names()).type != Type::kUnknown;
 }
 
 void Parser::finish_expression(Expression& expression) {

@@ -50,7 +50,8 @@ void Parser::parse_column_definition(TableDefinition& table) {
   const uint32_t type_begin = cursor_.get_index();
   while (is_at_name() && !cursor_.peek_token().is("GENERATED")) cursor_.read_token();
   if (cursor_.accept_token(".")) {
-    if (!cursor_.get_token(type_begin).is("pg_catalog")) cursor_.throw_error(type_begin, make_unknown_type_error(cursor_.peek_token().text));
+    if (!cursor_.get_token(type_begin).is("pg_catalog"))
+      cursor_.throw_error(type_begin, make_unknown_type_error(cursor_.peek_token().text));
     rewriter_.erase_range(cursor_.get_range_from(type_begin));
     cursor_.read_name();
   }

@@ -92,7 +92,8 @@ void convert_to_single_char(Value& value) {
   const bool is_escape = text.size() == 4 && text[0] == '\\' && (text[1] == '2' || text[1] == '3') &&
                          text.find_first_not_of("01234567", 1) == std::string::npos;
   if (text.empty() || is_escape) return;
-  text = absl::ascii_isascii(text[0]) ? text.substr(0, 1) : fmt::format("\\{:o}", static_cast<uint8_t>(text[0]));
+  text =
+      absl::ascii_isascii(text[0]) ? text.substr(0, 1) : fmt::format("\\{:o}", static_cast<uint8_t>(text[0]));
 }
 
 void convert_to_boolean(Value& value) {

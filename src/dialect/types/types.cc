@@ -10,8 +10,8 @@
 
 #include "base/error.h"
 #include "base/sqlstate.h"
-#include "dialect/syntax/ascii.h"
 #include "dialect/functions/text.h"
+#include "dialect/syntax/ascii.h"
 #include "dialect/syntax/tokenizer.h"
 
 namespace quorate::sql {

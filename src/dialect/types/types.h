@@ -22,8 +22,8 @@
 #include <string>
 #include <string_view>
 
-#include "dialect/types/value.h"
 #include "base/error.h"
+#include "dialect/types/value.h"
 
 namespace quorate::sql {
 
@@ -57,8 +57,8 @@ inline constexpr std::string_view kStoredSingleCharType = "quorate_char text";
 enum class TypeNames : uint8_t {
   kPostgres,
   // INTEGER and integer literals are kIntegerType, REAL is a double, and any other name has the type of its
-  // SQLite affinity. It applies to sqlite_schema, to imported definitions, and to the procedures that releases
-  // up to e1da65a stored.
+  // SQLite affinity. It applies to sqlite_schema, to imported definitions, and to the procedures that
+  // releases up to e1da65a stored.
   kSqlite,
 };
 
@@ -73,8 +73,8 @@ struct TypeProperties {
 // One entry for each type that is not an array.
 std::span<const TypeProperties> get_type_properties();
 
-// Parses a name in sqlite_schema, such as "VARCHAR(80)". An unknown name gets the type of its SQLite affinity,
-// or kUnknown, which accepts any value.
+// Parses a name in sqlite_schema, such as "VARCHAR(80)". An unknown name gets the type of its SQLite
+// affinity, or kUnknown, which accepts any value.
 DeclaredType parse_declared_type(std::string_view name);
 // Parses a name in a client's statement. Returns kUnknown if it is unknown. TypeNames::kSqlite differs from
 // parse_declared_type for TIME, which the schema stores as TIME TEXT: a column that is stored as TIME was

@@ -15,12 +15,12 @@
 #include "base/memory/memory_shares.h"
 #include "base/sqlstate.h"
 #include "base/types.h"
+#include "dialect/functions/text.h"
 #include "dialect/memory_size.h"
 #include "dialect/syntax/ascii.h"
 #include "dialect/types/conversion.h"
 #include "dialect/types/datetime.h"
 #include "dialect/types/decimal.h"
-#include "dialect/functions/text.h"
 
 namespace quorate::sql {
 namespace {
@@ -271,8 +271,8 @@ bool is_between_floats(std::string_view text) {
   return exponent == 0 && odd_part / kSignificandLimit == 1;
 }
 
-// PostgreSQL's shortest text is nearer to `real` than to any other Float, whereas that of to_chars may tie. It
-// has an exponent from 1e15 for a double, and from 1e6 for a float.
+// PostgreSQL's shortest text is nearer to `real` than to any other Float, whereas that of to_chars may tie.
+// It has an exponent from 1e15 for a double, and from 1e6 for a float.
 template <typename Float>
 std::string format_float(Float real) {
   if (std::isinf(real)) return real < 0 ? "-Infinity" : "Infinity";

@@ -2,10 +2,10 @@
 
 #include <absl/strings/ascii.h>
 
+#include "dialect/syntax/ascii.h"
 #include "dialect/types/conversion.h"
 #include "dialect/types/time_zone.h"
 #include "pgwire/errors.h"
-#include "dialect/syntax/ascii.h"
 
 namespace quorate::pgwire {
 namespace {

@@ -129,7 +129,9 @@ std::string format_parameter_types(const ProcedureDetails& procedure) {
   for (const ProcedureParameter& parameter : procedure.parameters) {
     // The executor checks the range of each argument, so a caller serves both widths.
     const Type type = parameter.type.type;
-    types.push_back(format_type_name({type == Type::kInt4 ? Type::kInt8 : type == Type::kFloat4 ? Type::kFloat8 : type}));
+    types.push_back(format_type_name({type == Type::kInt4     ? Type::kInt8
+                                      : type == Type::kFloat4 ? Type::kFloat8
+                                                              : type}));
   }
   return fmt::to_string(fmt::join(types, ", "));
 }

@@ -3,10 +3,10 @@
 #include <absl/strings/ascii.h>
 
 #include "base/sqlstate.h"
-#include "dialect/syntax/statement_parsers.h"
-#include "sqlite/authorizer.h"
 #include "dialect/catalog/stored_columns.h"
+#include "dialect/syntax/statement_parsers.h"
 #include "dialect/syntax/table_names.h"
+#include "sqlite/authorizer.h"
 
 namespace quorate::sql {
 namespace {
@@ -56,7 +56,8 @@ const Table* SchemaCache::find_table(std::string_view name) {
     table.name = get_text(row[0]);
     sql = get_text(row[1]);
     if (get_text(row[2]) == "view") table.view_sql = sql;
-    table.is_strict = table.view_sql.empty() && has_name(std::string_view(sql).substr(sql.rfind(')') + 1), "STRICT");
+    table.is_strict =
+        table.view_sql.empty() && has_name(std::string_view(sql).substr(sql.rfind(')') + 1), "STRICT");
   }
   const auto is_key = [](const Row& row) { return std::get<int64_t>(row[kColumnKeyRank]) != 0; };
   const bool has_one_key_column = std::ranges::count_if(columns, is_key) == 1;
@@ -81,8 +82,8 @@ const Table* SchemaCache::find_table(std::string_view name) {
     const std::optional<Type> key_type = find_rowid_type(sql);
     if (key_type) column.type = {*key_type};
     column.is_assigned_key = key_type != Type::kInt8 || has_token(sql, [](const Token& token, const Token&) {
-      return token.is("AUTOINCREMENT");
-    });
+                               return token.is("AUTOINCREMENT");
+                             });
   }
   return &tables_.emplace(std::move(key), std::move(table)).first->second;
 }

@@ -32,11 +32,12 @@ std::vector<Type> list_result_types(TestDatabase& database, const std::string& t
 
 TEST(StoredTypesTest, EarlierColumnsAndProceduresKeep64Bits) {
   TestDatabase database;
-  run_untranslated(database,
-                   {"CREATE TABLE t (id INTEGER NOT NULL PRIMARY KEY, n INT, r quorate_float blob)",
-                    "CREATE TABLE quorate_internal_procedures (name TEXT PRIMARY KEY, definition TEXT NOT NULL)",
-                    "INSERT INTO quorate_internal_procedures VALUES ('p', 'CREATE PROCEDURE p(n INTEGER, r REAL) "
-                    "AS $$ SELECT :n + 1, 100000 * 100000, :n::int, :r, 0.1::real $$')"});
+  run_untranslated(
+      database,
+      {"CREATE TABLE t (id INTEGER NOT NULL PRIMARY KEY, n INT, r quorate_float blob)",
+       "CREATE TABLE quorate_internal_procedures (name TEXT PRIMARY KEY, definition TEXT NOT NULL)",
+       "INSERT INTO quorate_internal_procedures VALUES ('p', 'CREATE PROCEDURE p(n INTEGER, r REAL) "
+       "AS $$ SELECT :n + 1, 100000 * 100000, :n::int, :r, 0.1::real $$')"});
   EXPECT_EQ(database.run("INSERT INTO t VALUES (5000000000, 5000000000, 0.1) RETURNING n + 1, r = 0.1"),
             "5000000001|1");
   EXPECT_EQ(database.run("INSERT INTO t DEFAULT VALUES RETURNING id"), "5000000001");
@@ -52,23 +53,27 @@ TEST(StoredTypesTest, EarlierColumnsAndProceduresKeep64Bits) {
 
 TEST(StoredTypesTest, IntegerAndBigintKeysAreTheRowid) {
   TestDatabase database;
-  database.run_all({"CREATE TABLE narrow (id INTEGER PRIMARY KEY)", "CREATE TABLE wide (id BIGINT PRIMARY KEY)",
+  database.run_all({"CREATE TABLE narrow (id INTEGER PRIMARY KEY)",
+                    "CREATE TABLE wide (id BIGINT PRIMARY KEY)",
                     "CREATE TABLE assigned (id BIGINT PRIMARY KEY AUTOINCREMENT)",
                     "ALTER TABLE narrow RENAME id TO key", "INSERT INTO narrow VALUES (2147483646)",
                     "INSERT INTO wide VALUES (5000000000)", "INSERT INTO assigned VALUES (5000000000)"});
   EXPECT_EQ(database.run("SELECT count(*) FROM sqlite_schema WHERE type = 'index'"), "0");
   EXPECT_EQ(database.run("SELECT rowid FROM wide"), "5000000000");
-  EXPECT_EQ(list_result_types(database, "SELECT * FROM narrow, wide"), std::vector({Type::kInt4, Type::kInt8}));
+  EXPECT_EQ(list_result_types(database, "SELECT * FROM narrow, wide"),
+            std::vector({Type::kInt4, Type::kInt8}));
   EXPECT_EQ(database.run("INSERT INTO narrow DEFAULT VALUES RETURNING key"), "2147483647");
   EXPECT_EQ(database.run("INSERT INTO narrow DEFAULT VALUES"), "22003");
   EXPECT_EQ(database.run("INSERT INTO assigned DEFAULT VALUES RETURNING id"), "5000000001");
 }
 
 TEST(StoredTypesTest, TriggerCannotOmitBigintKey) {
-  for (const char* rows : {"(n) VALUES (1)", "VALUES (NULL, 1)", "SELECT NULL, 1", "SELECT NULL, * FROM inbox"}) {
+  for (const char* rows :
+       {"(n) VALUES (1)", "VALUES (NULL, 1)", "SELECT NULL, 1", "SELECT NULL, * FROM inbox"}) {
     TestDatabase database;
-    database.run_all({"CREATE TABLE inbox (n INTEGER)", "CREATE TABLE t (id BIGINT PRIMARY KEY, n INTEGER)",
-                      fmt::format("CREATE TRIGGER copy AFTER INSERT ON inbox BEGIN INSERT INTO t {}; END", rows)});
+    database.run_all(
+        {"CREATE TABLE inbox (n INTEGER)", "CREATE TABLE t (id BIGINT PRIMARY KEY, n INTEGER)",
+         fmt::format("CREATE TRIGGER copy AFTER INSERT ON inbox BEGIN INSERT INTO t {}; END", rows)});
     EXPECT_EQ(database.run("INSERT INTO inbox VALUES (1)"), "23502") << rows;
   }
 }
