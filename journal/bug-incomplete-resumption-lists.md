@@ -1,0 +1,54 @@
+# A returning site replaced commits that the cluster lacked
+
+**Found by** an independent tester under stress (a model), in two forms. It was the third bug of this kind, and the fix of the
+[second](bug-snapshot-forgets-resumptions.md) had made one form worse.
+
+**Symptom.** A site was rolled back and resumed with a second one, while the third held 20 more acknowledged rows. When the third returned:
+
+1. If the rolled-back site had empty disks by then, no alarm was raised and the rows were gone. Or the empty site copied the abandoned history, and the alarm went to the site with the current one.
+2. If the cluster had resumed twice, and the returning site's term lay between the two, it installed a snapshot without an alarm.
+
+**Cause.** Each node kept its own list of resumptions, outside the log, and the list could be incomplete. An incomplete list can only show that terms do not rise with indexes.
+Nothing compared a snapshot with the receiver's commits, and the source was the nearest peer of any history.
+
+**Why the tests missed it.** The simulator's random runs stayed within the fault model, and its checker knew one history. Scripted tests covered only the cases that had been found.
+
+## The simulator first
+
+`simulate --forks` draws sequences of outages, rollbacks, wipes and trims. `HistoryChecker` keeps all commits as a tree, and fails a node that replaces or discards one without a copy.
+At the end, nodes of another history must have an alarm, and the latest history must commit unless the others block a quorum.
+
+| code | seeds | forks | commits replaced | alarm on the wrong side | no progress |
+| --- | --- | --- | --- | --- | --- |
+| before, uniform choice of faults | 3,000 | 56 | 7 | 1 | 13 |
+| before, rollbacks aimed at the site that links two quorums | 1,200 | 129 | 24 | 15 | 13 |
+| resumptions in the log | 1,200 | 128 | 0 | 0 | 29 |
+| and replies from the other history count | 3,000 | 332 | 0 | 0 | 1 |
+
+Seeds 730 and 1596 of the first row are the two reported forms. The second row counts one run in which the checker was wrong: a resumption was still under way.
+
+## The fix
+
+- The membership record lists all resumptions. Every term starts with one and every checkpoint stores the last, so the list is complete wherever the data is. A history that has committed past a resumption without it has diverged, whatever its terms.
+- Pings and recovery replies carry the list, and every message the last entry. That is exact on the side with the higher commit index, which then answers nothing.
+- `Core::admit_snapshot` compares the histories just before any installation, refuses after an alarm, and closes the log.
+- A node that could join either history takes the one that resumed last, by the masters' wall clocks. Terms cannot tell, since the skips are random. A wrong clock only moves the alarm to the other side.
+- A node of the abandoned history answers recovery requests. Otherwise it counted as down, and one more restart stopped the cluster: the 29 runs above.
+
+Reading the code with forks in mind showed three more defects:
+
+| defect | fix |
+| --- | --- |
+| The uncommitted first batch of an abandoned resumption can have the highest term. Its log then won every election and was every recovery's target, although it lacked commits. | Votes and recovery compare logs from their commit indexes on. One that lacks the other's commit loses. |
+| A follower acknowledges its own commits as the master's batches. Before a resumption's first commit, that counted a vote from the other history. | The master ignores a node whose commit it lacks. |
+| A truncated tail was copied only if the new term was far above the tail's. The tail's may be the higher one. | The comparison is with the term before the tail. |
+
+## Rejected
+
+- **A list in the snapshot's manifest.** It needs a second format, and a second way to keep the list complete.
+- **The whole list in every message.** It grows by about 20 bytes with each resumption, without a bound.
+- **An empty node waits for an operator if it sees two histories.** Without it, neither side of 2+2+2 has a quorum, so writes would stop although the choice destroys nothing.
+
+**Limit.** Resumptions under earlier releases are not in the log. A node that has seen one still compares terms with it, but does not pass it on.
+
+**Tests.** `ForkTest`, `HistoryTest`, and `RandomRunTest.NodesKeepTheCommitsThatTheClusterHasLost`, three of whose 200 seeds lost commits before the fix.
