@@ -19,10 +19,12 @@ from typing import Callable
 import psycopg
 
 from support.deployment import Deployment
+from support.erased_casts import ERASED_CASTS, JSONB_EACH_PROCEDURES
 from support.legacy_definitions import REFUSED_STATEMENTS, UPGRADABLE_STATEMENTS
 from support.legacy_requests import REQUEST_SCHEMA, send_requests
 from support.load import wait_for_jobs
 from support.random_definitions import DIALECT_GRAMMAR, make_cases, make_executor, record_answers
+from support.recorded_answers import RecordedDatabase
 from support.typed_database import write_typed_database
 from support.uncommitted_tail import write_uncommitted_tail
 from support.upgrade_database import deploy_fixture_cluster, write_log_tail, write_upgrade_database
@@ -125,6 +127,11 @@ def write_statements(statements: list[str], deployment: Deployment) -> list[Path
     return [node.data_directory]
 
 
+def write_recorded_node(database: RecordedDatabase, deployment: Deployment) -> list[Path]:
+    database.write(deployment.nodes[0])
+    return write_statements([], deployment)
+
+
 def write_requests_node(deployment: Deployment) -> list[Path]:
     for statement in REQUEST_SCHEMA:
         deployment.nodes[0].query(statement)
@@ -177,6 +184,8 @@ WRITERS: dict[str, Callable[[Deployment], list[Path]]] = {
     "rolled_back_cluster": write_rolled_back_cluster, "deposed_cluster": write_deposed_cluster,
     "definitions_node": functools.partial(write_statements, UPGRADABLE_STATEMENTS),
     "refused_node": functools.partial(write_statements, REFUSED_STATEMENTS), "random_node": write_random_node,
+    "casts_node": functools.partial(write_recorded_node, ERASED_CASTS),
+    "procedures_node": functools.partial(write_recorded_node, JSONB_EACH_PROCEDURES),
     "requests_node": write_requests_node, "grown_cluster": write_grown_cluster}
 
 

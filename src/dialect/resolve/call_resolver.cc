@@ -93,6 +93,7 @@ void Resolver::resolve_call(Expression& call, const Scope& scope) {
       may_aggregate || call.window != nullptr ? std::optional(ProgressSnapshot(scope)) : std::nullopt;
   const CallCounts earlier_counts = call_counts_;
   for (Expression& argument : call.operands) resolve_argument(argument, scope);
+  if (may_lack_casts()) keep_earlier_arguments(call, name);
   for (Expression& filter : call.clauses) {
     const size_t earlier_volatile_count = call_counts_.volatile_count;
     const Expansion size = expansion_.measure_part([&] { resolve_condition(filter, scope, "FILTER"); });

@@ -20,6 +20,9 @@ struct TypedErrors {
   std::set<uint32_t> loose_token_indexes;  // Input: those whose result has Typing::kLoose.
 };
 
+// Whether the token at `index` lies between ON CONFLICT and DO.
+bool is_in_conflict_target(const TokenCursor& cursor, uint32_t index);
+
 // Converts resolved expressions to the types that their contexts need. Errors are SqlException.
 class Coercer {
  public:
@@ -37,6 +40,8 @@ class Coercer {
   // False for a statement that was written for SQLite, or that an earlier release has already accepted.
   bool has_current_rules() const { return typing_ == Typing::kStrict && !is_from_earlier_release_; }
   bool runs_in_utc() const;
+  // From now on, unify_values restores the trailing zeros of constants. See erased_casts.cc.
+  void assume_erased_scales() { has_erased_scales_ = true; }
   // From now on, a TIMESTAMPTZ literal without an offset takes the zone of the session that evaluates it.
   void defer_local_literals() { defers_local_literals_ = true; }
   // Counts the conversions that PostgreSQL does not take for immutable, because they depend on its settings.
@@ -110,6 +115,9 @@ class Coercer {
   void convert_to_numeric(Expression& expression);
   void wrap_conversion(Expression& expression, const DeclaredType& target, CastContext context);
 
+  // erased_casts.cc
+  int32_t restore_constant_scales(std::span<Expression* const> values);
+
   // unification.cc
   ValueType convert_to_common_type(std::span<Expression* const> values, std::string_view construct);
   std::optional<ValueType> unify_with_errors(std::span<Expression* const> values, std::string_view construct);
@@ -127,6 +135,7 @@ class Coercer {
   Typing typing_;  // Of the statement.
   bool is_from_earlier_release_;
   bool defers_local_literals_ = false;
+  bool has_erased_scales_ = false;
   size_t mutable_conversion_count_ = 0;
 };
 

@@ -110,7 +110,7 @@ void Resolver::resolve_immutable(Expression& expression, const std::function<voi
 
 void Resolver::translate_create_view() {
   is_view_ = true;
-  parse_new_name();
+  const TableReference view = parse_new_name();
   if (cursor_.peek_token().is("(")) cursor_.skip_parentheses();
   cursor_.expect_token("AS");
   Query query = parser_.parse_query();
@@ -118,6 +118,11 @@ void Resolver::translate_create_view() {
   ViewSummary summary;
   summary.expansion =
       expansion_.measure_part([&] { summary.columns = resolve_query(query, {}, {.is_table = true}); });
+  if (may_lack_casts()) {
+    std::vector<int32_t>& scales = (*context_.schema.get_earlier_view_scales())[to_lower(view.name)];
+    scales.clear();
+    for (const ResolvedColumn& column : summary.columns) scales.push_back(column.type.earlier_scale);
+  }
   if (has_earlier_spelling()) {
     for (ResolvedColumn& column : summary.columns) column.folding = Folding::kNone;
   }

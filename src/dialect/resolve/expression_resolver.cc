@@ -34,6 +34,7 @@ Resolver::Resolver(std::string_view text, ResolverContext& context)
       coercer_(cursor_, rewriter_, context.parameters, context.typed_errors, context.typing,
                context.schema.is_from_earlier_release()) {
   if (!context.schema.is_from_earlier_release()) parser_.allow_keyword_names();
+  if (may_lack_casts()) coercer_.assume_erased_scales();
 }
 
 Expression& Resolver::make_placeholder(const ValueType& type, std::string sql) {
@@ -65,6 +66,7 @@ void Resolver::resolve_argument(Expression& expression, const Scope& scope) {
   const ExpansionMeter::Level level(expansion_);
   const size_t earlier_aggregate_count = scope.progress.aggregate_count;
   resolve_by_kind(expression, scope);
+  if (may_lack_casts()) keep_earlier_type(expression);
   if (expression.kind != ExpressionKind::kFunction ||
       scope.progress.aggregate_count == earlier_aggregate_count)
     expression.folding = find_folding(expression, cursor_.get_token(expression.token_index));

@@ -224,6 +224,11 @@ ResolvedColumns Resolver::get_columns(const Table& table) {
     if (!context_.schema.is_from_earlier_release()) columns[index].sql_name = column.sql_name;
     columns[index].name = column.name;
   }
+  if (may_lack_casts()) {
+    const std::vector<int32_t>& scales = (*context_.schema.get_earlier_view_scales())[to_lower(table.name)];
+    for (size_t index = 0; index < std::min(scales.size(), columns.size()); ++index)
+      columns[index].type.earlier_scale = scales[index];
+  }
   return columns;
 }
 

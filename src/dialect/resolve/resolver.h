@@ -108,6 +108,11 @@ class Resolver {
   // Whether the translation must bind the same names after later schema changes.
   bool qualifies_all_names() const { return is_stored_ && !has_earlier_spelling(); }
 
+  // erased_casts.cc
+  bool may_lack_casts() const { return context_.schema.get_earlier_view_scales() != nullptr; }
+  void keep_earlier_type(Expression& expression);
+  static void keep_earlier_arguments(Expression& call, std::string_view name);
+
   // expression_resolver.cc
   void resolve_expression(Expression& expression, const Scope& scope);
   void resolve_expressions(std::vector<Expression>& expressions, const Scope& scope);

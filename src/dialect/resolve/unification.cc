@@ -220,7 +220,9 @@ ValueType Coercer::unify_values(Values values, std::string_view construct) {
   const Type type = choose_common_type(values).type.type;
   const TypeModifier modifier =
       construct == "COALESCE" ? find_coalesce_modifier(values, type) : find_common_modifier(values, type);
+  const int32_t earlier_scale = has_erased_scales_ && type == kNumeric ? restore_constant_scales(values) : 0;
   ValueType result = convert_to_common_type(values, construct);
+  result.earlier_scale = earlier_scale;
   result.modifier = modifier;
   // The rows of VALUES are unified again with the other operands of a set operation.
   for (Expression* value : values) value->type.modifier = modifier;

@@ -19,6 +19,13 @@ int64_t count_rows(TransactionContext& context, const std::string& table, std::s
       fmt::format("SELECT count(*) FROM {} NOT INDEXED WHERE {}", quote_identifier(table), condition))[0][0]);
 }
 
+bool is_virtual_column(TransactionContext& context, const std::string& table, const std::string& column) {
+  return !context.connection
+              .run_query("SELECT 1 FROM pragma_table_xinfo(?1) WHERE name = ?2 AND hidden = ?3",
+                         {table, column, kVirtualColumn})
+              .empty();
+}
+
 // Returns the child table and the ID of each foreign key from or to `column`.
 std::vector<Row> list_foreign_keys(TransactionContext& context, const std::string& table,
                                    const std::string& column) {
@@ -170,6 +177,14 @@ bool changes_foreign_key(TransactionContext& context, const std::string& table, 
                     fmt::format("{} COLLATE BINARY IS NOT {}", old_expression, new_expression)) > 0;
 }
 
+bool changes_stored_values(TransactionContext& context, const std::string& table, const std::string& column,
+                           std::string_view old_expression, std::string_view new_expression) {
+  return !is_virtual_column(context, table, column) &&
+         count_rows(context, table,
+                    fmt::format("{0} COLLATE BINARY IS NOT {1} AND {0} COLLATE BINARY IS {2}",
+                                quote_identifier(column), new_expression, old_expression)) > 0;
+}
+
 std::vector<std::string> refresh_generated_columns(TransactionContext& context, const std::string& table) {
   const std::string sql = load_table_object(context, table).sql;
   std::vector<std::string> warnings;
@@ -177,11 +192,7 @@ std::vector<std::string> refresh_generated_columns(TransactionContext& context, 
   std::vector<std::string> stale_conditions;
   for (const TableExpression& expression : list_table_expressions(sql)) {
     if (expression.keyword != "AS") continue;
-    const bool is_virtual =
-        !context.connection
-             .run_query("SELECT 1 FROM pragma_table_xinfo(?1) WHERE name = ?2 AND hidden = ?3",
-                        {table, expression.column, kVirtualColumn})
-             .empty();
+    const bool is_virtual = is_virtual_column(context, table, expression.column);
     const std::string condition =
         fmt::format("{} COLLATE BINARY IS NOT {}", quote_identifier(expression.column),
                     sql.substr(expression.offset, expression.size));

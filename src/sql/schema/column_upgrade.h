@@ -18,6 +18,11 @@ bool is_in_foreign_key(TransactionContext& context, const std::string& table, co
 bool changes_foreign_key(TransactionContext& context, const std::string& table, const std::string& column,
                          std::string_view old_expression, std::string_view new_expression);
 
+// Whether `new_expression` would overwrite a stored value of the generated `column` that `old_expression`
+// still gives. A value that changes with the meaning of a function, as that of lower does, does not count.
+bool changes_stored_values(TransactionContext& context, const std::string& table, const std::string& column,
+                           std::string_view old_expression, std::string_view new_expression);
+
 // These take a migration's context, in which triggers, checks and foreign keys are off. They return a warning
 // for each column whose values change and each index that exempts rows. They throw SqlException if the new
 // values violate a primary key, a foreign key or NOT NULL.

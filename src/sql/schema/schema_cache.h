@@ -41,6 +41,8 @@ class SchemaCache final : public Schema {
   std::vector<std::vector<IndexColumn>> list_index_keys(const std::string& table) override;
   std::vector<SchemaObject> list_objects() override;
   bool is_from_earlier_release() const override { return is_from_earlier_release_; }
+  EarlierViewScales* get_earlier_view_scales() const override { return earlier_view_scales_; }
+  void set_earlier_view_scales(EarlierViewScales* scales) { earlier_view_scales_ = scales; }
   std::string make_sequence_name() override;
 
   const TableTraits& get_traits(const std::string& table);
@@ -75,6 +77,7 @@ class SchemaCache final : public Schema {
   Connection& connection_;
   Inputs& inputs_;
   const bool& is_from_earlier_release_;
+  EarlierViewScales* earlier_view_scales_ = nullptr;
   absl::node_hash_map<std::string, Table> tables_;
   absl::node_hash_map<std::string, TableTraits> traits_;
   absl::node_hash_map<std::string, ColumnSequence> sequences_;

@@ -18,6 +18,7 @@
 #include "sql/schema/index_spelling.h"
 #include "sql/schema/legacy_source.h"
 #include "sql/schema/numeric_upgrade.h"
+#include "sql/schema/procedure_upgrade.h"
 #include "sql/schema/stored_definition.h"
 #include "sql/schema/table_expressions.h"
 #include "sql/sql_functions.h"
@@ -77,6 +78,8 @@ class SchemaMigration {
       if (object.type == "index" && !object.sql.empty()) refresh_index(object);
     }
     refresh_index_uses();
+    if (const auto error = try_reporting_step(keep_sqlite_table_functions))
+      warnings_.push_back("cannot check the procedures for calls of jsonb_each: " + error->message);
     std::vector<std::string> refreshed_tables;
     for (const SchemaObject& table : objects) {
       if (table.type != "table") continue;
@@ -97,6 +100,8 @@ class SchemaMigration {
   }
 
   std::vector<std::string> migrate_objects(MigrationOptions options) {
+    // A log of 2843095 needs the definitions that this release gave them.
+    if (!options.precedes_earlier_log) earlier_view_scales_.emplace();
     std::vector<SchemaObject> objects = list_affected_objects();
     if (options.has_damage) {
       find_damaged_tables();
@@ -254,7 +259,7 @@ class SchemaMigration {
         continue;
       const std::string stored_text = original_sql.substr(expression.offset, expression.size);
       std::string new_sql = sql;
-      bool keeps_key = false;
+      std::string_view obstacle;
       const auto migrate_expression = [&](TransactionContext& context) {
         std::string text = translate_table_expression(context, *context.schema.find_table(table.name),
                                                       expression, restore_legacy_source(stored_text));
@@ -262,8 +267,13 @@ class SchemaMigration {
         if (are_checks && !is_damaged) check_rows(context, table.name, text);
         if (expression.keyword == "AS") {
           const std::string legacy_text = keep_ascii_case_mapping(stored_text);
-          keeps_key = changes_foreign_key(context, table.name, expression.column, legacy_text, text);
-          if (keeps_key) text = legacy_text;
+          if (changes_foreign_key(context, table.name, expression.column, legacy_text, text)) {
+            obstacle = "its new values would break a foreign key";
+          } else if (earlier_view_scales_ &&
+                     changes_stored_values(context, table.name, expression.column, stored_text, text)) {
+            obstacle = "a new translation would change its stored values";
+          }
+          if (!obstacle.empty()) text = legacy_text;
         }
         if (text == stored_text) return;
         if (expression.keyword == "AS") {
@@ -276,7 +286,7 @@ class SchemaMigration {
       const std::string part = expression.keyword + " " + stored_text;
       if (!try_migration(table, part, migrate_expression)) continue;
       sql = std::move(new_sql);
-      if (keeps_key) warn_of_kept_text(table, part, {.message = "its new values would break a foreign key"});
+      if (!obstacle.empty()) warn_of_kept_text(table, part, {.message = std::string(obstacle)});
     }
   }
 
@@ -472,6 +482,7 @@ class SchemaMigration {
     run_transaction_([&](storage::PageTransaction& pages) {
       EmptyEnvironment environment;
       TransactionContext context(pages, JournalMode::kMemory);
+      if (earlier_view_scales_) context.schema.set_earlier_view_scales(&*earlier_view_scales_);
       context.inputs.reset(&environment);
       context.records.reset(&environment);
       register_sql_functions(context);
@@ -498,6 +509,7 @@ class SchemaMigration {
   const bool tolerates_damage_;
   std::vector<std::string> warnings_;
   std::vector<std::string> refusals_;
+  std::optional<EarlierViewScales> earlier_view_scales_;
   std::set<std::string> damaged_tables_;
   std::set<std::pair<std::string, std::string>> failing_objects_;  // Their types and names.
 };
