@@ -10,6 +10,11 @@ FUZZ_SECONDS ?= 20
 
 PREFIX ?= /usr/local
 
+# The last commit with the code for releases before e1da65a. See journal/upgrade-program.md.
+UPGRADE_COMMIT := 86f9241
+# Empty for the fastest build, which suffices for tests.
+UPGRADE_OPTIMIZATION ?= -O2
+
 BUILD_DIRECTORY ?= build/release
 CMAKE := cmake -G Ninja -DCMAKE_BUILD_TYPE=Release -DCMAKE_CXX_COMPILER_LAUNCHER=ccache --log-level=WARNING
 # SQLite's sqllogictest corpus. Without it, those tests are skipped.
@@ -17,7 +22,7 @@ export QUORATE_SQLLOGICTEST_DIRECTORY ?= $(wildcard ../shared/sqllogictest)
 PYTHON := /usr/bin/python3
 CXX_FILES = $(shell find src tools tests -name '*.cc' -o -name '*.h')
 
-.PHONY: all configure install uninstall package demo test-programs test sanitize sanitize-address sanitize-thread lint format fuzz clean
+.PHONY: all configure upgrade-program install uninstall package demo test-programs test sanitize sanitize-address sanitize-thread lint format fuzz clean
 
 all: configure
 	ninja -C $(BUILD_DIRECTORY) -j $(JOB_COUNT) quorate
@@ -27,6 +32,11 @@ configure:
 	@test -f build/sqlite/sqlite3.c || scripts/fetch_sqlite.sh build/sqlite
 	@test -f $(BUILD_DIRECTORY)/build.ninja || $(CMAKE) -B $(BUILD_DIRECTORY) -DQUORATE_SANITIZERS=$(SANITIZERS)
 
+# Writes quorate-upgrade beside the server, which runs it for the data of earlier releases. Needs the git history.
+upgrade-program: configure
+	scripts/build_earlier_release.sh $(UPGRADE_COMMIT) $(JOB_COUNT) $(UPGRADE_OPTIMIZATION)
+	cp --remove-destination build/releases/$(UPGRADE_COMMIT)$(UPGRADE_OPTIMIZATION)/quorate $(BUILD_DIRECTORY)/quorate-upgrade
+
 install: all
 	cmake --install $(BUILD_DIRECTORY) --prefix $(PREFIX) --strip
 
@@ -34,7 +44,7 @@ uninstall:
 	sed 's|^|$(DESTDIR)|' $(BUILD_DIRECTORY)/install_manifest.txt | xargs -d '\n' rm -f
 
 # Writes build/quorate_<version>_<architecture>.deb.
-package: all
+package: all upgrade-program
 	cpack --config $(BUILD_DIRECTORY)/CPackConfig.cmake -B build
 
 demo: all

@@ -63,9 +63,8 @@ CopyResult copy_stopped_node(const ClusterConfig& config, const CopyOptions& opt
   const node::DataDirectory data_directory(get_posix_file_system(), options.data_directory, config.name,
                                            options.node_name);
   storage::Log log(data_directory.get_file_system(), data_directory.get_log_path());
-  const LogPosition checkpoint_position =
-      node::read_checkpoint_metadata(data_directory.get_state_path()).position;
-  if (node::has_position(log, checkpoint_position)) log.verify_batches_after(checkpoint_position.index);
+  const auto checkpoint = node::read_checkpoint_metadata(data_directory.get_state_path());
+  if (node::has_position(log, checkpoint.position)) log.verify_batches_after(checkpoint.position.index);
   std::vector<std::string> losses;
   if (log.has_lost_batches())
     losses.push_back(fmt::format("the log is damaged after index {}", log.get_end().index));
@@ -91,8 +90,8 @@ CopyResult copy_stopped_node(const ClusterConfig& config, const CopyOptions& opt
   } catch (const node::ReplayError& error) {
     if (!differences.empty())
       throw node::ReplayError(fmt::format(
-          "{}; the node had {}. Copy it with the earlier release and libraries, or else add --salvage",
-          error.what(), differences));
+          "{}; the node had {}. Copy it with the earlier release and libraries, or else add --salvage{}",
+          error.what(), differences, node::suggest_upgrade_program(checkpoint.semantics)));
     losses.push_back(fmt::format("{}, so the copy ends before it", error.what()));
   }
   if (difference_count > 0)

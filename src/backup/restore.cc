@@ -79,8 +79,8 @@ void replay_segment(ArchiveSegment segment, Index last_index, node::OfflineRepli
     if (differences.empty()) throw;
     throw node::ReplayError(fmt::format(
         "{}; the archive has {}. With the earlier release and libraries, run this `quorate restore`, and "
-        "then `quorate backup --data-dir` on its result. This release restores that backup",
-        error.what(), differences));
+        "then `quorate backup --data-dir` on its result. This release restores that backup{}",
+        error.what(), differences, node::suggest_upgrade_program(segment.semantics)));
   }
 }
 

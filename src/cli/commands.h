@@ -11,7 +11,6 @@ void add_setup_commands(CLI::App& app);
 void add_status_command(CLI::App& app);
 void add_cluster_change_commands(CLI::App& app);
 void add_backup_commands(CLI::App& app);
-void add_upgrade_state_command(CLI::App& app);
 void add_dev_command(CLI::App& app);
 
 }  // namespace quorate::cli

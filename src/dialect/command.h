@@ -53,7 +53,7 @@ struct Command {
   std::vector<Statement> statements;
   bool is_block = false;         // Form 3, even if it has one statement.
   std::string block_request_id;  // From SET LOCAL quorate.request_id, or empty.
-  // User::generation at the client's login. Absent only in entries of payload version 3 or earlier.
+  // User::generation at the client's login.
   std::optional<int64_t> user_generation = 0;
   uint32_t block_request_index = 0;  // The number of statements that preceded `block_request_id`.
 };

@@ -23,8 +23,6 @@ class ExecutionHost {
   static void check_interrupt() {
     if (current_host != nullptr) current_host->poll_interrupt();
   }
-  // Whether the execution replays a command of an earlier release, to which newer limits must not apply.
-  static bool is_earlier_release() { return current_host != nullptr && current_host->has_earlier_command(); }
 
  protected:
   ExecutionHost() : previous_host_(std::exchange(current_host, this)) {}
@@ -33,7 +31,6 @@ class ExecutionHost {
  private:
   virtual void reserve_bytes(size_t byte_count) = 0;
   virtual void poll_interrupt() = 0;
-  virtual bool has_earlier_command() const { return false; }
 
   static inline constinit thread_local ExecutionHost* current_host = nullptr;
   ExecutionHost* const previous_host_;

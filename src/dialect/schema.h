@@ -1,7 +1,6 @@
 // What translation needs to know about the database.
 #pragma once
 
-#include <map>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -48,9 +47,6 @@ struct SchemaObject {
 
 // Names are case-insensitive. Returned pointers are null if there is no such object, and otherwise stay
 // valid until the translation returns.
-// The ValueType::earlier_scale of each column, by the view's name in lower case.
-using EarlierViewScales = std::map<std::string, std::vector<int32_t>>;
-
 class Schema {
  public:
   virtual ~Schema() = default;
@@ -63,12 +59,6 @@ class Schema {
 
   // The users' objects in rowid order, without internal ones. It reads the whole schema.
   virtual std::vector<SchemaObject> list_objects() = 0;
-
-  // Whether the statement is replayed from an earlier release's log, and must have the effects that it had.
-  virtual bool is_from_earlier_release() const { return false; }
-
-  // Not null if the statement was restored from a definition of release 279b3df. See erased_casts.cc.
-  virtual EarlierViewScales* get_earlier_view_scales() const { return nullptr; }
 
   // Whether SQLite will compile the translation, and so report the errors that the translator leaves to it.
   virtual bool is_checked_by_sqlite() const { return true; }

@@ -1,13 +1,10 @@
 #include "dialect/translator.h"
 
-#include <absl/cleanup/cleanup.h>
-#include <absl/functional/function_ref.h>
 #include <fmt/format.h>
 
 #include "base/limits.h"
 #include "base/sqlstate.h"
 #include "dialect/catalog/catalog.h"
-#include "dialect/first_release_definition.h"
 #include "dialect/functions/text.h"
 #include "dialect/resolve/resolver.h"
 
@@ -147,50 +144,6 @@ Translation translate_recursions(std::string_view text, const ParsedStatement& p
   return translate_body(text, parsed, context);
 }
 
-// False for a failure of one node, which must not influence a translation.
-bool may_be_type_error(const SqlException& exception) {
-  const std::string_view code = exception.get_error().sqlstate;
-  return code.starts_with("42") || code.starts_with("22") || code.starts_with("0A");
-}
-
-// Earlier releases took a value beside fail or RAISE as untyped, so their programs may use it where
-// PostgreSQL's rules refuse its type, such as an integer as a condition. Only those values get SQLite's
-// rules.
-Translation translate_typed_errors(std::string_view text, const ResolverContext& initial_context,
-                                   absl::FunctionRef<Translation(ResolverContext&)> translate) {
-  // Bounds the search, which translates `text` up to twice for each error.
-  constexpr size_t kMaxSearchBytes = 4 * kMiB;
-  std::set<uint32_t> loose_indexes;
-  std::set<uint32_t> reached_indexes;
-  const auto translate_once = [&] {
-    ResolverContext context = initial_context;
-    context.typed_errors.loose_token_indexes = loose_indexes;
-    const absl::Cleanup record_indexes = [&] { reached_indexes.merge(context.typed_errors.token_indexes); };
-    return translate(context);
-  };
-  std::optional<Translation> translation;
-  while (!translation) {
-    try {
-      translation = translate_once();
-    } catch (const SqlException& exception) {
-      if (!may_be_type_error(exception) || reached_indexes == loose_indexes ||
-          (reached_indexes.size() - 1) * text.size() > kMaxSearchBytes)
-        throw;
-      loose_indexes = reached_indexes;
-    }
-  }
-  for (const uint32_t index : std::set(loose_indexes)) {
-    loose_indexes.erase(index);
-    try {
-      translation = translate_once();
-    } catch (const SqlException& exception) {
-      if (!may_be_type_error(exception)) throw;
-      loose_indexes.insert(index);
-    }
-  }
-  return std::move(*translation);
-}
-
 Translation translate_with_parameters(std::string_view body, const ParsedStatement& parsed,
                                       ResolverContext& context) {
   Translation translation = translate_recursions(body, parsed, context);
@@ -208,22 +161,15 @@ Translation translate_with_parameters(std::string_view body, const ParsedStateme
 }  // namespace
 
 Translation translate_statement(std::string_view text, const ParsedStatement& parsed, Schema& schema,
-                                std::span<const Type> declared_types, Typing typing,
-                                bool is_restored_source) {
+                                std::span<const Type> declared_types, Typing typing) {
   if (parsed.kind == StatementKind::kCopyFrom)
     return translate_copy_from(std::get<CopyDetails>(parsed.details), schema);
-  ResolverContext context{.schema = schema, .typing = typing, .is_restored_source = is_restored_source};
+  ResolverContext context{.schema = schema, .typing = typing};
   for (const Type type : declared_types) context.parameters.push_back({type});
   context.parameters.resize(std::max<size_t>(parsed.parameter_count, declared_types.size()));
   std::string buffer;
   const std::string_view body = get_statement_body(text, parsed, buffer, /*keeps_offsets=*/true);
-  if (parsed.kind == StatementKind::kDdl && schema.is_from_earlier_release() &&
-      has_first_release_mark(text)) {
-    if (auto translation = translate_first_release_definition(body, schema)) return std::move(*translation);
-  }
-  return translate_typed_errors(body, context, [&](ResolverContext& attempt) {
-    return translate_with_parameters(body, parsed, attempt);
-  });
+  return translate_with_parameters(body, parsed, context);
 }
 
 Translation translate_procedure_statement(std::string_view text, const ProcedureDetails& procedure,
@@ -231,11 +177,9 @@ Translation translate_procedure_statement(std::string_view text, const Procedure
   ResolverContext context{.schema = schema, .procedure = &procedure};
   for (const ProcedureParameter& parameter : procedure.parameters)
     context.parameters.push_back(parameter.type);
-  return translate_typed_errors(text, context, [&](ResolverContext& attempt) {
-    Translation translation = translate_generated_statement(text, attempt);
-    set_parameter_types(translation, attempt);
-    return translation;
-  });
+  Translation translation = translate_generated_statement(text, context);
+  set_parameter_types(translation, context);
+  return translation;
 }
 
 uint32_t get_source_position(std::string_view text, const Translation& translation, size_t error_offset) {

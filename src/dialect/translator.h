@@ -75,12 +75,9 @@ struct Translation {
 // kCopyTo gives its query. kCopyFrom gives a one-row INSERT with one parameter a column, and `columns`
 // describes those columns, for CopyReader.
 //
-// Typing::kLoose is for a definition that was written for SQLite or for an earlier release.
-// `is_restored_source` means that `text` was recovered from a stored definition, whose literals keep their
-// zone.
+// Typing::kLoose is for a definition that was written for SQLite.
 Translation translate_statement(std::string_view text, const ParsedStatement& parsed, Schema& schema,
-                                std::span<const Type> declared_types, Typing typing = Typing::kStrict,
-                                bool is_restored_source = false);
+                                std::span<const Type> declared_types, Typing typing = Typing::kStrict);
 
 // Translates one of `procedure.statements`. The procedure's nth parameter is ?n.
 Translation translate_procedure_statement(std::string_view text, const ProcedureDetails& procedure,

@@ -1,6 +1,5 @@
 #include "execution/attempt.h"
 
-#include "sql/earlier_digests.h"
 #include "sql/executor.h"
 
 namespace quorate::execution {
@@ -14,10 +13,6 @@ sql::Execution execute_work(const Work& work, storage::PageTransaction& pages,
           [&](const sql::Command& command) { return executor.execute_command(pages, environment, command); },
           [&](const RunJob& job) {
             return executor.execute_job(pages, environment, job.job_id, job.failure);
-          },
-          [&](const RunEarlierJob& earlier) {
-            return executor.execute_job(pages, environment, earlier.job.job_id, earlier.job.failure,
-                                        /*is_from_earlier_release=*/true);
           },
           [&](const ReserveSequence& reservation) {
             sql::Execution execution;
@@ -52,11 +47,6 @@ Attempt::Attempt(storage::PageStore& page_store, const Work& work, EntryEnvironm
     records.request_horizon_ms = advance->time_ms;
   result = std::move(execution.result);
   std::copy_n(execution.digest.begin(), digest.size(), digest.begin());
-  if (const auto* command = std::get_if<sql::Command>(&work); execution.is_earlier_schema_change &&
-                                                              !result.error && command != nullptr &&
-                                                              sql::has_only_definitions(*command)) {
-    failure_digests = sql::list_failure_digests(result);
-  }
 
   // A freed page needs no entry: every path to it goes through a written page.
   for (const storage::PageWrite& write : pages.written) write_set.push_back(write.number);
@@ -67,12 +57,6 @@ Attempt::Attempt(storage::PageStore& page_store, const Work& work, EntryEnvironm
       write_set.push_back(make_record_kind_resource(write.key));
   }
   records.prepare_bulk_writes();
-}
-
-bool Attempt::repeats_earlier_schema_change(const ShortDigest& logged_digest) const {
-  return !failure_digests.empty() && std::ranges::none_of(failure_digests, [&](const sql::Digest& failure) {
-    return std::equal(logged_digest.begin(), logged_digest.end(), failure.begin());
-  });
 }
 
 Attempt::~Attempt() {

@@ -20,10 +20,6 @@ struct Attempt {
   Attempt(const Attempt&) = delete;
   ~Attempt();
 
-  // Whether the work has only definitions, and has succeeded both here and in the earlier release that logged
-  // it.
-  bool repeats_earlier_schema_change(const ShortDigest& logged_digest) const;
-
   storage::PageStore& store;
   Index snapshot_index;
   ResourceSet read_set;  // Pages. The master adds the records.
@@ -33,8 +29,6 @@ struct Attempt {
   RecordChanges records;
   sql::CommandResult result;
   ShortDigest digest{};
-  // Set if the work has only definitions of an earlier release, and has succeeded. See earlier_digests.h.
-  std::vector<sql::Digest> failure_digests;
 };
 
 }  // namespace quorate::execution

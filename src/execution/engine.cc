@@ -21,8 +21,7 @@ Engine::Engine(FileSystem& file_system, Options options)
       replayer_(replica_, crashes_, origin_,
                 {[this](ExecutedBatch executed) { push_event(Replayed{std::move(executed)}); },
                  [this](Replayer::Refusal refusal) { push_event(std::move(refusal)); },
-                 options_.salvage ? options_.salvage->on_difference : nullptr,
-                 options_.accepts_new_translations}) {}
+                 options_.salvage ? options_.salvage->on_difference : nullptr}) {}
 
 // The master uses the replica, whose apply thread uses `master_`.
 Engine::~Engine() {

@@ -36,7 +36,6 @@ class Engine {
     // Applies while this node is the master. Without it, the request horizon stays where it is.
     std::optional<std::chrono::seconds> request_id_retention;
     std::optional<Salvage> salvage;
-    bool accepts_new_translations = false;  // See Replayer::Handlers.
   };
 
   Engine(FileSystem& file_system, Options options);

@@ -13,7 +13,7 @@ namespace quorate::execution {
 
 // Covers Entry, Work, the recorded inputs, the digest and the meaning of SQL. A running node executes no
 // other version; see node/upgrade/earlier_payload.h.
-constexpr char kPayloadVersion = 4;
+constexpr char kPayloadVersion = 5;
 
 // Names one run of the process that took a command from its client. Jobs have origin 0.
 using OriginId = StrongInteger<struct OriginTag>;
@@ -28,11 +28,6 @@ struct CommandId {
 struct RunJob {
   int64_t job_id = 0;
   std::optional<Error> failure;  // Set if the master could not finish the call.
-};
-
-// A job that an earlier release ran. Only the conversion of its log makes one.
-struct RunEarlierJob {
-  RunJob job;
 };
 
 // Draws `count` consecutive values for interactive blocks. The result is the last of them.
@@ -60,8 +55,7 @@ struct AdvanceRequestHorizon {
 };
 constexpr CommandId kRequestHorizonId{{}, std::numeric_limits<uint64_t>::max()};
 
-using Work = std::variant<sql::Command, RunJob, ReserveSequence, Reject, Announce, AdvanceRequestHorizon,
-                          RunEarlierJob>;
+using Work = std::variant<sql::Command, RunJob, ReserveSequence, Reject, Announce, AdvanceRequestHorizon>;
 
 // The decoding of a Work, in memory that the thread's previous one has left. Throws DecodeError.
 class DecodedWork {

@@ -59,20 +59,12 @@ CompiledStatement::CompiledStatement(TransactionContext& context, std::string_vi
   skips_locked_rows_ = has_token_pair(source_text, "skip", "locked");
   calls_setval_ = has_token_pair(source_text, "setval", "(");
   if (skips_locked_rows_ && verb_.starts_with("CREATE")) throw SqlException(make_skip_locked_error());
-  // The patches in patches/sqlite that keep their earlier behavior for an earlier release's log read these.
-  for (const char* name : {"drop_runs_actions", "add_needs_empty_table", "restrict_follows_cascade",
-                           "newest_index_first", "keeps_earlier_actions"}) {
-    if (sqlite3_set_clientdata(context_.connection.get_handle(), name, &context_.is_from_earlier_release,
-                               nullptr) != SQLITE_OK)
-      throw std::bad_alloc();
-  }
   try {
     prepared_ = context_.connection.prepare_statement(translation_.text);
   } catch (const SqlException& exception) {
     Error error = exception.get_error();
     // PostgreSQL accepts any condition that implies the index's, and SQLite only the same expression.
-    if (translation_.has_index_predicate && !context_.is_from_earlier_release &&
-        error.message.starts_with("ON CONFLICT clause does not match")) {
+    if (translation_.has_index_predicate && error.message.starts_with("ON CONFLICT clause does not match")) {
       error = make_index_predicate_error();
     }
     if (error.position != 0) {

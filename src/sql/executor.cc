@@ -35,7 +35,6 @@ class SessionHost final : public ExecutionHost {
  private:
   void reserve_bytes(size_t byte_count) override { MemoryBudget::reserve_bytes(byte_count); }
   void poll_interrupt() override { session_.check_interrupt(); }
-  bool has_earlier_command() const override { return session_.get_context().is_from_earlier_release; }
 
   Session& session_;
 };
@@ -147,12 +146,12 @@ Execution Executor::execute_command(storage::PageTransaction& pages, Environment
 }
 
 Execution Executor::execute_job(storage::PageTransaction& pages, Environment& environment, int64_t job_id,
-                                const std::optional<Error>& failure, bool is_from_earlier_release) {
+                                const std::optional<Error>& failure) {
   set_in_use(&Executor::is_in_command_, true);
   const absl::Cleanup end_use = [&] { set_in_use(&Executor::is_in_command_, false); };
   Session& session = begin_transaction(unjournaled_session_, JournalMode::kOff, pages, environment);
   const absl::Cleanup end = [&] { session.end_transaction(); };
-  return call_session(session, &Session::execute_job, job_id, failure, is_from_earlier_release);
+  return call_session(session, &Session::execute_job, job_id, failure);
 }
 
 void Executor::begin_local(storage::PageTransaction& pages, Environment& environment) {

@@ -22,7 +22,6 @@ struct Execution {
   // To be applied even if `result` is an error: they then record a failed job or a refused request.
   std::vector<storage::RecordWrite> records;
   int64_t pending_job_delta = 0;
-  bool is_earlier_schema_change = false;  // See earlier_digests.h.
 };
 
 // Not thread-safe, but may move between threads.
@@ -46,7 +45,7 @@ class Executor {
   // Calls a pending job's procedure and records the job as committed or failed. With `failure`, records
   // that error without the call. Has no effect if the job is not pending. The result holds no rows.
   Execution execute_job(storage::PageTransaction& pages, Environment& environment, int64_t job_id,
-                        const std::optional<Error>& failure, bool is_from_earlier_release = false);
+                        const std::optional<Error>& failure);
 
   // A local transaction serves a read or an interactive block. Its writes stay in the overlay of
   // `pages`, which like `environment` must stay alive until end_local. Its methods throw SqlException.

@@ -107,31 +107,10 @@ TEST_F(ExecutorTest, RaiseIsNoRestrictViolation) {
   EXPECT_EQ(run("DELETE FROM items"), sqlstate::kRaiseException);
 }
 
-TEST_F(ExecutorTest, EarlierEntryKeepsItsConstraintName) {
-  run_all({"CREATE TABLE t (a INT PRIMARY KEY, b INT UNIQUE, CHECK (b > 0))", "INSERT INTO t VALUES (1, 1)"});
-  for (const auto& [row, expected] : {std::pair("(1, 1)", "t_b_key"), std::pair("(2, 0)", "t_check")}) {
-    const Command command{.user = user,
-                          .statements = {{std::string("INSERT INTO t VALUES ") + row}},
-                          .user_generation = std::nullopt};
-    EXPECT_EQ(execute(command).result.error.value_or(Error{}).constraint, expected);
-  }
-}
-
-TEST_F(ExecutorTest, EarlierEntryKeepsItsErrorForIndexesWithEqualColumns) {
+TEST_F(ExecutorTest, ErrorNamesTheViolatedOneOfIndexesWithEqualColumns) {
   run_all({"CREATE TABLE t (a INT, b INT)", "CREATE UNIQUE INDEX i ON t (a) WHERE b = 1",
            "CREATE UNIQUE INDEX j ON t (a) WHERE b = 2", "INSERT INTO t VALUES (1, 2)"});
-  const Command command{
-      .user = user, .statements = {{"INSERT INTO t VALUES (1, 2)"}}, .user_generation = std::nullopt};
-  EXPECT_EQ(execute(command).result.error.value_or(Error{}).constraint, "i");
   EXPECT_EQ(run_for_error("INSERT INTO t VALUES (1, 2)").constraint, "j");
-}
-
-TEST_F(ExecutorTest, EarlierEntryComparesNoExactNumericWithText) {
-  run_all({"CREATE TABLE t (n NUMERIC, u)", "INSERT INTO t VALUES (1, '1')"});
-  const Command command{
-      .user = user, .statements = {{"DELETE FROM t WHERE n = u"}}, .user_generation = std::nullopt};
-  EXPECT_FALSE(execute(command).result.error);
-  EXPECT_EQ(read("SELECT count(*) FROM t WHERE n = u"), "1");
 }
 
 TEST_F(ExecutorTest, OnConstraintPrefersTheExactName) {

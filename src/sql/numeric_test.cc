@@ -167,14 +167,14 @@ TEST(NumericTest, ValueBesideAnErrorKeepsItsType) {
         {R"(coalesce('{"a": 9}'::jsonb, fail('x')) ->> 'a' = '9')", "1"},
         {"CAST(coalesce('a', fail('x')) AS INTEGER)", "22P02"},
         {"(SELECT CAST(0.9 * coalesce(quantity, fail('x')) AS INTEGER) WHERE (SELECT coalesce(1, "
-         "fail('y'))))",
+         "fail('y')))::boolean)",
          "3"},
         {"(SELECT coalesce(price, e) * 0.05 FROM (SELECT CASE WHEN false THEN fail('x') END AS e) q)",
          "0.0350"},
         {"coalesce(price, fail('x')) + missing", "42703"},
         {"coalesce(day, fail('x')) + 1", "2026-02-01"},
-        {"NOT CASE WHEN price > 0 THEN 1 ELSE fail('x') END", "0"},
-        {"CASE quantity WHEN 1 THEN price WHEN 3 THEN 'none' ELSE fail('x') END", "none"},
+        {"NOT CASE WHEN price > 0 THEN 1 ELSE fail('x') END", "42804"},
+        {"CASE quantity WHEN 1 THEN price WHEN 3 THEN 'none' ELSE fail('x') END", "22P02"},
         {"coalesce(nullif(price, 0.7), fail('x'))", "P0001"}}) {
     EXPECT_EQ(database.run(fmt::format("SELECT {} FROM t", value)), expected) << value;
   }
@@ -196,17 +196,17 @@ TEST(NumericTest, ValueBesideANestedErrorKeepsItsType) {
   }
 }
 
-TEST(NumericTest, DefinitionsTypeEachErrorSeparately) {
+TEST(NumericTest, ErrorsInDefinitionsTakeTheTypeOfTheirAlternatives) {
   TestDatabase database;
   database.run_all({"CREATE TABLE t (quantity INT)", "CREATE TABLE copies (quantity INT)",
                     R"(CREATE TRIGGER copy_row AFTER INSERT ON t BEGIN
                          INSERT INTO copies SELECT CAST(0.9 * coalesce(new.quantity, RAISE(ABORT, 'x')) AS INTEGER)
-                         WHERE (SELECT coalesce(new.quantity, RAISE(IGNORE)));
+                         WHERE (SELECT coalesce(new.quantity, RAISE(IGNORE)))::boolean;
                        END)",
                     R"(CREATE PROCEDURE add_row(quantity INT) AS $$
                          INSERT INTO t SELECT CAST(0.9 * coalesce(:quantity, fail('x')) AS INTEGER)
                          FROM (SELECT CASE WHEN :quantity > 0 THEN 1 ELSE fail('y') END AS is_valid) q
-                         WHERE is_valid $$)",
+                         WHERE is_valid::boolean $$)",
                     "CALL add_row(3)"});
   EXPECT_EQ(database.run("CALL add_row(0)"), "P0001");
   EXPECT_EQ(database.run("SELECT * FROM t, copies"), "3|3");

@@ -90,17 +90,6 @@ TEST(TemplateCacheTest, PartialIndexSeesItsLiteral) {
   EXPECT_EQ(database.run("SELECT id FROM t WHERE state = 'open' AND id > 0"), "1;2");
 }
 
-// A log archive can have the entries of two releases.
-TEST(PlanCacheTest, EachReleaseGetsItsOwnTranslation) {
-  TestDatabase database;
-  database.run_all({"CREATE TABLE t (n NUMERIC, untyped)", "INSERT INTO t VALUES (1, '1')"});
-  for (const bool is_earlier : {true, false, true}) {
-    Command command{.user = database.user, .statements = {{"SELECT n FROM t WHERE n = untyped"}}};
-    if (is_earlier) command.user_generation.reset();
-    EXPECT_EQ(database.execute(command).result.statements.at(0).values.size(), is_earlier ? 0 : 1);
-  }
-}
-
 TEST(TemplateCacheTest, ErrorKeepsItsPositionAndColumn) {
   TestDatabase database;
   database.run_all({"CREATE TABLE t (id INTEGER, code VARCHAR(2))"});

@@ -77,7 +77,7 @@ void create_procedure(TransactionContext& context, std::string_view text, const 
 
 void drop_procedure(TransactionContext& context, const ProcedureDetails& procedure) {
   if (procedure.if_exists && context.schema.find_procedure(procedure.name) == nullptr) return;
-  if (!procedure.signature.empty() && !context.is_from_earlier_release &&
+  if (!procedure.signature.empty() &&
       !has_signature(context.schema.get_procedure(procedure.name), procedure.signature)) {
     if (procedure.if_exists) return;
     throw SqlException(

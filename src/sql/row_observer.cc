@@ -55,11 +55,8 @@ sqlite3_value* get_changed_value(sqlite3* handle, decltype(sqlite3_preupdate_new
 
 }  // namespace
 
-RowObserver::RowObserver(Connection& connection, Hasher& effects, const bool& is_from_earlier_release)
-    : connection_(connection),
-      effects_(effects),
-      is_from_earlier_release_(is_from_earlier_release),
-      tracker_(connection) {
+RowObserver::RowObserver(Connection& connection, Hasher& effects)
+    : connection_(connection), effects_(effects), tracker_(connection) {
   sqlite3_preupdate_hook(connection.get_handle(), on_change, this);
   connection.register_function(kRowidExhaustedFunction, 0, 0,
                                [](auto) -> Value { throw make_rowid_exhausted_error(); });
@@ -174,7 +171,7 @@ void RowObserver::observe_value(const TableLayout& layout, const StoredColumn& c
   if (violation_) return;
   try {
     check_value_fits(value, column.type);
-    if (column.uncast_key && !is_from_earlier_release_) check_uncast_key(column, value);
+    if (column.uncast_key) check_uncast_key(column, value);
   } catch (const SqlException& exception) {
     violation_ = exception.get_error();
     violation_->message = fmt::format("column \"{}\": {}", column.name, violation_->message);

@@ -18,7 +18,7 @@ inline constexpr const char* kIgnoredDefaultFunction = "quorate_fail_ignored_def
 class RowObserver {
  public:
   // Must be constructed before any write is prepared: SQLite compiles the hook into statements.
-  RowObserver(Connection& connection, Hasher& effects, const bool& is_from_earlier_release);
+  RowObserver(Connection& connection, Hasher& effects);
   RowObserver(const RowObserver&) = delete;
   RowObserver& operator=(const RowObserver&) = delete;
 
@@ -64,7 +64,6 @@ class RowObserver {
 
   Connection& connection_;
   Hasher& effects_;
-  const bool& is_from_earlier_release_;
   ChangeTracker tracker_;
   absl::node_hash_map<std::string, TableLayout> layouts_;
   bool is_update_ = false;  // The change that is being observed.

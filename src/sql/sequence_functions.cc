@@ -27,10 +27,6 @@ const SequenceState& get_state(TransactionContext& context, const std::string& f
   return context.schema.get_sequence_state(first_counter);
 }
 
-int64_t get_max_value(const TransactionContext& context, const ColumnSequence& sequence) {
-  return context.is_from_earlier_release ? INT64_MAX : sequence.max_value;
-}
-
 int64_t draw_value(TransactionContext& context, const std::string& first_counter,
                    int64_t max_value = INT64_MAX) {
   context.check_may_write("nextval()", Role::kReadWrite);
@@ -54,7 +50,7 @@ int64_t draw_value(TransactionContext& context, const std::string& first_counter
 Value draw_named_value(TransactionContext& context, std::span<Value> arguments) {
   const ColumnSequence& sequence = context.schema.get_sequence(get_text(arguments[0]));
   const std::string& first_counter = sequence.counter;
-  const int64_t max_value = get_max_value(context, sequence);
+  const int64_t max_value = sequence.max_value;
   if (!context.inputs.is_recording()) return draw_value(context, first_counter, max_value);
   const SequenceState& state = get_state(context, first_counter);
   // A cached value may be below keys that were issued earlier, so setval must not start from it.
@@ -137,7 +133,7 @@ Value set_value(TransactionContext& context, std::span<Value> arguments) {
   const ColumnSequence& sequence = context.schema.get_sequence(get_text(arguments[0]));
   convert_value(arguments[1], Type::kInt8);
   const int64_t value = std::get<int64_t>(arguments[1]);
-  if (value < 1 || value > get_max_value(context, sequence)) {
+  if (value < 1 || value > sequence.max_value) {
     throw SqlException(
         sqlstate::kNumericValueOutOfRange,
         fmt::format("setval: value {} is out of bounds for sequence \"{}\"", value, sequence.name));
@@ -202,7 +198,7 @@ void register_sequence_functions(TransactionContext& context) {
 void store_changed_sequences(TransactionContext& context) {
   write_states(context, accept_changed_sequences(context));
   // That write replaces SQLite's count, except in a replay, which must give the same result.
-  if (!context.is_from_earlier_release) context.has_change_count = false;
+  context.has_change_count = false;
 }
 
 SequenceChanges accept_changed_sequences(TransactionContext& context) {
@@ -267,8 +263,7 @@ bool finish_sequence_replay(TransactionContext& context, const Expectation& expe
   const auto get_fields = [](const SequenceValue& entry) {
     return std::tie(entry.sequence_name, entry.value);
   };
-  return context.is_from_earlier_release ||
-         std::ranges::equal(calls, expectation.sequence_values | std::views::filter(is_call), {}, get_fields,
+  return std::ranges::equal(calls, expectation.sequence_values | std::views::filter(is_call), {}, get_fields,
                             get_fields);
 }
 

@@ -8,7 +8,6 @@
 #include "base/check.h"
 #include "base/metrics.h"
 #include "base/sqlstate.h"
-#include "dialect/first_release_definition.h"
 #include "dialect/memory_size.h"
 #include "sql/jobs/jobs.h"
 #include "sql/request_ids/former_tables.h"
@@ -38,13 +37,6 @@ Digest hash_error(const Error& error) {
   Hasher hasher;
   hasher.add_values(error.sqlstate, error.table, error.column, error.constraint);
   if (error.sqlstate == sqlstate::kRaiseException) hasher.add_values(error.message, error.detail);
-  return hasher.take_digest();
-}
-
-// The expectation of a failed statement in log entries up to payload version 3.
-Digest hash_sqlstate(const Error& error) {
-  Hasher hasher;
-  hasher.add_values(error.sqlstate);
   return hasher.take_digest();
 }
 
@@ -104,7 +96,6 @@ void Session::begin_transaction(storage::PageTransaction& pages, Environment& en
   context_.is_read_only = false;
   context_.result_bytes = 0;
   context_.write_check_count = 0;
-  context_.is_from_earlier_release = false;
   context_.sequences = {};
   reset_function_state(context_);
   runner_.forget_request();
@@ -122,11 +113,6 @@ void Session::end_transaction() noexcept {
   is_broken_ |= !connection.guard_callback([&] { connection.roll_back_transaction(); });
   // SQLite ends its transaction even if the rollback cannot restore the pages.
   connection.detach();
-}
-
-void Session::set_release(bool is_earlier) {
-  context_.is_from_earlier_release = is_earlier;
-  if (std::exchange(has_earlier_plans_, is_earlier) != is_earlier) runner_.clear_caches();
 }
 
 void Session::set_user(const std::string& user, std::optional<int64_t> generation) {
@@ -178,18 +164,13 @@ Execution Session::execute_command(const Command& command) {
 
 void Session::run_command(const Command& command, CommandResult& result) {
   set_user(command.user, command.user_generation);
-  set_release(/*is_earlier=*/!command.user_generation);
   if (!command.block_request_id.empty()) {
     std::string key = check_block_request_id(command.block_request_id);
     context_.check_may_write("a transaction with a request ID", Role::kReadWrite);
     context_.records.write_record(
         std::move(key), encode_request_record({}, {}, StatementResult(), FingerprintVersion::kUntyped));
   }
-  // Release 279b3df accepted a retry with writes that have no request ID.
-  const bool is_from_first_release =
-      context_.is_from_earlier_release &&
-      std::ranges::any_of(command.statements, has_first_release_mark, &Statement::text);
-  if (command.statements.size() == 1 || is_from_first_release) retry_guard_.disable();
+  if (command.statements.size() == 1) retry_guard_.disable();
   prepare_sequence_replay(context_, command.statements);
   result.statements.reserve(command.statements.size());
   const bool has_block_request_id = !command.block_request_id.empty();
@@ -202,7 +183,7 @@ void Session::run_command(const Command& command, CommandResult& result) {
   if (has_failed_statement_) throw make_failed_transaction_error();
   retry_guard_.check_transaction();
   if (has_block_request_id) retry_guard_.note_block_request_id();
-  if (retry_guard_.has_request_id_after_setval() && !context_.is_from_earlier_release) {
+  if (retry_guard_.has_request_id_after_setval()) {
     context_.sequences.stored.clear();  // Unlike other errors, this one undoes the call.
     throw make_late_request_id_error();
   }
@@ -270,13 +251,11 @@ StatementResult Session::verify_statement(const Statement& statement, bool is_in
     result = run_block_statement(statement);
     digest = hash_result(result);
   } catch (const SqlException& exception) {
-    if (!context_.is_from_earlier_release) accept_changed_sequences(context_);
-    digest = hash_sqlstate(exception.get_error());
-    if (digest != expectation.result_digest) digest = hash_error(exception.get_error());
+    accept_changed_sequences(context_);
+    digest = hash_error(exception.get_error());
     // A retry would get these errors too, so they are no serialization failure.
     const std::string& code = exception.get_error().sqlstate;
-    const bool is_refusal = code == sqlstate::kRequestIdReused ||
-                            (code == sqlstate::kFeatureNotSupported && !context_.is_from_earlier_release);
+    const bool is_refusal = code == sqlstate::kRequestIdReused || code == sqlstate::kFeatureNotSupported;
     if ((is_refusal && digest != expectation.result_digest) ||
         (!is_in_block && is_final_error(exception.get_error())))
       throw;
@@ -327,7 +306,7 @@ void Session::run_savepoint_statement(const ParsedStatement& parsed) {
   // A statement that the master skips must leave no trace.
   context_.rows.begin_statement();
   if (context_.write_check_count != savepoints_.back().write_check_count ||
-      context_.sequences.has_called_setval || context_.is_from_earlier_release) {
+      context_.sequences.has_called_setval) {
     reset_function_state(context_);
   }
   if (connection.has_run_ddl()) runner_.clear_caches();
@@ -335,9 +314,7 @@ void Session::run_savepoint_statement(const ParsedStatement& parsed) {
   check_updates_keep_request_ids(context_);
 }
 
-Execution Session::execute_job(int64_t job_id, const std::optional<Error>& failure,
-                               bool is_from_earlier_release) {
-  set_release(is_from_earlier_release);
+Execution Session::execute_job(int64_t job_id, const std::optional<Error>& failure) {
   std::optional<Job> job = start_job(context_.records, job_id);
   if (!job) return finish_execution({});
   // Makes large jobs take turns. The cap keeps each one within its own limit, or it could not even fail.
@@ -372,7 +349,7 @@ void Session::roll_back_pages() {
 
 void Session::keep_sequence_changes() {
   accept_changed_sequences(context_);
-  if (context_.sequences.stored.empty() || context_.is_from_earlier_release) return;
+  if (context_.sequences.stored.empty()) return;
   // Without a journal, only this discards the changed pages that SQLite has cached.
   context_.connection.detach();
   context_.connection.attach(*pages_);
@@ -383,7 +360,6 @@ void Session::keep_sequence_changes() {
 Execution Session::finish_execution(CommandResult result) {
   Execution execution{.result = std::move(result),
                       .pending_job_delta = context_.records.get_pending_job_delta()};
-  execution.is_earlier_schema_change = context_.is_from_earlier_release && context_.connection.has_run_ddl();
   execution.records = context_.records.take_writes();
   execution.result.has_no_record_writes.value = execution.records.empty();
   execution.pages = call_external([&] { return pages_->take_changes(); });

@@ -25,7 +25,7 @@ class Session {
   size_t get_max_working_memory_bytes() const { return max_working_memory_bytes_; }
 
   Execution execute_command(const Command& command);
-  Execution execute_job(int64_t job_id, const std::optional<Error>& failure, bool is_from_earlier_release);
+  Execution execute_job(int64_t job_id, const std::optional<Error>& failure);
 
   StatementDescription describe_local(const std::string& text, const std::vector<Type>& parameter_types);
   StatementResult read_local(const std::string& user, const Statement& statement);
@@ -42,8 +42,6 @@ class Session {
     std::string last_request_key;
   };
 
-  // Selects the rules of the release that logged the command or job.
-  void set_release(bool is_earlier);
   void set_user(const std::string& user, std::optional<int64_t> generation = std::nullopt);
   std::string check_block_request_id(const std::string& request_id);
 
@@ -63,7 +61,6 @@ class Session {
   const JournalMode journal_mode_;
   const uint64_t schema_version_;
   bool is_broken_ = false;
-  bool has_earlier_plans_ = false;  // `plans_` follow an earlier release's rules.
 
   storage::PageTransaction* pages_ = nullptr;
   size_t max_working_memory_bytes_ = 0;

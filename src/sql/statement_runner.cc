@@ -105,11 +105,6 @@ StatementResult StatementRunner::run_statement(StatementPlan& plan, const Statem
     throw SqlException(sqlstate::kUndefinedParameter,
                        fmt::format("there is no parameter ${}", parsed.parameter_count));
   }
-  if (parsed.inner_options_size != 0 && context_.is_from_earlier_release)
-    throw SqlException(sqlstate::kSyntaxError, "an earlier release refused WITH (...) before RETURNING");
-  // That release logged such a call only if it took it for a query, because an argument had parentheses.
-  if (parsed.kind == StatementKind::kSessionFunction && context_.is_from_earlier_release)
-    throw SqlException(sqlstate::kUndefinedFunction, "an earlier release refused an argument in parentheses");
   const absl::Cleanup release = [&] { release_large_buffers(arguments_); };
   if (parsed.request_id) return run_request(plan, statement);
   convert_arguments(plan, statement);
@@ -127,8 +122,7 @@ StatementResult StatementRunner::run_request(StatementPlan& plan, const Statemen
   if (context_.inputs.is_recording()) context_.sequences.last_request_key = key;
 
   convert_arguments(plan, statement);
-  const auto version =
-      context_.is_from_earlier_release ? FingerprintVersion::kUntyped : FingerprintVersion::kTyped;
+  const auto version = FingerprintVersion::kTyped;
   request_ = {std::move(key),
               compute_fingerprint(plan, statement, statement.parameters, statement.parameter_types, version),
               compute_converted_fingerprint(plan, statement, version), version};
@@ -283,9 +277,7 @@ void StatementRunner::convert_arguments(StatementPlan& plan, const Statement& st
       continue;
     }
     convert_parameter(translation, operand.parameter_number, arguments_[index]);
-    // An earlier release passed a boolean as an integer.
-    if (declared_type != Type::kBoolean || !context_.is_from_earlier_release)
-      argument_types_[index] = declared_type;
+    argument_types_[index] = declared_type;
   }
   convert_call_arguments(procedure->get_details(), arguments_, argument_types_);
 }

@@ -31,9 +31,7 @@ struct SequenceProgress {
 // A connection, and the state of its current transaction that statements and SQL functions share.
 struct TransactionContext {
   TransactionContext(storage::PageTransaction& pages, JournalMode journal_mode)
-      : connection(pages, journal_mode, inputs),
-        schema(connection, inputs, is_from_earlier_release),
-        rows(connection, effects, is_from_earlier_release) {}
+      : connection(pages, journal_mode, inputs), schema(connection, inputs), rows(connection, effects) {}
 
   // Throws 25006 or 42501 unless the user may run `operation`, which writes and needs `required_role`.
   void check_may_write(std::string_view operation, Role required_role) const;
@@ -49,8 +47,6 @@ struct TransactionContext {
 
   std::string user;
   Role role = Role::kReadOnly;
-  // The command must have the effects that its digest covers, so it writes nothing in a newer format.
-  bool is_from_earlier_release = false;
   bool is_read_only = false;
   // Set in the replay of a statement that got 25006. Unlike `is_read_only`, it exposes no node-local data.
   bool must_refuse_writes = false;

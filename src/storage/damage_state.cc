@@ -12,7 +12,7 @@ namespace quorate::storage {
 namespace {
 
 std::atomic<bool> is_damaged = false;
-std::atomic<bool> is_repair_possible = false;
+std::atomic<bool> has_repair_source = false;
 std::atomic<size_t> last_message_hash = 0;
 
 prometheus::Counter& get_damaged_read_counter() {
@@ -66,11 +66,15 @@ void run_tolerating_damage(absl::FunctionRef<void()> work) {
 
 void set_is_repair_possible(bool is_possible) {
   get_damaged_read_counter();  // A node exports the series from its start.
-  is_repair_possible = is_possible;
+  has_repair_source = is_possible;
+}
+
+bool is_repair_possible() {
+  return has_repair_source;
 }
 
 bool is_awaiting_repair() {
-  return is_damaged && is_repair_possible;
+  return is_damaged && has_repair_source;
 }
 
 }  // namespace quorate::storage

@@ -22,6 +22,7 @@ void run_tolerating_damage(absl::FunctionRef<void()> work);
 
 // Whether a peer may have an intact copy. False at first.
 void set_is_repair_possible(bool is_possible);
+bool is_repair_possible();
 // Whether there is damage, and a repair is possible.
 bool is_awaiting_repair();
 

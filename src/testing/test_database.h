@@ -7,6 +7,7 @@
 
 #include "sql/executor.h"
 #include "sql/jobs/job_record.h"
+#include "sqlite/connection.h"
 #include "testing/simulated_file_system.h"
 
 namespace quorate::sql {
@@ -164,6 +165,20 @@ class TestDatabase {
     store.install(++index_, std::move(changes));
     store.commit(index_);
     store.collect_garbage();
+  }
+
+  // Stores a definition that the dialect would refuse or spell otherwise, as an earlier release did.
+  void store_untranslated_definition(const std::string& text) {
+    storage::PageTransaction pages(store, store.open_installed_snapshot(),
+                                   storage::PageTransaction::Purpose::kInstall, kCacheBytes);
+    {
+      Inputs inputs;
+      Connection connection(pages, JournalMode::kMemory, inputs);
+      connection.run_as_ddl([&] { connection.run_query(text); });
+    }
+    storage::PageChanges changes = pages.take_changes();
+    changes.changes_schema = true;
+    install_pages(std::move(changes));
   }
 
   void drain_jobs() {

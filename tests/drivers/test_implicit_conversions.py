@@ -62,9 +62,11 @@ def test_cast_of_an_untyped_value_selects_the_format_of_postgres(connection):
     assert connection.execute(query).fetchone() == ("'a'",)
 
 
-def test_integer_beside_fail_is_a_condition(connection):
+def test_integer_beside_fail_needs_a_cast_to_be_a_condition(connection):
     query = "SELECT 1 WHERE (SELECT CASE WHEN 2 > 1 THEN 1 ELSE fail('x') END)"
-    assert connection.execute(query).fetchall() == [(1,)]
+    with pytest.raises(psycopg.errors.DatatypeMismatch):
+        connection.execute(query)
+    assert connection.execute(query + "::boolean").fetchall() == [(1,)]
 
 
 @pytest.mark.parametrize("expression, expected", [

@@ -1,17 +1,20 @@
 """The sample database, with a pending job and with indexes whose keys release 279b3df computed otherwise."""
 
 import contextlib
+import hashlib
+import os
 import socket
 import subprocess
 from pathlib import Path
-from typing import Iterator
+from typing import Iterator, Sequence
 
-from support.cluster import Node
+from support.cluster import BINARY, Node
 from support.deployment import Deployment
 from support.load import wait_for_jobs
 from support.sample_database import check_sample_database, write_sample_database
 from support.waiting import wait_until
 
+UPGRADE_PROGRAM = Path(os.environ.get("QUORATE_UPGRADE_PROGRAM", BINARY.with_name("quorate-upgrade")))
 CLUSTER_NODE_NAMES = ("a1", "a2", "b1", "b2", "c1", "c2")
 CLUSTER_PEER_PORTS = range(17441, 17447)  # Below the ephemeral ports.
 SCRIPT = r"""
@@ -40,8 +43,14 @@ $$;
 
 
 def extract_fixture(name: str, directory: Path) -> None:
+    """Omits the file `member`, as an operator does to accept a sole voter's copy."""
     path = Path(__file__).parents[1] / "upgrade" / f"{name}.tar.xz"
-    subprocess.run(["tar", "-xf", path, "-C", directory], check=True)
+    subprocess.run(["tar", "-xf", path, "-C", directory, "--exclude", "member"], check=True)
+
+
+def hash_stored_data(nodes: Sequence[Node]) -> dict[Path, bytes]:
+    return {path: hashlib.sha1(path.read_bytes()).digest() for node in nodes for name in ("log", "state")
+            for path in (node.data_directory / name).rglob("*") if path.is_file()}
 
 
 @contextlib.contextmanager

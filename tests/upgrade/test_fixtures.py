@@ -1,6 +1,5 @@
 """Files that earlier releases wrote must keep opening. Never regenerate one to make a test pass."""
 
-import hashlib
 import os
 import re
 import shutil
@@ -13,7 +12,8 @@ import pytest
 from support.deployment import run_quorate
 from support.sample_database import check_sample_database
 from support.upgrade_database import (CLUSTER_NODE_NAMES, check_log_tail, check_upgrade_database,
-                                      deploy_fixture_cluster, extract_fixture, write_upgrade_database)
+                                      deploy_fixture_cluster, extract_fixture, hash_stored_data,
+                                      write_upgrade_database)
 from support.waiting import wait_until
 
 
@@ -34,11 +34,6 @@ def fixture_cluster(request, tmp_path):
     with deploy_fixture_cluster(tmp_path) as deployment:
         yield deployment
     print(*(node.read_log() for node in deployment.nodes), sep="\n")
-
-
-def hash_stored_data(nodes):
-    return {path: hashlib.sha1(path.read_bytes()).digest() for node in nodes for name in ("log", "state")
-            for path in (node.data_directory / name).rglob("*") if path.is_file()}
 
 
 def check_nodes_refuse_to_start(deployment):

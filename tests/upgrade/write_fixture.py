@@ -29,6 +29,7 @@ from support.typed_database import write_typed_database
 from support.uncommitted_tail import write_uncommitted_tail
 from support.upgrade_database import deploy_fixture_cluster, write_log_tail, write_upgrade_database
 from support.waiting import wait_until
+from support.wide_types import enqueue_wide_job, write_wide_database
 
 
 def write_stopped_node(deployment: Deployment) -> list[Path]:
@@ -42,6 +43,7 @@ def write_stopped_node(deployment: Deployment) -> list[Path]:
 def write_crashed_nodes(deployment: Deployment) -> list[Path]:
     """The checkpoints are followed by calls with request IDs and by jobs."""
     write_upgrade_database(deployment.nodes[0], has_pending_job=True)
+    enqueue_wide_job(deployment.nodes[0])
     deployment.run_command("verify")  # It checkpoints.
     write_log_tail(deployment.nodes[0])
     for node in deployment.nodes:
@@ -92,6 +94,7 @@ def write_deposed_cluster(deployment: Deployment) -> list[Path]:
 def write_stopped_cluster(deployment: Deployment) -> list[Path]:
     """The nodes stop in turn while jobs run, so their checkpoints differ, and each log has a tail."""
     write_upgrade_database(deployment.nodes[0], has_pending_job=True)
+    enqueue_wide_job(deployment.nodes[0])
     for node in deployment.nodes:
         deployment.stop_node(node)
     return [node.data_directory for node in deployment.nodes]
@@ -100,6 +103,7 @@ def write_stopped_cluster(deployment: Deployment) -> list[Path]:
 def write_backup(deployment: Deployment) -> list[Path]:
     backup, archive = (deployment.config_file.with_name(name) for name in ("backup", "archive"))
     write_upgrade_database(deployment.nodes[0], has_pending_job=True)
+    enqueue_wide_job(deployment.nodes[0])
     deployment.run_command("backup", "--output", backup)
     with deployment.run_archiver(archive):
         write_log_tail(deployment.nodes[0])
@@ -196,12 +200,14 @@ def remove_owner(member: tarfile.TarInfo) -> tarfile.TarInfo:
 
 
 def write_fixture(output_file: Path) -> None:
-    kind = output_file.name.rpartition("_")[0]
+    kind, _, version = output_file.name.partition(".")[0].rpartition("_")
     deploy = deploy_fixture_cluster if kind.endswith("cluster") else Deployment
     with tempfile.TemporaryDirectory() as directory, deploy(Path(directory)) as deployment:
         deployment.start_nodes()
         if kind.startswith(("stopped", "crashed", "backup")):
             write_typed_database(deployment.nodes[0])
+            if int(version) >= 4:
+                write_wide_database(deployment.nodes[0])
         with tarfile.open(output_file, "w:xz") as archive:
             for path in WRITERS[kind](deployment):
                 archive.add(path, path.name, filter=remove_owner)

@@ -19,9 +19,7 @@ CatalogClass& add_class(std::vector<CatalogClass>& classes, CatalogClass added) 
 }
 
 // Returns `name` in lower case, as PostgreSQL would store it, unless the definition `sql` has it in quotes.
-// The digests of an earlier release's log cover names in their declared case.
-std::string fold_name(const std::string& name, std::string_view sql, const Schema& schema) {
-  if (schema.is_from_earlier_release()) return name;
+std::string fold_name(const std::string& name, std::string_view sql) {
   std::string lower_name = to_lower(name);
   const auto is_quoted_name = [&](const Token& token, const Token&) {
     return token.is_identifier() && token.kind != TokenKind::kWord && unquote_token(token) == name;
@@ -30,9 +28,8 @@ std::string fold_name(const std::string& name, std::string_view sql, const Schem
 }
 
 // The same for a column of the table or view `sql`. In a table, only the column's own declaration counts.
-std::string fold_column_name(const std::string& name, std::string_view sql, const Schema& schema) {
-  if (!sql.starts_with("CREATE TABLE") || schema.is_from_earlier_release())
-    return fold_name(name, sql, schema);
+std::string fold_column_name(const std::string& name, std::string_view sql) {
+  if (!sql.starts_with("CREATE TABLE")) return fold_name(name, sql);
   std::string lower_name = to_lower(name);
   int depth = 0;
   const auto precedes_quoted_name = [&](const Token& token, const Token& next) {
@@ -56,7 +53,7 @@ std::vector<CatalogColumn> load_columns(const SchemaObject& object, Schema& sche
   for (const TableColumn& column : table->columns) {
     if (!column.is_hidden)
       columns.push_back(
-          {fold_column_name(column.name, object.sql, schema), column.type, false, column.default_expression});
+          {fold_column_name(column.name, object.sql), column.type, false, column.default_expression});
   }
   return columns;
 }
@@ -96,8 +93,7 @@ std::string get_constraint_name(const Constraint& constraint, const std::string&
 }
 
 // Completes `table` from its CREATE TABLE text, and returns the indexes of its constraints.
-std::vector<CatalogClass> load_constraints(CatalogClass& table, const Schema& schema) {
-  const bool has_earlier_names = schema.is_from_earlier_release();
+std::vector<CatalogClass> load_constraints(CatalogClass& table) {
   TokenCursor cursor(table.sql);
   if (!cursor.accept_sequence({"CREATE", "TABLE"})) return {};
   Rewriter rewriter(cursor);
@@ -111,16 +107,16 @@ std::vector<CatalogClass> load_constraints(CatalogClass& table, const Schema& sc
   std::vector<CatalogClass> indexes;
   std::set<std::string> names;
   for (Constraint& constraint : definition.constraints) {
-    constraint.name = fold_name(constraint.name, table.sql, schema);
-    for (std::string& column : constraint.columns) column = fold_column_name(column, table.sql, schema);
-    if (constraint.condition && !has_earlier_names) {
+    constraint.name = fold_name(constraint.name, table.sql);
+    for (std::string& column : constraint.columns) column = fold_column_name(column, table.sql);
+    if (constraint.condition) {
       // Wherever it is written, a CHECK is named after its column only if it reads exactly one.
       std::set<std::string> columns;
       collect_column_names(*constraint.condition, cursor, table, columns);
       constraint.columns.assign(columns.size() == 1 ? columns.begin() : columns.end(), columns.end());
     }
     const std::string name = get_constraint_name(constraint, table.name, names);
-    if (!has_earlier_names) names.insert(name);
+    names.insert(name);
     if (constraint.kind == ConstraintKind::kCheck) {
       table.checks.push_back({name, fmt::format("CHECK ({})", cursor.get_text(constraint.condition->range))});
     } else if (constraint.kind == ConstraintKind::kForeignKey) {
@@ -138,7 +134,7 @@ std::vector<CatalogClass> load_constraints(CatalogClass& table, const Schema& sc
   return indexes;
 }
 
-CatalogClass load_index(const SchemaObject& object, const CatalogClass& table, const Schema& schema) {
+CatalogClass load_index(const SchemaObject& object, const CatalogClass& table) {
   TokenCursor cursor(object.sql);
   Rewriter rewriter(cursor);
   while (!cursor.accept_token("(")) cursor.read_token();
@@ -149,7 +145,7 @@ CatalogClass load_index(const SchemaObject& object, const CatalogClass& table, c
   std::vector<std::string> keys;
   keys.reserve(terms.size());
   for (const Expression& term : terms) keys.emplace_back(cursor.get_text(term.range));
-  CatalogClass index = make_index(fold_name(object.name, object.sql, schema), table, keys);
+  CatalogClass index = make_index(fold_name(object.name, object.sql), table, keys);
   index.is_unique = cursor.get_token(1).is("UNIQUE");
   index.key_text = cursor.get_text(cursor.get_range_from(keys_begin));
   if (cursor.accept_token("WHERE"))
@@ -169,18 +165,18 @@ std::vector<CatalogClass> load_catalog_classes(Schema& schema, std::span<const S
   for (const SchemaObject& object : objects) {
     if (object.type != "table" && object.type != "view") continue;
     table_indexes[to_lower(object.name)] = classes.size();
-    CatalogClass& table = add_class(classes, {.name = fold_name(object.name, object.sql, schema),
+    CatalogClass& table = add_class(classes, {.name = fold_name(object.name, object.sql),
                                               .kind = object.type == "view" ? 'v' : 'r',
                                               .sql = object.sql,
                                               .columns = load_columns(object, schema)});
-    for (CatalogClass& index : load_constraints(table, schema)) add_class(classes, std::move(index));
+    for (CatalogClass& index : load_constraints(table)) add_class(classes, std::move(index));
   }
   for (const SchemaObject& object : objects) {
     const auto entry = table_indexes.find(to_lower(object.table_name));
     if (entry == table_indexes.end() || object.sql.empty()) continue;
     if (object.type == "trigger")
-      classes[entry->second].triggers.push_back({fold_name(object.name, object.sql, schema), object.sql});
-    if (object.type == "index") add_class(classes, load_index(object, classes[entry->second], schema));
+      classes[entry->second].triggers.push_back({fold_name(object.name, object.sql), object.sql});
+    if (object.type == "index") add_class(classes, load_index(object, classes[entry->second]));
   }
   return classes;
 }

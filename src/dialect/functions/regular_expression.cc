@@ -499,8 +499,7 @@ SqlException make_subject_size_error(size_t subject_bytes, size_t alternative_co
 
 bool match_pattern(std::string_view subject, const CompiledPattern& pattern, int split_depth) {
   if (pattern.alternative_count <= kMaxAlternativeCount ||
-      subject.size() <= kMaxAlternativeSteps / pattern.alternative_count ||
-      ExecutionHost::is_earlier_release())
+      subject.size() <= kMaxAlternativeSteps / pattern.alternative_count)
     return match_program(subject, *pattern.program);
   const auto& [offsets, operator_count] = pattern.largest_alternation;
   if (operator_count < kAlternativesPerPart || split_depth == kMaxSplitDepth)

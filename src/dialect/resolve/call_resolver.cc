@@ -93,7 +93,6 @@ void Resolver::resolve_call(Expression& call, const Scope& scope) {
       may_aggregate || call.window != nullptr ? std::optional(ProgressSnapshot(scope)) : std::nullopt;
   const CallCounts earlier_counts = call_counts_;
   for (Expression& argument : call.operands) resolve_argument(argument, scope);
-  if (may_lack_casts()) keep_earlier_arguments(call, name);
   for (Expression& filter : call.clauses) {
     const size_t earlier_volatile_count = call_counts_.volatile_count;
     const Expansion size = expansion_.measure_part([&] { resolve_condition(filter, scope, "FILTER"); });
@@ -237,12 +236,9 @@ void Resolver::apply_signature(Expression& call, const std::string& name, const 
                                                                         : signature.local_sql);
   if (call.window != nullptr && signature.has_trait(kHasWindowVariant)) sql += "_window";
   // SQLite allows DISTINCT only with one argument, and does not sort the values.
-  if (name == "string_agg" && call.is_distinct && !context_.schema.is_from_earlier_release())
-    sql = "quorate_distinct_string_agg({0}, {1})";
+  if (name == "string_agg" && call.is_distinct) sql = "quorate_distinct_string_agg({0}, {1})";
   // An index of 279b3df does not show which of round(x) and round(x, 0) it had, and must match both.
-  if (sql == "quorate_numeric_round" && call.operands.size() == 1 &&
-      !context_.schema.is_from_earlier_release())
-    sql += "({0}, 0)";
+  if (sql == "quorate_numeric_round" && call.operands.size() == 1) sql += "({0}, 0)";
   if (name == "lag" || name == "lead") sql = format_offset_call(call, name);
   // SQLite passes collations only to its own functions.
   if (const Collation* collation = call.type.declared == kPaddedCharType && has_current_rules()
@@ -254,9 +250,6 @@ void Resolver::apply_signature(Expression& call, const std::string& name, const 
   }
   rewrite_call(call, sql, rewriter_);
   if (!signature.has_trait(kMayOverflow)) return;
-  // An empty wrap still affects the spaces of the text.
-  if (&call == unchecked_operation_ && call.get_type() == kInt8)
-    return rewriter_.wrap_range(call.range, "", "");
   rewriter_.wrap_range(call.range, fmt::format("quorate_int{}(", get_type_size(call.get_type())), ")");
 }
 
@@ -296,7 +289,7 @@ void Resolver::type_nullif(Expression& call) {
   const DeclaredType own_type = value.type.declared;
   // A conversion to TIMESTAMPTZ and back would shift a local time that the zone skips.
   if ((own_type.type == kTimestamp || own_type.type == kDate) && has_type(kTimestampTz) &&
-      !coercer_.runs_in_utc() && !context_.schema.is_from_earlier_release()) {
+      !coercer_.runs_in_utc()) {
     call.type = value.type;
     call.type.is_not_null = false;
     return rewrite_call(call, "quorate_local_nullif", rewriter_);
@@ -342,15 +335,6 @@ void Resolver::type_enqueue(Expression& call) {
                         "Create the procedure first.");
   }
   if (procedure != nullptr && procedure->parameters.size() + 1 != call.operands.size()) procedure = nullptr;
-  if (context_.schema.is_from_earlier_release()) {  // It applied only the time zone.
-    for (size_t index = 1; procedure != nullptr && index < call.operands.size(); ++index) {
-      Expression& argument = call.operands[index];
-      const DeclaredType& type = procedure->parameters[index - 1].type;
-      coercer_.suggest_type(argument, type);
-      if (is_zone_dependent(argument.get_type(), type.type)) coercer_.cast_to(argument, {type.type});
-    }
-    return;
-  }
   std::vector<Type> types;
   bool needs_types = false;
   for (Expression& argument : std::span(call.operands).subspan(1)) {

@@ -14,34 +14,17 @@ using ParameterTypes = std::vector<DeclaredType>;
 // The type of a choice between CHAR values of different lengths. Its values include their trailing spaces.
 inline constexpr DeclaredType kPaddedCharType{Type::kChar, 0};
 
-// The expressions with ValueType::is_error that take a type from a cast or from alternative values.
-struct TypedErrors {
-  std::set<uint32_t> token_indexes;        // Output: those that resolution has reached.
-  std::set<uint32_t> loose_token_indexes;  // Input: those whose result has Typing::kLoose.
-};
-
-// Whether the token at `index` lies between ON CONFLICT and DO.
-bool is_in_conflict_target(const TokenCursor& cursor, uint32_t index);
-
 // Converts resolved expressions to the types that their contexts need. Errors are SqlException.
 class Coercer {
  public:
-  Coercer(const TokenCursor& cursor, Rewriter& rewriter, ParameterTypes& parameters,
-          TypedErrors& typed_errors, Typing typing, bool is_from_earlier_release)
-      : cursor_(cursor),
-        rewriter_(rewriter),
-        parameters_(parameters),
-        typed_errors_(typed_errors),
-        typing_(typing),
-        is_from_earlier_release_(is_from_earlier_release) {}
+  Coercer(const TokenCursor& cursor, Rewriter& rewriter, ParameterTypes& parameters, Typing typing)
+      : cursor_(cursor), rewriter_(rewriter), parameters_(parameters), typing_(typing) {}
 
   // Whether the statement defines an object, whose translation other sessions will run.
   bool is_definition() const { return cursor_.get_token(0).is_any({"CREATE", "ALTER"}); }
-  // False for a statement that was written for SQLite, or that an earlier release has already accepted.
-  bool has_current_rules() const { return typing_ == Typing::kStrict && !is_from_earlier_release_; }
+  // False for a statement that was written for SQLite.
+  bool has_current_rules() const { return typing_ == Typing::kStrict; }
   bool runs_in_utc() const;
-  // From now on, unify_values restores the trailing zeros of constants. See erased_casts.cc.
-  void assume_erased_scales() { has_erased_scales_ = true; }
   // From now on, a TIMESTAMPTZ literal without an offset takes the zone of the session that evaluates it.
   void defer_local_literals() { defers_local_literals_ = true; }
   // Counts the conversions that PostgreSQL does not take for immutable, because they depend on its settings.
@@ -86,8 +69,6 @@ class Coercer {
   // unification.cc
   // Converts alternative values, such as the results of a CASE, to their common type and form.
   ValueType unify_values(std::span<Expression* const> values, std::string_view construct);
-  // Records `error` in TypedErrors, and returns the rules for the value that gives it a type.
-  Typing choose_error_typing(const Expression& error);
   // Converts text values to kPaddedCharType.
   ValueType unify_padded_values(std::span<Expression* const> values);
   // Prepares the comparison of the first operand with each other one, whose operator is at `token_index`.
@@ -115,9 +96,6 @@ class Coercer {
   void convert_to_numeric(Expression& expression);
   void wrap_conversion(Expression& expression, const DeclaredType& target, CastContext context);
 
-  // erased_casts.cc
-  int32_t restore_constant_scales(std::span<Expression* const> values);
-
   // unification.cc
   ValueType convert_to_common_type(std::span<Expression* const> values, std::string_view construct);
   std::optional<ValueType> unify_with_errors(std::span<Expression* const> values, std::string_view construct);
@@ -131,11 +109,8 @@ class Coercer {
   const TokenCursor& cursor_;
   Rewriter& rewriter_;
   ParameterTypes& parameters_;
-  TypedErrors& typed_errors_;
   Typing typing_;  // Of the statement.
-  bool is_from_earlier_release_;
   bool defers_local_literals_ = false;
-  bool has_erased_scales_ = false;
   size_t mutable_conversion_count_ = 0;
 };
 

@@ -48,8 +48,7 @@ bool depends_on_zone(const Value& text, const DeclaredType& target) {
   return convert_text("0") != convert_text("1");
 }
 
-}  // namespace
-
+// Whether the token at `index` lies between ON CONFLICT and DO.
 bool is_in_conflict_target(const TokenCursor& cursor, uint32_t index) {
   for (; index > 0 && !cursor.get_token(index).is_any({"DO", ";"}); --index) {
     if (cursor.get_token(index - 1).is("ON") && cursor.get_token(index).is("CONFLICT") &&
@@ -58,6 +57,8 @@ bool is_in_conflict_target(const TokenCursor& cursor, uint32_t index) {
   }
   return false;
 }
+
+}  // namespace
 
 void Coercer::type_literal(Expression& expression) {
   const Token& token = cursor_.get_token(expression.token_index);

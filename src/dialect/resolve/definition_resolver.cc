@@ -44,7 +44,7 @@ TableReference Resolver::parse_new_name() {
 }
 
 // A relation would hide the built-in table of its name, which translations and the executor's queries read.
-// A definition of an earlier release keeps its name.
+// An imported definition keeps its name.
 void Resolver::check_name_unreserved(std::string_view name) const {
   if (context_.typing != Typing::kStrict ||
       !Token{.text = name}.is_any({"quorate_jobs", "quorate_statements", "json_each",
@@ -110,7 +110,7 @@ void Resolver::resolve_immutable(Expression& expression, const std::function<voi
 
 void Resolver::translate_create_view() {
   is_view_ = true;
-  const TableReference view = parse_new_name();
+  parse_new_name();
   if (cursor_.peek_token().is("(")) cursor_.skip_parentheses();
   cursor_.expect_token("AS");
   Query query = parser_.parse_query();
@@ -118,14 +118,6 @@ void Resolver::translate_create_view() {
   ViewSummary summary;
   summary.expansion =
       expansion_.measure_part([&] { summary.columns = resolve_query(query, {}, {.is_table = true}); });
-  if (may_lack_casts()) {
-    std::vector<int32_t>& scales = (*context_.schema.get_earlier_view_scales())[to_lower(view.name)];
-    scales.clear();
-    for (const ResolvedColumn& column : summary.columns) scales.push_back(column.type.earlier_scale);
-  }
-  if (has_earlier_spelling()) {
-    for (ResolvedColumn& column : summary.columns) column.folding = Folding::kNone;
-  }
   summary.expansion.depth += parser_.get_window_count();
   rewriter_.replace_token(query.range.begin - 1, "AS " + format_view_summary(summary));
 }
@@ -145,7 +137,7 @@ void Resolver::translate_create_trigger() {
   }
   cursor_.expect_token("BEGIN");
   // PostgreSQL parses a trigger's function in the session that fires it, but its WHEN clause at creation.
-  if (has_current_rules() && !context_.is_restored_source) coercer_.defer_local_literals();
+  if (has_current_rules()) coercer_.defer_local_literals();
   do {
     // The checks of check_truncate would not hold when the trigger fires.
     if (cursor_.peek_token().is("TRUNCATE") && has_current_rules())

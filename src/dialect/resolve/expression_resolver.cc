@@ -31,10 +31,8 @@ Resolver::Resolver(std::string_view text, ResolverContext& context)
       cursor_(text),
       rewriter_(cursor_),
       parser_(cursor_, rewriter_),
-      coercer_(cursor_, rewriter_, context.parameters, context.typed_errors, context.typing,
-               context.schema.is_from_earlier_release()) {
-  if (!context.schema.is_from_earlier_release()) parser_.allow_keyword_names();
-  if (may_lack_casts()) coercer_.assume_erased_scales();
+      coercer_(cursor_, rewriter_, context.parameters, context.typing) {
+  parser_.allow_keyword_names();
 }
 
 Expression& Resolver::make_placeholder(const ValueType& type, std::string sql) {
@@ -66,7 +64,6 @@ void Resolver::resolve_argument(Expression& expression, const Scope& scope) {
   const ExpansionMeter::Level level(expansion_);
   const size_t earlier_aggregate_count = scope.progress.aggregate_count;
   resolve_by_kind(expression, scope);
-  if (may_lack_casts()) keep_earlier_type(expression);
   if (expression.kind != ExpressionKind::kFunction ||
       scope.progress.aggregate_count == earlier_aggregate_count)
     expression.folding = find_folding(expression, cursor_.get_token(expression.token_index));
@@ -273,8 +270,7 @@ void Resolver::resolve_cast(Expression& expression, const Scope& scope) {
   const DeclaredType target = expression.type.declared;
   resolve_argument(operand, scope);
   if (operand.get_type() == Type::kInterval && target.type != Type::kInterval) refuse_interval(operand);
-  if (operand.type.is_error)
-    operand.type = {.declared = remove_modifiers(target), .typing = coercer_.choose_error_typing(operand)};
+  if (operand.type.is_error) operand.type = {.declared = remove_modifiers(target)};
   if (is_sqlite_cast(expression)) {
     if (operand.parameter_number != 0) coercer_.suggest_type(operand, target);
     expression.type.typing = Typing::kLoose;

@@ -56,8 +56,8 @@ void Resolver::resolve_common_tables(std::vector<CommonTable>& tables, const Sco
   for (CommonTable& table : tables) {
     CommonTableState state{&table};
     // In SQLite it would hide the other table from itself, from earlier common tables and from public.name.
-    if (!has_earlier_spelling() && (is_stored_ || context_.schema.find_table(table.name) != nullptr ||
-                                    scope.has_common_table(table.name))) {
+    if (is_stored_ || context_.schema.find_table(table.name) != nullptr ||
+        scope.has_common_table(table.name)) {
       state.sql_name = make_unique_name(table.name, table.name_index);
       rewriter_.replace_token(table.name_index, quote_identifier(state.sql_name));
     }
@@ -94,10 +94,7 @@ std::optional<ResolvedColumns> Resolver::find_common_table(const TableReference&
   CommonTableState& state = entry->second;
   if (!state.columns && !state.definition->is_recursive) {
     if (scope.parent != nullptr && scope.parent->has_common_table(table.name)) return search_parent();
-    if (context_.schema.find_table(table.name) != nullptr) {
-      if (has_earlier_spelling()) rewriter_.wrap_range(table.name_range, "main.", "");
-      return std::nullopt;
-    }
+    if (context_.schema.find_table(table.name) != nullptr) return std::nullopt;
   }
   if (!state.columns && !state.is_resolving) resolve_common_table(state, scope);
   if (!state.columns && state.fix_columns) state.columns = state.fix_columns();
@@ -155,11 +152,6 @@ void Resolver::add_sources(TableReference& table, Scope& scope) {
 void Resolver::write_alias(const TableReference& table, Source& source, const Scope& scope) {
   const TokenRange range = table.alias_range;
   if (range.end == 0) return;  // The operand of "IN table" takes no alias.
-  if (has_earlier_spelling()) {
-    if (table.query != nullptr && table.alias.empty())
-      rewriter_.wrap_range({range.end - 1, range.end}, "", " AS " + source.name);
-    return;
-  }
   if (scope.has_sql_name(source.name)) source.sql_name = make_unique_name(source.name, range.end);
   const std::string alias = " AS " + quote_identifier(source.get_sql_name());
   if (!table.alias.empty()) {
@@ -221,13 +213,8 @@ ResolvedColumns Resolver::get_columns(const Table& table) {
                         .is_key = column.is_key,
                         .is_generated = column.is_generated};
     }
-    if (!context_.schema.is_from_earlier_release()) columns[index].sql_name = column.sql_name;
+    columns[index].sql_name = column.sql_name;
     columns[index].name = column.name;
-  }
-  if (may_lack_casts()) {
-    const std::vector<int32_t>& scales = (*context_.schema.get_earlier_view_scales())[to_lower(table.name)];
-    for (size_t index = 0; index < std::min(scales.size(), columns.size()); ++index)
-      columns[index].type.earlier_scale = scales[index];
   }
   return columns;
 }

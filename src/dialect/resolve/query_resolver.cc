@@ -138,10 +138,8 @@ ResolvedColumns Resolver::resolve_query(Query& query, const Scope& outer, const 
     result.columns[index].is_beside_effect = !has_column_effect(result.parts, index);
   }
   // An OFFSET keeps SQLite from flattening VALUES into the right side of a LEFT JOIN, where it loses the
-  // matches after an unmatched row. 2843095 also gave one to a query with a volatile call.
-  const bool had_offset =
-      has_earlier_spelling() && call_counts_.volatile_count != earlier_counts.volatile_count;
-  if (use.is_table && !is_recursive && (last.rows.size() > 1 || had_offset))
+  // matches after an unmatched row.
+  if (use.is_table && !is_recursive && last.rows.size() > 1)
     rewriter_.wrap_range(query.range, "SELECT * FROM (", ") LIMIT -1 OFFSET 0");
   query.first_column_name = result.columns.front().name;
   return std::move(result.columns);
@@ -282,9 +280,7 @@ void Resolver::select_subquery_fields(const Query& query, std::span<Expression* 
   std::vector<std::string> items;
   // A trigger's table may be created again without NOT NULL.
   const bool may_be_null = !fields.front()->type.is_not_null || (qualifies_all_names() && !is_view_);
-  const bool is_probed =
-      row_count == RowCount::kAny || (row_count == RowCount::kAnyInserted && has_earlier_spelling());
-  bool is_changed = is_probed && may_be_null && may_probe_descending_index(query);
+  bool is_changed = row_count == RowCount::kAny && may_be_null && may_probe_descending_index(query);
   for (const Expression* field : fields) {
     if (needs_check) rewriter_.wrap_range(field->range, "quorate_single(", ")");
     is_changed |= rewriter_.is_wrapped(field->range);

@@ -20,7 +20,6 @@ struct ResolverContext {
   const ProcedureDetails* procedure = nullptr;  // Whose body holds the statement.
   ParameterTypes parameters;
   Typing typing = Typing::kStrict;  // No expression is typed more strictly than this.
-  bool is_restored_source = false;  // See translate_statement.
   std::vector<ParameterColumn> parameter_columns;
   std::vector<ParameterAssignment> parameter_assignments;
   // See Translation.
@@ -35,7 +34,6 @@ struct ResolverContext {
   // The first token of a recursive query and the index of a number column whose type its recursion changes.
   // Resolution adds one when it fails for that reason, and gives those that it is given SQLite's rules.
   std::set<std::pair<uint32_t, size_t>> untyped_recursive_columns;
-  TypedErrors typed_errors;
 };
 
 // Whether `expression` makes a volatile call outside any subquery. `fail` returns no value, so it does not
@@ -103,15 +101,8 @@ class Resolver {
   using JoinColumns = std::array<ColumnMatch, 2>;  // Of the left and the right side.
 
   bool has_current_rules() const { return coercer_.has_current_rules(); }
-  // A view or trigger from the log of 2843095 needs the text that this release stored, which digests cover.
-  bool has_earlier_spelling() const { return is_stored_ && context_.schema.is_from_earlier_release(); }
   // Whether the translation must bind the same names after later schema changes.
-  bool qualifies_all_names() const { return is_stored_ && !has_earlier_spelling(); }
-
-  // erased_casts.cc
-  bool may_lack_casts() const { return context_.schema.get_earlier_view_scales() != nullptr; }
-  void keep_earlier_type(Expression& expression);
-  static void keep_earlier_arguments(Expression& call, std::string_view name);
+  bool qualifies_all_names() const { return is_stored_; }
 
   // expression_resolver.cc
   void resolve_expression(Expression& expression, const Scope& scope);
@@ -349,7 +340,6 @@ class Resolver {
   // The numbers of untyped parameters that keep both readings, although a comparison may have made them text.
   std::set<uint32_t> adapted_parameters_;
   std::deque<Expression> placeholders_;
-  const Expression* unchecked_operation_ = nullptr;  // See resolve_assignments.
 };
 
 }  // namespace quorate::sql

@@ -122,7 +122,7 @@ void Resolver::write_parts(std::span<const QueryPart> parts, const ResolvedColum
       rewriter_.wrap_range(part.range,
                            fmt::format("SELECT {} FROM (", rewriter_.render_range(part.star->range)), ")");
   }
-  if (columns == nullptr || has_earlier_spelling()) return;
+  if (columns == nullptr) return;
   // SQLite would name a column of VALUES after a reference in the first row.
   for (const OutputColumn& output : parts.front().outputs) {
     if (output.item == nullptr && !output.expression->constant && output.expression->parameter_number == 0)

@@ -103,7 +103,6 @@ std::string extract_unique_constraints(const TokenCursor& cursor, Rewriter& rewr
 // Gives the foreign keys of a new table, or of an added column, their ranks. An imported one keeps its own.
 void add_key_ranks(const TokenCursor& cursor, Rewriter& rewriter, const TableDefinition& table,
                    Schema& schema, Typing typing) {
-  if (schema.is_from_earlier_release()) return;
   for (const Constraint& key : table.constraints) {
     if (key.kind != ConstraintKind::kForeignKey) continue;
     uint32_t name_index = key.references_range.begin + 1;

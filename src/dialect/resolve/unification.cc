@@ -220,18 +220,11 @@ ValueType Coercer::unify_values(Values values, std::string_view construct) {
   const Type type = choose_common_type(values).type.type;
   const TypeModifier modifier =
       construct == "COALESCE" ? find_coalesce_modifier(values, type) : find_common_modifier(values, type);
-  const int32_t earlier_scale = has_erased_scales_ && type == kNumeric ? restore_constant_scales(values) : 0;
   ValueType result = convert_to_common_type(values, construct);
-  result.earlier_scale = earlier_scale;
   result.modifier = modifier;
   // The rows of VALUES are unified again with the other operands of a set operation.
   for (Expression* value : values) value->type.modifier = modifier;
   return result;
-}
-
-Typing Coercer::choose_error_typing(const Expression& error) {
-  typed_errors_.token_indexes.insert(error.token_index);
-  return typed_errors_.loose_token_indexes.contains(error.token_index) ? Typing::kLoose : Typing::kStrict;
 }
 
 // An error gives no value, so it takes the type of the other values. Returns nothing if `values` has no
@@ -243,8 +236,6 @@ std::optional<ValueType> Coercer::unify_with_errors(Values values, std::string_v
   std::ranges::remove_copy_if(values, std::back_inserter(results), is_error);
   const bool is_flexible = std::ranges::all_of(results, &Expression::is_flexible);
   if (is_flexible && std::ranges::all_of(results, is_null_constant)) return (*error)->type;
-  const Typing typing = choose_error_typing(**error);
-  for (Expression* value : results) value->type.typing = std::max(value->type.typing, typing);
   if (is_flexible && results.front()->type.typing != Typing::kStrict) return std::nullopt;
   ValueType type = convert_to_common_type(results, construct);
   type.is_not_null = false;
@@ -306,7 +297,6 @@ ValueType Coercer::unify_padded_values(Values values) {
 }
 
 void Coercer::unify_dynamic_operands(Values operands, const DeclaredType& type) {
-  if (is_from_earlier_release_) return expose_all(operands, type, RequiredDigits::kNone);
   const std::vector<Expression*> columns = list_columns_without_affinity(operands);
   // An exact NUMERIC would differ from its own rounded copy.
   if (needs_exact_comparison(operands, columns, cursor_) &&
@@ -346,7 +336,7 @@ void Coercer::unify_operands(Values operands, uint32_t token_index) {
 // A local time such as 9999-12-31 23:59 can be compared even if no TIMESTAMPTZ holds it.
 void Coercer::convert_operand(Expression& operand, const DeclaredType& type) {
   if (type.type != kTimestampTz || !operand.type.is_strict() || !is_datetime_type(operand.get_type()) ||
-      !needs_session_zone(operand, type.type) || operand.constant || is_from_earlier_release_)
+      !needs_session_zone(operand, type.type) || operand.constant)
     return convert_to(operand, type, CastContext::kImplicit);
   wrap_value(operand, "quorate_local_key(", ")", {.declared = type, .is_not_null = operand.type.is_not_null});
 }
@@ -396,7 +386,7 @@ void Coercer::convert_float_operands(Values operands, const DeclaredType& type) 
     if (!is_column) convert_to(*operand, type, CastContext::kImplicit);
     (is_column && operand->get_type() == kInt8 ? columns : others).push_back(operand);
   }
-  if (columns.empty() || is_from_earlier_release_) return;
+  if (columns.empty()) return;
   if (std::ranges::any_of(others, may_be_inexact_integer)) {
     for (Expression* column : columns) convert_to(*column, type, CastContext::kImplicit);
     return;
@@ -464,8 +454,7 @@ void Coercer::convert_text_items(Values operands) {
 // indexes. Two keys may be equal although their values differ.
 void Coercer::align_numeric_forms(Values operands) {
   // A parameter has no index to keep, so it is converted instead of an exact column that it is compared with.
-  const bool keeps_parameters =
-      is_from_earlier_release_ || (operands.size() > 2 && has_stored_form(operands.front()));
+  const bool keeps_parameters = operands.size() > 2 && has_stored_form(operands.front());
   const auto is_stored_variable = [&](const Expression* operand) {
     return has_stored_form(operand) && !operand->constant &&
            (operand->parameter_number == 0 || keeps_parameters);

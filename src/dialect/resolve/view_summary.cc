@@ -24,8 +24,7 @@ std::string format_view_summary(const ViewSummary& summary) {
   std::string text =
       fmt::format("{}{} {}", kSummaryPrefix, summary.expansion.node_count, summary.expansion.depth);
   for (const ResolvedColumn& column : summary.columns) {
-    const auto& [declared, is_stored_form, typing, is_inexact, is_not_null, modifier, is_error,
-                 earlier_scale] = column.type;
+    const auto& [declared, is_stored_form, typing, is_inexact, is_not_null, modifier, is_error] = column.type;
     text +=
         fmt::format(" , {} {} {} {:d} {:d} {} {:d} {:d} {} {} {} {}", static_cast<uint32_t>(declared.type),
                     declared.length, declared.scale, declared.resolves_as_int4, is_stored_form,
@@ -55,8 +54,7 @@ std::optional<ViewSummary> parse_view_summary(std::string_view view_sql) {
       continue;
     }
     ResolvedColumn& column = summary.columns.emplace_back();
-    auto& [declared, is_stored_form, typing, is_inexact, is_not_null, modifier, is_error, earlier_scale] =
-        column.type;
+    auto& [declared, is_stored_form, typing, is_inexact, is_not_null, modifier, is_error] = column.type;
     uint32_t oid = 0;
     int typing_number = 0;
     input >> oid >> declared.length >> declared.scale >> declared.resolves_as_int4 >> is_stored_form >>

@@ -128,8 +128,7 @@ ResolvedColumns Resolver::translate_data_statement() {
 }
 
 ResolvedColumns Resolver::resolve_data_statement(const Scope& outer) {
-  std::variant<Query, Write> statement =
-      parser_.parse_data_statement(context_.schema.is_from_earlier_release());
+  std::variant<Query, Write> statement = parser_.parse_data_statement();
   if (auto* query = std::get_if<Query>(&statement)) return resolve_query(*query, outer, {});
   return resolve_write(std::get<Write>(statement), outer);
 }
@@ -273,7 +272,7 @@ bool Resolver::is_insert_outdated(const Query& source, std::span<Expression* con
 }
 
 void Resolver::write_target_names(TokenRange range, const Table& table) {
-  if (table.view_sql.empty() || context_.schema.is_from_earlier_release()) return;
+  if (table.view_sql.empty()) return;
   for (uint32_t index = range.begin; index < range.end; ++index) {
     const TableColumn* column = find_by_name(table.columns, unquote_token(cursor_.get_token(index)));
     if (column != nullptr && !column->sql_name.empty())
@@ -292,15 +291,7 @@ void Resolver::write_column_list(const Write& write, std::span<const TableColumn
 // be converted to that of another.
 void Resolver::resolve_assignments(std::vector<Assignment>& assignments, const Table& table,
                                    const Scope& scope) {
-  for (Assignment& assignment : assignments) {
-    // 2843095 left an overflow in a 64-bit column to the check of each written row.
-    if (has_earlier_spelling() && table.view_sql.empty() &&
-        get_target_columns(table, assignment.columns).front().type.type == Type::kInt8) {
-      unchecked_operation_ = &skip_parentheses(assignment.value);
-    }
-    resolve_row(get_assigned_values(assignment), scope);
-    unchecked_operation_ = nullptr;
-  }
+  for (Assignment& assignment : assignments) resolve_row(get_assigned_values(assignment), scope);
   for (Assignment& assignment : assignments) {
     const std::vector<TableColumn> targets = get_target_columns(table, assignment.columns);
     // Each name is followed by one token, and the last may be followed by ") =".
@@ -450,10 +441,6 @@ std::optional<std::vector<Operand>> Resolver::translate_call(const std::string& 
     operands.push_back({0, std::move(value)});
   }
   if (operands.size() == arguments.size()) return operands;
-  // An earlier release did not convert a parameter beside an expression from its type.
-  for (size_t index = 0; context_.schema.is_from_earlier_release() && index < arguments.size(); ++index) {
-    if (arguments[index].parameter_number != 0) context_.argument_types[index] = Type::kUnknown;
-  }
   rewriter_.replace_range({0, list_begin + 1}, "SELECT ");
   rewriter_.replace_token(cursor_.get_index() - 1, "");
   return std::nullopt;

@@ -18,8 +18,7 @@ class Parser {
   Expression parse_expression() { return parse_binary(kOr); }
   std::vector<Expression> parse_argument_list();
 
-  // With `is_from_earlier_release`, the forms that such a release refused fail as they did in its log.
-  std::variant<Query, Write> parse_data_statement(bool is_from_earlier_release);
+  std::variant<Query, Write> parse_data_statement();
   Query parse_query();
   // A name with an optional schema. Erases the schema `public`.
   TableReference parse_table_name();
@@ -117,11 +116,11 @@ class Parser {
   void parse_index_hint();
 
   // write_parser.cc
-  Write parse_write(bool is_from_earlier_release);
+  Write parse_write();
   TableReference parse_truncate_target();
   void parse_target(Write& write);
   void parse_insert(Write& write);
-  void parse_upsert(Write& write, bool is_from_earlier_release);
+  void parse_upsert(Write& write);
   void parse_assignments(Write& write);
 
   // table_parser.cc

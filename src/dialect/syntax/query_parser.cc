@@ -38,13 +38,13 @@ bool Parser::is_at_subquery() const {
   return true;
 }
 
-std::variant<Query, Write> Parser::parse_data_statement(bool is_from_earlier_release) {
+std::variant<Query, Write> Parser::parse_data_statement() {
   Query query{.range = {cursor_.get_index()}, .common_tables = parse_common_tables()};
   if (is_at_query()) {
     parse_query_blocks(query);
     return query;
   }
-  Write write = parse_write(is_from_earlier_release);
+  Write write = parse_write();
   write.common_tables = std::move(query.common_tables);
   return write;
 }

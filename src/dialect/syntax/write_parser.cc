@@ -18,18 +18,18 @@ const std::string* find_repeated_name(const std::vector<std::string>& names) {
 
 }  // namespace
 
-Write Parser::parse_write(bool is_from_earlier_release) {
+Write Parser::parse_write() {
   Write write;
   const uint32_t begin = cursor_.get_index();
   if (cursor_.accept_token("TRUNCATE")) {
     cursor_.accept_token("TABLE");
     rewriter_.replace_range(cursor_.get_range_from(begin), "DELETE FROM");
-    write.target = is_from_earlier_release ? parse_table_name() : parse_truncate_target();
+    write.target = parse_truncate_target();
     return write;
   }
   if (cursor_.accept_any({"INSERT", "REPLACE"})) {
     parse_insert(write);
-    while (cursor_.accept_sequence({"ON", "CONFLICT"})) parse_upsert(write, is_from_earlier_release);
+    while (cursor_.accept_sequence({"ON", "CONFLICT"})) parse_upsert(write);
   } else if (cursor_.accept_token("UPDATE")) {
     if (cursor_.accept_token("OR")) cursor_.read_token();
     parse_target(write);
@@ -102,11 +102,10 @@ void Parser::parse_insert(Write& write) {
   }
 }
 
-void Parser::parse_upsert(Write& write, bool is_from_earlier_release) {
+void Parser::parse_upsert(Write& write) {
   write.has_upsert = true;
   if (cursor_.accept_sequence({"ON", "CONSTRAINT"})) {
     const uint32_t begin = cursor_.get_index() - 2;
-    if (is_from_earlier_release) cursor_.throw_unsupported(begin, "ON CONFLICT ON CONSTRAINT");
     cursor_.read_name();
     write.constraint_targets.push_back(cursor_.get_range_from(begin));
   } else if (cursor_.accept_token("(")) {

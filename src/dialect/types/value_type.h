@@ -39,8 +39,6 @@ struct ValueType {
   TypeModifier modifier;
   // Evaluation raises an error or gives NULL, as with fail and RAISE, so any type suits the expression.
   bool is_error = false;
-  // The scale with which release 279b3df showed a NUMERIC. Set only for its definitions.
-  int32_t earlier_scale = 0;
 
   bool is_untyped() const { return declared.type == Type::kUnknown || typing == Typing::kDynamic; }
   bool is_strict() const { return declared.type != Type::kUnknown && typing == Typing::kStrict; }

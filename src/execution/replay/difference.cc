@@ -7,8 +7,6 @@ namespace {
 
 std::string describe_work(const Work& work) {
   if (const auto* job = std::get_if<RunJob>(&work)) return fmt::format("job {}", job->job_id);
-  if (const auto* earlier = std::get_if<RunEarlierJob>(&work))
-    return fmt::format("job {}", earlier->job.job_id);
   const auto* command = std::get_if<sql::Command>(&work);
   if (command == nullptr) return "internal work";
   std::vector<std::string> texts;

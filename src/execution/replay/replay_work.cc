@@ -4,7 +4,6 @@
 
 #include <thread>
 
-#include "dialect/first_release_definition.h"
 #include "execution/crash_guard.h"
 #include "sql/local_failure.h"
 
@@ -41,20 +40,6 @@ std::unique_ptr<Attempt> replay_work(Replica& replica, const CrashHistory& crash
   } catch (const std::exception& exception) {
     if (!is_failure_of_work(exception)) throw;
     return nullptr;
-  }
-}
-
-std::optional<std::string> make_work_for_general_translation(std::string_view work) {
-  try {
-    Work decoded_work = decode<Work>(work);
-    auto* command = std::get_if<sql::Command>(&decoded_work);
-    if (command == nullptr || command->user_generation) return std::nullopt;
-    bool has_definition = false;
-    for (sql::Statement& statement : command->statements)
-      has_definition |= sql::disable_first_release_translation(statement.text);
-    return has_definition ? std::optional(encode(decoded_work)) : std::nullopt;
-  } catch (const DecodeError&) {
-    return std::nullopt;
   }
 }
 

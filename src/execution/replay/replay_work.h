@@ -12,8 +12,4 @@ std::unique_ptr<Attempt> replay_work(Replica& replica, const CrashHistory& crash
                                      LogPosition crash_key, std::string_view work,
                                      ReplayingEnvironment& environment, size_t max_overlay_bytes);
 
-// Returns `work` such that its definitions of release 279b3df get this release's translation, or nullopt if
-// it has none. For some forms only that one is the text that the log's digest covers.
-std::optional<std::string> make_work_for_general_translation(std::string_view work);
-
 }  // namespace quorate::execution

@@ -289,31 +289,14 @@ std::unique_ptr<Attempt> Replayer::take_valid_attempt(Slot& slot) {
   return execute_entry(slot, slot.entry.work, /*is_next=*/true);
 }
 
-bool Replayer::is_reproduced(const Slot& slot, const Attempt* attempt) const {
-  return attempt != nullptr &&
-         (attempt->digest == slot.entry.digest ||
-          (handlers_.accepts_new_translations && attempt->repeats_earlier_schema_change(slot.entry.digest)));
-}
-
-// Returns null unless this release's translation reproduces an entry of 279b3df. Throws AttemptAbandoned.
-std::unique_ptr<Attempt> Replayer::try_general_translation(const Slot& slot) {
-  if (has_other_payload_version(slot.batch->executed.batch)) return nullptr;
-  const std::optional<std::string> work = make_work_for_general_translation(slot.entry.work);
-  std::unique_ptr<Attempt> attempt = work ? execute_entry(slot, *work, /*is_next=*/true) : nullptr;
-  return attempt && attempt->digest == slot.entry.digest ? std::move(attempt) : nullptr;
-}
-
 Replayer::Outcome Replayer::install_entry(Slot& slot) {
   std::unique_ptr<Attempt> attempt;
   try {
     attempt = take_valid_attempt(slot);
-    if (!is_reproduced(slot, attempt.get())) {
-      if (auto second_attempt = try_general_translation(slot)) attempt = std::move(second_attempt);
-    }
   } catch (const AttemptAbandoned&) {
     return Outcome::kAbandoned;
   }
-  if (!is_reproduced(slot, attempt.get())) {
+  if (!attempt || attempt->digest != slot.entry.digest) {
     if (!handlers_.on_difference || has_other_payload_version(slot.batch->executed.batch)) {
       if (has_crashed_repeatedly(slot)) {
         spdlog::error(

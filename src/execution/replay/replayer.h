@@ -31,9 +31,6 @@ class Replayer {
     // If set, no entry is refused: it takes the effects that it has here, or none if its execution fails.
     // Gets a sentence about each such entry.
     std::function<void(const std::string&)> on_difference;
-    // Whether an earlier release's command of only definitions need only succeed. It must have been written
-    // in today's dialect.
-    bool accepts_new_translations = false;
   };
 
   Replayer(Replica& replica, const CrashHistory& crashes, OriginId origin, Handlers handlers);
@@ -90,8 +87,6 @@ class Replayer {
   void install_finished_slots(Lock& lock);
   Outcome install_slot(Slot& slot);
   std::unique_ptr<Attempt> take_valid_attempt(Slot& slot);
-  bool is_reproduced(const Slot& slot, const Attempt* attempt) const;
-  std::unique_ptr<Attempt> try_general_translation(const Slot& slot);
   Outcome install_entry(Slot& slot);
   void release_slot(const Slot& slot);
 

@@ -319,8 +319,9 @@ class DirectoryUpgrade {
       refuse_damaged_history(end.index);
     }
     if (reports.size() > 1) std::this_thread::sleep_for(kExitDelay);
-    throw ConfigError(fmt::format(
-        "this release cannot reproduce the earlier release's log up to index {}. {}", end.index, kRemedy));
+    throw ConfigError(
+        fmt::format("this release cannot reproduce the earlier release's log up to index {}. {}{}", end.index,
+                    kRemedy, suggest_upgrade_program(checkpoint_.semantics)));
   }
 
   // Returns whether the incoming path holds the state of `position`.
@@ -524,6 +525,8 @@ UpgradeResult upgrade_directory(const ClusterConfig& config, const NodeConfig& s
     return UpgradeResult::kReady;
   }
 
+  if (checkpoint.semantics.version < upgrade_protocol::kSemanticsVersion)
+    UpgradeProgram::check_installed(directory.get_state_path().string());
   DirectoryUpgrade upgrade(config, self, directory, *log, checkpoint);
   for (TimePoint report_at = Clock::now();;) {
     std::this_thread::sleep_for(kPollInterval);  // The first also lets the links connect.

@@ -1,5 +1,7 @@
 #include "node/upgrade/earlier_payload.h"
 
+#include <algorithm>
+
 #include "base/compression.h"
 #include "base/limits.h"
 #include "execution/entry.h"
@@ -7,86 +9,96 @@
 namespace quorate::node {
 namespace {
 
-// The types of version 2, which only adds to version 1. Copy any other type here before its encoding changes.
-struct Version2Statement {
+// The types of version 4. Copy any other type here before its encoding changes.
+struct EarlierExpectation {
+  std::optional<int64_t> time_us;
+  std::optional<sql::RandomSeed> random_seed;
+  std::vector<sql::SequenceValue> sequence_values;
+  sql::Digest result_digest{};
+};
+
+struct EarlierStatement {
   std::string text;
   std::vector<sql::Type> parameter_types;
   std::vector<sql::Value> parameters;
   std::string copy_data;
-  std::optional<sql::Expectation> expectation;
+  std::optional<EarlierExpectation> expectation;
+  std::string time_zone;
 };
 
-// Of versions 2 and 3, which differ in their statements.
-template <typename EarlierStatement>
 struct EarlierCommand {
   std::string user;
   std::vector<EarlierStatement> statements;
   bool is_block = false;
   std::string block_request_id;
+  std::optional<int64_t> user_generation;
+  uint32_t block_request_index = 0;
 };
 
-template <typename EarlierStatement>
-using EarlierWork =
-    std::variant<EarlierCommand<EarlierStatement>, execution::RunJob, execution::ReserveSequence,
-                 execution::Reject, execution::Announce, execution::AdvanceRequestHorizon>;
+using EarlierWork = std::variant<EarlierCommand, execution::RunJob, execution::ReserveSequence,
+                                 execution::Reject, execution::Announce, execution::AdvanceRequestHorizon>;
 
-sql::Statement convert_statement(const Version2Statement& statement) {
-  return {.text = statement.text,
-          .parameter_types = statement.parameter_types,
-          .parameters = statement.parameters,
-          .copy_data = statement.copy_data,
-          .expectation = statement.expectation};
-}
+struct EarlierEntry {
+  execution::CommandId id;
+  std::string_view work;
+  std::string_view inputs;
+  uint32_t dependency_distance = 0;
+  execution::ShortDigest digest{};
+};
 
-sql::Statement convert_statement(const sql::Statement& statement) {
+sql::Statement convert_statement(const EarlierStatement& earlier) {
+  sql::Statement statement{.text = earlier.text,
+                           .parameter_types = earlier.parameter_types,
+                           .parameters = earlier.parameters,
+                           .copy_data = earlier.copy_data,
+                           .time_zone = earlier.time_zone};
+  if (const auto& expectation = earlier.expectation) {
+    statement.expectation = {.time_us = expectation->time_us,
+                             .random_seed = expectation->random_seed,
+                             .sequence_values = expectation->sequence_values,
+                             .result_digest = expectation->result_digest};
+  }
   return statement;
 }
 
-template <typename EarlierStatement>
-sql::Command convert_command(const EarlierCommand<EarlierStatement>& earlier) {
+sql::Command convert_command(const EarlierCommand& earlier) {
   sql::Command command{.user = earlier.user,
                        .is_block = earlier.is_block,
                        .block_request_id = earlier.block_request_id,
-                       .user_generation = std::nullopt};
-  for (const EarlierStatement& statement : earlier.statements) {
-    command.statements.push_back(convert_statement(statement));
-  }
+                       .user_generation = earlier.user_generation,
+                       .block_request_index = earlier.block_request_index};
+  std::ranges::transform(earlier.statements, std::back_inserter(command.statements), convert_statement);
   return command;
 }
 
-template <typename EarlierStatement>
 std::string convert_work(std::string_view encoded_work, bool is_announced) {
   using execution::Work;
   return std::visit(
-      Overloaded{[](const EarlierCommand<EarlierStatement>& command) {
-                   return encode(Work(convert_command(command)));
-                 },
+      Overloaded{[](const EarlierCommand& command) { return encode(Work(convert_command(command))); },
                  [&](const execution::Announce& announcement) {
                    if (is_announced) throw DecodeError("an announcement announces another");
-                   const std::string work =
-                       convert_work<EarlierStatement>(announcement.work, /*is_announced=*/true);
+                   const std::string work = convert_work(announcement.work, /*is_announced=*/true);
                    return encode(Work(execution::Announce{announcement.id, work}));
                  },
-                 [](const execution::RunJob& job) { return encode(Work(execution::RunEarlierJob{job})); },
                  [](const auto& work) { return encode(Work(work)); }},
-      decode<EarlierWork<EarlierStatement>>(encoded_work));
+      decode<EarlierWork>(encoded_work));
 }
 
 }  // namespace
 
 Batch convert_earlier_payload(Batch batch) {
   const std::string_view payload = *batch.payload;
-  if (batch.kind != BatchKind::kCommands) return batch;
-  const bool is_version_3 = payload.starts_with('\3');
-  if (!payload.starts_with('\1') && !payload.starts_with('\2') && !is_version_3) return batch;
-  const auto convert = is_version_3 ? convert_work<sql::Statement> : convert_work<Version2Statement>;
+  if (batch.kind != BatchKind::kCommands || !payload.starts_with('\4')) return batch;
   const std::string earlier_entries = decompress(payload.substr(1), limits::kMaxPeerMessageBytes);
   std::string entries;
   for (Decoder decoder(earlier_entries); !decoder.is_at_end();) {
-    auto entry = decoder.read<execution::Entry>();
-    const std::string work = convert(entry.work, /*is_announced=*/false);
-    entry.work = work;
-    encode_to(entries, entry);
+    const auto earlier = decoder.read<EarlierEntry>();
+    const std::string work = convert_work(earlier.work, /*is_announced=*/false);
+    encode_to(entries, execution::Entry{.id = earlier.id,
+                                        .work = work,
+                                        .inputs = earlier.inputs,
+                                        .dependency_distance = earlier.dependency_distance,
+                                        .digest = earlier.digest});
   }
   batch.payload = execution::make_payload(entries);
   return batch;

@@ -1,5 +1,7 @@
 #include "node/upgrade/offline_replica.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "node/upgrade/earlier_payload.h"
 #include "node/upgrade/state_upgrade.h"
 
@@ -8,6 +10,8 @@ namespace {
 
 using execution::Engine;
 
+// Definitions that were stored under a lower version have the translation of release 279b3df.
+constexpr uint32_t kFirstTypedSemanticsVersion = 3;
 constexpr size_t kPageCacheBytes = 128 * kMiB;
 constexpr size_t kRecordCacheBytes = 48 * kMiB;
 constexpr size_t kMaxQueuedBytes = 4 * kMiB;
@@ -33,27 +37,69 @@ OfflineReplica::OfflineReplica(std::filesystem::path directory, std::function<vo
       on_replayed_(std::move(on_replayed)),
       salvage_(std::move(salvage)),
       accepts_new_translations_(accepts_new_translations),
-      initial_semantics_(read_checkpoint_metadata(directory_).semantics),
-      semantics_version_(initial_semantics_.version) {
-  if (!is_from_earlier_release({.semantics = initial_semantics_})) upgrade_state(directory_);
-  open_engine();
+      initial_checkpoint_(read_checkpoint_metadata(directory_)),
+      position_(initial_checkpoint_.position) {
+  if (needs_upgrade_program(initial_checkpoint_)) UpgradeProgram::check_installed("the data");
+  if (!is_from_earlier_release(initial_checkpoint_)) migrate_state();
 }
 
 void OfflineReplica::open_engine() {
-  engine_.emplace(
-      get_posix_file_system(),
-      Engine::Options{.directory = directory_,
-                      .page_cache_bytes = kPageCacheBytes,
-                      .record_cache_bytes = kRecordCacheBytes,
-                      .on_event = [] {},
-                      .on_applied = [](Index) {},
-                      .salvage = salvage_,
-                      .accepts_new_translations = accepts_new_translations_ && !has_untyped_state()});
-  position_ = replayed_position_ = engine_->get_replica().get_pages().get_checkpoint_metadata().position;
+  engine_.emplace(get_posix_file_system(), Engine::Options{.directory = directory_,
+                                                           .page_cache_bytes = kPageCacheBytes,
+                                                           .record_cache_bytes = kRecordCacheBytes,
+                                                           .on_event = [] {},
+                                                           .on_applied = [](Index) {},
+                                                           .salvage = salvage_});
+  replayed_position_ = engine_->get_replica().get_pages().get_checkpoint_metadata().position;
 }
 
 bool OfflineReplica::has_untyped_state() const {
-  return semantics_version_ < kFirstTypedPayloadVersion;
+  if (upgrade_program_) return upgrade_program_->get_last_reply().has_untyped_state;
+  return !engine_ && initial_checkpoint_.semantics.version < kFirstTypedSemanticsVersion;
+}
+
+void OfflineReplica::migrate_state() {
+  if (engine_) return;
+  if (upgrade_program_) send_request(upgrade_protocol::WriteCheckpoint{});
+  upgrade_program_.reset();
+  upgrade_state(directory_);
+  open_engine();
+  for (Batch& batch : std::exchange(deferred_memberships_, {})) engine_->replay(std::move(batch));
+}
+
+bool OfflineReplica::is_for_upgrade_program(const Batch& batch) const {
+  if (engine_) return false;
+  if (batch.kind != BatchKind::kCommands) return upgrade_program_.has_value();
+  const uint32_t version = static_cast<uint8_t>(batch.payload->at(0));
+  return version < upgrade_protocol::kSemanticsVersion ||
+         (version == upgrade_protocol::kSemanticsVersion && UpgradeProgram::is_installed());
+}
+
+void OfflineReplica::start_upgrade_program() {
+  if (upgrade_program_) return;
+  upgrade_protocol::Open request{.accepts_new_translations = accepts_new_translations_,
+                                 .assumes_intermediate_release = has_intermediate_release_};
+  if (salvage_) request.salvaged_state_directory = std::filesystem::absolute(salvage_->node_state_directory);
+  upgrade_program_.emplace(directory_, salvage_ ? salvage_->on_difference : nullptr);
+  send_request(request);
+  for (const Batch& batch : std::exchange(deferred_memberships_, {})) send_batch(batch, std::nullopt);
+}
+
+void OfflineReplica::send_request(const upgrade_protocol::Request& request) {
+  const upgrade_protocol::Reply& reply = upgrade_program_->get_last_reply();
+  const Index replayed_index = reply.replayed_index;
+  const absl::Cleanup update_position = [&] { position_ = reply.position; };
+  upgrade_program_->execute_request(request);
+  if (reply.replayed_index != replayed_index) on_replayed_(reply.replayed_index);
+}
+
+void OfflineReplica::send_batch(const Batch& batch, std::optional<Index> last_index) {
+  send_request(upgrade_protocol::Replay{.is_membership = batch.kind == BatchKind::kMembership,
+                                        .end = {batch.last_index, batch.term},
+                                        .first_index = batch.first_index,
+                                        .commit_index = batch.commit_index,
+                                        .payload = *batch.payload,
+                                        .last_executed_index = last_index});
 }
 
 void OfflineReplica::replay_batch(Batch batch, std::optional<Index> last_index) {
@@ -61,14 +107,16 @@ void OfflineReplica::replay_batch(Batch batch, std::optional<Index> last_index) 
     throw CorruptionError(fmt::format("the batch at index {} of term {} does not follow index {} of term {}",
                                       batch.first_index, batch.term, position_.index, position_.term));
   }
-  if (is_from_earlier_release({.semantics = initial_semantics_}) && batch.kind == BatchKind::kCommands) {
-    if (!execution::has_other_payload_version(batch)) {
-      migrate_to_version(execution::kPayloadVersion);
-    } else if (batch.payload->starts_with(kFirstTypedPayloadVersion)) {
-      migrate_to_version(kFirstTypedPayloadVersion);
-    }
-    batch = convert_earlier_payload(std::move(batch));
+  if (is_for_upgrade_program(batch)) {
+    start_upgrade_program();
+    return send_batch(batch, last_index);
   }
+  if (!engine_ && batch.kind != BatchKind::kCommands) {
+    position_ = {batch.last_index, batch.term};
+    return deferred_memberships_.push_back(std::move(batch));
+  }
+  migrate_state();
+  if (is_from_earlier_release(initial_checkpoint_)) batch = convert_earlier_payload(std::move(batch));
   if (last_index) batch = truncate_batch(std::move(batch), *last_index);
   poll_until([this] { return engine_->get_queued_bytes() < kMaxQueuedBytes; });
   position_ = {batch.last_index, batch.term};
@@ -76,26 +124,12 @@ void OfflineReplica::replay_batch(Batch batch, std::optional<Index> last_index) 
 }
 
 void OfflineReplica::finish_replay() {
-  poll_until([this] { return engine_->get_replica().get_applied_index() == position_.index; });
+  if (upgrade_program_) send_request(upgrade_protocol::FinishReplay{});
+  if (engine_) poll_until([this] { return engine_->get_replica().get_applied_index() == position_.index; });
 }
 
 void OfflineReplica::write_checkpoint() {
-  wait_for_checkpoint();
-  migrate_to_version(execution::kPayloadVersion);
-}
-
-void OfflineReplica::migrate_to_version(uint32_t version) {
-  if (semantics_version_ >= version) return;
-  wait_for_checkpoint();
-  engine_.reset();
-  if (has_untyped_state() && (version == kFirstTypedPayloadVersion || has_intermediate_release_))
-    upgrade_to_typed_state(directory_);
-  if (version != kFirstTypedPayloadVersion) upgrade_state(directory_);
-  semantics_version_ = version;
-  open_engine();
-}
-
-void OfflineReplica::wait_for_checkpoint() {
+  migrate_state();
   finish_replay();
   if (position_.index < get_first_consistent_index()) {
     throw CorruptionError(fmt::format("the log ends at index {}, before the records at index {}",

@@ -1,29 +1,26 @@
 #pragma once
 
 #include "execution/engine.h"
+#include "node/upgrade/upgrade_program.h"
 
 namespace quorate::node {
-
-// A command had other effects than its entry in the log records.
-class ReplayError : public std::runtime_error {
- public:
-  using std::runtime_error::runtime_error;
-};
 
 // Executes log batches on a state directory that no node has open. Not thread-safe.
 //
 // An earlier release's state is migrated after the last of that release's commands, where the cluster
-// migrated it. The result of a migration depends on the rows.
+// migrated it. The upgrade program executes those commands. Without it, only a state and commands of
+// version 4 are accepted: the state is migrated first, and the commands must keep their digests.
 class OfflineReplica {
  public:
   // `on_replayed` gets the last index of each batch that was reproduced, and may throw. Without
-  // `accepts_new_translations`, each definition must get the text that the earlier release stored.
+  // `accepts_new_translations`, each definition must get the text that 2843095 stored.
   OfflineReplica(std::filesystem::path directory, std::function<void(Index)> on_replayed,
                  std::optional<execution::Engine::Salvage> salvage = std::nullopt,
                  bool accepts_new_translations = true);
 
   // The end of the last batch that was passed, or else the checkpoint.
   LogPosition get_position() const { return position_; }
+  // These three require a state of this release.
   // A copy's records may be ahead of its pages. The state is consistent from this index on.
   Index get_first_consistent_index() { return engine_->get_replica().get_first_consistent_index(); }
   const storage::RecordReader& get_records() { return engine_->get_replica().get_record_store(); }
@@ -47,8 +44,11 @@ class OfflineReplica {
 
  private:
   void open_engine();
-  void wait_for_checkpoint();
-  void migrate_to_version(uint32_t version);
+  void migrate_state();
+  bool is_for_upgrade_program(const Batch& batch) const;
+  void start_upgrade_program();
+  void send_request(const upgrade_protocol::Request& request);
+  void send_batch(const Batch& batch, std::optional<Index> last_index);
   void poll_until(absl::FunctionRef<bool()> is_done);
 
   const std::filesystem::path directory_;
@@ -56,9 +56,11 @@ class OfflineReplica {
   const std::optional<execution::Engine::Salvage> salvage_;
   const bool accepts_new_translations_;
   bool has_intermediate_release_ = false;
-  const Semantics initial_semantics_;  // Of the checkpoint before any migration.
-  uint32_t semantics_version_;         // Of the state that the engine has open.
+  const storage::CheckpointMetadata initial_checkpoint_;
+  // An earlier release's state has neither until its first command, and never both.
+  std::optional<UpgradeProgram> upgrade_program_;
   std::optional<execution::Engine> engine_;
+  std::vector<Batch> deferred_memberships_;  // The batches that precede that command.
   LogPosition position_;
   LogPosition replayed_position_;
 };

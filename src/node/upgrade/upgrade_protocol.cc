@@ -1,23 +1,30 @@
 #include "node/upgrade/upgrade_protocol.h"
 
-#include "base/descriptor.h"
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <cerrno>
+
+#include "base/limits.h"
 
 namespace quorate::node::upgrade_protocol {
 namespace {
 
-void write_bytes(int descriptor, std::string_view bytes) {
-  while (!bytes.empty()) {
-    bytes.remove_prefix(check_system_call(TEMP_FAILURE_RETRY(write(descriptor, bytes.data(), bytes.size())),
-                                          "cannot write to the upgrade program's pipe"));
+bool send_bytes(int socket, const void* data, size_t size) {
+  for (size_t offset = 0; offset < size;) {
+    const ssize_t count = TEMP_FAILURE_RETRY(
+        send(socket, static_cast<const char*>(data) + offset, size - offset, MSG_NOSIGNAL));
+    if (count < 0) return false;
+    offset += count;
   }
+  return true;
 }
 
-bool read_bytes(int descriptor, char* buffer, size_t size) {
+bool receive_bytes(int socket, void* buffer, size_t size) {
   for (size_t offset = 0; offset < size;) {
     const ssize_t count =
-        check_system_call(TEMP_FAILURE_RETRY(read(descriptor, buffer + offset, size - offset)),
-                          "cannot read from the upgrade program's pipe");
-    if (count == 0) return false;
+        TEMP_FAILURE_RETRY(recv(socket, static_cast<char*>(buffer) + offset, size - offset, 0));
+    if (count <= 0) return false;
     offset += count;
   }
   return true;
@@ -25,17 +32,16 @@ bool read_bytes(int descriptor, char* buffer, size_t size) {
 
 }  // namespace
 
-void write_message(int descriptor, std::string_view encoded_message) {
+bool write_message(int socket, std::string_view encoded_message) {
   const uint64_t size = encoded_message.size();
-  write_bytes(descriptor, {reinterpret_cast<const char*>(&size), sizeof size});
-  write_bytes(descriptor, encoded_message);
+  return send_bytes(socket, &size, sizeof size) && send_bytes(socket, encoded_message.data(), size);
 }
 
-std::optional<std::string> read_message(int descriptor) {
+std::optional<std::string> read_message(int socket) {
   uint64_t size = 0;
-  if (!read_bytes(descriptor, reinterpret_cast<char*>(&size), sizeof size)) return std::nullopt;
+  if (!receive_bytes(socket, &size, sizeof size) || size > limits::kMaxPeerMessageBytes) return std::nullopt;
   std::string message(size, '\0');
-  return read_bytes(descriptor, message.data(), size) ? std::optional(std::move(message)) : std::nullopt;
+  return receive_bytes(socket, message.data(), size) ? std::optional(std::move(message)) : std::nullopt;
 }
 
 }  // namespace quorate::node::upgrade_protocol

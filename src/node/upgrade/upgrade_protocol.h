@@ -1,5 +1,5 @@
-// The messages between a later release and the upgrade program, `quorate upgrade-state`. That program is
-// built from a fixed commit, so none of these encodings can change.
+// The messages between this release and the upgrade program. That is built from a fixed commit, so none of
+// these encodings can change.
 //
 // The program reads requests from its standard input. For each, it writes any number of notices and one
 // reply to its standard output. A message is its size in 8 bytes, then its encoding.
@@ -66,9 +66,9 @@ struct DifferenceNotice {
 
 using Response = std::variant<Reply, LogNotice, DifferenceNotice>;
 
-// Each throws std::system_error.
-void write_message(int descriptor, std::string_view encoded_message);
-// Returns nullopt at the end of the input.
-std::optional<std::string> read_message(int descriptor);
+// Returns false if the program has closed `socket`.
+bool write_message(int socket, std::string_view encoded_message);
+// Returns nullopt if the program has closed `socket`, or is another program.
+std::optional<std::string> read_message(int socket);
 
 }  // namespace quorate::node::upgrade_protocol

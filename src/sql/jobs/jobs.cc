@@ -27,7 +27,7 @@ std::string get_unique_key(const Job& job) {
 }
 
 bool is_user_unprivileged(const TransactionContext& context) {
-  return context.role != Role::kAdmin && !context.is_from_earlier_release;
+  return context.role != Role::kAdmin;
 }
 
 // `unique_key` is empty unless the job is unique.
@@ -51,9 +51,7 @@ std::optional<Job> find_pending_job(RecordOverlay& records, int64_t job_id) {
 // `holder_id` is the pending job that has the key so far. It gives the key up, or its start would delete it.
 int64_t write_unique_job(TransactionContext& context, int64_t job_id, const std::string& unique_key,
                          JobCall call, std::optional<int64_t> holder_id) {
-  std::optional<Job> holder = holder_id && !context.is_from_earlier_release
-                                  ? find_pending_job(context.records, *holder_id)
-                                  : std::nullopt;
+  std::optional<Job> holder = holder_id ? find_pending_job(context.records, *holder_id) : std::nullopt;
   if (holder) {
     holder->is_unique = false;
     context.records.write_record(make_pending_job_key(*holder_id), encode_job(*holder));
@@ -118,7 +116,6 @@ Value enqueue_job(TransactionContext& context, std::span<Value> arguments, bool 
                procedure.name,
                {std::make_move_iterator(arguments.begin() + 1), std::make_move_iterator(arguments.end())}};
   convert_call_arguments(procedure, call.arguments, target->argument_types);
-  if (context.is_from_earlier_release) remove_numeric_scales(procedure, call.arguments);
 
   if (is_unique) {
     const std::string unique_key = make_key_by_value(procedure, call);

@@ -43,7 +43,7 @@ StatementDescription describe_call(const StatementPlan& plan, Schema& schema) {
 
 void retain_procedure_definition(TransactionContext& context, const std::string& name) {
   const ProcedureDetails* procedure = context.schema.find_procedure(name);
-  if (procedure == nullptr || context.is_from_earlier_release) return;
+  if (procedure == nullptr) return;
   context.connection.run_query(
       fmt::format("CREATE TABLE IF NOT EXISTS {} (name TEXT, parameter_count INTEGER, "
                   "definition TEXT NOT NULL, PRIMARY KEY (name, parameter_count)) WITHOUT ROWID",

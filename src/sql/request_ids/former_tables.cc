@@ -127,7 +127,7 @@ StatementDescription describe_with_schema(TransactionContext& context, const Sta
 
 void retain_table_columns(TransactionContext& context, const StatementPlan& plan,
                           const SchemaObject& subject) {
-  if (context.is_from_earlier_release || (subject.type != "table" && subject.type != "view") ||
+  if ((subject.type != "table" && subject.type != "view") ||
       has_token(plan.get_text(), [](const Token& token, const Token&) { return token.is("ADD"); })) {
     return;
   }

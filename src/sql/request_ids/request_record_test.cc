@@ -34,13 +34,6 @@ TEST_F(RequestIdTest, ValueOfAnotherTypeIsAnotherArgument) {
   EXPECT_EQ(summarize_result(execute({user, {statement}}).result), sqlstate::kRequestIdReused);
 }
 
-TEST_F(RequestIdTest, RecordOfAnEarlierReleaseMatchesItsRetry) {
-  const Statement statement{kInsert, {Type::kUnknown, Type::kTimestampTz}, {"1", "2026-04-15 10:00:00", "a"}};
-  const Execution first = execute({.user = user, .statements = {statement}, .user_generation = std::nullopt});
-  EXPECT_EQ(decode_request_record(*first.records.at(0).value).version, FingerprintVersion::kUntyped);
-  EXPECT_EQ(summarize_result(execute({user, {statement}}).result), "1");
-}
-
 TEST_F(RequestIdTest, ResultsThatARetryCouldNotReadAreRefused) {
   RecordOverlay records;
   records.write_record(make_request_key(user, "a"), std::string(limits::kMaxResultBytes / 8 * 11, 'x'));

@@ -76,7 +76,7 @@ void RetryGuard::end_statement(const ParsedStatement& parsed, const Statement& s
 }
 
 void RetryGuard::fail_statement(StatementPlan& plan, const Statement& statement, const Error& error) {
-  if (!is_enabled_ || plan.get_parsed().request_id || context_.is_from_earlier_release) return;
+  if (!is_enabled_ || plan.get_parsed().request_id) return;
   end_uncovered_statement(plan.get_parsed(), [&] {
     return make_failure_outcome(statement, runner_.compute_failure_fingerprint(plan, statement), error);
   });
@@ -106,7 +106,7 @@ bool RetryGuard::can_postpone_check() const {
 }
 
 void RetryGuard::record_undone_writes() {
-  if (write_outcomes_.empty() || first_request_key_.empty() || context_.is_from_earlier_release) return;
+  if (write_outcomes_.empty() || first_request_key_.empty()) return;
   for (const std::string& procedure_name : uncovered_writes_) {
     if (procedure_name.empty() || context_.schema.find_procedure(procedure_name) == nullptr ||
         can_write(procedure_name))

@@ -82,8 +82,7 @@ AlterationCheck::AlterationCheck(TransactionContext& context, SchemaObject table
                                                        : new_column_name_;
   // A stored definition qualifies each column, but a new column can still capture its rowid.
   const bool needs_tables =
-      action.is("DROP") || (Token{.text = new_column_name_}.is_any({"rowid", "oid", "_rowid_"}) &&
-                            !context.is_from_earlier_release);
+      action.is("DROP") || Token{.text = new_column_name_}.is_any({"rowid", "oid", "_rowid_"});
   for (SchemaObject& object : context.schema.list_objects()) {
     if (action.is("ADD") && object.type == "trigger" && mentions_name(object, table_.name) &&
         !has_outdated_insert(context.schema, object)) {

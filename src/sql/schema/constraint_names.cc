@@ -78,8 +78,7 @@ void add_constraint_names(SchemaCache& schema, std::span<const std::string> writ
     name_check_constraint(schema, written_tables, error);
   } else if (error.sqlstate == sqlstate::kForeignKeyViolation || error.sqlstate == kRestrictViolation) {
     name_foreign_key(schema.get_table_classes(error.table), error);
-    if (schema.is_from_earlier_release()) error.message = "FOREIGN KEY constraint failed";
-  } else if (error.sqlstate == sqlstate::kNotNullViolation && !schema.is_from_earlier_release()) {
+  } else if (error.sqlstate == sqlstate::kNotNullViolation) {
     name_column(schema.get_table_classes(error.table), error);
   }
 }

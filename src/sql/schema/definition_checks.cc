@@ -51,7 +51,7 @@ void check_key_types(SchemaCache& schema, const Table& child, const Table& paren
       const bool is_refused = is_zone_dependent(column.type.type, parent_column->type.type)
                                   ? needs_utc(schema, child.name, key)
                                   : needs_key_cast(column.type, parent_column->type, key);
-      if (schema.is_from_earlier_release() || !is_refused) continue;
+      if (!is_refused) continue;
       throw SqlException(Error{
           .sqlstate = sqlstate::kFeatureNotSupported,
           .message = fmt::format("this foreign key from type {} to type {} is not supported",
@@ -137,7 +137,7 @@ void check_added_column(TransactionContext& context, const SchemaObject& old_tab
                                          constraint, column.name));
   };
   // PostgreSQL evaluates such a default even if there is no row.
-  if (!context.is_from_earlier_release && contains_character(column.default_expression, '(') &&
+  if (contains_character(column.default_expression, '(') &&
       find_volatility(column.default_expression, context.schema) == Volatility::kNone) {
     context.connection.run_query("SELECT " + column.default_expression);
   }
@@ -196,7 +196,7 @@ void check_no_dependents(TransactionContext& context, const SchemaObject& relati
   }
   if (const std::vector<std::string> children = context.schema.list_referring_tables(name); !children.empty())
     throw_dependent_error(describe_drop(relation), "table", children.front());
-  if (relation.type != "table" || context.is_from_earlier_release) return;
+  if (relation.type != "table") return;
   for (const TableColumn& column : context.schema.find_table(name)->columns)
     check_sequence_unused(context, relation.name, column, describe_drop(relation), /*is_table_dropped=*/true);
 }

@@ -22,20 +22,6 @@ class DependentsTest : public testing::Test {
                        "CREATE TRIGGER on_event AFTER INSERT ON events BEGIN " + body + "; END"});
   }
 
-  // Stores a definition untranslated, with unqualified names as an earlier release did.
-  void store_definition(const std::string& text) {
-    storage::PageTransaction pages(database_.store, database_.store.open_installed_snapshot(),
-                                   storage::PageTransaction::Purpose::kInstall, TestDatabase::kCacheBytes);
-    {
-      Inputs inputs;
-      Connection connection(pages, JournalMode::kMemory, inputs);
-      connection.run_as_ddl([&] { connection.run_query(text); });
-    }
-    storage::PageChanges changes = pages.take_changes();
-    changes.changes_schema = true;
-    database_.install_pages(std::move(changes));
-  }
-
   void expect_results(std::initializer_list<std::pair<std::string, std::string>> cases) {
     for (const auto& [text, expected] : cases) EXPECT_EQ(database_.run(text), expected) << text;
   }
@@ -63,8 +49,9 @@ TEST_F(DependentsTest, ViewKeepsItsBindings) {
 }
 
 TEST_F(DependentsTest, UnqualifiedViewRefusesACapturingName) {
-  store_definition(kHolders);
-  store_definition("CREATE VIEW ids AS WITH events AS (SELECT id FROM main.events) SELECT * FROM events");
+  database_.store_untranslated_definition(kHolders);
+  database_.store_untranslated_definition(
+      "CREATE VIEW ids AS WITH events AS (SELECT id FROM main.events) SELECT * FROM events");
   expect_results({{"ALTER TABLE cards DROP COLUMN is_active", "2BP01"},
                   {"ALTER TABLE cards ADD COLUMN name TEXT", "2BP01"},
                   {"ALTER TABLE cards RENAME COLUMN note TO name", "2BP01"},
@@ -116,7 +103,7 @@ TEST_F(DependentsTest, RecreatedTableKeepsTheDefaultsAndPositionsThatATriggerUse
   create_trigger("INSERT INTO audit (id) VALUES (DEFAULT)");
   expect_results({{"DROP TABLE audit", "DROP TABLE"}, {"CREATE TABLE audit (id SERIAL)", "2BP01"}});
   database_.run_all({"DROP TRIGGER on_event", "CREATE TABLE audit (a TEXT, b TEXT)"});
-  store_definition(
+  database_.store_untranslated_definition(
       "CREATE TRIGGER on_event AFTER INSERT ON events BEGIN INSERT INTO audit VALUES ('a', 'b'); END");
   expect_results({{"DROP TABLE audit", "DROP TABLE"},
                   {"CREATE TABLE audit (b TEXT, a TEXT)", "2BP01"},
@@ -124,7 +111,7 @@ TEST_F(DependentsTest, RecreatedTableKeepsTheDefaultsAndPositionsThatATriggerUse
 }
 
 TEST_F(DependentsTest, ParenthesizedJoinSurvivesRenames) {
-  store_definition(
+  database_.store_untranslated_definition(
       "CREATE VIEW notes AS SELECT name, cards.user_id, u.id FROM events "
       "RIGHT JOIN (users u JOIN cards ON user_id = u.id) ON events.id = u.id");
   create_trigger(
@@ -199,7 +186,7 @@ TEST_F(DependentsTest, PositionalInsertInATriggerStaysValid) {
                   {"CREATE TABLE history (id INT, paid_at TIMESTAMPTZ)", "CREATE TABLE"},
                   {"ALTER TABLE history ADD seen_at TIMESTAMPTZ", "ALTER TABLE"},
                   {"INSERT INTO events (id) VALUES (1)", "INSERT 0 1"}});
-  store_definition(
+  database_.store_untranslated_definition(
       "CREATE TRIGGER on_user AFTER INSERT ON users BEGIN INSERT INTO cards VALUES (1, 1, 'a'); END");
   expect_results(
       {{"ALTER TABLE cards ADD color TEXT", "2BP01"}, {"ALTER TABLE users ADD age INT", "ALTER TABLE"}});

@@ -166,15 +166,14 @@ void record_dropped_columns(TransactionContext& context, const std::string& rela
   std::erase_if(dependents, [&](const SchemaObject& object) {
     // A relation's own triggers go with it.
     return equals_ignoring_case(object.table_name, relation) || !mentions_name(object, relation) ||
-           (object.type == "view" && !context.is_from_earlier_release &&
-            !list_source_names(object.sql).contains(to_lower(relation)));
+           (object.type == "view" && !list_source_names(object.sql).contains(to_lower(relation)));
   });
   if (dependents.empty()) return;
   ColumnTypes types = get_column_types(context.schema, relation);
   if (types.empty()) types.emplace(kUnknownColumns, "");
   for (const SchemaObject& dependent : dependents) {
     ColumnTypes records = types;
-    if (!types.contains(std::string(kUnknownColumns)) && !context.is_from_earlier_release) {
+    if (!types.contains(std::string(kUnknownColumns))) {
       records.merge(list_used_properties(context.schema, relation, dependent));
       if (dependent.type == "trigger" && !has_outdated_insert(context.schema, dependent))
         records.emplace(kCurrentInserts, "");
@@ -185,13 +184,11 @@ void record_dropped_columns(TransactionContext& context, const std::string& rela
 }
 
 void record_dropped_procedure(TransactionContext& context, const ProcedureDetails& procedure) {
-  if (context.is_from_earlier_release) return;
   for (const SchemaObject& caller : list_callers(context.schema, procedure.name))
     write_record(context, make_procedure_key(procedure), "", caller, format_parameter_types(procedure));
 }
 
 void check_new_procedure(TransactionContext& context, const ProcedureDetails& procedure) {
-  if (context.is_from_earlier_release) return;
   const ProcedureDetails* replaced = context.schema.find_procedure(procedure.name);
   const std::string key = make_procedure_key(procedure);
   const bool has_records = context.schema.find_table(kDroppedColumnTable) != nullptr;

@@ -33,16 +33,12 @@ using SequenceChanges = std::map<std::string, SequenceState>;
 // stay valid until clear.
 class SchemaCache final : public Schema {
  public:
-  SchemaCache(Connection& connection, Inputs& inputs, const bool& is_from_earlier_release)
-      : connection_(connection), inputs_(inputs), is_from_earlier_release_(is_from_earlier_release) {}
+  SchemaCache(Connection& connection, Inputs& inputs) : connection_(connection), inputs_(inputs) {}
 
   const Table* find_table(std::string_view name) override;
   const ProcedureDetails* find_procedure(std::string_view name) override;
   std::vector<std::vector<IndexColumn>> list_index_keys(const std::string& table) override;
   std::vector<SchemaObject> list_objects() override;
-  bool is_from_earlier_release() const override { return is_from_earlier_release_; }
-  EarlierViewScales* get_earlier_view_scales() const override { return earlier_view_scales_; }
-  void set_earlier_view_scales(EarlierViewScales* scales) { earlier_view_scales_ = scales; }
   std::string make_sequence_name() override;
 
   const TableTraits& get_traits(const std::string& table);
@@ -76,8 +72,6 @@ class SchemaCache final : public Schema {
 
   Connection& connection_;
   Inputs& inputs_;
-  const bool& is_from_earlier_release_;
-  EarlierViewScales* earlier_view_scales_ = nullptr;
   absl::node_hash_map<std::string, Table> tables_;
   absl::node_hash_map<std::string, TableTraits> traits_;
   absl::node_hash_map<std::string, ColumnSequence> sequences_;

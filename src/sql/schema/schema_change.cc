@@ -90,45 +90,40 @@ void fill_added_column(TransactionContext& context, const std::string& table) {
 
 void alter_table(TransactionContext& context, CompiledStatement& statement, const SchemaObject& table,
                  std::string_view text) {
-  std::optional<AlterationCheck> check;
-  if (!context.is_from_earlier_release) check.emplace(context, table, text);
+  const AlterationCheck check(context, table, text);
   const size_t column_count = context.schema.find_table(table.name)->columns.size();
   const std::vector<ForeignKey> earlier_keys = context.schema.get_traits(table.name).foreign_keys;
   context.connection.run_as_alter_table([&] { statement.run({}, nullptr); });
   context.schema.clear();
-  if (check) check->check_result();
+  check.check_result();
   // After RENAME TO, find_table may return a built-in table of the old name.
   if (std::ranges::count(context.schema.list_objects(), table.name, &SchemaObject::table_name) == 0) return;
   if (context.schema.find_table(table.name)->columns.size() <= column_count) return;
   check_new_object(context, table);
-  if (!context.is_from_earlier_release) fill_added_column(context, table.name);
+  fill_added_column(context, table.name);
   check_added_column(context, table);
   if (const std::string& constraints = statement.get_translation().added_constraints; !constraints.empty())
     append_constraints(context, table.name, constraints);
   check_foreign_keys(context, table.name, earlier_keys);
   if (const TableColumn& column = context.schema.find_table(table.name)->columns.back();
-      (column.is_generated || !column.default_expression.empty()) && !context.is_from_earlier_release) {
+      column.is_generated || !column.default_expression.empty()) {
     check_column_references(context, table.name, column.name);
   }
 }
 
-// Covers the statement instead of the objects' SQL: a restore may give those that an earlier release's
-// archive creates another translation than the upgraded cluster has. An earlier release's digest covers all
-// SQL.
-void add_schema_effects(TransactionContext& context, const CompiledStatement& statement,
+// Covers the statement's source instead of the objects' SQL, so that the translator may change.
+void add_schema_effects(TransactionContext& context, const StatementPlan& plan,
                         std::span<const SchemaObject> objects) {
-  if (!context.is_from_earlier_release) context.effects.add_values(statement.get_translation().text);
-  for (SchemaObject object : objects) {
-    if (!context.is_from_earlier_release) object.sql.clear();
-    context.effects.add_values(object);
-  }
+  context.effects.add_values(plan.get_text());
+  for (const SchemaObject& object : objects)
+    context.effects.add_values(object.type, object.name, object.table_name);
 }
 
 // Returns whether the statement created an object.
 bool run_ddl(TransactionContext& context, StatementPlan& plan, std::span<const Value> parameters) {
   const std::vector<SchemaObject> old_objects = context.schema.list_objects();
   const std::string& verb = plan.get_parsed().verb;
-  const bool checks_names = !context.is_from_earlier_release && !context.inputs.is_import();
+  const bool checks_names = !context.inputs.is_import();
   if (checks_names && verb.ends_with(" INDEX") &&
       !check_index_name(context.schema, plan.get_text(), old_objects))
     return false;
@@ -158,7 +153,7 @@ bool run_ddl(TransactionContext& context, StatementPlan& plan, std::span<const V
   check_dropped_columns(context);
   context.rows.begin_statement();
   const std::vector<SchemaObject> objects = context.schema.list_objects();
-  add_schema_effects(context, statement, objects);
+  add_schema_effects(context, plan, objects);
   const bool has_created = verb.starts_with("CREATE") && objects.size() > old_objects.size();
   if (has_created) {
     const SchemaObject& created = objects[old_objects.size()];
@@ -238,7 +233,6 @@ void drop_user(TransactionContext& context, const UserDetails& user) {
   if (user.if_exists && context.schema.find_user(user.name) == nullptr) return;
   const int64_t generation = get_account(context, user.name).generation;
   context.connection.run_query(fmt::format("DELETE FROM {} WHERE name = ?1", kUserTable), {user.name});
-  if (context.is_from_earlier_release) return;
   context.connection.run_query(fmt::format(
       "CREATE TABLE IF NOT EXISTS {} (name TEXT PRIMARY KEY, generation INTEGER NOT NULL) WITHOUT ROWID",
       kUserGenerationTable));

@@ -1,4 +1,4 @@
-// Edits of sqlite_schema, for a migration's connection or inside Connection::run_as_ddl.
+// Edits of sqlite_schema, inside Connection::run_as_ddl.
 #pragma once
 
 #include "sql/transaction_context.h"

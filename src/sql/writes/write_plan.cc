@@ -275,8 +275,7 @@ void check_truncate(SchemaCache& schema, const std::string& table) {
   const auto updates_own_rows = [&](const ForeignKey& key) {
     return key.has_delete_action && !key.cascades_delete && equals_ignoring_case(key.parent, table);
   };
-  if (traits.has_trigger && std::ranges::any_of(traits.foreign_keys, updates_own_rows) &&
-      !schema.is_from_earlier_release()) {
+  if (traits.has_trigger && std::ranges::any_of(traits.foreign_keys, updates_own_rows)) {
     throw_unsupported("TRUNCATE of a table that has a trigger and refers to itself with ON DELETE SET",
                       "Use DELETE, which runs the action and its triggers.");
   }

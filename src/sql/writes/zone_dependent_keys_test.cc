@@ -10,12 +10,8 @@ TEST(ZoneDependentKeyTest, ExistingKeyIsWrittenOnlyInUtc) {
   TestDatabase database;
   database.run_all(
       {"CREATE TABLE parent (at TIMESTAMPTZ PRIMARY KEY)", "INSERT INTO parent VALUES ('2026-01-01 15:00')"});
-  ASSERT_FALSE(
-      database
-          .execute({.user = "admin",
-                    .statements = {{"CREATE TABLE child (at TIMESTAMP REFERENCES parent ON UPDATE CASCADE)"}},
-                    .user_generation = std::nullopt})
-          .result.error);
+  database.store_untranslated_definition(
+      "CREATE TABLE child (at TIMESTAMP REFERENCES parent ON UPDATE CASCADE)");
   for (const char* text : {"INSERT INTO child VALUES ('2026-01-01 15:00')", "DELETE FROM parent"}) {
     EXPECT_EQ(
         summarize_result(database.execute({"admin", {{.text = text, .time_zone = "Asia/Tokyo"}}}).result),
