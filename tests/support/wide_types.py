@@ -61,7 +61,8 @@ DELETE FROM Meters WHERE Id = 5000000000; SELECT count(*) FROM "MeterLog"
 CALL addmeter(6000000000, 5000000000, 0.1234567890123456)
 CALL AddMeter(3, 9000000000, 16777217) WITH (request_id = 'meter-3')
 ALTER TABLE Meters ADD note TEXT; INSERT INTO Meters (Id, Factor) VALUES (4, 0.1) RETURNING Reading, Factor
-ALTER TABLE Meters RENAME Reading TO Level; UPDATE Meters SET Level = 5000000000 WHERE Id = 2 RETURNING Doubled
+ALTER TABLE Meters RENAME Reading TO Level; UPDATE Meters SET Level = 5000000000 WHERE Id = 2 \
+RETURNING Doubled
 """)
 REQUEST = "INSERT INTO meter_tags VALUES (%s, %s::text) RETURNING id, id + 1 WITH (request_id = %s)"
 

@@ -11,7 +11,7 @@ from support.upgrade_database import (UPGRADE_PROGRAM, check_log_tail, check_upg
 from support.wide_types import check_wide_database
 
 HINT = "build it with `make upgrade-program`"
-needs_upgrade_program = pytest.mark.skipif(not UPGRADE_PROGRAM.exists(), reason="needs `make upgrade-program`")
+needs_upgrade_program = pytest.mark.skipif(not UPGRADE_PROGRAM.exists(), reason="needs the upgrade program")
 
 
 @pytest.fixture
@@ -86,7 +86,7 @@ def test_log_with_schema_changes_is_replayed(deploy_fixture):
 
 
 @pytest.mark.parametrize("name", ["stopped_node_2", "stopped_node_3", "crashed_node_3", "schema_changes_4"])
-def test_plain_build_changes_nothing_that_needs_the_upgrade_program(deploy_fixture, plain_build, tmp_path, name):
+def test_plain_build_changes_nothing_that_it_cannot_upgrade(deploy_fixture, plain_build, tmp_path, name):
     deployment = deploy_fixture(name)
     [node] = deployment.nodes
     expected_hashes = hash_stored_data([node])
@@ -103,5 +103,5 @@ def test_plain_build_refuses_an_older_backup(deploy, tmp_path, plain_build):
     [node] = deployment.nodes
     assert HINT in deployment.restore_node(node, tmp_path / "backup", expected_exit_code=1)
     assert not node.data_directory.exists()
-    assert HINT in run_quorate("export", "--input", tmp_path / "backup", "--output", tmp_path / "export.sqlite",
+    assert HINT in run_quorate("export", "--input", tmp_path / "backup", "--output", tmp_path / "export",
                                expected_exit_code=1)
