@@ -33,6 +33,8 @@ Resolver::Resolver(std::string_view text, ResolverContext& context)
       parser_(cursor_, rewriter_),
       coercer_(cursor_, rewriter_, context.parameters, context.typing) {
   parser_.allow_keyword_names();
+  if (!has_current_rules()) cursor_.set_type_names(TypeNames::kSqlite);
+  if (context.procedure != nullptr) cursor_.set_type_names(context.procedure->type_names);
 }
 
 Expression& Resolver::make_placeholder(const ValueType& type, std::string sql) {
@@ -272,7 +274,8 @@ void Resolver::resolve_cast(Expression& expression, const Scope& scope) {
   if (operand.get_type() == Type::kInterval && target.type != Type::kInterval) refuse_interval(operand);
   if (operand.type.is_error) operand.type = {.declared = remove_modifiers(target)};
   if (is_sqlite_cast(expression)) {
-    if (operand.parameter_number != 0) coercer_.suggest_type(operand, target);
+    expression.type.declared = parse_declared_type(cursor_.get_token(operand.range.end + 1).text);
+    if (operand.parameter_number != 0) coercer_.suggest_type(operand, expression.type.declared);
     expression.type.typing = Typing::kLoose;
     return;
   }

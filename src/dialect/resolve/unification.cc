@@ -247,7 +247,7 @@ std::optional<ValueType> Coercer::unify_with_errors(Values values, std::string_v
 
 ValueType Coercer::convert_to_common_type(Values values, std::string_view construct) {
   if (const std::optional<ValueType> type = unify_with_errors(values, construct)) return *type;
-  const CommonType common = choose_common_type(values);
+  CommonType common = choose_common_type(values);
   if (common.is_dynamic) {
     const bool is_number = std::ranges::all_of(values, is_number_type, &Expression::get_type);
     expose_all(values, common.type, RequiredDigits::kAllInCast);
@@ -256,6 +256,10 @@ ValueType Coercer::convert_to_common_type(Values values, std::string_view constr
             Typing::kDynamic,
             std::ranges::any_of(values, may_be_rounded_numeric)};
   }
+  // A "char" converts to text, but is of another category.
+  if (const auto single = std::ranges::find(values, kSingleChar, &Expression::get_type);
+      single != values.end() && common.type.type != kSingleChar)
+    common.mismatch = *single;
   if (common.mismatch != nullptr) {
     cursor_.throw_error(
         common.mismatch->range.begin, sqlstate::kDatatypeMismatch,
@@ -312,7 +316,24 @@ void Coercer::unify_dynamic_operands(Values operands, const DeclaredType& type) 
   for (Expression* column : columns) wrap_value(*column, "CAST(", " AS NUMERIC)", column->type);
 }
 
+void Coercer::widen_real_comparison(Values operands) {
+  const auto is_other_number = [](const Expression* operand) {
+    return !operand->is_flexible && is_number_type(operand->get_type()) && operand->get_type() != kFloat4;
+  };
+  if (std::ranges::none_of(operands, is_other_number)) return;
+  for (Expression* operand : operands) {
+    if (operand->get_type() == kFloat4) convert_to(*operand, {kFloat8}, CastContext::kImplicit);
+  }
+}
+
+void Coercer::convert_real_items(Values operands) {
+  const CommonType common = choose_common_type(operands);
+  if (common.is_dynamic || common.mismatch != nullptr || common.type.type != kFloat4) return;
+  for (Expression* item : operands.subspan(1)) convert_to(*item, common.type, CastContext::kImplicit);
+}
+
 void Coercer::unify_operands(Values operands, uint32_t token_index) {
+  widen_real_comparison(operands);
   CommonType common = choose_common_type(operands);
   if (common.is_dynamic) return unify_dynamic_operands(operands, common.type);
   if (common.mismatch != nullptr) {
