@@ -71,9 +71,8 @@ void create_procedure(TransactionContext& context, std::string_view text, const 
   context.connection.run_query(fmt::format(
       "CREATE TABLE IF NOT EXISTS {} (name TEXT PRIMARY KEY, definition TEXT NOT NULL) WITHOUT ROWID",
       kProcedureTable));
-  context.connection.run_query(
-      fmt::format("REPLACE INTO {} VALUES (?1, ?2)", kProcedureTable),
-      {procedure.name, format_stored_procedure(text)});
+  context.connection.run_query(fmt::format("REPLACE INTO {} VALUES (?1, ?2)", kProcedureTable),
+                               {procedure.name, format_stored_procedure(text)});
 }
 
 void drop_procedure(TransactionContext& context, const ProcedureDetails& procedure) {

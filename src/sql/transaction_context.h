@@ -31,7 +31,9 @@ struct SequenceProgress {
 // A connection, and the state of its current transaction that statements and SQL functions share.
 struct TransactionContext {
   TransactionContext(storage::PageTransaction& pages, JournalMode journal_mode)
-      : connection(pages, journal_mode, inputs), schema(connection, inputs), rows(connection, schema, effects) {}
+      : connection(pages, journal_mode, inputs),
+        schema(connection, inputs),
+        rows(connection, schema, effects) {}
 
   // Throws 25006 or 42501 unless the user may run `operation`, which writes and needs `required_role`.
   void check_may_write(std::string_view operation, Role required_role) const;
