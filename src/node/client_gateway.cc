@@ -34,25 +34,28 @@ ClientGateway::ClientGateway(execution::Replica& replica, WriteRouter& writes, R
       readers_(replica, sequences_) {}
 
 void ClientGateway::submit_write(WriteRequest request, Callback<WriteOutcome> on_outcome) {
+  if (is_stopping_)
+    return on_outcome({.result = {.error = Error{sqlstate::kCannotConnectNow, "this node is shutting down"}}});
+  Admission& admission = writes_.get_admission();
+  if (std::optional<Error> error = admission.admit_write(request.priority, request.load))
+    return on_outcome({.result = {.error = std::move(error)}});
   std::string work = encode_command(std::move(request.command));
-  if (is_stopping_) {
-    on_outcome({.result = {.error = Error{sqlstate::kCannotConnectNow, "this node is shutting down"}}});
-  } else if (work.size() > get_memory_shares().max_command_bytes) {
+  if (work.size() > get_memory_shares().max_command_bytes) {
+    admission.release_write(request.priority);
     const std::string message = fmt::format("command of {} bytes exceeds the limit of {} bytes", work.size(),
                                             get_memory_shares().max_command_bytes);
-    on_outcome({.result = {.error = Error{sqlstate::kProgramLimitExceeded, message}}});
-  } else {
-    writes_.submit({request.connection_id, request.priority, Clock::now(), request.deadline,
-                    make_shared_bytes(std::move(work)), std::move(on_outcome), request.is_idempotent},
-                   request.connection_write_count);
+    return on_outcome({.result = {.error = Error{sqlstate::kProgramLimitExceeded, message}}});
   }
+  writes_.submit({request.connection_id, request.priority, Clock::now(), request.deadline,
+                  make_shared_bytes(std::move(work)), std::move(on_outcome), request.is_idempotent});
 }
 
 void ClientGateway::reserve_sequence_values(execution::ReserveSequence reservation,
                                             Callback<WriteOutcome> on_outcome) {
+  if (std::optional<Error> error = writes_.get_admission().admit_write(Priority::kHigh, {}))
+    return on_outcome({.result = {.error = std::move(error)}});
   writes_.submit({kInternalConnectionId, Priority::kHigh, Clock::now(), TimePoint::max(),
-                  make_shared_bytes(encode(execution::Work(std::move(reservation)))), std::move(on_outcome)},
-                 /*connection_write_count=*/0);
+                  make_shared_bytes(encode(execution::Work(std::move(reservation)))), std::move(on_outcome)});
 }
 
 void ClientGateway::begin_local(SnapshotRequest request, Callback<LocalTransactionOrError> on_ready) {

@@ -9,6 +9,7 @@
 #include "base/priority.h"
 #include "base/types.h"
 #include "dialect/command.h"
+#include "node/admission/client_load.h"
 #include "node/cluster_change.h"
 #include "sql/executor.h"
 
@@ -24,7 +25,7 @@ struct WriteRequest {
   TimePoint deadline = TimePoint::max();
   // Every statement has a request ID, so an equal command has the same result and no further effect.
   bool is_idempotent = false;
-  size_t connection_write_count = 0;  // The connection's earlier writes that have no outcome yet.
+  ClientLoad load;
 };
 
 struct WriteOutcome {
@@ -97,6 +98,8 @@ class Database {
   // Executes `request` on the master. One connection's writes execute in the order of these calls, but
   // their callbacks may come in any order, on any thread, even inside the call. They must not block.
   virtual void submit_write(WriteRequest request, Callback<WriteOutcome> on_outcome) = 0;
+  // Whether the connection should read no further command until one of its writes has an outcome.
+  virtual bool must_pause_writes(Priority priority, const ClientLoad& load) const = 0;
   // Tries to stop the connection's unfinished writes, after a cancel request or a disconnection.
   virtual void cancel_writes(ConnectionId connection_id) = 0;
 

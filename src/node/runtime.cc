@@ -172,10 +172,7 @@ void Runtime::sample_status(TimePoint now) {
   engine_.set_quorum_time_ms(static_cast<int64_t>(consensus_->get_core().get_quorum_time_ms()));
   engine_.set_has_followers(consensus_->get_core().get_membership().members.size() > 1);
   gateway_.get_cluster_changes().advance_changes(consensus_->use_core(), now);
-  Admission& admission = writes_.get_tracker().get_admission();
-  admission.set_latency_floor(monitor_.estimate_latency_floor(consensus_->get_core()));
-  admission.set_origin_count(
-      std::ranges::count_if(consensus_->get_core().get_membership().members, &consensus::Member::is_voter));
+  writes_.exchange_lags(consensus_->get_core(), engine_.get_replica().get_installed_index(), now);
   if (!monitor_.is_healthy(now, engine_.get_replica().get_checkpointer().get_disk_wait()))
     consensus_->use_core().report_slow_disk();
   consensus_->use_core().set_page_read_wait(engine_.get_longest_read_wait());

@@ -27,6 +27,9 @@ class TestDatabase final : public node::Database {
   void submit_write(node::WriteRequest request, Callback<node::WriteOutcome> on_outcome) override {
     writes.push_back({std::move(request), std::move(on_outcome)});
   }
+  bool must_pause_writes(Priority /*priority*/, const node::ClientLoad& load) const override {
+    return load.write_count >= max_connection_write_count;
+  }
   void cancel_writes(node::ConnectionId /*connection_id*/) override { ++cancel_count; }
   void begin_local(node::SnapshotRequest request, Callback<node::LocalTransactionOrError> on_ready) override {
     const bool is_refused = request.is_linearizable && !has_quorum;
@@ -76,6 +79,7 @@ class TestDatabase final : public node::Database {
   size_t describe_count = 0;
   Index commit_index{1};
   uint64_t schema_version = 1;
+  size_t max_connection_write_count = SIZE_MAX;
   bool holds_snapshots = false;
   bool has_quorum = true;
 

@@ -12,12 +12,14 @@ namespace {
 
 using std::chrono::milliseconds;
 
-// So few connections are held back well enough by the depth of their pipelines.
+// Fewer connections are only paused, never refused.
 constexpr size_t kMinContendingConnectionCount = 3;
-// So many connections may have a write outstanding, however small the window is. Without a bound, a storm of
+// So many connections may have a write outstanding, however low the limit is. Without a bound, a storm of
 // connections with one write each would not be limited.
 constexpr size_t kGuaranteedConnectionCount = 16;
-constexpr Duration kContentionHoldPeriod = milliseconds(1000);
+// Near a limit on memory, a pipeline with this many writes is paused, so that it does not get others refused.
+constexpr size_t kMinPausedWriteCount = 4;
+constexpr size_t kPausingMemoryPercent = 90;
 constexpr Duration kMinRetryDelay = milliseconds(5);
 constexpr Duration kMaxRetryDelay = milliseconds(1000);
 
@@ -41,63 +43,59 @@ Error make_busy_error(Duration retry_delay) {
           fmt::format("retry_after_ms={}", std::uniform_int_distribution(delay_ms, 3 * delay_ms)(random))};
 }
 
-std::optional<Error> Admission::admit_write(Priority priority, size_t connection_write_count) {
+bool Admission::must_pause(Priority priority, const ClientLoad& client) const {
+  if (client.write_count == 0) return false;
+  const bool is_memory_short =
+      is_memory_short_ || get_class(priority).outstanding_count * 100 >=
+                              get_memory_shares().outstanding_write_count * kPausingMemoryPercent;
+  if (!is_within_limit(priority, client)) return !refuses_excess(priority, client);
+  return is_memory_short && client.write_count >= kMinPausedWriteCount;
+}
+
+std::optional<Error> Admission::admit_write(Priority priority, const ClientLoad& client) {
   PriorityClass& target = get_class(priority);
-  if (has_room(target, connection_write_count)) {
+  if (target.outstanding_count < get_memory_shares().outstanding_write_count &&
+      (is_within_limit(priority, client) || !refuses_excess(priority, client))) {
     ++target.outstanding_count;
     // Otherwise a flood would pass as a few connections until the network thread has counted them.
-    if (connection_write_count == 0) ++target.busy_connection_count;
+    if (client.write_count == 0) ++target.busy_connection_count;
     return std::nullopt;
   }
   ++target.refusal_count;
   return make_busy_error(target.retry_delay);
 }
 
-bool Admission::has_room(const PriorityClass& target, size_t connection_write_count) const {
-  const size_t outstanding_count = target.outstanding_count;
-  const size_t window_size = target.window_size;
-  if (outstanding_count >= get_memory_shares().outstanding_write_count) return false;
-  if (outstanding_count < window_size) return true;
-  // Deep pipelines may fill the window, but a connection with far less than an equal share is admitted.
+bool Admission::is_within_limit(Priority priority, const ClientLoad& client) const {
+  const PriorityClass& target = get_class(priority);
+  const size_t max_write_count = target.max_write_count;
+  if (target.outstanding_count < max_write_count) return true;
+  // Deep pipelines may take the whole limit, but a connection with far less than an equal share is admitted.
   const size_t connection_count = std::max<size_t>(target.busy_connection_count, 1);
-  if (connection_write_count < window_size / connection_count / 4) return true;
-  if (connection_write_count == 0 && connection_count < kGuaranteedConnectionCount) return true;
-  return !is_contended_ && !has_contending_connections();
+  if (client.write_count < max_write_count / connection_count / 4) return true;
+  return client.write_count == 0 && connection_count < kGuaranteedConnectionCount;
 }
 
-bool Admission::has_contending_connections() const {
+bool Admission::refuses_excess(Priority priority, const ClientLoad& client) const {
+  return get_class(priority).refuses || (client.is_overdue && is_contended_);
+}
+
+void Admission::set_outstanding_bytes(size_t byte_count) {
+  const bool is_short = byte_count * 100 >= get_memory_shares().outstanding_write_bytes * kPausingMemoryPercent;
+  if (is_memory_short_ != is_short) is_memory_short_ = is_short;
+}
+
+void Admission::update_limits(TimePoint now) {
   size_t connection_count = 0;
-  for (const PriorityClass& priority_class : classes_)
-    connection_count += priority_class.busy_connection_count;
-  return connection_count >= kMinContendingConnectionCount;
-}
-
-void Admission::record_commit(Priority priority, TimePoint submitted_at, Index index, TimePoint now) {
-  PriorityClass& target = get_class(priority);
-  const double fair_share =
-      get_weight(priority) / static_cast<double>(get_weight(Priority::kNormal) * origin_count_);
-  if (!target.window.record_completion({submitted_at, now, latency_floor_, fair_share, target.refusal_count,
-                                        target.outstanding_count, index})) {
-    return;
-  }
-  target.publish_window();
-}
-
-void Admission::record_retry(Priority priority, TimePoint now) {
-  PriorityClass& target = get_class(priority);
-  if (target.window.record_retry(target.outstanding_count, now)) target.publish_window();
-}
-
-void Admission::check_backlogs(TimePoint now) {
-  if (has_contending_connections()) contended_until_ = now + kContentionHoldPeriod;
-  is_contended_ = now < contended_until_;
+  for (const PriorityClass& target : classes_) connection_count += target.busy_connection_count;
+  is_contended_ = connection_count >= kMinContendingConnectionCount;
   for (PriorityClass& target : classes_) {
-    if (target.window.check_backlog(target.outstanding_count, now)) target.publish_window();
+    target.controller.update_limit(
+        {target.outstanding_count, target.busy_connection_count, target.refusal_count, is_contended_, origin_count_}, now);
+    const auto limit = target.controller.get_limit().value_or(OverloadController::Limit{kNoLimit});
+    target.max_write_count = limit.write_count;
+    target.refuses = limit.refuses;
+    target.retry_delay = target.controller.get_retry_delay();
   }
-}
-
-void Admission::restart_measurement(TimePoint now) {
-  for (PriorityClass& priority_class : classes_) priority_class.window.restart_measurement(now);
 }
 
 void Admission::update_metrics() const {
@@ -107,7 +105,8 @@ void Admission::update_metrics() const {
       get_priority_gauges("quorate_write_window", "The limit on outstanding writes, or 0 without overload");
   for (size_t index = 0; index < classes_.size(); ++index) {
     outstanding_gauges[index]->Set(static_cast<double>(classes_[index].outstanding_count));
-    window_gauges[index]->Set(static_cast<double>(classes_[index].window.get_size().value_or(0)));
+    const size_t max_write_count = classes_[index].max_write_count;
+    window_gauges[index]->Set(max_write_count == kNoLimit ? 0 : static_cast<double>(max_write_count));
   }
 }
 

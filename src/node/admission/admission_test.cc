@@ -9,88 +9,94 @@ namespace {
 
 using std::chrono::milliseconds;
 
-constexpr size_t kDeepPipelineCount = 10'000;
+constexpr Priority kNormal = Priority::kNormal;
+constexpr size_t kOutstandingCount = 5000;
+constexpr ClientLoad kDeepPipeline{.write_count = 10'000};
 
 class AdmissionTest : public testing::Test {
  protected:
-  // Reports commits whose latency keeps rising, then admits writes until the window is full.
-  void fill_window(size_t connection_count) {
-    const TimePoint start = TimePoint() + std::chrono::hours(1);
-    for (size_t index = 0; index < kDeepPipelineCount; ++index)
-      admission_.admit_write(Priority::kNormal, index);
-    for (uint32_t index = 0; index < kDeepPipelineCount; ++index) {
-      admission_.record_commit(Priority::kNormal, start, Index{index},
-                               start + index * std::chrono::microseconds(100));
-      admission_.release_write(Priority::kNormal);
+  AdmissionTest() {
+    for (size_t count = 0; count < kOutstandingCount; ++count) admission_.admit_write(kNormal, kDeepPipeline);
+  }
+
+  // Reports 10,000 commits a second that have queued for 500 ms.
+  void report_queue(size_t connection_count, Duration duration, bool are_retries = false) {
+    admission_.set_busy_connection_count(kNormal, connection_count);
+    for (const TimePoint end = now_ + duration; now_ < end; now_ += milliseconds(10)) {
+      for (int count = 0; count < 100; ++count) {
+        admission_.record_commit(kNormal, {now_ - milliseconds(510), now_, milliseconds(500)});
+        if (are_retries) admission_.record_retry(kNormal);
+      }
+      admission_.update_limits(now_);
     }
-    admission_.set_busy_connection_count(Priority::kNormal, connection_count);
-    while (!admission_.admit_write(Priority::kNormal, kDeepPipelineCount)) ++admitted_count_;
+  }
+
+  void release_writes(size_t write_count) {
+    while (write_count-- > 0) admission_.release_write(kNormal);
   }
 
   Admission admission_;
-  size_t admitted_count_ = 0;
+  TimePoint now_ = TimePoint() + std::chrono::hours(1);
 };
 
-TEST_F(AdmissionTest, FullWindowRefusesUntilAWriteEnds) {
-  fill_window(1000);
-  const std::optional<Error> error = admission_.admit_write(Priority::kNormal, 0);
+TEST_F(AdmissionTest, StandingQueuePausesPipelinesAndRefusesNothing) {
+  EXPECT_FALSE(admission_.must_pause(kNormal, kDeepPipeline));
+  report_queue(10, milliseconds(10'000));
+  EXPECT_TRUE(admission_.must_pause(kNormal, kDeepPipeline));
+  EXPECT_FALSE(admission_.admit_write(kNormal, kDeepPipeline));
+  EXPECT_FALSE(admission_.must_pause(kNormal, {.write_count = 10}));
+  EXPECT_FALSE(admission_.must_pause(Priority::kLow, kDeepPipeline));
+  release_writes(kOutstandingCount - 1000);
+  EXPECT_FALSE(admission_.must_pause(kNormal, kDeepPipeline));
+}
+
+TEST_F(AdmissionTest, OverduePipelineIsRefusedUnlessItIsAlone) {
+  constexpr ClientLoad kOverduePipeline{.write_count = 10'000, .is_overdue = true};
+  report_queue(10, milliseconds(200));
+  EXPECT_FALSE(admission_.must_pause(kNormal, kOverduePipeline));
+  const std::optional<Error> error = admission_.admit_write(kNormal, kOverduePipeline);
   ASSERT_TRUE(error);
   EXPECT_EQ(error->sqlstate, "53000");
   EXPECT_THAT(error->detail, testing::MatchesRegex("retry_after_ms=[0-9]+"));
-  admission_.release_write(Priority::kNormal);
-  EXPECT_FALSE(admission_.admit_write(Priority::kNormal, 0));
+  report_queue(1, milliseconds(200), /*are_retries=*/true);
+  EXPECT_TRUE(admission_.must_pause(kNormal, kOverduePipeline));
+  EXPECT_FALSE(admission_.admit_write(kNormal, kOverduePipeline));
 }
 
-TEST_F(AdmissionTest, DeepPipelineCrowdsOutNoOtherConnectionOrPriority) {
-  fill_window(10);
-  EXPECT_LT(admitted_count_, 1000);
-  EXPECT_FALSE(admission_.admit_write(Priority::kNormal, 0));
-  EXPECT_FALSE(admission_.admit_write(Priority::kLow, kDeepPipelineCount));
+TEST_F(AdmissionTest, ManyConnectionsAreRefusedOnceTheOverloadHasLasted) {
+  report_queue(1000, milliseconds(500));
+  EXPECT_FALSE(admission_.admit_write(kNormal, {}));
+  report_queue(1000, milliseconds(700));
+  EXPECT_TRUE(admission_.admit_write(kNormal, {}));
+  EXPECT_FALSE(admission_.must_pause(kNormal, kDeepPipeline));
+  EXPECT_FALSE(admission_.admit_write(Priority::kLow, {}));
+  release_writes(kOutstandingCount);
+  EXPECT_FALSE(admission_.admit_write(kNormal, {}));
 }
 
-TEST_F(AdmissionTest, SmallestWindowAdmitsTheFirstWriteOfSixteenConnections) {
-  for (size_t index = 0; index < 300; ++index) admission_.admit_write(Priority::kNormal, index);
-  for (int count = 0; count < 30; ++count) admission_.record_retry(Priority::kNormal, TimePoint());
-  admission_.set_busy_connection_count(Priority::kNormal, 15);
-  admission_.set_busy_connection_count(Priority::kLow, 1000);
-  EXPECT_TRUE(admission_.admit_write(Priority::kNormal, 1));
-  EXPECT_FALSE(admission_.admit_write(Priority::kNormal, 0));
-  EXPECT_TRUE(admission_.admit_write(Priority::kNormal, 0));
+TEST_F(AdmissionTest, RetriesStartRefusalsAtOnceButSpareLightConnections) {
+  report_queue(15, milliseconds(150), /*are_retries=*/true);
+  EXPECT_TRUE(admission_.admit_write(kNormal, kDeepPipeline));
+  EXPECT_FALSE(admission_.admit_write(kNormal, {}));
 }
 
-TEST_F(AdmissionTest, FloodOfConnectionsDoesNotPassAsALonePipeline) {
-  fill_window(10);
-  admission_.set_busy_connection_count(Priority::kNormal, 1);
-  size_t newcomer_count = 0;
-  while (!admission_.admit_write(Priority::kNormal, 0)) ++newcomer_count;
-  EXPECT_LT(newcomer_count, admitted_count_);
+TEST_F(AdmissionTest, LimitIsRemovedWithoutRefusals) {
+  report_queue(15, milliseconds(150), /*are_retries=*/true);
+  admission_.update_limits(now_ + milliseconds(600));
+  EXPECT_FALSE(admission_.must_pause(kNormal, kDeepPipeline));
+  EXPECT_FALSE(admission_.admit_write(kNormal, kDeepPipeline));
 }
 
-TEST_F(AdmissionTest, PipelineIsNotLoneWhileOtherClientsReconnect) {
-  const TimePoint start = TimePoint() + std::chrono::hours(2);
-  fill_window(10);
-  admission_.check_backlogs(start);
-  admission_.set_busy_connection_count(Priority::kNormal, 1);
-  admission_.check_backlogs(start + milliseconds(100));
-  EXPECT_TRUE(admission_.admit_write(Priority::kNormal, kDeepPipelineCount));
-  admission_.check_backlogs(start + milliseconds(2000));
-  EXPECT_FALSE(admission_.admit_write(Priority::kNormal, kDeepPipelineCount));
-}
-
-TEST_F(AdmissionTest, WindowIsRemovedOnAnIdleNode) {
-  const TimePoint start = TimePoint() + std::chrono::hours(2);
-  fill_window(10);
-  admission_.check_backlogs(start);
-  for (size_t index = 0; index < admitted_count_; ++index) admission_.release_write(Priority::kNormal);
-  for (int elapsed_ms = 10; elapsed_ms <= 700; elapsed_ms += 10)
-    admission_.check_backlogs(start + milliseconds(elapsed_ms));
-  for (size_t index = 0; index < 2 * admitted_count_; ++index)
-    ASSERT_FALSE(admission_.admit_write(Priority::kNormal, kDeepPipelineCount));
-}
-
-TEST_F(AdmissionTest, LonePipelineMeetsOnlyTheFixedLimit) {
-  fill_window(1);
-  EXPECT_EQ(admitted_count_, get_memory_shares().outstanding_write_count);
+TEST_F(AdmissionTest, PipelinesPauseBeforeTheLimitsOnMemoryRefuseOthers) {
+  admission_.set_outstanding_bytes(get_memory_shares().outstanding_write_bytes);
+  EXPECT_TRUE(admission_.must_pause(kNormal, kDeepPipeline));
+  EXPECT_FALSE(admission_.must_pause(kNormal, {.write_count = 1}));
+  admission_.set_outstanding_bytes(0);
+  size_t outstanding_count = kOutstandingCount;
+  for (; !admission_.must_pause(kNormal, kDeepPipeline); ++outstanding_count)
+    ASSERT_FALSE(admission_.admit_write(kNormal, kDeepPipeline));
+  while (!admission_.admit_write(kNormal, {})) ++outstanding_count;
+  EXPECT_EQ(outstanding_count, get_memory_shares().outstanding_write_count);
 }
 
 }  // namespace

@@ -9,10 +9,6 @@
 namespace quorate::node {
 namespace {
 
-// While a voter is unreachable or this far behind, commits may really wait for the farthest one. The latency
-// floor then needs an allowance for the work on the way, or admission would take that for a queue.
-constexpr uint64_t kMaxCurrentVoterLagCount = 20'000;
-constexpr Duration kFarQuorumAllowance = std::chrono::milliseconds(20);
 constexpr Duration kMaxDiskStall = std::chrono::seconds(5);
 // Leaves time to drop the entry, and for the peers to report that they have executed it.
 constexpr Duration kIrreproducibleEntryDelay = std::chrono::seconds(5);
@@ -103,8 +99,6 @@ void StatusMonitor::sample_consensus(const consensus::Core& core) {
     status.round_trip_ms.reset();
     if (const std::optional<Duration> round_trip = core.get_round_trip(member.id)) {
       status.round_trip_ms = std::chrono::duration<double, std::milli>(*round_trip).count();
-      Duration& minimum = min_round_trips_.try_emplace(member.id, *round_trip).first->second;
-      minimum = std::min(minimum, *round_trip);
     }
   }
 }
@@ -185,23 +179,6 @@ Status StatusMonitor::get_status() const {
 
 bool StatusMonitor::is_healthy(TimePoint now, Duration disk_wait) const {
   return std::max(apply_stall_.get_stall_duration(now), disk_wait) < kMaxDiskStall;
-}
-
-// To the master, then to the farthest voter, which any commit may have to wait for.
-Duration StatusMonitor::estimate_latency_floor(const consensus::Core& core) const {
-  Duration to_master{};
-  Duration to_farthest_voter{};
-  Duration allowance{};
-  for (const auto& [peer, round_trip] : min_round_trips_) {
-    if (core.get_master() == peer) to_master = round_trip;
-    if (!core.get_membership().has_voter(peer)) continue;
-    to_farthest_voter = std::max(to_farthest_voter, round_trip);
-    const Index voted_index = core.get_voted_index(peer).value_or(Index{});
-    if (!core.get_round_trip(peer) || voted_index + kMaxCurrentVoterLagCount < core.get_commit_index()) {
-      allowance = kFarQuorumAllowance;
-    }
-  }
-  return to_master + to_farthest_voter + allowance;
 }
 
 }  // namespace quorate::node

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <condition_variable>
 #include <mutex>
 
@@ -26,8 +24,6 @@ class StatusMonitor {
   Status get_status() const;
   // False while the state's disk hangs: `disk_wait` is long, or committed entries are not being applied.
   bool is_healthy(TimePoint now, Duration disk_wait) const;
-  // See Admission::set_latency_floor.
-  Duration estimate_latency_floor(const consensus::Core& core) const;
 
  private:
   void sample_consensus(const consensus::Core& core);
@@ -42,7 +38,6 @@ class StatusMonitor {
   // Since when no reachable node has executed the entry that this one refuses.
   std::optional<TimePoint> unreproduced_since_;
   bool has_irreproducible_entry_ = false;
-  absl::flat_hash_map<NodeId, Duration> min_round_trips_;
   StallDetector apply_stall_{Clock::now()};
   BacklogTimer vote_backlog_;
   Status sample_;  // Overwritten in place and copied to `status_`, so that sampling allocates nothing.

@@ -21,12 +21,6 @@ WriteRouter::WriteRouter(std::function<void()> request_turn, transport::Transpor
       pacer_(std::move(request_turn), [this] { process_requests(); }),
       tracker_(origin, [this](const Escalation& escalation) { send_escalation(escalation); }, Clock::now()) {}
 
-void WriteRouter::submit(SubmittedWrite write, size_t connection_write_count) {
-  std::optional<Error> error = tracker_.get_admission().admit_write(write.priority, connection_write_count);
-  if (error) return write.on_outcome({.result = {.error = std::move(error)}});
-  push_request(std::move(write));
-}
-
 void WriteRouter::push_request(Request request) {
   if (requests_.push(std::move(request))) pacer_.request_run();
 }
@@ -62,6 +56,7 @@ void WriteRouter::process_requests() {
 
 void WriteRouter::set_target(std::optional<Target> target) {
   if (std::exchange(target_, target) == target) return;
+  lags_.reset_lags();
   if (target) {
     tracker_.connect_master(target->term, Clock::now());
   } else {
@@ -79,14 +74,43 @@ void WriteRouter::report_preparations(std::vector<execution::CommandId> ids) {
     send_escalation({.term = target_->term, .preparing_command_ids = std::move(ids)});
 }
 
+void WriteRouter::exchange_lags(const consensus::Core& core, Index installed_index, TimePoint now) {
+  if (!target_) return;
+  get_admission().set_origin_count(std::ranges::count_if(core.get_membership().members, &consensus::Member::is_voter));
+  if (target_->master != self_) {
+    if (const std::optional<Duration> lag = lags_.update_own_lag(installed_index, now))
+      send_escalation({.term = target_->term, .lag_us = *lag / std::chrono::microseconds(1)});
+  } else if (installed_index > core.get_commit_index()) {
+    const consensus::Quorum quorum({core.get_membership()});
+    const auto is_reachable = [&](NodeId node) { return node == self_ || core.get_round_trip(node); };
+    const Escalation message{.term = target_->term,
+                             .probe = lags_.make_probe(installed_index, quorum, is_reachable, now)};
+    for (const NodeId voter : quorum.get_voters()) {
+      if (voter != self_ && is_reachable(voter)) send_message(voter, message);
+    }
+  }
+  const Duration round_trip =
+      target_->master == self_ ? Duration() : core.get_round_trip(target_->master).value_or(Duration());
+  tracker_.set_path_delays(round_trip + lags_.get_own_lag(), lags_.get_quorum_lag(now));
+}
+
 void WriteRouter::send_escalation(const Escalation& escalation) {
   if (target_->master == self_) return accept_escalation(escalation);
+  send_message(target_->master, escalation);
+}
+
+void WriteRouter::send_message(NodeId peer, const Escalation& escalation) {
   EncodedMessage message{encode(UpstreamKind::kEscalation)};
   encode_to(message, escalation);
-  transport_.send(target_->master, transport::Channel::kEscalation, message.bytes, message.attachments);
+  transport_.send(peer, transport::Channel::kEscalation, message.bytes, message.attachments);
 }
 
 void WriteRouter::receive_escalation(NodeId peer, const Escalation& escalation, const consensus::Core& core) {
+  if (escalation.probe || escalation.lag_us) {
+    if (!target_ || target_->term != escalation.term) return;
+    if (escalation.probe) return lags_.record_probe(*escalation.probe, Clock::now());
+    return lags_.record_follower_lag(peer, std::chrono::microseconds(*escalation.lag_us));
+  }
   if (execution::Master* master = find_master_(escalation.term);
       master != nullptr && !escalation.preparing_command_ids.empty()) {
     const auto is_reachable = [&](NodeId node) { return node == self_ || core.get_round_trip(node); };

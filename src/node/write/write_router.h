@@ -25,8 +25,8 @@ class WriteRouter {
   WriteRouter(std::function<void()> request_turn, transport::Transport& transport, NodeId self,
               execution::OriginId origin, std::function<execution::Master*(Term)> find_master);
 
-  // `connection_write_count` is the number of writes that the connection has outstanding.
-  void submit(SubmittedWrite write, size_t connection_write_count);
+  // Takes a write that get_admission() has admitted.
+  void submit(SubmittedWrite write) { push_request(std::move(write)); }
   void cancel(ConnectionId connection_id) { push_request(connection_id); }
 
   // See Pacer::run_if_due. `core` is null until consensus has started.
@@ -39,6 +39,10 @@ class WriteRouter {
   void report_preparations(std::vector<execution::CommandId> ids);
   void receive_escalation(NodeId peer, const Escalation& escalation, const consensus::Core& core);
 
+  // Call about every 10 ms. See LagMonitor.
+  void exchange_lags(const consensus::Core& core, Index installed_index, TimePoint now);
+
+  Admission& get_admission() { return tracker_.get_admission(); }
   WriteTracker& get_tracker() { return tracker_; }
 
  private:
@@ -47,6 +51,7 @@ class WriteRouter {
   void push_request(Request request);
   void process_requests();
   void report_quorum_connection(TimePoint now, const consensus::Core& core);
+  void send_message(NodeId peer, const Escalation& escalation);
   void send_escalation(const Escalation& escalation);
   void accept_escalation(const Escalation& escalation);
 
@@ -61,6 +66,7 @@ class WriteRouter {
 
   Term filter_term_;
   EscalationFilter filter_;
+  LagMonitor lags_;
   PreparationTable preparations_;
   TimePoint next_quorum_report_at_;
 };

@@ -1,5 +1,7 @@
 #include "node/write/write_tracker.h"
 
+#include <ranges>
+
 #include "base/limits.h"
 #include "base/memory/memory_shares.h"
 #include "base/metrics.h"
@@ -45,7 +47,7 @@ void WriteTracker::submit(SubmittedWrite write, TimePoint now) {
   }
   const Priority priority = write.priority;
   if (!retries_.try_join(write)) return track_write(std::move(write));
-  if (has_master()) admission_.record_retry(priority, now);
+  if (has_master()) admission_.record_retry(priority);
 }
 
 // Deep pipelines may fill the share, so a light connection's small write may pass it. Each priority may go
@@ -100,6 +102,7 @@ void WriteTracker::flush(TimePoint now) {
   for (size_t index = 0; index < kPriorityCount; ++index) {
     admission_.set_busy_connection_count(static_cast<Priority>(index), busy_connection_counts_[index]);
   }
+  admission_.set_outstanding_bytes(outstanding_bytes_);
   if (!has_master()) return;
   // A cancellation covers what the master has when it arrives, so it goes ahead of later writes.
   while (sent_cancellation_count_ < cancellations_.size()) {
@@ -131,7 +134,6 @@ void WriteTracker::flush(TimePoint now) {
 
 void WriteTracker::connect_master(Term term, TimePoint now) {
   if (std::exchange(term_, term) != term) {
-    admission_.restart_measurement(now);
     std::vector<uint64_t> exhausted_numbers;
     for (const auto& [number, write] : writes_) {
       if (!write->has_entry && write->sent_term_count >= kMaxSentTermCount)
@@ -158,7 +160,7 @@ void WriteTracker::record_results(std::vector<execution::OwnResult> results) {
     const auto found = writes_.find(result.command_number);
     if (found == writes_.end()) continue;
     found->second->has_entry = true;
-    uncommitted_results_.push_back(std::move(result));
+    uncommitted_results_.push_back({std::move(result)});
   }
 }
 
@@ -172,14 +174,21 @@ void WriteTracker::discard_results_after(Index index) {
 
 void WriteTracker::complete_through(Index commit_index, TimePoint now) {
   static const metrics::Phase phase("submit_to_commit");
+  for (UncommittedResult& own : uncommitted_results_ | std::views::reverse) {
+    if (own.executed_at != TimePoint()) break;
+    own.executed_at = now;
+  }
   for (; !uncommitted_results_.empty() && uncommitted_results_.front().index <= commit_index;
        uncommitted_results_.pop_front()) {
-    execution::OwnResult& own = uncommitted_results_.front();
+    UncommittedResult& own = uncommitted_results_.front();
     const auto found = writes_.find(own.command_number);
     if (found == writes_.end()) continue;
     const SubmittedWrite& request = found->second->request;
     if (own.command_number % kSampledWriteInterval == 0) phase.observe(now - request.submitted_at);
-    admission_.record_commit(request.priority, request.submitted_at, own.index, now);
+    const Duration queue_delay = std::max(own.executed_at - request.submitted_at - unshared_delay_, {}) + quorum_lag_;
+    admission_.record_commit(request.priority, {request.submitted_at, now, queue_delay, own.index});
+    if (!own.result.statements.empty() && own.result.statements.front().is_repeated.value)
+      admission_.record_retry(request.priority);
     finish(found, {std::move(own.result), own.index});
   }
 }
@@ -199,7 +208,7 @@ void WriteTracker::expire_writes(TimePoint now) {
   }
   index_slow_writes(now);
   flush(now);  // The retries of attempts that have failed.
-  if (has_master()) admission_.check_backlogs(now);
+  if (has_master()) admission_.update_limits(now);
   admission_.update_metrics();
 }
 

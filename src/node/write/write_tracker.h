@@ -37,8 +37,16 @@ class WriteTracker {
   void disconnect_master(TimePoint now);
   bool has_master() const { return !masterless_since_; }
 
+  // The round trip to the master and this node's own lag lie between a write's submission and its execution
+  // here, but no limit on writes would shorten them. `quorum_lag` follows that execution. See LagMonitor.
+  void set_path_delays(Duration unshared_delay, Duration quorum_lag) {
+    unshared_delay_ = unshared_delay;
+    quorum_lag_ = quorum_lag;
+  }
+
   void record_results(std::vector<execution::OwnResult> results);
   void discard_results_after(Index index);
+  // Call soon after record_results, even if `commit_index` has not changed.
   void complete_through(Index commit_index, TimePoint now);
 
   // Fails the writes that have waited too long, and lets retries join the slow ones. Call every few
@@ -63,6 +71,9 @@ class WriteTracker {
   struct ConnectionWrites {
     Priority priority = Priority::kNormal;  // Of its first write.
     absl::btree_set<uint64_t> numbers;
+  };
+  struct UncommittedResult : execution::OwnResult {
+    TimePoint executed_at;  // Set by the next complete_through.
   };
   using WriteMap = absl::btree_map<uint64_t, std::unique_ptr<TrackedWrite>>;
 
@@ -89,11 +100,13 @@ class WriteTracker {
   absl::flat_hash_map<ConnectionId, ConnectionWrites> numbers_by_connection_;
   std::array<size_t, kPriorityCount> busy_connection_counts_{};
   absl::btree_set<std::pair<TimePoint, uint64_t>> deadlines_;
-  std::deque<execution::OwnResult> uncommitted_results_;
+  std::deque<UncommittedResult> uncommitted_results_;
   size_t outstanding_bytes_ = 0;
   size_t small_write_bytes_ = 0;  // The part of `outstanding_bytes_` that small writes take.
 
   Admission admission_;
+  Duration unshared_delay_{};
+  Duration quorum_lag_{};
   RetryTable retries_;
   uint64_t last_indexed_number_ = 0;
 };

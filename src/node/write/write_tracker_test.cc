@@ -24,7 +24,7 @@ class WriteTrackerTest : public testing::Test {
     write.on_outcome = [this, number = ++last_number_](const WriteOutcome& outcome) {
       outcomes_[number] = outcome.result.error ? outcome.result.error->sqlstate : "ok";
     };
-    ASSERT_FALSE(tracker_.get_admission().admit_write(write.priority, 0));
+    ASSERT_FALSE(tracker_.get_admission().admit_write(write.priority, {}));
     tracker_.submit(std::move(write), now_);
     tracker_.flush(now_);
   }
@@ -197,19 +197,30 @@ TEST_F(WriteTrackerTest, RetryJoinsTheAttemptInFlight) {
   EXPECT_THAT(outcomes_, ElementsAre(Pair(1, "ok"), Pair(2, "ok")));
 }
 
-TEST_F(WriteTrackerTest, RetriesOfABacklogStartTheWindowAtOnce) {
-  constexpr ConnectionId kWriteCount = 300;
-  const auto submit_writes = [&](ConnectionId begin_id, ConnectionId end_id) {
-    for (ConnectionId id = begin_id; id < end_id; ++id)
-      submit({.connection_id = id,
-              .work = make_shared_bytes(std::to_string(id % kWriteCount)),
-              .is_idempotent = true});
+TEST_F(WriteTrackerTest, OnlyTheSharedQueuesPausePipelines) {
+  // Each write is executed after `execution_delay`, and commits 50 ms later.
+  const auto is_paused_after_writes = [&](Duration execution_delay) {
+    for (int count = 0; count < 10; ++count) {
+      submit();
+      advance_time(execution_delay);
+      tracker_.record_results({{last_number_, {last_number_}, {}}});
+      tracker_.complete_through({}, now_);
+      advance_time(milliseconds(50));
+      tracker_.complete_through({last_number_}, now_);
+    }
+    Admission& admission = tracker_.get_admission();
+    for (int count = 0; count < 100; ++count) admission.admit_write(Priority::kNormal, {1});
+    const bool is_paused = admission.must_pause(Priority::kNormal, {100});
+    for (int count = 0; count < 100; ++count) admission.release_write(Priority::kNormal);
+    return is_paused;
   };
   start_term(1);
-  submit_writes(0, kWriteCount);
-  advance_time(milliseconds(100));
-  submit_writes(kWriteCount, kWriteCount * 10 / 9 + 1);  // The last makes the retries a tenth of all writes.
-  EXPECT_TRUE(tracker_.get_admission().admit_write(Priority::kNormal, 0));
+  EXPECT_FALSE(is_paused_after_writes(milliseconds(1)));
+  EXPECT_TRUE(is_paused_after_writes(milliseconds(100)));
+  tracker_.set_path_delays(/*unshared_delay=*/milliseconds(100), /*quorum_lag=*/{});
+  EXPECT_FALSE(is_paused_after_writes(milliseconds(100)));
+  tracker_.set_path_delays(/*unshared_delay=*/{}, /*quorum_lag=*/milliseconds(40));
+  EXPECT_TRUE(is_paused_after_writes(milliseconds(1)));
 }
 
 TEST_F(WriteTrackerTest, EqualWriteWithoutRequestIdExecutesAgain) {

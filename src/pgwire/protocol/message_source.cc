@@ -28,12 +28,26 @@ bool MessageSource::must_pause(size_t held_bytes) {
   context_.memory.set_bytes(held_bytes + stream_.get_unread_bytes() + pipeline.estimate_bytes() +
                             transaction_.estimate_bytes() + statements_.estimate_bytes() +
                             context_.portals.estimate_bytes());
-  if (!context_.memory.is_over_limit()) return pipeline.is_full();
+  if (!context_.memory.is_over_limit()) return pipeline.is_full() || must_pause_for_admission();
   if (!pipeline.is_empty() || !pipeline.get_output().empty()) return true;
   // Waiting would free nothing, and connections could wait for each other forever.
   throw FatalError(Error{.sqlstate = sqlstate::kBusy,
                          .message = "terminating connection: clients hold their whole share of memory_limit",
                          .detail = "retry_after_ms=1000"});
+}
+
+bool MessageSource::must_pause_for_admission() {
+  DatabaseClient& client = context_.client;
+  const bool has_delayed_input = received_bytes_ - stream_.get_unread_bytes() < delayed_bytes_;
+  if (!has_delayed_input) client.set_input_overdue(false);
+  if (!has_unread_input() || !client.must_pause_writes()) return false;
+  const TimePoint now = Clock::now();
+  if (!has_delayed_input) {
+    delayed_bytes_ = received_bytes_;
+    delayed_since_ = now;
+  }
+  client.set_input_overdue(now - delayed_since_ > node::ClientLoad::kMaxInputDelay);
+  return client.must_pause_writes();
 }
 
 std::optional<Message> MessageSource::poll_message(size_t held_bytes) {

@@ -39,6 +39,7 @@ class MessageSource {
 
  private:
   bool must_pause(size_t held_bytes);
+  bool must_pause_for_admission();
 
   SessionContext& context_;
   Transaction& transaction_;
@@ -50,6 +51,8 @@ class MessageSource {
   uint64_t received_bytes_ = 0;
   uint64_t cancelled_bytes_ = 0;
   uint64_t message_start_ = 0;
+  uint64_t delayed_bytes_ = 0;  // What had arrived when admission paused the session at `delayed_since_`.
+  TimePoint delayed_since_;
   bool is_paused_ = false;  // At the last poll_message.
   bool is_flush_requested_ = false;
 };

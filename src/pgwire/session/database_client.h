@@ -39,7 +39,7 @@ class DatabaseClient {
   void cancel() {
     *is_cancelled_ = true;
     is_cancelled_ = std::make_shared<std::atomic<bool>>(false);
-    if (unfinished_write_count_ != 0) database_.cancel_writes(connection_id_);
+    if (load_.write_count != 0) database_.cancel_writes(connection_id_);
   }
 
   node::Interrupt make_interrupt(TimePoint deadline) const { return {deadline, is_cancelled_}; }
@@ -66,13 +66,22 @@ class DatabaseClient {
     while (!is_resumed) co_await event_.wait();
   }
 
+  // See node::ClientLoad::is_overdue.
+  void set_input_overdue(bool is_overdue) { load_.is_overdue = is_overdue; }
+  // See node::Database::must_pause_writes.
+  bool must_pause_writes() const {
+    return load_.write_count != 0 && database_.must_pause_writes(last_write_priority_, load_);
+  }
+
   template <typename Handler>
   void submit_write(node::WriteRequest request, Handler on_outcome) {
     request.connection_id = connection_id_;
     request.command.user_generation = account_->user.generation;
-    request.connection_write_count = unfinished_write_count_++;
+    request.load = load_;
+    ++load_.write_count;
+    last_write_priority_ = request.priority;
     database_.submit_write(std::move(request), bind_to_thread([this, on_outcome](node::WriteOutcome outcome) {
-                             --unfinished_write_count_;
+                             --load_.write_count;
                              on_outcome(std::move(outcome));
                            }));
   }
@@ -133,7 +142,8 @@ class DatabaseClient {
   Event& event_;
   std::shared_ptr<Callback<>> on_result_;  // Callbacks hold it weakly, to detect the destruction.
   std::shared_ptr<std::atomic<bool>> is_cancelled_ = std::make_shared<std::atomic<bool>>(false);
-  size_t unfinished_write_count_ = 0;
+  node::ClientLoad load_;
+  Priority last_write_priority_ = Priority::kNormal;
 };
 
 // Moves the transaction of `opened` to `transaction`, and calls `function` with it. It first checks the

@@ -83,6 +83,16 @@ TEST_F(PipelineTest, StopsReadingAtTheDepthLimit) {
   EXPECT_EQ(database.writes.size(), limits::kMaxPipelineDepth + 1);
 }
 
+TEST_F(PipelineTest, StopsReadingWhileAdmissionPausesItsWrites) {
+  database.max_connection_write_count = 3;
+  send(repeat_text(make_query("DELETE FROM t"), 10'000));
+  EXPECT_EQ(database.writes.size(), 3);
+  EXPECT_FALSE(session->can_accept_input());
+  database.finish_write(0);
+  EXPECT_EQ(read_replies(), "C(DELETE) Z(I)");
+  EXPECT_EQ(database.writes.size(), 4);
+}
+
 TEST_F(PipelineTest, PostponesLargeReadsUntilTheClientReads) {
   constexpr size_t kReadCount = 10;
   database.row_count = limits::kMaxUnsentReplyBytes / 6;

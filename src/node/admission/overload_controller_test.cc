@@ -1,6 +1,5 @@
-#include "node/admission/write_window.h"
+#include "node/admission/overload_controller.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -14,17 +13,16 @@ namespace {
 using std::chrono::milliseconds;
 using std::chrono::seconds;
 
-constexpr Duration kFloor = milliseconds(40);
 constexpr uint32_t kSeedCount = 10;
 
-// Origins that share a first-in, first-out server with a delay behind it, in simulated time.
+// Origins that share a first-in, first-out server with a delay behind it, in simulated time. Each write has
+// its own connection, so none can be paused.
 class SimulatedCluster {
  public:
-  // There is one origin for each weight.
-  explicit SimulatedCluster(uint32_t seed, const std::vector<int>& weights = std::vector(6, 1))
+  // There is one origin for each priority.
+  explicit SimulatedCluster(uint32_t seed, const std::vector<Priority>& priorities = std::vector(6, Priority::kNormal))
       : random_(seed) {
-    const double total_weight = std::reduce(weights.begin(), weights.end());
-    for (const int weight : weights) origins_.push_back({.fair_share = weight / total_weight});
+    for (const Priority priority : priorities) origins_.push_back({OverloadController(priority)});
   }
 
   // Rates are writes a millisecond, of all origins together.
@@ -34,12 +32,14 @@ class SimulatedCluster {
     Duration delay = milliseconds(15);
     int max_jitter_ms = 0;
     bool has_far_origins = false;
+    int max_stall_ms = 0;  // Of the server, about twice a second.
   };
 
   struct Totals {
     std::vector<int> completed_counts;
     int refused_count = 0;
     Duration max_latency{};
+    int capacity = 0;
 
     int get_completed_count() const { return std::reduce(completed_counts.begin(), completed_counts.end()); }
   };
@@ -49,12 +49,16 @@ class SimulatedCluster {
     for (const TimePoint end = now_ + duration; now_ < end; now_ += milliseconds(1)) {
       for (int index = 0; index < conditions.offered_rate; ++index) offer_write(totals);
       if (random_() % 50 == 0) jitter_ = milliseconds(random_() % (conditions.max_jitter_ms + 1));
-      for (int index = 0; index < conditions.capacity && !queued_.empty(); ++index, queued_.pop_front()) {
+      if (conditions.max_stall_ms > 0 && random_() % 500 == 0)
+        stalled_until_ = now_ + milliseconds(random_() % conditions.max_stall_ms);
+      const int capacity = now_ < stalled_until_ ? 0 : conditions.capacity;
+      totals.capacity += capacity;
+      for (int index = 0; index < capacity && !queued_.empty(); ++index, queued_.pop_front()) {
         Write& write = queued_.front();
         write.index = ++last_index_;
         // A far origin's writes take 10 ms longer than its round trip of 40 ms explains.
         const bool is_far = conditions.has_far_origins && write.origin_index >= origins_.size() * 2 / 3;
-        write.floor = kFloor + milliseconds(is_far ? 40 : 0);
+        write.queue_delay = now_ - write.submitted_at + milliseconds(is_far ? 10 : 0);
         origins_[write.origin_index].served.emplace_back(
             now_ + conditions.delay + jitter_ + milliseconds(is_far ? 50 : 0), write);
       }
@@ -62,7 +66,8 @@ class SimulatedCluster {
         for (; !origin.served.empty() && origin.served.front().first <= now_; origin.served.pop_front()) {
           complete_write(origin.served.front().second, totals);
         }
-        origin.window.check_backlog(origin.outstanding_count, now_);
+        if (now_.time_since_epoch() % milliseconds(10) != Duration()) continue;
+        origin.controller.update_limit({origin.outstanding_count, origin.outstanding_count, origin.refusal_count, true, origins_.size()}, now_);
       }
     }
     return totals;
@@ -72,12 +77,11 @@ class SimulatedCluster {
   struct Write {
     size_t origin_index = 0;
     TimePoint submitted_at;
+    Duration queue_delay{};
     Index index;
-    Duration floor{};
   };
   struct Origin {
-    double fair_share = 0;
-    WriteWindow window;
+    OverloadController controller;
     size_t outstanding_count = 0;
     uint64_t refusal_count = 0;
     std::deque<std::pair<TimePoint, Write>> served;
@@ -86,7 +90,8 @@ class SimulatedCluster {
   void offer_write(Totals& totals) {
     const size_t origin_index = random_() % origins_.size();
     Origin& origin = origins_[origin_index];
-    if (origin.outstanding_count < origin.window.get_size().value_or(SIZE_MAX)) {
+    const std::optional<OverloadController::Limit> limit = origin.controller.get_limit();
+    if (!limit || !limit->refuses || origin.outstanding_count < limit->write_count) {
       ++origin.outstanding_count;
       queued_.push_back({origin_index, now_});
     } else {
@@ -98,8 +103,7 @@ class SimulatedCluster {
   void complete_write(const Write& write, Totals& totals) {
     Origin& origin = origins_[write.origin_index];
     --origin.outstanding_count;
-    origin.window.record_completion({write.submitted_at, now_, write.floor, origin.fair_share,
-                                     origin.refusal_count, origin.outstanding_count, write.index});
+    origin.controller.record_completion({write.submitted_at, now_, write.queue_delay, write.index});
     totals.max_latency = std::max(totals.max_latency, now_ - write.submitted_at);
     ++totals.completed_counts[write.origin_index];
   }
@@ -109,14 +113,15 @@ class SimulatedCluster {
   Duration jitter_{};
   std::vector<Origin> origins_;
   std::deque<Write> queued_;
+  TimePoint stalled_until_;
   Index last_index_;
 };
 
 // The parameter is the seed.
-class WriteWindowTest : public testing::TestWithParam<uint32_t> {};
-INSTANTIATE_TEST_SUITE_P(Seeds, WriteWindowTest, testing::Range(1U, kSeedCount + 1));
+class OverloadControllerTest : public testing::TestWithParam<uint32_t> {};
+INSTANTIATE_TEST_SUITE_P(Seeds, OverloadControllerTest, testing::Range(1U, kSeedCount + 1));
 
-TEST_P(WriteWindowTest, RefusesNothingInABurstOrAfterAStall) {
+TEST_P(OverloadControllerTest, RefusesNothingInABurstOrAfterAStall) {
   SimulatedCluster cluster(GetParam());
   cluster.run(seconds(1), {2, 60});
   EXPECT_EQ(cluster.run(seconds(1), {40, 60}).refused_count, 0);
@@ -124,20 +129,20 @@ TEST_P(WriteWindowTest, RefusesNothingInABurstOrAfterAStall) {
   EXPECT_EQ(cluster.run(seconds(3), {40, 60}).refused_count, 0);
 }
 
-TEST_P(WriteWindowTest, RefusesNothingWhenABurstStartsSlowly) {
+TEST_P(OverloadControllerTest, RefusesNothingWhenABurstStartsSlowly) {
   SimulatedCluster cluster(GetParam());
   cluster.run(seconds(1), {2, 60});
   EXPECT_EQ(cluster.run(milliseconds(500), {40, 28}).refused_count, 0);
   EXPECT_EQ(cluster.run(seconds(3), {40, 50}).refused_count, 0);
 }
 
-TEST_P(WriteWindowTest, RefusesNothingWhenTheLatencyIsHighAndSteady) {
+TEST_P(OverloadControllerTest, RefusesNothingWhenTheLatencyIsHighAndSteady) {
   SimulatedCluster cluster(GetParam());
   cluster.run(seconds(1), {40, 60});
   EXPECT_EQ(cluster.run(seconds(5), {40, 60, milliseconds(300)}).refused_count, 0);
 }
 
-TEST_P(WriteWindowTest, HoldsGoodputAndLatencyUnderOverloadThenRecovers) {
+TEST_P(OverloadControllerTest, HoldsGoodputAndLatencyUnderOverloadThenRecovers) {
   for (const int capacity : {4, 30, 150}) {
     SimulatedCluster cluster(GetParam());
     cluster.run(seconds(3), {3 * capacity, capacity});
@@ -154,7 +159,7 @@ TEST_P(WriteWindowTest, HoldsGoodputAndLatencyUnderOverloadThenRecovers) {
   }
 }
 
-TEST_P(WriteWindowTest, HoldsGoodputWhenTheLatencyExceedsTheTargetWithoutAQueue) {
+TEST_P(OverloadControllerTest, HoldsGoodputWhenTheLatencyExceedsTheTargetWithoutAQueue) {
   for (const int delay_ms : {45, 60, 120, 300}) {
     SimulatedCluster cluster(GetParam());
     const SimulatedCluster::Conditions conditions{90, 30, milliseconds(delay_ms), 30};
@@ -163,42 +168,35 @@ TEST_P(WriteWindowTest, HoldsGoodputWhenTheLatencyExceedsTheTargetWithoutAQueue)
   }
 }
 
-// Frequent long stalls defeat the window: see journal/admission.md. Runs `test` with each seed, and reports
-// its failures as a skip. It fails once they are gone, so that the test then becomes an ordinary one.
-void expect_known_failure(void (*test)(uint32_t seed)) {
-  testing::TestPartResultArray failures;
-  {
-    const testing::ScopedFakeTestPartResultReporter reporter(&failures);
-    for (uint32_t seed = 1; seed <= kSeedCount; ++seed) test(seed);
+TEST_P(OverloadControllerTest, HoldsGoodputThroughLongStalls) {
+  for (const int max_jitter_ms : {100, 250}) {
+    SimulatedCluster cluster(GetParam());
+    const SimulatedCluster::Conditions conditions{.offered_rate = 30, .capacity = 10, .max_jitter_ms = max_jitter_ms};
+    cluster.run(seconds(10), conditions);
+    EXPECT_GT(cluster.run(seconds(20), conditions).get_completed_count(), 20'000 * 10 * 90 / 100) << max_jitter_ms;
   }
-  ASSERT_GT(failures.size(), 0) << "the test passes now: remove expect_known_failure";
-  GTEST_SKIP() << "EXPECTED FAILURE of " << failures.size()
-               << " assertions. The first: " << failures.GetTestPartResult(0).message();
 }
 
-TEST(WriteWindowStallTest, HoldsGoodputThroughLongStalls) {
-  expect_known_failure([](uint32_t seed) {
-    for (const int max_jitter_ms : {100, 250}) {
-      SimulatedCluster cluster(seed);
-      const SimulatedCluster::Conditions conditions{
-          .offered_rate = 30, .capacity = 10, .max_jitter_ms = max_jitter_ms};
-      cluster.run(seconds(10), conditions);
-      EXPECT_GT(cluster.run(seconds(20), conditions).get_completed_count(), 20'000 * 10 * 90 / 100)
-          << max_jitter_ms;
-    }
-  });
+TEST_P(OverloadControllerTest, HoldsGoodputThroughStallsOfTheMaster) {
+  for (const int max_stall_ms : {100, 250}) {
+    SimulatedCluster cluster(GetParam());
+    const SimulatedCluster::Conditions conditions{.offered_rate = 30, .capacity = 10, .max_stall_ms = max_stall_ms};
+    cluster.run(seconds(10), conditions);
+    const auto totals = cluster.run(seconds(20), conditions);
+    EXPECT_GT(totals.get_completed_count(), totals.capacity * 95 / 100) << max_stall_ms;
+  }
 }
 
-TEST_P(WriteWindowTest, LatencyReturnsToItsTargetAfterTheStalls) {
+TEST_P(OverloadControllerTest, LatencyReturnsToItsTargetAfterTheStalls) {
   SimulatedCluster cluster(GetParam());
   cluster.run(seconds(10), {.offered_rate = 30, .capacity = 10, .max_jitter_ms = 250});
   cluster.run(seconds(20), {30, 10});
   EXPECT_LT(cluster.run(seconds(2), {30, 10}).max_latency, milliseconds(100));
 }
 
-TEST_P(WriteWindowTest, NearOriginsLeaveFarOnesTheirShare) {
+TEST_P(OverloadControllerTest, NearOriginsLeaveFarOnesTheirShare) {
   for (const int origin_count : {3, 6, 12}) {
-    SimulatedCluster cluster(GetParam(), std::vector(origin_count, 1));
+    SimulatedCluster cluster(GetParam(), std::vector(origin_count, Priority::kNormal));
     const SimulatedCluster::Conditions conditions{
         .offered_rate = 120, .capacity = 40, .has_far_origins = true};
     cluster.run(seconds(3), conditions);
@@ -209,8 +207,9 @@ TEST_P(WriteWindowTest, NearOriginsLeaveFarOnesTheirShare) {
   }
 }
 
-TEST_P(WriteWindowTest, LowPriorityGetsLessThanNormalButIsNotStarved) {
-  SimulatedCluster cluster(GetParam(), {4, 1, 4, 1, 4, 1});
+TEST_P(OverloadControllerTest, LowPriorityGetsLessThanNormalButIsNotStarved) {
+  using enum Priority;
+  SimulatedCluster cluster(GetParam(), {kNormal, kLow, kNormal, kLow, kNormal, kLow});
   cluster.run(seconds(3), {120, 40});
   const std::vector<int> counts = cluster.run(seconds(10), {120, 40}).completed_counts;
   for (size_t index = 0; index < counts.size(); index += 2) {
@@ -219,13 +218,13 @@ TEST_P(WriteWindowTest, LowPriorityGetsLessThanNormalButIsNotStarved) {
   }
 }
 
-TEST_P(WriteWindowTest, StartsBeforeAFloodHasQueuedHalfASecondOfWork) {
+TEST_P(OverloadControllerTest, StartsBeforeAFloodHasQueuedHalfASecondOfWork) {
   SimulatedCluster cluster(GetParam());
   cluster.run(seconds(1), {10, 45});
   EXPECT_LT(cluster.run(seconds(3), {135, 45}).max_latency, milliseconds(500));
 }
 
-TEST_P(WriteWindowTest, StartsInAFloodThatStopsAllCompletions) {
+TEST_P(OverloadControllerTest, StartsInAFloodThatStopsAllCompletions) {
   SimulatedCluster cluster(GetParam());
   cluster.run(seconds(2), {1, 2});
   EXPECT_GT(cluster.run(seconds(2), {10, 0}).refused_count, 15'000);
@@ -233,7 +232,7 @@ TEST_P(WriteWindowTest, StartsInAFloodThatStopsAllCompletions) {
   EXPECT_EQ(cluster.run(seconds(1), {1, 2}).refused_count, 0);
 }
 
-TEST_P(WriteWindowTest, FollowsTheCapacity) {
+TEST_P(OverloadControllerTest, FollowsTheCapacity) {
   SimulatedCluster cluster(GetParam());
   cluster.run(seconds(3), {60, 40});
   cluster.run(seconds(6), {60, 5});
