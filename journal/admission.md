@@ -210,3 +210,31 @@ so the master would need their standing queues too: the bytes that a link has no
 
 `test_goodput_returns_unaided_after_a_retry_storm[1200]` abandoned 2 writes after the storm in a CI run at 97a82c0, while clang-tidy kept all 32 cores busy. Goodput late in that storm was 34 a second.
 The next whole run, on an otherwise idle machine, passed. So admission still recovers too slowly when CPU time is short.
+
+## The third design: queue delay, and backpressure before refusal
+
+Two measurements ended the window on the whole latency. In `retry-storm --rate 55000` it kept 33 to 67% of the peak. On cold data, a node with 45,000 offered fell to 15,000 to 16,900 a second with refusals, and held 22,700 to 26,800
+when clients queued in order: each acknowledged command cost 11 to 18 refusals, and the retries scattered each upload, which raised the written pages from 0.45 to 0.85 a command.
+
+**The signal.** An origin executes its own writes, so the time from submission to that execution, less the round trip, is the wait for the link and in the master's queue. It needs no message, and has no flush and no vote in it.
+It misses a queue at the quorum's followers, which an origin in the master's site never sees, and it includes the origin's own lag, which no limit would shorten. So the master sends each voter a probe with its installed index every 10 ms, on a channel that is idle in that direction.
+The time until the voter has installed that index is its lag. The origin subtracts its own and adds the quorum's. With that signal, no probing reductions are needed to tell a queue from a stall.
+
+| option | why not |
+| --- | --- |
+| the master's queue delay alone | It sees neither a narrow link nor slow followers. |
+| commit delay less the round trip | A slow flush looks like a queue, and the limit would shrink to nothing, as in the first design. |
+| only backpressure | With 5,000 connections and clients that time out, every command would wait in a socket until it is worthless. |
+| refuse until the refused writes are seen to return, then pause | Retries go to another node, and return only after the client's own backlog. Not built. |
+
+**The limit while refusing** is the rate times the delay outside the queue, plus a number of writes to keep in the queue. The model, on 30 seeds, counting failed cases:
+
+| variant | long stalls | far origins' share | others |
+| --- | --- | --- | --- |
+| a fixed target of 20 ms, plus the square root of the queued writes (10 seeds) | 10 | 10: an error of 10 ms in the signal left a far origin 3% of its share | 10: slow growth at 300 ms |
+| queued writes from the log's rate and the number of voters; growth by 30% while the queue is empty | 10 | 4 | 1 |
+| and the longest delay outside the queue of the last rounds | 0 | 4 | 0 |
+| **and four rounds instead of three** | 0 | 0 | 0 |
+
+`HoldsGoodputThroughLongStalls` is an ordinary test now, with its thresholds unchanged. Its stalls are behind the queue, so a second test stalls the master itself.
+The test with paused followers still fails: they stop for 43% of the time, and with resends after 100 ms the normal load exceeds what the link then carries.

@@ -95,6 +95,8 @@ void play_storm_failover(Run& run) {
 void configure_load_sweep(RunOptions& options) {
   options.load.max_rate = kOverloadFactor * options.rate;
   options.load.max_attempt_count = 1;
+  // A few pipelines would be paused, and the excess would wait in the generator.
+  options.load.write_connection_count = options.load.write_connection_count.value_or(5000);
 }
 
 void play_load_sweep(Run& run) {
