@@ -35,7 +35,8 @@ ClientGateway::ClientGateway(execution::Replica& replica, WriteRouter& writes, R
 
 void ClientGateway::submit_write(WriteRequest request, Callback<WriteOutcome> on_outcome) {
   if (is_stopping_)
-    return on_outcome({.result = {.error = Error{sqlstate::kCannotConnectNow, "this node is shutting down"}}});
+    return on_outcome(
+        {.result = {.error = Error{sqlstate::kCannotConnectNow, "this node is shutting down"}}});
   Admission& admission = writes_.get_admission();
   if (std::optional<Error> error = admission.admit_write(request.priority, request.load))
     return on_outcome({.result = {.error = std::move(error)}});

@@ -80,7 +80,8 @@ bool Admission::refuses_excess(Priority priority, const ClientLoad& client) cons
 }
 
 void Admission::set_outstanding_bytes(size_t byte_count) {
-  const bool is_short = byte_count * 100 >= get_memory_shares().outstanding_write_bytes * kPausingMemoryPercent;
+  const bool is_short =
+      byte_count * 100 >= get_memory_shares().outstanding_write_bytes * kPausingMemoryPercent;
   if (is_memory_short_ != is_short) is_memory_short_ = is_short;
 }
 
@@ -89,8 +90,9 @@ void Admission::update_limits(TimePoint now) {
   for (const PriorityClass& target : classes_) connection_count += target.busy_connection_count;
   is_contended_ = connection_count >= kMinContendingConnectionCount;
   for (PriorityClass& target : classes_) {
-    target.controller.update_limit(
-        {target.outstanding_count, target.busy_connection_count, target.refusal_count, is_contended_, origin_count_}, now);
+    target.controller.update_limit({target.outstanding_count, target.busy_connection_count,
+                                    target.refusal_count, is_contended_, origin_count_},
+                                   now);
     const auto limit = target.controller.get_limit().value_or(OverloadController::Limit{kNoLimit});
     target.max_write_count = limit.write_count;
     target.refuses = limit.refuses;

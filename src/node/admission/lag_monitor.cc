@@ -13,7 +13,8 @@ constexpr size_t kMaxPendingProbeCount = 1024;
 }  // namespace
 
 void LagMonitor::record_probe(const Probe& probe, TimePoint now) {
-  if (pending_probes_.size() < kMaxPendingProbeCount) pending_probes_.emplace_back(probe.installed_index, now);
+  if (pending_probes_.size() < kMaxPendingProbeCount)
+    pending_probes_.emplace_back(probe.installed_index, now);
   has_new_probe_ = true;
   quorum_lag_ = std::chrono::microseconds(probe.quorum_lag_us);
   quorum_lag_time_ = now;

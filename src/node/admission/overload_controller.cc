@@ -64,14 +64,16 @@ void OverloadController::update_limit(const Load& load, TimePoint now) {
   }
   if (round_.sample_count == 0 || now - round_.first_sample_at < kSampleDuration) return;
 
-  round_.has_doubled_load = load.outstanding_count > recent_rounds_.back().outstanding_count + round_.completion_count;
+  round_.has_doubled_load =
+      load.outstanding_count > recent_rounds_.back().outstanding_count + round_.completion_count;
   round_.outstanding_count = load.outstanding_count;
   std::shift_left(recent_rounds_.begin(), recent_rounds_.end(), 1);
   round_.end = now;
   const Round& round = recent_rounds_.back() =
       std::exchange(round_, {.start = now, .first_refusal_count = load.refusal_count});
   const uint64_t refusal_count = load.refusal_count - round.first_refusal_count;
-  retry_delay_ = round.get_latency() + round.get_latency() * static_cast<int64_t>(refusal_count) / round.completion_count;
+  retry_delay_ = round.get_latency() +
+                 round.get_latency() * static_cast<int64_t>(refusal_count) / round.completion_count;
   if (recent_rounds_.front().completion_count > 0)
     completion_rate_ = std::max(get_completion_rate(), completion_rate_ * kMinRateFactor);
   if (is_refusing()) return adjust_refusing_limit(refusal_count, load.origin_count);
@@ -95,7 +97,8 @@ double OverloadController::get_completion_rate() const {
 // Little's law, with the longest recent delay outside the queue.
 double OverloadController::estimate_write_count(double completion_rate, Duration queue_delay) const {
   Duration path_delay{};
-  for (const Round& round : recent_rounds_) path_delay = std::max(path_delay, round.get_latency() - round.get_queue_delay());
+  for (const Round& round : recent_rounds_)
+    path_delay = std::max(path_delay, round.get_latency() - round.get_queue_delay());
   return completion_rate * Seconds(path_delay + queue_delay).count();
 }
 
@@ -126,8 +129,10 @@ void OverloadController::adjust_refusing_limit(uint64_t refusal_count, size_t or
   const Round& round = recent_rounds_.back();
   const auto write_count = static_cast<double>(limit_->write_count);
   const double rate = write_count / Seconds(std::max<Duration>(round.get_latency(), milliseconds(1))).count();
-  const auto entry_count = static_cast<double>(round.last_index - std::min(previous_round.last_index, round.last_index));
-  const double log_rate = previous_round.completion_count == 0 ? rate : entry_count / Seconds(round.end - round.start).count();
+  const auto entry_count =
+      static_cast<double>(round.last_index - std::min(previous_round.last_index, round.last_index));
+  const double log_rate =
+      previous_round.completion_count == 0 ? rate : entry_count / Seconds(round.end - round.start).count();
   // Nodes and priorities that keep a number of writes in one queue get rates in the same proportion, whatever
   // their round trips.
   const double queued_count = log_rate * Seconds(kTargetQueueDelay).count() * get_weight(priority_) /

@@ -11,16 +11,16 @@ namespace quorate::node {
 // Limits the outstanding writes of one priority at one node, by the time that they spend in queues. Other
 // latency, such as that of a far quorum, a slow flush or a stall, limits nothing.
 //
-// While a queue stands, the limit allows a long one, and only pauses pipelines: no work is lost, and the order
-// of arrival stays. That fails if clients time out, or if there are too many connections to pause. The limit
-// then allows only a short queue, and writes past it are refused. Not thread-safe.
+// While a queue stands, the limit allows a long one, and only pauses pipelines: no work is lost, and the
+// order of arrival stays. That fails if clients time out, or if there are too many connections to pause. The
+// limit then allows only a short queue, and writes past it are refused. Not thread-safe.
 class OverloadController {
  public:
   struct Completion {
     TimePoint submitted_at;
     TimePoint completed_at;
     Duration queue_delay{};  // The part of its latency.
-    Index index;  // Of its log entry.
+    Index index;             // Of its log entry.
   };
 
   struct Load {
@@ -28,7 +28,7 @@ class OverloadController {
     size_t connection_count = 0;  // Of those with an outstanding write.
     uint64_t refusal_count = 0;   // Since the node started.
     bool is_contended = false;    // Otherwise pausing suffices, since the node has very few clients.
-    size_t origin_count = 1;  // The nodes that are each due an equal share of the log.
+    size_t origin_count = 1;      // The nodes that are each due an equal share of the log.
   };
 
   struct Limit {
@@ -56,7 +56,7 @@ class OverloadController {
     int64_t completion_count = 0;
     int64_t retry_count = 0;
     Index last_index;
-    size_t outstanding_count = 0;  // At its end.
+    size_t outstanding_count = 0;   // At its end.
     bool has_doubled_load = false;  // Its arrivals were over twice its completions.
     // While writes are refused, only those that the present limit has admitted are samples.
     TimePoint first_sample_at;
@@ -65,7 +65,9 @@ class OverloadController {
     Duration total_queue_delay{};
 
     Duration get_latency() const { return sample_count == 0 ? Duration() : total_latency / sample_count; }
-    Duration get_queue_delay() const { return sample_count == 0 ? Duration() : total_queue_delay / sample_count; }
+    Duration get_queue_delay() const {
+      return sample_count == 0 ? Duration() : total_queue_delay / sample_count;
+    }
   };
 
   // The start of a backlog that pausing cannot bound.

@@ -20,7 +20,8 @@ constexpr uint32_t kSeedCount = 10;
 class SimulatedCluster {
  public:
   // There is one origin for each priority.
-  explicit SimulatedCluster(uint32_t seed, const std::vector<Priority>& priorities = std::vector(6, Priority::kNormal))
+  explicit SimulatedCluster(uint32_t seed,
+                            const std::vector<Priority>& priorities = std::vector(6, Priority::kNormal))
       : random_(seed) {
     for (const Priority priority : priorities) origins_.push_back({OverloadController(priority)});
   }
@@ -67,7 +68,9 @@ class SimulatedCluster {
           complete_write(origin.served.front().second, totals);
         }
         if (now_.time_since_epoch() % milliseconds(10) != Duration()) continue;
-        origin.controller.update_limit({origin.outstanding_count, origin.outstanding_count, origin.refusal_count, true, origins_.size()}, now_);
+        origin.controller.update_limit(
+            {origin.outstanding_count, origin.outstanding_count, origin.refusal_count, true, origins_.size()},
+            now_);
       }
     }
     return totals;
@@ -171,16 +174,19 @@ TEST_P(OverloadControllerTest, HoldsGoodputWhenTheLatencyExceedsTheTargetWithout
 TEST_P(OverloadControllerTest, HoldsGoodputThroughLongStalls) {
   for (const int max_jitter_ms : {100, 250}) {
     SimulatedCluster cluster(GetParam());
-    const SimulatedCluster::Conditions conditions{.offered_rate = 30, .capacity = 10, .max_jitter_ms = max_jitter_ms};
+    const SimulatedCluster::Conditions conditions{
+        .offered_rate = 30, .capacity = 10, .max_jitter_ms = max_jitter_ms};
     cluster.run(seconds(10), conditions);
-    EXPECT_GT(cluster.run(seconds(20), conditions).get_completed_count(), 20'000 * 10 * 90 / 100) << max_jitter_ms;
+    EXPECT_GT(cluster.run(seconds(20), conditions).get_completed_count(), 20'000 * 10 * 90 / 100)
+        << max_jitter_ms;
   }
 }
 
 TEST_P(OverloadControllerTest, HoldsGoodputThroughStallsOfTheMaster) {
   for (const int max_stall_ms : {100, 250}) {
     SimulatedCluster cluster(GetParam());
-    const SimulatedCluster::Conditions conditions{.offered_rate = 30, .capacity = 10, .max_stall_ms = max_stall_ms};
+    const SimulatedCluster::Conditions conditions{
+        .offered_rate = 30, .capacity = 10, .max_stall_ms = max_stall_ms};
     cluster.run(seconds(10), conditions);
     const auto totals = cluster.run(seconds(20), conditions);
     EXPECT_GT(totals.get_completed_count(), totals.capacity * 95 / 100) << max_stall_ms;

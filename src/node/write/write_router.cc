@@ -76,7 +76,8 @@ void WriteRouter::report_preparations(std::vector<execution::CommandId> ids) {
 
 void WriteRouter::exchange_lags(const consensus::Core& core, Index installed_index, TimePoint now) {
   if (!target_) return;
-  get_admission().set_origin_count(std::ranges::count_if(core.get_membership().members, &consensus::Member::is_voter));
+  get_admission().set_origin_count(
+      std::ranges::count_if(core.get_membership().members, &consensus::Member::is_voter));
   if (target_->master != self_) {
     if (const std::optional<Duration> lag = lags_.update_own_lag(installed_index, now))
       send_escalation({.term = target_->term, .lag_us = *lag / std::chrono::microseconds(1)});
