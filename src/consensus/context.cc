@@ -26,7 +26,8 @@ DurableState restore_durable_state(const Options& options, const InitialState& s
   durable.is_disk_suspect |= state.has_lost_data || detect_lost_commits(state);
   durable.is_log_partial |= durable.is_disk_suspect && state.log.end == LogPosition();
   // After an accepted loss of such an entry, it would contradict this node's own later commits.
-  std::erase_if(durable.unlogged_resumptions, [&](LogPosition start) { return start.index > state.log.end.index; });
+  std::erase_if(durable.unlogged_resumptions,
+                [&](LogPosition start) { return start.index > state.log.end.index; });
   return durable;
 }
 

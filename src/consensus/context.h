@@ -74,7 +74,8 @@ struct Context {
   TimePoint other_cluster_contact_time;           // Of the last message that had another, final ID.
   bool has_heard_other_master = false;            // Such a message was a heartbeat.
 
-  // A commit of this node that the cluster lacks. The node then only answers pings and recovery requests, and changes no data.
+  // A commit of this node that the cluster lacks. The node then only answers pings and recovery requests, and
+  // changes no data.
   std::optional<LogPosition> conflicting_commit;
 
   std::optional<NodeId> master;

@@ -113,8 +113,8 @@ void Core::Components::receive_message(NodeId from, Message message) {
   check_incarnation();
 }
 
-// A node of an abandoned history has voted for no batch of the later one, so its reply counts toward a recovery
-// there. Its term, and what it knows of other nodes, do not apply.
+// A node of an abandoned history has voted for no batch of the later one, so its reply counts toward a
+// recovery there. Its term, and what it knows of other nodes, do not apply.
 void Core::Components::dispatch_other_history(NodeId from, Message& message) {
   if (std::holds_alternative<RecoveryRequest>(message.body)) recovery.on_request(from, message.incarnation);
   auto* reply = std::get_if<RecoveryReply>(&message.body);
@@ -150,8 +150,8 @@ void Core::Components::dispatch_any_term(NodeId from, Message& message) {
 
 void Core::Components::dispatch_current_term(NodeId from, Message& message) {
   if (master) {
-    // Before this term's first commit, a node of another history is not yet in conflict with this one. It would
-    // acknowledge its own commits as this master's batches.
+    // Before this term's first commit, a node of another history is not yet in conflict with this one. It
+    // would acknowledge its own commits as this master's batches.
     if (lacks_commit(context.log.get_shape(), message.committed)) return;
     std::visit(Overloaded{
                    [&](Acknowledgement& body) {
@@ -534,14 +534,18 @@ bool Core::accept_snapshot(Index index) {
   return components_->catch_up.accept_snapshot(index);
 }
 
-std::optional<SnapshotAdmission> Core::admit_snapshot(LogPosition position, const std::optional<Batch>& membership_batch) {
+std::optional<SnapshotAdmission> Core::admit_snapshot(LogPosition position,
+                                                      const std::optional<Batch>& membership_batch) {
   LocalLog& log = components_->context.log;
-  const MembershipRecord record = membership_batch ? decode_membership_record(*membership_batch->payload) : MembershipRecord();
-  if (components_->context.conflicting_commit || components_->peers.is_abandoned({position, record.resumptions}))
+  const MembershipRecord record =
+      membership_batch ? decode_membership_record(*membership_batch->payload) : MembershipRecord();
+  if (components_->context.conflicting_commit ||
+      components_->peers.is_abandoned({position, record.resumptions}))
     return std::nullopt;
   log.close();  // A further batch could be of another history than the snapshot's.
   const Index index = log.get_commit_index();
-  const bool keeps_tail = lacks_commit(log.get_shape(), position) && log.may_tail_have_committed(index, position.term);
+  const bool keeps_tail =
+      lacks_commit(log.get_shape(), position) && log.may_tail_have_committed(index, position.term);
   return SnapshotAdmission{keeps_tail ? std::optional(index) : std::nullopt};
 }
 

@@ -114,7 +114,8 @@ class Core {
       const;  // Whether this is a master under load, whose own vote can wait for its next batch.
   Duration get_piggyback_delay() const;  // How long a message may wait to share a wake-up with another.
   std::optional<Index> get_voted_index(NodeId member) const;  // As last heard.
-  // The nearest reachable node with intact state of the cluster's history that has applied `min_index`. A near tie spares the master. Returns `preferred` instead if it is such a node.
+  // The nearest reachable node with intact state of the cluster's history that has applied `min_index`. A
+  // near tie spares the master. Returns `preferred` instead if it is such a node.
   std::optional<NodeId> get_snapshot_source(Index min_index, NodeId preferred = {}) const;
 
   // Optional snapshots, which the driver may fetch while the replay goes on. There is no proposal unless the
@@ -125,9 +126,11 @@ class Core {
   // the driver must not trim the log any further.
   bool accept_snapshot(Index index);
 
-  // Call just before any snapshot is installed, with the last kMembership batch that it covers. Returns nullopt
-  // if it must be discarded, because it is of another history. Otherwise the log takes no more batches.
-  std::optional<SnapshotAdmission> admit_snapshot(LogPosition position, const std::optional<Batch>& membership_batch);
+  // Call just before any snapshot is installed, with the last kMembership batch that it covers. Returns
+  // nullopt if it must be discarded, because it is of another history. Otherwise the log takes no more
+  // batches.
+  std::optional<SnapshotAdmission> admit_snapshot(LogPosition position,
+                                                  const std::optional<Batch>& membership_batch);
 
  private:
   struct Components;

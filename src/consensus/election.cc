@@ -38,9 +38,8 @@ bool Election::decide_pre_vote(NodeId from, const VoteRequest& request) {
     }
     return false;
   }
-  const bool is_better =
-      is_more_recent(request.log, log) ||
-      std::pair(request.placement_cost_us, from) < std::pair(campaign_cost_us_, context_.self);
+  const bool is_better = is_more_recent(request.log, log) || std::pair(request.placement_cost_us, from) <
+                                                                 std::pair(campaign_cost_us_, context_.self);
   if (phase_ != Phase::kIdle && !is_better) return context_.now - timer_start_ >= kYieldPeriod;
   // A candidate that cannot be reached will not hear this grant.
   if (peers_.get_round_trip(from) && yielded_to_.insert(from).second)
@@ -158,8 +157,8 @@ void Election::send_requests() {
   request_time_ = context_.now;
   for (const NodeId voter : context_.get_quorum().get_voters()) {
     if (voter == context_.self) continue;
-    context_.send_message(voter,
-                          VoteRequest{phase_ == Phase::kPreVote, context_.log.get_uncommitted_shape(), campaign_cost_us_});
+    context_.send_message(voter, VoteRequest{phase_ == Phase::kPreVote, context_.log.get_uncommitted_shape(),
+                                             campaign_cost_us_});
   }
 }
 

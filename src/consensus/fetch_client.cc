@@ -25,7 +25,8 @@ void FetchClient::on_reply(NodeId from, Term term, FetchReply reply) {
   // the replaced ones have not committed, and only while this node votes for no master.
   const bool is_voting = context_.is_recovered && context_.has_heard_master_within(kMasterSilenceTimeout);
   if (is_voting || !is_more_recent(reply.log_end, log.get_end()))
-    std::erase_if(reply.batches, [&](const Batch& batch) { return batch.last_index > reply.committed.index; });
+    std::erase_if(reply.batches,
+                  [&](const Batch& batch) { return batch.last_index > reply.committed.index; });
   if (!reply.batches.empty() && log.merge_batches(reply.previous_term, reply.batches)) {
     log.commit_through(std::min(reply.committed.index, reply.batches.back().last_index));
   }
@@ -92,7 +93,9 @@ std::optional<NodeId> FetchClient::find_most_recent_peer() const {
   LogPosition best_end = context_.log.get_end();
   for (const NodeId id : peers_.get_peers_by_distance()) {
     const PeerStatus& status = *peers_.find_status(id);
-    if (!status.can_vote || !is_more_recent(status.log_end, best_end) || peers_.is_abandoned(status.get_history())) continue;
+    if (!status.can_vote || !is_more_recent(status.log_end, best_end) ||
+        peers_.is_abandoned(status.get_history()))
+      continue;
     best = id;
     best_end = status.log_end;
   }

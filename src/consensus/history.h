@@ -1,5 +1,5 @@
-// A cluster that resumes from an old copy of a disk may lose commits that absent nodes still hold. Its history
-// then forks. A fork always begins at a resumption, so the list of resumptions identifies a history.
+// A cluster that resumes from an old copy of a disk may lose commits that absent nodes still hold. Its
+// history then forks. A fork always begins at a resumption, so the list of resumptions identifies a history.
 #pragma once
 
 #include <span>
@@ -39,8 +39,8 @@ bool have_diverged(const History& left, const History& right);
 // conflict unless `last_resumption` is beyond left.committed.
 bool have_diverged(const History& left, LogPosition committed, LogPosition last_resumption);
 
-// A total order. Within one history it is that of the commit indexes. Of two that have diverged, the later one
-// has resumed last, and so is the one that clients have used since.
+// A total order. Within one history it is that of the commit indexes. Of two that have diverged, the later
+// one has resumed last, and so is the one that clients have used since.
 bool is_later(const History& left, const History& right);
 
 }  // namespace quorate::consensus

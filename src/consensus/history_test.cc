@@ -44,8 +44,8 @@ TEST(HistoryTest, OtherResumptionHasDivergedAlthoughItsTermFits) {
 
 TEST(HistoryTest, MembershipRecordOfVersion1HasNoResumptions) {
   const Membership membership = make_membership(make_six_nodes());
-  const MembershipRecord record = decode_membership_record(encode(1U) + encode(ClusterId{7}) +
-                                                           encode(membership) + encode(false));
+  const MembershipRecord record =
+      decode_membership_record(encode(1U) + encode(ClusterId{7}) + encode(membership) + encode(false));
   EXPECT_EQ(record.membership, membership);
   EXPECT_TRUE(record.resumptions.empty());
 }

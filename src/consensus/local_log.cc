@@ -7,8 +7,10 @@
 
 namespace quorate::consensus {
 
-LocalLog::LocalLog(const Options& options, const InitialState& state, const Term& term, std::vector<Action>& actions)
-    : term_(term), actions_(actions),
+LocalLog::LocalLog(const Options& options, const InitialState& state, const Term& term,
+                   std::vector<Action>& actions)
+    : term_(term),
+      actions_(actions),
       shape_(state.log),
       cache_(options, actions),
       memberships_(make_membership(options.nodes)),

@@ -18,8 +18,8 @@ class LocalLog {
   LocalLog(const Options& options, const InitialState& state, const Term& term, std::vector<Action>& actions);
 
   void append_batch(const Batch& batch, bool needs_execution);
-  // Appends `record` in the current term, with the log's resumptions. If that term follows a skip, the batch is
-  // a further one, at `time_ms`.
+  // Appends `record` in the current term, with the log's resumptions. If that term follows a skip, the batch
+  // is a further one, at `time_ms`.
   void append_membership(MembershipRecord record, uint64_t time_ms);
   void truncate_after(Index index);
   // Writes those of `batches` that the log lacks, replacing any that conflict. Returns false, and does
@@ -63,8 +63,8 @@ class LocalLog {
   Index get_reproduced_index() const { return std::min(reproduced_index_, commit_index_); }
   LogPosition get_committed() const { return get_position(shape_, commit_index_); }
   History get_history() const { return {get_committed(), memberships_.get_committed().resumptions}; }
-  // Whether the batches after `index` may have committed, although a history of `term` lacks them. That takes a
-  // resumption after `index` in either history. A node may have reached some of the skipped terms.
+  // Whether the batches after `index` may have committed, although a history of `term` lacks them. That takes
+  // a resumption after `index` in either history. A node may have reached some of the skipped terms.
   bool may_tail_have_committed(Index index, Term term) const;
   Index get_flushed_index() const { return flushed_index_; }
   Index get_executed_index() const { return executed_index_; }

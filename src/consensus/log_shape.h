@@ -22,8 +22,8 @@ bool contains_position(const LogShape& shape, LogPosition position);
 
 // Whether a log that is committed up to shape.start lacks `committed`, which another log has committed.
 bool lacks_commit(const LogShape& shape, LogPosition committed);
-// The order of logs in elections. Each shape starts at its commit index. A log that lacks a commit of the other
-// loses whatever its last term, which may be that of an abandoned resumption.
+// The order of logs in elections. Each shape starts at its commit index. A log that lacks a commit of the
+// other loses whatever its last term, which may be that of an abandoned resumption.
 bool is_more_recent(const LogShape& left, const LogShape& right);
 
 // Returns the part of `shape` from `index` on.

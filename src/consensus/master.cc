@@ -48,7 +48,8 @@ void Master::append_membership(Membership membership, std::optional<LogPosition>
   ClusterId cluster_id = log.get_memberships().get_latest().cluster_id;
   if (cluster_id == ClusterId()) cluster_id = context_.durable.formation_id;
   if (is_provisional(cluster_id)) cluster_id = make_final_id(cluster_id, context_.random());
-  log.append_membership({cluster_id, std::move(membership), dropped_command}, context_.options.get_wall_time_ms());
+  log.append_membership({cluster_id, std::move(membership), dropped_command},
+                        context_.options.get_wall_time_ms());
 }
 
 bool Master::append(Batch batch) {

@@ -38,7 +38,7 @@ struct PeerStatus {
   // Lower is a better master; nullopt if it cannot be master now.
   std::optional<uint64_t> placement_cost_us;
   LogPosition log_end;
-  uint64_t wall_time_ms = 0;             // See Options::get_wall_time_ms.
+  uint64_t wall_time_ms = 0;            // See Options::get_wall_time_ms.
   std::vector<Resumption> resumptions;  // See History.
   bool has_conflicting_commit = false;  // See Context.
 
@@ -72,7 +72,7 @@ struct RecoveryReply {
   bool has_lost_commits = false;  // See Context::has_lost_commits.
   // The requester's incarnation when the sender completed its own recovery, or 0 if it had no reply from it.
   Incarnation trusted_requester;
-  LogShape log;  // From the commit index on.
+  LogShape log;                         // From the commit index on.
   std::vector<Resumption> resumptions;  // See History.
   std::vector<Membership> memberships;  // Those in effect: the committed one, then any pending one.
   bool has_conflicting_commit = false;  // See Context.
@@ -81,7 +81,7 @@ struct RecoveryReply {
   bool has_skipped_terms = false;  // In its last recovery.
   ClusterId formation_id;          // See DurableState.
   // Either prevents a formation.
-  bool is_discovering = false;  // See kDiscoveryPeriod.
+  bool is_discovering = false;        // See kDiscoveryPeriod.
   bool has_heard_of_cluster = false;  // See the method of Recovery.
 
   History get_history() const { return {log.start, resumptions}; }

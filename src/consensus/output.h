@@ -69,7 +69,8 @@ struct SetPeers {
 };
 
 // Fetch a snapshot at or above `min_index` from get_snapshot_source(), then restart on it if
-// Core::admit_snapshot agrees. Keep the DurableState, and the log if it holds the snapshot's position. Occurs once.
+// Core::admit_snapshot agrees. Keep the DurableState, and the log if it holds the snapshot's position. Occurs
+// once.
 struct FetchSnapshot {
   Index min_index;
   bool has_diverged = false;  // A command that this node refused has committed.
@@ -100,7 +101,8 @@ struct SnapshotProposal {
 
 // The conditions under which a snapshot may replace this node's state.
 struct SnapshotAdmission {
-  std::optional<Index> kept_tail_index;  // First copy the batches after it, as for TruncateLog::must_keep_copy.
+  std::optional<Index>
+      kept_tail_index;  // First copy the batches after it, as for TruncateLog::must_keep_copy.
 };
 
 struct OutgoingMessage {

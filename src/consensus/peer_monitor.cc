@@ -182,10 +182,11 @@ bool PeerMonitor::has_reported_recovery(NodeId id) const {
 
 bool PeerMonitor::is_abandoned(const History& history) const {
   return context_.contradicts_history(history) || std::ranges::any_of(peers_, [&](const auto& entry) {
-    const PeerStatus* status = find_status(entry.first);
-    return status != nullptr && !status->has_conflicting_commit && is_later(status->get_history(), history) &&
-           have_diverged(status->get_history(), history) && !context_.contradicts_history(status->get_history());
-  });
+           const PeerStatus* status = find_status(entry.first);
+           return status != nullptr && !status->has_conflicting_commit &&
+                  is_later(status->get_history(), history) && have_diverged(status->get_history(), history) &&
+                  !context_.contradicts_history(status->get_history());
+         });
 }
 
 std::vector<NodeId> PeerMonitor::get_peer_ids() const {

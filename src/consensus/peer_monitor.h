@@ -37,7 +37,8 @@ class PeerMonitor {
   std::vector<NodeId> get_peers_by_distance() const;
   // Whether a recent ping, even over a link that works one way only, said that `id` has recovered.
   bool has_reported_recovery(NodeId id) const;
-  // Whether this node must not copy `history`: it contradicts this node's, or a later one of a reachable peer.
+  // Whether this node must not copy `history`: it contradicts this node's, or a later one of a reachable
+  // peer.
   bool is_abandoned(const History& history) const;
   // The voters that this node reaches and that can vote, itself included.
   uint32_t count_reachable_voters() const;

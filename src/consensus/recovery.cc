@@ -205,9 +205,10 @@ void Recovery::apply_decision(RecoveryDecision decision) {
             const bool is_doubtful =
                 !catch_up.is_confirmed && context_.durable.is_disk_suspect && !replies_.empty();
             set_target(catch_up.target, catch_up.must_skip_terms,
-                       is_doubtful ? "many voters have empty, damaged or copied disks; resuming from the most "
-                                     "recent log of all"
-                                   : nullptr);
+                       is_doubtful
+                           ? "many voters have empty, damaged or copied disks; resuming from the most "
+                             "recent log of all"
+                           : nullptr);
           },
           [&](TrustDisks& trust) {
             wait_reason_ = std::move(trust.wait.reason);
@@ -215,8 +216,9 @@ void Recovery::apply_decision(RecoveryDecision decision) {
             if (!trust_start_time_) trust_start_time_ = context_.now;
             if (context_.now - *trust_start_time_ < kDiskTrustDelay) return;
             is_target_trusted_ = true;
-            set_target(trust.target, trust.must_skip_terms,
-                       "too few running voters can confirm this node's disk; resuming from the most recent log");
+            set_target(
+                trust.target, trust.must_skip_terms,
+                "too few running voters can confirm this node's disk; resuming from the most recent log");
           },
       },
       decision);

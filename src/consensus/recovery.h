@@ -66,7 +66,7 @@ class Recovery {
   Context& context_;
   const PeerMonitor& peers_;
   std::map<NodeId, RecoveryReply> replies_;
-  std::map<NodeId, Receipt> receipts_;  // Of `replies_`.
+  std::map<NodeId, Receipt> receipts_;      // Of `replies_`.
   std::optional<std::string> wait_reason_;  // Of the last decision.
   TimePoint start_time_ = context_.now;
   TimePoint request_time_;

@@ -63,7 +63,7 @@ class RecoveryRules {
   // This node's reply is `own_`. Returns nullptr for a silent peer.
   const RecoveryReply* find_reply(NodeId id) const;
   DiskState get_disk_state(NodeId id) const;
-  bool has_any_reply(bool RecoveryReply::*flag) const;
+  bool has_any_reply(bool RecoveryReply::* flag) const;
 
   bool is_cluster_new() const;
   bool is_undisputed_member() const;
@@ -95,8 +95,8 @@ RecoveryDecision RecoveryRules::make_decision() const {
   const bool is_new = is_cluster_new();
   if (is_new && !own_.is_discovering && !has_any_reply(&RecoveryReply::is_discovering)) return Form{};
 
-  // This log lacks a commit, but ends in the later term of an abandoned resumption, so no target could show when
-  // it has caught up.
+  // This log lacks a commit, but ends in the later term of an abandoned resumption, so no target could show
+  // when it has caught up.
   if (is_more_recent(own_.log.end, most_recent_.log.end)) return Wait{};
 
   const bool is_confirmed = is_confirmed_by_peers();
@@ -135,7 +135,7 @@ DiskState RecoveryRules::get_disk_state(NodeId id) const {
   return reply->is_disk_suspect ? DiskState::kSuspect : DiskState::kUnconfirmed;
 }
 
-bool RecoveryRules::has_any_reply(bool RecoveryReply::*flag) const {
+bool RecoveryRules::has_any_reply(bool RecoveryReply::* flag) const {
   return std::ranges::any_of(evidence_.replies, [&](const auto& entry) { return entry.second.*flag; });
 }
 
@@ -153,10 +153,10 @@ bool RecoveryRules::is_cluster_new() const {
 // If no known log has a membership and a peer's cluster file differs from this node's, this node's may list
 // voters that were never added, and its quorums prove nothing.
 bool RecoveryRules::is_undisputed_member() const {
-  const bool is_disputed = most_recent_.log.end == LogPosition() &&
-                           std::ranges::any_of(evidence_.replies, [&](const auto& entry) {
-                             return entry.second.memberships != own_.memberships;
-                           });
+  const bool is_disputed =
+      most_recent_.log.end == LogPosition() && std::ranges::any_of(evidence_.replies, [&](const auto& entry) {
+        return entry.second.memberships != own_.memberships;
+      });
   return !is_disputed && quorum_.find_member(evidence_.self) != nullptr;
 }
 
@@ -219,7 +219,8 @@ bool RecoveryRules::has_all_replies() const {
   return std::ranges::all_of(quorum_.get_voters(), has_replied) && quorum_.is_blocked(has_data);
 }
 
-// Whether this node's disk, and those of a quorum, are neither empty, damaged, detectably copies nor of an abandoned history.
+// Whether this node's disk, and those of a quorum, are neither empty, damaged, detectably copies nor of an
+// abandoned history.
 bool RecoveryRules::has_plausible_quorum() const {
   const auto is_plausible = [&](NodeId id) {
     return get_disk_state(id) >= DiskState::kUnconfirmed &&
@@ -258,11 +259,13 @@ bool RecoveryRules::may_faults_hide_growth() const {
   });
 }
 
-// Whether voters that no peers confirm resume from disks that may all be old copies, while their later history
-// may exist elsewhere: on an absent member or, if a disk is known to be a copy, on a later member, in an
-// archive or in a backup.
+// Whether voters that no peers confirm resume from disks that may all be old copies, while their later
+// history may exist elsewhere: on an absent member or, if a disk is known to be a copy, on a later member, in
+// an archive or in a backup.
 bool RecoveryRules::may_fork_history() const {
-  const auto is_intact = [&](const Member& member) { return get_disk_state(member.id) == DiskState::kIntact; };
+  const auto is_intact = [&](const Member& member) {
+    return get_disk_state(member.id) == DiskState::kIntact;
+  };
   return !is_provisional(evidence_.cluster_id) && count_voters(membership_, is_intact) == 0 &&
          std::ranges::any_of(membership_.members, [&](const Member& member) {
            return get_disk_state(member.id) <= DiskState::kSuspect;
@@ -334,11 +337,12 @@ std::optional<std::string> RecoveryRules::describe_identity_problem() const {
 std::optional<std::string> RecoveryRules::describe_wait(const std::string& possible_voter_names) const {
   if (auto problem = describe_identity_problem()) return problem;
   if (const std::string names = list_silent_members(); !names.empty()) {
-    return fmt::format(
-        "it waits for {}{}", names,
-        own_.is_disk_suspect ? "" : "; if they are lost for good, stop all other voters, then start them again");
+    return fmt::format("it waits for {}{}", names,
+                       own_.is_disk_suspect
+                           ? ""
+                           : "; if they are lost for good, stop all other voters, then start them again");
   }
-  const auto list_members_with = [&](bool RecoveryReply::*flag) {
+  const auto list_members_with = [&](bool RecoveryReply::* flag) {
     return join_names(membership_, [&](const Member& member) { return find_reply(member.id)->*flag; });
   };
   if (const std::string names = list_members_with(&RecoveryReply::has_heard_of_cluster); !names.empty()) {
@@ -393,8 +397,8 @@ std::optional<NodeId> find_most_recent_reply(const History& own_history, const L
   std::optional<LogPosition> best_end;
   if (!lacks_commit(own_log, latest.committed)) best_end = own_log.end;
   for (const auto& [id, reply] : replies) {
-    if ((best_end && !is_more_recent(reply.log.end, *best_end)) || have_diverged(reply.get_history(), latest) ||
-        lacks_commit(reply.log, latest.committed))
+    if ((best_end && !is_more_recent(reply.log.end, *best_end)) ||
+        have_diverged(reply.get_history(), latest) || lacks_commit(reply.log, latest.committed))
       continue;
     best = id;
     best_end = reply.log.end;

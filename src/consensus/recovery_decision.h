@@ -66,8 +66,8 @@ RecoveryDecision decide_recovery(const RecoveryEvidence& evidence);
 
 // Returns the latest among `own_history` and those of `replies`.
 History find_latest_history(History own_history, const std::map<NodeId, RecoveryReply>& replies);
-// Returns the peer with the most recent log that continues the latest history, or nullopt if `own_log` is such a
-// log.
+// Returns the peer with the most recent log that continues the latest history, or nullopt if `own_log` is
+// such a log.
 std::optional<NodeId> find_most_recent_reply(const History& own_history, const LogShape& own_log,
                                              const std::map<NodeId, RecoveryReply>& replies);
 

@@ -117,7 +117,9 @@ bool ConsensusDriver::accept_snapshot(Index index) {
 }
 
 std::future<bool> ConsensusDriver::admit_snapshot(const storage::CheckpointMetadata& snapshot) {
-  const auto admission = use_core().admit_snapshot(snapshot.position, snapshot.membership.empty() ? std::nullopt : std::optional(decode<Batch>(snapshot.membership)));
+  const auto admission = use_core().admit_snapshot(
+      snapshot.position,
+      snapshot.membership.empty() ? std::nullopt : std::optional(decode<Batch>(snapshot.membership)));
   const auto is_admitted = std::make_shared<std::promise<bool>>();
   log_writer_.run_in_order([this, admission, is_admitted] {
     if (admission && admission->kept_tail_index)
@@ -287,7 +289,8 @@ void ConsensusDriver::discard_executed_after(Index index) {
 
 void ConsensusDriver::perform_action(const consensus::TruncateLog& action) {
   if (action.must_keep_copy)
-    log_writer_.run_in_order([this, index = action.index] { parts_.directory.keep_log_tail(parts_.log, index); });
+    log_writer_.run_in_order(
+        [this, index = action.index] { parts_.directory.keep_log_tail(parts_.log, index); });
   log_writer_.truncate_after(action.index);
   discard_executed_after(action.index);
 }

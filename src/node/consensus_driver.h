@@ -57,7 +57,8 @@ class ConsensusDriver {
   std::optional<consensus::SnapshotProposal> propose_snapshot() const;
   // See Core::accept_snapshot.
   bool accept_snapshot(Index index);
-  // See Core::admit_snapshot. The result is ready once any batches that the snapshot would destroy are copied.
+  // See Core::admit_snapshot. The result is ready once any batches that the snapshot would destroy are
+  // copied.
   std::future<bool> admit_snapshot(const storage::CheckpointMetadata& snapshot);
   // Lets the run that installs a snapshot continue this run's recovery.
   void prepare_restart();

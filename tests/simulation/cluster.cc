@@ -136,10 +136,11 @@ std::string Cluster::describe_nodes() {
       continue;
     }
     const consensus::Core& core = node.get_core();
-    text += fmt::format("  {} {}{}: term {}, commit {} of term {}, voted {}, refused {}, bad disk {}, members",
-                        node.get_name(), get_role_name(core.get_role()), core.get_alarm() ? " (alarm)" : "", core.get_term(),
-                        core.get_commit_index(), core.get_committed().term, *core.get_voted_index(node.get_id()),
-                        node.get_refused_command().value_or(LogPosition()).index, node.has_bad_disk());
+    text += fmt::format(
+        "  {} {}{}: term {}, commit {} of term {}, voted {}, refused {}, bad disk {}, members",
+        node.get_name(), get_role_name(core.get_role()), core.get_alarm() ? " (alarm)" : "", core.get_term(),
+        core.get_commit_index(), core.get_committed().term, *core.get_voted_index(node.get_id()),
+        node.get_refused_command().value_or(LogPosition()).index, node.has_bad_disk());
     for (const auto& member : core.get_membership().members) {
       text += fmt::format(" {}{}", environment.nodes.at(member.id)->get_name(),
                           member.is_learner ? "(learner)" : "");

@@ -98,7 +98,8 @@ TEST_F(ForkTest, UncommittedResumptionDoesNotWinAnElection) {
     };
     cluster_->start_processes("a1 a2 b1 b2");
     ASSERT_TRUE(cluster_->run_until([&] { return cluster_->find_master() != nullptr; }, 5s));
-    ASSERT_TRUE(cluster_->run_until([&] { return get_master().get_core().get_flushed_index() > common_index; }, 1s));
+    ASSERT_TRUE(
+        cluster_->run_until([&] { return get_master().get_core().get_flushed_index() > common_index; }, 1s));
     cluster_->kill_processes(kSixVoters);
     get_network().should_drop = nullptr;
     restore_disks(copies_, /*is_detectable=*/false);
@@ -117,7 +118,8 @@ TEST_F(ForkTest, NodeWithAnAlarmAdmitsNoSnapshot) {
   resume_nodes("b1 b2 c1 c2");
   cluster_->start_processes("a1 a2");
   expect_alarms_in_site("a");
-  get_node("a1").run_input([](consensus::Core& core) { EXPECT_FALSE(core.admit_snapshot({}, std::nullopt)); });
+  get_node("a1").run_input(
+      [](consensus::Core& core) { EXPECT_FALSE(core.admit_snapshot({}, std::nullopt)); });
 }
 
 }  // namespace

@@ -25,7 +25,8 @@ void HistoryChecker::on_snapshot(const std::string& node_name, LogPosition commi
                   node_name, committed.index, committed.term, snapshot.index, snapshot.term));
 }
 
-void HistoryChecker::on_discard(const std::string& node_name, std::span<const Batch> batches, LogPosition snapshot) const {
+void HistoryChecker::on_discard(const std::string& node_name, std::span<const Batch> batches,
+                                LogPosition snapshot) const {
   for (const Batch& batch : batches) {
     if (!commits_.contains({batch.last_index, batch.term})) continue;
     if (snapshot != LogPosition() && !have_diverged(consensus::get_end(batch), snapshot)) continue;

@@ -309,7 +309,8 @@ void Node::run_action(const consensus::TruncateLog& action) {
   if (action.index < process_->committed.index)
     throw PromiseViolation(get_name() + ": truncated committed batches");
   if (!action.must_keep_copy) {
-    environment_.history_checker.on_discard(get_name(), {process_->find_batch_after(action.index), process_->batches.cend()}, LogPosition());
+    environment_.history_checker.on_discard(
+        get_name(), {process_->find_batch_after(action.index), process_->batches.cend()}, LogPosition());
   }
   process_->batches.erase(process_->find_batch_after(action.index), process_->batches.end());
   process_->executed_index = std::min(process_->executed_index, action.index);
