@@ -31,6 +31,14 @@ class ClusterClient {
   // The same with a timeout that outlasts an election. Throws TransferError.
   Index get_read_index(const std::vector<Source>& sources);
 
+  // Waits a few seconds for the link, and returns nullopt if the node does not answer.
+  std::optional<Source> describe_node(const std::string& name);
+  // Sends `request` once. Returns nullopt if the node refuses it or does not answer within 10 s.
+  template <typename Body>
+  std::optional<typename Body::Reply> try_call(const std::string& name, const Body& request) {
+    return host_.try_call(get_node_id(name), request, std::chrono::seconds(10));
+  }
+
   node::SnapshotClient make_snapshot_client(const std::string& node_name,
                                             node::SnapshotClient::Options options = {}) {
     return host_.make_snapshot_client(get_node_id(node_name), std::move(options));
@@ -39,7 +47,6 @@ class ClusterClient {
  private:
   // Throws ConfigError if the cluster file lacks `name`.
   NodeId get_node_id(const std::string& name) const { return make_node_id(config_.get_node(name)); }
-  std::optional<Source> describe_node(const std::string& name);
   std::vector<Source> describe_nodes();
 
   const ClusterConfig config_;

@@ -4,6 +4,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
+#include <absl/time/time.h>
 #include <toml++/toml.h>
 #include <xxhash.h>
 
@@ -163,6 +164,14 @@ std::chrono::seconds parse_duration(const std::string& text) {
   return count * unit->second;
 }
 
+std::chrono::sys_seconds parse_time(const std::string& text) {
+  absl::Time time;
+  if (!absl::ParseTime(absl::RFC3339_sec, text, &time, nullptr) || time < absl::UnixEpoch() ||
+      absl::ToCivilYear(time, absl::UTCTimeZone()).year() > 9999)
+    throw ConfigError(fmt::format(R"({:?} is not a time such as "2030-01-31T12:00:00Z")", text));
+  return std::chrono::sys_seconds(std::chrono::seconds(absl::ToUnixSeconds(time)));
+}
+
 void read_sizes(const TableReader& root, ClusterConfig& config) {
   if (root.has_key("memory_limit")) {
     config.memory_limit_bytes = root.parse_string("memory_limit", parse_byte_size);
@@ -277,7 +286,7 @@ ClusterConfig load_cluster_config(const std::filesystem::path& path) {
       path, table,
       {"name", "secret_file", "accepted_secret_file", "admin_password_file", "tls_certificate_file",
        "tls_key_file", "allow_plaintext_clients", "allow_anonymous_monitoring", "isolated_read_timeout",
-       "allow_single_site", "preferred_master_site", "memory_limit", "log_retention", "request_id_retention",
+       "allow_single_site", "trust_disks_after_outage", "formation_deadline", "preferred_master_site", "memory_limit", "log_retention", "request_id_retention",
        "nodes"});
   ClusterConfig config;
   config.name = root.parse_string("name", parse_name);
@@ -285,6 +294,8 @@ ClusterConfig load_cluster_config(const std::filesystem::path& path) {
   read_sizes(root, config);
   config.nodes = read_nodes(root);
   read_placement(root, config);
+  config.trust_disks_after_outage = root.get_boolean("trust_disks_after_outage", true);
+  if (root.has_key("formation_deadline")) config.formation_deadline = root.parse_string("formation_deadline", parse_time);
   config.marker_directory = std::filesystem::absolute(path).parent_path();
   return config;
 }

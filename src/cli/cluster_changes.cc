@@ -1,7 +1,8 @@
-// `quorate transfer-master`, `quorate add-node` and `quorate remove-node`.
+// `quorate transfer-master`, `quorate add-node`, `quorate set-node` and `quorate remove-node`.
 #include <thread>
 
 #include "base/sqlstate.h"
+#include "cli/cluster_view.h"
 #include "cli/commands.h"
 #include "cli/master_client.h"
 #include "consensus/timing.h"
@@ -15,6 +16,7 @@ constexpr int kMaxTimeoutSeconds = 7 * 24 * 60 * 60;
 struct ChangeOptions {
   std::filesystem::path config_path;
   std::string node_name;
+  std::optional<bool> is_voter;  // Overrides the cluster file.
   int timeout_seconds = 60;
 };
 
@@ -65,15 +67,32 @@ void transfer_master(const ClusterConfig& config, const ChangeOptions& options) 
       std::chrono::duration_cast<std::chrono::seconds>(consensus::kPlacementCooldown).count());
 }
 
-void add_node(const ClusterConfig& config, const ChangeOptions& options) {
-  const NodeConfig& node = config.get_node(options.node_name);
+// Runs the SQL `function` on the settings of `node`.
+void submit_node(const ClusterConfig& config, const ChangeOptions& options, std::string_view function,
+                 const NodeConfig& node) {
   run_on_master(config, options, [&](const MasterClient& client, const std::string& master, bool) {
     return client.execute_statement(
-        master, "SELECT quorate_add_node($1, $2, $3, $4, $5, $6)",
+        master, fmt::format("SELECT {}($1, $2, $3, $4, $5, $6)", function),
         {node.name, node.site, format_address(node.sql_address), format_address(node.peer_address),
          format_address(node.http_address), fmt::to_string(node.is_voter)});
   });
   fmt::print("{} is a {}.\n", node.name, node.is_voter ? "voter" : "member that does not vote");
+}
+
+void add_node(const ClusterConfig& config, const ChangeOptions& options) {
+  submit_node(config, options, "quorate_add_node", config.get_node(options.node_name));
+}
+
+void set_node(const ClusterConfig& config, const ChangeOptions& options) {
+  NodeConfig node = config.get_node(options.node_name);
+  node.is_voter = options.is_voter.value_or(node.is_voter);
+  submit_node(config, options, "quorate_set_node", node);
+  if (!node.is_voter)
+    fmt::print("It counts toward no quorum, so it cannot replace a failed voter until you give it a vote again.\n");
+  const ClusterView view = fetch_cluster_view(config);
+  // A master that has lost its vote is about to hand over.
+  if (const std::vector<std::string> sites = view.find_critical_sites(); view.find_master() != nullptr && !sites.empty())
+    fmt::print("Writes would now stop without site {}.\n", fmt::join(sites, " or "));
 }
 
 void remove_node(const ClusterConfig& config, const ChangeOptions& options) {
@@ -95,6 +114,7 @@ struct ChangeCommand {
   const char* node_option;
   const char* node_description;
   bool is_node_required = true;
+  bool has_voter_option = false;
   void (*run_change)(const ClusterConfig& config, const ChangeOptions& options);
 };
 
@@ -108,6 +128,8 @@ void add_change_command(CLI::App& app, const ChangeCommand& definition) {
   command.add_option("--config", options->config_path, "The cluster file")->required();
   command.add_option(definition.node_option, options->node_name, definition.node_description)
       ->required(definition.is_node_required);
+  if (definition.has_voter_option)
+    command.add_option("--voter", options->is_voter, "true or false (default: as in the cluster file)");
   command.add_option("--timeout-seconds", options->timeout_seconds, "How long to wait for the outcome")
       ->check(CLI::Range(1, kMaxTimeoutSeconds))
       ->capture_default_str();
@@ -132,6 +154,12 @@ void add_cluster_change_commands(CLI::App& app) {
                       .node_option = "--node",
                       .node_description = "The name of its table in the cluster file",
                       .run_change = add_node});
+  add_change_command(app, {.name = "set-node",
+                           .description = "Give a member, running or not, the vote, site and addresses of its table in the cluster file; it keeps its data",
+                           .node_option = "--node",
+                           .node_description = "The member's name",
+                           .has_voter_option = true,
+                           .run_change = set_node});
   add_change_command(app, {.name = "remove-node",
                            .description = "Remove a node, running or not, from the cluster",
                            .node_option = "--node",

@@ -10,6 +10,7 @@ void add_serve_command(CLI::App& app, char** arguments);
 void add_setup_commands(CLI::App& app);
 void add_status_command(CLI::App& app);
 void add_cluster_change_commands(CLI::App& app);
+void add_quorum_commands(CLI::App& app);
 void add_backup_commands(CLI::App& app);
 void add_dev_command(CLI::App& app);
 

@@ -24,6 +24,8 @@ constexpr const char* kBackupHostFile = "backup.toml";
 constexpr const char* kMonitoringTokenFile = "monitoring.token";
 // Apple's TLS libraries refuse a server certificate that is valid for over 825 days.
 constexpr std::chrono::days kCertificateValidity{730};
+// An outdated copy of the cluster file can form a second cluster only within this time.
+constexpr std::chrono::hours kFormationPeriod{1};
 
 using FileContents = std::map<std::string, std::string>;  // By file name.
 
@@ -138,6 +140,8 @@ void print_next_steps(const ClusterConfig& config, const std::filesystem::path& 
   }
   const Address& address = config.nodes.front().sql_address;
   fmt::print(
+      "\nThe cluster forms once all nodes are up. If that is over an hour from now, also run\n"
+      "`quorate bootstrap --config cluster.toml`.\n"
       "\nThe password of admin is in admin.password. In that directory, run:\n\n"
       "  psql \"host={} port={} dbname={} user=admin sslmode=verify-full sslrootcert={}\"\n",
       address.host, address.port, config.name, kAuthorityCertificateFile);
@@ -149,6 +153,7 @@ void print_next_steps(const ClusterConfig& config, const std::filesystem::path& 
 void write_new_cluster(const InitOptions& options) {
   const ClusterConfig config{.name = parse_name(options.cluster_name),
                              .allow_single_site = options.allow_single_site,
+.formation_deadline = std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now()) + kFormationPeriod,
                              .memory_limit_bytes = parse_byte_size(options.memory_limit),
                              .nodes = parse_sites(options)};
   validate_config(config);

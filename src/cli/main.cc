@@ -48,6 +48,7 @@ int main(int argument_count, char** arguments) {
   quorate::cli::add_serve_command(app, arguments);
   quorate::cli::add_status_command(app);
   quorate::cli::add_cluster_change_commands(app);
+  quorate::cli::add_quorum_commands(app);
   quorate::cli::add_backup_commands(app);
   quorate::cli::add_dev_command(app);
   quorate::bench::add_bench_command(app);

@@ -83,7 +83,7 @@ std::optional<NodeId> CatchUp::find_snapshot_source(Index min_index, NodeId pref
   for (const NodeId id : peers_.get_peers_by_distance()) {
     const PeerStatus& status = *peers_.find_status(id);
     if (!status.is_state_intact || get_applied_index(status) < min_index ||
-        peers_.is_abandoned(status.get_history()))
+        recovery_.is_abandoned(status.get_history()))
       continue;
     if (id == preferred) return id;
     const std::pair key(*peers_.get_round_trip(id) + (id == context_.master ? kMasterSourcePenalty : 0ms),

@@ -18,7 +18,7 @@ class ClusterIdentity {
   bool is_prevailing(ClusterId id) const;  // In this node's membership.
   bool is_prevailing_in_sender_membership(const Message& message) const;
   // Whether one message suffices to adopt its `id`. It `is_authoritative` if it shows that a cluster with
-  // that ID is running, and has this node as a member.
+  // that ID is running and has this node as a member, or an operator says so.
   bool is_vouched_for(ClusterId id, bool is_authoritative) const;
   // Whether this node is empty, and neither its files nor any message refers to a cluster other than `id`.
   bool is_only_known_cluster(ClusterId id) const;

@@ -46,7 +46,7 @@ Context::Context(Options core_options, const InitialState& state)
 
 bool Context::is_fed_by_master() const {
   const Member* member = get_quorum().find_member(self);
-  return member != nullptr && member->config.is_voter;
+  return member != nullptr && (member->config.is_voter || get_quorum().has_voter(self));
 }
 
 bool Context::can_vote() const {

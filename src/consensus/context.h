@@ -23,6 +23,7 @@ struct Context {
   bool can_vote() const;
   // Whether this node has belonged to a cluster, has lost data of it, and has not recovered since.
   bool has_lost_commits() const { return had_lost_commits && durable.is_disk_suspect; }
+  bool is_trusted_by_operator() const { return now < operator_trust_end; }  // See TrustDisk.
   // Whether this node may seek or keep the mastership.
   bool can_be_master() const;
   // Whether a log that is committed up to `position` provably has another history than this node's.
@@ -32,6 +33,7 @@ struct Context {
   void send_message(NodeId to, MessageBody body);
   void request_wakeup(TimePoint time) { wake_time = std::min(wake_time, time); }
   Duration get_random_duration(Duration max);
+  uint64_t draw_term_skip() { return (1 + random() % kMaxTrustTermGapCount) * kTrustTermGap; }
 
   void enter_term(Term term);
   // Records a message from, or relayed from, the master of the current term.
@@ -65,6 +67,7 @@ struct Context {
   Incarnation incarnation;
   uint64_t incarnation_list_version = 0;  // Counts the changes to `durable.incarnations`.
   bool is_recovered = false;              // Until then this node counts toward no quorum.
+  TimePoint operator_trust_end;
   bool is_healthy = true;
   bool is_shutting_down = false;
   bool is_leaving = false;                        // See Core::leave_quorum.

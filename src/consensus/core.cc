@@ -29,13 +29,6 @@ Options validate_options(Options options) {
   return options;
 }
 
-std::string describe_conflict(LogPosition committed) {
-  return fmt::format(
-      "this node holds commits that the cluster lacks, up to index {} of term {}; it keeps them, and neither "
-      "votes nor serves until an operator replaces its data directory",
-      committed.index, committed.term);
-}
-
 }  // namespace
 
 // Routes inputs to the parts of the core, and switches between the roles.
@@ -59,6 +52,8 @@ struct Core::Components {
   Follower& get_follower();
   void end_mastership();
   void exclude_self();
+  std::string describe_conflict() const;
+  std::optional<std::string> force_quorum(const ForceQuorum& action);
   void run_timers();
   void confirm_trusted_recovery();
   void check_incarnation();
@@ -205,7 +200,38 @@ void Core::Components::exclude_self() {
   context.master.reset();
   context.is_recovered = false;
   context.conflicting_commit = context.log.get_committed();
-  context.output.actions.emplace_back(Alarm{describe_conflict(*context.conflicting_commit)});
+  context.output.actions.emplace_back(Alarm{describe_conflict()});
+}
+
+std::string Core::Components::describe_conflict() const {
+  return fmt::format(
+      "{}, up to index {} of term {}; it keeps them, and neither votes nor serves until an operator replaces its data "
+      "directory",
+      history_guard.is_expelled()
+          ? "`quorate force-quorum` has left this node behind, and it may hold commits that the cluster lacks"
+          : "this node holds commits that the cluster lacks",
+      context.conflicting_commit->index, context.conflicting_commit->term);
+}
+
+// As the only voter, this node commits the new membership without any message that could reach a removed node.
+std::optional<std::string> Core::Components::force_quorum(const ForceQuorum& action) {
+  LocalLog& log = context.log;
+  const MembershipRecord& latest = log.get_memberships().get_latest();
+  if (context.conflicting_commit) return describe_conflict();
+  if (context.has_heard_master_within(kMasterSilenceTimeout)) return "it has heard from a master within the last second";
+  if (is_provisional(context.durable.cluster_id) || latest.membership.find_member(context.self) == nullptr)
+    return "its log does not show it as a member of a cluster that has formed";
+  if (has_requested_snapshot || log.get_refusal() || log.is_closed())
+    return "it waits for a snapshot, cannot execute its log or is stopping; restart it, or stop it to use another node";
+  context.output.actions.emplace_back(
+      Alarm{fmt::format("an operator has forced a quorum; any commits after index {} are lost", log.get_end().index)});
+  context.missing_index.reset();
+  log.forget_reported_commit();
+  election.reset();
+  recovery.force_completion();
+  log.append_membership({context.durable.cluster_id, keep_survivors(latest.membership, context.self, action.survivor_names)},
+                        context.options.get_wall_time_ms(), /*is_forced=*/true);
+  return std::nullopt;
 }
 
 void Core::Components::run_timers() {
@@ -398,6 +424,16 @@ std::optional<std::string> Core::change_membership(const MembershipChange& chang
   return components_->master ? components_->master->change_membership(change) : kNotMasterError;
 }
 
+OperatorReply Core::run_operator_action(const OperatorAction& action) {
+  Recovery& recovery = components_->recovery;
+  std::optional<std::string> refusal;
+  std::visit(Overloaded{[](const InspectNode&) {}, [&](const PermitFormation&) { recovery.permit_formation(); },
+                        [&](const TrustDisk&) { recovery.trust_disk(); },
+                        [&](const ForceQuorum& force) { refusal = components_->force_quorum(force); }},
+             action);
+  return {std::move(refusal), recovery.make_reply(), get_master().has_value(), get_wait_reason()};
+}
+
 void Core::prepare_shutdown() {
   components_->context.is_shutting_down = true;
 }
@@ -488,8 +524,7 @@ std::optional<std::string> Core::get_wait_reason() const {
 }
 
 std::optional<std::string> Core::get_alarm() const {
-  const std::optional<LogPosition>& committed = components_->context.conflicting_commit;
-  return committed ? std::optional(describe_conflict(*committed)) : std::nullopt;
+  return components_->context.conflicting_commit ? std::optional(components_->describe_conflict()) : std::nullopt;
 }
 
 std::optional<Duration> Core::get_round_trip(NodeId peer) const {
@@ -540,7 +575,7 @@ std::optional<SnapshotAdmission> Core::admit_snapshot(LogPosition position,
   const MembershipRecord record =
       membership_batch ? decode_membership_record(*membership_batch->payload) : MembershipRecord();
   if (components_->context.conflicting_commit ||
-      components_->peers.is_abandoned({position, record.resumptions}))
+      components_->recovery.is_abandoned({position, record.resumptions}))
     return std::nullopt;
   log.close();  // A further batch could be of another history than the snapshot's.
   const Index index = log.get_commit_index();

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "consensus/operator_action.h"
 #include "consensus/options.h"
 #include "consensus/output.h"
 
@@ -74,6 +75,7 @@ class Core {
   // get_master and get_committed_membership show the outcome.
   std::optional<std::string> transfer_mastership(std::optional<NodeId> successor);
   std::optional<std::string> change_membership(const MembershipChange& change);
+  OperatorReply run_operator_action(const OperatorAction& action);
   // Hands over any mastership and seeks no other. Keep running until get_master names another node,
   // or for a second at most: the successor may need this node's vote.
   void prepare_shutdown();

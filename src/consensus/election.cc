@@ -143,7 +143,10 @@ void Election::start_phase(Phase phase) {
   was_handed_over_ = false;
   dropped_.reset();
   if (phase == Phase::kVote) {
-    context_.enter_term(context_.durable.term + 1);
+    // A skipped term may have come from a node of another history, whose next terms would then be the same.
+    const Term term = context_.durable.term;
+    const bool follows_skip = term > context_.log.get_end().term + kTrustTermGap / 2;
+    context_.enter_term(term + 1 + (follows_skip ? context_.draw_term_skip() : 0));
     context_.durable.voted_for = context_.self;
     ++masterless_term_count_;
     timer_jitter_ = context_.get_random_duration(kMaxRetryJitter);

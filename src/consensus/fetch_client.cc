@@ -94,7 +94,7 @@ std::optional<NodeId> FetchClient::find_most_recent_peer() const {
   for (const NodeId id : peers_.get_peers_by_distance()) {
     const PeerStatus& status = *peers_.find_status(id);
     if (!status.can_vote || !is_more_recent(status.log_end, best_end) ||
-        peers_.is_abandoned(status.get_history()))
+        recovery_.is_abandoned(status.get_history()))
       continue;
     best = id;
     best_end = status.log_end;

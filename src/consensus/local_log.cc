@@ -37,12 +37,12 @@ void LocalLog::append_batch(const Batch& batch, bool needs_execution) {
   commit_through(batch.commit_index);
 }
 
-void LocalLog::append_membership(MembershipRecord record, uint64_t time_ms) {
+void LocalLog::append_membership(MembershipRecord record, uint64_t time_ms, bool is_forced) {
   const Index index = shape_.end.index + 1;
   record.resumptions = memberships_.get_latest().resumptions;
-  if (term_ > shape_.end.term + kTrustTermGap) {
+  if (is_forced || term_ > shape_.end.term + kTrustTermGap) {
     const uint64_t previous_time_ms = record.resumptions.empty() ? 0 : record.resumptions.back().time_ms;
-    record.resumptions.push_back({{index, term_}, shape_.end.term, std::max(time_ms, previous_time_ms + 1)});
+    record.resumptions.push_back({{index, term_}, shape_.end.term, std::max(time_ms, previous_time_ms + 1), is_forced});
   }
   append_batch({.kind = BatchKind::kMembership,
                 .term = term_,
@@ -91,7 +91,10 @@ void LocalLog::commit_through(Index index) {
   if (index <= commit_index_) return;
   QUORATE_CHECK(index <= shape_.end.index);
   commit_index_ = index;
+  const size_t resumption_count = memberships_.get_committed().resumptions.size();
   for (const CommandDropped& dropped : memberships_.commit_through(index)) actions_.emplace_back(dropped);
+  // A commit that was reported before the resumption may have been lost in it.
+  if (memberships_.get_committed().resumptions.size() != resumption_count) forget_reported_commit();
   actions_.emplace_back(Commit{index});
 }
 

@@ -20,7 +20,7 @@ class LocalLog {
   void append_batch(const Batch& batch, bool needs_execution);
   // Appends `record` in the current term, with the log's resumptions. If that term follows a skip, the batch
   // is a further one, at `time_ms`.
-  void append_membership(MembershipRecord record, uint64_t time_ms);
+  void append_membership(MembershipRecord record, uint64_t time_ms, bool is_forced = false);
   void truncate_after(Index index);
   // Writes those of `batches` that the log lacks, replacing any that conflict. Returns false, and does
   // nothing, if the log lacks the position before them, or they conflict with committed ones.

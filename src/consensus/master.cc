@@ -147,8 +147,10 @@ std::optional<std::string> Master::change_membership(const MembershipChange& cha
   if (!can_change_membership()) return "another change of membership or of master is in progress";
   const Membership& current = context_.get_quorum().get_memberships().front();
   Membership next = apply_change(current, change);
-  if (next == current) return fmt::format(R"(node "{}" is not a member)", std::get<RemoveNode>(change).name);
-  if (auto error = find_membership_error(next, context_.options.allow_single_site)) return error;
+  if (next == current) return "the node is not a member, or has these settings already";
+  // A forced quorum may be in one site, whatever the cluster file allows.
+  if (auto error = find_membership_error(next, context_.options.allow_single_site || !current.spans_two_sites()))
+    return error;
   if (!Quorum({next}).is_reached([&](NodeId id) { return is_active(id); })) {
     return "the remaining voters that are reachable would not form a quorum";
   }

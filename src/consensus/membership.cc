@@ -86,10 +86,26 @@ Membership apply_change(Membership membership, const MembershipChange& change) {
     const NodeConfig& node = addition->config;
     members.insert(std::ranges::upper_bound(members, node.name, {}, get_name),
                    {.id = make_node_id(node), .config = node, .is_learner = node.is_voter});
+  } else if (const auto* update = std::get_if<SetNode>(&change)) {
+    const NodeConfig& node = update->config;
+    const NodeId id = make_node_id(node);
+    if (const auto member = std::ranges::find(members, node.name, get_name); member != members.end())
+      *member = {.id = id, .config = node, .is_learner = node.is_voter && !membership.has_voter(id)};
   } else {
     std::erase_if(members, [&](const Member& member) {
       return member.config.name == std::get<RemoveNode>(change).name;
     });
+  }
+  return membership;
+}
+
+Membership keep_survivors(Membership membership, NodeId self, const std::vector<std::string>& survivor_names) {
+  std::erase_if(membership.members, [&](const Member& member) {
+    return member.id != self && std::ranges::count(survivor_names, member.config.name) == 0;
+  });
+  for (Member& member : membership.members) {
+    member.config.is_voter |= member.id == self;
+    member.is_learner = member.config.is_voter && member.id != self;
   }
   return membership;
 }

@@ -36,7 +36,12 @@ std::vector<CommandDropped> MembershipLog::commit_through(Index index) {
 
 void MembershipLog::update_quorum() {
   std::vector<Membership> memberships{committed_.membership};
-  if (get_latest().membership != committed_.membership) memberships.push_back(get_latest().membership);
+  for (const auto& [position, record] : pending_) {
+    if (!record.resumptions.empty() && record.resumptions.back().start == position &&
+        record.resumptions.back().is_forced)
+      memberships.front() = record.membership;
+  }
+  if (get_latest().membership != memberships.front()) memberships.push_back(get_latest().membership);
   if (memberships == quorum_.get_memberships()) return;
   quorum_ = Quorum(std::move(memberships));
   ++version_;

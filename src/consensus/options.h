@@ -19,6 +19,9 @@ struct Options {
   std::vector<NodeConfig> nodes;  // Of the cluster file. The log's membership overrides them.
   bool allow_single_site = false;
   std::optional<std::string> preferred_master_site;
+  bool trusts_disks_after_outage = true;  // If false, only an operator can accept that risk.
+  // From this wall time on, empty nodes form a cluster only with an operator's permission.
+  std::optional<uint64_t> formation_deadline_ms;
   uint64_t random_seed = 0;  // Must differ between nodes and between starts.
 
   // Sends each batch to every voter instead of once to each remote site, and lets a site's voters forward to
@@ -40,7 +43,7 @@ struct Options {
   // What a snapshot costs besides its bytes: a checkpoint at the source, and a restart.
   Duration snapshot_overhead = std::chrono::seconds(5);
   uint64_t min_replay_sample_count = 32;  // Entries to replay before extrapolating their cost.
-  // Only reported to the peers, for Core::get_quorum_time_ms.
+  // For `formation_deadline_ms`, Resumption::time_ms and Core::get_quorum_time_ms.
   std::function<uint64_t()> get_wall_time_ms = [] { return 0; };
 };
 
@@ -53,6 +56,7 @@ struct RestartState {
   std::optional<LogPosition> recovery_target;  // Set if the peers' replies had sufficed.
   Index commit_index;                          // The node serves no state older than this.
   bool needs_read_index = false;               // See Recovery::needs_read_index.
+  bool is_trusted_by_operator = false;  // See Context.
 };
 
 // What the driver found on disk. It has flushed and executed the whole log, or else calls

@@ -66,6 +66,7 @@ struct ReadIndexReady {
 // The nodes to keep connections to, without this one. Also the first action after construction.
 struct SetPeers {
   std::vector<NodeConfig> peers;
+  bool is_voter = false;  // Whether this node is a voter or a learner.
 };
 
 // Fetch a snapshot at or above `min_index` from get_snapshot_source(), then restart on it if

@@ -28,6 +28,7 @@ void PeerMonitor::set_peers(const std::vector<Membership>& memberships) {
   for (const Membership& membership : memberships) {
     for (const Member& member : membership.members) configs[member.id] = member.config;
   }
+  const bool was_voter = own_config_.is_voter;
   if (auto own = configs.extract(context_.self)) own_config_ = std::move(own.mapped());
   std::erase_if(peers_, [&](const auto& entry) { return !configs.contains(entry.first); });
 
@@ -39,9 +40,9 @@ void PeerMonitor::set_peers(const std::vector<Membership>& memberships) {
     peer.ping_interval = is_frequent ? kPingInterval : kRemoteNonVoterPingInterval;
     nodes.push_back(config);
   }
-  if (nodes == announced_peers_) return;
+  if (nodes == announced_peers_ && own_config_.is_voter == was_voter) return;
   announced_peers_ = nodes;
-  context_.output.actions.emplace_back(SetPeers{std::move(nodes)});
+  context_.output.actions.emplace_back(SetPeers{std::move(nodes), own_config_.is_voter});
 }
 
 void PeerMonitor::on_ping(NodeId from, const Ping& ping) {

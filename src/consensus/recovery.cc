@@ -27,6 +27,7 @@ Recovery::Recovery(Context& context, const PeerMonitor& peers, const InitialStat
   target_ = previous->recovery_target;
   peer_commit_index_ = previous->commit_index;
   needs_read_index_ = previous->needs_read_index;
+  if (previous->is_trusted_by_operator) trust_disk();
 }
 
 RestartState Recovery::get_restart_state() const {
@@ -35,7 +36,8 @@ RestartState Recovery::get_restart_state() const {
           .is_recovered = context_.is_recovered,
           .recovery_target = is_target_trusted_ || must_skip_terms_ ? std::nullopt : target_,
           .commit_index = std::max(peer_commit_index_, context_.log.get_commit_index()),
-          .needs_read_index = needs_read_index_};
+          .needs_read_index = needs_read_index_,
+          .is_trusted_by_operator = context_.is_trusted_by_operator()};
 }
 
 void Recovery::on_read_index(Index index) {
@@ -72,7 +74,8 @@ RecoveryReply Recovery::make_reply() const {
           .has_skipped_terms = has_skipped_terms_,
           .formation_id = context_.durable.formation_id,
           .is_discovering = context_.now - start_time_ < kDiscoveryPeriod,
-          .has_heard_of_cluster = !context_.is_recovered && has_heard_of_cluster()};
+          .has_heard_of_cluster = !context_.is_recovered && has_heard_of_cluster(),
+          .permits_formation = permits_formation()};
 }
 
 void Recovery::on_reply(NodeId from, Incarnation incarnation, RecoveryReply reply) {
@@ -92,12 +95,25 @@ void Recovery::on_reply(NodeId from, Incarnation incarnation, RecoveryReply repl
 
 // A reply whose log this node cannot copy is of use only if a later history supersedes it.
 bool Recovery::is_usable(const RecoveryReply& reply) const {
-  History history = context_.log.get_history();
-  if (!context_.contradicts_history(reply.get_history())) {
-    if (!reply.has_conflicting_commit) return true;
-    history = find_latest_history(history, replies_);
-  }
+  if (!reply.has_conflicting_commit && !context_.contradicts_history(reply.get_history())) return true;
+  const History history = find_latest_history(context_.log.get_history(), replies_);
   return is_later(history, reply.get_history()) && have_diverged(history, reply.get_history());
+}
+
+bool Recovery::is_abandoned(const History& history) const {
+  return peers_.is_abandoned(history) ||
+         have_diverged(find_latest_history(context_.log.get_history(), replies_), history);
+}
+
+void Recovery::trust_disk() {
+  if (!context_.is_recovered) context_.operator_trust_end = context_.now + kOperatorPermitTimeout;
+}
+
+void Recovery::force_completion() {
+  replies_.clear();
+  is_target_trusted_ = must_skip_terms_ = true;
+  peer_commit_index_ = {};
+  complete();
 }
 
 // Whether this node is no voter, and none of the voters that it knows leads it to a master.
@@ -143,8 +159,8 @@ void Recovery::run_timers() {
   }
   std::erase_if(receipts_, [&](const auto& entry) {
     const auto& [id, receipt] = entry;
-    return now - receipt.time > kReplyLifetime || receipt.incarnation != context_.get_incarnation(id) ||
-           !is_usable(replies_.at(id));
+    if (!is_usable(replies_.at(id))) return true;
+    return now - receipt.time > kReplyLifetime || receipt.incarnation != context_.get_incarnation(id);
   });
   std::erase_if(replies_, [&](const auto& entry) { return !receipts_.contains(entry.first); });
 
@@ -178,7 +194,8 @@ RecoveryEvidence Recovery::collect_evidence() const {
           .other_cluster_ids = context_.other_cluster_ids,
           .has_heard_other_master = context_.has_heard_other_master,
           .has_member_marker = context_.has_member_marker,
-          .may_predate_growth = context_.may_predate_growth};
+          .may_predate_growth = context_.may_predate_growth,
+          .is_trusted_by_operator = context_.is_trusted_by_operator()};
 }
 
 void Recovery::apply_decision(RecoveryDecision decision) {
@@ -214,7 +231,11 @@ void Recovery::apply_decision(RecoveryDecision decision) {
             wait_reason_ = std::move(trust.wait.reason);
             if (target_ && !is_target_trusted_) return;
             if (!trust_start_time_) trust_start_time_ = context_.now;
-            if (context_.now - *trust_start_time_ < kDiskTrustDelay) return;
+            if (context_.is_trusted_by_operator()) {
+trust_disk();  // The catch-up may outlast the permit.
+} else if (context_.now - *trust_start_time_ < kDiskTrustDelay) {
+return;
+}
             is_target_trusted_ = true;
             set_target(
                 trust.target, trust.must_skip_terms,
@@ -245,17 +266,22 @@ void Recovery::complete() {
   for (const auto& [id, receipt] : receipts_) trusted_peers_[id] = receipt.incarnation;
   needs_read_index_ = is_target_trusted_;
   has_skipped_terms_ = std::exchange(must_skip_terms_, false);
-  if (has_skipped_terms_) {
-    const uint64_t gap_count = 1 + context_.random() % kMaxTrustTermGapCount;
-    context_.enter_term(context_.durable.term + gap_count * kTrustTermGap);
-  }
+  if (has_skipped_terms_) context_.enter_term(context_.durable.term + context_.draw_term_skip());
   replies_.clear();
   receipts_.clear();
   target_.reset();
   context_.is_recovered = true;
+  context_.operator_trust_end = {};
   context_.durable.is_disk_suspect = context_.durable.is_log_partial = false;
   context_.durable.voted_for = context_.self;  // An earlier incarnation may have voted in this term.
   context_.log.assume_voted_through_end();
+}
+
+// A founder that has recovered had the permission, and passes it on, so that a crash does not end the formation.
+bool Recovery::permits_formation() const {
+  const std::optional<uint64_t>& deadline_ms = context_.options.formation_deadline_ms;
+  return !deadline_ms || context_.options.get_wall_time_ms() < *deadline_ms ||
+         context_.now < formation_permit_end_ || !context_.durable.is_log_partial;
 }
 
 // Whether this node has no cluster ID, and a node of a formed cluster has contacted it. A master's contact

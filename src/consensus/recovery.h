@@ -27,11 +27,19 @@ class Recovery {
   void restart();
   // Sets Context::is_recovered when recovery completes.
   void run_timers();
+  // See the operator's actions of the same names.
+  void permit_formation() { formation_permit_end_ = context_.now + kOperatorPermitTimeout; }
+  void trust_disk();
+  // Completes recovery with this node's own log, and skips terms.
+  void force_completion();
+  RecoveryReply make_reply() const;
 
   // The memberships of the most recent log known, this node's included.
   const std::vector<Membership>& get_memberships() const;
   // Returns the peer with the most recent log, if this node should fetch that log.
   std::optional<NodeId> get_log_source() const;
+  // Whether this node must not copy `history`. Adds the recovery replies to PeerMonitor::is_abandoned.
+  bool is_abandoned(const History& history) const;
   // Tells an operator why the replies do not suffice. nullopt once they do.
   std::optional<std::string> get_wait_reason() const;
   // The greatest commit index that the peers reported.
@@ -50,7 +58,6 @@ class Recovery {
     TimePoint time;
   };
 
-  RecoveryReply make_reply() const;
   bool is_usable(const RecoveryReply& reply) const;
   RecoveryEvidence collect_evidence() const;
   void apply_decision(RecoveryDecision decision);
@@ -59,6 +66,7 @@ class Recovery {
   bool has_lost_voters() const;
   bool is_from_later_voter(NodeId from, const RecoveryReply& reply) const;
   bool has_heard_of_cluster() const;
+  bool permits_formation() const;
   bool is_in_same_outage(const RecoveryReply& reply) const;
   void adopt_formation_id();
   void complete();
@@ -70,6 +78,7 @@ class Recovery {
   std::optional<std::string> wait_reason_;  // Of the last decision.
   TimePoint start_time_ = context_.now;
   TimePoint request_time_;
+  TimePoint formation_permit_end_;
   TimePoint report_time_ = context_.now + 2 * kDiskTrustDelay;
   std::optional<TimePoint> trust_start_time_;
   std::optional<LogPosition> target_;  // Set once the replies suffice.

@@ -66,12 +66,13 @@ class RecoveryRules {
   bool has_any_reply(bool RecoveryReply::* flag) const;
 
   bool is_cluster_new() const;
+  bool is_formation_permitted() const;
   bool is_undisputed_member() const;
   bool is_confirmed_by_peers() const;
   bool can_restore_own_state(const Membership& membership) const;
   bool covers_any_bad_site(const Membership& membership) const;
   bool has_all_replies() const;
-  bool has_plausible_quorum() const;
+  bool has_quorum_of(DiskState min_state) const;
   bool have_all_voters_restarted() const;
   bool may_have_grown() const;
   bool may_faults_hide_growth() const;
@@ -93,7 +94,7 @@ class RecoveryRules {
 
 RecoveryDecision RecoveryRules::make_decision() const {
   const bool is_new = is_cluster_new();
-  if (is_new && !own_.is_discovering && !has_any_reply(&RecoveryReply::is_discovering)) return Form{};
+  if (is_new && !own_.is_discovering && !has_any_reply(&RecoveryReply::is_discovering) && is_formation_permitted()) return Form{};
 
   // This log lacks a commit, but ends in the later term of an abandoned resumption, so no target could show
   // when it has caught up.
@@ -113,13 +114,19 @@ RecoveryDecision RecoveryRules::make_decision() const {
     return CatchUp{most_recent_.log.end, !is_confirmed && may_fork_history(), is_confirmed};
 
   Wait wait{describe_wait(possible_voter_names)};
-  if (!is_member || has_heard_of_later_commit || !has_plausible_quorum()) return wait;
+  // One skip for each outage suffices, since messages carry the term.
+  const auto trust_disks = [&] { return TrustDisks{most_recent_.log.end, !evidence_.has_peer_skipped_terms, wait}; };
+  if (evidence_.is_trusted_by_operator && is_member && most_recent_.log.end != LogPosition() &&
+      has_quorum_of(DiskState::kSuspect))
+    return trust_disks();
+  if (!evidence_.options.trusts_disks_after_outage || !is_member || has_heard_of_later_commit ||
+      !has_quorum_of(DiskState::kUnconfirmed))
+    return wait;
   // A silent node of the cluster file must then have been removed, or not yet been added.
   const bool lacks_only_non_members =
       are_replies_sufficient && !possible_voter_names.empty() && !may_faults_hide_growth();
-  if (!have_all_voters_restarted() && !lacks_only_non_members) return wait;
-  // One skip for each outage suffices, since messages carry the term.
-  return TrustDisks{most_recent_.log.end, !evidence_.has_peer_skipped_terms, std::move(wait)};
+  if (have_all_voters_restarted() || lacks_only_non_members) return trust_disks();
+  return wait;
 }
 
 const RecoveryReply* RecoveryRules::find_reply(NodeId id) const {
@@ -148,6 +155,10 @@ bool RecoveryRules::is_cluster_new() const {
            return reply != nullptr && reply->log.end == LogPosition() && !reply->has_lost_commits &&
                   reply->memberships == own_.memberships && !reply->has_heard_of_cluster;
          });
+}
+
+bool RecoveryRules::is_formation_permitted() const {
+  return own_.permits_formation || has_any_reply(&RecoveryReply::permits_formation);
 }
 
 // If no known log has a membership and a peer's cluster file differs from this node's, this node's may list
@@ -219,14 +230,13 @@ bool RecoveryRules::has_all_replies() const {
   return std::ranges::all_of(quorum_.get_voters(), has_replied) && quorum_.is_blocked(has_data);
 }
 
-// Whether this node's disk, and those of a quorum, are neither empty, damaged, detectably copies nor of an
-// abandoned history.
-bool RecoveryRules::has_plausible_quorum() const {
-  const auto is_plausible = [&](NodeId id) {
-    return get_disk_state(id) >= DiskState::kUnconfirmed &&
+// Whether this node's disk, and those of a quorum, have at least `min_state` and are of no abandoned history.
+bool RecoveryRules::has_quorum_of(DiskState min_state) const {
+  const auto is_counted = [&](NodeId id) {
+    return get_disk_state(id) >= min_state &&
            !have_diverged(find_reply(id)->get_history(), most_recent_.get_history());
   };
-  return is_plausible(evidence_.self) && quorum_.is_reached(is_plausible);
+  return is_counted(evidence_.self) && quorum_.is_reached(is_counted);
 }
 
 // Considers the voters heard from. One that has recovered shows that the cluster ran, and may have committed,
@@ -290,8 +300,7 @@ std::optional<std::string> RecoveryRules::describe_identity_problem() const {
   if (namesake == nullptr) return "it has not been added to the cluster";
   if (namesake->id != evidence_.self) {
     return fmt::format(
-        "the member {} has the peer_address {}, not {}; restore that address, or see \"Change peer "
-        "addresses\" in docs/operations.md",
+        "the member {} has the peer_address {}, not {}; restore that address, run `quorate set-node`, or see \"Change peer addresses\" in docs/operations.md",
         own_config.name, format_address(namesake->config.peer_address),
         format_address(own_config.peer_address));
   }
@@ -337,10 +346,9 @@ std::optional<std::string> RecoveryRules::describe_identity_problem() const {
 std::optional<std::string> RecoveryRules::describe_wait(const std::string& possible_voter_names) const {
   if (auto problem = describe_identity_problem()) return problem;
   if (const std::string names = list_silent_members(); !names.empty()) {
-    return fmt::format("it waits for {}{}", names,
-                       own_.is_disk_suspect
-                           ? ""
-                           : "; if they are lost for good, stop all other voters, then start them again");
+    if (most_recent_.log.end == LogPosition()) return "it waits for " + names;
+    return fmt::format("it waits for {}; if they are lost for good, see `quorate {} --help`", names,
+                       has_quorum_of(DiskState::kSuspect) ? "trust-disk" : "force-quorum");
   }
   const auto list_members_with = [&](bool RecoveryReply::* flag) {
     return join_names(membership_, [&](const Member& member) { return find_reply(member.id)->*flag; });
@@ -367,6 +375,10 @@ std::optional<std::string> RecoveryRules::describe_wait(const std::string& possi
         "docs/operations.md to accept the loss",
         names);
   }
+  if (is_cluster_new() && !is_formation_permitted()) {
+    return "all listed nodes are empty, but the cluster file's formation_deadline has passed; if the cluster exists, "
+           "install the current cluster file or mount the disks. To form a new, empty one, run `quorate bootstrap`";
+  }
   if (own_.is_discovering || is_cluster_new()) return std::nullopt;
   if (!possible_voter_names.empty()) {
     return fmt::format(
@@ -384,10 +396,13 @@ RecoveryDecision decide_recovery(const RecoveryEvidence& evidence) {
 }
 
 History find_latest_history(History own_history, const std::map<NodeId, RecoveryReply>& replies) {
+  History latest = own_history;
   for (const auto& [id, reply] : replies) {
-    if (is_later(reply.get_history(), own_history)) own_history = reply.get_history();
+    const History history = reply.get_history();
+    if (!reply.has_conflicting_commit && is_later(history, latest) && !have_diverged(own_history, history))
+      latest = history;
   }
-  return own_history;
+  return latest;
 }
 
 std::optional<NodeId> find_most_recent_reply(const History& own_history, const LogShape& own_log,

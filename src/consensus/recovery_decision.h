@@ -29,6 +29,7 @@ struct RecoveryEvidence {
   bool has_heard_other_master = false;
   bool has_member_marker = false;
   bool may_predate_growth = false;
+  bool is_trusted_by_operator = false;
 };
 
 namespace recovery_decision {
@@ -49,7 +50,7 @@ struct CatchUp {
 };
 
 // The replies suffice only if no disk is an undetectable old copy. The node accepts that risk once this has
-// been the decision for kDiskTrustDelay.
+// been the decision for kDiskTrustDelay, or at once for an operator.
 struct TrustDisks {
   LogPosition target;
   bool must_skip_terms = false;
@@ -64,7 +65,7 @@ using RecoveryDecision = std::variant<recovery_decision::Wait, recovery_decision
 // A pure function of `evidence`.
 RecoveryDecision decide_recovery(const RecoveryEvidence& evidence);
 
-// Returns the latest among `own_history` and those of `replies`.
+// Returns the latest among `own_history` and those of `replies` that a node with `own_history` can copy.
 History find_latest_history(History own_history, const std::map<NodeId, RecoveryReply>& replies);
 // Returns the peer with the most recent log that continues the latest history, or nullopt if `own_log` is
 // such a log.

@@ -46,12 +46,16 @@ void Replicator::update_followers() {
   const Quorum& quorum = context_.get_quorum();
   if (const uint64_t version = context_.log.get_memberships().get_version(); version != membership_version_) {
     membership_version_ = version;
-    std::erase_if(followers_,
-                  [&](const Progress& follower) { return quorum.find_member(follower.id) == nullptr; });
+    // A follower with another site is added again.
+    std::erase_if(followers_, [&](const Progress& follower) {
+      const Member* member = quorum.find_member(follower.id);
+      return member == nullptr || (!member->config.is_voter && !quorum.has_voter(follower.id)) ||
+             member->config.site != follower.site;
+    });
     for (const Membership& membership : quorum.get_memberships()) {
       for (const Member& member : membership.members) {
         if (member.id == context_.self || !member.config.is_voter || find_follower(member.id)) continue;
-        followers_.push_back(make_progress(member));
+        followers_.push_back(make_progress(*quorum.find_member(member.id)));
       }
     }
   }

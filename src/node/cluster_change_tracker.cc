@@ -11,6 +11,7 @@ using consensus::AddNode;
 using consensus::Core;
 using consensus::Member;
 using consensus::RemoveNode;
+using consensus::SetNode;
 using Request = ClusterChangeTracker::Request;
 using OptionalOutcome = std::optional<ClusterChangeOutcome>;
 
@@ -47,7 +48,7 @@ std::optional<Error> start_change(Core& core, const AddNode& change) {
   if (member == nullptr) return make_refusal(core.change_membership(change));
   if (member->config == change.config) return std::nullopt;
   return Error{sqlstate::kDuplicateObject,
-               fmt::format("node {:?} is a member with other settings; remove it first", change.config.name)};
+               fmt::format("node {:?} is a member with other settings; use `quorate set-node`", change.config.name)};
 }
 
 std::optional<Error> start_change(Core& core, const RemoveNode& change) {
@@ -56,6 +57,12 @@ std::optional<Error> start_change(Core& core, const RemoveNode& change) {
   }
   if (core.get_committed_membership().find_member_by_name(change.name) != nullptr) return std::nullopt;
   return make_not_member_error(change.name);
+}
+
+std::optional<Error> start_change(Core& core, const SetNode& change) {
+  const Member* member = core.get_membership().find_member_by_name(change.config.name);
+  if (member == nullptr) return make_not_member_error(change.config.name);
+  return member->config == change.config ? std::nullopt : make_refusal(core.change_membership(change));
 }
 
 // The next master may or may not have the change in its log.
@@ -77,14 +84,17 @@ OptionalOutcome find_outcome(const Core& core, const TransferMaster& change, Req
                fmt::format("the successor did not take over; the master is {:?}", name)};
 }
 
-OptionalOutcome find_outcome(const Core& core, const AddNode& change, Request& request, TimePoint /*now*/) {
+template <typename Change>
+  requires std::same_as<Change, AddNode> || std::same_as<Change, SetNode>
+OptionalOutcome find_outcome(const Core& core, const Change& change, Request& request, TimePoint /*now*/) {
   const std::string& name = change.config.name;
-  if (const Member* member = core.get_committed_membership().find_member_by_name(name)) {
+  const Member* member = core.get_committed_membership().find_member_by_name(name);
+  if (member != nullptr && member->config == change.config) {
     request.has_joined = true;
     if (!member->is_learner) return name;
   } else if (request.has_joined) {
     return Error{sqlstate::kObjectNotInPrerequisiteState,
-                 fmt::format("node {:?} was removed before it had caught up", name)};
+                 fmt::format("node {:?} was {} before it had caught up", name, member == nullptr ? "removed" : "changed")};
   }
   return check_mastership(core, request);
 }

@@ -18,7 +18,7 @@ class ClusterChangeTracker {
     TimePoint submitted_at;
     TimePoint started_at;
     std::optional<Term> start_term;  // Set once the core has accepted the change.
-    bool has_joined = false;         // The node of an AddNode has been a committed member.
+    bool has_joined = false;         // The settings of an AddNode or SetNode have committed.
   };
 
   // Thread-safe.

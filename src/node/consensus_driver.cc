@@ -23,12 +23,19 @@ constexpr Duration kNonVoterFlushInterval = std::chrono::milliseconds(3);
 constexpr Duration kHeldOutputTimeout = std::chrono::seconds(1);
 constexpr Duration kWorkerPollInterval = std::chrono::microseconds(200);
 
+std::optional<uint64_t> get_formation_deadline_ms(const ClusterConfig& config) {
+  if (!config.formation_deadline) return std::nullopt;
+  return config.formation_deadline->time_since_epoch() / std::chrono::milliseconds(1);
+}
+
 consensus::Options make_core_options(const ClusterConfig& config, const NodeConfig& self) {
   std::random_device random;
   return {.node_name = self.name,
           .nodes = config.nodes,
           .allow_single_site = config.allow_single_site,
           .preferred_master_site = config.preferred_master_site,
+          .trusts_disks_after_outage = config.trust_disks_after_outage,
+          .formation_deadline_ms = get_formation_deadline_ms(config),
           .random_seed = std::uniform_int_distribution<uint64_t>()(random),
           .log_tail_bytes = get_memory_shares().log_tail_bytes,
           .get_wall_time_ms = [] { return get_wall_time_us() / 1000; }};
@@ -59,7 +66,6 @@ ConsensusDriver::ConsensusDriver(Parts parts, const consensus::InitialState& sta
         if (parts_.vote_gate.record_flush(position.index)) parts_.turns.request_turn();
       }) {
   if (parts_.engine.get_replica().get_installed_index() == state.log.end.index) executed_ = state.log.end;
-  if (!parts_.self.is_voter) log_writer_.set_flush_interval(kNonVoterFlushInterval);
   use_core();
 }
 
@@ -224,7 +230,7 @@ void ConsensusDriver::update_clients() {
   parts_.writes.get_tracker().complete_through(core_.get_reproduced_index(), Clock::now());
   const std::optional<NodeId> master = core_.get_master();
   // A non-voter learns of the master from a voter, and may have no link to it.
-  const bool has_link = master && (parts_.self.is_voter || core_.get_round_trip(*master));
+  const bool has_link = master && (is_voter_ || core_.get_round_trip(*master));
   const bool has_target = has_link && is_member(self_id_) && executed_.term == core_.get_term() &&
                           !needs_snapshot_ && !parts_.lag.is_lagging();
   if (std::exchange(must_resend_writes_, false)) parts_.writes.set_target(std::nullopt);
@@ -354,7 +360,9 @@ void ConsensusDriver::perform_action(const consensus::ReadIndexReady& action) {
 }
 
 void ConsensusDriver::perform_action(const consensus::SetPeers& action) {
-  parts_.transport.set_peers(action.peers);
+  parts_.transport.set_peers(action.peers, action.is_voter);
+  is_voter_ = action.is_voter;
+  log_writer_.set_flush_interval(is_voter_ ? Duration() : kNonVoterFlushInterval);
 }
 
 void ConsensusDriver::perform_action(const consensus::FetchSnapshot& action) {

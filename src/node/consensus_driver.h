@@ -51,6 +51,9 @@ class ConsensusDriver {
   // False as soon as the log holds the removal of `id`, committed or not.
   bool is_member(NodeId id) const { return core_.get_membership().find_member(id) != nullptr; }
 
+  // Whether this node is a voter or a learner. The membership overrides the cluster file.
+  bool is_voter() const { return is_voter_; }
+
   void process_engine_events(std::vector<execution::Engine::Event> events);
   execution::Master* find_master(Term term);
   // See Core::propose_snapshot. There is none while the node serves clients, whom a restart would disconnect.
@@ -103,6 +106,7 @@ class ConsensusDriver {
   Mailbox<std::pair<consensus::LogEpoch, LogPosition>> flushes_;
   LogWriter log_writer_;
   bool has_input_ = false;
+  bool is_voter_ = parts_.self.is_voter;
 
   LogPosition executed_;               // Its term is 0 from a truncation until the next batch has executed.
   Term master_term_;                   // Of the engine's Master, if it has one.

@@ -67,7 +67,7 @@ Runtime::Runtime(ClusterConfig config, const std::string& node_name, DataDirecto
       monitor_(self_, engine_),
       snapshot_source_(engine_.get_replica(), log_, directory, reads_,
                        [this](const auto& visitor) {
-                         visit_driver([&](ConsensusDriver& driver) { visitor(driver.get_core()); });
+                         visit_driver([&](ConsensusDriver& driver) { visitor(driver.use_core()); });
                        }),
       rpc_(network_, transport_, snapshots_,
            std::bind_front(&SnapshotSource::answer_request, &snapshot_source_)),
@@ -121,7 +121,7 @@ void Runtime::poll(TimePoint now) {
   if (consensus_) update_isolation(now);
   expire_requests(now);
   sample_status(now);
-  if (self_.is_voter) writes_.report_preparations(engine_.list_slow_preparations());
+  if (consensus_ && consensus_->is_voter()) writes_.report_preparations(engine_.list_slow_preparations());
 }
 
 void Runtime::continue_replay() {

@@ -1,6 +1,7 @@
 #include "setup/cluster_files.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/time/time.h>
 #include <fcntl.h>
 #include <openssl/rand.h>
 #include <unistd.h>
@@ -53,6 +54,11 @@ std::string format_cluster_file(const ClusterConfig& config, bool use_tls) {
   if (use_tls)
     text += format_entry("tls_certificate_file", kCertificateFile) + format_entry("tls_key_file", kKeyFile);
   if (config.allow_single_site) text += "allow_single_site = true\n";
+  if (config.formation_deadline) {
+    const absl::Time deadline = absl::FromUnixSeconds(config.formation_deadline->time_since_epoch().count());
+    text += "# After this time, empty nodes form a cluster only with `quorate bootstrap`. Keep the key.\n";
+    text += format_entry("formation_deadline", absl::FormatTime("%Y-%m-%dT%H:%M:%SZ", deadline, absl::UTCTimeZone()));
+  }
   if (config.preferred_master_site)
     text += format_entry("preferred_master_site", *config.preferred_master_site);
   text += format_entry("memory_limit", format_byte_size(config.memory_limit_bytes));

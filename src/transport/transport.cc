@@ -50,7 +50,6 @@ class Transport::Implementation final : public std::enable_shared_from_this<Impl
                  FormatVersions versions, Handlers handlers)
       : local_node_{io_context,         config.name, self, std::move(versions), make_tls_context(config),
                     std::move(handlers)},
-        is_voter_(self.is_voter),
         acceptor_(io_context),
         timer_(io_context) {
     std::signal(SIGPIPE, SIG_IGN);  // OpenSSL writes without MSG_NOSIGNAL.
@@ -59,7 +58,8 @@ class Transport::Implementation final : public std::enable_shared_from_this<Impl
 
   ~Implementation() { local_node_.datagram_socket->close(); }
 
-  void set_peers(const std::vector<NodeConfig>& nodes) {
+  void set_peers(const std::vector<NodeConfig>& nodes, bool is_voter) {
+    is_voter_ = is_voter;
     absl::flat_hash_map<NodeId, std::shared_ptr<PeerAddress>> old_addresses;
     for (const auto& [id, peer] : peers_) old_addresses[id] = std::move(peer->address);
     for (const NodeConfig& node : nodes) {
@@ -195,7 +195,7 @@ class Transport::Implementation final : public std::enable_shared_from_this<Impl
   }
 
   LocalNode local_node_;
-  const bool is_voter_;
+  bool is_voter_ = true;
   tcp::acceptor acceptor_;
   bool is_accepting_ = false;
   asio::steady_timer timer_;
@@ -213,8 +213,8 @@ Transport::Transport(asio::io_context& io_context, const ClusterConfig& config, 
 
 Transport::~Transport() = default;
 
-void Transport::set_peers(const std::vector<NodeConfig>& peers) {
-  implementation_->set_peers(peers);
+void Transport::set_peers(const std::vector<NodeConfig>& peers, bool is_voter) {
+  implementation_->set_peers(peers, is_voter);
 }
 
 bool Transport::is_ready(NodeId peer, Channel channel) const {

@@ -57,7 +57,8 @@ class Transport {
 
   // Keeps connections to these nodes, ignoring `self` among them. Also accepts any other node that
   // proves the cluster's secret, and any tool that proves the backup key.
-  void set_peers(const std::vector<NodeConfig>& peers);
+  // If this node `is_voter`, its links to the other voters are kept ready for a failover.
+  void set_peers(const std::vector<NodeConfig>& peers, bool is_voter = true);
 
   // Queues `message`, or drops it if the channel is down. Messages arrive in order. A connection whose
   // queue passes its byte limit is closed, as is one given more than limits::kMaxPeerMessageBytes.

@@ -3,6 +3,7 @@
 import stat
 import subprocess
 import tomllib
+from datetime import datetime, timedelta, timezone
 
 import pytest
 
@@ -38,6 +39,12 @@ def test_files_are_private_and_describe_the_nodes(output_directory):
     assert [(node["name"], node["sql_address"]) for node in nodes] == [
         ("a1", "10.0.1.1:5441"), ("a2", "db.example.com:5441"), ("b1", "[fd00::1]:5441"),
         ("b2", "[fd00::2]:5441"), ("dc3-1", "10.0.3.1:5441"), ("dc3-2", "10.0.3.1:5442")]
+
+
+def test_cluster_file_forms_a_cluster_for_an_hour(output_directory):
+    text = tomllib.loads((output_directory / "cluster.toml").read_text())["formation_deadline"]
+    written_at = datetime.fromtimestamp((output_directory / "cluster.toml").stat().st_mtime, timezone.utc)
+    assert timedelta(minutes=55) < datetime.fromisoformat(text) - written_at <= timedelta(minutes=61)
 
 
 def test_certificate_covers_exactly_the_hosts(output_directory):

@@ -12,8 +12,7 @@ pytestmark = [pytest.mark.known_bug, pytest.mark.xfail(reason="known issue")]
 OBSERVATION_S = 8
 
 
-@pytest.mark.parametrize("has_disk_image", [False, True])
-def test_new_machine_with_an_outdated_cluster_file_does_not_commit_alone(deploy, tmp_path, has_disk_image):
+def test_disk_image_of_a_former_sole_voter_does_not_commit_alone(deploy, tmp_path):
     deployment, addition = deploy("a1"), deploy("b1", "c1")
     [node] = deployment.nodes
     deployment.start_nodes()
@@ -25,8 +24,7 @@ def test_new_machine_with_an_outdated_cluster_file_does_not_commit_alone(deploy,
         addition.kill_node(peer)
     (node.data_directory / "lock").replace(copy / "lock")  # A disk image keeps the inode numbers.
     replace_machine(deployment, node)
-    if has_disk_image:
-        copy.rename(node.data_directory)
+    copy.rename(node.data_directory)
     deployment.start_node(node)
     with pytest.raises(TimeoutError):
         wait_until(node.is_healthy, "a1 serves alone", OBSERVATION_S)

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "consensus/timing.h"
+
 namespace quorate::simulation {
 
 using consensus::Core;
@@ -21,6 +23,8 @@ FaultInjector::FaultInjector(Cluster& cluster, bool is_tracing)
         &FaultInjector::inject_divergence}) {
     if (scheduler_.draw_chance(0.6)) faults_.insert(faults_.end(), 1 + scheduler_.draw_index(4), fault);
   }
+  if (scheduler_.draw_chance(0.3)) faults_.insert(faults_.end(), 3, &FaultInjector::toggle_vote);
+  if (scheduler_.draw_chance(0.15)) faults_.insert(faults_.end(), 3, &FaultInjector::trust_disk);
   // Without that, few runs would outgrow their site.
   if (cluster.environment.options.allow_single_site && cluster.environment.updates_cluster_files)
     faults_.insert(faults_.end(), faults_.size() / 2, &FaultInjector::change_membership);
@@ -81,6 +85,9 @@ void FaultInjector::start_fork_phase() {
   for (Node* node : present_nodes) {
     if (scheduler_.draw_chance(0.95)) node->start_process();
   }
+  if (!scheduler_.draw_chance(0.15)) return;
+  trace_fault("trust disk", present_nodes);
+  for (Node* node : present_nodes) node->run_input([](Core& core) { core.run_operator_action(consensus::TrustDisk{}); });
 }
 
 void FaultInjector::replace_site_disks(const std::vector<Node*>& site, bool is_rollback) {
@@ -234,6 +241,7 @@ void FaultInjector::damage_disk(Node& node) {
 }
 
 bool FaultInjector::can_damage_disk(const Node& node) {
+  if (cluster_.get_time() < trust_end_) return false;
   const Environment& environment = cluster_.environment;
   const consensus::Membership founders = consensus::make_membership(environment.options.nodes);
   const consensus::Membership membership = environment.checker.get_membership().value_or(founders);
@@ -352,6 +360,30 @@ void FaultInjector::change_membership() {
   if (is_member) change = removal;
   node.start_process();
   master->run_input([change](Core& core) { core.change_membership(change); });
+}
+
+void FaultInjector::toggle_vote() {
+  Node* master = cluster_.find_master();
+  if (master == nullptr) return;
+  Node& node = draw_node();
+  const consensus::Membership& membership = master->get_core().get_membership();
+  const consensus::Member* member = membership.find_member(node.get_id());
+  // can_damage_disk ignores the disks of machines that were not meant to vote.
+  if (member == nullptr || !node.get_config().is_voter) return;
+  consensus::SetNode change{member->config};
+  change.config.is_voter = !change.config.is_voter;
+  if (!apply_change(membership, change).spans_two_sites()) return;
+  trace_fault(change.config.is_voter ? "promote" : "demote", {&node});
+  master->run_input([change](Core& core) { core.change_membership(change); });
+}
+
+// If the operator is right that no disk is bad, all promises hold.
+void FaultInjector::trust_disk() {
+  if (std::ranges::any_of(cluster_.get_all_nodes(), &Node::has_bad_disk)) return;
+  const std::vector<Node*> nodes = draw_nodes();
+  trace_fault("trust disk", nodes);
+  trust_end_ = cluster_.get_time() + 2 * consensus::kOperatorPermitTimeout;
+  for (Node* node : nodes) node->run_input([](Core& core) { core.run_operator_action(consensus::TrustDisk{}); });
 }
 
 // Some nodes refuse one of the next batches: either always, or only at times, also after a restart.

@@ -8,7 +8,7 @@
 #include <variant>
 
 #include "base/codec.h"
-#include "consensus/membership.h"
+#include "consensus/operator_action.h"
 #include "node/upgrade/log_tail.h"
 #include "storage/checkpoint/database_copy.h"
 
@@ -119,10 +119,16 @@ struct FindTail {
   storage::CheckpointMetadata checkpoint;
 };
 
+// Refused for a peer that has only the backup key.
+struct RunOperatorAction {
+  using Reply = consensus::OperatorReply;
+  consensus::OperatorAction action;
+};
+
 struct Request {
   uint64_t copy_id = 0;  // Ignored by Open.
   std::variant<Open, ReadPages, ExportRecords, ReadRecordFile, Close, Describe, ReadLog, MeasureState,
-               QueryDamage, PollReadIndex, FindTail, RetainLog>
+               QueryDamage, PollReadIndex, FindTail, RetainLog, RunOperatorAction>
       body;
 };
 

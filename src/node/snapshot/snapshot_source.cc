@@ -6,6 +6,7 @@
 #include "node/format_versions.h"
 #include "storage/damage_state.h"
 #include "storage/records/record_data_file.h"
+#include "transport/transport.h"
 
 namespace quorate::node {
 namespace {
@@ -129,6 +130,14 @@ std::optional<TailReport> SnapshotSource::answer_peer(NodeId, uint64_t, const pr
                    {.own_checkpoint = replica_.get_pages().get_checkpoint_metadata(),
                     .has_lost_data = is_disk_suspect(directory_),
                     .is_damaged = directory_.may_lack_pages()});
+}
+
+std::optional<consensus::OperatorReply> SnapshotSource::answer_peer(NodeId peer, uint64_t,
+                                                                    const protocol::RunOperatorAction& request) {
+  if (transport::has_only_backup_key(peer)) return std::nullopt;
+  consensus::OperatorReply reply;
+  visit_core_([&](consensus::Core& core) { reply = core.run_operator_action(request.action); });
+  return reply;
 }
 
 protocol::SourceState SnapshotSource::describe_state() const {

@@ -20,7 +20,7 @@ namespace quorate::node {
 class SnapshotSource {
  public:
   // Runs its argument on the thread that owns the core, and waits for it.
-  using CoreVisitor = std::function<void(const std::function<void(const consensus::Core&)>&)>;
+  using CoreVisitor = std::function<void(const std::function<void(consensus::Core&)>&)>;
 
   SnapshotSource(execution::Replica& replica, storage::Log& log, const DataDirectory& directory,
                  ReadBarrier& reads, CoreVisitor visit_core)
@@ -65,6 +65,7 @@ class SnapshotSource {
   std::optional<bool> answer_peer(NodeId, uint64_t, const snapshot_protocol::RetainLog& request);
   std::optional<Index> answer_peer(NodeId peer, uint64_t, const snapshot_protocol::PollReadIndex& request);
   std::optional<TailReport> answer_peer(NodeId, uint64_t, const snapshot_protocol::FindTail& request);
+  std::optional<consensus::OperatorReply> answer_peer(NodeId peer, uint64_t, const snapshot_protocol::RunOperatorAction& request);
   snapshot_protocol::SourceState describe_state() const;
   bool has_stalled_checkpoint(Session& session);
 

@@ -26,6 +26,7 @@ node::ClusterChange parse_change(const std::string& function, const std::vector<
   config.peer_address = parse_address(get_text(3));
   config.http_address = parse_address(get_text(4));
   config.is_voter = arguments.at(5) == sql::Value(int64_t{1});
+  if (function == "quorate_set_node") return consensus::SetNode{std::move(config)};
   return consensus::AddNode{std::move(config)};
 }
 
