@@ -87,6 +87,8 @@ CompiledStatement::CompiledStatement(TransactionContext& context, std::string_vi
       exposes_page_numbers(context_.connection, context_.schema, prepared_.handle.get(), translation_.text);
   if (!prepared_.written_tables.empty() && !context_.connection.is_running_ddl() && verb_ != "EXPLAIN")
     apply_write_plan();
+  if (!result_query_ && !calls_setval_ && !context_.connection.has_run_ddl())
+    direct_.emplace(context_, prepared_.handle.get());
 }
 
 void CompiledStatement::apply_write_plan() {
@@ -143,13 +145,13 @@ uint64_t CompiledStatement::run(std::span<const Value> parameters, StatementResu
     if (!context_.connection.run_query(query).empty()) throw_key_of_other_zone();
   }
   context_.rows.begin_statement(tracking_);
-  uint64_t row_count = run_to_end(result_query_ ? result_query_.get() : statement, parameters, result);
+  uint64_t row_count = run_on_either_path(parameters, result);
   // The rows of a replayed statement are dropped.
   if (result != nullptr && !result->columns.empty() && !context_.inputs.is_replaying()) {
     MemoryBudget::set_result_bytes(context_.result_bytes);
     MemoryBudget::add_finished_result_bytes(estimate_overhead_bytes(*result));
   }
-  if (result_query_) run_to_end(statement, parameters, nullptr);
+  if (result_query_) run_on_sqlite(statement, parameters, [](auto) {});
   // The authorizer reports a DROP as a delete, but SQLite's count then remains an earlier statement's.
   if (is_write && !prepared_.written_tables.empty() && !verb_.starts_with("DROP")) {
     context_.has_change_count = true;
@@ -160,13 +162,37 @@ uint64_t CompiledStatement::run(std::span<const Value> parameters, StatementResu
   return row_count;
 }
 
-uint64_t CompiledStatement::run_to_end(sqlite3_stmt* statement, std::span<const Value> parameters,
-                                       StatementResult* result) {
+std::vector<direct::SeekTemplate> CompiledStatement::list_seeks() const {
+  if (prepared_.handle == nullptr) return {};
+  const auto program = direct::translate_known_instructions(context_.connection, context_.rows, prepared_.handle.get());
+  return program == nullptr ? std::vector<direct::SeekTemplate>() : direct::find_seek_templates(*program);
+}
+
+uint64_t CompiledStatement::run_on_either_path(std::span<const Value> parameters, StatementResult* result) {
+  const auto add_row = [&](std::span<const Datum> row) {
+    if (result != nullptr) append_row(row, *result);
+  };
+  const auto run_query = [&](direct::RowSink sink) {
+    return run_on_sqlite(result_query_ ? result_query_.get() : prepared_.handle.get(), parameters, sink);
+  };
+  if (!direct_) return run_query(add_row);
+  const auto discard_rows = [&, earlier_bytes = context_.result_bytes] {
+    if (result != nullptr) result->values.clear();
+    context_.result_bytes = earlier_bytes;
+  };
+  return direct_->run_statement(parameters, {add_row, discard_rows, run_query});
+}
+
+uint64_t CompiledStatement::run_on_sqlite(sqlite3_stmt* statement, std::span<const Value> parameters,
+                                          direct::RowSink add_row) {
   bind_values(statement, parameters);
   const absl::Cleanup reset = [&] { context_.connection.reset_statement(statement); };
+  absl::InlinedVector<Datum, 16> row;
   uint64_t row_count = 0;
   for (; step(statement); ++row_count) {
-    if (result != nullptr) append_row(statement, result->values);
+    row.resize(sqlite3_data_count(statement));
+    for (int index = 0; Datum& datum : row) datum = view_value(sqlite3_column_value(statement, index++));
+    add_row({row.data(), row.size()});
   }
   return row_count;
 }
@@ -183,10 +209,10 @@ bool CompiledStatement::step(sqlite3_stmt* statement) {
   }
 }
 
-void CompiledStatement::append_row(sqlite3_stmt* statement, std::vector<Value>& values) {
-  int index = 0;
-  for (const DeclaredType& type : translation_.result_types) {
-    Value& value = values.emplace_back(copy_value(sqlite3_column_value(statement, index++)));
+void CompiledStatement::append_row(std::span<const Datum> row, StatementResult& result) {
+  std::vector<Value>& values = result.values;
+  for (size_t index = 0; const DeclaredType& type : translation_.result_types) {
+    Value& value = values.emplace_back(copy_datum(row[index++]));
     convert_result_value(value, type);
     context_.result_bytes += get_result_bytes(value);
     if (context_.result_bytes > limits::kMaxResultBytes) {

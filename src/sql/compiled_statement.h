@@ -1,7 +1,8 @@
 #pragma once
 
 #include "dialect/translator.h"
-#include "sql/transaction_context.h"
+#include "sql/direct/direct_statement.h"
+#include "sql/direct/seek_template.h"
 
 namespace quorate::sql {
 
@@ -19,13 +20,15 @@ class CompiledStatement {
   // produced. Stores columns and rows in `result` unless that is null. After an exception the statement
   // may have had some effect, and the caller must roll it back.
   uint64_t run(std::span<const Value> parameters, StatementResult* result);
+  std::vector<direct::SeekTemplate> list_seeks() const;
 
  private:
   void adopt_sqlite_columns();
   void apply_write_plan();
-  uint64_t run_to_end(sqlite3_stmt* statement, std::span<const Value> parameters, StatementResult* result);
+  uint64_t run_on_either_path(std::span<const Value> parameters, StatementResult* result);
+  uint64_t run_on_sqlite(sqlite3_stmt* statement, std::span<const Value> parameters, direct::RowSink add_row);
   bool step(sqlite3_stmt* statement);
-  void append_row(sqlite3_stmt* statement, std::vector<Value>& values);
+  void append_row(std::span<const Datum> row, StatementResult& result);
 
   TransactionContext& context_;
   std::string verb_;
@@ -34,6 +37,7 @@ class CompiledStatement {
   StatementHandle result_query_;  // See WritePlan.
   std::vector<std::string> orphan_queries_;
   TrackingOptions tracking_;
+  std::optional<direct::DirectStatement> direct_;  // Of `prepared_`.
   bool skips_locked_rows_ = false;
   bool calls_setval_ = false;
   bool exposes_page_numbers_ = false;

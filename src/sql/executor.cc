@@ -183,6 +183,14 @@ std::optional<User> Executor::find_user_local(const std::string& name) {
   return call_session(*journaled_session_, &Session::find_user_local, name);
 }
 
+std::vector<direct::SeekTemplate> Executor::list_seeks_local(const Statement& statement) {
+  return call_session(*journaled_session_, &Session::list_seeks_local, statement);
+}
+
+std::vector<direct::SeekTemplate> Executor::list_job_seeks_local(const std::string& procedure_name) {
+  return call_session(*journaled_session_, &Session::list_job_seeks_local, procedure_name);
+}
+
 bool Executor::has_attempted_write() const {
   return journaled_session_ != nullptr && journaled_session_->get_context().write_check_count != 0;
 }

@@ -12,6 +12,9 @@
 namespace quorate::sql {
 
 class Session;
+namespace direct {
+struct SeekTemplate;
+}
 
 // The outcome of a command or job. Given the same rows and Environment answers, every node computes
 // the same one, page numbers aside.
@@ -62,6 +65,9 @@ class Executor {
   // fails with 22023 if the ID has committed.
   StatementResult execute_local(const std::string& user, Statement& statement);
   std::optional<User> find_user_local(const std::string& name);
+  // See direct/seek_template.h. A job's parameters are its arguments.
+  std::vector<direct::SeekTemplate> list_seeks_local(const Statement& statement);
+  std::vector<direct::SeekTemplate> list_job_seeks_local(const std::string& procedure_name);
   // See sequence_functions.h. Does not throw.
   std::vector<Statement> list_sequence_updates() const;
   // Whether a statement of the local block has attempted a write. Does not throw.

@@ -12,12 +12,22 @@ void Hasher::add_result(const StatementResult& result) {
   for (const Value& value : result.values) add_values(value);
 }
 
-Digest Hasher::take_digest() {
+Digest Hasher::get_digest() const {
   XXH128_canonical_t canonical;
   XXH128_canonicalFromHash(&canonical, XXH3_128bits(buffer_.bytes.data(), buffer_.size));
+  return std::bit_cast<Digest>(canonical);
+}
+
+Digest Hasher::take_digest() {
+  const Digest digest = get_digest();
   clear();
   if (buffer_.bytes.size() > 4 * kChunkBytes) buffer_ = {};
-  return std::bit_cast<Digest>(canonical);
+  return digest;
+}
+
+void Hasher::roll_back_to_savepoint() {
+  buffer_.size = has_saved_bytes_ ? 0 : savepoint_size_;
+  if (std::exchange(has_saved_bytes_, false)) buffer_.append(saved_bytes_.data(), saved_bytes_.size());
 }
 
 void Hasher::Buffer::grow(size_t byte_count) {
@@ -25,7 +35,10 @@ void Hasher::Buffer::grow(size_t byte_count) {
 }
 
 void Hasher::fold_buffer() {
-  const Digest digest = take_digest();
+  if (!std::exchange(has_saved_bytes_, true)) saved_bytes_.assign(buffer_.bytes.data(), savepoint_size_);
+  const Digest digest = get_digest();
+  buffer_.size = 0;
+  if (buffer_.bytes.size() > 4 * kChunkBytes) buffer_ = {};
   encode_to(buffer_, digest);
 }
 

@@ -20,7 +20,18 @@ class Hasher {
 
   // Returns the digest and starts a new sequence.
   Digest take_digest();
-  void clear() { buffer_.size = 0; }
+  Digest get_digest() const;
+  void clear() {
+    buffer_.size = 0;
+    set_savepoint();
+  }
+
+  // There is one savepoint. A rollback keeps it.
+  void set_savepoint() {
+    savepoint_size_ = buffer_.size;
+    has_saved_bytes_ = false;
+  }
+  void roll_back_to_savepoint();
 
  private:
   static constexpr size_t kChunkBytes = 16 * kKiB;
@@ -44,6 +55,9 @@ class Hasher {
   void fold_buffer();
 
   Buffer buffer_;
+  size_t savepoint_size_ = 0;
+  bool has_saved_bytes_ = false;  // The buffer has been folded since the savepoint.
+  std::string saved_bytes_;
 };
 
 }  // namespace quorate::sql

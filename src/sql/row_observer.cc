@@ -21,21 +21,24 @@ SqlException make_rowid_exhausted_error() {
             .hint = "Give the key explicitly, in a later statement."});
 }
 
-void check_value_fits(sqlite3_value* stored, const DeclaredType& type) {
-  const int storage_class = sqlite3_value_type(stored);
-  if (storage_class == SQLITE_TEXT && (type.type == Type::kText || type.type == Type::kUnknown))
-    return check_utf8(get_value_bytes(stored));
-  if (storage_class == SQLITE_NULL || type.type == Type::kUnknown) return;
-  if (storage_class == SQLITE_INTEGER) {
-    // A record holds an integral REAL as an integer.
-    if (type.type == Type::kInt8 || type.type == Type::kFloat8 || type.type == Type::kFloat4) return;
-  } else if (storage_class == SQLITE_BLOB && type.type == Type::kBytea) {
+// True for most values, and only for those that fit.
+[[gnu::always_inline]] inline bool is_fitting_integer(const Datum& stored, Type type) {
+  // A record holds an integral REAL as an integer.
+  return stored.is_integer() && (type == Type::kInt8 || type == Type::kFloat8 || type == Type::kFloat4 ||
+                                 (type == Type::kInt4 && std::in_range<int32_t>(stored.integer)));
+}
+
+void check_value_fits(const Datum& stored, const DeclaredType& type) {
+  if (stored.is_text() && (type.type == Type::kText || type.type == Type::kUnknown ||
+                           (type.type == Type::kVarchar && (type.length < 0 || std::cmp_less_equal(stored.size, type.length)))))
+    return check_utf8(stored.get_bytes());
+  if (stored.is_null() || type.type == Type::kUnknown || is_fitting_integer(stored, type.type) ||
+      (stored.type == DatumType::kBlob && type.type == Type::kBytea))
     return;
-  }
-  const Value original = copy_value(stored);
+  const Value original = copy_datum(stored);
   Value converted = original;
   convert_value(converted, type);
-  if (storage_class == SQLITE_FLOAT && std::holds_alternative<int64_t>(converted)) {
+  if (std::holds_alternative<double>(original) && std::holds_alternative<int64_t>(converted)) {
     // Affinity has converted every other integral REAL, so this one comes from an overflow.
     throw SqlException(sqlstate::kNumericValueOutOfRange, "integer out of range");
   }
@@ -45,12 +48,21 @@ void check_value_fits(sqlite3_value* stored, const DeclaredType& type) {
   }
 }
 
-sqlite3_value* get_changed_value(sqlite3* handle, decltype(sqlite3_preupdate_new) getter, int index) {
+Datum get_changed_value(sqlite3* handle, decltype(sqlite3_preupdate_new) getter, int index) {
   sqlite3_value* value = nullptr;
   if (const int code = getter(handle, index, &value); code != SQLITE_OK) {
     throw_sqlite_error(code, sqlite3_errstr(code));
   }
-  return value;
+  return view_value(value);
+}
+
+Row copy_key(const RowObserver::TableLayout& layout, int64_t rowid, std::span<const Datum> values) {
+  if (layout.has_rowid) return {rowid};
+  Row key;
+  for (size_t index = 0; index < values.size(); ++index) {
+    if (layout.columns[index].is_key) key.push_back(copy_datum(values[index]));
+  }
+  return key;
 }
 
 }  // namespace
@@ -83,7 +95,7 @@ void RowObserver::end_statement() {
 }
 
 void RowObserver::check_new_table(const std::string& name) {
-  const TableLayout& layout = get_layout(name.c_str());
+  const TableLayout& layout = *get_layout(name.c_str());
   // The hook would report the key in place of the column behind it.
   if (const auto index = layout.rowid_alias_index;
       index && static_cast<size_t>(layout.columns[*index].table_index) != *index) {
@@ -98,25 +110,58 @@ void RowObserver::on_change(void* observer, sqlite3* handle, int operation, cons
   // The rows of sqlite_schema hold page numbers, which differ between nodes.
   if (self.connection_.is_editing_schema()) return;
   self.connection_.guard_callback([&] {
-    const TableLayout& layout = self.get_layout(table);
-    self.is_update_ = operation == SQLITE_UPDATE;
-    self.effects_.add_values(operation, layout.name);
-    if (layout.has_rowid) {
-      self.effects_.add_values(int64_t{old_rowid}, int64_t{new_rowid});
-      if (operation != SQLITE_DELETE) self.observe_new_rowid(layout, new_rowid);
-    } else if (operation != SQLITE_INSERT) {
-      self.observe_old_key(layout);
+    const TableLayout& layout = *self.get_layout(table);
+    absl::InlinedVector<Datum, 16> old_values;
+    absl::InlinedVector<Datum, 16> new_values;
+    for (const StoredColumn& column : layout.columns) {
+      old_values.push_back(self.needs_old_value(layout, column, operation)
+                               ? get_changed_value(handle, sqlite3_preupdate_old, column.table_index)
+                               : Datum());
+      if (operation != SQLITE_DELETE)
+        new_values.push_back(get_changed_value(handle, sqlite3_preupdate_new, column.table_index));
     }
-    if (operation != SQLITE_DELETE) self.observe_new_values(layout);
-    if (!self.tracker_.is_tracking()) return;
-    self.tracker_.track_change(
-        {operation, sqlite3_preupdate_depth(handle), layout.name,
-         operation == SQLITE_UPDATE ? self.read_key(layout, sqlite3_preupdate_old, old_rowid) : Row(),
-         operation != SQLITE_DELETE ? self.read_key(layout, sqlite3_preupdate_new, new_rowid) : Row()});
+    self.observe_change(layout, {operation, sqlite3_preupdate_depth(handle), old_rowid, new_rowid,
+                                 {old_values.data(), old_values.size()}, {new_values.data(), new_values.size()}});
   });
 }
 
-const RowObserver::TableLayout& RowObserver::get_layout(const char* table) {
+bool RowObserver::needs_old_value(const TableLayout& layout, const StoredColumn& column, int operation) const {
+  if (column.is_key && !layout.has_rowid) return operation != SQLITE_INSERT;
+  // A column that ADD COLUMN fills has no old value.
+  return column.uncast_key && operation == SQLITE_UPDATE && !connection_.is_running_ddl();
+}
+
+void RowObserver::observe_change(const TableLayout& layout, const Change& change) {
+  const auto& [operation, depth, old_rowid, new_rowid, old_values, new_values] = change;
+  effects_.add_values(operation, layout.name);
+  if (layout.has_rowid) {
+    effects_.add_values(old_rowid, new_rowid);
+    if (operation != SQLITE_DELETE) observe_new_rowid(layout, new_rowid);
+  } else if (operation != SQLITE_INSERT) {
+    for (size_t index = 0; index < layout.columns.size(); ++index) {
+      if (layout.columns[index].is_key) hash_value(old_values[index]);
+    }
+  }
+  for (size_t index = 0; index < new_values.size() && !violation_; ++index) {
+    const StoredColumn& column = layout.columns[index];
+    if (!is_fitting_integer(new_values[index], column.type.type) || column.uncast_key)
+      check_new_value(layout, index, change);
+    hash_value(new_values[index]);
+  }
+  if (!tracker_.is_tracking()) return;
+  tracker_.track_change({operation, depth, layout.name,
+                         operation == SQLITE_UPDATE ? copy_key(layout, old_rowid, old_values) : Row(),
+                         operation != SQLITE_DELETE ? copy_key(layout, new_rowid, new_values) : Row()});
+}
+
+std::shared_ptr<const RowObserver::TableLayout> RowObserver::find_plain_layout(const char* table) {
+  if (std::string_view(table).starts_with("sqlite_")) return nullptr;
+  const std::shared_ptr<const TableLayout>& layout = get_layout(table);
+  const auto has_uncast_key = [](const StoredColumn& column) { return column.uncast_key.has_value(); };
+  return std::ranges::any_of(layout->columns, has_uncast_key) ? nullptr : layout;
+}
+
+const std::shared_ptr<const RowObserver::TableLayout>& RowObserver::get_layout(const char* table) {
   if (const auto found = layouts_.find(table); found != layouts_.end()) return found->second;
 
   TableLayout layout{.name = table, .has_rowid = run_pragma(connection_, "index_info", table).empty()};
@@ -131,32 +176,7 @@ const RowObserver::TableLayout& RowObserver::get_layout(const char* table) {
     column.uncast_key = find_uncast_key(connection_, layout.name, column.name, column.type);
     layout.columns.push_back(std::move(column));
   }
-  return layouts_.emplace(table, std::move(layout)).first->second;
-}
-
-Row RowObserver::read_key(const TableLayout& layout, decltype(sqlite3_preupdate_new) getter, int64_t rowid) {
-  if (layout.has_rowid) return {rowid};
-  Row key;
-  for (const StoredColumn& column : layout.columns) {
-    if (column.is_key)
-      key.push_back(copy_value(get_changed_value(connection_.get_handle(), getter, column.table_index)));
-  }
-  return key;
-}
-
-void RowObserver::observe_old_key(const TableLayout& layout) {
-  for (const StoredColumn& column : layout.columns) {
-    if (column.is_key) {
-      hash_value(get_changed_value(connection_.get_handle(), sqlite3_preupdate_old, column.table_index));
-    }
-  }
-}
-
-void RowObserver::observe_new_values(const TableLayout& layout) {
-  for (const StoredColumn& column : layout.columns) {
-    observe_value(layout, column,
-                  get_changed_value(connection_.get_handle(), sqlite3_preupdate_new, column.table_index));
-  }
+  return layouts_.emplace(table, std::make_shared<TableLayout>(std::move(layout))).first->second;
 }
 
 // The hook cannot tell an assigned rowid from an explicit one, but a BEFORE INSERT trigger can. That
@@ -170,38 +190,31 @@ void RowObserver::observe_new_rowid(const TableLayout& layout, int64_t rowid) {
   }
 }
 
-void RowObserver::observe_value(const TableLayout& layout, const StoredColumn& column, sqlite3_value* value) {
-  if (violation_) return;
+void RowObserver::check_new_value(const TableLayout& layout, size_t column_index, const Change& change) {
+  const StoredColumn& column = layout.columns[column_index];
   try {
-    check_value_fits(value, column.type);
-    if (column.uncast_key && !is_from_earlier_release_) check_uncast_key(column, value);
+    check_value_fits(change.new_values[column_index], column.type);
+    if (!column.uncast_key || is_from_earlier_release_) return;
+    Value new_value = copy_datum(change.new_values[column_index]);
+    if (!needs_old_value(layout, column, change.operation) || new_value != copy_datum(change.old_values[column_index]))
+      column.uncast_key->check_value(std::move(new_value));
   } catch (const SqlException& exception) {
     violation_ = exception.get_error();
     violation_->message = fmt::format("column \"{}\": {}", column.name, violation_->message);
     violation_->table = layout.name;
     violation_->column = column.name;
   }
-  hash_value(value);
 }
 
-void RowObserver::check_uncast_key(const StoredColumn& column, sqlite3_value* value) {
-  sqlite3* handle = connection_.get_handle();
-  Value new_value = copy_value(value);
-  // A column that ADD COLUMN fills has no old value.
-  if (is_update_ && !connection_.is_running_ddl() &&
-      new_value == copy_value(get_changed_value(handle, sqlite3_preupdate_old, column.table_index)))
-    return;
-  column.uncast_key->check_value(std::move(new_value));
-}
-
-void RowObserver::hash_value(sqlite3_value* value) {
-  const int storage_class = sqlite3_value_type(value);
-  if (storage_class == SQLITE_INTEGER) {
-    effects_.add_values(storage_class, int64_t{sqlite3_value_int64(value)});
-  } else if (storage_class == SQLITE_FLOAT) {
-    effects_.add_values(storage_class, sqlite3_value_double(value));
+[[gnu::always_inline]] inline void RowObserver::hash_value(const Datum& value) {
+  if (value.is_integer()) {
+    effects_.add_values(SQLITE_INTEGER, value.integer);
+  } else if (value.has_bytes()) {
+    effects_.add_values(value.is_text() ? SQLITE_TEXT : SQLITE_BLOB, value.get_bytes());
+  } else if (value.is_null()) {
+    effects_.add_values(SQLITE_NULL, std::string_view());
   } else {
-    effects_.add_values(storage_class, get_value_bytes(value));
+    effects_.add_values(SQLITE_FLOAT, value.get_real());
   }
 }
 

@@ -1,39 +1,23 @@
 #pragma once
 
-#include <absl/container/node_hash_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include "dialect/types/types.h"
 #include "sql/hasher.h"
 #include "sql/writes/change_tracker.h"
 #include "sql/writes/uncast_keys.h"
 #include "sqlite/connection.h"
+#include "sqlite/datum.h"
 
 namespace quorate::sql {
 
 // The SQL function that the triggers of guard_ignored_default call. It throws 0A000.
 inline constexpr const char* kIgnoredDefaultFunction = "quorate_fail_ignored_default";
 
-// Sees each changed row through SQLite's pre-update hook. Adds it to the digest of effects, and checks
+// Sees each changed row through SQLite's pre-update hook, or from the direct path. Adds it to the digest of effects, and checks
 // that its values fit their columns, as the last defence behind the conversions that translation adds.
 class RowObserver {
  public:
-  // Must be constructed before any write is prepared: SQLite compiles the hook into statements.
-  RowObserver(Connection& connection, Hasher& effects, const bool& is_from_earlier_release);
-  RowObserver(const RowObserver&) = delete;
-  RowObserver& operator=(const RowObserver&) = delete;
-
-  // These enclose each statement. The hook cannot stop a statement, so end_statement throws the first
-  // violation, and the caller must roll the statement back.
-  void begin_statement(TrackingOptions tracking = {});
-  void end_statement();
-
-  // Refuses a table whose rows the hook would misreport.
-  void check_new_table(const std::string& name);
-
-  // Required after every schema change, and after its rollback.
-  void clear_layouts() { layouts_.clear(); }
-
- private:
   struct StoredColumn {
     std::string name;
     DeclaredType type;
@@ -49,25 +33,56 @@ class RowObserver {
     std::optional<size_t> rowid_alias_index;  // In `columns`.
   };
 
+  struct Change {
+    int operation = 0;  // SQLITE_INSERT, SQLITE_UPDATE or SQLITE_DELETE.
+    int depth = 0;      // The number of enclosing triggers and foreign key actions.
+    int64_t old_rowid = 0;
+    int64_t new_rowid = 0;
+    // By index in TableLayout::columns. Only the columns for which needs_old_value holds have an old value.
+    std::span<const Datum> old_values;
+    std::span<const Datum> new_values;
+  };
+
+  // Must be constructed before any write is prepared: SQLite compiles the hook into statements.
+  RowObserver(Connection& connection, Hasher& effects, const bool& is_from_earlier_release);
+  RowObserver(const RowObserver&) = delete;
+  RowObserver& operator=(const RowObserver&) = delete;
+
+  // These enclose each statement. The hook cannot stop a statement, so end_statement throws the first
+  // violation, and the caller must roll the statement back.
+  void begin_statement(TrackingOptions tracking = {});
+  void end_statement();
+  // Forgets the statement's changes so far, though not in the digest.
+  void restart_statement() { begin_statement(tracker_.get_options()); }
+  bool has_violation() const { return violation_.has_value(); }
+
+  // Returns null unless the only old values that the table's changes need are those of its key.
+  std::shared_ptr<const TableLayout> find_plain_layout(const char* table);
+  // Throws SqlException if the ChangeTracker refuses the change.
+  void observe_change(const TableLayout& layout, const Change& change);
+
+  // Refuses a table whose rows the hook would misreport.
+  void check_new_table(const std::string& name);
+
+  // Required after every schema change, and after its rollback.
+  void clear_layouts() { layouts_.clear(); }
+
+ private:
   static void on_change(void* observer, sqlite3* handle, int operation, const char* database,
                         const char* table, sqlite3_int64 old_rowid, sqlite3_int64 new_rowid);
 
-  const TableLayout& get_layout(const char* table);
-  Row read_key(const TableLayout& layout, decltype(sqlite3_preupdate_new) getter, int64_t rowid);
-  void observe_old_key(const TableLayout& layout);
-  void observe_new_values(const TableLayout& layout);
+  const std::shared_ptr<const TableLayout>& get_layout(const char* table);
+  bool needs_old_value(const TableLayout& layout, const StoredColumn& column, int operation) const;
   void observe_new_rowid(const TableLayout& layout, int64_t rowid);
-  void observe_value(const TableLayout& layout, const StoredColumn& column, sqlite3_value* value);
-  void check_uncast_key(const StoredColumn& column, sqlite3_value* value);
-  void hash_value(sqlite3_value* value);
+  void check_new_value(const TableLayout& layout, size_t column_index, const Change& change);
+  void hash_value(const Datum& value);
   void create_rowid_trigger(const TableLayout& layout);
 
   Connection& connection_;
   Hasher& effects_;
   const bool& is_from_earlier_release_;
   ChangeTracker tracker_;
-  absl::node_hash_map<std::string, TableLayout> layouts_;
-  bool is_update_ = false;  // The change that is being observed.
+  absl::flat_hash_map<std::string, std::shared_ptr<const TableLayout>> layouts_;
   std::optional<Error> violation_;
   std::vector<const TableLayout*> tables_at_max_rowid_;  // Those that this statement took there.
 };

@@ -104,6 +104,7 @@ void Session::begin_transaction(storage::PageTransaction& pages, Environment& en
   context_.is_read_only = false;
   context_.result_bytes = 0;
   context_.write_check_count = 0;
+  context_.direct_work_count = 0;
   context_.is_from_earlier_release = false;
   context_.sequences = {};
   reset_function_state(context_);
@@ -148,7 +149,7 @@ std::string Session::check_block_request_id(const std::string& request_id) {
 Execution Session::execute_command(const Command& command) {
   const StatementTimer timer(ExecutionKind::kWrite, command.statements);
   CommandResult result;
-  context_.connection.begin_transaction();
+  context_.connection.defer_transaction();
   try {
     run_command(command, result);
   } catch (const SqlException& exception) {
@@ -301,6 +302,7 @@ void Session::run_savepoint_statement(const ParsedStatement& parsed) {
     throw SqlException(sqlstate::kInvalidSavepointSpecification,
                        "the failed statement rolled back the whole transaction, with its savepoints");
   }
+  connection.start_deferred_transaction();
   const std::string& name = std::get<NameDetails>(parsed.details).name;
   if (parsed.kind == StatementKind::kSavepoint) {
     connection.run_query(fmt::format("SAVEPOINT s{}", savepoints_.size()));
@@ -347,7 +349,7 @@ Execution Session::execute_job(int64_t job_id, const std::optional<Error>& failu
   job->error = failure;
   if (!failure) {
     const RecordOverlay::Savepoint started = context_.records.make_savepoint();
-    context_.connection.begin_transaction();
+    context_.connection.defer_transaction();
     try {
       set_user(job->call.user);
       if (job->is_unprivileged.value) context_.role = std::min(context_.role, Role::kReadWrite);
@@ -439,7 +441,7 @@ StatementResult Session::execute_local(const std::string& user, Statement& state
   // The user keeps the role with which the block began, as on the master.
   if (!has_begun_local_block_) {
     set_user(user);
-    context_.connection.begin_transaction();
+    context_.connection.defer_transaction();
     has_begun_local_block_ = true;
   }
   context_.inputs.record_statement(expectation);

@@ -3,6 +3,7 @@
 #include "sql/executor.h"
 #include "sql/request_ids/retry_guard.h"
 #include "sql/statement_runner.h"
+#include "sql/statement_seeks.h"
 
 namespace quorate::sql {
 
@@ -31,6 +32,12 @@ class Session {
   StatementResult read_local(const std::string& user, const Statement& statement);
   StatementResult execute_local(const std::string& user, Statement& statement);
   std::optional<User> find_user_local(const std::string& name);
+  std::vector<direct::SeekTemplate> list_seeks_local(const Statement& statement) {
+    return list_statement_seeks(context_, plans_, statement);
+  }
+  std::vector<direct::SeekTemplate> list_job_seeks_local(const std::string& procedure_name) {
+    return list_procedure_seeks(context_, plans_, procedure_name);
+  }
   const TransactionContext& get_context() const { return context_; }
 
  private:

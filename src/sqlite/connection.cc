@@ -9,6 +9,7 @@
 #include "base/sqlstate.h"
 #include "dialect/signatures/volatility.h"
 #include "sqlite/authorizer.h"
+#include "sqlite/bytecode.h"
 #include "sqlite/memory_budget.h"
 #include "sqlite/nondeterministic_error.h"
 #include "sqlite/sqlite_error.h"
@@ -137,6 +138,7 @@ std::vector<ColumnAccess> Connection::list_nested_accesses(std::string_view text
 }
 
 bool Connection::step_statement(sqlite3_stmt* statement) {
+  if (is_transaction_deferred_ && sqlite3_stmt_readonly(statement) == 0) start_deferred_transaction();
   const int code = sqlite3_step(statement);
   check_result(code);
   return code == SQLITE_ROW;
@@ -167,15 +169,56 @@ void Connection::begin_transaction() {
   run_to_completion(begin_.get());
 }
 
+void Connection::start_deferred_transaction() {
+  if (std::exchange(is_transaction_deferred_, false)) run_to_completion(begin_.get());
+}
+
 void Connection::commit_transaction() {
-  run_to_completion(commit_.get());
+  if (!std::exchange(is_transaction_deferred_, false)) run_to_completion(commit_.get());
 }
 
 void Connection::roll_back_transaction() {
+  if (std::exchange(is_transaction_deferred_, false)) get_pages().drop_overlay();
   if (is_in_transaction()) run_to_completion(rollback_.get());
 }
 
+bool Connection::allows_direct_access(bool is_write) const {
+  return (is_transaction_deferred_ || !is_write) && !has_run_ddl_ && sqlite3_is_idle(get_handle()) != 0;
+}
+
+void Connection::run_on_other_pages(storage::PageTransaction& pages, const std::function<void()>& action) {
+  storage::PageTransaction& earlier_pages = get_pages();
+  const bool was_deferred = std::exchange(is_transaction_deferred_, false);
+  vfs_.detach();
+  vfs_.attach(pages);
+  const absl::Cleanup restore = [&] {
+    vfs_.detach();
+    vfs_.attach(earlier_pages);
+    is_transaction_deferred_ = was_deferred;
+  };
+  action();
+}
+
+const void* Connection::find_function(const void* user_data) const {
+  const auto is_match = [&](const RegisteredFunction& function) { return &function == user_data; };
+  return std::ranges::any_of(functions_, is_match) ? user_data : nullptr;
+}
+
+const Value& Connection::call_and_record(const void* function, std::span<Value> arguments) {
+  return call_journal_.record_call(function, [&] { return static_cast<const RegisteredFunction*>(function)->function(arguments); });
+}
+
+bool Connection::is_success(int code) {
+  try {
+    check_result(code);
+    return true;
+  } catch (const SqlException&) {
+    return false;
+  }
+}
+
 void Connection::run_as_ddl(const std::function<void()>& action) {
+  start_deferred_transaction();
   has_run_ddl_ = true;
   is_running_ddl_ = true;
   const absl::Cleanup end_ddl = [&] { is_running_ddl_ = false; };
@@ -216,6 +259,8 @@ void Connection::register_function(const char* name, int argument_count, int fla
 void Connection::call_function(sqlite3_context* context, int argument_count, sqlite3_value** arguments) {
   const auto& registered = *static_cast<RegisteredFunction*>(sqlite3_user_data(context));
   const bool has_succeeded = registered.connection->guard_callback([&] {
+    if (CallJournal& journal = registered.connection->call_journal_; journal.has_unreplayed_call())
+      return set_function_result(context, journal.replay_call(&registered));
     auto values = copy_arguments(argument_count, arguments);
     set_function_result(context, registered.function({values.data(), values.size()}));
   });

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "dialect/types/value.h"
+#include "sqlite/call_journal.h"
 #include "sqlite/dialect_binding.h"
 #include "sqlite/inputs.h"
 #include "sqlite/vfs.h"
@@ -62,8 +63,12 @@ class Connection {
   // Prepares and runs one of the executor's own statements. May be called inside a callback.
   std::vector<Row> run_query(std::string_view text, const Row& parameters = {});
 
-  bool is_in_transaction() const { return sqlite3_get_autocommit(get_handle()) == 0; }
+  bool is_in_transaction() const { return is_transaction_deferred_ || sqlite3_get_autocommit(get_handle()) == 0; }
   void begin_transaction();
+  // Like begin_transaction, but SQLite's BEGIN waits for its first write, or for start_deferred_transaction.
+  // Until then SQLite holds no changed page, so the direct path may run statements.
+  void defer_transaction() { is_transaction_deferred_ = true; }
+  void start_deferred_transaction();
   void commit_transaction();
   // Does nothing outside a transaction.
   void roll_back_transaction();
@@ -84,6 +89,23 @@ class Connection {
 
   // `flags` is 0 or SQLITE_DETERMINISTIC. An exception from `function` is rethrown by step_statement.
   void register_function(const char* name, int argument_count, int flags, Function function);
+
+  // The following serve the direct path.
+
+  // Whether a statement may use the attached pages without SQLite.
+  bool allows_direct_access(bool is_write) const;
+  storage::PageTransaction& get_pages() const { return vfs_.get_pages(); }
+  void revalidate_cached_pages() { vfs_.revalidate_cached_pages(); }
+  // Attaches `pages` for as long as `action` runs. Its statements commit at once, and only to those.
+  void run_on_other_pages(storage::PageTransaction& pages, const std::function<void()>& action);
+  // Returns `user_data` if it is that of a function from register_function, and otherwise null.
+  const void* find_function(const void* user_data) const;
+  // `function` is from find_function. During a replay of the journal, SQLite's calls get these results.
+  const Value& call_and_record(const void* function, std::span<Value> arguments);
+  CallJournal& get_call_journal() { return call_journal_; }
+  // Takes the result code of an instruction. Returns false after a SQL error, and throws after any other.
+  bool is_success(int code);
+  void discard_callback_exception() { callback_exception_ = nullptr; }
 
   // Runs the body of a callback from SQLite, whose frames no exception may cross. Keeps an exception for
   // prepare_statement or step_statement to rethrow, and then returns false.
@@ -125,6 +147,8 @@ class Connection {
   std::vector<ColumnAccess>* accesses_ = nullptr;   // Set during list_nested_accesses.
   int report_count_ = 0;                            // Of progress, since the last interrupt check.
   std::optional<Duration> interrupt_check_due_at_;  // Set by a transaction's first report.
+  CallJournal call_journal_;
+  bool is_transaction_deferred_ = false;
   bool is_running_ddl_ = false;
   bool is_altering_table_ = false;
   bool is_editing_schema_ = false;

@@ -133,6 +133,10 @@ int bind_dialect(sqlite3* handle, std::exception_ptr* exception) {
   return SQLITE_OK;
 }
 
+ScalarCall find_scalar_call(void* user_data, void (*destroy_user_data)(void*)) {
+  return destroy_user_data == delete_binding ? static_cast<const Binding*>(user_data)->call : nullptr;
+}
+
 void keep_current_exception(std::exception_ptr& kept) noexcept {
   try {
     throw;

@@ -3,6 +3,9 @@
 #include <sqlite3.h>
 
 #include <exception>
+#include <span>
+
+#include "dialect/types/value.h"
 
 namespace quorate::sql {
 
@@ -10,6 +13,11 @@ namespace quorate::sql {
 // code. An exception in one of them fails the statement with its message. It is also kept in `*exception`,
 // unless that pointer is null.
 int bind_dialect(sqlite3* handle, std::exception_ptr* exception);
+
+using ScalarCall = Value (*)(std::span<Value> arguments);
+// Takes the user data of a SQL function and its destructor. Returns null unless the function is a
+// ScalarFunction that bind_dialect has registered.
+ScalarCall find_scalar_call(void* user_data, void (*destroy_user_data)(void*));
 
 // Keeps the exception that is being handled in `kept`. This node's failure outranks a SqlException, which is
 // deterministic, and of those the first one counts.

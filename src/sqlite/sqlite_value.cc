@@ -17,19 +17,18 @@ std::string_view get_value_bytes(sqlite3_value* value) {
   return {bytes, size};
 }
 
+Datum view_value(sqlite3_value* value) {
+  const int storage_class = sqlite3_value_type(value);
+  if (storage_class == SQLITE_NULL) return {};
+  if (storage_class == SQLITE_INTEGER) return make_integer_datum(sqlite3_value_int64(value));
+  if (storage_class == SQLITE_FLOAT) return make_real_datum(sqlite3_value_double(value));
+  const std::string_view bytes = get_value_bytes(value);
+  return make_bytes_datum(storage_class == SQLITE_TEXT ? DatumType::kText : DatumType::kBlob, bytes.data(),
+                          bytes.size());
+}
+
 Value copy_value(sqlite3_value* value) {
-  switch (sqlite3_value_type(value)) {
-    case SQLITE_INTEGER:
-      return int64_t{sqlite3_value_int64(value)};
-    case SQLITE_FLOAT:
-      return sqlite3_value_double(value);
-    case SQLITE_TEXT:
-      return std::string(get_value_bytes(value));
-    case SQLITE_BLOB:
-      return Blob{std::string(get_value_bytes(value))};
-    default:
-      return Null();
-  }
+  return copy_datum(view_value(value));
 }
 
 absl::InlinedVector<Value, 5> copy_arguments(int argument_count, sqlite3_value** arguments) {

@@ -7,13 +7,14 @@
 #include <span>
 #include <string_view>
 
-#include "dialect/types/value.h"
+#include "sqlite/datum.h"
 
 namespace quorate::sql {
 
 // The bytes of a TEXT or BLOB value, which stay valid as long as the value does.
 std::string_view get_value_bytes(sqlite3_value* value);
 
+Datum view_value(sqlite3_value* value);
 Value copy_value(sqlite3_value* value);
 // Throws bad_alloc if the working memory has no room for the copies.
 absl::InlinedVector<Value, 5> copy_arguments(int argument_count, sqlite3_value** arguments);

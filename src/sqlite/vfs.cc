@@ -205,6 +205,14 @@ void VfsConnection::detach() {
   if (pages != nullptr && pages->may_have_unwritten_changes()) state_->cache->invalidate_used_pages();
 }
 
+storage::PageTransaction& VfsConnection::get_pages() const {
+  return state_->get_pages();
+}
+
+void VfsConnection::revalidate_cached_pages() {
+  state_->cache->attach(state_->get_pages());
+}
+
 void VfsConnection::drop_overlay_on_rollback() {
   sqlite3_rollback_hook(
       get_handle(),

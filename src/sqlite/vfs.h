@@ -35,6 +35,9 @@ class VfsConnection {
   // that `pages` still exists, and that SQLite has no transaction open, so every statement has been reset.
   void attach(storage::PageTransaction& pages);
   void detach();
+  storage::PageTransaction& get_pages() const;
+  // Call after the attached pages have changed without SQLite, which must have no transaction open.
+  void revalidate_cached_pages();
 
   // Makes each rollback of a whole SQLite transaction drop the attached overlay, including one that a failed
   // statement causes. Without a journal, SQLite cannot undo the pages that it has spilled there.

@@ -103,8 +103,9 @@ class TestDatabase {
     Command& get_command() { return command_; }
 
     // Each returns summarize_result.
-    std::string run(const std::string& text) {
-      Statement& statement = command_.statements.emplace_back(Statement{text});
+    std::string run(const std::string& text) { return run(Statement{text}); }
+    std::string run(const Statement& source) {
+      Statement& statement = command_.statements.emplace_back(source);
       return summarize([&] { return executor_.execute_local(command_.user, statement); });
     }
     std::string read(const Statement& statement) {
@@ -161,6 +162,8 @@ class TestDatabase {
   }
 
   void install_pages(storage::PageChanges changes) {
+    used_page_count += std::ssize(changes.allocated) - std::ssize(changes.freed);
+    written_page_count += std::ssize(changes.written);
     store.install(++index_, std::move(changes));
     store.commit(index_);
     store.collect_garbage();
@@ -181,6 +184,8 @@ class TestDatabase {
   Executor reader;
   std::string user = "admin";
   int64_t pending_job_count = 0;
+  int64_t used_page_count = 0;
+  int64_t written_page_count = 0;
 
  private:
   template <typename Function>

@@ -2,6 +2,7 @@
 // file or front end. Prints the rate of each, and the CPU time that each kind of thread took for a command.
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <CLI/CLI.hpp>
 #include <deque>
@@ -16,6 +17,11 @@
 #include "base/memory/memory_shares.h"
 #include "base/temporary_directory.h"
 #include "execution/engine.h"
+#include "sql/direct/fallback.h"
+#include "sql/hasher.h"
+#include "sqlite/dialect_binding.h"
+#include "sqlite/sqlite_value.h"
+#include "sqlite/vfs.h"
 #include "tools/bench/receipt.h"
 #include "tools/bench/schema.h"
 #include "tools/bench/traffic.h"
@@ -37,7 +43,75 @@ struct Options {
   double rate = 40'000;
   size_t connection_count = 24;
   bool has_auto_key = false;
+  uint64_t seed = std::random_device()();
+  std::string shape = "call";
+  bool verifies_tables = false;
+  bool skips_follower = false;
 };
+
+constexpr int64_t kCustomerCount = 50'000;
+
+// The shapes other than "call" are an ORM's prepared statements, without a request ID.
+Schema make_order_schema(const std::string& shape) {
+  Schema schema;
+  schema.create_statements = {
+      "CREATE TABLE customers (id BIGINT PRIMARY KEY, name VARCHAR(100) NOT NULL, balance BIGINT NOT NULL, "
+      "updated_at TIMESTAMPTZ)",
+      "CREATE TABLE orders (id BIGSERIAL PRIMARY KEY, customer_id BIGINT NOT NULL REFERENCES customers, "
+      "category VARCHAR(40) NOT NULL, amount_cents INTEGER NOT NULL, note TEXT, "
+      "created_at TIMESTAMPTZ NOT NULL DEFAULT now())",
+      "CREATE INDEX orders_by_customer ON orders (customer_id)",
+      fmt::format("WITH RECURSIVE ids(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM ids WHERE id < {}) "
+                  "INSERT INTO customers SELECT id, 'customer', 0, NULL FROM ids",
+                  kCustomerCount)};
+  if (shape == "trigger") {
+    schema.create_statements.emplace_back(
+        "CREATE TRIGGER add_to_balance AFTER INSERT ON orders BEGIN "
+        "UPDATE customers SET balance = balance + NEW.amount_cents WHERE id = NEW.customer_id; END");
+  }
+  schema.write_statement =
+      shape == "update"
+          ? "UPDATE customers SET name = $2, balance = balance + $3, updated_at = now() WHERE id = $1"
+          : "INSERT INTO orders (customer_id, category, amount_cents, note) VALUES ($1, $2, $3, $4) "
+            "RETURNING id";
+  return schema;
+}
+
+// Prints each table's row count, content digest and integrity_check result, and the number of pages.
+void print_table_checks(storage::PageStore& store) {
+  storage::PageTransaction pages(store, store.open_installed_snapshot(),
+                                 storage::PageTransaction::Purpose::kLocal, kMiB);
+  sql::VfsConnection connection(pages, [] { return int64_t{0}; });
+  sql::bind_dialect(connection.get_handle(), nullptr);
+  const auto visit_rows = [&](const std::string& query, const std::function<void(sqlite3_stmt*)>& visitor) {
+    sqlite3_stmt* statement = nullptr;
+    QUORATE_CHECK(sqlite3_prepare_v2(connection.get_handle(), query.c_str(), -1, &statement, nullptr) == 0);
+    while (sqlite3_step(statement) == SQLITE_ROW) visitor(statement);
+    QUORATE_CHECK(sqlite3_finalize(statement) == SQLITE_OK);
+  };
+  const auto get_text = [](sqlite3_stmt* row) {
+    return reinterpret_cast<const char*>(sqlite3_column_text(row, 0));
+  };
+  std::vector<std::string> tables;
+  visit_rows("SELECT name FROM sqlite_schema WHERE type = 'table' AND name NOT LIKE '%quorate%' ORDER BY 1",
+             [&](sqlite3_stmt* row) { tables.emplace_back(get_text(row)); });
+  for (const std::string& table : tables) {
+    sql::Hasher hasher;
+    size_t row_count = 0;
+    visit_rows(fmt::format("SELECT * FROM {} ORDER BY 1, 2",
+                           table == "bench_markers" ? "(SELECT 1, 2 LIMIT 0)" : table),
+               [&](sqlite3_stmt* row) {
+                 ++row_count;
+                 for (int index = 0; index < sqlite3_column_count(row); ++index)
+                   hasher.add_values(sql::copy_value(sqlite3_column_value(row, index)));
+               });
+    if (row_count == 0) continue;
+    fmt::print("{} {} {:02x}", table, row_count, fmt::join(std::span(hasher.take_digest().data(), 4), ""));
+    visit_rows(fmt::format("PRAGMA integrity_check({})", table),
+               [&](sqlite3_stmt* row) { fmt::print(" {}; ", get_text(row)); });
+  }
+  fmt::print("pages {}\n", store.get_allocator().allocate_page());
+}
 
 // By thread name.
 std::map<std::string, Seconds> read_cpu_times() {
@@ -57,6 +131,7 @@ class TimedEngine {
  public:
   execution::Engine& get_engine() { return engine_; }
   const std::vector<Batch>& get_log() const { return log_; }
+  size_t get_own_result_count() const { return own_result_count_; }
 
   void poll() {
     engine_.poll();
@@ -67,6 +142,7 @@ class TimedEngine {
       commits_.emplace_back(now + kCommitDelay, log_.back().last_index);
       const auto* sealed = std::get_if<execution::Engine::Sealed>(&event);
       if (sealed == nullptr) continue;
+      own_result_count_ += sealed->own_results.size();
       for (const execution::OwnResult& own : sealed->own_results) {
         if (own.result.error) throw SqlException(*own.result.error);
       }
@@ -97,6 +173,7 @@ class TimedEngine {
                             {directory_.get_path(), get_memory_shares().page_cache_bytes,
                              get_memory_shares().record_cache_bytes, [] {}, [](Index) {}}};
   std::vector<Batch> log_;
+  size_t own_result_count_ = 0;
   std::deque<std::pair<TimePoint, Index>> commits_;
 };
 
@@ -106,13 +183,22 @@ std::string encode_command(sql::Statement statement) {
 
 std::vector<std::string> generate_commands(const Options& options, const Schema& schema) {
   using sql::Type;
-  const uint64_t seed = std::random_device()();
+  const uint64_t seed = options.seed;
   Random random(seed, 0);
   UserSelector users(kUserCount);
   Receipt receipt;
   std::vector<std::string> commands;
   for (int64_t id = 0; commands.size() < options.command_count; ++id) {
     generate_receipt(seed, id, receipt);
+    if (options.shape != "call") {
+      sql::Statement statement{schema.write_statement,
+                               {Type::kInt8, Type::kText, Type::kInt8},
+                               {int64_t{users.draw_user(random, options.rate)} % kCustomerCount + 1,
+                                receipt.category, receipt.amount_cents}};
+      if (options.shape != "update") statement.parameters.emplace_back(receipt.note);
+      commands.push_back(encode_command(std::move(statement)));
+      continue;
+    }
     commands.push_back(encode_command(
         {schema.write_statement,
          {Type::kInt8, Type::kInt8, Type::kText, Type::kText, Type::kText, Type::kInt8, Type::kText,
@@ -124,17 +210,21 @@ std::vector<std::string> generate_commands(const Options& options, const Schema&
 }
 
 std::vector<Batch> run_master(const Options& options) {
-  const Schema schema = make_schema(Engine::kQuorate, {.has_auto_key = options.has_auto_key});
+  const Schema schema = options.shape == "call"
+                            ? make_schema(Engine::kQuorate, {.has_auto_key = options.has_auto_key})
+                            : make_order_schema(options.shape);
   const std::vector<std::string> commands = generate_commands(options, schema);
   TimedEngine timed;
   execution::Replica& replica = timed.get_engine().get_replica();
   execution::Master& master = timed.get_engine().open_master(Term{1});
   master.resume();
   uint64_t last_number = 0;
+  size_t own_task_count = 0;
   std::vector<execution::Task> tasks;
   // As in a cluster of six, the master is the origin of every sixth connection.
   const auto add_task = [&](uint64_t connection_id, const std::string& work) {
     const execution::OriginId origin{timed.get_engine().get_origin().value + connection_id % 6};
+    own_task_count += connection_id % 6 == 0;
     tasks.push_back(
         {.id = {origin, ++last_number}, .connection_id = connection_id, .work = make_shared_bytes(work)});
   };
@@ -149,7 +239,7 @@ std::vector<Batch> run_master(const Options& options) {
     for (; submitted_count < due_count; ++submitted_count)
       add_task(submitted_count % options.connection_count, commands[submitted_count]);
     master.submit(std::exchange(tasks, {}));
-    return submitted_count < commands.size();
+    return submitted_count < commands.size() || timed.get_own_result_count() < own_task_count;
   });
   return timed.get_log();
 }
@@ -165,6 +255,7 @@ void run_follower(const Options& options, const std::vector<Batch>& log) {
     for (; next != log.end() && next->last_index <= due_index; ++next) timed.get_engine().replay(*next);
     return timed.get_engine().get_replica().get_installed_index() < last_index;
   });
+  if (options.verifies_tables) print_table_checks(timed.get_engine().get_replica().get_pages());
 }
 
 }  // namespace
@@ -178,14 +269,21 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
   app.add_option("--rate", options.rate, "Commands offered a second");
   app.add_option("--connections", options.connection_count);
   app.add_flag("--append", options.has_auto_key, "Give receipts an auto-assigned key");
+  app.add_option("--seed", options.seed);
+  app.add_option("--shape", options.shape)->check(CLI::IsMember({"call", "insert", "update", "trigger"}));
+  app.add_flag("--verify", options.verifies_tables,
+               "Print the follower's table digests and integrity checks");
+  app.add_flag("--master-only", options.skips_follower);
   std::string log_path;
   app.add_option("--log", log_path, "Only replay this file, or write it if it does not exist");
+  app.add_flag_callback("--sqlite-only", [] { sql::direct::set_mode(sql::direct::Mode::kOff); },
+                        "Run no statement on the direct path");
   CLI11_PARSE(app, argument_count, arguments);
   const HeapReserve reserve(get_memory_shares().heap_reserve_bytes);
   if (log_path.empty() || !std::filesystem::exists(log_path)) {
     const std::vector<Batch> log = bench::run_master(options);
     if (!log_path.empty()) std::ofstream(log_path) << encode(log);
-    bench::run_follower(options, log);
+    if (!options.skips_follower) bench::run_follower(options, log);
   } else {
     std::ifstream file(log_path);
     bench::run_follower(options,

@@ -44,6 +44,7 @@ class ChangeTracker {
   ChangeTracker& operator=(const ChangeTracker&) = delete;
 
   void begin_statement(TrackingOptions options);
+  TrackingOptions get_options() const { return options_; }
   bool is_tracking() const { return options_ != TrackingOptions(); }
 
   // Throws 0A000 if a guard refuses the change.

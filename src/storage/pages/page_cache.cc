@@ -41,6 +41,17 @@ const PageVersion* find_version(const CachedPage& page, Index index, PageCache::
 
 }  // namespace
 
+void VersionReleaser::operator()(const PageVersion* version) const {
+  // The cache releases its reference when no guard can reach the version, so a count of 1 cannot rise.
+  if (version->reference_count.load(std::memory_order_acquire) == 1 || --version->reference_count == 0)
+    PageBufferDeleter()(get_annotated_page(version));
+}
+
+VersionReference share_version(const PageVersion& version) {
+  version.reference_count.fetch_add(1, std::memory_order_relaxed);
+  return VersionReference(&version);
+}
+
 PageCache::PageCache(size_t capacity_bytes, Index checkpoint_index)
     : max_version_count_((capacity_bytes - capacity_bytes / kSlackDivisor) / kBytesPerVersion),
       buckets_(std::bit_ceil(std::max(max_version_count_, kStripeCount))),
@@ -60,16 +71,20 @@ PageCache::~PageCache() {
 }
 
 bool PageCache::visit_page(PageNumber number, Index index, SearchFrom start, PageVisitor visitor) {
-  const Reclaimer::ReadGuard guard(reclaimer_);
+  const ReadGuard guard(reclaimer_);
+  const PageVersion* version = find_guarded_version(number, index, start);
+  if (version != nullptr) visitor(*get_annotated_page(version), version->content_id);
+  return version != nullptr;
+}
+
+const PageVersion* PageCache::find_guarded_version(PageNumber number, Index index, SearchFrom start) {
   CachedPage* page = find_page(number);
   const PageVersion* version = page != nullptr ? find_version(*page, index, start) : nullptr;
-  if (version == nullptr) return false;
   // An unconditional store would bounce a hot page's cache line between the readers.
-  if (page->clock_count != kClockCountAfterHit) {
+  if (version != nullptr && page->clock_count != kClockCountAfterHit) {
     page->clock_count.store(kClockCountAfterHit, std::memory_order_relaxed);
   }
-  visitor(*get_annotated_page(version), version->content_id);
-  return true;
+  return version;
 }
 
 Index PageCache::find_version_index(PageNumber number, Index index) {
@@ -183,7 +198,7 @@ void PageCache::unlink_version(PageVersion& version, Garbage& garbage) {
   PageVersion* newer = version.newer;
   if (older != nullptr) publish(older->newer, newer);
   publish(newer != nullptr ? newer->older : page.newest, older);
-  garbage.versions.emplace_back(get_annotated_page(&version));
+  garbage.versions.emplace_back(&version);
   update_evictability(page);
   --version_count_;
   if (page.newest != nullptr) return;

@@ -23,7 +23,16 @@ struct PageVersion {
   CachedPage* page = nullptr;
   std::atomic<PageVersion*> older = nullptr;
   std::atomic<PageVersion*> newer = nullptr;
+  mutable std::atomic<uint32_t> reference_count = 1;  // One is the cache's.
 };
+
+// Keeps a version's contents in memory, even after the cache has dropped it.
+struct VersionReleaser {
+  void operator()(const PageVersion* version) const;
+};
+using VersionReference = std::unique_ptr<const PageVersion, VersionReleaser>;
+// Requires the guard under which `version` was found.
+VersionReference share_version(const PageVersion& version);
 
 // Sees a version and its contents, which stay valid only during the call.
 using PageVisitor = absl::FunctionRef<void(const PageBytes&, ContentId)>;
@@ -52,7 +61,7 @@ class PageCache {
   enum class SearchFrom { kNewest, kCommitted };
 
   struct Garbage {
-    std::vector<PageBuffer> versions;
+    std::vector<VersionReference> versions;
     std::vector<std::unique_ptr<CachedPage>> pages;
   };
 
@@ -61,6 +70,12 @@ class PageCache {
 
   // Calls `visitor` with the newest version at or below `index`. Returns false if there is none.
   bool visit_page(PageNumber number, Index index, SearchFrom start, PageVisitor visitor);
+
+  // Returns that version or null. It stays in memory while a guard exists that is older than the call.
+  const PageVersion* find_guarded_version(PageNumber number, Index index, SearchFrom start);
+  using Reclaimer = EpochReclaimer<Garbage>;
+  using ReadGuard = Reclaimer::ReadGuard;
+  Reclaimer& get_reclaimer() { return reclaimer_; }
 
   // The index of that version, or 0.
   Index find_version_index(PageNumber number, Index index);
@@ -91,7 +106,6 @@ class PageCache {
   size_t get_unevictable_bytes() const;
 
  private:
-  using Reclaimer = EpochReclaimer<Garbage>;
   struct alignas(kCacheLineBytes) Stripe {
     AdaptiveMutex mutex;
   };

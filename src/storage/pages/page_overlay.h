@@ -47,6 +47,12 @@ class PageOverlay {
     writes_.pop_back();
   }
 
+  // Pages are in the order of their addition, until one is erased.
+  size_t get_position(const PageWrite& write) const { return &write - writes_.data(); }
+  void keep_first_pages(size_t count) {
+    for (; writes_.size() > count; writes_.pop_back()) offsets_.erase(writes_.back().number);
+  }
+
   std::vector<PageWrite> take_pages() {
     offsets_.clear();
     return std::exchange(writes_, {});

@@ -22,6 +22,11 @@ constexpr size_t kBytesPerFreeRange = 64;
 // Each page that goes back to the kernel costs a system call, and the caller must not be held for long.
 constexpr int kMaxTrimRoundCount = 16;
 
+PageCache::SearchFrom get_search_start(const Snapshot& snapshot) {
+  return snapshot.get_kind() == SnapshotKind::kWriter ? PageCache::SearchFrom::kNewest
+                                                      : PageCache::SearchFrom::kCommitted;
+}
+
 void check_not_cancelled(const Snapshot& snapshot) {
   if (!snapshot.is_cancelled()) return;
   // As on a PostgreSQL standby, so that clients' retry loops handle it.
@@ -148,10 +153,13 @@ bool PageStore::has_contents(const Snapshot& snapshot, PageNumber number, Conten
          found_id == content_id && !snapshot.is_cancelled();
 }
 
+const PageVersion* PageStore::find_cached_version(const Snapshot& snapshot, PageNumber number) {
+  const PageVersion* version = cache_.find_guarded_version(number, snapshot.get_index(), get_search_start(snapshot));
+  return snapshot.is_cancelled() ? nullptr : version;
+}
+
 bool PageStore::visit_cached_page(const Snapshot& snapshot, PageNumber number, PageVisitor visitor) {
-  const auto start = snapshot.get_kind() == SnapshotKind::kWriter ? PageCache::SearchFrom::kNewest
-                                                                  : PageCache::SearchFrom::kCommitted;
-  return cache_.visit_page(number, snapshot.get_index(), start, visitor);
+  return cache_.visit_page(number, snapshot.get_index(), get_search_start(snapshot), visitor);
 }
 
 void PageStore::load_page(const Snapshot& snapshot, PageNumber number, PageVisitor visitor) {

@@ -90,6 +90,9 @@ class PageStore {
   // snapshot was cancelled, and then what `visitor` saw is not valid.
   void visit_page(const Snapshot& snapshot, PageNumber number, PageVisitor visitor);
   void read_page(const Snapshot& snapshot, PageNumber number, PageSpan output);
+  // Requires a guard of get_reclaimer. Returns null if only visit_page can give the page or its error.
+  const PageVersion* find_cached_version(const Snapshot& snapshot, PageNumber number);
+  PageCache::Reclaimer& get_reclaimer() { return cache_.get_reclaimer(); }
   PageAllocator& get_allocator() { return allocator_; }
   // Never reads the disk, and so may return false for the right contents.
   bool has_contents(const Snapshot& snapshot, PageNumber number, ContentId content_id);

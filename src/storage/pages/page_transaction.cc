@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/error.h"
 #include "base/sqlstate.h"
+#include "storage/pages/statement_pages.h"
 
 namespace quorate::storage {
 namespace {
@@ -28,13 +29,22 @@ PageTransaction::PageTransaction(PageStore& store, Snapshot snapshot, Purpose pu
       has_size_limit_(max_overlay_bytes != SIZE_MAX),
       max_overlay_page_count_(std::min<size_t>(max_overlay_bytes / kPageBytes, kMaxOverlayPageCount / 2)),
       overlay_lease_(get_overlay_pool(), max_overlay_bytes),
-      first_trunk_(purpose == Purpose::kInstall ? store.get_allocator().allocate_page() : kMaxPageCount + 1),
       read_set_{kHeaderPage} {
   QUORATE_CHECK(purpose_ == Purpose::kLocal || snapshot_.get_kind() == SnapshotKind::kWriter);
 }
 
+PageTransaction::PageTransaction(PageTransaction& parent, StatementPages& statement)
+    : PageTransaction(parent.store_, Snapshot(), Purpose::kLocal, SIZE_MAX) {
+  last_local_page_ = kPrivatePageBase;
+  repeated_statement_ = &statement;
+}
+
 PageTransaction::~PageTransaction() {
-  if (purpose_ == Purpose::kLocal || first_trunk_ == 0) return;
+  if (purpose_ == Purpose::kLocal) return;
+  if (!allocated_pages_.empty()) {
+    for (const PageNumber number : allocated_pages_) store_.get_allocator().release_pages({&number, 1});
+  }
+  if (first_trunk_ == 0) return;
   if (next_trunks_.empty()) store_.get_allocator().release_pages({&first_trunk_, 1});
   for (const auto& [number, next_trunk] : next_trunks_) store_.get_allocator().release_pages({&number, 1});
 }
@@ -47,27 +57,32 @@ PageStamp PageTransaction::read_page(PageNumber number, PageSpan output) {
   if (is_reserved(number)) {
     if (next_trunks_[number] == 0) {
       const PageNumber next_trunk = reserve_page();
+      next_trunks_.emplace(next_trunk, 0);
       next_trunks_[number] = next_trunk;
     }
     format_trunk_page(output, next_trunks_[number], {});
     return {};
   }
   PageStamp stamp;
-  record_read(number);
-  store_.visit_page(snapshot_, number, [&](const PageBytes& page, ContentId content_id) {
-    copy_page(page, output);
-    stamp.content_id = content_id;
-  });
+  if (repeated_statement_ != nullptr) {
+    repeated_statement_->read_earlier_page(number, output);
+  } else {
+    record_read(number);
+    store_.visit_page(snapshot_, number, [&](const PageBytes& page, ContentId content_id) {
+      copy_page(page, output);
+      stamp.content_id = content_id;
+    });
+  }
   if (number != kHeaderPage) return stamp;
   set_header_fields(output, {.page_count = kClaimedPageCount,
-                             .first_trunk = first_trunk_,
+                             .first_trunk = get_or_reserve_first_trunk(),
                              .free_page_count = kMaxOverlayPageCount});
   return {stamp.content_id, first_trunk_};
 }
 
 bool PageTransaction::reuse_page(PageNumber number, PageStamp stamp) {
   if (const PageWrite* write = overlay_.find_page(number)) return write->content_id == stamp.content_id;
-  if (stamp.first_trunk != (number == kHeaderPage ? first_trunk_ : 0) || is_reserved(number) ||
+  if (stamp.first_trunk != (number == kHeaderPage ? get_or_reserve_first_trunk() : 0) || is_reserved(number) || repeated_statement_ != nullptr ||
       !store_.has_contents(snapshot_, number, stamp.content_id)) {
     return false;
   }
@@ -78,24 +93,29 @@ bool PageTransaction::reuse_page(PageNumber number, PageStamp stamp) {
 PageStamp PageTransaction::write_page(PageNumber number, ConstPageSpan contents) {
   PageWrite* write = overlay_.find_page(number);
   if (write == nullptr) {
-    const size_t page_count = overlay_.get_size() + 1;
-    if (page_count > max_overlay_page_count_) {
-      throw SqlException(sqlstate::kProgramLimitExceeded,
-                         fmt::format("transaction changes more than the limit of {} bytes of pages",
-                                     max_overlay_page_count_ * kPageBytes));
-    }
-    if (!overlay_lease_.try_grow(page_count * kPageBytes)) throw make_pool_exhausted_error();
-    // Large overlays take their buffers from clean pages, so that they add nothing to the cache's share.
-    if (page_count % kEvictionIntervalPageCount == 0) {
-      store_.make_room(get_overlay_pool().get_used_bytes() / kPageBytes);
-    }
-    write = &overlay_.add_page(number);
-    __builtin_prefetch(get_page_annotation(write->contents.get()), /*rw=*/1);
+    write = &add_to_overlay(number);
   } else {
     write->content_id = generate_content_id();
   }
   copy_page(contents, *write->contents);
   return {write->content_id};
+}
+
+PageWrite& PageTransaction::add_to_overlay(PageNumber number) {
+  const size_t page_count = overlay_.get_size() + 1;
+  if (page_count > max_overlay_page_count_) {
+    throw SqlException(sqlstate::kProgramLimitExceeded,
+                       fmt::format("transaction changes more than the limit of {} bytes of pages",
+                                   max_overlay_page_count_ * kPageBytes));
+  }
+  if (!overlay_lease_.try_grow(page_count * kPageBytes)) throw make_pool_exhausted_error();
+  // Large overlays take their buffers from clean pages, so that they add nothing to the cache's share.
+  if (page_count % kEvictionIntervalPageCount == 0) {
+    store_.make_room(get_overlay_pool().get_used_bytes() / kPageBytes);
+  }
+  PageWrite& write = overlay_.add_page(number);
+  __builtin_prefetch(get_page_annotation(write.contents.get()), /*rw=*/1);
+  return write;
 }
 
 bool PageTransaction::try_release_checkpoint() {
@@ -113,11 +133,17 @@ bool PageTransaction::try_release_checkpoint() {
 void PageTransaction::drop_overlay() {
   overlay_.take_pages();
   has_unwritten_changes_ = true;
+  freed_pages_.clear();
+  // The order of a hash set differs between processes.
+  std::vector<PageNumber> numbers(allocated_pages_.begin(), allocated_pages_.end());
+  allocated_pages_.clear();
+  std::ranges::sort(numbers, std::greater());
+  for (const PageNumber number : numbers) push_free_page(number);
 }
 
 PageChanges PageTransaction::take_changes() {
   QUORATE_CHECK(purpose_ == Purpose::kInstall);
-  PageChanges changes;
+  PageChanges changes{.freed = std::move(freed_pages_)};
   // SQLite counts the free pages in page 1, so without it the freelist is unchanged.
   if (const PageWrite* header = overlay_.find_page(kHeaderPage)) {
     const PageNumber first_trunk = get_first_trunk(*header->contents);
@@ -127,18 +153,22 @@ PageChanges PageTransaction::take_changes() {
     if (!changes.changes_schema) overlay_.erase_page(kHeaderPage);
     next_trunks_.try_emplace(first_trunk_);
     drain_freelist(first_trunk, changes);
-    if (has_size_limit_ && next_trunks_.size() > changes.freed.size() && store_.get_allocator().is_full()) {
+    for (const auto& [number, next_trunk] : next_trunks_) {
+      QUORATE_CHECK(overlay_.find_page(number) != nullptr);
+      allocated_pages_.insert(number);
+    }
+    next_trunks_.clear();
+    first_trunk_ = 0;
+  }
+  if (!allocated_pages_.empty()) {
+    if (has_size_limit_ && allocated_pages_.size() > changes.freed.size() && store_.get_allocator().is_full()) {
       throw SqlException(
           sqlstate::kProgramLimitExceeded,
           fmt::format("the database has reached its limit of {} pages; delete rows to free space",
                       kMaxPageCount - kMaxOverlayPageCount));
     }
-    for (const auto& [number, next_trunk] : next_trunks_) {
-      QUORATE_CHECK(overlay_.find_page(number) != nullptr);
-      changes.allocated.push_back(number);
-    }
-    next_trunks_.clear();
-    first_trunk_ = 0;
+    changes.allocated.assign(allocated_pages_.begin(), allocated_pages_.end());
+    allocated_pages_.clear();
   }
   has_unwritten_changes_ |= !changes.freed.empty();
   changes.written = overlay_.take_pages();
@@ -147,11 +177,24 @@ PageChanges PageTransaction::take_changes() {
 }
 
 PageNumber PageTransaction::reserve_page() {
-  const PageNumber number = purpose_ == Purpose::kInstall
-                                ? store_.get_allocator().allocate_page()
-                                : kMaxPageCount + 1 + static_cast<PageNumber>(next_trunks_.size());
-  next_trunks_.emplace(number, 0);
+  return purpose_ == Purpose::kInstall ? store_.get_allocator().allocate_page() : ++last_local_page_;
+}
+
+PageNumber PageTransaction::get_or_reserve_first_trunk() {
+  if (first_trunk_ == 0) first_trunk_ = reserve_page();
+  return first_trunk_;
+}
+
+PageNumber PageTransaction::pop_free_page() {
+  const PageNumber number = get_or_reserve_first_trunk();
+  const auto link = next_trunks_.extract(number);
+  first_trunk_ = link.empty() ? 0 : link.mapped();
   return number;
+}
+
+void PageTransaction::push_free_page(PageNumber number) {
+  if (first_trunk_ != 0) next_trunks_.try_emplace(first_trunk_, 0);
+  next_trunks_.emplace(number, std::exchange(first_trunk_, number));
 }
 
 void PageTransaction::record_read(PageNumber number) {
@@ -168,7 +211,7 @@ void PageTransaction::record_read(PageNumber number) {
 void PageTransaction::drain_freelist(PageNumber first_trunk, PageChanges& changes) {
   const auto drain_page = [&](PageNumber number) {
     overlay_.erase_page(number);
-    if (next_trunks_.erase(number) > 0) {
+    if (next_trunks_.erase(number) > 0 || allocated_pages_.erase(number) > 0) {
       store_.get_allocator().release_pages({&number, 1});
     } else {
       changes.freed.push_back(number);

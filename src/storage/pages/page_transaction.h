@@ -3,6 +3,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 
 #include "base/memory/memory_pool.h"
@@ -18,8 +19,15 @@ struct PageStamp {
   PageNumber first_trunk = 0;  // Set in the snapshot's page 1, whose header is private.
 };
 
+class StatementPages;
+
+// A transaction that repeats a statement numbers its new pages from here on.
+constexpr PageNumber kPrivatePageBase = kMaxPageCount + kMaxOverlayPageCount / 4 * 3;
+
 // The header claims kClaimedPageCount pages and a freelist that never runs out, so SQLite takes every
 // new page from that list. The list is a chain of empty trunk pages, which grows as SQLite reads it.
+// StatementPages allocates from the same chain, so the order of the pages' use does not depend on when SQLite
+// happens to read page 1.
 //
 // Not thread-safe.
 class PageTransaction {
@@ -32,6 +40,9 @@ class PageTransaction {
   // A write that takes the overlay past `max_overlay_bytes` throws SqlException 54000, and one that takes
   // the overlay pool past its limit throws 53000.
   PageTransaction(PageStore& store, Snapshot snapshot, Purpose purpose, size_t max_overlay_bytes);
+  // A local transaction that repeats `statement`, a statement of `parent`, on the pages as they were before
+  // it. It has no snapshot of its own.
+  PageTransaction(PageTransaction& parent, StatementPages& statement);
   PageTransaction(const PageTransaction&) = delete;
   // Returns the allocated pages that take_changes did not hand over.
   ~PageTransaction();
@@ -66,10 +77,17 @@ class PageTransaction {
   std::span<const PageNumber> get_read_set() const { return read_set_; }
 
  private:
+  friend class StatementPages;
+
   bool is_reserved(PageNumber number) const {
     return number == first_trunk_ || next_trunks_.contains(number);
   }
   PageNumber reserve_page();
+  PageNumber get_or_reserve_first_trunk();
+  // These use the start of the chain. SQLite must not have changed it.
+  PageNumber pop_free_page();
+  void push_free_page(PageNumber number);
+  PageWrite& add_to_overlay(PageNumber number);
   void record_read(PageNumber number);
   // Removes the pages of the private freelist from the overlay and from the reserved pages.
   void drain_freelist(PageNumber first_trunk, PageChanges& changes);
@@ -85,7 +103,12 @@ class PageTransaction {
   // Maps each reserved page to the next in the initial chain, or to 0 until SQLite has read it. Most
   // transactions allocate nothing, so the first is added only when SQLite uses it.
   absl::flat_hash_map<PageNumber, PageNumber> next_trunks_;
-  PageNumber first_trunk_ = 0;  // 0 after take_changes has drained the freelist.
+  PageNumber first_trunk_ = 0;  // 0 until it is needed, and after take_changes has drained the freelist.
+  PageNumber last_local_page_ = kMaxPageCount;
+  // By StatementPages. The freed pages are the snapshot's.
+  absl::flat_hash_set<PageNumber> allocated_pages_;
+  std::vector<PageNumber> freed_pages_;
+  StatementPages* repeated_statement_ = nullptr;
   absl::InlinedVector<PageNumber, 32> read_set_;
 };
 

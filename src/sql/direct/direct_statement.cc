@@ -1,0 +1,89 @@
+#include "sql/direct/direct_statement.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "sql/direct/path_comparison.h"
+
+namespace quorate::sql::direct {
+namespace {
+
+// With more, a read is slower than on SQLite.
+constexpr uint64_t kMaxDelegatedCountOfRead = 64;
+constexpr int kSkippedRunCount = 32;
+
+}  // namespace
+
+DirectStatement::DirectStatement(TransactionContext& context, sqlite3_stmt* statement)
+    : context_(context), statement_(statement), program_(translate_bytecode(context.connection, context.rows, statement)) {
+  if (program_ != nullptr) MemoryBudget::charge_bytes(program_->estimate_bytes());
+}
+
+uint64_t DirectStatement::run_statement(std::span<const Value> parameters, const Paths& paths) {
+  const Program* const program = find_program();
+  if (program == nullptr) return paths.run_on_sqlite(paths.add_row);
+  CallJournal& journal = context_.connection.get_call_journal();
+  const absl::Cleanup clear_journal = [&] { journal.clear(); };
+  if (const std::optional<uint64_t> row_count = try_run_directly(*program, parameters, paths)) return *row_count;
+  journal.start_replay();
+  return paths.run_on_sqlite(paths.add_row);
+}
+
+const Program* DirectStatement::find_program() {
+  if (get_mode() == Mode::kOff) return nullptr;
+  if (const int count = sqlite3_stmt_status(statement_, SQLITE_STMTSTATUS_REPREPARE, 0); count != reprepare_count_) {
+    program_ = nullptr;
+    program_ = translate_bytecode(context_.connection, context_.rows, statement_);
+    reprepare_count_ = count;
+  }
+  if (program_ == nullptr) {
+    ++get_thread_statistics().untranslated_count;
+    return nullptr;
+  }
+  if (skipped_run_count_ > 0) {
+    --skipped_run_count_;
+    return nullptr;
+  }
+  return context_.connection.allows_direct_access(program_->is_write) ? program_.get() : nullptr;
+}
+
+std::optional<uint64_t> DirectStatement::try_run_directly(const Program& program, std::span<const Value> parameters,
+                                                          const Paths& paths) {
+  Connection& connection = context_.connection;
+  const auto prefer_sqlite = [&] {
+    if (!program.is_write && get_mode() != Mode::kCompare) skipped_run_count_ = kSkippedRunCount;
+  };
+  const absl::Cleanup revalidate = [&] {
+    if (program.is_write) connection.revalidate_cached_pages();
+  };
+  storage::StatementPages pages(connection.get_pages());
+  context_.effects.set_savepoint();
+  std::unique_ptr<PathComparison> comparison;
+  if (get_mode() == Mode::kCompare) comparison = std::make_unique<PathComparison>(context_, program, pages);
+  const auto add_compared_row = [&](std::span<const Datum> row) {
+    comparison->add_direct_row(row);
+    paths.add_row(row);
+  };
+  Outcome outcome;
+  try {
+    Interpreter interpreter(context_, program, pages);
+    outcome = interpreter.run_program(parameters, comparison ? RowSink(add_compared_row) : paths.add_row);
+    if (interpreter.get_delegated_count() > kMaxDelegatedCountOfRead) prefer_sqlite();
+    PathStatistics& statistics = get_thread_statistics();
+    ++statistics.direct_count;
+    statistics.delegated_instruction_count += interpreter.get_delegated_count();
+  } catch (const Fallback& fallback) {
+    count_fallback(fallback);
+    prefer_sqlite();
+    context_.effects.roll_back_to_savepoint();
+    context_.rows.restart_statement();
+    paths.discard_rows();
+    return std::nullopt;
+  }
+  if (comparison) comparison->check_on_sqlite(outcome, paths.run_on_sqlite);
+  pages.commit_changes();
+  if (program.is_write) sqlite3_set_change_count(connection.get_handle(), outcome.change_count);
+  if (outcome.last_rowid) sqlite3_set_last_insert_rowid(connection.get_handle(), *outcome.last_rowid);
+  return outcome.row_count;
+}
+
+}  // namespace quorate::sql::direct

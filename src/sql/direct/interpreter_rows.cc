@@ -1,0 +1,201 @@
+#include "sql/direct/interpreter.h"
+
+namespace quorate::sql::direct {
+namespace {
+
+// An undo would need more copies of pages than they are worth.
+constexpr size_t kMaxSavedPageCount = 64;
+
+// Reads the field of a Column instruction. `reader` is at `next_index`, which is not above that. Returns false if the field
+// needs more of the record's bytes.
+[[gnu::always_inline]] inline bool try_read_field(RecordReader& reader, int& next_index, const Instruction& instruction,
+                                                  Datum& output) {
+  if (!reader.has_whole_header()) return false;
+  for (; next_index < instruction.p2 && !reader.is_at_end(); ++next_index) reader.skip_field();
+  if (reader.is_at_end()) {
+    output = instruction.constant;  // The default of a column that was added after the row.
+    return true;
+  }
+  ++next_index;
+  return reader.try_read_field(output);
+}
+
+}  // namespace
+
+Interpreter::Cursor& Interpreter::start_move(int index) {
+  count_work();
+  Cursor& cursor = cursors_[index];
+  cursor.has_null_row = false;
+  cursor.forget_row();
+  return cursor;
+}
+
+BtreeCursor& Interpreter::finish_deferred_seek(Cursor& cursor) {
+  if (cursor.deferred_rowid && !cursor.tree.find_rowid(*std::exchange(cursor.deferred_rowid, std::nullopt)))
+    fall_back("index and table differ");
+  return cursor.tree;
+}
+
+std::span<const Datum> Interpreter::get_key(int first_register, int count, int record_register) {
+  if (count != 0) return {registers_ + first_register, static_cast<size_t>(count)};
+  if (registers_[record_register].type != DatumType::kBlob) fall_back("malformed record");
+  unpack_record(get_record_bytes(registers_[record_register]), workspace_.fields);
+  return workspace_.fields;
+}
+
+bool Interpreter::seek_bound(const Instruction& instruction) {
+  BtreeCursor& tree = start_move(instruction.p1).tree;
+  if (tree.is_table()) {
+    if (registers_[instruction.p3].is_null()) return true;
+    get_integer(registers_[instruction.p3]);
+  }
+  return !tree.seek_bound(get_key(instruction.p3, instruction.count, 0), (instruction.flags & kIsForward) != 0,
+                          (instruction.flags & kIsInclusive) != 0);
+}
+
+bool Interpreter::seek_rowid(const Instruction& instruction) {
+  if (registers_[instruction.p3].is_null()) return true;
+  const int64_t rowid = get_integer(registers_[instruction.p3]);
+  if (start_move(instruction.p1).tree.find_rowid(rowid)) return false;
+  if (instruction.p2 == 0) fall_back("index and table differ");
+  return true;
+}
+
+bool Interpreter::seek_key(const Instruction& instruction) {
+  Cursor& cursor = start_move(instruction.p1);
+  const std::span<const Datum> key = get_key(instruction.p3, instruction.count, instruction.p3);
+  const bool is_found = cursor.tree.find_key(key);
+  cursor.has_null_row = !is_found;
+  if (instruction.opcode == Opcode::kFound) return is_found;
+  return !is_found || (instruction.opcode == Opcode::kNoConflict &&
+                       std::ranges::any_of(key.first(instruction.count), &Datum::is_null));
+}
+
+void Interpreter::read_column(const Instruction& instruction) {
+  Cursor& cursor = cursors_[instruction.p1];
+  Datum& output = registers_[instruction.p3];
+  if (cursor.has_null_row) {
+    output = {};
+    return;
+  }
+  if (instruction.p2 < cursor.next_field_index) {
+    cursor.reader = RecordReader(finish_deferred_seek(cursor).get_payload().local_bytes);
+    cursor.next_field_index = 0;
+    cursor.is_record_stable = !cursor.tree.is_on_written_page();
+  }
+  if (!try_read_field(cursor.reader, cursor.next_field_index, instruction, output)) [[unlikely]] {
+    cursor.reader = RecordReader(cursor.tree.read_whole_record());
+    cursor.next_field_index = 0;
+    cursor.is_record_stable = false;
+    if (!try_read_field(cursor.reader, cursor.next_field_index, instruction, output)) fall_back("malformed record");
+  }
+  if (!cursor.is_record_stable) arena_.keep_bytes(output);
+}
+
+void Interpreter::read_list_column(const Instruction& instruction) {
+  RecordReader reader(cursors_[instruction.p1].list.get_record());
+  int next_index = 0;
+  if (!try_read_field(reader, next_index, instruction, registers_[instruction.p3])) fall_back("ephemeral table");
+  arena_.keep_bytes(registers_[instruction.p3]);
+}
+
+Datum Interpreter::read_index_rowid(Cursor& cursor) {
+  if (cursor.has_null_row) return {};
+  cursor.next_field_index = Cursor::kNoField;
+  unpack_record(cursor.tree.read_whole_record(), workspace_.fields);
+  if (workspace_.fields.empty() || !workspace_.fields.back().is_integer()) fall_back("malformed record");
+  return workspace_.fields.back();
+}
+
+void Interpreter::prepare_write(Cursor& writer) {
+  if (pages_.get_saved_page_count() > kMaxSavedPageCount) fall_back("many rewritten pages");
+  writer.forget_row();
+  if (!program_.has_cursors_on_one_tree) return;
+  for (Cursor& cursor : std::span(cursors_, program_.cursor_count)) {
+    if (&cursor == &writer || cursor.tree.get_root() != writer.tree.get_root()) continue;
+    cursor.tree.save_position();
+    cursor.next_field_index = Cursor::kNoField;
+  }
+}
+
+void Interpreter::insert_row(const Instruction& instruction) {
+  count_work();
+  const int64_t rowid = get_integer(registers_[instruction.p3]);
+  const Bytes record = get_record_bytes(registers_[instruction.p2]);
+  const auto* table = static_cast<const ObservedTable*>(instruction.object);
+  if (table != nullptr && (instruction.flags & kIsUpdate) == 0) {
+    const int64_t observed_rowid = table->layout->has_rowid ? rowid : 0;
+    const std::vector<Datum>& fields = workspace_.fields;
+    unpack_record(record, workspace_.fields);
+    workspace_.new_values.clear();
+    for (const ObservedTable::Column& column : table->columns) {
+      if (column.field_index >= std::ssize(fields)) fall_back("malformed record");
+      workspace_.new_values.push_back(column.field_index < 0 ? make_integer_datum(rowid) : fields[column.field_index]);
+    }
+    observe_change(*table, {SQLITE_INSERT, trigger_depth_, observed_rowid, observed_rowid, {}, workspace_.new_values});
+  }
+  if ((instruction.flags & kOnlyReportsChange) != 0) return;
+  if ((instruction.flags & kCountsChange) != 0) {
+    ++outcome_.change_count;
+    if ((instruction.flags & kSetsLastRowid) != 0) outcome_.last_rowid = rowid;
+  }
+  prepare_write(cursors_[instruction.p1]);
+  cursors_[instruction.p1].tree.put_row(rowid, record);
+}
+
+void Interpreter::delete_row(const Instruction& instruction) {
+  Cursor& cursor = cursors_[instruction.p1];
+  BtreeCursor& tree = finish_deferred_seek(cursor);
+  if (const auto* table = static_cast<const ObservedTable*>(instruction.object)) {
+    const bool is_update = (instruction.p2 & kIsUpdate) != 0;
+    const int64_t old_rowid = tree.is_table() ? tree.get_rowid() : 0;
+    const int64_t new_rowid = is_update && tree.is_table() ? get_integer(registers_[instruction.p3]) : old_rowid;
+    if (!tree.is_table()) {
+      cursor.next_field_index = Cursor::kNoField;
+      unpack_record(tree.read_whole_record(), workspace_.fields, table->key_field_count);
+      if (workspace_.fields.size() < table->key_field_count) fall_back("malformed record");
+    }
+    workspace_.old_values.clear();
+    workspace_.new_values.clear();
+    for (size_t index = 0; index < table->columns.size(); ++index) {
+      const auto [field_index, is_real] = table->columns[index];
+      if (is_update)
+        workspace_.new_values.push_back(field_index < 0 ? make_integer_datum(new_rowid) : registers_[instruction.p3 + 1 + index]);
+      if (tree.is_table()) continue;
+      const Datum field = std::cmp_less(field_index, table->key_field_count) ? workspace_.fields[field_index] : Datum();
+      workspace_.old_values.push_back(is_real && field.is_integer() ? make_real_datum(field.get_real()) : field);
+    }
+    observe_change(*table, {is_update ? SQLITE_UPDATE : SQLITE_DELETE, trigger_depth_, old_rowid, new_rowid,
+                            workspace_.old_values, workspace_.new_values});
+  }
+  if ((instruction.p2 & kOnlyReportsChange) != 0) return;
+  prepare_write(cursor);
+  tree.erase_entry();
+  outcome_.change_count += instruction.p2 & kCountsChange;
+}
+
+void Interpreter::insert_key(const Instruction& instruction) {
+  count_work();
+  outcome_.change_count += instruction.flags & kCountsChange;
+  Cursor& cursor = cursors_[instruction.p1];
+  prepare_write(cursor);
+  cursor.tree.put_key(get_key(instruction.p3, instruction.count, instruction.p2),
+                      get_record_bytes(registers_[instruction.p2]), (instruction.flags & kReusesSearch) != 0);
+}
+
+void Interpreter::delete_key(const Instruction& instruction) {
+  Cursor& cursor = cursors_[instruction.p1];
+  prepare_write(cursor);
+  if (!cursor.tree.find_key(get_key(instruction.p2, instruction.p3, 0))) fall_back("index and table differ");
+  cursor.tree.erase_entry();
+}
+
+void Interpreter::observe_change(const ObservedTable& table, const RowObserver::Change& change) {
+  try {
+    context_.rows.observe_change(*table.layout, change);
+  } catch (const SqlException&) {
+    fall_back("error");
+  }
+}
+
+}  // namespace quorate::sql::direct

@@ -1,0 +1,69 @@
+#include "sql/direct/seek_template.h"
+
+#include <gmock/gmock.h>
+
+#include "testing/test_database.h"
+
+namespace quorate::sql::direct {
+namespace {
+
+using testing::UnorderedElementsAre;
+
+// Each is the parameter numbers or literals of a key, with "w" for a write and "r" for a range.
+std::vector<std::string> describe_seeks(const std::vector<SeekTemplate>& seeks) {
+  std::vector<std::string> texts;
+  for (const SeekTemplate& seek : seeks) {
+    std::string& text = texts.emplace_back();
+    for (const auto& [operand, type] : seek.key) {
+      text += operand.parameter_number != 0 ? fmt::format("${} ", operand.parameter_number)
+                                            : format_rows({.columns = {{}}, .values = {operand.literal}}) + " ";
+    }
+    text += std::string(seek.is_write, 'w') + std::string(seek.is_range, 'r');
+  }
+  return texts;
+}
+
+TEST(SeekTemplateTest, FollowsParametersIntoKeys) {
+  TestDatabase database;
+  create_ledger(database);
+  TestDatabase::Block block(database);
+  const auto describe = [&](const std::string& text) { return describe_seeks(block.get_executor().list_seeks_local({text})); };
+  EXPECT_THAT(describe("CALL add_receipt($2, $1, $3, $4, 'food', $5, $6)"),
+              UnorderedElementsAre("$2 $1 w", "$2 food $5 $1 w", "$2 w"));
+  EXPECT_THAT(describe("SELECT * FROM accounts WHERE user_id = 7"), UnorderedElementsAre("7 "));
+  // The direct path lacks the sorter.
+  EXPECT_THAT(describe("SELECT * FROM receipts WHERE user_id = $1 ORDER BY note"), UnorderedElementsAre("$1 r"));
+  EXPECT_THAT(describe("SELECT * FROM receipts WHERE note = $1"), UnorderedElementsAre());
+  EXPECT_THAT(describe_seeks(block.get_executor().list_job_seeks_local("rebuild_summary")),
+              UnorderedElementsAre("$1 wr", "$1 r", "$1 wr"));
+}
+
+TEST(SeekTemplateTest, DescendsToThePagesThatTheStatementReads) {
+  TestDatabase database;
+  database.run_all({"CREATE TABLE t (a BIGINT, b TEXT, note TEXT, PRIMARY KEY (a, b)) WITHOUT ROWID",
+                    "WITH RECURSIVE n(i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM n WHERE i < 3000) "
+                    "INSERT INTO t SELECT i / 3, i::text, repeat('x', 300) FROM n"});
+  const Statement statement{"SELECT note FROM t WHERE a = $1 AND b = $2", {}, {"500", "1501x"}};
+  const std::vector<SeekTemplate> seeks = TestDatabase::Block(database).get_executor().list_seeks_local(statement);
+  ASSERT_EQ(seeks.size(), 1);
+  const std::vector<Value> key = bind_seek(seeks[0], statement.parameters);
+  ASSERT_EQ(key, (std::vector<Value>{500, "1501x"}));
+  EXPECT_TRUE(bind_seek(seeks[0], std::vector<Value>{"no number", "a"}).empty());
+
+  storage::PageTransaction pages(database.store, database.store.open_installed_snapshot(),
+                                 storage::PageTransaction::Purpose::kInstall, kMiB);
+  database.executor->execute_command(pages, database.environment, {"admin", {statement}});
+  storage::PageBytes page;
+  int depth = 0;
+  for (PageNumber number = seeks[0].root;; ++depth) {
+    EXPECT_EQ(std::ranges::count(pages.get_read_set(), number), 1);
+    database.store.read_page(pages.get_snapshot(), number, page);
+    const std::optional<ChildRange> range = find_child_range(page, seeks[0], key);
+    if (!range) break;
+    number = find_child_page(page, range->first_index);
+  }
+  EXPECT_GE(depth, 2);
+}
+
+}  // namespace
+}  // namespace quorate::sql::direct

@@ -1,0 +1,62 @@
+#include "sql/statement_seeks.h"
+
+namespace quorate::sql {
+namespace {
+
+using direct::SeekTemplate;
+
+// Passes each field that is a parameter to `substitute`, and cuts the key off where that returns false.
+void substitute_parameters(std::vector<SeekTemplate>& seeks, auto substitute) {
+  for (SeekTemplate& seek : seeks) {
+    for (size_t index = 0; index < seek.key.size(); ++index) {
+      SeekTemplate::Field& field = seek.key[index];
+      if (field.operand.parameter_number == 0 || substitute(field.operand.parameter_number - 1, field)) continue;
+      seek.key.resize(index);
+      seek.is_range = true;
+    }
+  }
+  std::erase_if(seeks, [](const SeekTemplate& seek) { return seek.key.empty(); });
+}
+
+}  // namespace
+
+std::vector<SeekTemplate> list_statement_seeks(TransactionContext& context, PlanCache& plans, const Statement& statement) {
+  const TimeZoneScope time_zone(statement.time_zone);
+  const std::shared_ptr<StatementPlan> plan = plans.get_statement_plan(statement.text, statement.parameter_types);
+  const StatementKind kind = plan->get_parsed().kind;
+  if (kind != StatementKind::kRead && kind != StatementKind::kWrite && kind != StatementKind::kCall) return {};
+  const CompiledStatement& compiled = plan->compile(context);
+  const Translation& translation = compiled.get_translation();
+  const bool is_call = kind == StatementKind::kCall;
+  std::vector<SeekTemplate> seeks =
+      is_call ? list_procedure_seeks(context, plans, std::get<ProcedureDetails>(plan->get_parsed().details).name)
+              : compiled.list_seeks();
+  substitute_parameters(seeks, [&](size_t index, SeekTemplate::Field& field) {
+    if (is_call) {
+      if (index >= translation.call_arguments.size()) return false;
+      field.operand = translation.call_arguments[index];
+      return true;
+    }
+    if (index >= translation.parameter_types.size()) return false;
+    field.type = translation.parameter_types[index];
+    if (index < plan->get_literals().size()) field.operand = {0, plan->get_literals()[index]};
+    return true;
+  });
+  return seeks;
+}
+
+std::vector<SeekTemplate> list_procedure_seeks(TransactionContext& context, PlanCache& plans,
+                                               const std::string& procedure_name) {
+  const std::shared_ptr<ProcedurePlan> procedure = plans.get_procedure_plan(context.schema, procedure_name);
+  const ProcedureDetails& details = procedure->get_details();
+  std::vector<SeekTemplate> seeks;
+  for (size_t index = 0; index < details.statements.size(); ++index)
+    std::ranges::move(procedure->compile_statement(context, index).list_seeks(), std::back_inserter(seeks));
+  substitute_parameters(seeks, [&](size_t index, SeekTemplate::Field& field) {
+    if (index < details.parameters.size()) field.type = details.parameters[index].type.type;
+    return index < details.parameters.size();
+  });
+  return seeks;
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <exception>
+#include <utility>
+
+#include "base/check.h"
+#include "base/error.h"
+#include "dialect/memory_size.h"
+#include "dialect/types/value.h"
+
+namespace quorate::sql {
+
+// Lets a statement run twice although its functions have side effects, as nextval and enqueue do. Both runs
+// follow the same bytecode, so the calls of the first are a prefix of those of the second, which gets their
+// outcomes without calling the functions again. Not thread-safe.
+class CallJournal {
+ public:
+  // `function` identifies what `call` invokes. The result is valid until the next change of the journal.
+  const Value& record_call(const void* function, auto call) {
+    try {
+      const Value& result = calls_.emplace_back(Call{function, call()}).result;
+      byte_count_ += sizeof(Call) + count_content_bytes({&result, 1});
+      return result;
+    } catch (const SqlException&) {
+      calls_.push_back({function, Null(), std::current_exception()});
+      throw;
+    }
+  }
+  size_t get_byte_count() const { return byte_count_; }
+
+  void start_replay() { unreplayed_count_ = calls_.size(); }
+  bool has_unreplayed_call() const { return unreplayed_count_ != 0; }
+  Value replay_call(const void* function) {
+    Call& call = calls_[calls_.size() - unreplayed_count_--];
+    QUORATE_CHECK(call.function == function);
+    if (call.error) std::rethrow_exception(call.error);
+    return std::move(call.result);
+  }
+
+  void clear() {
+    if (calls_.empty()) return;
+    calls_.clear();
+    byte_count_ = unreplayed_count_ = 0;
+  }
+
+ private:
+  struct Call {
+    const void* function = nullptr;
+    Value result;
+    std::exception_ptr error;
+  };
+
+  absl::InlinedVector<Call, 8> calls_;
+  size_t byte_count_ = 0;
+  size_t unreplayed_count_ = 0;
+};
+
+}  // namespace quorate::sql
