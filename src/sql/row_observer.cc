@@ -67,8 +67,10 @@ Row copy_key(const RowObserver::TableLayout& layout, int64_t rowid, std::span<co
 
 }  // namespace
 
-RowObserver::RowObserver(Connection& connection, Hasher& effects, const bool& is_from_earlier_release)
+RowObserver::RowObserver(Connection& connection, Schema& schema, Hasher& effects,
+                         const bool& is_from_earlier_release)
     : connection_(connection),
+      schema_(schema),
       effects_(effects),
       is_from_earlier_release_(is_from_earlier_release),
       tracker_(connection) {
@@ -136,7 +138,7 @@ void RowObserver::observe_change(const TableLayout& layout, const Change& change
   effects_.add_values(operation, layout.name);
   if (layout.has_rowid) {
     effects_.add_values(old_rowid, new_rowid);
-    if (operation != SQLITE_DELETE) observe_new_rowid(layout, new_rowid);
+    if (operation != SQLITE_DELETE && layout.assigns_rowids) observe_new_rowid(layout, new_rowid);
   } else if (operation != SQLITE_INSERT) {
     for (size_t index = 0; index < layout.columns.size(); ++index) {
       if (layout.columns[index].is_key) hash_value(old_values[index]);
@@ -172,7 +174,12 @@ const std::shared_ptr<const RowObserver::TableLayout>& RowObserver::get_layout(c
     StoredColumn column{get_text(row[kColumnName]), parse_declared_type(get_text(row[kColumnType])),
                         table_index++, std::get<int64_t>(row[kColumnKeyRank]) != 0};
     if (std::get<int64_t>(row[kColumnHidden]) == kVirtualColumn) continue;
-    if (column.is_key && !has_key_index) layout.rowid_alias_index = layout.columns.size();
+    if (column.is_key && !has_key_index) {
+      layout.rowid_alias_index = layout.columns.size();
+      const TableColumn& key = schema_.find_table(table)->columns.at(column.table_index);
+      column.type = key.type;
+      layout.assigns_rowids = key.is_assigned_key;
+    }
     column.uncast_key = find_uncast_key(connection_, layout.name, column.name, column.type);
     layout.columns.push_back(std::move(column));
   }

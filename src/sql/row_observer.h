@@ -2,7 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "dialect/types/types.h"
+#include "dialect/schema.h"
 #include "sql/hasher.h"
 #include "sql/writes/change_tracker.h"
 #include "sql/writes/uncast_keys.h"
@@ -30,6 +30,7 @@ class RowObserver {
     std::string name;
     std::vector<StoredColumn> columns;
     bool has_rowid = true;
+    bool assigns_rowids = true;
     std::optional<size_t> rowid_alias_index;  // In `columns`.
   };
 
@@ -44,7 +45,7 @@ class RowObserver {
   };
 
   // Must be constructed before any write is prepared: SQLite compiles the hook into statements.
-  RowObserver(Connection& connection, Hasher& effects, const bool& is_from_earlier_release);
+  RowObserver(Connection& connection, Schema& schema, Hasher& effects, const bool& is_from_earlier_release);
   RowObserver(const RowObserver&) = delete;
   RowObserver& operator=(const RowObserver&) = delete;
 
@@ -79,6 +80,7 @@ class RowObserver {
   void create_rowid_trigger(const TableLayout& layout);
 
   Connection& connection_;
+  Schema& schema_;
   Hasher& effects_;
   const bool& is_from_earlier_release_;
   ChangeTracker tracker_;

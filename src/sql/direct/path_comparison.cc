@@ -63,7 +63,7 @@ void PathComparison::check_trees(storage::PageTransaction& sqlite_pages) {
   const auto read_sqlite = [&](PageNumber number, storage::PageSpan page) { sqlite_pages.read_page(number, page); };
   std::vector<PageNumber> expected_pages(pages_.get_allocated_pages().begin(), pages_.get_allocated_pages().end());
   std::vector<PageNumber> actual_pages(pages_.get_freed_pages().begin(), pages_.get_freed_pages().end());
-  for (const auto [root, is_table] : trees) {
+  for (const auto& [root, is_table] : trees) {
     TreeSummary earlier;
     try {
       earlier = summarize_tree(root, is_table, visited, read_earlier);
