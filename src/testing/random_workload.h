@@ -91,39 +91,10 @@ class RandomWorkload {
     return draw(2) == 0 ? choose(kReals) : static_cast<double>(draw(80)) / 4;
   }
 
-  static inline const Kind kKey{"BIGINT", Type::kInt8, [](RandomWorkload& self) -> Value { return self.draw(kKeyCount); }};
-  static inline const Kind kSmallKey{"BIGINT", Type::kInt8, [](RandomWorkload& self) -> Value { return self.draw(6); }};
-  static inline const Kind kText{"TEXT", Type::kText, [](RandomWorkload& self) -> Value { return self.draw_text(); },
-      {"substr({0} || {1}, 1, 900)", "lower({1})", "coalesce({1}, {0})", "nullif({0}, {1})"}, "min({0}), max(length({0}))"};
-  static inline const Kind kKinds[] = {
-      kText,
-      kText,
-      {"TEXT COLLATE NOCASE", Type::kText, kText.draw_value, {"upper({1})"}, "max({0})"},
-      {"VARCHAR(12)", Type::kText, [](RandomWorkload& self) -> Value { return fmt::format("{}.{}", self.draw(50), self.draw(3)); }},
-      {"BIGINT", Type::kInt8, [](RandomWorkload& self) -> Value { return self.draw_integer(63); },
-       {"{0} + {1}", "{0} - {1}", "{0} / 3", "({0} % 1000) * 7", "{0} & {1}"}, "sum({0} % 100000), max({0})"},
-      {"INTEGER", Type::kInt4, [](RandomWorkload& self) -> Value { return self.draw_integer(31); },
-       {"{0} + {1}", "-{0}", "CASE WHEN {0} < {1} OR {0} IS NULL THEN 1 ELSE {0} - 1 END"}, "sum({0}), avg({0})"},
-      {"SMALLINT", Type::kInt2, [](RandomWorkload& self) -> Value { return self.draw_integer(15); }, {"{0} * {1}"}, "sum({0})"},
-      {"DOUBLE PRECISION", Type::kFloat8, [](RandomWorkload& self) -> Value { return self.draw_real(); },
-       {"{0} + {1}", "{0} / 2"}, "min({0}), sum({0} * 0)"},
-      {"NUMERIC(12, 2)", Type::kNumeric, [](RandomWorkload& self) -> Value { return fmt::format("{}.{}", self.draw(30), self.draw(4) * 25); },
-       {"{0} + {1}"}, "sum({0})"},
-      {"NUMERIC", Type::kNumeric, [](RandomWorkload& self) -> Value { return fmt::format("{}.{}0", self.draw(30), self.draw(3)); },
-       {"{0} - {1}"}, "max({0})"},
-      {"UUID", Type::kUuid, [](RandomWorkload& self) -> Value {
-         return fmt::format("{:08x}-0000-4000-8000-{:012x}", self.draw(50) * 0x10e, self.draw(20)); }, {"coalesce({1}, gen_random_uuid())"}},
-      {"TIMESTAMPTZ", Type::kTimestampTz, [](RandomWorkload& self) -> Value {
-         return fmt::format("2026-04-{:02} 10:00:{:02}.5+02", 1 + self.draw(28), self.draw(9)); },
-       {"greatest({1}, now())", "{0} + interval '1 day'"}, "min({0})"},
-      {"JSONB", Type::kJsonb, [](RandomWorkload& self) -> Value {
-         return fmt::format(R"({{"n": {}, "text": "{}"}})", self.draw(20), self.draw_text()); },
-       {"coalesce({0} -> 'n', {1})"}},
-      {"BOOLEAN", Type::kBoolean, [](RandomWorkload& self) -> Value { return self.draw(2); }, {"NOT {0}", "{0} AND {1}", "{0} IS NOT TRUE"}},
-      {"BYTEA", Type::kBytea, [](RandomWorkload& self) -> Value { return Blob{self.draw_text()}; }},
-      // Untyped columns hold values of several storage classes.
-      {"", Type::kFloat8, [](RandomWorkload& self) -> Value { return self.draw_real(); }, {"k", "{0} + {1}", "'7'", "j * 4503599627370497"}, "max({0})"},
-  };
+  static const Kind kKey;
+  static const Kind kSmallKey;
+  static const Kind kText;
+  static const std::vector<Kind> kKinds;
 
   void add_table(int index, uint64_t key_kind) {
     Table& table = tables_.emplace_back(Table{fmt::format("t{}", index)});
@@ -145,17 +116,17 @@ class RandomWorkload {
     }
     definitions_.push_back(fmt::format("CREATE TABLE {} ({}){}", table.name, fmt::join(parts, ", "),
                                        key_kind >= 2 || (key_kind == 1 && draw(2) == 0) ? " WITHOUT ROWID" : ""));
-    definitions_.push_back(fmt::format("CREATE INDEX ON {} (parent)", table.name));
+    definitions_.push_back(fmt::format("CREATE INDEX {0}_parent ON {0} (parent)", table.name));
     for (int64_t count = 1 + draw(3); count > 0; --count) {
       const Column& first = table.indexed_columns.emplace_back(choose(table.columns));
       const bool is_unique = draw(5) == 0;
       const char* const order = choose_text({"", "", " DESC"});
       const std::string second = is_unique ? "k, j" : choose(table.columns).name;
-      definitions_.push_back(fmt::format("CREATE {}INDEX ON {} ({}{}, {}){}", is_unique ? "UNIQUE " : "", table.name, first.name,
+      definitions_.push_back(fmt::format("CREATE {}INDEX {}_by_{} ON {} ({}{}, {}){}", is_unique ? "UNIQUE " : "", table.name, count, table.name, first.name,
                                          order, second, draw(6) == 0 ? " WHERE j > 1" : ""));
     }
-    if (draw(3) == 0) definitions_.push_back(fmt::format("CREATE INDEX ON {} ((k % 7), j)", table.name));
-    if (draw(4) == 0) definitions_.push_back(fmt::format("CREATE UNIQUE INDEX ON {} (parent, j)", table.name));
+    if (draw(3) == 0) definitions_.push_back(fmt::format("CREATE INDEX {0}_k ON {0} ((k % 7), j)", table.name));
+    if (draw(4) == 0) definitions_.push_back(fmt::format("CREATE UNIQUE INDEX {0}_j ON {0} (parent, j)", table.name));
     for (int64_t number = draw(3); number > 0; --number) {
       const char* const trigger = choose_text({
           "AFTER INSERT ON {0} WHEN NEW.j = 1 BEGIN INSERT INTO log (k, note) VALUES (NEW.k, 'new'); END",
@@ -265,5 +236,39 @@ class RandomWorkload {
   std::string parent_name_;
   std::vector<Template> templates_[4];  // By Purpose.
 };
+
+  inline const RandomWorkload::Kind RandomWorkload::kKey{"BIGINT", Type::kInt8, [](RandomWorkload& self) -> Value { return self.draw(kKeyCount); }};
+  inline const RandomWorkload::Kind RandomWorkload::kSmallKey{"BIGINT", Type::kInt8, [](RandomWorkload& self) -> Value { return self.draw(6); }};
+  inline const RandomWorkload::Kind RandomWorkload::kText{"TEXT", Type::kText, [](RandomWorkload& self) -> Value { return self.draw_text(); },
+      {"substr({0} || {1}, 1, 900)", "lower({1})", "coalesce({1}, {0})", "nullif({0}, {1})"}, "min({0}), max(length({0}))"};
+  inline const std::vector<RandomWorkload::Kind> RandomWorkload::kKinds = {
+      kText,
+      kText,
+      {"TEXT COLLATE NOCASE", Type::kText, kText.draw_value, {"upper({1})"}, "max({0})"},
+      {"VARCHAR(12)", Type::kText, [](RandomWorkload& self) -> Value { return fmt::format("{}.{}", self.draw(50), self.draw(3)); }},
+      {"BIGINT", Type::kInt8, [](RandomWorkload& self) -> Value { return self.draw_integer(63); },
+       {"{0} + {1}", "{0} - {1}", "{0} / 3", "({0} % 1000) * 7", "{0} & {1}"}, "sum({0} % 100000), max({0})"},
+      {"INTEGER", Type::kInt4, [](RandomWorkload& self) -> Value { return self.draw_integer(31); },
+       {"{0} + {1}", "-{0}", "CASE WHEN {0} < {1} OR {0} IS NULL THEN 1 ELSE {0} - 1 END"}, "sum({0}), avg({0})"},
+      {"SMALLINT", Type::kInt2, [](RandomWorkload& self) -> Value { return self.draw_integer(15); }, {"{0} * {1}"}, "sum({0})"},
+      {"DOUBLE PRECISION", Type::kFloat8, [](RandomWorkload& self) -> Value { return self.draw_real(); },
+       {"{0} + {1}", "{0} / 2"}, "min({0}), sum({0} * 0)"},
+      {"NUMERIC(12, 2)", Type::kNumeric, [](RandomWorkload& self) -> Value { return fmt::format("{}.{}", self.draw(30), self.draw(4) * 25); },
+       {"{0} + {1}"}, "sum({0})"},
+      {"NUMERIC", Type::kNumeric, [](RandomWorkload& self) -> Value { return fmt::format("{}.{}0", self.draw(30), self.draw(3)); },
+       {"{0} - {1}"}, "max({0})"},
+      {"UUID", Type::kUuid, [](RandomWorkload& self) -> Value {
+         return fmt::format("{:08x}-0000-4000-8000-{:012x}", self.draw(50) * 0x10e, self.draw(20)); }, {"coalesce({1}, gen_random_uuid())"}},
+      {"TIMESTAMPTZ", Type::kTimestampTz, [](RandomWorkload& self) -> Value {
+         return fmt::format("2026-04-{:02} 10:00:{:02}.5+02", 1 + self.draw(28), self.draw(9)); },
+       {"greatest({1}, now())", "{0} + interval '1 day'"}, "min({0})"},
+      {"JSONB", Type::kJsonb, [](RandomWorkload& self) -> Value {
+         return fmt::format(R"({{"n": {}, "text": "{}"}})", self.draw(20), self.draw_text()); },
+       {"coalesce({0} -> 'n', {1})"}},
+      {"BOOLEAN", Type::kBoolean, [](RandomWorkload& self) -> Value { return self.draw(2); }, {"NOT {0}", "{0} AND {1}", "{0} IS NOT TRUE"}},
+      {"BYTEA", Type::kBytea, [](RandomWorkload& self) -> Value { return Blob{self.draw_text()}; }},
+      // Untyped columns hold values of several storage classes.
+      {"", Type::kFloat8, [](RandomWorkload& self) -> Value { return self.draw_real(); }, {"k", "{0} + {1}", "'7'", "j * 4503599627370497"}, "max({0})"},
+  };
 
 }  // namespace quorate::sql

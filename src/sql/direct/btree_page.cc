@@ -251,6 +251,11 @@ void insert_cell(uint8_t* page, size_t index, const Cell& cell) {
   write_cell(page + offset, cell, get_page_type(page));
 }
 
+void set_child(uint8_t* page, size_t index, PageNumber child) {
+  const bool is_rightmost = index == get_cell_count(page);
+  store_big_u32(page + (is_rightmost ? kRightChild : get_cell(page, index).body.data() - kPageNumberBytes - page), child);
+}
+
 void remove_cell(uint8_t* page, size_t index) {
   if (load_big_u16(page + kFirstFreeblock) != 0 || page[kFragmentBytes] != 0) {
     Node node(page, /*copies_page=*/true);

@@ -98,6 +98,7 @@ int compare_cell(const uint8_t* page, size_t index, const SearchKey& key);
 // Whether insert_cell has room for `cell` without moving others.
 bool has_gap_for(const uint8_t* page, const Cell& cell);
 void insert_cell(uint8_t* page, size_t index, const Cell& cell);
+void set_child(uint8_t* page, size_t index, PageNumber child);
 // Leaves the free space in one piece.
 void remove_cell(uint8_t* page, size_t index);
 // Writes every byte of `page`. The cells must fit, and must not point into it.

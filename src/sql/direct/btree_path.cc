@@ -11,8 +11,7 @@ using Boundaries = absl::InlinedVector<size_t, 4>;
 
 // A full page moves cells to a sibling only if the two then have this much room. With less, they would soon be
 // balanced again.
-size_t kMinSharedFreeBytes = getenv("XS") ? atoi(getenv("XS")) : kUsableBytes / 8;
-int XM = getenv("XM") ? atoi(getenv("XM")) : 0;
+constexpr size_t kMinSharedFreeBytes = kUsableBytes / 16;
 
 // Whether the cell between two pages moves to their parent. A table's leaves keep all cells.
 size_t count_divider_cells(PageType type) {
@@ -84,6 +83,10 @@ class Balancer {
     Level& level = path_.levels[depth];
     if (has_gap_for(level.page, cell)) return insert_cell(path_.edit_level(level), level.index, cell);
     const bool continues_run = level.index > 0 && is_newest_cell(level.page, level.index - 1);
+    if (continues_run && depth != 0 && get_page_type(level.page) == PageType::kTableLeaf &&
+        level.index == get_cell_count(level.page) &&
+        count_free_bytes(level.page) < count_cell_bytes(cell, PageType::kTableLeaf))
+      return append_leaf(depth, cell);
     Node node(level.page, level.is_written);
     node.cells.insert(node.cells.begin() + level.index, cell);
     store_node(depth, node, continues_run ? std::optional<size_t>(level.index + 1) : std::nullopt);
@@ -111,10 +114,20 @@ class Balancer {
       depth = 1;
     }
     if (run_end) return split_after_run(depth, node, *run_end);
-    std::optional<Sibling> sibling = find_emptier_sibling(depth, node.type);
+    const std::optional<Sibling> sibling = find_emptier_sibling(depth, node.type);
     const bool has_room = sibling && sibling->free_bytes >= byte_count - get_capacity(node.type) + kMinSharedFreeBytes;
-    if (!has_room && (XM & 1)) sibling.reset();
     redistribute(depth, node, sibling, has_room || !sibling ? 2 : 3, std::nullopt);
+  }
+
+  // Puts `cell` into a new leaf after the table's full one, which does not change.
+  void append_leaf(int depth, const Cell& cell) {
+    const Level& level = path_.levels[depth];
+    Level& parent = path_.levels[depth - 1];
+    const auto [number, page] = pages_.allocate_page();
+    build_page(page, PageType::kTableLeaf, {&cell, 1}, 0);
+    set_child(path_.edit_level(parent), parent.index, number);
+    uint8_t rowid[kMaxVarintBytes];
+    insert_at(depth - 1, {{rowid, write_varint(rowid, get_cell_rowid(level.page, level.index - 1))}, level.number});
   }
 
   // The run's page stays full. The cells after the run join the next page if they can.
@@ -122,7 +135,7 @@ class Balancer {
     size_t tail_bytes = 0;
     for (size_t index = run_end; index < node.cells.size(); ++index)
       tail_bytes += count_cell_bytes(node.cells[index], node.type);
-    std::optional<Sibling> next = tail_bytes == 0 || (XM & 2) ? std::nullopt : find_sibling(depth, node.type, /*is_left=*/false);
+    std::optional<Sibling> next = tail_bytes == 0 ? std::nullopt : find_sibling(depth, node.type, /*is_left=*/false);
     if (next && next->free_bytes < tail_bytes) next.reset();
     redistribute(depth, node, next, 2, run_end);
   }

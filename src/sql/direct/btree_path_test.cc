@@ -77,11 +77,11 @@ TEST(DirectTreeSizeTest, AscendingRowids) {
 }
 
 TEST(DirectTreeSizeTest, RandomRowids) {
-  expect_usage_of_inserts("CREATE TABLE t (id INTEGER PRIMARY KEY, note TEXT)", false, 1.1);
+  expect_usage_of_inserts("CREATE TABLE t (id INTEGER PRIMARY KEY, note TEXT)", false, 1.05);
 }
 
 TEST(DirectTreeSizeTest, RandomKeys) {
-  expect_usage_of_inserts("CREATE TABLE t (id BIGINT PRIMARY KEY, note TEXT) WITHOUT ROWID", false, 1.1);
+  expect_usage_of_inserts("CREATE TABLE t (id BIGINT PRIMARY KEY, note TEXT) WITHOUT ROWID", false, 1.05);
 }
 
 TEST(DirectTreeSizeTest, RandomSmallKeys) {
@@ -91,7 +91,7 @@ TEST(DirectTreeSizeTest, RandomSmallKeys) {
         for (int count = 0; count < 30'000; ++count)
           database.run("INSERT INTO t VALUES ($1)", {fmt::format("{:016x}{:016x}", random(), count)});
       },
-      1.1);
+      1.05);
 }
 
 TEST(DirectTreeSizeTest, GrowingRows) {
@@ -102,7 +102,7 @@ TEST(DirectTreeSizeTest, GrowingRows) {
         for (int count = 0; count < 20'000; ++count)
           database.run("UPDATE t SET note = note || ' and more' WHERE id = $1", {draw_integer(random, 10'000)});
       },
-      1.1);
+      1.05);
 }
 
 TEST(DirectTreeSizeTest, RandomDeletes) {
@@ -112,7 +112,7 @@ TEST(DirectTreeSizeTest, RandomDeletes) {
         for (int64_t id = 0; id < 10'000; ++id) database.run("INSERT INTO t VALUES ($1, $2)", {id, draw_note(random)});
         for (int count = 0; count < 20'000; ++count) database.run("DELETE FROM t WHERE id = $1", {draw_integer(random, 10'000)});
       },
-      1.15);
+      1.05);
 }
 
 }  // namespace

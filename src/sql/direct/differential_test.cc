@@ -45,7 +45,7 @@ class DirectDifferentialTest : public testing::TestWithParam<int> {
     ASSERT_EQ(actual.digest, expected.digest);
     ASSERT_EQ(database_.environment.calls, reference_.environment.calls);
     // A defect must not hide behind a fallback.
-    if (!expected.result.error) ASSERT_EQ(get_thread_statistics().fallback_counts["error"], earlier_error_count);
+    ASSERT_TRUE(expected.result.error || get_thread_statistics().fallback_counts["error"] == earlier_error_count);
     if (expected.result.error && expected.result.error->sqlstate.starts_with("42")) ++invalid_count_;
   }
 

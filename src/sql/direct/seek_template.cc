@@ -6,7 +6,7 @@
 namespace quorate::sql::direct {
 namespace {
 
-// Follows parameters and constants through the registers, in the order of the addresses. It ignores jumps.
+// Follows parameters and constants through the registers, in the order of the addresses. It ignores most jumps.
 class SeekFinder {
  public:
   explicit SeekFinder(const Program& program)
@@ -24,9 +24,19 @@ class SeekFinder {
     const size_t end = frame_index + size_t{1} < program_.frames.size() ? program_.frames[frame_index + 1].first_address : all.size();
     // The first instruction jumps to the end, where the constant expressions are computed.
     const size_t prologue = all[first_address].opcode == Opcode::kGoto ? all[first_address].p2 : end;
-    for (size_t address = prologue; address < end && prologue > first_address + 1; ++address) visit_instruction(all[address]);
     const size_t body_end = prologue > first_address + 1 ? prologue : end;
-    for (size_t address = first_address + 1; address < body_end; ++address) visit_instruction(all[address]);
+    visit_range(body_end, end);
+    visit_range(first_address + 1, body_end);
+  }
+
+  void visit_range(size_t address, size_t end) {
+    while (address < end) {
+      const Instruction& instruction = program_.instructions[address++];
+      visit_instruction(instruction);
+      // A parameter is assumed not to be NULL.
+      if (instruction.opcode == Opcode::kNotNull && registers_[instruction.p1])
+        address = std::max<size_t>(address, instruction.p2);
+    }
   }
 
   void visit_instruction(const Instruction& instruction) {
@@ -56,12 +66,11 @@ class SeekFinder {
         std::fill_n(registers_.begin() + p2, p3, std::nullopt);
         return;
       case kRowid:
+      case kNewRowid:
       case kIdxRowid:
       case kListRowid:
       case kBinaryOnSqlite:
         registers_[p2].reset();
-        return;
-      case kNewRowid:  // It is an alternative to a key that the statement gives, and its page is hot.
         return;
       case kAdd:
       case kSubtract:

@@ -35,14 +35,14 @@ TEST(SeekTemplateTest, FollowsParametersIntoKeys) {
   EXPECT_THAT(describe("SELECT * FROM receipts WHERE user_id = $1 ORDER BY note"), UnorderedElementsAre("$1 r"));
   EXPECT_THAT(describe("SELECT * FROM receipts WHERE note = $1"), UnorderedElementsAre());
   EXPECT_THAT(describe_seeks(block.get_executor().list_job_seeks_local("rebuild_summary")),
-              UnorderedElementsAre("$1 wr", "$1 r", "$1 wr"));
+              UnorderedElementsAre("$1 wr", "$1 r"));
 }
 
 TEST(SeekTemplateTest, DescendsToThePagesThatTheStatementReads) {
   TestDatabase database;
   database.run_all({"CREATE TABLE t (a BIGINT, b TEXT, note TEXT, PRIMARY KEY (a, b)) WITHOUT ROWID",
                     "WITH RECURSIVE n(i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM n WHERE i < 3000) "
-                    "INSERT INTO t SELECT i / 3, i::text, repeat('x', 300) FROM n"});
+                    "INSERT INTO t SELECT i / 3, i::text, printf('%300d', i) FROM n"});
   const Statement statement{"SELECT note FROM t WHERE a = $1 AND b = $2", {}, {"500", "1501x"}};
   const std::vector<SeekTemplate> seeks = TestDatabase::Block(database).get_executor().list_seeks_local(statement);
   ASSERT_EQ(seeks.size(), 1);
