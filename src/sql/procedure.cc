@@ -71,14 +71,13 @@ void create_procedure(TransactionContext& context, std::string_view text, const 
   context.connection.run_query(fmt::format(
       "CREATE TABLE IF NOT EXISTS {} (name TEXT PRIMARY KEY, definition TEXT NOT NULL) WITHOUT ROWID",
       kProcedureTable));
-  context.connection.run_query(
-      fmt::format("REPLACE INTO {} VALUES (?1, ?2)", kProcedureTable),
-      {procedure.name, context.is_from_earlier_release ? std::string(text) : format_stored_procedure(text)});
+  context.connection.run_query(fmt::format("REPLACE INTO {} VALUES (?1, ?2)", kProcedureTable),
+                               {procedure.name, format_stored_procedure(text)});
 }
 
 void drop_procedure(TransactionContext& context, const ProcedureDetails& procedure) {
   if (procedure.if_exists && context.schema.find_procedure(procedure.name) == nullptr) return;
-  if (!procedure.signature.empty() && !context.is_from_earlier_release &&
+  if (!procedure.signature.empty() &&
       !has_signature(context.schema.get_procedure(procedure.name), procedure.signature)) {
     if (procedure.if_exists) return;
     throw SqlException(

@@ -67,13 +67,8 @@ Row copy_key(const RowObserver::TableLayout& layout, int64_t rowid, std::span<co
 
 }  // namespace
 
-RowObserver::RowObserver(Connection& connection, Schema& schema, Hasher& effects,
-                         const bool& is_from_earlier_release)
-    : connection_(connection),
-      schema_(schema),
-      effects_(effects),
-      is_from_earlier_release_(is_from_earlier_release),
-      tracker_(connection) {
+RowObserver::RowObserver(Connection& connection, Schema& schema, Hasher& effects)
+    : connection_(connection), schema_(schema), effects_(effects), tracker_(connection) {
   sqlite3_preupdate_hook(connection.get_handle(), on_change, this);
   connection.register_function(kRowidExhaustedFunction, 0, 0,
                                [](auto) -> Value { throw make_rowid_exhausted_error(); });
@@ -201,7 +196,7 @@ void RowObserver::check_new_value(const TableLayout& layout, size_t column_index
   const StoredColumn& column = layout.columns[column_index];
   try {
     check_value_fits(change.new_values[column_index], column.type);
-    if (!column.uncast_key || is_from_earlier_release_) return;
+    if (!column.uncast_key) return;
     Value new_value = copy_datum(change.new_values[column_index]);
     if (!needs_old_value(layout, column, change.operation) || new_value != copy_datum(change.old_values[column_index]))
       column.uncast_key->check_value(std::move(new_value));

@@ -45,7 +45,7 @@ class RowObserver {
   };
 
   // Must be constructed before any write is prepared: SQLite compiles the hook into statements.
-  RowObserver(Connection& connection, Schema& schema, Hasher& effects, const bool& is_from_earlier_release);
+  RowObserver(Connection& connection, Schema& schema, Hasher& effects);
   RowObserver(const RowObserver&) = delete;
   RowObserver& operator=(const RowObserver&) = delete;
 
@@ -82,7 +82,6 @@ class RowObserver {
   Connection& connection_;
   Schema& schema_;
   Hasher& effects_;
-  const bool& is_from_earlier_release_;
   ChangeTracker tracker_;
   absl::flat_hash_map<std::string, std::shared_ptr<const TableLayout>> layouts_;
   std::optional<Error> violation_;

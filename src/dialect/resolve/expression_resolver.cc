@@ -31,11 +31,9 @@ Resolver::Resolver(std::string_view text, ResolverContext& context)
       cursor_(text),
       rewriter_(cursor_),
       parser_(cursor_, rewriter_),
-      coercer_(cursor_, rewriter_, context.parameters, context.typed_errors, context.typing,
-               context.schema.is_from_earlier_release()) {
-  if (!context.schema.is_from_earlier_release()) parser_.allow_keyword_names();
-  if (context.schema.is_from_earlier_release()) cursor_.keep_name_case();
-  if (!has_current_rules() || context.is_restored_source) cursor_.set_type_names(TypeNames::kSqlite);
+      coercer_(cursor_, rewriter_, context.parameters, context.typing) {
+  parser_.allow_keyword_names();
+  if (!has_current_rules()) cursor_.set_type_names(TypeNames::kSqlite);
   if (context.procedure != nullptr) cursor_.set_type_names(context.procedure->type_names);
 }
 
@@ -274,8 +272,7 @@ void Resolver::resolve_cast(Expression& expression, const Scope& scope) {
   const DeclaredType target = expression.type.declared;
   resolve_argument(operand, scope);
   if (operand.get_type() == Type::kInterval && target.type != Type::kInterval) refuse_interval(operand);
-  if (operand.type.is_error)
-    operand.type = {.declared = remove_modifiers(target), .typing = coercer_.choose_error_typing(operand)};
+  if (operand.type.is_error) operand.type = {.declared = remove_modifiers(target)};
   if (is_sqlite_cast(expression)) {
     expression.type.declared = parse_declared_type(cursor_.get_token(operand.range.end + 1).text);
     if (operand.parameter_number != 0) coercer_.suggest_type(operand, expression.type.declared);

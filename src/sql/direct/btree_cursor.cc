@@ -173,10 +173,10 @@ int64_t BtreeCursor::find_new_rowid() {
   return rowid_;
 }
 
-void BtreeCursor::save_position() {
+void BtreeCursor::save_position(bool may_be_replaced) {
+  may_be_replaced_ = may_be_replaced || (state_ == State::kSaved && may_be_replaced_);
   if (state_ == State::kOnEntry) remember_entry();
   state_ = state_ == State::kOnEntry || state_ == State::kSaved ? State::kSaved : State::kInvalid;
-  is_saved_for_other_cursor_ = true;
 }
 
 void BtreeCursor::remember_record(Bytes record) {
@@ -196,7 +196,7 @@ void BtreeCursor::find_remembered_entry() {
   if (is_table() ? find_rowid(rowid_) : find_key(key)) return;
   // The record of a table without rowids may have changed under the same key. SQLite then goes on from a
   // position that depends on one of the other columns.
-  if (!is_table() && is_saved_for_other_cursor_) reject_lost_position();
+  if (may_be_replaced_) reject_lost_position();
   state_ = State::kAfterErase;
 }
 

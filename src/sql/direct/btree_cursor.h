@@ -55,8 +55,9 @@ class BtreeCursor {
   // move_to_next and move_to_previous may follow.
   void erase_entry();
 
-  // Remembers the current entry by its key, and stops referring to pages.
-  void save_position();
+  // Remembers the current entry by its key, and stops referring to pages. `may_be_replaced` tells that the
+  // change is a put_key.
+  void save_position(bool may_be_replaced);
   // Call after StatementPages::release_views.
   void view_pages_again();
 
@@ -103,7 +104,7 @@ class BtreeCursor {
   const KeyOrder* order_ = nullptr;
   bool is_for_write_ = false;
   State state_ = State::kInvalid;
-  bool is_saved_for_other_cursor_ = false;
+  bool may_be_replaced_ = false;  // The saved entry, by another cursor.
   int64_t rowid_ = 0;  // In a table: the one that was searched or saved.
   std::vector<uint8_t> saved_record_;  // In an index. Ends with kRecordSlackBytes.
   std::vector<uint8_t> overflow_buffer_;

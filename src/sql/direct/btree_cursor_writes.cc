@@ -32,7 +32,7 @@ void BtreeCursor::put_record(Bytes record) {
   if (put_cell({body, end})) return;
   if (!is_table()) remember_record(record);
   state_ = State::kSaved;
-  is_saved_for_other_cursor_ = false;
+  may_be_replaced_ = false;
 }
 
 bool BtreeCursor::put_cell(Bytes body) {
@@ -58,7 +58,7 @@ bool BtreeCursor::put_cell(Bytes body) {
 
 void BtreeCursor::erase_entry() {
   const Payload payload = get_payload();
-  is_saved_for_other_cursor_ = false;
+  may_be_replaced_ = false;
   free_overflow_chain(*path_.pages, payload);  // The pages stay readable until the statement ends.
   if (!is_leaf(path_.get_last().page)) return erase_interior_entry();
   const BtreePath::Level& level = path_.get_last();

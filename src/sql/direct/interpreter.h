@@ -95,7 +95,7 @@ class Interpreter {
   void read_column(const Instruction& instruction);
   void read_list_column(const Instruction& instruction);
   Datum read_index_rowid(Cursor& cursor);
-  void prepare_write(Cursor& writer);
+  void prepare_write(Cursor& writer, bool puts_key = false);
   void insert_row(const Instruction& instruction);
   void delete_row(const Instruction& instruction);
   void insert_key(const Instruction& instruction);

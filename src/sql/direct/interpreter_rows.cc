@@ -107,13 +107,13 @@ Datum Interpreter::read_index_rowid(Cursor& cursor) {
   return workspace_.fields.back();
 }
 
-void Interpreter::prepare_write(Cursor& writer) {
+void Interpreter::prepare_write(Cursor& writer, bool puts_key) {
   if (pages_.get_saved_page_count() > kMaxSavedPageCount) fall_back("many rewritten pages");
   writer.forget_row();
   if (!program_.has_cursors_on_one_tree) return;
   for (Cursor& cursor : std::span(cursors_, program_.cursor_count)) {
     if (&cursor == &writer || cursor.tree.get_root() != writer.tree.get_root()) continue;
-    cursor.tree.save_position();
+    cursor.tree.save_position(/*may_be_replaced=*/puts_key);
     cursor.next_field_index = Cursor::kNoField;
   }
 }
@@ -178,7 +178,7 @@ void Interpreter::insert_key(const Instruction& instruction) {
   count_work();
   outcome_.change_count += instruction.flags & kCountsChange;
   Cursor& cursor = cursors_[instruction.p1];
-  prepare_write(cursor);
+  prepare_write(cursor, /*puts_key=*/true);
   cursor.tree.put_key(get_key(instruction.p3, instruction.count, instruction.p2),
                       get_record_bytes(registers_[instruction.p2]), (instruction.flags & kReusesSearch) != 0);
 }

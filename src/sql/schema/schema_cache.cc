@@ -77,7 +77,7 @@ const Table* SchemaCache::find_table(std::string_view name) {
          .rowid_table = is_rowid ? table.name : ""});
     TableColumn& column = table.columns.back();
     if (Token{.text = column.name}.is_any({"true", "false"})) column.sql_name = column_name;
-    if (!is_from_earlier_release_) column.name = fold_stored_column_name(column.name, sql);
+    column.name = fold_stored_column_name(column.name, sql);
     if (!is_rowid) continue;
     const std::optional<Type> key_type = find_rowid_type(sql);
     if (key_type) column.type = {*key_type};
