@@ -184,6 +184,12 @@ class TestDatabase {
     install_pages(std::move(changes));
   }
 
+  // Afterwards the cache may evict every page.
+  void write_checkpoint() {
+    store.begin_checkpoint({});
+    store.write_checkpoint([](size_t) { return true; });
+  }
+
   void drain_jobs() {
     for (;;) {
       const auto record = environment.records.lower_bound(make_pending_job_key(0));

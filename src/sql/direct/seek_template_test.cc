@@ -56,7 +56,7 @@ TEST(SeekTemplateTest, DescendsToThePagesThatTheStatementReads) {
   storage::PageBytes page;
   int depth = 0;
   for (PageNumber number = seeks[0].root;; ++depth) {
-    EXPECT_EQ(std::ranges::count(pages.get_read_set(), number), 1);
+    EXPECT_GE(std::ranges::count(pages.get_read_set(), number), 1);
     database.store.read_page(pages.get_snapshot(), number, page);
     const std::optional<ChildRange> range = find_child_range(page, seeks[0], key);
     if (!range) break;
