@@ -152,6 +152,10 @@ TEST_F(BlockTest, ReadThatLosesTransactionFailsBlock) {
   environment.max_working_memory_bytes = kMiB;
   Block block(*this);
   block.run("DELETE FROM t WHERE id = 2");
+  // SQLite has no transaction to lose yet, because the direct path has run the write.
+  EXPECT_EQ(block.read({"SELECT hex(zeroblob(2000000 + id)) FROM t"}), sqlstate::kProgramLimitExceeded);
+  EXPECT_EQ(block.read({"SELECT count(*) FROM t"}), "1");
+  block.run("SAVEPOINT a");
   EXPECT_EQ(block.read({"SELECT hex(zeroblob(2000000 + id)) FROM t"}), sqlstate::kProgramLimitExceeded);
   EXPECT_EQ(block.read({"SELECT count(*) FROM t"}), sqlstate::kInFailedSqlTransaction);
   EXPECT_EQ(block.run("SELECT count(*) FROM t"), sqlstate::kInFailedSqlTransaction);
