@@ -156,7 +156,8 @@ uint64_t CompiledStatement::run(std::span<const Value> parameters, StatementResu
 
 std::vector<direct::SeekTemplate> CompiledStatement::list_seeks() const {
   if (prepared_.handle == nullptr) return {};
-  const auto program = direct::translate_known_instructions(context_.connection, context_.rows, prepared_.handle.get());
+  const auto program =
+      direct::translate_known_instructions(context_.connection, context_.rows, prepared_.handle.get());
   return program == nullptr ? std::vector<direct::SeekTemplate>() : direct::find_seek_templates(*program);
 }
 
@@ -183,7 +184,7 @@ uint64_t CompiledStatement::run_on_sqlite(sqlite3_stmt* statement, std::span<con
   uint64_t row_count = 0;
   for (; step(statement); ++row_count) {
     row.resize(sqlite3_data_count(statement));
-    for (int index = 0; Datum& datum : row) datum = view_value(sqlite3_column_value(statement, index++));
+    for (int index = 0; Datum & datum : row) datum = view_value(sqlite3_column_value(statement, index++));
     add_row({row.data(), row.size()});
   }
   return row_count;

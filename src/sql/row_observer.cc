@@ -29,8 +29,9 @@ SqlException make_rowid_exhausted_error() {
 }
 
 void check_value_fits(const Datum& stored, const DeclaredType& type) {
-  if (stored.is_text() && (type.type == Type::kText || type.type == Type::kUnknown ||
-                           (type.type == Type::kVarchar && (type.length < 0 || std::cmp_less_equal(stored.size, type.length)))))
+  if (stored.is_text() &&
+      (type.type == Type::kText || type.type == Type::kUnknown ||
+       (type.type == Type::kVarchar && (type.length < 0 || std::cmp_less_equal(stored.size, type.length)))))
     return check_utf8(stored.get_bytes());
   if (stored.is_null() || type.type == Type::kUnknown || is_fitting_integer(stored, type.type) ||
       (stored.type == DatumType::kBlob && type.type == Type::kBytea))
@@ -117,12 +118,17 @@ void RowObserver::on_change(void* observer, sqlite3* handle, int operation, cons
       if (operation != SQLITE_DELETE)
         new_values.push_back(get_changed_value(handle, sqlite3_preupdate_new, column.table_index));
     }
-    self.observe_change(layout, {operation, sqlite3_preupdate_depth(handle), old_rowid, new_rowid,
-                                 {old_values.data(), old_values.size()}, {new_values.data(), new_values.size()}});
+    self.observe_change(layout, {operation,
+                                 sqlite3_preupdate_depth(handle),
+                                 old_rowid,
+                                 new_rowid,
+                                 {old_values.data(), old_values.size()},
+                                 {new_values.data(), new_values.size()}});
   });
 }
 
-bool RowObserver::needs_old_value(const TableLayout& layout, const StoredColumn& column, int operation) const {
+bool RowObserver::needs_old_value(const TableLayout& layout, const StoredColumn& column,
+                                  int operation) const {
   if (column.is_key && !layout.has_rowid) return operation != SQLITE_INSERT;
   // A column that ADD COLUMN fills has no old value.
   return column.uncast_key && operation == SQLITE_UPDATE && !connection_.is_running_ddl();
@@ -198,7 +204,8 @@ void RowObserver::check_new_value(const TableLayout& layout, size_t column_index
     check_value_fits(change.new_values[column_index], column.type);
     if (!column.uncast_key) return;
     Value new_value = copy_datum(change.new_values[column_index]);
-    if (!needs_old_value(layout, column, change.operation) || new_value != copy_datum(change.old_values[column_index]))
+    if (!needs_old_value(layout, column, change.operation) ||
+        new_value != copy_datum(change.old_values[column_index]))
       column.uncast_key->check_value(std::move(new_value));
   } catch (const SqlException& exception) {
     violation_ = exception.get_error();

@@ -14,8 +14,9 @@ namespace quorate::sql {
 // The SQL function that the triggers of guard_ignored_default call. It throws 0A000.
 inline constexpr const char* kIgnoredDefaultFunction = "quorate_fail_ignored_default";
 
-// Sees each changed row through SQLite's pre-update hook, or from the direct path. Adds it to the digest of effects, and checks
-// that its values fit their columns, as the last defence behind the conversions that translation adds.
+// Sees each changed row through SQLite's pre-update hook, or from the direct path. Adds it to the digest of
+// effects, and checks that its values fit their columns, as the last defence behind the conversions that
+// translation adds.
 class RowObserver {
  public:
   struct StoredColumn {

@@ -10,7 +10,8 @@ void substitute_parameters(std::vector<SeekTemplate>& seeks, auto substitute) {
   for (SeekTemplate& seek : seeks) {
     for (size_t index = 0; index < seek.key.size(); ++index) {
       SeekTemplate::Field& field = seek.key[index];
-      if (field.operand.parameter_number == 0 || substitute(field.operand.parameter_number - 1, field)) continue;
+      if (field.operand.parameter_number == 0 || substitute(field.operand.parameter_number - 1, field))
+        continue;
       seek.key.resize(index);
       seek.is_range = true;
     }
@@ -20,17 +21,21 @@ void substitute_parameters(std::vector<SeekTemplate>& seeks, auto substitute) {
 
 }  // namespace
 
-std::vector<SeekTemplate> list_statement_seeks(TransactionContext& context, PlanCache& plans, const Statement& statement) {
+std::vector<SeekTemplate> list_statement_seeks(TransactionContext& context, PlanCache& plans,
+                                               const Statement& statement) {
   const TimeZoneScope time_zone(statement.time_zone);
-  const std::shared_ptr<StatementPlan> plan = plans.get_statement_plan(statement.text, statement.parameter_types);
+  const std::shared_ptr<StatementPlan> plan =
+      plans.get_statement_plan(statement.text, statement.parameter_types);
   const StatementKind kind = plan->get_parsed().kind;
-  if (kind != StatementKind::kRead && kind != StatementKind::kWrite && kind != StatementKind::kCall) return {};
+  if (kind != StatementKind::kRead && kind != StatementKind::kWrite && kind != StatementKind::kCall)
+    return {};
   const CompiledStatement& compiled = plan->compile(context);
   const Translation& translation = compiled.get_translation();
   const bool is_call = kind == StatementKind::kCall;
   std::vector<SeekTemplate> seeks =
-      is_call ? list_procedure_seeks(context, plans, std::get<ProcedureDetails>(plan->get_parsed().details).name)
-              : compiled.list_seeks();
+      is_call
+          ? list_procedure_seeks(context, plans, std::get<ProcedureDetails>(plan->get_parsed().details).name)
+          : compiled.list_seeks();
   substitute_parameters(seeks, [&](size_t index, SeekTemplate::Field& field) {
     if (is_call) {
       if (index >= translation.call_arguments.size()) return false;

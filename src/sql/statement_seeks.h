@@ -1,5 +1,5 @@
-// The searches of a statement or a job, in terms of the parameters that its client sends. Both functions compile
-// what they need, and throw SqlException if that fails.
+// The searches of a statement or a job, in terms of the parameters that its client sends. Both functions
+// compile what they need, and throw SqlException if that fails.
 #pragma once
 
 #include "sql/plan_cache.h"

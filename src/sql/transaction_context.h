@@ -53,7 +53,7 @@ struct TransactionContext {
   // Set in the replay of a statement that got 25006. Unlike `is_read_only`, it exposes no node-local data.
   bool must_refuse_writes = false;
   int direct_work_count = 0;  // Of the direct path, since it last checked for an interrupt.
-  size_t result_bytes = 0;  // Of the rows that will go to the client in one reply.
+  size_t result_bytes = 0;    // Of the rows that will go to the client in one reply.
   // Whether an INSERT, UPDATE or DELETE has finished, so that sqlite3_changes is this transaction's.
   bool has_change_count = false;
   // A SERIAL key is not the rowid, so last_insert_rowid() would then mislead.

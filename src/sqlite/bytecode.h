@@ -34,7 +34,8 @@ extern "C" {
 int sqlite3_get_program_size(sqlite3_stmt*, void* subprogram, int* register_count, int* cursor_count);
 void sqlite3_get_instruction(sqlite3_stmt*, void* subprogram, int address, SqliteInstruction* output);
 // P4 of the instruction is a collation or describes a key.
-void sqlite3_get_field_order(sqlite3_stmt*, void* subprogram, int address, int field_index, FieldOrder* output);
+void sqlite3_get_field_order(sqlite3_stmt*, void* subprogram, int address, int field_index,
+                             FieldOrder* output);
 // Returns the index of the record's field that holds the column, or -1 if the column is the rowid.
 int sqlite3_get_record_field(void* table, int column_index, int* has_real_affinity);
 

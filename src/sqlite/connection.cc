@@ -205,7 +205,8 @@ const void* Connection::find_function(const void* user_data) const {
 }
 
 const Value& Connection::call_and_record(const void* function, std::span<Value> arguments) {
-  return call_journal_.record_call(function, [&] { return static_cast<const RegisteredFunction*>(function)->function(arguments); });
+  return call_journal_.record_call(
+      function, [&] { return static_cast<const RegisteredFunction*>(function)->function(arguments); });
 }
 
 bool Connection::is_success(int code) {

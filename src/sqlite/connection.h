@@ -63,7 +63,9 @@ class Connection {
   // Prepares and runs one of the executor's own statements. May be called inside a callback.
   std::vector<Row> run_query(std::string_view text, const Row& parameters = {});
 
-  bool is_in_transaction() const { return is_transaction_deferred_ || sqlite3_get_autocommit(get_handle()) == 0; }
+  bool is_in_transaction() const {
+    return is_transaction_deferred_ || sqlite3_get_autocommit(get_handle()) == 0;
+  }
   void begin_transaction();
   // Like begin_transaction, but SQLite's BEGIN waits for its first write, or for start_deferred_transaction.
   // Until then SQLite holds no changed page, so the direct path may run statements.

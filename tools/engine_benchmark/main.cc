@@ -276,8 +276,9 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
   app.add_flag("--master-only", options.skips_follower);
   std::string log_path;
   app.add_option("--log", log_path, "Only replay this file, or write it if it does not exist");
-  app.add_flag_callback("--sqlite-only", [] { sql::direct::set_mode(sql::direct::Mode::kOff); },
-                        "Run no statement on the direct path");
+  app.add_flag_callback(
+      "--sqlite-only", [] { sql::direct::set_mode(sql::direct::Mode::kOff); },
+      "Run no statement on the direct path");
   CLI11_PARSE(app, argument_count, arguments);
   const HeapReserve reserve(get_memory_shares().heap_reserve_bytes);
   if (log_path.empty() || !std::filesystem::exists(log_path)) {

@@ -72,7 +72,8 @@ bool BtreeCursor::search_index(std::span<const Datum> key, int tie_order) {
 
 void BtreeCursor::descend_to_edge(bool is_rightmost) {
   while (!is_leaf(path_.get_last().page)) {
-    BtreePath::Level& level = load_level(path_.depth + 1, get_child(path_.get_last().page, path_.get_last().index));
+    BtreePath::Level& level =
+        load_level(path_.depth + 1, get_child(path_.get_last().page, path_.get_last().index));
     if (is_rightmost) level.index = get_cell_count(level.page);
   }
 }
@@ -160,7 +161,8 @@ Bytes BtreeCursor::read_whole_record() {
 
 int BtreeCursor::compare_key(std::span<const Datum> key) {
   const BtreePath::Level& level = get_entry_level();
-  return use_search_key(key, [&](const SearchKey& search_key) { return compare_cell(level.page, level.index, search_key); });
+  return use_search_key(
+      key, [&](const SearchKey& search_key) { return compare_cell(level.page, level.index, search_key); });
 }
 
 int64_t BtreeCursor::find_new_rowid() {

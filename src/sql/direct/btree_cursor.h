@@ -4,8 +4,8 @@
 
 namespace quorate::sql::direct {
 
-// Reads and changes a b-tree in SQLite's format. Before a change, the caller calls save_position on the tree's
-// other cursors. Methods throw Fallback, and what StatementPages throws.
+// Reads and changes a b-tree in SQLite's format. Before a change, the caller calls save_position on the
+// tree's other cursors. Methods throw Fallback, and what StatementPages throws.
 class BtreeCursor {
  public:
   // `pages` and `order` must outlive the cursor's use.
@@ -34,8 +34,8 @@ class BtreeCursor {
   bool move_to_last();
   bool move_to_next();
   bool move_to_previous();
-  // Moves to the first entry above `key`, or at it if `is_inclusive`. Without `is_forward`, to the last below.
-  // A table's `key` is one integer.
+  // Moves to the first entry above `key`, or at it if `is_inclusive`. Without `is_forward`, to the last
+  // below. A table's `key` is one integer.
   bool seek_bound(std::span<const Datum> key, bool is_forward, bool is_inclusive);
 
   // These read the current entry.
@@ -104,8 +104,8 @@ class BtreeCursor {
   const KeyOrder* order_ = nullptr;
   bool is_for_write_ = false;
   State state_ = State::kInvalid;
-  bool may_be_replaced_ = false;  // The saved entry, by another cursor.
-  int64_t rowid_ = 0;  // In a table: the one that was searched or saved.
+  bool may_be_replaced_ = false;       // The saved entry, by another cursor.
+  int64_t rowid_ = 0;                  // In a table: the one that was searched or saved.
   std::vector<uint8_t> saved_record_;  // In an index. Ends with kRecordSlackBytes.
   std::vector<uint8_t> overflow_buffer_;
 };

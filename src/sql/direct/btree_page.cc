@@ -133,7 +133,8 @@ void check_page(const uint8_t* page, bool is_table, bool is_root) {
   constexpr uint8_t kLeafFlag = 8;
   const size_t cell_count = get_cell_count(page);
   const auto interior_type = is_table ? PageType::kTableInterior : PageType::kIndexInterior;
-  if ((page[0] & ~kLeafFlag) != static_cast<uint8_t>(interior_type) || get_content_start(page) > kUsableBytes ||
+  if ((page[0] & ~kLeafFlag) != static_cast<uint8_t>(interior_type) ||
+      get_content_start(page) > kUsableBytes ||
       get_pointers_offset(page) + 2 * cell_count > get_content_start(page) ||
       (cell_count == 0 && !(is_root && is_leaf(page))))
     reject_page();
@@ -253,7 +254,9 @@ void insert_cell(uint8_t* page, size_t index, const Cell& cell) {
 
 void set_child(uint8_t* page, size_t index, PageNumber child) {
   const bool is_rightmost = index == get_cell_count(page);
-  store_big_u32(page + (is_rightmost ? kRightChild : get_cell(page, index).body.data() - kPageNumberBytes - page), child);
+  store_big_u32(
+      page + (is_rightmost ? kRightChild : get_cell(page, index).body.data() - kPageNumberBytes - page),
+      child);
 }
 
 void remove_cell(uint8_t* page, size_t index) {

@@ -9,8 +9,8 @@ namespace {
 using Level = BtreePath::Level;
 using Boundaries = absl::InlinedVector<size_t, 4>;
 
-// A full page moves cells to a sibling only if the two then have this much room. With less, they would soon be
-// balanced again.
+// A full page moves cells to a sibling only if the two then have this much room. With less, they would soon
+// be balanced again.
 constexpr size_t kMinSharedFreeBytes = kUsableBytes / 16;
 
 // Whether the cell between two pages moves to their parent. A table's leaves keep all cells.
@@ -37,7 +37,8 @@ class Distribution {
       const size_t even_bytes = (offsets_.back() - offsets_[begin]) / (later_page_count + 1);
       size_t end = page_index == 0 && first_end ? *first_end : find_last_end(begin, even_bytes);
       end = std::max({end, ends[page_index], begin + 1});
-      end = std::min({end, find_last_end(begin, capacity_), cell_count_ - later_page_count * (1 + divider_count_)});
+      end = std::min(
+          {end, find_last_end(begin, capacity_), cell_count_ - later_page_count * (1 + divider_count_)});
       ends[page_index] = end;
       begin = end + divider_count_;
     }
@@ -49,7 +50,8 @@ class Distribution {
   Boundaries find_earliest_ends(size_t min_page_count) const {
     Boundaries ends{cell_count_};
     while (offsets_[ends.front()] > capacity_) {
-      const size_t begin = std::ranges::lower_bound(offsets_, offsets_[ends.front()] - capacity_) - offsets_.begin();
+      const size_t begin =
+          std::ranges::lower_bound(offsets_, offsets_[ends.front()] - capacity_) - offsets_.begin();
       ends.insert(ends.begin(), begin - divider_count_);
     }
     if (ends.size() < min_page_count) ends.insert(ends.begin(), min_page_count - ends.size(), 0);
@@ -115,7 +117,8 @@ class Balancer {
     }
     if (run_end) return split_after_run(depth, node, *run_end);
     const std::optional<Sibling> sibling = find_emptier_sibling(depth, node.type);
-    const bool has_room = sibling && sibling->free_bytes >= byte_count - get_capacity(node.type) + kMinSharedFreeBytes;
+    const bool has_room =
+        sibling && sibling->free_bytes >= byte_count - get_capacity(node.type) + kMinSharedFreeBytes;
     redistribute(depth, node, sibling, has_room || !sibling ? 2 : 3, std::nullopt);
   }
 
@@ -127,7 +130,8 @@ class Balancer {
     build_page(page, PageType::kTableLeaf, {&cell, 1}, 0);
     set_child(path_.edit_level(parent), parent.index, number);
     uint8_t rowid[kMaxVarintBytes];
-    insert_at(depth - 1, {{rowid, write_varint(rowid, get_cell_rowid(level.page, level.index - 1))}, level.number});
+    insert_at(depth - 1,
+              {{rowid, write_varint(rowid, get_cell_rowid(level.page, level.index - 1))}, level.number});
   }
 
   // The run's page stays full. The cells after the run join the next page if they can.
@@ -135,7 +139,8 @@ class Balancer {
     size_t tail_bytes = 0;
     for (size_t index = run_end; index < node.cells.size(); ++index)
       tail_bytes += count_cell_bytes(node.cells[index], node.type);
-    std::optional<Sibling> next = tail_bytes == 0 ? std::nullopt : find_sibling(depth, node.type, /*is_left=*/false);
+    std::optional<Sibling> next =
+        tail_bytes == 0 ? std::nullopt : find_sibling(depth, node.type, /*is_left=*/false);
     if (next && next->free_bytes < tail_bytes) next.reset();
     redistribute(depth, node, next, 2, run_end);
   }
@@ -178,7 +183,8 @@ class Balancer {
     Level& parent_level = path_.levels[depth - 1];
     const PageNumber number = path_.levels[depth].number;
     if (!sibling) {
-      const CellList dividers = write_pages(node.type, node.cells, node.right_child, 0, number, min_page_count, first_end);
+      const CellList dividers =
+          write_pages(node.type, node.cells, node.right_child, 0, number, min_page_count, first_end);
       if (dividers.size() == 1) return insert_at(depth - 1, dividers[0]);
       Node parent(parent_level.page, parent_level.is_written);
       parent.cells.insert(parent.cells.begin() + parent_level.index, dividers.begin(), dividers.end());
@@ -192,26 +198,32 @@ class Balancer {
     CellList cells;
     cells.reserve(left.cells.size() + 1 + right.cells.size());
     cells.assign(left.cells.begin(), left.cells.end());
-    if (count_divider_cells(node.type) != 0) cells.push_back({parent.cells[divider_index].body, left.right_child});
+    if (count_divider_cells(node.type) != 0)
+      cells.push_back({parent.cells[divider_index].body, left.right_child});
     cells.insert(cells.end(), right.cells.begin(), right.cells.end());
     const CellList dividers =
         write_pages(node.type, cells, right.right_child, parent.cells[divider_index].child,
                     sibling->is_left ? number : sibling->level.number, min_page_count, first_end);
-    parent.cells.insert(parent.cells.erase(parent.cells.begin() + divider_index), dividers.begin(), dividers.end());
+    parent.cells.insert(parent.cells.erase(parent.cells.begin() + divider_index), dividers.begin(),
+                        dividers.end());
     dividers.empty() ? store_smaller_parent(depth - 1, parent) : store_node(depth - 1, parent, std::nullopt);
   }
 
   // Returns the parent's cells for all pages but the last, which keeps `last_number`, so that the parent's
   // pointer to it stays right. `spare_number` is 0, or another page, which is reused or freed.
-  CellList write_pages(PageType type, std::span<const Cell> cells, PageNumber right_child, PageNumber spare_number,
-                       PageNumber last_number, size_t min_page_count, std::optional<size_t> first_end) {
+  CellList write_pages(PageType type, std::span<const Cell> cells, PageNumber right_child,
+                       PageNumber spare_number, PageNumber last_number, size_t min_page_count,
+                       std::optional<size_t> first_end) {
     const Boundaries ends = Distribution(cells, type).find_ends(min_page_count, first_end);
     CellList dividers;
     size_t begin = 0;
     for (const size_t end : std::span(ends).first(ends.size() - 1)) {
-      const PageNumber number = spare_number != 0 ? std::exchange(spare_number, 0) : pages_.allocate_page().first;
-      build_page(pages_.edit_page(number, nullptr), type, cells.subspan(begin, end - begin), cells[end].child);
-      dividers.push_back({type == PageType::kTableLeaf ? get_rowid_bytes(cells[end - 1]) : cells[end].body, number});
+      const PageNumber number =
+          spare_number != 0 ? std::exchange(spare_number, 0) : pages_.allocate_page().first;
+      build_page(pages_.edit_page(number, nullptr), type, cells.subspan(begin, end - begin),
+                 cells[end].child);
+      dividers.push_back(
+          {type == PageType::kTableLeaf ? get_rowid_bytes(cells[end - 1]) : cells[end].body, number});
       begin = end + count_divider_cells(type);
     }
     build_page(pages_.edit_page(last_number, nullptr), type, cells.subspan(begin), right_child);

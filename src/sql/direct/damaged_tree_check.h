@@ -9,9 +9,11 @@ namespace quorate::sql::direct {
 class DamagedTreeCheck {
  public:
   DamagedTreeCheck() {
-    database_.run_all({"CREATE TABLE t (id BIGINT PRIMARY KEY, note TEXT)", "CREATE INDEX t_by_note ON t (note)",
+    database_.run_all({"CREATE TABLE t (id BIGINT PRIMARY KEY, note TEXT)",
+                       "CREATE INDEX t_by_note ON t (note)",
                        "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 120) "
-                       "INSERT INTO t SELECT 2 * i, printf('%-*d', i * i * i % (CASE WHEN i % 9 = 0 THEN 6000 ELSE 900 END), i) FROM n",
+                       "INSERT INTO t SELECT 2 * i, printf('%-*d', i * i * i % (CASE WHEN i % 9 = 0 THEN "
+                       "6000 ELSE 900 END), i) FROM n",
                        "DELETE FROM t WHERE id IN (SELECT id FROM t WHERE id % 14 = 0)"});
   }
 
@@ -19,7 +21,8 @@ class DamagedTreeCheck {
   int check_input(std::string_view input) {
     input_ = input;
     storage::PageTransaction transaction(database_.store, database_.store.open_installed_snapshot(),
-                                         storage::PageTransaction::Purpose::kInstall, TestDatabase::kCacheBytes);
+                                         storage::PageTransaction::Purpose::kInstall,
+                                         TestDatabase::kCacheBytes);
     storage::StatementPages pages(transaction);
     const bool is_table = take_byte() % 2 == 0;
     const KeyOrder order(is_table ? std::vector<FieldOrder>() : std::vector<FieldOrder>(2));
@@ -61,8 +64,10 @@ class DamagedTreeCheck {
 
   void use_cursor(BtreeCursor& cursor) {
     const int64_t rowid = take_byte();
-    const std::string text = fmt::format("{:<{}}", rowid / 2, take_word() % (take_byte() % 8 == 0 ? 9000 : 900));
-    const Datum fields[] = {make_bytes_datum(DatumType::kText, text.data(), text.size()), make_integer_datum(rowid)};
+    const std::string text =
+        fmt::format("{:<{}}", rowid / 2, take_word() % (take_byte() % 8 == 0 ? 9000 : 900));
+    const Datum fields[] = {make_bytes_datum(DatumType::kText, text.data(), text.size()),
+                            make_integer_datum(rowid)};
     const std::span<const Datum> key = std::span(fields).subspan(cursor.is_table() ? 1 : 0);
     const uint8_t operation = take_byte() % 4;
     if (operation == 0) {
@@ -83,14 +88,16 @@ class DamagedTreeCheck {
   void check_page_alone(const uint8_t* contents, const KeyOrder& order) {
     std::vector<uint8_t> copy(contents, contents + kPageBytes);
     uint8_t* const page = copy.data();
-    const Datum fields[] = {take_byte() % 2 == 0 ? make_integer_datum(1) : make_bytes_datum(DatumType::kText, "17", 2),
-                            make_integer_datum(take_byte())};
+    const Datum fields[] = {
+        take_byte() % 2 == 0 ? make_integer_datum(1) : make_bytes_datum(DatumType::kText, "17", 2),
+        make_integer_datum(take_byte())};
     const auto compare_with_overflow = [](const Payload&) { return 1; };
     try {
       check_page(page, order.is_table(), /*is_root=*/true);
       if (get_cell_count(page) == 0) return;
       const size_t index = take_byte() % get_cell_count(page);
-      order.is_table() ? search_table_page(page, fields[1].integer) : search_index_page(page, {fields, order, compare_with_overflow}, 0);
+      order.is_table() ? search_table_page(page, fields[1].integer)
+                       : search_index_page(page, {fields, order, compare_with_overflow}, 0);
       if (!order.is_table()) compare_cell(page, index, {fields, order, compare_with_overflow});
       count_free_bytes(page);
       const Node node(page, /*copies_page=*/true);

@@ -45,7 +45,8 @@ class DirectDifferentialTest : public testing::TestWithParam<int> {
     ASSERT_EQ(actual.digest, expected.digest);
     ASSERT_EQ(database_.environment.calls, reference_.environment.calls);
     // A defect must not hide behind a fallback.
-    ASSERT_TRUE(expected.result.error || get_thread_statistics().fallback_counts["error"] == earlier_error_count);
+    ASSERT_TRUE(expected.result.error ||
+                get_thread_statistics().fallback_counts["error"] == earlier_error_count);
     if (expected.result.error && expected.result.error->sqlstate.starts_with("42")) ++invalid_count_;
   }
 
@@ -113,7 +114,8 @@ TEST_P(DirectDifferentialTest, MatchesSqlite) {
   }
   EXPECT_LT(invalid_count_, kCommandsPerPhase / 10);
   EXPECT_GT(statistics.direct_count, kCommandsPerPhase);
-  for (const char* reason : {"error", "foreign key", "large value", "large ephemeral table", "many rewritten pages"})
+  for (const char* reason :
+       {"error", "foreign key", "large value", "large ephemeral table", "many rewritten pages"})
     statistics.fallback_counts.erase(reason);
   EXPECT_EQ(statistics.fallback_counts, (std::map<std::string, uint64_t>{}));
 

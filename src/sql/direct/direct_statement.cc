@@ -14,7 +14,9 @@ constexpr int kSkippedRunCount = 32;
 }  // namespace
 
 DirectStatement::DirectStatement(TransactionContext& context, sqlite3_stmt* statement)
-    : context_(context), statement_(statement), program_(translate_bytecode(context.connection, context.rows, statement)) {
+    : context_(context),
+      statement_(statement),
+      program_(translate_bytecode(context.connection, context.rows, statement)) {
   if (program_ != nullptr) MemoryBudget::charge_bytes(program_->estimate_bytes());
 }
 
@@ -23,14 +25,16 @@ uint64_t DirectStatement::run_statement(std::span<const Value> parameters, const
   if (program == nullptr) return paths.run_on_sqlite(paths.add_row);
   CallJournal& journal = context_.connection.get_call_journal();
   const absl::Cleanup clear_journal = [&] { journal.clear(); };
-  if (const std::optional<uint64_t> row_count = try_run_directly(*program, parameters, paths)) return *row_count;
+  if (const std::optional<uint64_t> row_count = try_run_directly(*program, parameters, paths))
+    return *row_count;
   journal.start_replay();
   return paths.run_on_sqlite(paths.add_row);
 }
 
 const Program* DirectStatement::find_program() {
   if (get_mode() == Mode::kOff) return nullptr;
-  if (const int count = sqlite3_stmt_status(statement_, SQLITE_STMTSTATUS_REPREPARE, 0); count != reprepare_count_) {
+  if (const int count = sqlite3_stmt_status(statement_, SQLITE_STMTSTATUS_REPREPARE, 0);
+      count != reprepare_count_) {
     program_ = nullptr;
     program_ = translate_bytecode(context_.connection, context_.rows, statement_);
     reprepare_count_ = count;
@@ -46,7 +50,8 @@ const Program* DirectStatement::find_program() {
   return context_.connection.allows_direct_access(program_->is_write) ? program_.get() : nullptr;
 }
 
-std::optional<uint64_t> DirectStatement::try_run_directly(const Program& program, std::span<const Value> parameters,
+std::optional<uint64_t> DirectStatement::try_run_directly(const Program& program,
+                                                          std::span<const Value> parameters,
                                                           const Paths& paths) {
   Connection& connection = context_.connection;
   const auto prefer_sqlite = [&] {

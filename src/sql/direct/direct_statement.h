@@ -4,8 +4,8 @@
 
 namespace quorate::sql::direct {
 
-// Runs a prepared statement directly if it can, and otherwise on SQLite. For a write, that choice depends only
-// on the transaction's statements, inputs and pages, so all nodes write the same pages.
+// Runs a prepared statement directly if it can, and otherwise on SQLite. For a write, that choice depends
+// only on the transaction's statements, inputs and pages, so all nodes write the same pages.
 class DirectStatement {
  public:
   struct Paths {

@@ -21,9 +21,11 @@ class DirectStatementTest : public testing::Test {
   }
 
   void create_numbers(int row_count) {
-    database_.run_all({"CREATE TABLE numbers (id BIGINT PRIMARY KEY, note TEXT)",
-                       fmt::format("WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < {}) "
-                                   "INSERT INTO numbers SELECT i, printf('%200d', i) FROM n", row_count)});
+    database_.run_all(
+        {"CREATE TABLE numbers (id BIGINT PRIMARY KEY, note TEXT)",
+         fmt::format("WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < {}) "
+                     "INSERT INTO numbers SELECT i, printf('%200d', i) FROM n",
+                     row_count)});
   }
 
   const ScopedMode mode_{Mode::kCompare};
@@ -34,16 +36,20 @@ TEST_F(DirectStatementTest, RunsTheLedger) {
   create_ledger(database_);
   const auto add_receipts = [&] {
     for (int64_t id = 0; id < 1000; ++id) {
-      database_.run("CALL add_receipt($1, $2, '2026-04-15', 'A merchant', $3, 1250, $4) WITH (request_id = $5)",
-                    {id % 10, id, fmt::format("category {}", id % 12), std::string(200, 'n'), fmt::to_string(id)});
+      database_.run(
+          "CALL add_receipt($1, $2, '2026-04-15', 'A merchant', $3, 1250, $4) WITH (request_id = $5)",
+          {id % 10, id, fmt::format("category {}", id % 12), std::string(200, 'n'), fmt::to_string(id)});
     }
   };
   EXPECT_EQ(count_direct_statements(add_receipts), 3000);
   EXPECT_EQ(count_direct_statements([&] { database_.drain_jobs(); }), 20);
   const auto read_user = [&] {
-    EXPECT_EQ(database_.read("SELECT receipt_count, total_cents FROM accounts WHERE user_id = $1", {3}), "100|125000");
+    EXPECT_EQ(database_.read("SELECT receipt_count, total_cents FROM accounts WHERE user_id = $1", {3}),
+              "100|125000");
     EXPECT_EQ(database_.read("SELECT sum(receipt_count) FROM summary_cache WHERE user_id = $1", {3}), "100");
-    EXPECT_EQ(database_.read("SELECT receipt_id FROM receipts WHERE user_id = $1 ORDER BY receipt_id DESC LIMIT 2", {3}), "993;983");
+    EXPECT_EQ(database_.read(
+                  "SELECT receipt_id FROM receipts WHERE user_id = $1 ORDER BY receipt_id DESC LIMIT 2", {3}),
+              "993;983");
   };
   EXPECT_EQ(count_direct_statements(read_user), 3);
 }
@@ -51,16 +57,26 @@ TEST_F(DirectStatementTest, RunsTheLedger) {
 TEST_F(DirectStatementTest, RunsAnApplicationsTypesInBlocks) {
   database_.run_all(
       {"CREATE TABLE customers (id UUID PRIMARY KEY DEFAULT gen_random_uuid(), email VARCHAR(80) UNIQUE)",
-       "CREATE TABLE orders (id BIGSERIAL PRIMARY KEY, customer_id UUID REFERENCES customers ON DELETE CASCADE, "
+       "CREATE TABLE orders (id BIGSERIAL PRIMARY KEY, customer_id UUID REFERENCES customers ON DELETE "
+       "CASCADE, "
        "price NUMERIC(12, 2), rate NUMERIC, details JSONB, created_at TIMESTAMPTZ DEFAULT now())",
        "CREATE INDEX orders_by_customer ON orders (customer_id, rate)"});
   const std::string id = database_.run("INSERT INTO customers (email) VALUES ('a@example.com') RETURNING id");
   const std::string details = fmt::format(R"({{"text": "{}"}})", std::string(9000, 'x'));
   const auto run_block = [&] {
     TestDatabase::Block block(database_);
-    EXPECT_EQ(block.run({"INSERT INTO orders (customer_id, price, rate, details) VALUES ($1, $2, $3, $4) RETURNING id", {}, {id, "19.99", "0.070", details}}), "1");
-    EXPECT_EQ(block.run({"UPDATE orders SET price = price * 2 WHERE customer_id = $1", {}, {id}}), "UPDATE 1");
-    EXPECT_EQ(block.run({"SELECT price, rate, length(details ->> 'text') FROM orders WHERE customer_id = $1", {}, {id}}), "39.98|0.070|9000");
+    EXPECT_EQ(
+        block.run(
+            {"INSERT INTO orders (customer_id, price, rate, details) VALUES ($1, $2, $3, $4) RETURNING id",
+             {},
+             {id, "19.99", "0.070", details}}),
+        "1");
+    EXPECT_EQ(block.run({"UPDATE orders SET price = price * 2 WHERE customer_id = $1", {}, {id}}),
+              "UPDATE 1");
+    EXPECT_EQ(
+        block.run(
+            {"SELECT price, rate, length(details ->> 'text') FROM orders WHERE customer_id = $1", {}, {id}}),
+        "39.98|0.070|9000");
     EXPECT_EQ(block.run({"DELETE FROM customers WHERE id = $1", {}, {id}}), "DELETE 1");
     EXPECT_EQ(block.commit(), "COMMIT");
   };
@@ -72,11 +88,12 @@ TEST_F(DirectStatementTest, FallbackRepeatsNoSideEffect) {
   database_.run_all({"CREATE TABLE t (id BIGSERIAL PRIMARY KEY, job BIGINT, note TEXT)",
                      "CREATE PROCEDURE nothing() AS $$ SELECT 1 $$"});
   get_thread_statistics() = {};
-  const Execution execution = database_.execute(
-      {"admin",
-       {{"INSERT INTO t (note) VALUES ('kept')"},
-        {"INSERT INTO t (job, note) VALUES (enqueue('nothing'), 'short'), (enqueue('nothing'), printf('%300000d', random() * 0)) "
-         "RETURNING id, job"}}});
+  const Execution execution =
+      database_.execute({"admin",
+                         {{"INSERT INTO t (note) VALUES ('kept')"},
+                          {"INSERT INTO t (job, note) VALUES (enqueue('nothing'), 'short'), "
+                           "(enqueue('nothing'), printf('%300000d', random() * 0)) "
+                           "RETURNING id, job"}}});
   EXPECT_EQ(summarize_result(execution.result), "2|1;3|2");
   EXPECT_EQ(get_thread_statistics().fallback_counts, (FallbackCounts{{"large value", 1}}));
   EXPECT_EQ(database_.pending_job_count, 2);
@@ -90,7 +107,8 @@ TEST_F(DirectStatementTest, LongStatementStopsAtAnInterrupt) {
     if (++check_count == 10) throw SqlException(sqlstate::kQueryCanceled, "canceled");
   };
   const auto update_all = [&] {
-    EXPECT_THAT([&] { database_.run("UPDATE numbers SET note = note || 'x'"); }, testing::ThrowsMessage<SqlException>(testing::HasSubstr("canceled")));
+    EXPECT_THAT([&] { database_.run("UPDATE numbers SET note = note || 'x'"); },
+                testing::ThrowsMessage<SqlException>(testing::HasSubstr("canceled")));
   };
   EXPECT_EQ(count_direct_statements(update_all), 0);
   EXPECT_EQ(database_.read("SELECT max(length(note)) FROM numbers"), "200");
@@ -100,7 +118,9 @@ TEST_F(DirectStatementTest, LongStatementNeedsLittleMemory) {
   create_numbers(20'000);
   set_mode(Mode::kOn);
   database_.environment.max_working_memory_bytes = 512 * kKiB;
-  EXPECT_EQ(count_direct_statements([&] { EXPECT_EQ(database_.run("UPDATE numbers SET note = note || 'x'"), "UPDATE 20000"); }), 1);
+  EXPECT_EQ(count_direct_statements(
+                [&] { EXPECT_EQ(database_.run("UPDATE numbers SET note = note || 'x'"), "UPDATE 20000"); }),
+            1);
   EXPECT_EQ(check_integrity(database_, "numbers"), "ok");
 }
 
@@ -114,7 +134,8 @@ TEST_F(DirectStatementTest, KeepsPagesThatTheCacheEvictsMeanwhile) {
   };
   const auto read_all = [&] {
     EXPECT_EQ(database_.read("SELECT count(*) FROM numbers a JOIN numbers b ON b.id = 5001 - a.id "
-                             "WHERE a.note = printf('%200d', a.id) AND b.note = printf('%200d', b.id)"), "5000");
+                             "WHERE a.note = printf('%200d', a.id) AND b.note = printf('%200d', b.id)"),
+              "5000");
   };
   EXPECT_EQ(count_direct_statements(read_all), 1);
 }

@@ -32,7 +32,8 @@ inline std::string check_integrity(TestDatabase& database, const std::string& ta
     *static_cast<std::string*>(output) += values[0];
     return 0;
   };
-  sqlite3_exec(connection.get_handle(), fmt::format("PRAGMA integrity_check({})", table).c_str(), add_row, &report, nullptr);
+  sqlite3_exec(connection.get_handle(), fmt::format("PRAGMA integrity_check({})", table).c_str(), add_row,
+               &report, nullptr);
   return report;
 }
 

@@ -27,7 +27,8 @@ bool may_be_number(std::string_view text) {
   if (datum.is_text()) return affinity < kNumericAffinity || !may_be_number(datum.get_bytes());
   if (affinity < kTextAffinity || datum.is_null() || datum.type == DatumType::kBlob) return true;
   if (affinity == kTextAffinity) return false;
-  if (datum.type == DatumType::kReal) return std::abs(datum.real) < 0x1p52 && datum.real != std::trunc(datum.real);
+  if (datum.type == DatumType::kReal)
+    return std::abs(datum.real) < 0x1p52 && datum.real != std::trunc(datum.real);
   if (affinity != kFloatAffinity) return datum.is_integer();
   if (datum.integer > kMaxIntegralReal || datum.integer < -kMaxIntegralReal) return false;
   datum.type = DatumType::kIntegralReal;
@@ -102,7 +103,9 @@ bool Interpreter::evaluate_comparison(const Instruction& instruction) {
   const Datum& left = registers_[instruction.p3];
   const Datum& right = registers_[instruction.p1];
   const int affinity = instruction.flags & kAffinityMask;
-  const auto converts_to_number = [](const Datum& datum) { return datum.is_text() && may_be_number(datum.get_bytes()); };
+  const auto converts_to_number = [](const Datum& datum) {
+    return datum.is_text() && may_be_number(datum.get_bytes());
+  };
   if (left.is_null() || right.is_null()) {
     if ((instruction.flags & kNullsAreEqual) == 0) return (instruction.flags & kJumpsIfNull) != 0;
   } else if (affinity >= kNumericAffinity ? converts_to_number(left) || converts_to_number(right)
@@ -124,9 +127,10 @@ void Interpreter::compute_arithmetic(const Instruction& instruction) {
   const Datum& right = registers_[instruction.p1];
   int64_t result = 0;
   if (left.is_integer() && right.is_integer() &&
-      !(instruction.opcode == Opcode::kAdd        ? __builtin_add_overflow(left.integer, right.integer, &result)
-        : instruction.opcode == Opcode::kSubtract ? __builtin_sub_overflow(left.integer, right.integer, &result)
-                                                  : __builtin_mul_overflow(left.integer, right.integer, &result))) {
+      !(instruction.opcode == Opcode::kAdd ? __builtin_add_overflow(left.integer, right.integer, &result)
+        : instruction.opcode == Opcode::kSubtract
+            ? __builtin_sub_overflow(left.integer, right.integer, &result)
+            : __builtin_mul_overflow(left.integer, right.integer, &result))) {
     registers_[instruction.p3] = make_integer_datum(result);
     return;
   }
@@ -143,7 +147,8 @@ bool Interpreter::try_apply_affinities(const Instruction& instruction) {
 
 void Interpreter::make_record(const Instruction& instruction) {
   const std::span<const Datum> fields(registers_ + instruction.p1, instruction.p2);
-  const std::optional<size_t> max_size = try_apply_affinities(instruction) ? bound_record_size(fields) : std::nullopt;
+  const std::optional<size_t> max_size =
+      try_apply_affinities(instruction) ? bound_record_size(fields) : std::nullopt;
   if (!max_size) {
     run_on_sqlite(instruction, {{instruction.p1, instruction.p2}, {instruction.p3}}, {});
     return;
@@ -293,12 +298,14 @@ void Interpreter::interpret(std::span<const Value> parameters, RowSink add_row) 
         jump_if(registers[p1].integer == 0);
         break;
       case kAddImm:
-        registers[p1].is_integer() ? void(__builtin_add_overflow(registers[p1].integer, p2, &registers[p1].integer))
-                                   : void(run_on_sqlite(instruction, {{p1}}, {}));
+        registers[p1].is_integer()
+            ? void(__builtin_add_overflow(registers[p1].integer, p2, &registers[p1].integer))
+            : void(run_on_sqlite(instruction, {{p1}}, {}));
         break;
       case kOffsetLimit: {
         int64_t limit = get_integer(registers[p1]);
-        if (limit <= 0 || __builtin_add_overflow(limit, std::max<int64_t>(get_integer(registers[p3]), 0), &limit))
+        if (limit <= 0 ||
+            __builtin_add_overflow(limit, std::max<int64_t>(get_integer(registers[p3]), 0), &limit))
           limit = -1;
         registers[p2] = make_integer_datum(limit);
         break;
@@ -314,8 +321,8 @@ void Interpreter::interpret(std::span<const Value> parameters, RowSink add_row) 
       case kCompare:
         compare_result = 0;
         for (int offset = 0; offset < p3 && compare_result == 0; ++offset) {
-          compare_result =
-              compare_datums(registers[p1 + offset], registers[p2 + offset], get_order(instruction).fields[offset]);
+          compare_result = compare_datums(registers[p1 + offset], registers[p2 + offset],
+                                          get_order(instruction).fields[offset]);
         }
         break;
       case kJump:
@@ -407,7 +414,8 @@ void Interpreter::interpret(std::span<const Value> parameters, RowSink add_row) 
       case kRewind:
       case kLast: {
         Cursor& cursor = start_move(p1);
-        cursor.has_null_row = !(instruction.opcode == kRewind ? cursor.tree.move_to_first() : cursor.tree.move_to_last());
+        cursor.has_null_row =
+            !(instruction.opcode == kRewind ? cursor.tree.move_to_first() : cursor.tree.move_to_last());
         jump_if(cursor.has_null_row && p2 != 0);
         break;
       }
@@ -416,7 +424,8 @@ void Interpreter::interpret(std::span<const Value> parameters, RowSink add_row) 
         if (cursors_[p1].has_null_row) break;
         if (cursors_[p1].deferred_rowid) fall_back("cursor lost its row");
         Cursor& cursor = start_move(p1);
-        cursor.has_null_row = !(instruction.opcode == kNext ? cursor.tree.move_to_next() : cursor.tree.move_to_previous());
+        cursor.has_null_row =
+            !(instruction.opcode == kNext ? cursor.tree.move_to_next() : cursor.tree.move_to_previous());
         jump_if(!cursor.has_null_row);
         break;
       }
@@ -424,7 +433,8 @@ void Interpreter::interpret(std::span<const Value> parameters, RowSink add_row) 
         jump_if(seek_bound(instruction));
         break;
       case kIndexBound:
-        jump_if(has_outcome(instruction.flags, cursors_[p1].tree.compare_key(get_key(p3, instruction.count, 0))));
+        jump_if(
+            has_outcome(instruction.flags, cursors_[p1].tree.compare_key(get_key(p3, instruction.count, 0))));
         break;
       case kSeekRowid:
         jump_if(seek_rowid(instruction));
@@ -435,7 +445,8 @@ void Interpreter::interpret(std::span<const Value> parameters, RowSink add_row) 
         jump_if(seek_key(instruction));
         break;
       case kDeferredSeek:
-        if (Datum rowid = read_index_rowid(cursors_[p1]); !rowid.is_null()) start_move(p3).deferred_rowid = rowid.integer;
+        if (Datum rowid = read_index_rowid(cursors_[p1]); !rowid.is_null())
+          start_move(p3).deferred_rowid = rowid.integer;
         break;
       case kFinishSeek:
         finish_deferred_seek(cursors_[p1]);
@@ -445,8 +456,10 @@ void Interpreter::interpret(std::span<const Value> parameters, RowSink add_row) 
         break;
       case kRowid: {
         Cursor& cursor = cursors_[p1];
-        registers[p2] = cursor.has_null_row ? Datum()
-                                            : make_integer_datum(cursor.deferred_rowid ? *cursor.deferred_rowid : cursor.tree.get_rowid());
+        registers[p2] = cursor.has_null_row
+                            ? Datum()
+                            : make_integer_datum(cursor.deferred_rowid ? *cursor.deferred_rowid
+                                                                       : cursor.tree.get_rowid());
         break;
       }
       case kIdxRowid:
@@ -476,7 +489,8 @@ void Interpreter::interpret(std::span<const Value> parameters, RowSink add_row) 
         registers[p2] = make_integer_datum(cursors_[p1].list.get_new_rowid());
         break;
       case kListInsert:
-        cursors_[p1].list.add_row(get_integer(registers[p3]), registers[p2].has_bytes() ? get_record_bytes(registers[p2]) : Bytes());
+        cursors_[p1].list.add_row(get_integer(registers[p3]),
+                                  registers[p2].has_bytes() ? get_record_bytes(registers[p2]) : Bytes());
         break;
       case kListRewind:
         jump_if(!cursors_[p1].list.move_to_first() && p2 != 0);

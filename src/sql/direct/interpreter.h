@@ -44,7 +44,7 @@ class Interpreter {
     static constexpr int kNoField = std::numeric_limits<int>::max();
 
     bool has_null_row = false;
-    bool is_record_stable = false;  // The bytes of `reader` outlive changes of the tree.
+    bool is_record_stable = false;    // The bytes of `reader` outlive changes of the tree.
     int next_field_index = kNoField;  // Of `reader`, in the current row.
     RecordReader reader;
     std::optional<int64_t> deferred_rowid;
@@ -87,7 +87,8 @@ class Interpreter {
   // interpreter_rows.cc: cursors. Each that returns bool tells whether the instruction jumps.
   Cursor& start_move(int index);
   BtreeCursor& finish_deferred_seek(Cursor& cursor);
-  // The key is `count` registers from `first_register` on, or if `count` is 0, the record in `record_register`.
+  // The key is `count` registers from `first_register` on, or if `count` is 0, the record in
+  // `record_register`.
   std::span<const Datum> get_key(int first_register, int count, int record_register);
   bool seek_bound(const Instruction& instruction);
   bool seek_rowid(const Instruction& instruction);
@@ -128,7 +129,8 @@ struct Interpreter::Workspace {
   std::vector<Datum> fields;  // Of one record.
   std::vector<Datum> old_values;
   std::vector<Datum> new_values;
-  std::unique_ptr<uint8_t[]> first_chunk = std::make_unique<uint8_t[]>(Arena::kChunkBytes + kRecordSlackBytes);
+  std::unique_ptr<uint8_t[]> first_chunk =
+      std::make_unique<uint8_t[]>(Arena::kChunkBytes + kRecordSlackBytes);
 };
 
 // The datum is the operand of an instruction that SQLite gives only integers.

@@ -14,18 +14,21 @@ bool Interpreter::run_on_sqlite(const Instruction& instruction, std::initializer
   count_work(kWorkPerCall);
   pages_.hold_views();
   ++delegated_count_;
-  if (cells_ == nullptr) cells_ = sqlite3_create_cells(context_.connection.get_handle(), program_.register_count);
+  if (cells_ == nullptr)
+    cells_ = sqlite3_create_cells(context_.connection.get_handle(), program_.register_count);
   if (cells_ == nullptr) throw std::bad_alloc();
   for (const auto& ranges : {outputs, inputs}) {
     for (const auto [first, count] : ranges) {
-      for (int index = first; index < first + count; ++index) sqlite3_write_cell(cells_, index, &registers_[index]);
+      for (int index = first; index < first + count; ++index)
+        sqlite3_write_cell(cells_, index, &registers_[index]);
     }
   }
   const Frame& frame = program_.frames[instruction.frame_index];
   const auto address = static_cast<int>(&instruction - program_.instructions.data()) - frame.first_address;
   int has_jumped = 0;
-  if (!context_.connection.is_success(sqlite3_run_instruction(program_.statement, frame.subprogram, address, may_jump,
-                                                             cells_, frame.first_register, &has_jumped)))
+  if (!context_.connection.is_success(sqlite3_run_instruction(program_.statement, frame.subprogram, address,
+                                                              may_jump, cells_, frame.first_register,
+                                                              &has_jumped)))
     fall_back("error");
   for (const auto [first, count] : outputs) {
     for (int index = first; index < first + count; ++index) {
@@ -80,7 +83,8 @@ void Interpreter::step_aggregate(const Instruction& instruction) {
       return;
     }
   }
-  run_on_sqlite(instruction, {{instruction.p3}, {instruction.p1, instruction.p1 != 0}}, {{instruction.p2, instruction.count}});
+  run_on_sqlite(instruction, {{instruction.p3}, {instruction.p1, instruction.p1 != 0}},
+                {{instruction.p2, instruction.count}});
 }
 
 void Interpreter::pause_execution() {

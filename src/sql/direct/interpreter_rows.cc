@@ -6,10 +6,10 @@ namespace {
 // An undo would need more copies of pages than they are worth.
 constexpr size_t kMaxSavedPageCount = 64;
 
-// Reads the field of a Column instruction. `reader` is at `next_index`, which is not above that. Returns false if the field
-// needs more of the record's bytes.
-[[gnu::always_inline]] inline bool try_read_field(RecordReader& reader, int& next_index, const Instruction& instruction,
-                                                  Datum& output) {
+// Reads the field of a Column instruction. `reader` is at `next_index`, which is not above that. Returns
+// false if the field needs more of the record's bytes.
+[[gnu::always_inline]] inline bool try_read_field(RecordReader& reader, int& next_index,
+                                                  const Instruction& instruction, Datum& output) {
   if (!reader.has_whole_header()) return false;
   for (; next_index < instruction.p2 && !reader.is_at_end(); ++next_index) reader.skip_field();
   if (reader.is_at_end()) {
@@ -49,8 +49,8 @@ bool Interpreter::seek_bound(const Instruction& instruction) {
     if (registers_[instruction.p3].is_null()) return true;
     get_integer(registers_[instruction.p3]);
   }
-  return !tree.seek_bound(get_key(instruction.p3, instruction.count, 0), (instruction.flags & kIsForward) != 0,
-                          (instruction.flags & kIsInclusive) != 0);
+  return !tree.seek_bound(get_key(instruction.p3, instruction.count, 0),
+                          (instruction.flags & kIsForward) != 0, (instruction.flags & kIsInclusive) != 0);
 }
 
 bool Interpreter::seek_rowid(const Instruction& instruction) {
@@ -87,7 +87,8 @@ void Interpreter::read_column(const Instruction& instruction) {
     cursor.reader = RecordReader(cursor.tree.read_whole_record());
     cursor.next_field_index = 0;
     cursor.is_record_stable = false;
-    if (!try_read_field(cursor.reader, cursor.next_field_index, instruction, output)) fall_back("malformed record");
+    if (!try_read_field(cursor.reader, cursor.next_field_index, instruction, output))
+      fall_back("malformed record");
   }
   if (!cursor.is_record_stable) arena_.keep_bytes(output);
 }
@@ -95,7 +96,8 @@ void Interpreter::read_column(const Instruction& instruction) {
 void Interpreter::read_list_column(const Instruction& instruction) {
   RecordReader reader(cursors_[instruction.p1].list.get_record());
   int next_index = 0;
-  if (!try_read_field(reader, next_index, instruction, registers_[instruction.p3])) fall_back("ephemeral table");
+  if (!try_read_field(reader, next_index, instruction, registers_[instruction.p3]))
+    fall_back("ephemeral table");
   arena_.keep_bytes(registers_[instruction.p3]);
 }
 
@@ -130,9 +132,11 @@ void Interpreter::insert_row(const Instruction& instruction) {
     workspace_.new_values.clear();
     for (const ObservedTable::Column& column : table->columns) {
       if (column.field_index >= std::ssize(fields)) fall_back("malformed record");
-      workspace_.new_values.push_back(column.field_index < 0 ? make_integer_datum(rowid) : fields[column.field_index]);
+      workspace_.new_values.push_back(column.field_index < 0 ? make_integer_datum(rowid)
+                                                             : fields[column.field_index]);
     }
-    observe_change(*table, {SQLITE_INSERT, trigger_depth_, observed_rowid, observed_rowid, {}, workspace_.new_values});
+    observe_change(
+        *table, {SQLITE_INSERT, trigger_depth_, observed_rowid, observed_rowid, {}, workspace_.new_values});
   }
   if ((instruction.flags & kOnlyReportsChange) != 0) return;
   if ((instruction.flags & kCountsChange) != 0) {
@@ -149,7 +153,8 @@ void Interpreter::delete_row(const Instruction& instruction) {
   if (const auto* table = static_cast<const ObservedTable*>(instruction.object)) {
     const bool is_update = (instruction.p2 & kIsUpdate) != 0;
     const int64_t old_rowid = tree.is_table() ? tree.get_rowid() : 0;
-    const int64_t new_rowid = is_update && tree.is_table() ? get_integer(registers_[instruction.p3]) : old_rowid;
+    const int64_t new_rowid =
+        is_update && tree.is_table() ? get_integer(registers_[instruction.p3]) : old_rowid;
     if (!tree.is_table()) {
       cursor.next_field_index = Cursor::kNoField;
       unpack_record(tree.read_whole_record(), workspace_.fields, table->key_field_count);
@@ -160,10 +165,13 @@ void Interpreter::delete_row(const Instruction& instruction) {
     for (size_t index = 0; index < table->columns.size(); ++index) {
       const auto [field_index, is_real] = table->columns[index];
       if (is_update)
-        workspace_.new_values.push_back(field_index < 0 ? make_integer_datum(new_rowid) : registers_[instruction.p3 + 1 + index]);
+        workspace_.new_values.push_back(field_index < 0 ? make_integer_datum(new_rowid)
+                                                        : registers_[instruction.p3 + 1 + index]);
       if (tree.is_table()) continue;
-      const Datum field = std::cmp_less(field_index, table->key_field_count) ? workspace_.fields[field_index] : Datum();
-      workspace_.old_values.push_back(is_real && field.is_integer() ? make_real_datum(field.get_real()) : field);
+      const Datum field =
+          std::cmp_less(field_index, table->key_field_count) ? workspace_.fields[field_index] : Datum();
+      workspace_.old_values.push_back(is_real && field.is_integer() ? make_real_datum(field.get_real())
+                                                                    : field);
     }
     observe_change(*table, {is_update ? SQLITE_UPDATE : SQLITE_DELETE, trigger_depth_, old_rowid, new_rowid,
                             workspace_.old_values, workspace_.new_values});

@@ -19,10 +19,12 @@ void visit_chain(storage::StatementPages& pages, const Payload& payload, auto vi
 
 }  // namespace
 
-Bytes read_whole_payload(storage::StatementPages& pages, const Payload& payload, std::vector<uint8_t>& buffer) {
+Bytes read_whole_payload(storage::StatementPages& pages, const Payload& payload,
+                         std::vector<uint8_t>& buffer) {
   if (!payload.has_overflow()) return payload.local_bytes;
   buffer.assign(payload.local_bytes.begin(), payload.local_bytes.end());
-  visit_chain(pages, payload, [&](PageNumber, Bytes part) { buffer.insert(buffer.end(), part.begin(), part.end()); });
+  visit_chain(pages, payload,
+              [&](PageNumber, Bytes part) { buffer.insert(buffer.end(), part.begin(), part.end()); });
   buffer.resize(payload.size + kRecordSlackBytes);
   return {buffer.data(), payload.size};
 }
@@ -41,7 +43,8 @@ PageNumber write_overflow_chain(storage::StatementPages& pages, Bytes bytes) {
 }
 
 void free_overflow_chain(storage::StatementPages& pages, const Payload& payload) {
-  if (payload.has_overflow()) visit_chain(pages, payload, [&](PageNumber number, Bytes) { pages.free_page(number); });
+  if (payload.has_overflow())
+    visit_chain(pages, payload, [&](PageNumber number, Bytes) { pages.free_page(number); });
 }
 
 }  // namespace quorate::sql::direct

@@ -7,7 +7,8 @@
 namespace quorate::sql::direct {
 
 // Returns the whole payload, in `buffer` if it has overflow pages.
-Bytes read_whole_payload(storage::StatementPages& pages, const Payload& payload, std::vector<uint8_t>& buffer);
+Bytes read_whole_payload(storage::StatementPages& pages, const Payload& payload,
+                         std::vector<uint8_t>& buffer);
 // Stores the bytes of a payload that follow its local ones, and returns the first page.
 PageNumber write_overflow_chain(storage::StatementPages& pages, Bytes bytes);
 void free_overflow_chain(storage::StatementPages& pages, const Payload& payload);

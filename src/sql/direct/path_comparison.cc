@@ -14,7 +14,8 @@ void hash_row(Hasher& hasher, std::span<const Datum> row) {
 
 }  // namespace
 
-PathComparison::PathComparison(TransactionContext& context, const Program& program, storage::StatementPages& pages)
+PathComparison::PathComparison(TransactionContext& context, const Program& program,
+                               storage::StatementPages& pages)
     : context_(context), program_(program), pages_(pages) {
   if (program.is_write) pages.log_accesses(accessed_pages_);
 }
@@ -23,7 +24,8 @@ void PathComparison::add_direct_row(std::span<const Datum> row) {
   hash_row(direct_rows_, row);
 }
 
-void PathComparison::check_on_sqlite(const Outcome& outcome, absl::FunctionRef<uint64_t(RowSink)> run_on_sqlite) {
+void PathComparison::check_on_sqlite(const Outcome& outcome,
+                                     absl::FunctionRef<uint64_t(RowSink)> run_on_sqlite) {
   Connection& connection = context_.connection;
   pages_.release_views();
   const Digest direct_effects = context_.effects.get_digest();
@@ -36,7 +38,8 @@ void PathComparison::check_on_sqlite(const Outcome& outcome, absl::FunctionRef<u
   storage::PageTransaction sqlite_pages(connection.get_pages(), pages_);
   Hasher sqlite_rows;
   try {
-    connection.run_on_other_pages(sqlite_pages, [&] { run_on_sqlite([&](auto row) { hash_row(sqlite_rows, row); }); });
+    connection.run_on_other_pages(sqlite_pages,
+                                  [&] { run_on_sqlite([&](auto row) { hash_row(sqlite_rows, row); }); });
   } catch (const SqlException& exception) {
     require(false, fmt::format("success: SQLite reports \"{}\"", exception.what()));
   }
@@ -58,10 +61,17 @@ void PathComparison::check_trees(storage::PageTransaction& sqlite_pages) {
     if (instruction.opcode == Opcode::kOpen && instruction.flags != 0)
       trees.emplace(instruction.p2, static_cast<const KeyOrder*>(instruction.object)->is_table());
   }
-  const auto read_earlier = [&](PageNumber number, storage::PageSpan page) { pages_.read_earlier_page(number, page); };
-  const auto read_direct = [&](PageNumber number, storage::PageSpan page) { context_.connection.get_pages().read_page(number, page); };
-  const auto read_sqlite = [&](PageNumber number, storage::PageSpan page) { sqlite_pages.read_page(number, page); };
-  std::vector<PageNumber> expected_pages(pages_.get_allocated_pages().begin(), pages_.get_allocated_pages().end());
+  const auto read_earlier = [&](PageNumber number, storage::PageSpan page) {
+    pages_.read_earlier_page(number, page);
+  };
+  const auto read_direct = [&](PageNumber number, storage::PageSpan page) {
+    context_.connection.get_pages().read_page(number, page);
+  };
+  const auto read_sqlite = [&](PageNumber number, storage::PageSpan page) {
+    sqlite_pages.read_page(number, page);
+  };
+  std::vector<PageNumber> expected_pages(pages_.get_allocated_pages().begin(),
+                                         pages_.get_allocated_pages().end());
   std::vector<PageNumber> actual_pages(pages_.get_freed_pages().begin(), pages_.get_freed_pages().end());
   for (const auto& [root, is_table] : trees) {
     TreeSummary earlier;
@@ -87,7 +97,8 @@ void PathComparison::check_trees(storage::PageTransaction& sqlite_pages) {
 
 void PathComparison::require(bool condition, std::string_view subject) const {
   if (condition) return;
-  abort_on_failed_check(fmt::format("the direct path equals SQLite in the {}, for: {}", subject, sqlite3_sql(program_.statement)),
+  abort_on_failed_check(fmt::format("the direct path equals SQLite in the {}, for: {}", subject,
+                                    sqlite3_sql(program_.statement)),
                         std::source_location::current());
 }
 

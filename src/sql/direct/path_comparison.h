@@ -4,8 +4,8 @@
 
 namespace quorate::sql::direct {
 
-// Checks one direct execution against SQLite, for Mode::kCompare. Every node would share a defect of the direct
-// path, so no vote can find one.
+// Checks one direct execution against SQLite, for Mode::kCompare. Every node would share a defect of the
+// direct path, so no vote can find one.
 class PathComparison {
  public:
   // Construct it just before the direct execution, after Hasher::set_savepoint.
@@ -13,9 +13,9 @@ class PathComparison {
 
   void add_direct_row(std::span<const Datum> row);
 
-  // Runs the statement on SQLite, on a private copy of the pages as they were before. Aborts the process unless
-  // the rows, the counters, the observed changes and the entries of every table and index are the same, and the
-  // direct execution has left well-formed trees and lost no page.
+  // Runs the statement on SQLite, on a private copy of the pages as they were before. Aborts the process
+  // unless the rows, the counters, the observed changes and the entries of every table and index are the
+  // same, and the direct execution has left well-formed trees and lost no page.
   void check_on_sqlite(const Outcome& outcome, absl::FunctionRef<uint64_t(RowSink)> run_on_sqlite);
 
  private:

@@ -178,7 +178,8 @@ class Translator {
   bool translate_frame(Scope& scope) {
     int register_count = 0;
     int cursor_count = 0;
-    const int size = sqlite3_get_program_size(program_.statement, scope.subprogram, &register_count, &cursor_count);
+    const int size =
+        sqlite3_get_program_size(program_.statement, scope.subprogram, &register_count, &cursor_count);
     if (program_.instructions.size() + size > kMaxInstructionCount || program_.frames.size() > UINT8_MAX)
       return false;
     scope.first_address = static_cast<int>(program_.instructions.size());
@@ -212,14 +213,21 @@ class Translator {
     if (source.rule->opcode == Opcode::kListOpen) list_cursors_.insert(cursor);
     if (source.rule->opcode != Opcode::kOpen) return true;
     key_field_counts_[cursor] = source.field_count;
-    program_.has_cursors_on_one_tree |= cursors_by_root_.try_emplace(source.p2, cursor).first->second != cursor;
+    program_.has_cursors_on_one_tree |=
+        cursors_by_root_.try_emplace(source.p2, cursor).first->second != cursor;
     return true;
   }
 
   bool translate_instruction(const Scope& scope, const Source& source, Instruction& instruction) {
     const OpcodeRule& rule = *source.rule;
-    instruction = {rule.opcode, static_cast<uint8_t>(scope.frame_index), static_cast<uint16_t>(source.p5),
-                   source.p1, source.p2, source.p3, rule.count, source.constant};
+    instruction = {rule.opcode,
+                   static_cast<uint8_t>(scope.frame_index),
+                   static_cast<uint16_t>(source.p5),
+                   source.p1,
+                   source.p2,
+                   source.p3,
+                   rule.count,
+                   source.constant};
     for (int index = 0; int* operand : {&instruction.p1, &instruction.p2, &instruction.p3}) {
       const char kind = rule.operands[index++];
       // Address 0 means that the instruction never jumps, or does so only in a damaged database.
@@ -282,7 +290,9 @@ class Translator {
         return adapt_aggregate_step(scope, source, instruction);
       case kUnaryOnSqlite:
         if (!source.is("AggFinal")) return true;
-        instruction.opcode = is_builtin(source, "count") ? kCountFinal : is_builtin(source, "sum") ? kSumFinal : kUnaryOnSqlite;
+        instruction.opcode = is_builtin(source, "count") ? kCountFinal
+                             : is_builtin(source, "sum") ? kSumFinal
+                                                         : kUnaryOnSqlite;
         return source.p3 == 0;
       default:
         return true;
@@ -313,8 +323,10 @@ class Translator {
         return source.p3 == 0;  // Otherwise the table has AUTOINCREMENT.
       case kInsert:
       case kDelete:
-        if (source.name != nullptr) instruction.object = add_table(source, key_field_counts_[instruction.p1] == 0);
-        return (source.name == nullptr || instruction.object != nullptr) && (source.p5 & kIsPreformatted) == 0;
+        if (source.name != nullptr)
+          instruction.object = add_table(source, key_field_counts_[instruction.p1] == 0);
+        return (source.name == nullptr || instruction.object != nullptr) &&
+               (source.p5 & kIsPreformatted) == 0;
       default:
         return true;
     }
@@ -325,7 +337,8 @@ class Translator {
     constexpr std::pair<Opcode, Opcode> kListOpcodes[] = {
         {kListOpen, kListOpen}, {kNewRowid, kListNewRowid}, {kInsert, kListInsert}, {kRewind, kListRewind},
         {kNext, kListNext},     {kColumn, kListColumn},     {kRowid, kListRowid}};
-    const auto* found = std::ranges::find(kListOpcodes, instruction.opcode, &std::pair<Opcode, Opcode>::first);
+    const auto* found =
+        std::ranges::find(kListOpcodes, instruction.opcode, &std::pair<Opcode, Opcode>::first);
     if (found == std::end(kListOpcodes)) return false;
     instruction.opcode = found->second;
     return source.field_count == 0;  // Otherwise it is an index.
@@ -340,21 +353,27 @@ class Translator {
     instruction.count = source.field_count;
     if (source.is_builtin != 0) return true;
     if (const auto call = find_scalar_call(source.user_data, source.destroy_user_data)) {
-      const bool is_check = source.field_count == 1 && (name == "quorate_int2" || name == "quorate_int4" || name == "quorate_int8");
+      const bool is_check = source.field_count == 1 &&
+                            (name == "quorate_int2" || name == "quorate_int4" || name == "quorate_int8");
       instruction.opcode = is_check ? Opcode::kCheckInteger : Opcode::kScalarFunction;
-      instruction.flags = is_check ? 8 * (name.back() - '0') : name == "quorate_assign" || name == "quorate_cast" ? kIsConversion : 0;
+      instruction.flags = is_check                                             ? 8 * (name.back() - '0')
+                          : name == "quorate_assign" || name == "quorate_cast" ? kIsConversion
+                                                                               : 0;
       instruction.object = reinterpret_cast<const void*>(call);
       return true;
     }
     instruction.opcode = Opcode::kSessionFunction;
     instruction.object = connection_.find_function(source.user_data);
     // The first two read counters that a direct execution sets only at its end.
-    return instruction.object != nullptr && name != "changes" && name != "last_insert_rowid" && name != "setval";
+    return instruction.object != nullptr && name != "changes" && name != "last_insert_rowid" &&
+           name != "setval";
   }
 
   bool adapt_aggregate_step(const Scope& scope, const Source& source, Instruction& instruction) const {
     using enum Opcode;
-    instruction.opcode = is_builtin(source, "count") ? kCountStep : is_builtin(source, "sum") ? kSumStep : kAggregateStep;
+    instruction.opcode = is_builtin(source, "count") ? kCountStep
+                         : is_builtin(source, "sum") ? kSumStep
+                                                     : kAggregateStep;
     instruction.count = source.field_count;
     SqliteInstruction previous{};
     sqlite3_get_instruction(program_.statement, scope.subprogram, source.address - 1, &previous);
@@ -402,7 +421,8 @@ class Translator {
       int has_real_affinity = 0;
       const int field_index = sqlite3_get_record_field(source.object, column.table_index, &has_real_affinity);
       table->columns.push_back({field_index, has_real_affinity != 0});
-      if (column.is_key && !has_rowid) table->key_field_count = std::max<size_t>(table->key_field_count, field_index + 1);
+      if (column.is_key && !has_rowid)
+        table->key_field_count = std::max<size_t>(table->key_field_count, field_index + 1);
     }
     return program_.tables.emplace_back(std::move(table)).get();
   }
@@ -419,9 +439,11 @@ class Translator {
 }  // namespace
 
 size_t Program::estimate_bytes() const {
-  size_t byte_count = sizeof *this + instructions.capacity() * sizeof(Instruction) + frames.capacity() * sizeof(Frame);
+  size_t byte_count =
+      sizeof *this + instructions.capacity() * sizeof(Instruction) + frames.capacity() * sizeof(Frame);
   for (const auto& order : orders) byte_count += sizeof *order + order->fields.size() * sizeof(FieldOrder);
-  for (const auto& table : tables) byte_count += sizeof *table + table->columns.capacity() * sizeof(ObservedTable::Column);
+  for (const auto& table : tables)
+    byte_count += sizeof *table + table->columns.capacity() * sizeof(ObservedTable::Column);
   return byte_count;
 }
 

@@ -1,5 +1,5 @@
-// SQLite's bytecode for one statement, in the form that the Interpreter runs. SQLite still plans the statement,
-// and generates its constraint checks, index updates and triggers.
+// SQLite's bytecode for one statement, in the form that the Interpreter runs. SQLite still plans the
+// statement, and generates its constraint checks, index updates and triggers.
 #pragma once
 
 #include <memory>
@@ -85,8 +85,10 @@ enum class Opcode : uint8_t {
   kLast,
   kNext,
   kPrev,
-  kSeekBound,   // SeekGE and its siblings, with a key of `count` registers. `flags` has kIsForward and kIsInclusive.
-  kIndexBound,  // IdxGE and its siblings, with a key of `count` registers. `flags` has the outcomes that jump.
+  kSeekBound,   // SeekGE and its siblings, with a key of `count` registers. `flags` has kIsForward and
+                // kIsInclusive.
+  kIndexBound,  // IdxGE and its siblings, with a key of `count` registers. `flags` has the outcomes that
+                // jump.
   kSeekRowid,
   kFound,
   kNotFound,

@@ -21,7 +21,8 @@ class RowList {
 
   void add_row(int64_t rowid, Bytes record) {
     if (is_being_read_ || rowid == INT64_MAX) fall_back("ephemeral table");
-    if (bytes_.size() + record.size() + rows_.size() * sizeof(Row) > kMaxBytes) fall_back("large ephemeral table");
+    if (bytes_.size() + record.size() + rows_.size() * sizeof(Row) > kMaxBytes)
+      fall_back("large ephemeral table");
     is_sorted_ &= rows_.empty() || rowid > max_rowid_;
     max_rowid_ = rows_.empty() ? rowid : std::max(max_rowid_, rowid);
     const size_t offset = rows_.empty() ? 0 : bytes_.size() - kRecordSlackBytes;

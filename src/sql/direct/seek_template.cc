@@ -6,7 +6,8 @@
 namespace quorate::sql::direct {
 namespace {
 
-// Follows parameters and constants through the registers, in the order of the addresses. It ignores most jumps.
+// Follows parameters and constants through the registers, in the order of the addresses. It ignores most
+// jumps.
 class SeekFinder {
  public:
   explicit SeekFinder(const Program& program)
@@ -21,7 +22,9 @@ class SeekFinder {
   void visit_frame(size_t first_address) {
     const std::span<const Instruction> all(program_.instructions);
     const uint8_t frame_index = all[first_address].frame_index;
-    const size_t end = frame_index + size_t{1} < program_.frames.size() ? program_.frames[frame_index + 1].first_address : all.size();
+    const size_t end = frame_index + size_t{1} < program_.frames.size()
+                           ? program_.frames[frame_index + 1].first_address
+                           : all.size();
     // The first instruction jumps to the end, where the constant expressions are computed.
     const size_t prologue = all[first_address].opcode == Opcode::kGoto ? all[first_address].p2 : end;
     const size_t body_end = prologue > first_address + 1 ? prologue : end;
@@ -51,7 +54,8 @@ class SeekFinder {
         return;
       case kCopy:
       case kCopyRange:
-        for (int offset = 0; offset <= (opcode == kCopy ? 0 : p3); ++offset) registers_[p2 + offset] = registers_[p1 + offset];
+        for (int offset = 0; offset <= (opcode == kCopy ? 0 : p3); ++offset)
+          registers_[p2 + offset] = registers_[p1 + offset];
         return;
       case kCheckInteger:
         registers_[p3] = registers_[p2];
@@ -116,9 +120,11 @@ class SeekFinder {
     // The last field of an index is a rowid, which seldom decides on the page.
     seek.is_range = is_range || std::ssize(seek.key) + 1 < field_count;
     const auto found = std::ranges::find_if(seeks_, [&](const SeekTemplate& other) {
-      return other.root == seek.root && std::ranges::equal(other.key, seek.key, [](const auto& left, const auto& right) {
-        return left.operand.parameter_number == right.operand.parameter_number && left.operand.literal == right.operand.literal;
-      });
+      return other.root == seek.root &&
+             std::ranges::equal(other.key, seek.key, [](const auto& left, const auto& right) {
+               return left.operand.parameter_number == right.operand.parameter_number &&
+                      left.operand.literal == right.operand.literal;
+             });
     });
     if (found == seeks_.end()) return seeks_.push_back(std::move(seek));
     found->is_write |= seek.is_write;
@@ -145,7 +151,8 @@ std::vector<Value> bind_seek(const SeekTemplate& seek, std::span<const Value> pa
   std::vector<Value> key;
   for (const auto& [operand, type] : seek.key) {
     if (operand.parameter_number > parameters.size()) return {};
-    Value& value = key.emplace_back(operand.parameter_number == 0 ? operand.literal : parameters[operand.parameter_number - 1]);
+    Value& value = key.emplace_back(operand.parameter_number == 0 ? operand.literal
+                                                                  : parameters[operand.parameter_number - 1]);
     try {
       convert_value(value, type);
     } catch (const SqlException&) {
@@ -160,7 +167,8 @@ std::optional<ChildRange> find_child_range(storage::ConstPageSpan page, const Se
   const uint8_t* const bytes = get_bytes(page);
   absl::InlinedVector<Datum, 4> fields;
   for (const Value& value : key) fields.push_back(view_value(value));
-  if (is_leaf(bytes) || fields.empty() || (seek.order.is_table() && !fields[0].is_integer())) return std::nullopt;
+  if (is_leaf(bytes) || fields.empty() || (seek.order.is_table() && !fields[0].is_integer()))
+    return std::nullopt;
   try {
     check_page(bytes, seek.order.is_table(), /*is_root=*/false);
     const size_t child_count = get_cell_count(bytes) + 1;
@@ -169,9 +177,12 @@ std::optional<ChildRange> find_child_range(storage::ConstPageSpan page, const Se
       return ChildRange{index, index, child_count};
     }
     const auto compare_with_overflow = [](const Payload&) { return 0; };
-    const SearchKey search_key{{fields.data(), std::min(fields.size(), seek.order.fields.size())}, seek.order, compare_with_overflow};
+    const SearchKey search_key{{fields.data(), std::min(fields.size(), seek.order.fields.size())},
+                               seek.order,
+                               compare_with_overflow};
     const size_t first_index = search_index_page(bytes, search_key, 1).index;
-    return ChildRange{first_index, std::max(first_index, search_index_page(bytes, search_key, -1).index), child_count};
+    return ChildRange{first_index, std::max(first_index, search_index_page(bytes, search_key, -1).index),
+                      child_count};
   } catch (const Fallback&) {
     return std::nullopt;
   }

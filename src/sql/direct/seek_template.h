@@ -10,8 +10,8 @@ namespace quorate::sql::direct {
 
 struct Program;
 
-// A search whose key is known from the statement's parameters. Any thread may use it, for as long as the schema
-// stays the same.
+// A search whose key is known from the statement's parameters. Any thread may use it, for as long as the
+// schema stays the same.
 struct SeekTemplate {
   struct Field {
     Operand operand;

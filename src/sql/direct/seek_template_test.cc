@@ -15,8 +15,9 @@ std::vector<std::string> describe_seeks(const std::vector<SeekTemplate>& seeks) 
   for (const SeekTemplate& seek : seeks) {
     std::string& text = texts.emplace_back();
     for (const auto& [operand, type] : seek.key) {
-      text += operand.parameter_number != 0 ? fmt::format("${} ", operand.parameter_number)
-                                            : format_rows({.columns = {{}}, .values = {operand.literal}}) + " ";
+      text += operand.parameter_number != 0
+                  ? fmt::format("${} ", operand.parameter_number)
+                  : format_rows({.columns = {{}}, .values = {operand.literal}}) + " ";
     }
     text += std::string(seek.is_write, 'w') + std::string(seek.is_range, 'r');
   }
@@ -27,12 +28,15 @@ TEST(SeekTemplateTest, FollowsParametersIntoKeys) {
   TestDatabase database;
   create_ledger(database);
   TestDatabase::Block block(database);
-  const auto describe = [&](const std::string& text) { return describe_seeks(block.get_executor().list_seeks_local({text})); };
+  const auto describe = [&](const std::string& text) {
+    return describe_seeks(block.get_executor().list_seeks_local({text}));
+  };
   EXPECT_THAT(describe("CALL add_receipt($2, $1, $3, $4, 'food', $5, $6)"),
               UnorderedElementsAre("$2 $1 w", "$2 food $5 $1 w", "$2 w"));
   EXPECT_THAT(describe("SELECT * FROM accounts WHERE user_id = 7"), UnorderedElementsAre("7 "));
   // The direct path lacks the sorter.
-  EXPECT_THAT(describe("SELECT * FROM receipts WHERE user_id = $1 ORDER BY note"), UnorderedElementsAre("$1 r"));
+  EXPECT_THAT(describe("SELECT * FROM receipts WHERE user_id = $1 ORDER BY note"),
+              UnorderedElementsAre("$1 r"));
   EXPECT_THAT(describe("SELECT * FROM receipts WHERE note = $1"), UnorderedElementsAre());
   EXPECT_THAT(describe_seeks(block.get_executor().list_job_seeks_local("rebuild_summary")),
               UnorderedElementsAre("$1 wr", "$1 r"));
@@ -44,7 +48,8 @@ TEST(SeekTemplateTest, DescendsToThePagesThatTheStatementReads) {
                     "WITH RECURSIVE n(i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM n WHERE i < 3000) "
                     "INSERT INTO t SELECT i / 3, i::text, printf('%300d', i) FROM n"});
   const Statement statement{"SELECT note FROM t WHERE a = $1 AND b = $2", {}, {"500", "1501x"}};
-  const std::vector<SeekTemplate> seeks = TestDatabase::Block(database).get_executor().list_seeks_local(statement);
+  const std::vector<SeekTemplate> seeks =
+      TestDatabase::Block(database).get_executor().list_seeks_local(statement);
   ASSERT_EQ(seeks.size(), 1);
   const std::vector<Value> key = bind_seek(seeks[0], statement.parameters);
   ASSERT_EQ(key, (std::vector<Value>{500, "1501x"}));

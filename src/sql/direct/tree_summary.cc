@@ -27,7 +27,9 @@ class TreeWalker {
   }
 
  private:
-  bool is_visited(PageNumber number) const { return visited_.contains(number) || number > storage::kPrivatePageBase; }
+  bool is_visited(PageNumber number) const {
+    return visited_.contains(number) || number > storage::kPrivatePageBase;
+  }
 
   const uint8_t* read_page(PageNumber number, storage::PageBytes& buffer) {
     if (number <= storage::kHeaderPage) fall_back("invalid page number");
@@ -44,10 +46,13 @@ class TreeWalker {
     check_page(page, is_table_, /*is_root=*/depth == 0);
     const Node node(page, /*copies_page=*/false);
     check_space(page, node);
-    if (is_leaf(page) && std::exchange(leaf_depth_, depth).value_or(depth) != depth) fall_back("uneven depth");
+    if (is_leaf(page) && std::exchange(leaf_depth_, depth).value_or(depth) != depth)
+      fall_back("uneven depth");
     for (size_t index = 0; index < node.cells.size(); ++index) {
-      const std::optional<int64_t> rowid = is_table_ ? std::optional(get_cell_rowid(page, index)) : std::nullopt;
-      if (rowid && (rowid <= bounds.low || (bounds.high && rowid > bounds.high))) fall_back("rowid out of order");
+      const std::optional<int64_t> rowid =
+          is_table_ ? std::optional(get_cell_rowid(page, index)) : std::nullopt;
+      if (rowid && (rowid <= bounds.low || (bounds.high && rowid > bounds.high)))
+        fall_back("rowid out of order");
       if (!is_leaf(page)) visit_subtree(node.cells[index].child, depth + 1, {bounds.low, rowid});
       if (node.type != PageType::kTableInterior) visit_entry(rowid, get_payload(page, index));
       bounds.low = rowid;
@@ -56,11 +61,13 @@ class TreeWalker {
   }
 
   static void check_space(const uint8_t* page, const Node& node) {
-    if (node.count_bytes() + count_free_bytes(page) != get_capacity(node.type)) fall_back("lost bytes in a page");
+    if (node.count_bytes() + count_free_bytes(page) != get_capacity(node.type))
+      fall_back("lost bytes in a page");
     CellList cells = node.cells;
     std::ranges::sort(cells, {}, [](const Cell& cell) { return cell.body.data(); });
     for (size_t index = 1; index < cells.size(); ++index) {
-      if (cells[index - 1].body.data() + count_cell_bytes(cells[index - 1], node.type) - 2 > cells[index].body.data())
+      if (cells[index - 1].body.data() + count_cell_bytes(cells[index - 1], node.type) - 2 >
+          cells[index].body.data())
         fall_back("overlapping cells");
     }
   }
@@ -73,7 +80,8 @@ class TreeWalker {
     for (size_t offset = payload.local_bytes.size(); offset < payload.size; offset += kOverflowDataBytes) {
       storage::PageBytes buffer;
       const uint8_t* const page = read_page(number, buffer);
-      hasher_.add_values(get_text({page + kPageNumberBytes, std::min(kOverflowDataBytes, payload.size - offset)}));
+      hasher_.add_values(
+          get_text({page + kPageNumberBytes, std::min(kOverflowDataBytes, payload.size - offset)}));
       number = boost::endian::load_big_u32(page);
     }
     if (number != 0) fall_back("long overflow chain");
@@ -89,7 +97,8 @@ class TreeWalker {
 
 }  // namespace
 
-TreeSummary summarize_tree(PageNumber root, bool is_table, const PageNumberSet& visited, PageReader read_page) {
+TreeSummary summarize_tree(PageNumber root, bool is_table, const PageNumberSet& visited,
+                           PageReader read_page) {
   return TreeWalker(is_table, visited, read_page).summarize(root);
 }
 

@@ -82,7 +82,8 @@ PageStamp PageTransaction::read_page(PageNumber number, PageSpan output) {
 
 bool PageTransaction::reuse_page(PageNumber number, PageStamp stamp) {
   if (const PageWrite* write = overlay_.find_page(number)) return write->content_id == stamp.content_id;
-  if (stamp.first_trunk != (number == kHeaderPage ? get_or_reserve_first_trunk() : 0) || is_reserved(number) || repeated_statement_ != nullptr ||
+  if (stamp.first_trunk != (number == kHeaderPage ? get_or_reserve_first_trunk() : 0) ||
+      is_reserved(number) || repeated_statement_ != nullptr ||
       !store_.has_contents(snapshot_, number, stamp.content_id)) {
     return false;
   }
@@ -161,7 +162,8 @@ PageChanges PageTransaction::take_changes() {
     first_trunk_ = 0;
   }
   if (!allocated_pages_.empty()) {
-    if (has_size_limit_ && allocated_pages_.size() > changes.freed.size() && store_.get_allocator().is_full()) {
+    if (has_size_limit_ && allocated_pages_.size() > changes.freed.size() &&
+        store_.get_allocator().is_full()) {
       throw SqlException(
           sqlstate::kProgramLimitExceeded,
           fmt::format("the database has reached its limit of {} pages; delete rows to free space",

@@ -30,7 +30,8 @@ StatementPages::~StatementPages() {
 StatementPages::View StatementPages::view_page(PageNumber number) {
   if (access_log_ != nullptr) [[unlikely]]
     access_log_->push_back(number);
-  if (const PageWrite* write = transaction_.overlay_.find_page(number)) return {get_bytes(*write->contents), true};
+  if (const PageWrite* write = transaction_.overlay_.find_page(number))
+    return {get_bytes(*write->contents), true};
   transaction_.record_read(number);
   if (!guard_) guard_.emplace(transaction_.store_.get_reclaimer());
   const PageVersion* version = transaction_.store_.find_cached_version(transaction_.snapshot_, number);

@@ -4,9 +4,9 @@
 
 namespace quorate::storage {
 
-// Gives one statement the pages of a PageTransaction without SQLite and without copies, and undoes its changes
-// on destruction unless it has committed them. SQLite must hold no changed page. Methods throw as those of
-// PageTransaction do. Not thread-safe.
+// Gives one statement the pages of a PageTransaction without SQLite and without copies, and undoes its
+// changes on destruction unless it has committed them. SQLite must hold no changed page. Methods throw as
+// those of PageTransaction do. Not thread-safe.
 class StatementPages {
  public:
   struct View {
@@ -21,7 +21,9 @@ class StatementPages {
 
   // The contents stay in memory until release_views.
   View view_page(PageNumber number);
-  size_t get_view_count() const { return guarded_versions_.size() + held_versions_.size() + loaded_pages_.size(); }
+  size_t get_view_count() const {
+    return guarded_versions_.size() + held_versions_.size() + loaded_pages_.size();
+  }
   void release_views();
   // Call before work that may take long. Until then, views delay the freeing of all page versions.
   void hold_views() {
