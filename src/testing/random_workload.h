@@ -188,7 +188,7 @@ class RandomWorkload {
         case 'v':
           return add_parameter(*column->kind);
         case 'e': {
-          const std::string parameter = add_parameter(*column->kind);
+          std::string parameter = add_parameter(*column->kind);
           if (column->kind->expressions.empty() || draw(3) == 0) return parameter;
           return fmt::format(fmt::runtime(choose(column->kind->expressions)), table.name + "." + column->name,
                              parameter);
@@ -209,6 +209,7 @@ class RandomWorkload {
       output.text += pattern[index] == '%' ? expand(pattern[++index]) : std::string(1, pattern[index]);
   }
 
+  // NOLINTBEGIN(bugprone-suspicious-missing-comma): long patterns take two lines.
   void add_statements(const Table& table) {
     for (const char* pattern :
          {"INSERT INTO %t (k, j%l) VALUES (%k, %j%r)",
@@ -256,6 +257,7 @@ class RandomWorkload {
           "SELECT last_insert_rowid(), changes()"})
       add_template(Purpose::kRead, table, pattern);
   }
+  // NOLINTEND(bugprone-suspicious-missing-comma)
 
   std::mt19937_64 random_;
   std::vector<std::string> definitions_;

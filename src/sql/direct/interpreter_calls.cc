@@ -47,7 +47,8 @@ void Interpreter::call_function(const Instruction& instruction) {
   absl::InlinedVector<Value, 5> arguments;
   size_t byte_count = 0;
   for (const Datum& argument : std::span(registers_ + instruction.p2, instruction.count)) {
-    if ((byte_count += argument.size) > kMaxRecordBytes) fall_back("large value");
+    byte_count += argument.size;
+    if (byte_count > kMaxRecordBytes) fall_back("large value");
     arguments.push_back(copy_datum(argument));
   }
   const auto store_result = [&](const Value& value) {
