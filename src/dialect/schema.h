@@ -18,8 +18,9 @@ struct TableColumn {
   bool is_generated = false;       // hidden = 2 or 3.
   bool is_key = false;             // Part of the primary key.
   bool is_not_null = false;
-  std::string rowid_table;  // The table's name, if the column is its INTEGER PRIMARY KEY.
-  std::string sql_name;     // Of a column named true or false: SQLite's name, with a suffix in a view.
+  std::string rowid_table;       // The table's name, if the column is its INTEGER PRIMARY KEY.
+  std::string sql_name;          // Of a column named true or false: SQLite's name, with a suffix in a view.
+  bool has_c_collation = false;  // It is declared with COLLATE "C".
 
   const std::string& get_sql_name() const { return sql_name.empty() ? name : sql_name; }
 };

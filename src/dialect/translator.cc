@@ -150,7 +150,7 @@ Translation translate_recursions(std::string_view text, const ParsedStatement& p
 // False for a failure of one node, which must not influence a translation.
 bool may_be_type_error(const SqlException& exception) {
   const std::string_view code = exception.get_error().sqlstate;
-  return code.starts_with("42") || code.starts_with("22") || code.starts_with("0A");
+  return code.starts_with("42") || code.starts_with("22");
 }
 
 // Earlier releases took a value beside fail or RAISE as untyped, so their programs may use it where

@@ -92,3 +92,34 @@ def test_jsonb_each_of_postgres_is_refused(connection, argument):
         connection.execute(f"SELECT value FROM jsonb_each({argument})", ['{"a": true}'])
     query = f"SELECT key FROM jsonb_each({argument}, '$')"
     assert connection.execute(query, ['{"a": true}']).fetchall() == [("a",)]
+
+
+@pytest.mark.parametrize("condition", [
+    "CASE u WHEN 1 THEN false WHEN %s THEN true END", "u IN (2, %s)", "u = ANY(ARRAY[2, %s])", "(%s) = u"])
+def test_untyped_parameter_takes_no_type_from_other_items(connection, unique_name, condition):
+    connection.execute(f"CREATE TABLE {unique_name} (u); INSERT INTO {unique_name} VALUES (7), ('7'), (1)")
+    assert connection.execute(f"SELECT count(*) FROM {unique_name} WHERE {condition}", ["7"]).fetchone() == (2,)
+
+
+@pytest.mark.parametrize("condition", ["%s = u", "(%s) = u"])
+def test_untyped_parameter_before_a_column_uses_its_index(connection, unique_name, condition):
+    connection.execute(f"CREATE TABLE {unique_name} (u UNIQUE, other)")
+    plan = connection.execute(f"EXPLAIN QUERY PLAN SELECT * FROM {unique_name} WHERE {condition}", ["7"])
+    assert "SEARCH" in str(plan.fetchall())
+
+
+def test_json_path_beside_fail_is_refused(connection):
+    with pytest.raises(psycopg.errors.FeatureNotSupported):
+        connection.execute("""SELECT coalesce('{"a": 5}'::jsonb, fail('missing')) ->> '$.a'""")
+
+
+def test_enqueue_drops_the_spaces_that_do_not_fit_a_varchar(connection, unique_name):
+    connection.execute(f"CREATE PROCEDURE {unique_name}(code VARCHAR(3)) AS $$ SELECT :code $$")
+    assert connection.execute(f"SELECT enqueue('{unique_name}', 'abc  ') IS NOT NULL").fetchone() == (True,)
+
+
+@pytest.mark.parametrize("options", ["(FORMAT csv, FORMAT text)", "(HEADER, HEADER false)", "CSV CSV"])
+def test_repeated_copy_option_is_refused(connection, options):
+    with pytest.raises(psycopg.errors.SyntaxError):
+        with connection.cursor().copy(f"COPY (SELECT 1) TO STDOUT {options}") as copy:
+            list(copy)

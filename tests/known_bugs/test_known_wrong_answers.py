@@ -8,10 +8,6 @@ import pytest
 pytestmark = [pytest.mark.known_bug, pytest.mark.xfail(reason="known issue", strict=False)]
 
 
-def test_collation_c_maps_only_ascii_letters(connection):
-    assert connection.execute("""SELECT lower('ÉMILE' COLLATE "C")""").fetchone() == ("Émile",)
-
-
 @pytest.mark.skipif("QUORATE_EARLIER_BINARY" not in os.environ, reason="needs QUORATE_EARLIER_BINARY")
 @pytest.mark.parametrize("expression", ["packed", "code::text", "coalesce(sum(discount), 0.00)"])
 def test_upgrade_keeps_casts_and_scales(deploy, expression):

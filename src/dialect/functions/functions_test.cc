@@ -35,7 +35,7 @@ TEST_F(FunctionPropertyTest, LikeAgreesWithTheEquivalentRegularExpression) {
     }
     const LikePattern pattern{like, "è"};
     const std::string subject = make_text({"a", "a", "é", "è", "%"});
-    const bool is_match = match_regular_expression(subject, expression + "$", false);
+    const bool is_match = match_regular_expression(subject, expression + "$", {});
     ASSERT_EQ(match_like(subject, pattern), is_match) << subject << " LIKE " << like;
     ASSERT_EQ(match_like(subject, {convert_to_default_escape(pattern)}), is_match)
         << subject << " LIKE " << like;

@@ -32,12 +32,12 @@ TEST(RegularExpressionTest, InterruptStopsASlowMatchAndKeepsItsProgramUsable) {
     const std::string pattern = "a" + std::string(dot_count, '.') + "z";
     {
       InterruptingHost host;
-      EXPECT_THROW(match_regular_expression(subject, pattern, false), InterruptingHost::Interruption)
+      EXPECT_THROW(match_regular_expression(subject, pattern, {}), InterruptingHost::Interruption)
           << dot_count;
     }
     const std::string suffix = std::string(dot_count, 'b') + "z";
-    EXPECT_TRUE(match_regular_expression(fmt::format("{}a{}", subject, suffix), pattern, false));
-    EXPECT_FALSE(match_regular_expression(fmt::format("{}b{}", subject, suffix), pattern, false));
+    EXPECT_TRUE(match_regular_expression(fmt::format("{}a{}", subject, suffix), pattern, {}));
+    EXPECT_FALSE(match_regular_expression(fmt::format("{}b{}", subject, suffix), pattern, {}));
   }
 }
 
@@ -45,7 +45,8 @@ TEST(RegularExpressionTest, InterruptStopsTheTranslationOfALongPattern) {
   const std::string letters(5000, 'a');
   for (const std::string& pattern : {letters, fmt::format("[{}]", letters)}) {
     InterruptingHost host;
-    EXPECT_THROW(match_regular_expression("", pattern, true), InterruptingHost::Interruption);
+    EXPECT_THROW(match_regular_expression("", pattern, {.ignores_case = true}),
+                 InterruptingHost::Interruption);
   }
 }
 
@@ -59,10 +60,10 @@ TEST(RegularExpressionTest, ManyAlternativesAndDeepGroupsKeepTheirMatches) {
   }
   const std::string pattern = fmt::format("^<({}){{1,2}}>$", alternatives);
   for (int number = 0; number < 4000; ++number)
-    EXPECT_EQ(match_regular_expression(fmt::format("<x{}b>", number), pattern, false), number % 2 == 0)
+    EXPECT_EQ(match_regular_expression(fmt::format("<x{}b>", number), pattern, {}), number % 2 == 0)
         << number;
-  EXPECT_TRUE(match_regular_expression(std::string(2000, 'a') + "x", nested, false));
-  EXPECT_FALSE(match_regular_expression(std::string(1999, 'a') + "x", nested, false));
+  EXPECT_TRUE(match_regular_expression(std::string(2000, 'a') + "x", nested, {}));
+  EXPECT_FALSE(match_regular_expression(std::string(1999, 'a') + "x", nested, {}));
 }
 
 std::string make_alternatives(int count) {
@@ -75,33 +76,33 @@ std::string make_alternatives(int count) {
 TEST(RegularExpressionTest, InterruptStopsAMatchWithManyAlternatives) {
   const std::string subject(30'000, ' ');
   const std::string pattern = make_alternatives(5000);
-  EXPECT_FALSE(match_regular_expression(subject, pattern, false));
+  EXPECT_FALSE(match_regular_expression(subject, pattern, {}));
   InterruptingHost host;
-  EXPECT_THROW(match_regular_expression(subject, pattern, false), InterruptingHost::Interruption);
+  EXPECT_THROW(match_regular_expression(subject, pattern, {}), InterruptingHost::Interruption);
 }
 
 TEST(RegularExpressionTest, SplitPatternKeepsItsMatches) {
   for (const char* form : {"<({})>", "(?i)X<(?:{})>$", "y|^ *x(<(a|({})|b)>|[|)])(c|)|z"}) {
     const std::string pattern = fmt::format(fmt::runtime(form), make_alternatives(2600));
     for (const int number : {0, 1, 1249, 1250, 2499, 2500, 2599, 2600}) {
-      EXPECT_EQ(match_regular_expression(fmt::format("{:>20000}<{}>", 'x', number), pattern, false),
+      EXPECT_EQ(match_regular_expression(fmt::format("{:>20000}<{}>", 'x', number), pattern, {}),
                 number < 2600)
           << form << number;
     }
-    EXPECT_FALSE(match_regular_expression(fmt::format("{:>20000}<>", 'x'), pattern, false)) << form;
+    EXPECT_FALSE(match_regular_expression(fmt::format("{:>20000}<>", 'x'), pattern, {})) << form;
   }
   const std::string subject = fmt::format("{:>20000}", 'x');
-  EXPECT_TRUE(match_regular_expression(subject, make_alternatives(2600) + "|", false));
-  EXPECT_TRUE(match_regular_expression(subject, fmt::format("(?i){}|X", make_alternatives(2600)), false));
+  EXPECT_TRUE(match_regular_expression(subject, make_alternatives(2600) + "|", {}));
+  EXPECT_TRUE(match_regular_expression(subject, fmt::format("(?i){}|X", make_alternatives(2600)), {}));
 }
 
 TEST(RegularExpressionTest, RefusesAPatternThatWouldCompileSlowly) {
   std::string pattern = "z";
   for (int index = 0; index < 10; ++index) pattern += "|a{1,255}|b{1,255}";
-  EXPECT_TRUE(match_regular_expression("b", pattern, false));
+  EXPECT_TRUE(match_regular_expression("b", pattern, {}));
   for (const std::string& large_pattern :
        {fmt::format("{0}|{0}|{0}|{0}", pattern), fmt::format("({0}){{2}}({0}){{2}}", pattern)}) {
-    EXPECT_EQ(catch_error([&] { match_regular_expression("b", large_pattern, false); }).message,
+    EXPECT_EQ(catch_error([&] { match_regular_expression("b", large_pattern, {}); }).message,
               "invalid regular expression: it has more than 20000 optional repetitions");
   }
 }

@@ -152,10 +152,11 @@ Value transform_like_pattern(Arguments arguments) {
   return transform(get_like_pattern(arguments[0], arguments.subspan(1)));
 }
 
-template <bool ignores_case>
+template <bool ignores_case, bool has_ascii_classes = false>
 Value evaluate_match(Arguments arguments) {
-  return int64_t{match_regular_expression(get_text_argument(arguments[0]), get_text_argument(arguments[1]),
-                                          ignores_case)};
+  return int64_t{
+      match_regular_expression(get_text_argument(arguments[0]), get_text_argument(arguments[1]),
+                               {.ignores_case = ignores_case, .has_ascii_classes = has_ascii_classes})};
 }
 
 constexpr auto kFunctions = std::to_array<ScalarFunction>({
@@ -170,7 +171,9 @@ constexpr auto kFunctions = std::to_array<ScalarFunction>({
     {"substring", 2, call_strict<take_substring>},
     {"substring", 3, call_strict<take_substring>},
 
-    // Those of release 279b3df, for the keys that it generated.
+    // For the collation "C", and for the keys that release 279b3df generated.
+    {"quorate_ascii_match", 2, call_strict<evaluate_match<false, true>>},
+    {"quorate_ascii_match_any_case", 2, call_strict<evaluate_match<true, true>>},
     {"quorate_ascii_lower", 1, call_strict<map_text_argument<to_lower>>},
     {"quorate_ascii_upper", 1, call_strict<map_text_argument<to_upper>>},
     {"quorate_concat", -1, concatenate_texts},

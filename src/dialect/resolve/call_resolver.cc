@@ -43,6 +43,21 @@ bool is_computed_json(const Expression& argument) {
          (kind == ExpressionKind::kOperator || kind == ExpressionKind::kFunction);
 }
 
+// Returns the type if `call` is a cast in the syntax of a function, such as float8(x), and otherwise
+// kUnknown.
+Type find_function_style_cast(const Expression& call, const std::string& name, const TokenCursor& cursor) {
+  if (call.kind != ExpressionKind::kFunction || call.operands.size() != 1) return kUnknown;
+  // PostgreSQL takes time(x) only with quotes or a schema. Without, it is SQLite's function.
+  const bool is_time_cast =
+      name == "time" &&
+      (cursor.get_token(call.token_index).kind != TokenKind::kWord || call.range.begin != call.token_index) &&
+      (call.operands.front().is_flexible || call.operands.front().type.is_strict());
+  if (!is_time_cast && !find_signatures(name).empty()) return kUnknown;
+  const std::span<const TypeProperties> types = get_type_properties();
+  const auto found = std::ranges::find(types, name, &TypeProperties::internal_name);
+  return found != types.end() ? found->type : kUnknown;
+}
+
 // SQLite's lag cannot look ahead, and both functions take the default for a NULL offset.
 std::string format_offset_call(const Expression& call, std::string_view name) {
   if (call.operands.size() < 2 || get_integer_constant(call.operands[1]).value_or(-1) >= 0) return "";
@@ -234,6 +249,9 @@ void Resolver::apply_signature(Expression& call, const std::string& name, const 
   if (has_current_rules()) add_width_checks(call, name, signature, rewriter_);
   std::string sql(signature.local_sql.empty() || coercer_.runs_in_utc() ? signature.sql
                                                                         : signature.local_sql);
+  if (!signature.ascii_sql.empty() &&
+      ValueType{.collation = derive_collation(call.operands)}.has_c_collation())
+    sql = signature.ascii_sql;
   if (call.window != nullptr && signature.has_trait(kHasWindowVariant)) sql += "_window";
   // SQLite allows DISTINCT only with one argument, and does not sort the values.
   if (name == "string_agg" && call.is_distinct && !context_.schema.is_from_earlier_release())
@@ -268,6 +286,16 @@ bool Resolver::type_special_call(Expression& call, const std::string& name) {
     const ValueType first = call.operands[0].type;
     type_nullif(call);
     call.type.modifier = call.get_type() == first.declared.type ? first.modifier : TypeModifier();
+  } else if (const Type target = find_function_style_cast(call, name, cursor_); target != kUnknown) {
+    Expression& operand = call.operands.front();
+    if (target == kChar) {
+      coercer_.cast_to_unbounded_char(operand);
+    } else {
+      coercer_.cast_to(operand, {target});
+    }
+    call.type = operand.type;
+    call.type.is_not_null = false;
+    rewrite_call(call, "({0})", rewriter_);
   } else if (name == "json_array" && has_sqlite_meaning(call, name) != true) {
     type_json_array(call);
   } else if ((name == "enqueue" || name == "enqueue_unique") && !call.operands.empty()) {
@@ -356,7 +384,8 @@ void Resolver::type_enqueue(Expression& call) {
     const DeclaredType* target = procedure != nullptr ? &procedure->parameters[types.size()].type : nullptr;
     const Type source = prepare_call_argument(argument, target);
     types.push_back(source);
-    needs_types |= source != kUnknown && (target == nullptr || source != target->type);
+    needs_types |= source != kUnknown && (target == nullptr || source != target->type ||
+                                          (source == kVarchar && target->length >= 0));
   }
   if (needs_types)
     rewriter_.wrap_range(name.range, fmt::format("CAST('{}' || (", format_type_prefix(types)), ") AS BLOB)");

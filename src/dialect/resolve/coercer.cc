@@ -58,6 +58,12 @@ std::string describe_type(const Expression& expression) {
                                 : format_type_name({get_signature_type(expression.type.declared)});
 }
 
+TextCollation derive_collation(std::span<const Expression> operands) {
+  TextCollation collation = TextCollation::kDefault;
+  for (const Expression& operand : operands) collation = std::max(collation, operand.collation);
+  return collation;
+}
+
 std::optional<int64_t> get_integer_constant(const Expression& expression) {
   const auto* integer = expression.constant ? std::get_if<int64_t>(&*expression.constant) : nullptr;
   return integer != nullptr && is_integer_type(expression.get_type()) ? std::optional(*integer)

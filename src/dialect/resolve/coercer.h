@@ -143,6 +143,8 @@ std::string describe_type(const Expression& expression);
 // used.
 bool may_be_inexact_integer(const Expression* operand);
 
+// The collation that an operation on `operands` applies, and that its text result has.
+TextCollation derive_collation(std::span<const Expression> operands);
 // The value of an integer constant.
 std::optional<int64_t> get_integer_constant(const Expression& expression);
 

@@ -15,6 +15,18 @@ namespace {
 // Bounds the memory of the placeholders that each * expands to.
 constexpr size_t kPlaceholderNodeCount = 4;
 
+// Sets the collation of a resolved expression. That of a column or a subquery is implicit.
+void assign_collation(Expression& expression) {
+  if (expression.kind == ExpressionKind::kColumn || expression.kind == ExpressionKind::kSubquery) {
+    expression.collation =
+        expression.type.has_c_collation() ? TextCollation::kImplicitC : TextCollation::kDefault;
+  } else if (expression.kind != ExpressionKind::kCollation &&
+             (is_text_type(expression.get_type()) || is_text_type(get_element_type(expression.get_type())))) {
+    expression.collation = derive_collation(expression.operands);
+  }
+  expression.type.collation = expression.collation;
+}
+
 bool has_collated_operand(const Expression& expression) {
   const auto is_collated = [](const Expression& operand) {
     const Expression& inner = skip_parentheses(operand);
@@ -69,6 +81,7 @@ void Resolver::resolve_argument(Expression& expression, const Scope& scope) {
       scope.progress.aggregate_count == earlier_aggregate_count)
     expression.folding = find_folding(expression, cursor_.get_token(expression.token_index));
   expression.type.typing = std::max(expression.type.typing, context_.typing);
+  assign_collation(expression);
   // In SQLite, an operand's collation would also apply to all enclosing expressions.
   if (has_collated_operand(expression)) rewriter_.wrap_range(expression.range, "(", ") COLLATE BINARY");
   if (expression.needs_parentheses) rewriter_.wrap_range(expression.range, "(", ")");
@@ -254,6 +267,12 @@ void Resolver::resolve_collation(Expression& expression, const Scope& scope) {
                         "collations are not supported by type " + describe_type(operand));
   }
   expression.type = operand.type;
+  const bool is_default =
+      equals_ignoring_case(unquote_token(cursor_.get_token(expression.range.end - 1)), "default");
+  const bool is_c = equals_ignoring_case(unquote_token(cursor_.get_token(expression.range.end - 1)), "c");
+  expression.collation = is_c         ? TextCollation::kExplicitC
+                         : is_default ? TextCollation::kExplicitDefault
+                                      : operand.collation;
 }
 
 // CAST keeps SQLite's meaning for BLOB, and for SQLite's values with its other type names.

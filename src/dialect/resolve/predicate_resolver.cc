@@ -226,9 +226,9 @@ void Resolver::resolve_array_constructor(Expression& expression, const Scope& sc
   Expression& left = expression.operands.front();
   const uint32_t parameter_number = get_untyped_parameter_number(left);
   // As in an IN list, the parameters get no type from an untyped value.
-  const bool stays_untyped = has_current_rules() && !left.is_flexible && left.type.is_untyped() &&
-                             std::ranges::all_of(operands, &Expression::is_flexible) &&
-                             std::ranges::any_of(operands, &Expression::parameter_number);
+  const bool stays_untyped =
+      has_current_rules() && !left.is_flexible && left.type.is_untyped() &&
+      std::ranges::any_of(operands, [&](const Expression* item) { return is_untyped_parameter(*item); });
   if (!has_cast && !stays_untyped &&
       (has_mixed_text || std::ranges::any_of(operands, &Expression::is_flexible)))
     coercer_.unify_values(operands, "ARRAY");

@@ -49,8 +49,10 @@ std::optional<bool> Resolver::has_sqlite_meaning(const Expression& call, std::st
       std::ranges::all_of(call.operands, is_strict_value))
     cursor_.throw_unsupported(call.token_index, "the function like", "Use the operator LIKE.");
   if (name == "json_object" && call.operands.size() <= 2 &&
-      (has_constant_prefix(first, '{') || get_element_type(first.get_type()) != kUnknown)) {
-    cursor_.throw_unsupported(call.token_index, "json_object of arrays");
+      (has_constant_prefix(first, '{') || get_element_type(first.get_type()) != kUnknown ||
+       (first.is_flexible && first.parameter_number != 0 && has_current_rules()))) {
+    cursor_.throw_unsupported(call.token_index, "json_object of arrays",
+                              "For SQLite's json_object(key, value), cast the key to text.");
   }
   if (name == "json_array") return !std::ranges::all_of(call.operands, is_strict_value);
   if (name == "format") {

@@ -44,11 +44,10 @@ void Resolver::type_pattern(Expression& expression, const Scope& scope) {
   const bool is_negated = symbol.text.starts_with('!') != cursor_.get_token(operands[0].range.end).is("NOT");
   // A stored condition stays as it is written, so that queries imply it and plain SQLite can read it. So does
   // the predicate of ON CONFLICT, which must equal that of its partial index.
-  const bool has_range = symbol.is("LIKE") && !is_negated && !coercer_.is_definition() &&
-                         may_use_index(expression) &&
+  const bool is_like = symbol.is_any({"LIKE", "~~", "!~~"});
+  const bool has_range = is_like && !is_negated && !coercer_.is_definition() && may_use_index(expression) &&
                          std::ranges::count(scope.sources, "excluded", &Source::name) == 0;
-  const bool is_binary =
-      symbol.is("LIKE") && std::ranges::count(operands, kBytea, &Expression::get_type) != 0;
+  const bool is_binary = is_like && std::ranges::count(operands, kBytea, &Expression::get_type) != 0;
   // PostgreSQL types a pattern and its escape character without regard to the subject.
   if (operands.size() == 3 && operands[2].is_flexible) coercer_.suggest_type(operands[1], {kText});
   const Type type = is_binary ? kBytea : kText;
@@ -62,18 +61,22 @@ void Resolver::type_pattern(Expression& expression, const Scope& scope) {
                                     symbol.text, describe_type(operands[1])),
                         "Cast the operands to text.");
   }
+  const bool has_c_collation = ValueType{.collation = derive_collation(operands)}.has_c_collation();
   coercer_.restore_padding(operands[0]);
   const std::string_view negation = is_negated ? "NOT " : "";
-  if (has_range) {
-    add_prefix_range(expression, rewriter_);
-  } else if (symbol.is("ILIKE")) {
+  if (is_like) {
+    if (symbol.kind == TokenKind::kOperator)
+      rewrite_call(expression, fmt::format("(({{0}}) {}LIKE ({{1}}))", negation), rewriter_);
+    if (has_range) add_prefix_range(expression, rewriter_);
+  } else if (symbol.is_any({"ILIKE", "~~*", "!~~*"})) {
     rewrite_call(expression,
-                 fmt::format("({}lower({{0}}) LIKE lower({}))", negation,
+                 fmt::format("({0}{1}({{0}}) LIKE {1}({2}))", negation,
+                             has_c_collation ? "quorate_ascii_lower" : "lower",
                              operands.size() == 3 ? "quorate_like_escape({1}, {2})" : "{1}"),
                  rewriter_);
   } else if (symbol.kind == TokenKind::kOperator) {
     rewrite_call(expression,
-                 fmt::format("({}quorate_match{}({{0}}, {{1}}))", negation,
+                 fmt::format("({}quorate_{}match{}({{0}}, {{1}}))", negation, has_c_collation ? "ascii_" : "",
                              symbol.text.ends_with('*') ? "_any_case" : ""),
                  rewriter_);
   }

@@ -222,6 +222,8 @@ ValueType Coercer::unify_values(Values values, std::string_view construct) {
       construct == "COALESCE" ? find_coalesce_modifier(values, type) : find_common_modifier(values, type);
   ValueType result = convert_to_common_type(values, construct);
   result.modifier = modifier;
+  for (const Expression* value : values)
+    result.collation = std::max({result.collation, value->collation, value->type.collation});
   // The rows of VALUES are unified again with the other operands of a set operation.
   for (Expression* value : values) value->type.modifier = modifier;
   return result;
@@ -322,7 +324,17 @@ void Coercer::unify_dynamic_operands(Values operands, const DeclaredType& type) 
 
 void Coercer::unify_operands(Values operands, uint32_t token_index) {
   CommonType common = choose_common_type(operands);
-  if (common.is_dynamic) return unify_dynamic_operands(operands, common.type);
+  if (common.is_dynamic) {
+    // Each pair is compared on its own, so an item takes no type from the others. Only a column can be
+    // ordered against a parameter without a type.
+    const Expression& first = *operands.front();
+    const bool is_range_test =
+        cursor_.get_token(token_index).is("BETWEEN") || cursor_.get_token(token_index + 1).is("BETWEEN");
+    const bool keeps_items_untyped = has_current_rules() && !first.is_flexible &&
+                                     first.get_type() == kUnknown &&
+                                     (!is_range_test || first.kind == ExpressionKind::kColumn);
+    return unify_dynamic_operands(operands, keeps_items_untyped ? DeclaredType() : common.type);
+  }
   if (common.mismatch != nullptr) {
     const Token& symbol = cursor_.get_token(token_index);
     cursor_.throw_error(

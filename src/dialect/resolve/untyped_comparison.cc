@@ -144,6 +144,16 @@ void Resolver::compare_untyped_fields(const Expression& comparison, Operands fie
   const Operands others = fields.subspan(1);
   if (comparison.query != nullptr || (first_parameter_number != 0 && is_list_test(cursor_, comparison)))
     return match_untyped_values(first_parameter_number, others);
+  // With the value first, its index serves both readings of the parameter.
+  if (first_parameter_number != 0 && fields.front() == &comparison.operands.front() &&
+      is_equality(cursor_, comparison) && is_untyped_value(others.front())) {
+    const bool is_negated = !cursor_.get_token(comparison.token_index).text.starts_with('=');
+    const std::string parameter_sql = rewriter_.render_range(fields.front()->range);
+    rewriter_.overwrite_range({comparison.range.begin, others.front()->range.begin}, "");
+    return rewriter_.wrap_range(comparison.range, "",
+                                fmt::format(" {}IN ({}, {})", is_negated ? "NOT " : "", parameter_sql,
+                                            format_number(first_parameter_number)));
+  }
   if (first_parameter_number == 0 || fields.front() != &comparison.operands.front() || others.size() != 2 ||
       !std::ranges::all_of(others, is_untyped_value))
     return order_untyped_parameters(comparison, fields);

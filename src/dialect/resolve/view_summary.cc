@@ -24,13 +24,15 @@ std::string format_view_summary(const ViewSummary& summary) {
   std::string text =
       fmt::format("{}{} {}", kSummaryPrefix, summary.expansion.node_count, summary.expansion.depth);
   for (const ResolvedColumn& column : summary.columns) {
-    const auto& [declared, is_stored_form, typing, is_inexact, is_not_null, modifier, is_error] = column.type;
+    const auto& [declared, is_stored_form, typing, is_inexact, is_not_null, modifier, is_error, collation] =
+        column.type;
     text +=
         fmt::format(" , {} {} {} {:d} {:d} {} {:d} {:d} {} {} {} {}", static_cast<uint32_t>(declared.type),
                     declared.length, declared.scale, declared.resolves_as_int4, is_stored_form,
                     static_cast<int>(typing), is_inexact, is_not_null, modifier.length, modifier.scale,
                     column.expansion.node_count, column.expansion.depth);
     if (column.folding != Folding::kNone) text += fmt::format(" = {}", static_cast<int>(column.folding));
+    if (column.type.has_c_collation()) text += " C";
   }
   return text + " */";
 }
@@ -53,8 +55,13 @@ std::optional<ViewSummary> parse_view_summary(std::string_view view_sql) {
       summary.columns.back().folding = static_cast<Folding>(folding_number);
       continue;
     }
+    if (separator == 'C' && !summary.columns.empty()) {
+      summary.columns.back().type.collation = TextCollation::kImplicitC;
+      continue;
+    }
     ResolvedColumn& column = summary.columns.emplace_back();
-    auto& [declared, is_stored_form, typing, is_inexact, is_not_null, modifier, is_error] = column.type;
+    auto& [declared, is_stored_form, typing, is_inexact, is_not_null, modifier, is_error, collation] =
+        column.type;
     uint32_t oid = 0;
     int typing_number = 0;
     input >> oid >> declared.length >> declared.scale >> declared.resolves_as_int4 >> is_stored_form >>

@@ -54,6 +54,8 @@ struct Signature {
   uint32_t traits = 0;
   // If the result depends on the session's time zone: replaces `sql` unless that zone is known to be UTC.
   std::string_view local_sql;
+  // If the result depends on the case or class of letters: replaces `sql` under the collation "C".
+  std::string_view ascii_sql;
 
   bool has_trait(SignatureTrait trait) const { return (traits & trait) != 0; }
   Type get_parameter(size_t index) const { return parameters[std::min(index, parameters.size() - 1)]; }

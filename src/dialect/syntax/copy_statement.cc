@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 #include "base/sqlstate.h"
 #include "dialect/functions/text.h"
 #include "dialect/syntax/ascii.h"
@@ -16,6 +18,7 @@ struct ExplicitOptions {
   std::optional<char> quote;
   std::optional<char> escape;
   std::optional<std::string> null_text;
+  std::set<std::string> names;  // Of all options that have been read.
 };
 
 std::string read_option_value(TokenCursor& cursor) {
@@ -44,7 +47,10 @@ CopyHeader read_header_option(TokenCursor& cursor) {
 void read_option(TokenCursor& cursor, CopyOptions& options, ExplicitOptions& explicit_options) {
   const uint32_t index = cursor.get_index();
   const std::string name = cursor.read_folded_name();
-  if (name == "format" || name == "csv" || name == "binary") {
+  const bool is_format = name == "format" || name == "csv" || name == "binary";
+  if (!explicit_options.names.insert(is_format ? "format" : name).second)
+    cursor.throw_error(index, sqlstate::kSyntaxError, "conflicting or redundant options");
+  if (is_format) {
     const std::string format = name == "format" ? to_lower(read_option_value(cursor)) : name;
     if (format != "csv" && format != "text") {
       cursor.throw_unsupported(index, "COPY format " + quote_for_message(format), "Use text or csv.");

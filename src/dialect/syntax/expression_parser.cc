@@ -151,6 +151,9 @@ void Parser::parse_primary(Expression& expression) {
     cursor_.read_token();
   } else if (token.is("(")) {
     parse_parenthesized(expression);
+  } else if (token.is("?")) {
+    cursor_.throw_error(cursor_.get_index(), sqlstate::kSyntaxError,
+                        "syntax error at \"?\": parameters are written $1, $2, ...");
   } else if (!parse_keyword_expression(expression)) {
     parse_name(expression);
   }

@@ -36,7 +36,7 @@ void mark_ambiguous_operands(Expression& parent, const TokenCursor& cursor) {
 Parser::Precedence Parser::get_precedence() const {
   const Token& token = cursor_.peek_token();
   if (token.kind == TokenKind::kOperator) {
-    if (token.is_any({",", ")", "(", "]", ";", "."})) return kNone;
+    if (token.is_any({",", ")", "(", "]", ";", ".", ":", "=>"})) return kNone;
     if (token.is_any({"=", "==", "<>", "!=", "<", "<=", ">", ">="})) return kComparison;
     if (token.is_any({"+", "-"})) return kAdditive;
     if (token.is_any({"*", "/", "%"})) return kMultiplicative;
@@ -123,9 +123,10 @@ void Parser::parse_operator(Expression& expression, Precedence precedence) {
     cursor_.expect_token(")");
     rewriter_.replace_token(cursor_.get_index() - 1, "");
   }
-  expression.kind = precedence <= kAnd                        ? ExpressionKind::kLogical
-                    : symbol.is_any({"~", "!~", "~*", "!~*"}) ? ExpressionKind::kPattern
-                                                              : ExpressionKind::kOperator;
+  expression.kind = precedence <= kAnd ? ExpressionKind::kLogical
+                    : symbol.is_any({"~", "!~", "~*", "!~*", "~~", "!~~", "~~*", "!~~*"})
+                        ? ExpressionKind::kPattern
+                        : ExpressionKind::kOperator;
   expression.operands.push_back(parse_binary(precedence + 1));
 }
 

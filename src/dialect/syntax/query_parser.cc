@@ -155,6 +155,11 @@ QueryBlock Parser::parse_query_block() {
   if (cursor_.accept_token("WINDOW")) {
     do {
       std::string name = cursor_.read_name();
+      const auto has_name = [&](const Window& window) { return equals_ignoring_case(window.name, name); };
+      if (std::ranges::any_of(block.windows, has_name)) {
+        cursor_.throw_error(cursor_.get_index() - 1, sqlstate::kWindowingError,
+                            fmt::format("window \"{}\" is already defined", name));
+      }
       cursor_.expect_token("AS");
       block.windows.emplace_back(parse_window()).name = std::move(name);
     } while (cursor_.accept_token(","));

@@ -64,6 +64,8 @@ struct Expression {
   bool reads_own_row = false;  // Of a compared operand: it refers to a column of its own query block.
   bool is_row_field = false;   // A column of a trigger's NEW or OLD.
   Folding folding = Folding::kNone;
+  // Unlike that of `type`, no conversion resets it.
+  TextCollation collation = TextCollation::kDefault;
   uint32_t parameter_number = 0;
   std::optional<Value> constant;
   // Equal for expressions of one query block that compute the same value. Set for a column reference; see

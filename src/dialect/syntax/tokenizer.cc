@@ -97,7 +97,8 @@ TokenKind Tokenizer::scan_token() {
     skip_quoted(first == '[' ? ']' : first, false);
     return TokenKind::kQuotedIdentifier;
   }
-  if (first == ':' && is_word_start(peek_character(1))) {
+  // In a[i:j], the colon separates the bounds of a slice.
+  if (first == ':' && is_word_start(peek_character(1)) && !(bracket_depth_ > 0 && follows_operand())) {
     ++offset_;
     skip_word();
     return TokenKind::kNamedParameter;
@@ -110,11 +111,15 @@ TokenKind Tokenizer::scan_token() {
   return first == '$' ? scan_dollar_token() : scan_operator();
 }
 
+// Whether the next character directly follows a token that can end an operand.
+bool Tokenizer::follows_operand() const {
+  const bool is_adjacent = previous_.text.data() + previous_.text.size() == text_.data() + offset_;
+  return is_adjacent && (previous_.kind != TokenKind::kOperator || previous_.is_any({")", "]"}));
+}
+
 // Distinguishes ARRAY[1], int[] and a[1] from SQLite's [identifier].
 bool Tokenizer::is_at_array_bracket() const {
-  const bool is_adjacent = previous_.text.data() + previous_.text.size() == text_.data() + offset_;
-  const bool follows_operand = previous_.kind != TokenKind::kOperator || previous_.is(")");
-  return previous_.is("ARRAY") || peek_character(1) == ']' || (is_adjacent && follows_operand);
+  return previous_.is("ARRAY") || peek_character(1) == ']' || bracket_depth_ > 0 || follows_operand();
 }
 
 TokenKind Tokenizer::scan_number() {
@@ -160,15 +165,17 @@ TokenKind Tokenizer::scan_operator() {
     return TokenKind::kOperator;
   }
   for (const std::string_view symbol :
-       {"->>", "!~*", "#>>", "::", "||", "->", "<=", ">=", "<>", "!=", "==", "<<", ">>",
-        "!~",  "~*",  "@>",  "<@", "@@", "@?", "#>", "#-", "?|", "?&", "&&", "^@", "|/"}) {
+       {"!~~*", "!~~", "~~*", "~~", "||/", "=>", "->>", "!~*", "#>>", "::", "||",
+        "->",   "<=",  ">=",  "<>", "!=",  "==", "<<",  ">>",  "!~",  "~*", "@>",
+        "<@",   "@@",  "@?",  "#>", "#-",  "?|", "?&",  "&&",  "^@",  "|/"}) {
     if (text_.substr(offset_).starts_with(symbol)) {
       offset_ += symbol.size();
       return TokenKind::kOperator;
     }
   }
-  if (first == '?') throw_syntax_error("operator ? is not supported, and parameters are written $1, $2, ...");
-  if (!contains_character(";.+-*/%=<>&|~[]^#@", first)) {
+  if (first == '[') ++bracket_depth_;
+  if (first == ']' && bracket_depth_ > 0) --bracket_depth_;
+  if (!contains_character(";.+-*/%=<>&|~[]^#@?", first) && (first != ':' || bracket_depth_ == 0)) {
     throw_syntax_error(fmt::format("syntax error at or near \"{}\"", first));
   }
   ++offset_;

@@ -63,6 +63,7 @@ class Tokenizer {
   TokenKind scan_number();
   TokenKind scan_dollar_token();
   TokenKind scan_operator();
+  bool follows_operand() const;
   bool is_at_array_bracket() const;
   [[noreturn]] void throw_syntax_error(std::string message) const;
 
@@ -71,6 +72,7 @@ class Tokenizer {
   size_t offset_ = 0;
   size_t token_offset_ = 0;
   Token previous_;
+  size_t bracket_depth_ = 0;  // The number of open array brackets.
 };
 
 // The content of an identifier or string token, without quotes and escapes.

@@ -1,4 +1,4 @@
-// The irrational functions of NUMERIC, with PostgreSQL's scales. Each is correct to 80 significant digits,
+// The irrational functions of NUMERIC, with PostgreSQL's scales. Each is rounded correctly to that scale,
 // and throws SqlException outside its domain.
 #pragma once
 

@@ -21,8 +21,8 @@ constexpr auto kTypes = std::to_array<TypeProperties>({
     {Type::kBytea, Type::kByteaArray, -1, "bytea", "bytea"},
     {Type::kInt2, Type::kInt2Array, 2, "smallint", "int2"},
     {Type::kInt4, Type::kInt4Array, 4, "integer", "int4"},
-    {Type::kJson, Type::kUnknown, -1, "json", "json"},
-    {Type::kJsonb, Type::kUnknown, -1, "jsonb", "jsonb"},
+    {Type::kJson, Type::kJsonArray, -1, "json", "json"},
+    {Type::kJsonb, Type::kJsonbArray, -1, "jsonb", "jsonb"},
     {Type::kFloat4, Type::kFloat4Array, 4, "real", "float4"},
     {Type::kFloat8, Type::kFloat8Array, 8, "double precision", "float8"},
     {Type::kVarchar, Type::kVarcharArray, -1, "character varying", "varchar"},
@@ -31,10 +31,12 @@ constexpr auto kTypes = std::to_array<TypeProperties>({
     {Type::kTime, Type::kTimeArray, 8, "time without time zone", "time"},
     {Type::kTimestamp, Type::kTimestampArray, 8, "timestamp without time zone", "timestamp"},
     {Type::kTimestampTz, Type::kTimestampTzArray, 8, "timestamp with time zone", "timestamptz"},
-    {Type::kInterval, Type::kUnknown, 16, "interval", "interval"},
+    {Type::kInterval, Type::kIntervalArray, 16, "interval", "interval"},
     {Type::kNumeric, Type::kNumericArray, -1, "numeric", "numeric"},
     {Type::kUuid, Type::kUuidArray, 16, "uuid", "uuid"},
     {Type::kOid, Type::kOidArray, 4, "oid", "oid"},
+    {Type::kInt2Vector, Type::kUnknown, -1, "int2vector", "int2vector"},
+    {Type::kOidVector, Type::kUnknown, -1, "oidvector", "oidvector"},
 });
 
 const TypeProperties* find_properties(Type type, Type TypeProperties::* field = &TypeProperties::type) {
@@ -153,7 +155,8 @@ DeclaredType parse_written_type(std::string_view name) {
 }
 
 std::string format_type_name(const DeclaredType& type) {
-  if (const Type element = get_element_type(type.type); element != Type::kUnknown) {
+  if (const Type element = get_element_type(type.type);
+      element != Type::kUnknown && !is_vector_type(type.type)) {
     return format_type_name({element}) + "[]";
   }
   const TypeProperties* properties = find_properties(type.type);
@@ -187,6 +190,7 @@ int16_t get_type_size(Type type) {
 }
 
 Type get_element_type(Type array_type) {
+  if (is_vector_type(array_type)) return array_type == Type::kInt2Vector ? Type::kInt2 : Type::kOid;
   const TypeProperties* properties = find_properties(array_type, &TypeProperties::array_type);
   return properties != nullptr ? properties->type : Type::kUnknown;
 }

@@ -80,6 +80,10 @@ Type get_type_from_oid(uint32_t oid);
 uint32_t get_type_oid(Type type);
 int16_t get_type_size(Type type);
 
+inline bool is_vector_type(Type type) {
+  return type == Type::kInt2Vector || type == Type::kOidVector;
+}
+
 // Each returns kUnknown if there is no such type.
 Type get_element_type(Type array_type);
 Type get_array_type(Type element_type);

@@ -27,11 +27,12 @@ enum class Type : uint32_t {
   kTime = 1083,
   kTimestamp = 1114,
   kTimestampTz = 1184,
-  kInterval = 1186,  // Only of a parameter that is added to or subtracted from a timestamp.
+  kInterval = 1186,
   kNumeric = 1700,
   kUuid = 2950,
   kJsonb = 3802,
-  // One-dimensional arrays, for parameters and expressions. No column has these types.
+  // One-dimensional arrays whose first index is 1.
+  kJsonArray = 199,
   kBooleanArray = 1000,
   kByteaArray = 1001,
   kInt2Array = 1005,
@@ -47,7 +48,13 @@ enum class Type : uint32_t {
   kTimeArray = 1183,
   kTimestampTzArray = 1185,
   kNumericArray = 1231,
+  kIntervalArray = 1187,
   kUuidArray = 2951,
+  kJsonbArray = 3807,
+
+  // The catalog's arrays, whose first index is 0 and whose text is "1 2".
+  kInt2Vector = 22,
+  kOidVector = 30,
 };
 
 using Null = std::monostate;

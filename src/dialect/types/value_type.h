@@ -25,6 +25,10 @@ struct TypeModifier {
 // Of a CASE that PostgreSQL's planner may reduce to one result, whose modifier it then has.
 inline constexpr TypeModifier kUndecidedModifier{-2, -2};
 
+// The collation of a text, in ascending precedence. Under "C", only ASCII letters have a case. A collation is
+// implicit if it comes from a column, and explicit if it comes from a COLLATE clause of the expression.
+enum class TextCollation : uint8_t { kDefault, kImplicitC, kExplicitDefault, kExplicitC };
+
 // What resolution has found out about the values of an expression or a column.
 struct ValueType {
   DeclaredType declared;
@@ -39,7 +43,11 @@ struct ValueType {
   TypeModifier modifier;
   // Evaluation raises an error or gives NULL, as with fail and RAISE, so any type suits the expression.
   bool is_error = false;
+  TextCollation collation = TextCollation::kDefault;
 
+  bool has_c_collation() const {
+    return collation == TextCollation::kImplicitC || collation == TextCollation::kExplicitC;
+  }
   bool is_untyped() const { return declared.type == Type::kUnknown || typing == Typing::kDynamic; }
   bool is_strict() const { return declared.type != Type::kUnknown && typing == Typing::kStrict; }
 };

@@ -93,3 +93,7 @@ SELECT cents FROM expenses UNION SELECT email FROM users;
 SELECT e.id FROM expenses e JOIN users u ON u.email = e.user_id;
 SELECT cents * $1 FROM expenses \bind 0.35;
 DELETE FROM expenses WHERE amount < '0,10';
+
+-- expect: answer
+SELECT power(7::numeric, 100) % 1000, power(-3::numeric, 301), power(1.01, 5000), power(0.5, 17), power(2, 400.5);
+SELECT sqrt(2 + 0e-120), exp(300.0), ln(2 + 0e-150), log(3, 7 + 0e-100), sqrt(1e200 + 1), exp(-9000.0);

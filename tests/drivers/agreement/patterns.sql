@@ -50,3 +50,9 @@ SELECT trim('\x0061'::bytea, '\x00'::bytea);
 SELECT string_agg(y, y) FROM t WHERE id = 1;
 SELECT 'a' COLLATE "no such collation";
 CREATE TABLE c (a CHAR(3), b CHAR(5)); INSERT INTO c VALUES ('a', 'b'), (NULL, 'b'); SELECT coalesce(a, b), coalesce(a, 'x '), nullif(a, 'x') FROM c;
+
+-- expect: answer
+SELECT 'a.b.' ~ '^([a-z]{1,63}\.){1,20}$', 'a.b' ~ '^([a-z]{1,63}\.){1,20}$', 'a.' ~ '^([a-z]{1,63}\.){20,}$', '' ~ '^((a{1,40}){0,30}b){0,2}$';
+SELECT lower('ÉMILE' COLLATE "C"), upper(s COLLATE "C" || 'é'), s COLLATE "C" ILIKE 'É', s ~* 'É' COLLATE "C", s COLLATE "C" ~ '\w' FROM t ORDER BY id;
+SELECT lower(x), lower(x COLLATE "default"), lower(coalesce(x, 'É')), lower((SELECT x)) FROM (SELECT 'É' COLLATE "C" AS x UNION ALL SELECT 'Ö') q ORDER BY 1;
+SELECT s ~~ 'H%', s !~~ 'H%', s ~~* 'h%', s !~~* 'h%' FROM t ORDER BY id;

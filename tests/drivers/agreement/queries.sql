@@ -107,3 +107,6 @@ SELECT id FROM reports WHERE status = 'submitted' ORDER BY id LIMIT 1 FOR UPDATE
 
 -- expect: answer
 SELECT rank() OVER index FROM t WINDOW index AS (ORDER BY id);
+
+-- expect: error
+SELECT count(*) OVER w FROM t WINDOW w AS (), w AS (ORDER BY id);

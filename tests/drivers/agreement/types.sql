@@ -116,3 +116,6 @@ SELECT id FROM t WHERE tm = ANY('{093000.5,10:00}');
 SELECT z::time FROM t ORDER BY id;
 INSERT INTO w(tm) SELECT ts FROM t ORDER BY id RETURNING tm;
 INSERT INTO w(s) VALUES (greatest(9.5,10.5)) RETURNING s;
+
+-- expect: answer
+SELECT "time"(ts), pg_catalog.time(z), float8(n), int8(n), text(i), "numeric"(i) FROM t ORDER BY id;
