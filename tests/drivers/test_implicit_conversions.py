@@ -98,7 +98,8 @@ def test_jsonb_each_of_postgres_is_refused(connection, argument):
     "CASE u WHEN 1 THEN false WHEN %s THEN true END", "u IN (2, %s)", "u = ANY(ARRAY[2, %s])", "(%s) = u"])
 def test_untyped_parameter_takes_no_type_from_other_items(connection, unique_name, condition):
     connection.execute(f"CREATE TABLE {unique_name} (u); INSERT INTO {unique_name} VALUES (7), ('7'), (1)")
-    assert connection.execute(f"SELECT count(*) FROM {unique_name} WHERE {condition}", ["7"]).fetchone() == (2,)
+    query = f"SELECT count(*) FROM {unique_name} WHERE {condition}"
+    assert connection.execute(query, ["7"]).fetchone() == (2,)
 
 
 @pytest.mark.parametrize("condition", ["%s = u", "(%s) = u"])
