@@ -13,6 +13,7 @@ enum class Type : uint32_t {
   kUnknown = 0,
   kBoolean = 16,
   kBytea = 17,
+  kSingleChar = 18,  // "char": one byte, stored as text.
   kInt8 = 20,
   kInt2 = 21,
   kInt4 = 23,
@@ -29,12 +30,21 @@ enum class Type : uint32_t {
   kTimestampTz = 1184,
   kInterval = 1186,
   kNumeric = 1700,
-  kUuid = 2950,
+  kRecord = 2249,  // Of ROW(...) and of a table's name as a value. No column has it.
+kUuid = 2950,
   kJsonb = 3802,
+  // OIDs that are written and shown as the names of their objects. No column has these types.
+  kRegProc = 24,
+  kRegProcedure = 2202,
+  kRegClass = 2205,
+  kRegType = 2206,
+  kRegNamespace = 4089,
+  kRegRole = 4096,
   // One-dimensional arrays whose first index is 1.
   kJsonArray = 199,
   kBooleanArray = 1000,
   kByteaArray = 1001,
+  kSingleCharArray = 1002,
   kInt2Array = 1005,
   kInt4Array = 1007,
   kTextArray = 1009,
@@ -49,7 +59,8 @@ enum class Type : uint32_t {
   kTimestampTzArray = 1185,
   kNumericArray = 1231,
   kIntervalArray = 1187,
-  kUuidArray = 2951,
+  kRecordArray = 2287,
+kUuidArray = 2951,
   kJsonbArray = 3807,
 
   // The catalog's arrays, whose first index is 0 and whose text is "1 2".
