@@ -21,7 +21,7 @@ struct TableColumn {
   std::string rowid_table;       // The table's name, if the column is an alias of its rowid.
   std::string sql_name;          // Of a column named true or false: SQLite's name, with a suffix in a view.
   bool is_assigned_key = false;  // A rowid alias that an INSERT may omit.
-bool has_c_collation = false;  // It is declared with COLLATE "C".
+  bool has_c_collation = false;  // It is declared with COLLATE "C".
 
   const std::string& get_sql_name() const { return sql_name.empty() ? name : sql_name; }
 };

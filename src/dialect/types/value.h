@@ -31,7 +31,7 @@ enum class Type : uint32_t {
   kInterval = 1186,
   kNumeric = 1700,
   kRecord = 2249,  // Of ROW(...) and of a table's name as a value. No column has it.
-kUuid = 2950,
+  kUuid = 2950,
   kJsonb = 3802,
   // OIDs that are written and shown as the names of their objects. No column has these types.
   kRegProc = 24,
@@ -60,7 +60,7 @@ kUuid = 2950,
   kNumericArray = 1231,
   kIntervalArray = 1187,
   kRecordArray = 2287,
-kUuidArray = 2951,
+  kUuidArray = 2951,
   kJsonbArray = 3807,
 
   // The catalog's arrays, whose first index is 0 and whose text is "1 2".
