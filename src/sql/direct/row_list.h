@@ -35,7 +35,8 @@ class RowList {
   bool move_to_first() {
     if (!std::exchange(is_sorted_, true)) {
       // The last row with a rowid replaces the others.
-      std::ranges::sort(rows_, {}, [](const Row& row) { return std::tuple(row.rowid, ~row.offset, ~row.size); });
+      std::ranges::sort(rows_, {},
+                        [](const Row& row) { return std::tuple(row.rowid, ~row.offset, ~row.size); });
       rows_.erase(std::ranges::unique(rows_, {}, &Row::rowid).begin(), rows_.end());
     }
     is_being_read_ = true;

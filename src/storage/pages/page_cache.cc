@@ -43,7 +43,8 @@ const PageVersion* find_version(const CachedPage& page, Index index, PageCache::
 
 void VersionReleaser::operator()(const PageVersion* version) const {
   // The cache releases its reference when no guard can reach the version, so a count of 1 cannot rise.
-  if (version->reference_count.load(std::memory_order_acquire) == 1 || version->reference_count.fetch_sub(1) == 1)
+  if (version->reference_count.load(std::memory_order_acquire) == 1 ||
+      version->reference_count.fetch_sub(1) == 1)
     PageBufferDeleter()(get_annotated_page(version));
 }
 
