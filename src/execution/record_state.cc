@@ -32,6 +32,10 @@ std::vector<sql::PendingJobHeader> list_pending_jobs(std::span<const storage::Re
 
 }  // namespace
 
+int64_t read_sequence_counter(const storage::RecordReader& records, std::string_view name) {
+  return decode_counter(records.read_record(make_sequence_key(name)));
+}
+
 void RecordChanges::prepare_bulk_writes() {
   if (writes.size() < kMinBulkWriteCount) return;
   prepared_writes =
@@ -151,7 +155,7 @@ void RecordState::add_counter_writes(RecordChanges& changes) {
 RecordState::Sequence& RecordState::load_sequence(std::string_view name) {
   Sequence& sequence = sequences_[std::string(name)];
   if (!sequence.installed_value) {
-    sequence.installed_value = decode_counter(read_record(make_sequence_key(name)));
+    sequence.installed_value = read_sequence_counter(*this, name);
     sequence.drawn_value = std::max(sequence.drawn_value, *sequence.installed_value);
   }
   return sequence;

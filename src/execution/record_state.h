@@ -39,6 +39,9 @@ struct RecordChanges {
   size_t count_large_entry_bytes() const;
 };
 
+// The highest value that the entries in `records` have drawn from the sequence `name`, or 0.
+int64_t read_sequence_counter(const storage::RecordReader& records, std::string_view name);
+
 // The records and sequences as of the last installed entry. Thread-safe, except that install and
 // discard_after together have one caller at a time, and so has apply_through.
 class RecordState final : public storage::RecordReader {

@@ -56,13 +56,14 @@ void ClientGateway::reserve_sequence_values(execution::ReserveSequence reservati
 }
 
 void ClientGateway::begin_local(SnapshotRequest request, Callback<LocalTransactionOrError> on_ready) {
-  Interrupt interrupt = request.interrupt;
-  const SnapshotUse use = request.use;
-  std::shared_ptr<TaskQueue> queue = std::move(request.reader_queue);
-  reads_.wait(std::move(request), [this, use, queue = std::move(queue), interrupt = std::move(interrupt),
-                                   on_ready = std::move(on_ready)](std::optional<Error> error) mutable {
+  SnapshotRequest barrier_request{.is_linearizable = request.is_linearizable,
+                                  .min_commit_index = request.min_commit_index,
+                                  .interrupt = request.interrupt,
+                                  .quorum_deadline = request.quorum_deadline};
+  reads_.wait(std::move(barrier_request), [this, request = std::move(request),
+                                           on_ready = std::move(on_ready)](std::optional<Error> error) mutable {
     if (error) return on_ready(std::move(*error));
-    readers_.begin_transaction(use, std::move(interrupt), std::move(queue), std::move(on_ready));
+    readers_.begin_transaction(std::move(request), std::move(on_ready));
   });
 }
 

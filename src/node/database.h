@@ -62,6 +62,8 @@ struct SnapshotRequest {
   // If no quorum has given a read index by this time, the request fails with 08006, and with no other error
   // for lack of a quorum. So the caller can tell a node without a quorum from one that is behind.
   std::optional<TimePoint> quorum_deadline;
+  // The transaction's serial keys must exceed all that were drawn up to this index.
+  Index key_index;
 };
 
 // A committed snapshot with a private overlay. Its methods block, so they run only in reader

@@ -50,7 +50,12 @@ Runtime::Runtime(ClusterConfig config, const std::string& node_name, DataDirecto
       directory_(directory),
       restart_process_(std::move(restart_process)),
       read_index_pacer_(request_turn_, [this] { request_read_index(); }),
-      reads_([this] { read_index_pacer_.request_run(); }),
+      reads_(
+          [this](bool is_urgent) {
+            read_index_pacer_.request_run();
+            if (is_urgent) turns_.request_turn();
+          },
+          std::bind_front(&Runtime::find_sole_read_index, this)),
       log_(directory.get_file_system(), directory.get_log_path()),
       engine_(directory.get_file_system(), make_engine_options()),
       memory_guard_(get_memory_shares(), engine_.get_replica().get_pages()),
@@ -96,6 +101,7 @@ TimePoint Runtime::run_turn(TimePoint now) {
   process_engine_events();
   const TimePoint read_time = read_index_pacer_.run_if_due(now, Duration(), kMaxReadRequestDelay);
   const TimePoint core_time = consensus_ ? consensus_->process_output_if_due(now) : TimePoint::max();
+  if (consensus_) update_sole_commit_index();
   const TimePoint write_time = writes_.escalate_if_due(now, consensus_ ? &consensus_->get_core() : nullptr);
   if (!consensus_ || std::min(write_time, read_time) != TimePoint::max()) worked_at_ = now;
   // Under load some turn falls into the last third, and the timer need not fire.
@@ -222,6 +228,23 @@ void Runtime::remove_recovered_files() {
 
 void Runtime::request_read_index() {
   if (consensus_) reads_.start_request(consensus_->use_core().request_read_index().value);
+}
+
+// A new member needs several more turns of this node before it can acknowledge a write.
+void Runtime::update_sole_commit_index() {
+  const consensus::Core& core = consensus_->get_core();
+  const bool is_sole_master = core.get_role() == consensus::Role::kMaster &&
+                              core.get_membership().members.size() == 1 &&
+                              core.get_committed_membership().members.size() == 1 &&
+                              core.get_committed().term == core.get_term();
+  sole_commit_index_ = is_sole_master ? core.get_commit_index() : Index();
+}
+
+// The only member acknowledges a write after it has set its replica's commit index.
+std::optional<Index> Runtime::find_sole_read_index() {
+  const Index index = sole_commit_index_;
+  if (index == Index()) return std::nullopt;
+  return std::max(index, engine_.get_replica().get_commit_index());
 }
 
 void Runtime::receive_message(NodeId peer, Channel channel, std::string_view message,

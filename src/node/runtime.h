@@ -39,6 +39,8 @@ class Runtime {
   void record_commits(TimePoint now);
   void remove_recovered_files();
   void request_read_index();
+  void update_sole_commit_index();
+  std::optional<Index> find_sole_read_index();  // Thread-safe.
   void receive_message(NodeId peer, transport::Channel channel, std::string_view message,
                        Attachments attachments);
   void report_connected(NodeId peer, transport::Channel channel);
@@ -64,6 +66,7 @@ class Runtime {
   boost::asio::steady_timer snapshot_session_timer_{snapshots_};
   boost::asio::steady_timer quarantine_timer_{disk_};
   Pacer read_index_pacer_;
+  std::atomic<Index> sole_commit_index_;  // 0 unless this node is the master and the only member.
   ReadBarrier reads_;
   LagDetector lag_;
   VoteGate vote_gate_;

@@ -139,6 +139,7 @@ uint64_t CompiledStatement::run(std::span<const Value> parameters, StatementResu
 
   context_.sequences.changed.clear();
   context_.sequences.calls_setval = calls_setval_;
+  if (context_.inputs.is_recording()) record_queried_tables(context_, prepared_.queried_tables);
   for (const std::string& query : orphan_queries_) {
     if (!context_.connection.run_query(query).empty()) throw_key_of_other_zone();
   }

@@ -31,6 +31,18 @@ int64_t get_max_value(const TransactionContext& context, const ColumnSequence& s
   return context.is_from_earlier_release ? INT64_MAX : sequence.max_value;
 }
 
+KeyDraw describe_key_draw(TransactionContext& context, const std::string& first_counter) {
+  if (!context.inputs.is_recording()) return {};
+  const auto has_sequence = [&](const std::string& table_name) {
+    const Table* table = context.schema.find_table(table_name);
+    return table != nullptr && std::ranges::any_of(table->columns, [&](const TableColumn& column) {
+             return column.default_expression.find(first_counter) != std::string::npos;
+           });
+  };
+  return {.is_small = context.schema.is_small_sequence(first_counter),
+          .follows_query = std::ranges::any_of(context.sequences.queried_tables, has_sequence)};
+}
+
 int64_t draw_value(TransactionContext& context, const std::string& first_counter,
                    int64_t max_value = INT64_MAX) {
   context.check_may_write("nextval()", Role::kReadWrite);
@@ -40,9 +52,9 @@ int64_t draw_value(TransactionContext& context, const std::string& first_counter
   }
   context.has_drawn_serial_key = true;
   const SequenceState& state = get_state(context, first_counter);
-  const bool is_small = context.inputs.is_recording() && context.schema.is_small_sequence(first_counter);
+  const KeyDraw key = describe_key_draw(context, first_counter);
   int64_t value = 0;
-  if (__builtin_add_overflow(state.offset, context.inputs.draw_sequence_value(state.counter, is_small),
+  if (__builtin_add_overflow(state.offset, context.inputs.draw_sequence_value(state.counter, key),
                              &value) ||
       value > max_value) {
     throw SqlException(sqlstate::kSequenceGeneratorLimitExceeded,
@@ -197,6 +209,13 @@ void register_sequence_functions(TransactionContext& context) {
   context.connection.register_function("quorate_nextval", -1, 0, [&context](std::span<Value> arguments) {
     return draw_value(context, arguments.empty() ? "" : get_text(arguments[0]));
   });
+}
+
+void record_queried_tables(TransactionContext& context, std::span<const std::string> tables) {
+  std::vector<std::string>& queried_tables = context.sequences.queried_tables;
+  for (const std::string& table : tables) {
+    if (std::ranges::count(queried_tables, table) == 0) queried_tables.push_back(table);
+  }
 }
 
 void store_changed_sequences(TransactionContext& context) {

@@ -159,8 +159,11 @@ Execution Session::execute_command(const Command& command) {
       result.statements.pop_back();
     }
     roll_back_pages();
+    std::vector<RetryGuard::Savepoint> open_savepoints;
+    std::ranges::transform(savepoints_, std::back_inserter(open_savepoints), &Savepoint::retry_guard);
     if (result.error->sqlstate != sqlstate::kRequestIdReused &&
-        retry_guard_.would_refuse(std::span(command.statements).subspan(result.statements.size()))) {
+        retry_guard_.would_refuse(std::span(command.statements).subspan(result.statements.size()), *result.error,
+                                  std::move(open_savepoints))) {
       result.error = make_request_reused_error().get_error();
     }
     context_.records.discard_writes();
@@ -304,7 +307,7 @@ void Session::run_savepoint_statement(const ParsedStatement& parsed) {
   const std::string& name = std::get<NameDetails>(parsed.details).name;
   if (parsed.kind == StatementKind::kSavepoint) {
     connection.run_query(fmt::format("SAVEPOINT s{}", savepoints_.size()));
-    savepoints_.push_back({name, context_.records.make_savepoint(), retry_guard_.make_savepoint(),
+    savepoints_.push_back({name, context_.records.make_savepoint(), retry_guard_.make_savepoint(name),
                            context_.write_check_count, context_.sequences.last_request_key});
     return;
   }

@@ -107,6 +107,8 @@ void Connection::attach(storage::PageTransaction& pages) {
 
 PreparedStatement Connection::prepare_statement(std::string_view text) {
   written_tables_.clear();
+  read_tables_.clear();
+  has_select_ = false;
   sqlite3_stmt* statement = nullptr;
   const char* tail = nullptr;
   // Otherwise cached statements would use up the lookaside memory, which saves each execution its
@@ -114,6 +116,7 @@ PreparedStatement Connection::prepare_statement(std::string_view text) {
   const int code = sqlite3_prepare_v3(get_handle(), text.data(), static_cast<int>(text.size()),
                                       SQLITE_PREPARE_PERSISTENT, &statement, &tail);
   PreparedStatement prepared{StatementHandle(statement), std::move(written_tables_)};
+  if (has_select_) prepared.queried_tables = std::move(read_tables_);
   try {
     check_result(code);
   } catch (const SqlException& exception) {
@@ -239,6 +242,9 @@ int Connection::authorize(void* connection, int code, const char* first_argument
         std::ranges::count(self.written_tables_, action.first_argument) == 0) {
       self.written_tables_.emplace_back(action.first_argument);
     }
+    self.has_select_ |= code == SQLITE_SELECT;
+    if (code == SQLITE_READ && std::ranges::count(self.read_tables_, action.first_argument) == 0)
+      self.read_tables_.emplace_back(action.first_argument);
     if (self.accesses_ != nullptr && owner != nullptr && (code == SQLITE_READ || code == SQLITE_UPDATE) &&
         !action.second_argument.empty()) {
       self.accesses_->push_back({first_argument, second_argument, owner});

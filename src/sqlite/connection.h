@@ -20,6 +20,7 @@ using StatementHandle = std::unique_ptr<sqlite3_stmt, StatementFinalizer>;
 struct PreparedStatement {
   StatementHandle handle;
   std::vector<std::string> written_tables;  // By triggers and foreign key actions too; the target is first.
+  std::vector<std::string> queried_tables;  // All that it reads, if it contains a SELECT.
 };
 
 // A column that a view or a trigger reads or updates.
@@ -122,6 +123,8 @@ class Connection {
   std::exception_ptr callback_exception_;
   std::list<RegisteredFunction> functions_;
   std::vector<std::string> written_tables_;
+  std::vector<std::string> read_tables_;
+  bool has_select_ = false;
   std::vector<ColumnAccess>* accesses_ = nullptr;   // Set during list_nested_accesses.
   int report_count_ = 0;                            // Of progress, since the last interrupt check.
   std::optional<Duration> interrupt_check_due_at_;  // Set by a transaction's first report.

@@ -11,6 +11,12 @@ struct SequenceRange {
   int64_t last = 0;
 };
 
+// What a cache of sequence values must know about the key of a SERIAL or identity column.
+struct KeyDraw {
+  bool is_small = false;       // It is a SMALLINT, so the cache must waste few values.
+  bool follows_query = false;  // The block has queried its table, so it must exceed every key in the snapshot.
+};
+
 // Everything that an execution takes from outside the pages. The master logs the answers in call
 // order and followers replay them, so the sequence of calls must be deterministic, except for
 // check_interrupt. An exception from any method ends the execution, and the executor rethrows it.
@@ -24,8 +30,8 @@ class Environment {
 
   // Returns a positive value that the sequence `name` has not returned before. A new one starts at 1.
   virtual int64_t draw_sequence_value(std::string_view name) = 0;
-  // The same for a sequence of SMALLINT values, of which a cache must waste few.
-  virtual int64_t draw_small_sequence_value(std::string_view name) { return draw_sequence_value(name); }
+  // The same for a key, whose order matters.
+  virtual int64_t draw_key(std::string_view name, KeyDraw /*draw*/) { return draw_sequence_value(name); }
   // Makes the next draw exceed every value that any node has drawn. Returns the last run of consecutive
   // values that was cached. Only a transaction block's Environment has a cache.
   virtual SequenceRange discard_cached_values(std::string_view /*name*/) { return {}; }

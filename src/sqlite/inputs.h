@@ -28,7 +28,7 @@ class Inputs {
   // Constant within a transaction.
   int64_t get_time_us();
   void fill_random_bytes(std::span<uint8_t> output);
-  int64_t draw_sequence_value(std::string_view name, bool is_small = false);
+  int64_t draw_sequence_value(std::string_view name, std::optional<KeyDraw> key = std::nullopt);
   SequenceRange discard_cached_values(std::string_view name);
   // Adds `value` to the expectation of a recorded statement.
   void record_value(SequenceValue value);

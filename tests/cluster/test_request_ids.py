@@ -370,3 +370,68 @@ def test_request_id_may_have_a_cast_after_its_parentheses(connection, table):
     with expect_sqlstate("22023"):
         connection.execute(f"SELECT set_config('quorate.request_id', ('{table}')::text, true); "
                            f"DELETE FROM {table}")
+
+
+def get_commit_index(connection):
+    return int(connection.execute("SHOW quorate.commit_index").fetchone()[0])
+
+
+@pytest.mark.parametrize("early_statement_count", [1, 2, 3, 4, 5])
+def test_refused_retry_of_a_block_reports_the_index_of_its_first_attempt(cluster, connection, table,
+                                                                         early_statement_count):
+    block = ["BEGIN", f"SET LOCAL quorate.request_id = '{table}'", "SAVEPOINT s",
+             f"INSERT INTO {table} VALUES (1, 'a')", f"SELECT count(*) FROM {table}", "COMMIT"]
+    for statement in block[:early_statement_count]:
+        connection.execute(statement)
+    with cluster.nodes[0].connect() as first_client:
+        for statement in block:
+            first_client.execute(statement)
+        first_index = get_commit_index(first_client)
+    with expect_sqlstate("22023"):
+        for statement in block[early_statement_count:]:
+            connection.execute(statement)
+    connection.execute("ROLLBACK")
+    assert get_commit_index(connection) >= first_index
+
+
+def test_commit_of_an_empty_retry_is_refused(cluster, connection, table):
+    connection.execute(f"BEGIN; SET LOCAL quorate.request_id = '{table}'")
+    cluster.nodes[0].query(f"BEGIN; SET LOCAL quorate.request_id = '{table}'; "
+                           f"INSERT INTO {table} VALUES (1, 'a'); COMMIT")
+    with expect_sqlstate("22023"):
+        connection.execute("COMMIT")
+
+
+def test_failed_description_reports_the_index_of_its_schema(cluster, connection, table):
+    with cluster.nodes[0].connect() as other_client:
+        other_client.execute(f"DROP TABLE {table}")
+        drop_index = get_commit_index(other_client)
+    with expect_sqlstate("42P01"):
+        connection.execute(f"SELECT * FROM {table} WHERE id = %s", [1], prepare=True)
+    assert get_commit_index(connection) >= drop_index
+
+
+@pytest.mark.parametrize("has_new_request", [False, True])
+def test_conflict_of_a_retry_with_an_undone_write_is_no_reused_id(cluster, connection, table,
+                                                                  has_new_request):
+    def run_block(keys):
+        connection.execute("BEGIN")
+        for key in keys:
+            connection.execute(f"INSERT INTO {table} VALUES ({key}, 'a') WITH (request_id = '{table}{key}')")
+        connection.execute(f"SELECT value FROM {table} WHERE id = 0")
+        connection.execute("SAVEPOINT s")
+        with expect_sqlstate("23505"):
+            connection.execute(f"INSERT INTO {table} VALUES (0, 'b')")
+        connection.execute("ROLLBACK TO s")
+
+    connection.execute(f"INSERT INTO {table} VALUES (0, 'a')")
+    run_block([1])
+    connection.execute("COMMIT")
+    keys = [1, 2] if has_new_request else [1]
+    run_block(keys)
+    cluster.nodes[0].query(f"UPDATE {table} SET value = 'c' WHERE id = 0")
+    with expect_sqlstate("40001"):
+        connection.execute("COMMIT")
+    run_block(keys)
+    connection.execute("COMMIT")
+    assert connection.execute(f"SELECT count(*) FROM {table}").fetchall() == [(1 + len(keys),)]

@@ -134,9 +134,10 @@ def test_setval_does_not_start_from_an_old_cached_value(start_cluster):
         insert_in_block(node)
         return node.query("INSERT INTO t VALUES " + ", ".join(["(DEFAULT)"] * 100) + " RETURNING id")[-1][0]
 
-    def reserve_keys():
+    def reserve_keys(before_setval=lambda: None):
         with node.connect(autocommit=False) as connection:
             first_key = connection.execute("SELECT nextval('t_id_seq')").fetchone()[0]
+            before_setval()
             connection.execute("SELECT setval('t_id_seq', %s)", [first_key + 49])
         return first_key
 
@@ -145,9 +146,9 @@ def test_setval_does_not_start_from_an_old_cached_value(start_cluster):
         last_key = connection.execute("SELECT setval('t_id_seq', nextval('t_id_seq') + 49)").fetchone()[0]
     assert last_key - 49 > highest_key
 
-    highest_key = make_cache_stale()
     with expect_sqlstate("40001"):
-        reserve_keys()
+        reserve_keys(before_setval=make_cache_stale)
+    highest_key = make_cache_stale()
     first_key = reserve_keys()
     assert first_key > highest_key
     assert node.query("SELECT nextval('t_id_seq')") == [(first_key + 50,)]

@@ -262,3 +262,22 @@ def test_first_query_of_a_block_sees_earlier_writes(cluster, connection, items, 
 def test_null_is_not_a_request_id(connection):
     with pytest.raises(errors.SyntaxError):
         connection.execute("BEGIN; SET LOCAL quorate.request_id = NULL")
+
+
+@pytest.mark.parametrize("clause", ["FOR UPDATE", "FOR NO KEY UPDATE", "FOR SHARE", "FOR KEY SHARE NOWAIT"])
+def test_read_only_block_cannot_lock_rows(connection, table, clause):
+    connection.execute("BEGIN READ ONLY")
+    with pytest.raises(errors.ReadOnlySqlTransaction):
+        connection.execute(f"SELECT id FROM {table} {clause}")
+
+
+def test_release_restores_the_access_mode_of_its_savepoint(cluster, connection, table):
+    connection.execute("BEGIN; SAVEPOINT s; SET TRANSACTION READ ONLY; SET LOCAL app.kept = 'yes'")
+    assert connection.execute(f"SELECT count(*) FROM {table}").fetchall() == [(0,)]
+    connection.execute("RELEASE s")
+    assert connection.execute("SHOW transaction_read_only").fetchall() == [("off",)]
+    assert connection.execute("SHOW app.kept").fetchall() == [("yes",)]
+    connection.execute(f"INSERT INTO {table} VALUES (1, 'a')")
+    cluster.nodes[0].query(f"INSERT INTO {table} VALUES (2, 'b')")
+    with pytest.raises(errors.SerializationFailure):  # The commit verifies the read-only part too.
+        connection.execute("COMMIT")

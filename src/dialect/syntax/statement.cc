@@ -137,6 +137,20 @@ bool calls_writing_function(const TokenCursor& cursor) {
   return false;
 }
 
+void classify_locking(const TokenCursor& cursor, ParsedStatement& statement) {
+  for (uint32_t index = 1; index < cursor.get_token_count(); ++index) {
+    const Token& previous = cursor.get_token(index - 1);
+    const Token& token = cursor.get_token(index);
+    statement.has_returning |= token.is("RETURNING");
+    if (previous.is("FOR") && token.is_any({"UPDATE", "SHARE", "NO", "KEY"})) {
+      statement.locking = Locking::kRows;
+    } else if (token.is("(") && previous.is_identifier() &&
+               to_lower(previous.text).find("_advisory_") != std::string::npos) {
+      statement.locking = std::max(statement.locking, Locking::kAdvisory);
+    }
+  }
+}
+
 void skip_with_clause(TokenCursor& cursor) {
   if (!cursor.accept_token("WITH")) return;
   cursor.accept_token("RECURSIVE");
@@ -158,6 +172,7 @@ bool classify_explain(TokenCursor& cursor, ParsedStatement& statement) {
   cursor.accept_sequence({"QUERY", "PLAN"});
   if (!classify_data_statement(cursor, statement)) cursor.throw_syntax_error();
   statement.kind = StatementKind::kRead;
+  statement.locking = Locking::kNone;
   statement.verb = "EXPLAIN";
   return true;
 }
@@ -217,6 +232,7 @@ bool classify_data_statement(TokenCursor& cursor, ParsedStatement& statement) {
     if (cursor.get_index() > 0) cursor.throw_syntax_error();
     return false;
   }
+  classify_locking(cursor, statement);
   cursor.set_index(cursor.get_token_count());
   return true;
 }

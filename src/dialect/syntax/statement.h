@@ -114,6 +114,13 @@ struct SessionFunctionDetails {
   std::string column_name;
 };
 
+// The locks that a statement's own text asks for.
+enum class Locking : uint8_t {
+  kNone,
+  kAdvisory,  // It calls a function of advisory locks.
+  kRows,      // It has FOR UPDATE or FOR SHARE.
+};
+
 struct ParsedStatement {
   StatementKind kind = StatementKind::kEmpty;
   std::string verb;              // The command tag without counts, such as "INSERT" or "CREATE TABLE".
@@ -128,6 +135,8 @@ struct ParsedStatement {
                SettingDetails, SessionFunctionDetails>
       details;
   size_t token_count = 0;
+  Locking locking = Locking::kNone;
+  bool has_returning = false;
 };
 
 // Returns the first `max_count` non-empty statements of `text`, without their semicolons.

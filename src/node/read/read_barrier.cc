@@ -6,12 +6,18 @@
 namespace quorate::node {
 
 void ReadBarrier::wait(SnapshotRequest request, OnPassed on_passed) {
+  if (const std::optional<Index> index =
+          request.is_linearizable && find_read_index_ ? find_read_index_() : std::nullopt) {
+    request.is_linearizable = false;
+    request.min_commit_index = std::max(request.min_commit_index, *index);
+  }
   std::unique_lock lock(mutex_);
   if (request.is_linearizable) {
     unrequested_.push_back({std::move(request), Clock::now(), std::move(on_passed)});
     const bool is_first = unrequested_.size() == 1;
+    const bool is_urgent = by_request_id_.empty();
     lock.unlock();
-    if (is_first) on_read_index_needed_();
+    if (is_first) on_read_index_needed_(is_urgent);
   } else if (is_readable(request.min_commit_index)) {
     lock.unlock();
     on_passed(std::nullopt);

@@ -16,9 +16,12 @@ class ReadBarrier {
   // Gets nullopt when the read may start.
   using OnPassed = Callback<std::optional<Error>>;
 
-  // `on_read_index_needed` asks the owner to call start_request.
-  explicit ReadBarrier(std::function<void()> on_read_index_needed)
-      : on_read_index_needed_(std::move(on_read_index_needed)) {}
+  // `on_read_index_needed` asks the owner to call start_request. Unless `is_urgent`, an earlier request is open,
+  // and the owner may collect more reads first. `find_read_index` returns a read index that needs no request,
+  // if there is one.
+  explicit ReadBarrier(std::function<void(bool is_urgent)> on_read_index_needed,
+                       std::function<std::optional<Index>()> find_read_index = {})
+      : on_read_index_needed_(std::move(on_read_index_needed)), find_read_index_(std::move(find_read_index)) {}
 
   void wait(SnapshotRequest request, OnPassed on_passed);
 
@@ -45,7 +48,8 @@ class ReadBarrier {
   bool is_readable(Index index) const;
   void release_reads(std::unique_lock<std::mutex> lock);
 
-  const std::function<void()> on_read_index_needed_;
+  const std::function<void(bool)> on_read_index_needed_;
+  const std::function<std::optional<Index>()> find_read_index_;
 
   std::mutex mutex_;
   Index applied_index_;

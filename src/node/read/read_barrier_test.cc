@@ -24,7 +24,7 @@ class ReadBarrierTest : public testing::Test {
   }
 
   std::list<std::string> states_;
-  ReadBarrier barrier_{[] {}};
+  ReadBarrier barrier_{[](bool) {}};
 };
 
 TEST_F(ReadBarrierTest, LinearizableReadNeedsARequestMadeAfterItArrived) {

@@ -97,6 +97,7 @@ class ReaderPool::Transaction final : public LocalTransaction, private sql::Envi
   }
 
   BlockPermit block_permit;
+  Index key_index;  // See SnapshotRequest.
 
  private:
   using StatementFunction = absl::FunctionRef<sql::StatementResult()>;
@@ -191,14 +192,18 @@ class ReaderPool::Transaction final : public LocalTransaction, private sql::Envi
 
   int64_t get_time_us() override { return get_wall_time_us(); }
   sql::RandomSeed get_random_seed() override { return execution::generate_random_seed(); }
-  int64_t draw_sequence_value(std::string_view name) override {
-    return draw_cached_value(name, /*is_small=*/false);
+  int64_t draw_sequence_value(std::string_view name) override { return draw_cached_value(name, std::nullopt); }
+  int64_t draw_key(std::string_view name, sql::KeyDraw draw) override {
+    const auto [counter, is_new] = snapshot_counters_.try_emplace(std::string(name));
+    if (is_new) counter->second = execution::read_sequence_counter(*records_, name);
+    return draw_cached_value(name, SequenceCache::KeyOrder{.draw = draw,
+                                                           .key_index = key_index,
+                                                           .snapshot_index = get_commit_index(),
+                                                           .snapshot_counter = counter->second,
+                                                           .opened_at = opened_at_});
   }
-  int64_t draw_small_sequence_value(std::string_view name) override {
-    return draw_cached_value(name, /*is_small=*/true);
-  }
-  int64_t draw_cached_value(std::string_view name, bool is_small) {
-    return pool_.sequences_.draw_value(name, is_small, [this] {
+  int64_t draw_cached_value(std::string_view name, const std::optional<SequenceCache::KeyOrder>& order) {
+    return pool_.sequences_.draw_value(name, order, Clock::now(), [this] {
       const TimePoint now = Clock::now();
       check_deadline(now);
       require_permit(now);
@@ -236,6 +241,7 @@ class ReaderPool::Transaction final : public LocalTransaction, private sql::Envi
   std::unique_ptr<sql::Executor> executor_;
   std::shared_ptr<const storage::RecordReader> records_;
   storage::PageTransaction pages_;
+  absl::flat_hash_map<std::string, int64_t> snapshot_counters_;  // By sequence.
   Interrupt interrupt_;
   const TimePoint opened_at_ = Clock::now();
   TimePoint statement_started_at_;
@@ -295,31 +301,33 @@ bool ReaderPool::run_task() {
   return true;
 }
 
-void ReaderPool::begin_transaction(SnapshotUse use, Interrupt interrupt, std::shared_ptr<TaskQueue> queue,
-                                   Callback<LocalTransactionOrError> on_ready) {
-  if (use == SnapshotUse::kPostponedRead) queue = nullptr;
-  auto post_task = [this, use, interrupt, queue = std::move(queue),
+void ReaderPool::begin_transaction(SnapshotRequest request, Callback<LocalTransactionOrError> on_ready) {
+  const SnapshotUse use = request.use;
+  if (use == SnapshotUse::kPostponedRead) request.reader_queue = nullptr;
+  const bool needs_permit = use == SnapshotUse::kPostponedRead || use == SnapshotUse::kBlock;
+  Interrupt interrupt = needs_permit ? request.interrupt : Interrupt();
+  auto post_task = [this, request = std::move(request),
                     on_ready = std::move(on_ready)](std::optional<Error> error) mutable {
     if (error) return on_ready(std::move(*error));
-    BlockPermit permit(use == SnapshotUse::kBlock ? &open_blocks_ : nullptr);
+    BlockPermit permit(request.use == SnapshotUse::kBlock ? &open_blocks_ : nullptr);
+    const std::shared_ptr<TaskQueue> queue = std::move(request.reader_queue);
     (queue ? *queue : *this)
-        .post([this, use, interrupt = std::move(interrupt), permit = std::move(permit),
+        .post([this, request = std::move(request), permit = std::move(permit),
                on_ready = std::move(on_ready)]() mutable {
-          LocalTransactionOrError opened = open_transaction(use, std::move(interrupt), std::move(permit));
-          if (use == SnapshotUse::kPostponedRead && std::holds_alternative<Error>(opened))
-            slow_reads_.release();
+          const bool has_slow_permit = request.use == SnapshotUse::kPostponedRead;
+          LocalTransactionOrError opened = open_transaction(std::move(request), std::move(permit));
+          if (has_slow_permit && std::holds_alternative<Error>(opened)) slow_reads_.release();
           on_ready(std::move(opened));
         });
   };
+  if (!needs_permit) return post_task(std::nullopt);
   if (use == SnapshotUse::kPostponedRead)
     return slow_reads_.acquire(std::move(interrupt), std::move(post_task));
-  if (use == SnapshotUse::kBlock)
-    return open_blocks_.acquire(std::move(interrupt), Clock::now(), std::move(post_task));
-  post_task(std::nullopt);
+  open_blocks_.acquire(std::move(interrupt), Clock::now(), std::move(post_task));
 }
 
-LocalTransactionOrError ReaderPool::open_transaction(SnapshotUse use, Interrupt interrupt,
-                                                     BlockPermit permit) {
+LocalTransactionOrError ReaderPool::open_transaction(SnapshotRequest request, BlockPermit permit) {
+  const SnapshotUse use = request.use;
   const size_t reserved_count = use == SnapshotUse::kBlock ? 0 : kReservedTransactionCount;
   std::unique_ptr<sql::Executor> executor;
   {
@@ -341,7 +349,8 @@ LocalTransactionOrError ReaderPool::open_transaction(SnapshotUse use, Interrupt 
     auto transaction =
         std::make_unique<Transaction>(*this, use, std::move(executor), replica_.open_committed_snapshot());
     transaction->block_permit = std::move(permit);
-    transaction->set_interrupt(std::move(interrupt));
+    transaction->key_index = request.key_index;
+    transaction->set_interrupt(std::move(request.interrupt));
     return transaction;
   } catch (const SqlException& exception) {
     return_executor(std::make_unique<sql::Executor>());

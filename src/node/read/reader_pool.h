@@ -23,10 +23,8 @@ class ReaderPool final : public TaskQueue {
   // Call about every millisecond, on one thread.
   void poll();
 
-  // Opens the committed snapshot in a task of `queue`, or of the pool if it is null. See
-  // Database::begin_local.
-  void begin_transaction(SnapshotUse use, Interrupt interrupt, std::shared_ptr<TaskQueue> queue,
-                         Callback<LocalTransactionOrError> on_ready);
+  // Opens the committed snapshot, which must satisfy `request` already. See Database::begin_local.
+  void begin_transaction(SnapshotRequest request, Callback<LocalTransactionOrError> on_ready);
 
  private:
   class Transaction;
@@ -36,7 +34,7 @@ class ReaderPool final : public TaskQueue {
   using BlockPermit = std::unique_ptr<BlockPermits, ReleasePermit>;
 
   bool run_task();
-  LocalTransactionOrError open_transaction(SnapshotUse use, Interrupt interrupt, BlockPermit permit);
+  LocalTransactionOrError open_transaction(SnapshotRequest request, BlockPermit permit);
   void return_executor(std::unique_ptr<sql::Executor> executor);
   size_t get_max_idle_executor_count() const;
   void remove_surplus_executor();

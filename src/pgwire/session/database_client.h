@@ -42,6 +42,13 @@ class DatabaseClient {
     if (unfinished_write_count_ != 0) database_.cancel_writes(connection_id_);
   }
 
+  // A reply may depend on any snapshot of run_local and any write of execute_write, even through an error or a
+  // description. Returns their highest index since the last call, or 0.
+  Index take_observed_index() { return std::exchange(observed_index_, {}); }
+  void observe_index(Index index) { observed_index_ = std::max(observed_index_, index); }
+
+  Index get_key_index() const { return key_index_; }
+
   node::Interrupt make_interrupt(TimePoint deadline) const { return {deadline, is_cancelled_}; }
 
   // Returns a one-argument callback, for any thread, that runs `handler` on this one.
@@ -71,8 +78,11 @@ class DatabaseClient {
     request.connection_id = connection_id_;
     request.command.user_generation = account_->user.generation;
     request.connection_write_count = unfinished_write_count_++;
-    database_.submit_write(std::move(request), bind_to_thread([this, on_outcome](node::WriteOutcome outcome) {
+    const bool may_draw_keys = !std::ranges::all_of(
+        request.command.statements, [](const sql::Statement& statement) { return statement.expectation.has_value(); });
+    database_.submit_write(std::move(request), bind_to_thread([this, on_outcome, may_draw_keys](node::WriteOutcome outcome) {
                              --unfinished_write_count_;
+                             if (may_draw_keys) key_index_ = std::max(key_index_, outcome.commit_index);
                              on_outcome(std::move(outcome));
                            }));
   }
@@ -81,6 +91,7 @@ class DatabaseClient {
     std::optional<node::WriteOutcome> outcome;
     submit_write(std::move(request), [&outcome](node::WriteOutcome value) { outcome = std::move(value); });
     while (!outcome) co_await event_.wait();
+    observe_index(outcome->commit_index);
     co_return std::move(*outcome);
   }
 
@@ -134,6 +145,8 @@ class DatabaseClient {
   std::shared_ptr<Callback<>> on_result_;  // Callbacks hold it weakly, to detect the destruction.
   std::shared_ptr<std::atomic<bool>> is_cancelled_ = std::make_shared<std::atomic<bool>>(false);
   size_t unfinished_write_count_ = 0;
+  Index observed_index_;
+  Index key_index_;  // See SnapshotRequest::key_index.
 };
 
 // Moves the transaction of `opened` to `transaction`, and calls `function` with it. It first checks the
@@ -202,6 +215,7 @@ Task<std::invoke_result_t<Function&, node::LocalTransaction&>> DatabaseClient::r
   }
   while (!response) co_await event_.wait();
   transaction = std::move(response->first);
+  if (transaction) observe_index(transaction->get_commit_index());
   if (auto* error = std::get_if<Error>(&response->second)) throw SqlException(std::move(*error));
   co_return std::get<0>(std::move(response->second));
 }

@@ -177,6 +177,7 @@ void Pipeline::flush_open_reply() {
 }
 
 void Pipeline::finish_open_reply(TransactionStatus status) {
+  record_commit_index(client_.take_observed_index());
   if (!open_reply_.is_empty() || queue_.empty() || queue_.back().ready_status) {
     push_open_reply(0).result.emplace();
   }
@@ -191,7 +192,7 @@ void Pipeline::record_commit_index(Index commit_index) {
 
 void Pipeline::resolve_open_reply(Outcome outcome, Index commit_index) {
   QUORATE_CHECK(queue_.empty());
-  record_commit_index(commit_index);
+  record_commit_index(std::max(commit_index, client_.take_observed_index()));
   Reply reply = std::exchange(open_reply_, {});
   if (auto error = reply.render(std::move(outcome), commit_index_, output_, memory_)) {
     throw SqlException(std::move(*error));

@@ -172,6 +172,12 @@ void Settings::restore_state(const State& state) {
   state_.current = std::move(values);
 }
 
+void Settings::restore_access_mode(const State& state) {
+  const bool is_read_only = state.current->is_read_only();
+  if (is_read_only != get_values().is_read_only())
+    set(kReadOnlySetting, is_read_only ? "on" : "off", /*is_local=*/true);
+}
+
 // A change of the default applies only to later blocks.
 void Settings::fix_access_mode() {
   if (is_in_block_) set(kReadOnlySetting, get_values().is_read_only() ? "on" : "off", /*is_local=*/true);

@@ -65,6 +65,8 @@ class Settings {
   const State& get_state() const { return state_; }
   // Keeps the request ID, which belongs to the whole transaction.
   void restore_state(const State& state);
+  // For RELEASE: unlike other settings, the access mode ends with its savepoint.
+  void restore_access_mode(const State& state);
 
   // Appends a ParameterStatus for each reported setting that changed since the last call.
   void append_changes(std::string& output);

@@ -244,6 +244,7 @@ Task<StatementPointer> StatementTable::describe(std::string_view text, std::vect
   const StatementCache::Entry* cached = cache.find(schema_version, context_.user, text, declared_types);
   if (cached != nullptr && !transaction_.has_ddl() && cached->snapshot_index >= context_.ddl_commit_index) {
     check_transaction_accepts(transaction_, cached->statement->parsed.kind);
+    context_.client.observe_index(cached->snapshot_index);
     co_return cached->statement;
   }
 

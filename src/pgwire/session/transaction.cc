@@ -52,7 +52,11 @@ size_t Transaction::defer_statement(sql::Statement statement, const sql::ParsedS
 void Transaction::record_access(const sql::ParsedStatement& parsed) {
   if (is_savepoint_statement(parsed.kind)) return;
   const bool is_read_only = state_.is_read_only || context_.settings.get_values().is_read_only();
-  // ROLLBACK TO may make the transaction writable again, and its commit must then verify these reads.
+  if (is_read_only && parsed.locking == sql::Locking::kRows && parsed.kind == StatementKind::kRead) {
+    throw SqlException(sqlstate::kReadOnlySqlTransaction,
+                       "cannot execute SELECT FOR UPDATE or FOR SHARE in a read-only transaction");
+  }
+  // The end of a savepoint may make the transaction writable again, and its commit must then verify these reads.
   const bool is_reversible =
       !state_.savepoints.empty() && !state_.savepoints.front().settings.current->is_read_only();
   state_.is_read_only = is_read_only && !state_.has_write && (state_.is_read_only || !is_reversible);
@@ -148,10 +152,32 @@ Task<> Transaction::commit_sequence_updates(LocalRunResult& result) {
 // 22023 acknowledges the first attempt, which a snapshot can show before a quorum has executed it. The reply
 // to a later command waits for that.
 Task<> Transaction::confirm_first_attempt(LocalRunResult& result) {
+  if (!result.command.error || result.command.error->sqlstate != sqlstate::kRequestIdReused) co_return;
   node::WriteRequest request{.command = {.user = context_.user}, .deadline = context_.make_deadline()};
   request.command.statements.emplace_back();
   node::WriteOutcome written = co_await context_.client.execute_write(std::move(request));
   if (written.result.error) result.command.error = std::move(written.result.error);
+}
+
+// Throws 22023 if the block's request ID has committed. It leaves no snapshot open, since the block's first
+// query needs a later one, which checks the ID again.
+Task<> Transaction::look_up_request_id(bool is_linearizable) {
+  co_await context_.pipeline.wait_until_empty();
+  state_.has_looked_up_request_id = true;
+  node::SnapshotRequest request = context_.make_snapshot_request();
+  request.is_linearizable &= is_linearizable;
+  auto look_up = [run = LocalRun{.user = context_.user, .request_id = context_.settings.get_values().request_id}](
+                     node::LocalTransaction& transaction) mutable {
+    return execute_local_run(transaction, std::move(run));
+  };
+  LocalRunResult result;
+  try {
+    result = co_await context_.client.run_once(std::move(request), std::move(look_up));
+  } catch (const SqlException& exception) {
+    result.command.error = exception.get_error();
+  }
+  if (result.command.error) co_await confirm_first_attempt(result);
+  resolve_local_run(std::move(result));
 }
 
 void Transaction::record_error() {
@@ -201,6 +227,7 @@ Task<> Transaction::run_savepoint_statement(std::shared_ptr<Portal> portal) {
     savepoints.push_back(
         {name, context_.settings.get_state(), portal->statement->text, context_.portals.get_bind_count()});
   } else if (parsed.kind == StatementKind::kRelease) {
+    context_.settings.restore_access_mode(savepoints[depth - 1].settings);
     savepoints.resize(depth - 1);
   } else {
     savepoints.resize(depth);
@@ -290,6 +317,10 @@ Task<> Transaction::run_deferred_statements(bool ends_with_savepoint, bool can_e
   const bool must_check_request_id = !request_id.empty() && request_id != state_.checked_request_id &&
                                      state_.status != TransactionStatus::kFailed;
   if (state_.deferred.empty() && !must_check_request_id) co_return;
+  if (state_.deferred.empty() && !state_.local) {
+    if (!state_.has_looked_up_request_id) co_await look_up_request_id(/*is_linearizable=*/false);
+    co_return;
+  }
 
   LocalRun run{.user = context_.user,
                .statements = std::exchange(state_.deferred, {}),
@@ -372,12 +403,15 @@ Task<LocalRunResult> Transaction::run_locally(LocalRun run, Index min_commit_ind
   co_await context_.pipeline.wait_until_empty();
   node::SnapshotRequest request = make_snapshot_request();
   request.min_commit_index = std::max(request.min_commit_index, min_commit_index);
+  request.key_index = std::max(context_.client.get_key_index(), state_.deferred_settings.min_commit_index);
+  // The first query replaces a snapshot that has run only savepoint statements.
+  const bool has_queries = !state_.deferred_settings.is_empty;
+  request.is_linearizable &= has_queries;
   request.use = state_.is_commit_requested ? node::SnapshotUse::kLookup : node::SnapshotUse::kBlock;
   LocalRunResult result;
   try {
     // An open block keeps an SQLite connection, whose cache grows with each statement. Its savepoint
     // statements are exempt, because drivers rely on ROLLBACK TO.
-    const bool has_queries = !state_.deferred_settings.is_empty;
     if (std::exchange(state_.is_cancelled, false)) throw SqlException(execution::make_cancellation_error());
     if (!state_.is_commit_requested && (has_queries || !state_.local) && is_memory_exhausted()) {
       throw make_pool_exhausted_error();
@@ -404,7 +438,6 @@ Task<LocalRunResult> Transaction::run_locally(LocalRun run, Index min_commit_ind
     if (result.command.error && result.command.error->sqlstate == sqlstate::kRequestIdReused) {
       // A retry changes nothing, so ROLLBACK TO must not resume a block that has used a new sequence state.
       if (state_.sequence_update_count < result.sequence_updates.size()) state_.savepoints.clear();
-      co_await confirm_first_attempt(result);
     } else {
       co_await commit_sequence_updates(result);
     }
@@ -412,6 +445,7 @@ Task<LocalRunResult> Transaction::run_locally(LocalRun run, Index min_commit_ind
     result.command.statements.clear();
     result.command.error = exception.get_error();
   }
+  if (result.command.error) co_await confirm_first_attempt(result);
   co_return result;
 }
 
@@ -496,7 +530,7 @@ node::WriteRequest Transaction::take_write_request() {
 
 Task<> Transaction::commit_and_wait() {
   state_.is_commit_requested = true;
-  was_block_interactive_ = state_.local != nullptr;
+  was_block_interactive_ = is_interactive();
   bool has_all_results = false;
   try {
     if (has_request_id_after_setval()) co_await run_deferred_statements();  // Throws 22023 or 0A000.
@@ -504,6 +538,8 @@ Task<> Transaction::commit_and_wait() {
       const bool can_escalate = !std::exchange(state_.is_read_only, true);
       co_await run_deferred_statements(/*ends_with_savepoint=*/false, can_escalate);
     }
+    if (!state_.has_write && !state_.has_used_snapshot && !context_.settings.get_values().request_id.empty())
+      co_await look_up_request_id(/*is_linearizable=*/true);
     if (state_.has_write) {
       co_await context_.pipeline.wait_for_reads();
       if (state_.is_cancelled) co_await reject_deferred_statements(execution::make_cancellation_error());
@@ -544,7 +580,7 @@ Task<> Transaction::handle_sync() {
   // After a change of settings or schema, the meaning of later messages depends on the outcome.
   const bool can_pipeline = !state_.has_ddl && !state_.is_cancelled &&
                             !context_.settings.has_session_changes() && !has_request_id_after_setval();
-  if (!can_pipeline || (!state_.has_write && (state_.deferred.empty() || state_.local))) {
+  if (!can_pipeline || (!state_.has_write && (state_.deferred.empty() || is_interactive()))) {
     check_request_id_is_used();
     return commit_and_wait();
   }
@@ -580,6 +616,7 @@ Task<sql::StatementDescription> Transaction::describe_statement(const PreparedSt
   };
   node::SnapshotRequest request = context_.make_snapshot_request();
   request.use = node::SnapshotUse::kBlock;
+  request.key_index = std::max(context_.client.get_key_index(), context_.settings.get_values().min_commit_index);
   if (!state_.local) state_.is_snapshot_linearizable = request.is_linearizable;
   co_return co_await context_.client.run_local(state_.local, std::move(request), std::move(describe));
 }

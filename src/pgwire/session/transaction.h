@@ -96,6 +96,7 @@ class Transaction {
     bool is_read_only = false;            // Its statements have no expectations, so no write may follow.
     bool has_failed_rollback_to = false;  // The last ROLLBACK TO of an existing savepoint failed.
     bool is_snapshot_linearizable = false;
+    bool has_looked_up_request_id = false;
     bool has_used_snapshot = false;  // More than savepoint statements have run on it.
     Index snapshot_index;
     // Neither covers savepoint statements.
@@ -116,6 +117,8 @@ class Transaction {
     uint32_t block_request_index = 0;  // See sql::Command.
   };
 
+  // Whether the transaction has done work in an earlier round trip.
+  bool is_interactive() const { return state_.local || state_.has_looked_up_request_id; }
   void record_access(const sql::ParsedStatement& parsed);
   bool check_needs_master(const sql::ParsedStatement& parsed);
   void check_request_id_is_used() const;
@@ -130,6 +133,7 @@ class Transaction {
   bool has_request_id_after_setval() const;
   Task<> commit_sequence_updates(LocalRunResult& result);
   Task<> confirm_first_attempt(LocalRunResult& result);
+  Task<> look_up_request_id(bool is_linearizable);
   void resolve_local_run(LocalRunResult result);
   void skip_begin_after_failure(const Outcome& outcome);
   bool is_single_request() const;

@@ -57,10 +57,15 @@ void RetryGuard::begin_statement(const ParsedStatement& parsed, bool has_savepoi
   initial_write_check_count_ = context_.write_check_count;
   has_savepoint_ = has_savepoint;
   if (parsed.request_id) note_request_id(has_statement_request_id_);
-  if (!is_enabled_ || !is_write(parsed) || parsed.request_id) return;
+  if (is_enabled_ && add_uncovered_write(parsed) && !can_postpone_check()) check_transaction();
+}
+
+// Returns false if `parsed` is none.
+bool RetryGuard::add_uncovered_write(const ParsedStatement& parsed) {
+  if (!is_write(parsed) || parsed.request_id) return false;
   uncovered_writes_.push_back(
       parsed.kind == StatementKind::kCall ? std::get<ProcedureDetails>(parsed.details).name : "");
-  if (!can_postpone_check()) check_transaction();
+  return true;
 }
 
 void RetryGuard::end_statement(const ParsedStatement& parsed, const Statement& statement) {
@@ -127,21 +132,60 @@ void RetryGuard::check_transaction() {
   }
 }
 
-bool RetryGuard::would_refuse(std::span<const Statement> remaining_statements) {
-  if (!is_enabled_) return false;
+bool RetryGuard::would_refuse(std::span<const Statement> remaining_statements, const Error& error,
+                              std::vector<Savepoint> savepoints) {
+  if (!is_enabled_ || remaining_statements.empty()) return false;
+  // A write that ROLLBACK TO undoes is no reason for 22023, unless its own error would make the client take a
+  // committed block for a failed one. 40001 does not, since it asks for another retry.
+  const std::shared_ptr<StatementPlan> failed_plan = find_plan(remaining_statements.front());
+  const bool has_write_failed = failed_plan && is_write(failed_plan->get_parsed()) &&
+                                !failed_plan->get_parsed().request_id &&
+                                error.sqlstate != sqlstate::kSerializationFailure;
+  const bool follows_savepoints = !has_write_failed && !context_.is_from_earlier_release;
+  size_t rollback_count = std::ranges::count_if(remaining_statements, [&](const Statement& statement) {
+    const std::shared_ptr<StatementPlan> plan = follows_savepoints ? find_plan(statement) : nullptr;
+    return plan && plan->get_parsed().kind == StatementKind::kRollbackTo;
+  });
   for (const Statement& statement : remaining_statements) {
+    const std::shared_ptr<StatementPlan> plan = find_plan(statement);
+    if (!plan) continue;
+    const ParsedStatement& parsed = plan->get_parsed();
     try {
-      const auto plan = plans_.get_statement_plan(statement.text, statement.parameter_types);
-      const ParsedStatement& parsed = plan->get_parsed();
-      begin_statement(parsed, /*has_savepoint=*/false);
-      if (!parsed.request_id || statement.parameters.size() < parsed.parameter_count) continue;
-      is_retry_ = is_retry_ || has_committed(make_key(*parsed.request_id, statement));
-      check_transaction();
+      if (rollback_count != 0) {
+        rollback_count -= parsed.kind == StatementKind::kRollbackTo ? 1 : 0;
+        follow_savepoint_statement(parsed, savepoints);
+      }
+      if (parsed.request_id) note_request_id(has_statement_request_id_);
+      add_uncovered_write(parsed);
+      if (parsed.request_id && statement.parameters.size() >= parsed.parameter_count)
+        is_retry_ = is_retry_ || has_committed(make_key(*parsed.request_id, statement));
+      if (rollback_count == 0) check_transaction();
     } catch (const SqlException& exception) {
       if (exception.get_error().sqlstate == sqlstate::kRequestIdReused) return true;
     }
   }
   return false;
+}
+
+// Returns null if `statement` cannot be parsed.
+std::shared_ptr<StatementPlan> RetryGuard::find_plan(const Statement& statement) {
+  try {
+    return plans_.get_statement_plan(statement.text, statement.parameter_types);
+  } catch (const SqlException&) {
+    return nullptr;
+  }
+}
+
+// Applies the effect that `parsed` would have on `savepoints` and on the uncovered writes.
+void RetryGuard::follow_savepoint_statement(const ParsedStatement& parsed, std::vector<Savepoint>& savepoints) {
+  if (parsed.kind < StatementKind::kSavepoint || parsed.kind > StatementKind::kRollbackTo) return;
+  const std::string& name = std::get<NameDetails>(parsed.details).name;
+  if (parsed.kind == StatementKind::kSavepoint) return savepoints.push_back(make_savepoint(name));
+  const size_t depth =
+      savepoints.rend() - std::ranges::find(savepoints.rbegin(), savepoints.rend(), name, &Savepoint::name);
+  if (depth == 0) return;
+  if (parsed.kind == StatementKind::kRollbackTo) roll_back_to(savepoints[depth - 1]);
+  savepoints.resize(parsed.kind == StatementKind::kRelease ? depth - 1 : depth);
 }
 
 std::string RetryGuard::make_key(const Operand& request_id, const Statement& statement) const {

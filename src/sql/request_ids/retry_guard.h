@@ -16,6 +16,7 @@ namespace quorate::sql {
 class RetryGuard {
  public:
   struct Savepoint {
+    std::string name;
     size_t uncovered_write_count = 0;
     bool has_statement_request_id = false;
   };
@@ -42,17 +43,22 @@ class RetryGuard {
   // before anything showed that it is a retry.
   bool has_request_id_after_setval() const { return has_request_id_after_setval_; }
 
-  // Whether the transaction would have been refused if `remaining_statements` had run. An uncovered write
-  // often fails in a retry, on the rows of the first attempt. Throws no SqlException.
-  bool would_refuse(std::span<const Statement> remaining_statements);
+  // Whether the transaction would have been refused if `remaining_statements` had run, the first of which has
+  // failed with `error`. An uncovered write often fails in a retry, on the rows of the first attempt.
+  // `savepoints` are the open ones. Throws no SqlException.
+  bool would_refuse(std::span<const Statement> remaining_statements, const Error& error,
+                    std::vector<Savepoint> savepoints);
 
-  Savepoint make_savepoint() const { return {uncovered_writes_.size(), has_statement_request_id_}; }
+  Savepoint make_savepoint(std::string name) const { return {std::move(name), uncovered_writes_.size(), has_statement_request_id_}; }
   void roll_back_to(const Savepoint& savepoint);
 
  private:
   void note_request_id(bool& has_request_id);
   void end_uncovered_statement(const ParsedStatement& parsed, absl::FunctionRef<std::string()> make_outcome);
+  bool add_uncovered_write(const ParsedStatement& parsed);
   bool can_postpone_check() const;
+  void follow_savepoint_statement(const ParsedStatement& parsed, std::vector<Savepoint>& savepoints);
+  std::shared_ptr<StatementPlan> find_plan(const Statement& statement);
   std::string make_key(const Operand& request_id, const Statement& statement) const;
   bool has_committed(const std::string& key);
   bool can_write(const std::string& procedure_name);

@@ -1,0 +1,31 @@
+# One connection's serial keys went backward
+
+- Found by: an independent tester (a model).
+- Symptom: ten deposits on one connection, alternately in a block and not, got the keys 2, 34, 3, 35, …. A ledger that adds to the balance of `ORDER BY id DESC LIMIT 1` ended at 6 instead of 10. Blocks at two nodes did the same.
+- Cause: a block draws from a range that its node has reserved, and any other command from the master's counter. Nothing expired a range.
+
+## Options
+
+| option | order | cost |
+| --- | --- | --- |
+| Drop a range once the node applies a higher value | PostgreSQL's | With blocks at several nodes, each reservation drops the others' ranges. Every block then waits one more round trip, on a thread, of which 96 may wait. |
+| Give 40001 at `COMMIT` if the block has read a higher key | only for blocks that read | Needs the keys of all rows that were read. Keys would cause conflicts, which the interface excludes. |
+| Interleave the nodes' values | PostgreSQL's, with no wait | Gaps of the node count, and a new log format, since the master's own draws must avoid the other residues. |
+| Reserve beside each read index | by real time only | A log entry for blocks that draw nothing, and the snapshot can still hold a higher key. |
+| **The first option, except for concurrent blocks that cannot notice** | below | One more round trip where order is observable. |
+
+Only the last was built. A key exceeds every key in its block's snapshot, unless all of this holds:
+
+- Two blocks at the node have drawn from the sequence concurrently within the last second. PostgreSQL's keys are then out of commit order too.
+- The block has not queried the sequence's table. SQLite's authorizer reports the tables, so views, triggers and procedures count.
+- The range was reserved after the connection's last command that the master could have drawn for, and after its `quorate.min_commit_index`.
+- The range is under a second old.
+
+The clock only selects between two allowed behaviors: the three promised orders do not depend on it.
+
+## Gaps
+
+A replaced range loses its unused values. With the former minimum of 32, alternating blocks and statements would have exhausted a `SMALLSERIAL` after 2,000 rows.
+So a replacement gets the size of the demand since the last one, and that pattern now gets consecutive keys.
+
+- Tests: `tests/cluster/test_key_order.py`.

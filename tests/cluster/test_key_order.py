@@ -1,0 +1,65 @@
+"""The order of serial keys, although blocks draw them from their node's cache."""
+
+import contextlib
+import itertools
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from psycopg import errors
+
+
+@pytest.fixture
+def ledger(connection, unique_name):
+    connection.execute(f"CREATE TABLE {unique_name} (id BIGSERIAL PRIMARY KEY, balance BIGINT)")
+    connection.execute(f"INSERT INTO {unique_name} (balance) VALUES (0)")
+    return unique_name
+
+
+def insert_row(connection, ledger, is_in_block):
+    with connection.transaction() if is_in_block else contextlib.nullcontext():
+        return connection.execute(f"INSERT INTO {ledger} (balance) VALUES (0) RETURNING id").fetchone()[0]
+
+
+def test_alternating_blocks_and_statements_get_consecutive_keys(connection, ledger):
+    keys = [insert_row(connection, ledger, is_in_block=index % 2 == 0) for index in range(12)]
+    assert keys == sorted(keys)
+    assert keys[4:] == list(range(keys[4], keys[4] + 8))  # The first two ranges are larger than their use.
+
+
+def test_successive_blocks_at_different_nodes_get_rising_keys(cluster, ledger):
+    with contextlib.ExitStack() as stack:
+        connections = [stack.enter_context(node.connect()) for node in cluster.nodes[::2]]
+        keys = [insert_row(connection, ledger, is_in_block=True) for connection in connections * 4]
+    assert keys == sorted(keys)
+
+
+def test_concurrent_connections_each_get_rising_keys_without_conflicts(cluster, ledger):
+    def insert_rows(node):
+        with node.connect() as connection:
+            return [insert_row(connection, ledger, is_in_block=index % 5 != 4) for index in range(30)]
+
+    with ThreadPoolExecutor(12) as pool:
+        keys_by_connection = list(pool.map(insert_rows, cluster.nodes[::2] * 4))
+    assert all(keys == sorted(keys) for keys in keys_by_connection)
+    assert len(set(itertools.chain(*keys_by_connection))) == 12 * 30
+
+
+def test_key_exceeds_the_rows_that_its_block_has_read(cluster, connection, ledger):
+    def deposit(node):
+        with node.connect() as client:
+            for _ in range(8):
+                while not try_deposit(client):
+                    pass
+
+    def try_deposit(client):
+        with contextlib.suppress(errors.SerializationFailure):
+            with client.transaction():
+                balance = client.execute(f"SELECT balance FROM {ledger} ORDER BY id DESC LIMIT 1").fetchone()[0]
+                client.execute(f"INSERT INTO {ledger} (balance) VALUES (%s)", [balance + 1])
+            return True
+        return False
+
+    with ThreadPoolExecutor(6) as pool:
+        list(pool.map(deposit, cluster.nodes[:2] * 3))
+    balances = connection.execute(f"SELECT balance FROM {ledger} ORDER BY id").fetchall()
+    assert balances == [(balance,) for balance in range(6 * 8 + 1)]
