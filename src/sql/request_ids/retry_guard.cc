@@ -141,9 +141,8 @@ bool RetryGuard::would_refuse(std::span<const Statement> remaining_statements, c
   const bool has_write_failed = failed_plan && is_write(failed_plan->get_parsed()) &&
                                 !failed_plan->get_parsed().request_id &&
                                 error.sqlstate != sqlstate::kSerializationFailure;
-  const bool follows_savepoints = !has_write_failed && !context_.is_from_earlier_release;
   size_t rollback_count = std::ranges::count_if(remaining_statements, [&](const Statement& statement) {
-    const std::shared_ptr<StatementPlan> plan = follows_savepoints ? find_plan(statement) : nullptr;
+    const std::shared_ptr<StatementPlan> plan = has_write_failed ? nullptr : find_plan(statement);
     return plan && plan->get_parsed().kind == StatementKind::kRollbackTo;
   });
   for (const Statement& statement : remaining_statements) {
