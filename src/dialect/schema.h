@@ -62,9 +62,6 @@ class Schema {
   // The users' objects in rowid order, without internal ones. It reads the whole schema.
   virtual std::vector<SchemaObject> list_objects() = 0;
 
-  // Whether the statement is replayed from an earlier release's log, and must have the effects that it had.
-  virtual bool is_from_earlier_release() const { return false; }
-
   // Whether SQLite will compile the translation, and so report the errors that the translator leaves to it.
   virtual bool is_checked_by_sqlite() const { return true; }
 
