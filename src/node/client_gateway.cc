@@ -64,11 +64,12 @@ void ClientGateway::begin_local(SnapshotRequest request, Callback<LocalTransacti
                                   .min_commit_index = request.min_commit_index,
                                   .interrupt = request.interrupt,
                                   .quorum_deadline = request.quorum_deadline};
-  reads_.wait(std::move(barrier_request), [this, request = std::move(request),
-                                           on_ready = std::move(on_ready)](std::optional<Error> error) mutable {
-    if (error) return on_ready(std::move(*error));
-    readers_.begin_transaction(std::move(request), std::move(on_ready));
-  });
+  reads_.wait(std::move(barrier_request),
+              [this, request = std::move(request),
+               on_ready = std::move(on_ready)](std::optional<Error> error) mutable {
+                if (error) return on_ready(std::move(*error));
+                readers_.begin_transaction(std::move(request), std::move(on_ready));
+              });
 }
 
 }  // namespace quorate::node

@@ -253,10 +253,9 @@ void Runtime::request_read_index() {
 // A new member needs several more turns of this node before it can acknowledge a write.
 void Runtime::update_sole_commit_index() {
   const consensus::Core& core = consensus_->get_core();
-  const bool is_sole_master = core.get_role() == consensus::Role::kMaster &&
-                              core.get_membership().members.size() == 1 &&
-                              core.get_committed_membership().members.size() == 1 &&
-                              core.get_committed().term == core.get_term();
+  const bool is_sole_master =
+      core.get_role() == consensus::Role::kMaster && core.get_membership().members.size() == 1 &&
+      core.get_committed_membership().members.size() == 1 && core.get_committed().term == core.get_term();
   sole_commit_index_ = is_sole_master ? core.get_commit_index() : Index();
 }
 

@@ -50,8 +50,7 @@ int64_t draw_value(TransactionContext& context, const std::string& first_counter
   const SequenceState& state = get_state(context, first_counter);
   const KeyDraw key = describe_key_draw(context, first_counter);
   int64_t value = 0;
-  if (__builtin_add_overflow(state.offset, context.inputs.draw_sequence_value(state.counter, key),
-                             &value) ||
+  if (__builtin_add_overflow(state.offset, context.inputs.draw_sequence_value(state.counter, key), &value) ||
       value > max_value) {
     throw SqlException(sqlstate::kSequenceGeneratorLimitExceeded,
                        "nextval: reached maximum value of the sequence");

@@ -15,7 +15,8 @@ namespace quorate::sql {
 
 void register_sequence_functions(TransactionContext& context);
 
-// Call before each statement of a local block. Its later keys for these tables will exceed all that it can see.
+// Call before each statement of a local block. Its later keys for these tables will exceed all that it can
+// see.
 void record_queried_tables(TransactionContext& context, std::span<const std::string> tables);
 
 // Stores `context.sequences.changed`. Call it when the statement that called setval has ended.

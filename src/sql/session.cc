@@ -148,8 +148,8 @@ Execution Session::execute_command(const Command& command) {
     std::vector<RetryGuard::Savepoint> open_savepoints;
     std::ranges::transform(savepoints_, std::back_inserter(open_savepoints), &Savepoint::retry_guard);
     if (result.error->sqlstate != sqlstate::kRequestIdReused &&
-        retry_guard_.would_refuse(std::span(command.statements).subspan(result.statements.size()), *result.error,
-                                  std::move(open_savepoints))) {
+        retry_guard_.would_refuse(std::span(command.statements).subspan(result.statements.size()),
+                                  *result.error, std::move(open_savepoints))) {
       result.error = make_request_reused_error().get_error();
     }
     context_.records.discard_writes();

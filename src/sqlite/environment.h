@@ -13,8 +13,9 @@ struct SequenceRange {
 
 // What a cache of sequence values must know about the key of a SERIAL or identity column.
 struct KeyDraw {
-  bool is_small = false;       // It is a SMALLINT, so the cache must waste few values.
-  bool follows_query = false;  // The block has queried its table, so it must exceed every key in the snapshot.
+  bool is_small = false;  // It is a SMALLINT, so the cache must waste few values.
+  bool follows_query =
+      false;  // The block has queried its table, so it must exceed every key in the snapshot.
 };
 
 // Everything that an execution takes from outside the pages. The master logs the answers in call

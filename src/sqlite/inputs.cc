@@ -66,9 +66,8 @@ void Inputs::fill_random_bytes(std::span<uint8_t> output) {
 
 int64_t Inputs::draw_sequence_value(std::string_view name, std::optional<KeyDraw> key) {
   if (const std::optional<int64_t> replayed = take_replayed_value(name)) return *replayed;
-  const int64_t value = call_external([&] {
-    return key ? environment_->draw_key(name, *key) : environment_->draw_sequence_value(name);
-  });
+  const int64_t value = call_external(
+      [&] { return key ? environment_->draw_key(name, *key) : environment_->draw_sequence_value(name); });
   if (recording_) record_value({std::string(name), value});
   return value;
 }

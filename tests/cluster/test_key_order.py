@@ -54,7 +54,8 @@ def test_key_exceeds_the_rows_that_its_block_has_read(cluster, connection, ledge
     def try_deposit(client):
         with contextlib.suppress(errors.SerializationFailure):
             with client.transaction():
-                balance = client.execute(f"SELECT balance FROM {ledger} ORDER BY id DESC LIMIT 1").fetchone()[0]
+                cursor = client.execute(f"SELECT balance FROM {ledger} ORDER BY id DESC LIMIT 1")
+                balance = cursor.fetchone()[0]
                 client.execute(f"INSERT INTO {ledger} (balance) VALUES (%s)", [balance + 1])
             return True
         return False

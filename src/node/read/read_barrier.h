@@ -16,12 +16,13 @@ class ReadBarrier {
   // Gets nullopt when the read may start.
   using OnPassed = Callback<std::optional<Error>>;
 
-  // `on_read_index_needed` asks the owner to call start_request. Unless `is_urgent`, an earlier request is open,
-  // and the owner may collect more reads first. `find_read_index` returns a read index that needs no request,
-  // if there is one.
+  // `on_read_index_needed` asks the owner to call start_request. Unless `is_urgent`, an earlier request is
+  // open, and the owner may collect more reads first. `find_read_index` returns a read index that needs no
+  // request, if there is one.
   explicit ReadBarrier(std::function<void(bool is_urgent)> on_read_index_needed,
                        std::function<std::optional<Index>()> find_read_index = {})
-      : on_read_index_needed_(std::move(on_read_index_needed)), find_read_index_(std::move(find_read_index)) {}
+      : on_read_index_needed_(std::move(on_read_index_needed)),
+        find_read_index_(std::move(find_read_index)) {}
 
   void wait(SnapshotRequest request, OnPassed on_passed);
 

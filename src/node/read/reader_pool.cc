@@ -192,7 +192,9 @@ class ReaderPool::Transaction final : public LocalTransaction, private sql::Envi
 
   int64_t get_time_us() override { return get_wall_time_us(); }
   sql::RandomSeed get_random_seed() override { return execution::generate_random_seed(); }
-  int64_t draw_sequence_value(std::string_view name) override { return draw_cached_value(name, std::nullopt); }
+  int64_t draw_sequence_value(std::string_view name) override {
+    return draw_cached_value(name, std::nullopt);
+  }
   int64_t draw_key(std::string_view name, sql::KeyDraw draw) override {
     const auto [counter, is_new] = snapshot_counters_.try_emplace(std::string(name));
     if (is_new) counter->second = execution::read_sequence_counter(*records_, name);

@@ -42,7 +42,8 @@ int64_t SequenceCache::draw_value(std::string_view name, const std::optional<Key
   Sequence& sequence = found->second;
   sequence.max_block_size = get_max_block_size(order && order->draw.is_small, sequence.drawn_count++);
   if (order) {
-    const bool has_other_drawer = std::exchange(sequence.last_drawer_opened_at, order->opened_at) != order->opened_at;
+    const bool has_other_drawer =
+        std::exchange(sequence.last_drawer_opened_at, order->opened_at) != order->opened_at;
     if (sequence.waiter_count != 0 || (has_other_drawer && sequence.last_drawn_at > order->opened_at))
       sequence.overlapped_at = now;
     sequence.last_drawn_at = now;
@@ -122,44 +123,47 @@ sql::SequenceRange SequenceCache::discard_values(std::string_view name) {
   return sequence.last_run;
 }
 
-void SequenceCache::reserve_range(std::string_view name, Sequence& sequence, bool is_replacement, TimePoint now,
-                                  std::unique_lock<std::mutex>& lock) {
+void SequenceCache::reserve_range(std::string_view name, Sequence& sequence, bool is_replacement,
+                                  TimePoint now, std::unique_lock<std::mutex>& lock) {
   if (std::exchange(sequence.is_reserving, true)) return;
   const Duration previous_lifetime = now - std::exchange(sequence.reserved_at, now);
   sequence.is_last_range_replacement = is_replacement;
   if (is_replacement) {
     // What the new range leaves unused is lost, so it gets the size of the demand since the last replacement.
-    const int64_t demand = sequence.drawn_count - std::exchange(sequence.replaced_at_count, sequence.drawn_count);
+    const int64_t demand =
+        sequence.drawn_count - std::exchange(sequence.replaced_at_count, sequence.drawn_count);
     sequence.block_size = is_concurrent(sequence, now)
-                              ? std::clamp(demand * 2, sequence.waiter_count + 1, std::max(sequence.max_block_size, sequence.waiter_count + 1))
+                              ? std::clamp(demand * 2, sequence.waiter_count + 1,
+                                           std::max(sequence.max_block_size, sequence.waiter_count + 1))
                               : std::clamp<int64_t>(demand, 1, kMinBlockSize);
   } else {
     sequence.block_size = choose_block_size(sequence.block_size, previous_lifetime, sequence.max_block_size);
   }
   const int64_t count = sequence.block_size;
   lock.unlock();
-  submit_reservation_({std::string(name), count}, [this, &sequence, count, is_replacement, now](WriteOutcome outcome) {
-    const std::lock_guard outcome_lock(mutex_);
-    sequence.is_reserving = false;
-    sequence.error = std::move(outcome.result.error);
-    if (!sequence.error) {
-      const int64_t last = std::get<int64_t>(outcome.result.statements.at(0).values.at(0));
-      // A range that continues this node's own values supersedes none.
-      if (is_replacement && sequence.last_run.last != last - count) {
-        sequence.ranges.clear();
-        sequence.available_count = 0;
-      }
-      sequence.ranges.push_back({last - count + 1, last, outcome.commit_index, now});
-      sequence.available_count += count;
-      if (sequence.last_run.last != last - count) sequence.last_run.first = last - count + 1;
-      sequence.last_run.last = last;
-    } else if (sequence.error->sqlstate == sqlstate::kStatementCompletionUnknown) {
-      // The statement that needed the value had no effect, whatever became of the reservation.
-      sequence.error = {sqlstate::kCannotConnectNow,
-                        "could not reserve sequence values: no master with a quorum"};
-    }
-    reservation_ended_.notify_all();
-  });
+  submit_reservation_(
+      {std::string(name), count}, [this, &sequence, count, is_replacement, now](WriteOutcome outcome) {
+        const std::lock_guard outcome_lock(mutex_);
+        sequence.is_reserving = false;
+        sequence.error = std::move(outcome.result.error);
+        if (!sequence.error) {
+          const int64_t last = std::get<int64_t>(outcome.result.statements.at(0).values.at(0));
+          // A range that continues this node's own values supersedes none.
+          if (is_replacement && sequence.last_run.last != last - count) {
+            sequence.ranges.clear();
+            sequence.available_count = 0;
+          }
+          sequence.ranges.push_back({last - count + 1, last, outcome.commit_index, now});
+          sequence.available_count += count;
+          if (sequence.last_run.last != last - count) sequence.last_run.first = last - count + 1;
+          sequence.last_run.last = last;
+        } else if (sequence.error->sqlstate == sqlstate::kStatementCompletionUnknown) {
+          // The statement that needed the value had no effect, whatever became of the reservation.
+          sequence.error = {sqlstate::kCannotConnectNow,
+                            "could not reserve sequence values: no master with a quorum"};
+        }
+        reservation_ended_.notify_all();
+      });
   lock.lock();
 }
 

@@ -17,9 +17,9 @@ namespace quorate::node {
 // Ranges of sequence values that the master has reserved for this node. Interactive transactions draw
 // from them, so a key that they return is final and conflicts with nothing. Thread-safe.
 //
-// A range is *superseded* once the master or another node has drawn higher values. A key comes from such a range
-// only while this node's blocks draw concurrently, and only if KeyOrder allows it. Otherwise it waits for a new
-// reservation. journal/bug-serial-keys-go-backward.md has the alternatives.
+// A range is *superseded* once the master or another node has drawn higher values. A key comes from such a
+// range only while this node's blocks draw concurrently, and only if KeyOrder allows it. Otherwise it waits
+// for a new reservation. journal/bug-serial-keys-go-backward.md has the alternatives.
 class SequenceCache {
  public:
   using SubmitReservation = std::function<void(execution::ReserveSequence, Callback<WriteOutcome>)>;
@@ -64,13 +64,14 @@ class SequenceCache {
     TimePoint last_drawer_opened_at;
     TimePoint last_drawn_at;
     std::optional<TimePoint> overlapped_at;  // When two transactions last drew concurrently.
-    std::optional<Error> error;  // Of the last reservation.
+    std::optional<Error> error;              // Of the last reservation.
   };
 
   static bool is_concurrent(const Sequence& sequence, TimePoint now);
-  static bool is_superseded(const Sequence& sequence, const Range& range, const std::optional<KeyOrder>& order);
-  static std::deque<Range>::iterator find_usable_range(Sequence& sequence, const std::optional<KeyOrder>& order,
-                                                       TimePoint now);
+  static bool is_superseded(const Sequence& sequence, const Range& range,
+                            const std::optional<KeyOrder>& order);
+  static std::deque<Range>::iterator find_usable_range(Sequence& sequence,
+                                                       const std::optional<KeyOrder>& order, TimePoint now);
   static int64_t take_value(Sequence& sequence, const std::deque<Range>::iterator& range);
   // With `is_replacement`, the new range replaces superseded ones. Otherwise it follows those that run out.
   void reserve_range(std::string_view name, Sequence& sequence, bool is_replacement, TimePoint now,

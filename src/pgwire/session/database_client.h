@@ -42,8 +42,8 @@ class DatabaseClient {
     if (load_.write_count != 0) database_.cancel_writes(connection_id_);
   }
 
-  // A reply may depend on any snapshot of run_local and any write of execute_write, even through an error or a
-  // description. Returns their highest index since the last call, or 0.
+  // A reply may depend on any snapshot of run_local and any write of execute_write, even through an error or
+  // a description. Returns their highest index since the last call, or 0.
   Index take_observed_index() { return std::exchange(observed_index_, {}); }
   void observe_index(Index index) { observed_index_ = std::max(observed_index_, index); }
 
@@ -88,8 +88,10 @@ class DatabaseClient {
     ++load_.write_count;
     last_write_priority_ = request.priority;
     const bool may_draw_keys = !std::ranges::all_of(
-        request.command.statements, [](const sql::Statement& statement) { return statement.expectation.has_value(); });
-    database_.submit_write(std::move(request), bind_to_thread([this, on_outcome, may_draw_keys](node::WriteOutcome outcome) {
+        request.command.statements,
+        [](const sql::Statement& statement) { return statement.expectation.has_value(); });
+    database_.submit_write(std::move(request),
+                           bind_to_thread([this, on_outcome, may_draw_keys](node::WriteOutcome outcome) {
                              --load_.write_count;
                              if (may_draw_keys) key_index_ = std::max(key_index_, outcome.commit_index);
                              on_outcome(std::move(outcome));

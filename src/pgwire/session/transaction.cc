@@ -56,7 +56,8 @@ void Transaction::record_access(const sql::ParsedStatement& parsed) {
     throw SqlException(sqlstate::kReadOnlySqlTransaction,
                        "cannot execute SELECT FOR UPDATE or FOR SHARE in a read-only transaction");
   }
-  // The end of a savepoint may make the transaction writable again, and its commit must then verify these reads.
+  // The end of a savepoint may make the transaction writable again, and its commit must then verify these
+  // reads.
   const bool is_reversible =
       !state_.savepoints.empty() && !state_.savepoints.front().settings.current->is_read_only();
   state_.is_read_only = is_read_only && !state_.has_write && (state_.is_read_only || !is_reversible);
@@ -166,10 +167,11 @@ Task<> Transaction::look_up_request_id(bool is_linearizable) {
   state_.has_looked_up_request_id = true;
   node::SnapshotRequest request = context_.make_snapshot_request();
   request.is_linearizable &= is_linearizable;
-  auto look_up = [run = LocalRun{.user = context_.user, .request_id = context_.settings.get_values().request_id}](
-                     node::LocalTransaction& transaction) mutable {
-    return execute_local_run(transaction, std::move(run));
-  };
+  auto look_up =
+      [run = LocalRun{.user = context_.user, .request_id = context_.settings.get_values().request_id}](
+          node::LocalTransaction& transaction) mutable {
+        return execute_local_run(transaction, std::move(run));
+      };
   LocalRunResult result;
   try {
     result = co_await context_.client.run_once(std::move(request), std::move(look_up));
@@ -616,7 +618,8 @@ Task<sql::StatementDescription> Transaction::describe_statement(const PreparedSt
   };
   node::SnapshotRequest request = context_.make_snapshot_request();
   request.use = node::SnapshotUse::kBlock;
-  request.key_index = std::max(context_.client.get_key_index(), context_.settings.get_values().min_commit_index);
+  request.key_index =
+      std::max(context_.client.get_key_index(), context_.settings.get_values().min_commit_index);
   if (!state_.local) state_.is_snapshot_linearizable = request.is_linearizable;
   co_return co_await context_.client.run_local(state_.local, std::move(request), std::move(describe));
 }

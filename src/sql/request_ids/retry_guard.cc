@@ -176,7 +176,8 @@ std::shared_ptr<StatementPlan> RetryGuard::find_plan(const Statement& statement)
 }
 
 // Applies the effect that `parsed` would have on `savepoints` and on the uncovered writes.
-void RetryGuard::follow_savepoint_statement(const ParsedStatement& parsed, std::vector<Savepoint>& savepoints) {
+void RetryGuard::follow_savepoint_statement(const ParsedStatement& parsed,
+                                            std::vector<Savepoint>& savepoints) {
   if (parsed.kind < StatementKind::kSavepoint || parsed.kind > StatementKind::kRollbackTo) return;
   const std::string& name = std::get<NameDetails>(parsed.details).name;
   if (parsed.kind == StatementKind::kSavepoint) return savepoints.push_back(make_savepoint(name));

@@ -49,7 +49,9 @@ class RetryGuard {
   bool would_refuse(std::span<const Statement> remaining_statements, const Error& error,
                     std::vector<Savepoint> savepoints);
 
-  Savepoint make_savepoint(std::string name) const { return {std::move(name), uncovered_writes_.size(), has_statement_request_id_}; }
+  Savepoint make_savepoint(std::string name) const {
+    return {std::move(name), uncovered_writes_.size(), has_statement_request_id_};
+  }
   void roll_back_to(const Savepoint& savepoint);
 
  private:
