@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from support.deployment import Deployment
+from support.upgrade_database import PREVIOUS_BINARY
 
 
 def start_upgrade_with_damaged_records(deployment: Deployment, offset_fractions: Sequence[float],
@@ -12,9 +13,9 @@ def start_upgrade_with_damaged_records(deployment: Deployment, offset_fractions:
                                        first_binary: Path | None = None) -> list[str]:
     """Returns the committed requests. A node whose offset fraction is 0 cannot open its record store.
 
-    first_binary writes the data, and is that of 2843095 by default.
+    first_binary writes the data, and is PREVIOUS_BINARY by default.
     """
-    deployment.start_nodes(first_binary or Path(os.environ["QUORATE_PREVIOUS_BINARY"]))
+    deployment.start_nodes(first_binary or PREVIOUS_BINARY)
     requests = [f"""INSERT INTO notes VALUES ('{os.urandom(300).hex()}') RETURNING body
                     WITH (request_id = '{request_id}')""" for request_id in range(200)]
     with deployment.nodes[0].connect() as connection:

@@ -7,8 +7,8 @@ from decimal import Decimal
 from typing import Any, Callable, Optional
 
 COLUMN_NAMES = "id, count, price, ratio, rate, name, is_paid, paid_on"
-COLUMNS = ("id INTEGER PRIMARY KEY, count INTEGER, price NUMERIC(10,2), ratio NUMERIC, rate REAL, name TEXT, "
-           "is_paid BOOLEAN, paid_on DATE")
+COLUMNS = ("id INTEGER PRIMARY KEY, count INTEGER, price NUMERIC(10,2), ratio NUMERIC, rate FLOAT, "
+           "name TEXT, is_paid BOOLEAN, paid_on DATE")
 SETUP = [f"CREATE TABLE source ({COLUMNS})",
          """INSERT INTO source VALUES (1, 7, 19.90, 2.5, 0.25, 'Abc', true, '2026-01-31'),
             (2, -3, 250, 10, 3, 'ab', false, '2024-02-29'),
@@ -25,7 +25,7 @@ PORTABLE_GRAMMAR: Grammar = {
     "NUMERIC(15,4)": (["@price", "@ratio", "1.5"],
                       ["({NUMERIC(15,4)} + {NUMERIC(15,4)})", "({NUMERIC(15,4)} * {INTEGER})",
                        "({INTEGER} - {NUMERIC(15,4)})", "abs({NUMERIC(15,4)})"]),
-    "REAL": (["@rate"], ["({REAL} + {NUMERIC(15,4)})", "({REAL} * {INTEGER})", "({REAL} / 2)"]),
+    "FLOAT": (["@rate"], ["({FLOAT} + {NUMERIC(15,4)})", "({FLOAT} * {INTEGER})", "({FLOAT} / 2)"]),
     "TEXT": (["@name", "'b'", "'it''s (a, b)'"],
              ["({TEXT} || {TEXT})", "({TEXT} || {INTEGER})", "substr({TEXT}, 2)",
               "replace({TEXT}, 'b', ', ')"]),
@@ -37,7 +37,7 @@ PORTABLE_GRAMMAR: Grammar = {
 DIALECT_FORMS = {
     "INTEGER": ["(@paid_on - DATE '2026-01-01')", "({NUMERIC(15,4)})::integer"],
     "NUMERIC(15,4)": ["({NUMERIC(15,4)} * 1.10)", "round({NUMERIC(15,4)}, 1)", "({INTEGER})::numeric"],
-    "REAL": ["({NUMERIC(15,4)})::float8"],
+    "FLOAT": ["({NUMERIC(15,4)})::float8"],
     "TEXT": ["lower({TEXT})", "upper({TEXT})", "left({TEXT}, 2)", "('$' || @price)", "(@price)::text",
              "(@is_paid)::text", "(@rate)::text", "(@paid_on + {INTEGER})::text", "concat({TEXT}, @price)"],
     "BOOLEAN": ["({TEXT} LIKE 'a%')", "({TEXT} ILIKE 'A%')", "({TEXT} ~ '^a')", "(@is_paid = 1)"],

@@ -1,18 +1,13 @@
-"""Nodes of 2843095 have damage that no statement has read when the cluster is upgraded."""
+"""Nodes of an earlier release have damage that no statement has read when the cluster is upgraded."""
 
 import os
-from pathlib import Path
 
 import pytest
 
 from support.database_file import find_database_file
 from support.uncommitted_tail import write_uncommitted_tail
+from support.upgrade_database import PREVIOUS_BINARY
 from support.waiting import wait_until
-
-pytestmark = pytest.mark.skipif("QUORATE_PREVIOUS_BINARY" not in os.environ,
-                                reason="needs QUORATE_PREVIOUS_BINARY")
-
-PREVIOUS_BINARY = Path(os.environ.get("QUORATE_PREVIOUS_BINARY", ""))
 
 
 def stop_nodes(deployment):

@@ -1,23 +1,18 @@
-"""After a power loss, the master alone has the longest log of 2843095, and executes it for the others."""
+"""After a power loss, only the master has the earlier release's last log, and executes it for the others."""
 
 import contextlib
-import os
 import re
 import shutil
 import subprocess
-from pathlib import Path
 
 import psycopg
 import pytest
 
 from support.database_file import find_database_file
 from support.uncommitted_tail import write_uncommitted_tail
+from support.upgrade_database import PREVIOUS_BINARY
 from support.waiting import wait_until
 
-pytestmark = pytest.mark.skipif("QUORATE_PREVIOUS_BINARY" not in os.environ,
-                                reason="needs QUORATE_PREVIOUS_BINARY")
-
-PREVIOUS_BINARY = Path(os.environ.get("QUORATE_PREVIOUS_BINARY", ""))
 SCHEMA = "CREATE TABLE receipts (label TEXT); CREATE TABLE notes AS SELECT 'unread' AS body"
 UNCOMMITTED_WRITE = "INSERT INTO receipts VALUES ('uncommitted')"
 

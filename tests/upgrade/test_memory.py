@@ -1,22 +1,17 @@
 """The memory of an upgrade does not depend on the size of the indexes that it rebuilds."""
 
-import os
-from pathlib import Path
-
-import pytest
-
 from support.processes import get_peak_memory_bytes, has_sanitizer
+from support.upgrade_database import PREVIOUS_BINARY
 from support.waiting import TIMEOUT_SCALE, wait_until
 
 KEY_BYTES = 50_000
 ROW_COUNT = 7_000
 
 
-@pytest.mark.skipif("QUORATE_PREVIOUS_BINARY" not in os.environ, reason="needs QUORATE_PREVIOUS_BINARY")
 def test_rebuilt_index_is_not_held_in_memory(deploy):
     deployment = deploy()
     [node] = deployment.nodes
-    deployment.start_nodes(Path(os.environ["QUORATE_PREVIOUS_BINARY"]))
+    deployment.start_nodes(PREVIOUS_BINARY)
     key = f"printf('%0{KEY_BYTES}d', id)"
     with node.connect() as connection:
         connection.execute(f"CREATE TABLE receipts (id INTEGER); CREATE INDEX by_key ON receipts ({key})")

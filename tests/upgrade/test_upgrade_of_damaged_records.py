@@ -11,7 +11,6 @@ from support.damaged_records import start_upgrade_with_damaged_records
 from support.waiting import wait_until
 
 
-@pytest.mark.skipif("QUORATE_PREVIOUS_BINARY" not in os.environ, reason="needs QUORATE_PREVIOUS_BINARY")
 @pytest.mark.parametrize("offset_fractions", [(0.3, 0, 0.6), (0, 0.3, 0.6)])
 def test_nodes_recover_from_the_log(deploy, offset_fractions):
     deployment = deploy("a1", "b1", "c1")
@@ -24,7 +23,6 @@ def test_nodes_recover_from_the_log(deploy, offset_fractions):
         assert connection.execute("SELECT count(*) FROM notes").fetchall() == [(len(requests),)]
 
 
-@pytest.mark.skipif("QUORATE_PREVIOUS_BINARY" not in os.environ, reason="needs QUORATE_PREVIOUS_BINARY")
 @pytest.mark.parametrize("first_binary", [None, BINARY], ids=["upgrade", "restart"])
 def test_every_node_serves_although_no_log_can_rebuild_it(deploy, first_binary):
     offset_fractions = (0.3, 0, 0.6)
