@@ -96,6 +96,7 @@ void Session::begin_transaction(storage::PageTransaction& pages, Environment& en
   context_.is_read_only = false;
   context_.result_bytes = 0;
   context_.write_check_count = 0;
+  context_.direct_work_count = 0;
   context_.sequences = {};
   reset_function_state(context_);
   runner_.forget_request();
@@ -134,7 +135,7 @@ std::string Session::check_block_request_id(const std::string& request_id) {
 Execution Session::execute_command(const Command& command) {
   const StatementTimer timer(ExecutionKind::kWrite, command.statements);
   CommandResult result;
-  context_.connection.begin_transaction();
+  context_.connection.defer_transaction();
   try {
     run_command(command, result);
   } catch (const SqlException& exception) {
@@ -145,8 +146,11 @@ Execution Session::execute_command(const Command& command) {
       result.statements.pop_back();
     }
     roll_back_pages();
+    std::vector<RetryGuard::Savepoint> open_savepoints;
+    std::ranges::transform(savepoints_, std::back_inserter(open_savepoints), &Savepoint::retry_guard);
     if (result.error->sqlstate != sqlstate::kRequestIdReused &&
-        retry_guard_.would_refuse(std::span(command.statements).subspan(result.statements.size()))) {
+        retry_guard_.would_refuse(std::span(command.statements).subspan(result.statements.size()),
+                                  *result.error, std::move(open_savepoints))) {
       result.error = make_request_reused_error().get_error();
     }
     context_.records.discard_writes();
@@ -280,10 +284,11 @@ void Session::run_savepoint_statement(const ParsedStatement& parsed) {
     throw SqlException(sqlstate::kInvalidSavepointSpecification,
                        "the failed statement rolled back the whole transaction, with its savepoints");
   }
+  connection.start_deferred_transaction();
   const std::string& name = std::get<NameDetails>(parsed.details).name;
   if (parsed.kind == StatementKind::kSavepoint) {
     connection.run_query(fmt::format("SAVEPOINT s{}", savepoints_.size()));
-    savepoints_.push_back({name, context_.records.make_savepoint(), retry_guard_.make_savepoint(),
+    savepoints_.push_back({name, context_.records.make_savepoint(), retry_guard_.make_savepoint(name),
                            context_.write_check_count, context_.sequences.last_request_key});
     return;
   }
@@ -324,7 +329,7 @@ Execution Session::execute_job(int64_t job_id, const std::optional<Error>& failu
   job->error = failure;
   if (!failure) {
     const RecordOverlay::Savepoint started = context_.records.make_savepoint();
-    context_.connection.begin_transaction();
+    context_.connection.defer_transaction();
     try {
       set_user(job->call.user);
       if (job->is_unprivileged.value) context_.role = std::min(context_.role, Role::kReadWrite);
@@ -415,7 +420,7 @@ StatementResult Session::execute_local(const std::string& user, Statement& state
   // The user keeps the role with which the block began, as on the master.
   if (!has_begun_local_block_) {
     set_user(user);
-    context_.connection.begin_transaction();
+    context_.connection.defer_transaction();
     has_begun_local_block_ = true;
   }
   context_.inputs.record_statement(expectation);

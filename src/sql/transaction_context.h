@@ -26,6 +26,7 @@ struct SequenceProgress {
   // In a block: by counter, the last value that nextval took from the node's cache.
   std::map<std::string, int64_t> cached_values;
   std::vector<Statement> updates;
+  std::vector<std::string> queried_tables;  // By the block so far.
 };
 
 // A connection, and the state of its current transaction that statements and SQL functions share.
@@ -52,7 +53,8 @@ struct TransactionContext {
   bool is_read_only = false;
   // Set in the replay of a statement that got 25006. Unlike `is_read_only`, it exposes no node-local data.
   bool must_refuse_writes = false;
-  size_t result_bytes = 0;  // Of the rows that will go to the client in one reply.
+  int direct_work_count = 0;  // Of the direct path, since it last checked for an interrupt.
+  size_t result_bytes = 0;    // Of the rows that will go to the client in one reply.
   // Whether an INSERT, UPDATE or DELETE has finished, so that sqlite3_changes is this transaction's.
   bool has_change_count = false;
   // A SERIAL key is not the rowid, so last_insert_rowid() would then mislead.
