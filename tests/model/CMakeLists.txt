@@ -17,6 +17,7 @@ add_model_test(read_index holds ${reads})
 add_model_test(progress_after_restarts holds ${three_voters})
 add_model_test(progress_beside_a_master holds ${six_voters})
 add_model_test(stale_reply_of_a_bad_disk holds MAX_TERM=1)
+add_model_test(operator_trust holds ${two_by_two} OPERATOR_TRUSTS)
 
 add_model_test(catches_old_votes fails ${two_by_two} BUG_KEEP_OLD_VOTES)
 add_model_test(catches_trust_in_own_site fails ${two_by_two} BUG_TRUST_OWN_SITE)
@@ -24,6 +25,8 @@ add_model_test(catches_vote_in_recovery_term fails MAX_TERM=1 BUG_VOTE_IN_RECOVE
 add_model_test(catches_drop_of_voted_batch fails ${refusal} BUG_DROP_VOTED_BATCH)
 add_model_test(catches_trust_without_master fails MAX_TERM=1 BUG_TRUST_WITHOUT_MASTER)
 add_model_test(catches_reads_on_trust fails MAX_TERM=1 BUG_SERVE_ON_TRUST)
+add_model_test(catches_trust_in_bad_disk fails MAX_TERM=1 OPERATOR_TRUSTS BUG_TRUST_BAD_DISK)
+add_model_test(catches_trust_without_quorum fails MAX_TERM=1 OPERATOR_TRUSTS BUG_TRUST_WITHOUT_QUORUM)
 add_model_test(catches_recovery_after_snapshot fails ${three_voters} BUG_RECOVER_AFTER_SNAPSHOT)
 add_model_test(catches_counting_any_answer fails ${six_voters} BUG_COUNT_ANY_ANSWER)
 add_model_test(catches_mixed_list_versions fails ${two_by_two} BUG_MIX_LIST_VERSIONS)
@@ -45,3 +48,9 @@ add_membership_test(changes_of_three_voters holds FOUNDERS=7 MAX_LENGTH=4 MAX_TE
 add_membership_test(catches_partial_log_as_copy fails BUG_COUNT_PARTIAL_LOG)
 add_membership_test(catches_ignored_cluster_file fails BUG_IGNORE_CLUSTER_FILE)
 add_membership_test(catches_ignored_old_voters fails BUG_IGNORE_OLD_VOTERS)
+
+add_model_test(forks holds)
+add_model_test(catches_comparison_of_terms_only fails BUG_COMPARE_TERMS_ONLY)
+add_model_test(catches_snapshot_without_resumptions fails BUG_SNAPSHOT_WITHOUT_RESUMPTIONS)
+set_tests_properties(model_forks model_catches_comparison_of_terms_only model_catches_snapshot_without_resumptions
+                     PROPERTIES ENVIRONMENT MODEL=history.pml)

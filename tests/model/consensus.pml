@@ -356,14 +356,14 @@ inline hear_from_peer(peer) {
   fi
 }
 
-/* Recovery::can_restore_own_state. One unconfirmed disk may be bad together with this node's. */
+/* RecoveryRules::can_restore_own_state. One unconfirmed disk may be bad together with this node's. */
 #define HIDES_BAD_DISK ((unconfirmed[self] & (VOTER_COUNT > 4 -> 255 : SITE_OF(self))) != 0)
 #define CAN_RESTORE (2 * (COUNT(supporters[self] | unconfirmed[self]) - HIDES_BAD_DISK) >= VOTER_COUNT)
-/* Recovery::covers_any_bad_site. */
+/* RecoveryRules::covers_any_bad_site. */
 #define COVERS(site) IS_BLOCKING(supporters[self] | ((unconfirmed[self] | BIT(self)) & ~SITE_OF(site * SITE_SIZE)))
 #define HAS_ENOUGH_REPLIES (CAN_RESTORE && COVERS(0) && COVERS(1) && COVERS(2))
 
-/* Recovery::has_all_lost_power. The replies that count are those of the voters that are reachable now. */
+/* RecoveryRules::have_all_voters_restarted. The replies that count are those of the voters that are reachable now. */
 #define IN_SAME_OUTAGE(node) \
   ((role[(node) % VOTER_COUNT] == RECOVERING || HAS(outage_peers[(node) % VOTER_COUNT], self)) << (node))
 #define SAME_OUTAGE (IN_SAME_OUTAGE(0) | IN_SAME_OUTAGE(1) | IN_SAME_OUTAGE(2) | IN_SAME_OUTAGE(3) | \
@@ -372,6 +372,15 @@ inline hear_from_peer(peer) {
 #define MAY_TRUST_DISKS (IS_QUORUM(REPLIED) && (REPLIED & ~SAME_OUTAGE) == 0)
 /* The fault model, in terms of the faults alone: a node's own rollback in a quorum's outage is two lost sites. */
 #define EXCEEDS_FAULT_MODEL HAS(in_outage & bad_disks, self)
+
+/* TrustDisk, by an operator who is right about this node's disk. The peers may have kept running. */
+#if defined(BUG_TRUST_BAD_DISK)
+#define OPERATOR_MAY_TRUST IS_QUORUM(REPLIED)
+#elif defined(BUG_TRUST_WITHOUT_QUORUM)
+#define OPERATOR_MAY_TRUST (!HAS(bad_disks, self))
+#else
+#define OPERATOR_MAY_TRUST (IS_QUORUM(REPLIED) && !HAS(bad_disks, self))
+#endif
 
 inline check_commits_at_restart() {
   for (counter : 1 .. MAX_TERM) {
@@ -544,6 +553,9 @@ proctype Node(byte self) {
               start_serving_reads(); complete_recovery(); share_vote_early() }
   :: d_step { role[self] == RECOVERING && !HAS_ENOUGH_REPLIES && MAY_TRUST_DISKS && !EXCEEDS_FAULT_MODEL ->
               trust_disks(); complete_recovery(); share_vote_early() }
+#ifdef OPERATOR_TRUSTS
+  :: d_step { role[self] == RECOVERING && OPERATOR_MAY_TRUST -> trust_disks(); complete_recovery(); share_vote_early() }
+#endif
   :: d_step { HAS(RESTARTING_NODES & ~restarted, self) && COUNT(restarted) < MAX_RESTART_COUNT &&
               role[self] != MASTER -> install_snapshot() }
 #ifdef CHECK_READS

@@ -3,6 +3,7 @@
  *
  * Abstractions:
  * - Every entry is a membership record: the first of a term, or a change that adds or removes one voter.
+ *   Giving or taking a member's vote is such a change.
  *   Learners count toward nothing, so a voter is added in one step, whatever its log.
  * - An election, a commit and a recovery each take one step. consensus.pml covers the delays within them.
  * - Each node is a site. One disk is replaced, once: by an empty one, or by an undetectable old copy.
@@ -171,10 +172,10 @@ inline toggle_voter(node) {
 #else
 #define HAS_DATA (!is_log_partial)
 #endif
-/* Recovery::is_confirmed_by_peers, or Recovery::has_all_replies. */
+/* RecoveryRules::is_confirmed_by_peers, or has_all_replies. */
 #define SUFFICE(peers, voters) \
   (IS_BLOCKING(peers, voters) || (((voters) & ~(peers) & ~BIT(self)) == 0 && HAS_DATA))
-/* Recovery::may_have_grown, and Recovery::list_silent_witnesses. */
+/* RecoveryRules::may_have_grown, and list_unresponsive_configured_voters. */
 #ifdef BUG_IGNORE_CLUSTER_FILE
 #define MUST_WAIT_FOR_WITNESSES(peers) false
 #else

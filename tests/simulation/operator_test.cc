@@ -170,6 +170,7 @@ TEST_F(OperatorTest, ForcedQuorumGoesOnAndStopsTheRemovedNodes) {
     for (const Node* node : cluster_->get_nodes("a1 b1")) {
       change_membership(consensus::AddNode{node->get_config()});
       restart_processes(node->get_name());
+      cluster_->run_for(5s);
       expect_convergence();
     }
     EXPECT_EQ(count_voters(), 4);
