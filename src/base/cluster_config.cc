@@ -286,8 +286,8 @@ ClusterConfig load_cluster_config(const std::filesystem::path& path) {
       path, table,
       {"name", "secret_file", "accepted_secret_file", "admin_password_file", "tls_certificate_file",
        "tls_key_file", "allow_plaintext_clients", "allow_anonymous_monitoring", "isolated_read_timeout",
-       "allow_single_site", "trust_disks_after_outage", "formation_deadline", "preferred_master_site", "memory_limit", "log_retention", "request_id_retention",
-       "nodes"});
+       "allow_single_site", "trust_disks_after_outage", "formation_deadline", "preferred_master_site",
+       "memory_limit", "log_retention", "request_id_retention", "nodes"});
   ClusterConfig config;
   config.name = root.parse_string("name", parse_name);
   read_credentials(root, config);
@@ -295,7 +295,8 @@ ClusterConfig load_cluster_config(const std::filesystem::path& path) {
   config.nodes = read_nodes(root);
   read_placement(root, config);
   config.trust_disks_after_outage = root.get_boolean("trust_disks_after_outage", true);
-  if (root.has_key("formation_deadline")) config.formation_deadline = root.parse_string("formation_deadline", parse_time);
+  if (root.has_key("formation_deadline"))
+    config.formation_deadline = root.parse_string("formation_deadline", parse_time);
   config.marker_directory = std::filesystem::absolute(path).parent_path();
   return config;
 }

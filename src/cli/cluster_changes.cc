@@ -88,10 +88,12 @@ void set_node(const ClusterConfig& config, const ChangeOptions& options) {
   node.is_voter = options.is_voter.value_or(node.is_voter);
   submit_node(config, options, "quorate_set_node", node);
   if (!node.is_voter)
-    fmt::print("It counts toward no quorum, so it cannot replace a failed voter until you give it a vote again.\n");
+    fmt::print(
+        "It counts toward no quorum, so it cannot replace a failed voter until you give it a vote again.\n");
   const ClusterView view = fetch_cluster_view(config);
   // A master that has lost its vote is about to hand over.
-  if (const std::vector<std::string> sites = view.find_critical_sites(); view.find_master() != nullptr && !sites.empty())
+  if (const std::vector<std::string> sites = view.find_critical_sites();
+      view.find_master() != nullptr && !sites.empty())
     fmt::print("Writes would now stop without site {}.\n", fmt::join(sites, " or "));
 }
 
@@ -155,7 +157,8 @@ void add_cluster_change_commands(CLI::App& app) {
                       .node_description = "The name of its table in the cluster file",
                       .run_change = add_node});
   add_change_command(app, {.name = "set-node",
-                           .description = "Give a member, running or not, the vote, site and addresses of its table in the cluster file; it keeps its data",
+                           .description = "Give a member, running or not, the vote, site and addresses of "
+                                          "its table in the cluster file; it keeps its data",
                            .node_option = "--node",
                            .node_description = "The member's name",
                            .has_voter_option = true,

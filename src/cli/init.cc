@@ -151,11 +151,13 @@ void print_next_steps(const ClusterConfig& config, const std::filesystem::path& 
 }
 
 void write_new_cluster(const InitOptions& options) {
-  const ClusterConfig config{.name = parse_name(options.cluster_name),
-                             .allow_single_site = options.allow_single_site,
-.formation_deadline = std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now()) + kFormationPeriod,
-                             .memory_limit_bytes = parse_byte_size(options.memory_limit),
-                             .nodes = parse_sites(options)};
+  const ClusterConfig config{
+      .name = parse_name(options.cluster_name),
+      .allow_single_site = options.allow_single_site,
+      .formation_deadline =
+          std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now()) + kFormationPeriod,
+      .memory_limit_bytes = parse_byte_size(options.memory_limit),
+      .nodes = parse_sites(options)};
   validate_config(config);
   const setup::CertifiedKey authority = setup::make_authority(config.name);
   FileContents files = make_server_files(config, authority, {});

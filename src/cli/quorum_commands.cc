@@ -1,5 +1,5 @@
-// `quorate bootstrap`, `quorate trust-disk` and `quorate force-quorum` act on a cluster that has no master. No SQL
-// login is possible there, so they use the peer links and the cluster's secret.
+// `quorate bootstrap`, `quorate trust-disk` and `quorate force-quorum` act on a cluster that has no master.
+// No SQL login is possible there, so they use the peer links and the cluster's secret.
 #include <future>
 #include <map>
 #include <thread>
@@ -42,7 +42,9 @@ bool has_master(const Replies& replies) {
 class OperatorClient {
  public:
   explicit OperatorClient(const QuorumOptions& options)
-      : config_(load_cluster_config(options.config_path)), client_(config_), timeout_(options.timeout_seconds) {
+      : config_(load_cluster_config(options.config_path)),
+        client_(config_),
+        timeout_(options.timeout_seconds) {
     if (!options.node_name.empty()) config_.get_node(options.node_name);  // Throws if it is unknown.
   }
 
@@ -79,7 +81,8 @@ class OperatorClient {
   void repeat_action(const std::vector<std::string>& names, const consensus::OperatorAction& action,
                      const std::function<bool(const Replies&)>& is_done) {
     const TimePoint deadline = Clock::now() + timeout_;
-    for (Replies replies; !is_done(replies = send_action(names, action)); std::this_thread::sleep_for(kPollInterval)) {
+    for (Replies replies; !is_done(replies = send_action(names, action));
+         std::this_thread::sleep_for(kPollInterval)) {
       if (Clock::now() < deadline) continue;
       std::string message = fmt::format("timed out after {} s", timeout_.count());
       for (const std::string& name : names) {
@@ -104,7 +107,8 @@ class OperatorClient {
 void require_consent(const QuorumOptions& options) {
   std::fflush(stdout);
   if (!options.accepts_data_loss)
-    throw std::runtime_error(fmt::format("nothing has changed; repeat the command with {} to go ahead", kConsentFlag));
+    throw std::runtime_error(
+        fmt::format("nothing has changed; repeat the command with {} to go ahead", kConsentFlag));
 }
 
 // The nodes that can take part in a quorum, and the one whose log the others must adopt.
@@ -123,13 +127,15 @@ struct Survivors {
   }
 
   static bool has_better_log(const consensus::RecoveryReply& left, const consensus::RecoveryReply& right) {
-    return have_diverged(left.get_history(), right.get_history()) ? is_later(left.get_history(), right.get_history())
-                                                                  : is_more_recent(left.log, right.log);
+    return have_diverged(left.get_history(), right.get_history())
+               ? is_later(left.get_history(), right.get_history())
+               : is_more_recent(left.log, right.log);
   }
 
   bool form_quorum() const {
     const consensus::Quorum quorum(best->memberships);
-    return quorum.is_reached([&](NodeId id) { return std::ranges::count(names, quorum.find_member(id)->config.name) > 0; });
+    return quorum.is_reached(
+        [&](NodeId id) { return std::ranges::count(names, quorum.find_member(id)->config.name) > 0; });
   }
 
   std::vector<std::string> list_absent_members() const {
@@ -151,7 +157,8 @@ void bootstrap_cluster(const QuorumOptions& options) {
   const auto has_data = [](const OperatorReply& reply) { return reply.state.log.start != LogPosition(); };
   if (const auto member_names = list_names(client.send_action(names, consensus::InspectNode{}), has_data);
       !member_names.empty()) {
-    return fmt::print("The cluster exists already, on {}. Nothing has changed.\n", fmt::join(member_names, ", "));
+    return fmt::print("The cluster exists already, on {}. Nothing has changed.\n",
+                      fmt::join(member_names, ", "));
   }
   client.repeat_action(names, consensus::PermitFormation{}, has_master);
   fmt::print("The cluster has formed.\n");
@@ -166,7 +173,8 @@ void trust_disks(const QuorumOptions& options) {
   });
   std::erase_if(names, [&](const std::string& name) {
     const consensus::Member* member = survivors.best->memberships.back().find_member_by_name(name);
-    return member == nullptr || !member->is_voter() || (!options.node_name.empty() && name != options.node_name);
+    return member == nullptr || !member->is_voter() ||
+           (!options.node_name.empty() && name != options.node_name);
   });
   if (!survivors.form_quorum()) {
     throw std::runtime_error(fmt::format(
@@ -181,13 +189,17 @@ void trust_disks(const QuorumOptions& options) {
   fmt::print("{} will vote with the most recent log that answers: that of {}, which ends at index {}.\n",
              fmt::join(names, ", "), survivors.best_name, survivors.best->log.end.index);
   if (suspect_names.empty()) {
-    fmt::print("Nothing is lost unless a disk has been replaced by an old copy, which a node cannot always detect.\n");
+    fmt::print(
+        "Nothing is lost unless a disk has been replaced by an old copy, which a node cannot always "
+        "detect.\n");
   } else {
     fmt::print("The disks of {} are empty, damaged or copies.\n", fmt::join(suspect_names, ", "));
   }
-  fmt::print("Acknowledged writes that such a disk has lost, and no other that answers has, will be missing.\n");
+  fmt::print(
+      "Acknowledged writes that such a disk has lost, and no other that answers has, will be missing.\n");
   if (!absent_names.empty())
-    fmt::print("If {} return with such writes, they keep them and raise an alarm.\n", fmt::join(absent_names, ", "));
+    fmt::print("If {} return with such writes, they keep them and raise an alarm.\n",
+               fmt::join(absent_names, ", "));
   require_consent(options);
   client.repeat_action(names, consensus::TrustDisk{}, [&](const Replies& latest) {
     return list_names(latest, [](const OperatorReply& reply) { return reply.state.is_recovered; }) == names;
@@ -198,13 +210,15 @@ void trust_disks(const QuorumOptions& options) {
 void force_quorum(const QuorumOptions& options) {
   OperatorClient client(options);
   const Replies replies = client.inspect_nodes();
-  if (has_master(replies)) throw std::runtime_error("the cluster has a master; use `quorate remove-node` instead");
+  if (has_master(replies))
+    throw std::runtime_error("the cluster has a master; use `quorate remove-node` instead");
   const Survivors survivors(replies);
   if (survivors.form_quorum()) {
-    throw std::runtime_error(fmt::format(
-        "the voters among {} are a quorum; `quorate status` shows what they wait for, and `quorate trust-disk` ends "
-        "that wait",
-        fmt::join(survivors.names, ", ")));
+    throw std::runtime_error(
+        fmt::format("the voters among {} are a quorum; `quorate status` shows what they wait for, and "
+                    "`quorate trust-disk` ends "
+                    "that wait",
+                    fmt::join(survivors.names, ", ")));
   }
   fmt::print(
       "The cluster will go on with the log of {0}, which ends at index {1}, and without {2}.\n"
@@ -214,22 +228,27 @@ void force_quorum(const QuorumOptions& options) {
   require_consent(options);
   const Replies result = client.send_action({survivors.best_name}, consensus::ForceQuorum{survivors.names});
   if (result.empty())
-    throw std::runtime_error(fmt::format("{} did not reply; `quorate status` shows the outcome", survivors.best_name));
+    throw std::runtime_error(
+        fmt::format("{} did not reply; `quorate status` shows the outcome", survivors.best_name));
   if (const auto& refusal = result.begin()->second.refusal)
     throw std::runtime_error(fmt::format("{} refused: {}", survivors.best_name, *refusal));
   client.repeat_action({survivors.best_name}, consensus::InspectNode{}, has_master);
   fmt::print(
       "{} is the master. The other surviving voters vote once they have caught up.\n"
-      "Delete the removed nodes from the cluster file, and add new ones until `quorate status` says that any site can "
+      "Delete the removed nodes from the cluster file, and add new ones until `quorate status` says that any "
+      "site can "
       "be lost.\n",
       survivors.best_name);
 }
 
 CLI::App& add_quorum_command(CLI::App& app, const char* name, const char* description,
-                             const std::shared_ptr<QuorumOptions>& options, void (*run_command)(const QuorumOptions&)) {
+                             const std::shared_ptr<QuorumOptions>& options,
+                             void (*run_command)(const QuorumOptions&)) {
   CLI::App& command = *app.add_subcommand(name, description);
-  command.footer(fmt::format(
-      "Connects to the nodes' peer addresses with the secret.\n\nExample:\n  quorate {} --config cluster.toml", name));
+  command.footer(
+      fmt::format("Connects to the nodes' peer addresses with the secret.\n\nExample:\n  quorate {} --config "
+                  "cluster.toml",
+                  name));
   command.add_option("--config", options->config_path, "The cluster file")->required();
   command.add_option("--timeout-seconds", options->timeout_seconds, "How long to wait for the outcome")
       ->capture_default_str();
@@ -242,16 +261,18 @@ CLI::App& add_quorum_command(CLI::App& app, const char* name, const char* descri
 void add_quorum_commands(CLI::App& app) {
   const auto options = std::make_shared<QuorumOptions>();
   const char* consent_description = "Go ahead. Without it, the command only prints what it would do and risk";
-  add_quorum_command(app, "bootstrap", "Form a new, empty cluster after the cluster file's formation_deadline", options,
+  add_quorum_command(app, "bootstrap",
+                     "Form a new, empty cluster after the cluster file's formation_deadline", options,
                      bootstrap_cluster);
   CLI::App& trust = add_quorum_command(
-      app, "trust-disk", "Let voters that wait for absent peers vote again; can lose acknowledged writes", options,
-      trust_disks);
+      app, "trust-disk", "Let voters that wait for absent peers vote again; can lose acknowledged writes",
+      options, trust_disks);
   trust.add_option("--node", options->node_name, "Only this voter (default: all that wait)");
   trust.add_flag(kConsentFlag, options->accepts_data_loss, consent_description);
-  add_quorum_command(app, "force-quorum",
-                     "Go on with the nodes that answer, after a majority is lost for good; can lose acknowledged writes",
-                     options, force_quorum)
+  add_quorum_command(
+      app, "force-quorum",
+      "Go on with the nodes that answer, after a majority is lost for good; can lose acknowledged writes",
+      options, force_quorum)
       .add_flag(kConsentFlag, options->accepts_data_loss, consent_description);
 }
 

@@ -27,7 +27,8 @@ bool ClusterIdentity::admit_message(NodeId from, const Message& message) {
         !context_.durable.is_disk_suspect && context_.get_quorum().find_member(from) != nullptr;
     const bool is_in_own_log = context_.log.get_memberships().get_latest().cluster_id == id;
     if (is_prevailing(id) || is_founder || is_in_own_log ||
-        is_vouched_for(id, is_from_master || context_.is_trusted_by_operator() || is_prevailing_in_sender_membership(message)) ||
+        is_vouched_for(id, is_from_master || context_.is_trusted_by_operator() ||
+                               is_prevailing_in_sender_membership(message)) ||
         (is_from_master && is_only_known_cluster(id)))
       own_id = id;
     return own_id == id;

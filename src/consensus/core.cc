@@ -205,7 +205,8 @@ void Core::Components::exclude_self() {
 
 std::string Core::Components::describe_conflict() const {
   return fmt::format(
-      "{}, up to index {} of term {}; it keeps them, and neither votes nor serves until an operator replaces its data "
+      "{}, up to index {} of term {}; it keeps them, and neither votes nor serves until an operator replaces "
+      "its data "
       "directory",
       history_guard.is_expelled()
           ? "`quorate force-quorum` has left this node behind, and it may hold commits that the cluster lacks"
@@ -213,24 +214,28 @@ std::string Core::Components::describe_conflict() const {
       context.conflicting_commit->index, context.conflicting_commit->term);
 }
 
-// As the only voter, this node commits the new membership without any message that could reach a removed node.
+// As the only voter, this node commits the new membership without any message that could reach a removed
+// node.
 std::optional<std::string> Core::Components::force_quorum(const ForceQuorum& action) {
   LocalLog& log = context.log;
   const MembershipRecord& latest = log.get_memberships().get_latest();
   if (context.conflicting_commit) return describe_conflict();
-  if (context.has_heard_master_within(kMasterSilenceTimeout)) return "it has heard from a master within the last second";
+  if (context.has_heard_master_within(kMasterSilenceTimeout))
+    return "it has heard from a master within the last second";
   if (is_provisional(context.durable.cluster_id) || latest.membership.find_member(context.self) == nullptr)
     return "its log does not show it as a member of a cluster that has formed";
   if (has_requested_snapshot || log.get_refusal() || log.is_closed())
-    return "it waits for a snapshot, cannot execute its log or is stopping; restart it, or stop it to use another node";
-  context.output.actions.emplace_back(
-      Alarm{fmt::format("an operator has forced a quorum; any commits after index {} are lost", log.get_end().index)});
+    return "it waits for a snapshot, cannot execute its log or is stopping; restart it, or stop it to use "
+           "another node";
+  context.output.actions.emplace_back(Alarm{fmt::format(
+      "an operator has forced a quorum; any commits after index {} are lost", log.get_end().index)});
   context.missing_index.reset();
   log.forget_reported_commit();
   election.reset();
   recovery.force_completion();
-  log.append_membership({context.durable.cluster_id, keep_survivors(latest.membership, context.self, action.survivor_names)},
-                        context.options.get_wall_time_ms(), /*is_forced=*/true);
+  log.append_membership(
+      {context.durable.cluster_id, keep_survivors(latest.membership, context.self, action.survivor_names)},
+      context.options.get_wall_time_ms(), /*is_forced=*/true);
   return std::nullopt;
 }
 
@@ -427,10 +432,11 @@ std::optional<std::string> Core::change_membership(const MembershipChange& chang
 OperatorReply Core::run_operator_action(const OperatorAction& action) {
   Recovery& recovery = components_->recovery;
   std::optional<std::string> refusal;
-  std::visit(Overloaded{[](const InspectNode&) {}, [&](const PermitFormation&) { recovery.permit_formation(); },
-                        [&](const TrustDisk&) { recovery.trust_disk(); },
-                        [&](const ForceQuorum& force) { refusal = components_->force_quorum(force); }},
-             action);
+  std::visit(
+      Overloaded{[](const InspectNode&) {}, [&](const PermitFormation&) { recovery.permit_formation(); },
+                 [&](const TrustDisk&) { recovery.trust_disk(); },
+                 [&](const ForceQuorum& force) { refusal = components_->force_quorum(force); }},
+      action);
   return {std::move(refusal), recovery.make_reply(), get_master().has_value(), get_wait_reason()};
 }
 
@@ -524,7 +530,8 @@ std::optional<std::string> Core::get_wait_reason() const {
 }
 
 std::optional<std::string> Core::get_alarm() const {
-  return components_->context.conflicting_commit ? std::optional(components_->describe_conflict()) : std::nullopt;
+  return components_->context.conflicting_commit ? std::optional(components_->describe_conflict())
+                                                 : std::nullopt;
 }
 
 std::optional<Duration> Core::get_round_trip(NodeId peer) const {

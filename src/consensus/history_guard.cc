@@ -62,19 +62,22 @@ bool HistoryGuard::proves_conflict(const Message& message) const {
 
 // A notice may concern data that an operator has since replaced.
 bool HistoryGuard::is_own_commit(LogPosition position) const {
-  return position.index <= context_.log.get_commit_index() && contains_position(context_.log.get_shape(), position);
+  return position.index <= context_.log.get_commit_index() &&
+         contains_position(context_.log.get_shape(), position);
 }
 
-// Whether a forced quorum in this node's log has removed `from`, or lacks its commits. Such nodes may still be a
-// quorum of the earlier membership, so they must neither learn this node's terms nor impose theirs.
+// Whether a forced quorum in this node's log has removed `from`, or lacks its commits. Such nodes may still
+// be a quorum of the earlier membership, so they must neither learn this node's terms nor impose theirs.
 bool HistoryGuard::is_left_behind(NodeId from, const Message& message, bool has_conflict) const {
-  return std::ranges::any_of(context_.log.get_memberships().get_latest().resumptions, [&](const Resumption& resumption) {
-    if (!resumption.is_forced || message.committed == LogPosition()) return false;
-    const auto* ping = std::get_if<Ping>(&message.body);
-    const bool lacks_resumption = ping != nullptr ? std::ranges::count(ping->status.resumptions, resumption) == 0
-                                                  : message.last_resumption.index < resumption.start.index;
-    return lacks_resumption && (has_conflict || context_.get_quorum().find_member(from) == nullptr);
-  });
+  return std::ranges::any_of(
+      context_.log.get_memberships().get_latest().resumptions, [&](const Resumption& resumption) {
+        if (!resumption.is_forced || message.committed == LogPosition()) return false;
+        const auto* ping = std::get_if<Ping>(&message.body);
+        const bool lacks_resumption = ping != nullptr
+                                          ? std::ranges::count(ping->status.resumptions, resumption) == 0
+                                          : message.last_resumption.index < resumption.start.index;
+        return lacks_resumption && (has_conflict || context_.get_quorum().find_member(from) == nullptr);
+      });
 }
 
 }  // namespace quorate::consensus

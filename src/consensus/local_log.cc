@@ -42,7 +42,8 @@ void LocalLog::append_membership(MembershipRecord record, uint64_t time_ms, bool
   record.resumptions = memberships_.get_latest().resumptions;
   if (is_forced || term_ > shape_.end.term + kTrustTermGap) {
     const uint64_t previous_time_ms = record.resumptions.empty() ? 0 : record.resumptions.back().time_ms;
-    record.resumptions.push_back({{index, term_}, shape_.end.term, std::max(time_ms, previous_time_ms + 1), is_forced});
+    record.resumptions.push_back(
+        {{index, term_}, shape_.end.term, std::max(time_ms, previous_time_ms + 1), is_forced});
   }
   append_batch({.kind = BatchKind::kMembership,
                 .term = term_,

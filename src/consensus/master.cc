@@ -149,7 +149,8 @@ std::optional<std::string> Master::change_membership(const MembershipChange& cha
   Membership next = apply_change(current, change);
   if (next == current) return "the node is not a member, or has these settings already";
   // A forced quorum may be in one site, whatever the cluster file allows.
-  if (auto error = find_membership_error(next, context_.options.allow_single_site || !current.spans_two_sites()))
+  if (auto error =
+          find_membership_error(next, context_.options.allow_single_site || !current.spans_two_sites()))
     return error;
   if (!Quorum({next}).is_reached([&](NodeId id) { return is_active(id); })) {
     return "the remaining voters that are reachable would not form a quorum";

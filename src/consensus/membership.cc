@@ -99,7 +99,8 @@ Membership apply_change(Membership membership, const MembershipChange& change) {
   return membership;
 }
 
-Membership keep_survivors(Membership membership, NodeId self, const std::vector<std::string>& survivor_names) {
+Membership keep_survivors(Membership membership, NodeId self,
+                          const std::vector<std::string>& survivor_names) {
   std::erase_if(membership.members, [&](const Member& member) {
     return member.id != self && std::ranges::count(survivor_names, member.config.name) == 0;
   });

@@ -52,8 +52,8 @@ struct AddNode {
 struct RemoveNode {
   std::string name;
 };
-// Replaces the settings of the member of the same name, which keeps its data. It is a learner first if it gains
-// a vote, or keeps one at another peer address.
+// Replaces the settings of the member of the same name, which keeps its data. It is a learner first if it
+// gains a vote, or keeps one at another peer address.
 struct SetNode {
   NodeConfig config;
 };
@@ -62,8 +62,8 @@ using MembershipChange = std::variant<AddNode, RemoveNode, SetNode>;
 // The result still has to pass find_membership_error.
 Membership apply_change(Membership membership, const MembershipChange& change);
 
-// Returns `self`, which is a member, as the only voter. The other members among `survivor_names` stay, their voters as
-// learners.
+// Returns `self`, which is a member, as the only voter. The other members among `survivor_names` stay, their
+// voters as learners.
 Membership keep_survivors(Membership membership, NodeId self, const std::vector<std::string>& survivor_names);
 
 // The payload of a BatchKind::kMembership batch.

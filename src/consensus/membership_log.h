@@ -9,7 +9,8 @@
 namespace quorate::consensus {
 
 // The membership batches of the log. A membership takes effect when it is appended, jointly with its
-// predecessor until it commits. A master makes one change at a time, so at most two are in effect. One that an operator has forced takes effect alone.
+// predecessor until it commits. A master makes one change at a time, so at most two are in effect. One that
+// an operator has forced takes effect alone.
 class MembershipLog {
  public:
   // `initial` applies until a record commits.

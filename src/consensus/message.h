@@ -59,7 +59,8 @@ struct StaleIncarnation {
 // Answers a ping: the sender's committed history contradicts `committed`.
 struct CommitConflict {
   LogPosition committed;
-  // The sender is the master of a quorum that an operator has forced since. The receiver must stop, even if it has a quorum of its own.
+  // The sender is the master of a quorum that an operator has forced since. The receiver must stop, even if
+  // it has a quorum of its own.
   bool is_expulsion = false;
 };
 
@@ -85,7 +86,7 @@ struct RecoveryReply {
   // Either prevents a formation.
   bool is_discovering = false;        // See kDiscoveryPeriod.
   bool has_heard_of_cluster = false;  // See the method of Recovery.
-  bool permits_formation = false;  // The deadline has not passed, or an operator has overridden it.
+  bool permits_formation = false;     // The deadline has not passed, or an operator has overridden it.
 
   History get_history() const { return {log.start, resumptions}; }
 };

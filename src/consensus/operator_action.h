@@ -17,12 +17,13 @@ struct InspectNode {};
 struct PermitFormation {};
 
 // Lets a waiting node recover from the replies of any quorum, whatever their disks. If one of those is an old
-// copy or empty, the commits that only absent nodes hold are lost. Lasts for kOperatorPermitTimeout, and while the
-// node catches up.
+// copy or empty, the commits that only absent nodes hold are lost. Lasts for kOperatorPermitTimeout, and
+// while the node catches up.
 struct TrustDisk {};
 
 // Makes the node the only voter, with its present log. The commits that this log lacks are lost. The members
-// among `survivor_names` stay, and their voters are promoted again once they have caught up. All others are removed.
+// among `survivor_names` stay, and their voters are promoted again once they have caught up. All others are
+// removed.
 struct ForceQuorum {
   std::vector<std::string> survivor_names;
 };

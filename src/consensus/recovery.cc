@@ -232,10 +232,10 @@ void Recovery::apply_decision(RecoveryDecision decision) {
             if (target_ && !is_target_trusted_) return;
             if (!trust_start_time_) trust_start_time_ = context_.now;
             if (context_.is_trusted_by_operator()) {
-trust_disk();  // The catch-up may outlast the permit.
-} else if (context_.now - *trust_start_time_ < kDiskTrustDelay) {
-return;
-}
+              trust_disk();  // The catch-up may outlast the permit.
+            } else if (context_.now - *trust_start_time_ < kDiskTrustDelay) {
+              return;
+            }
             is_target_trusted_ = true;
             set_target(
                 trust.target, trust.must_skip_terms,
@@ -277,7 +277,8 @@ void Recovery::complete() {
   context_.log.assume_voted_through_end();
 }
 
-// A founder that has recovered had the permission, and passes it on, so that a crash does not end the formation.
+// A founder that has recovered had the permission, and passes it on, so that a crash does not end the
+// formation.
 bool Recovery::permits_formation() const {
   const std::optional<uint64_t>& deadline_ms = context_.options.formation_deadline_ms;
   return !deadline_ms || context_.options.get_wall_time_ms() < *deadline_ms ||

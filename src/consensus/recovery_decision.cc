@@ -94,7 +94,9 @@ class RecoveryRules {
 
 RecoveryDecision RecoveryRules::make_decision() const {
   const bool is_new = is_cluster_new();
-  if (is_new && !own_.is_discovering && !has_any_reply(&RecoveryReply::is_discovering) && is_formation_permitted()) return Form{};
+  if (is_new && !own_.is_discovering && !has_any_reply(&RecoveryReply::is_discovering) &&
+      is_formation_permitted())
+    return Form{};
 
   // This log lacks a commit, but ends in the later term of an abandoned resumption, so no target could show
   // when it has caught up.
@@ -115,7 +117,9 @@ RecoveryDecision RecoveryRules::make_decision() const {
 
   Wait wait{describe_wait(possible_voter_names)};
   // One skip for each outage suffices, since messages carry the term.
-  const auto trust_disks = [&] { return TrustDisks{most_recent_.log.end, !evidence_.has_peer_skipped_terms, wait}; };
+  const auto trust_disks = [&] {
+    return TrustDisks{most_recent_.log.end, !evidence_.has_peer_skipped_terms, wait};
+  };
   if (evidence_.is_trusted_by_operator && is_member && most_recent_.log.end != LogPosition() &&
       has_quorum_of(DiskState::kSuspect))
     return trust_disks();
@@ -300,7 +304,8 @@ std::optional<std::string> RecoveryRules::describe_identity_problem() const {
   if (namesake == nullptr) return "it has not been added to the cluster";
   if (namesake->id != evidence_.self) {
     return fmt::format(
-        "the member {} has the peer_address {}, not {}; restore that address, run `quorate set-node`, or see \"Change peer addresses\" in docs/operations.md",
+        "the member {} has the peer_address {}, not {}; restore that address, run `quorate set-node`, or see "
+        "\"Change peer addresses\" in docs/operations.md",
         own_config.name, format_address(namesake->config.peer_address),
         format_address(own_config.peer_address));
   }
@@ -376,8 +381,10 @@ std::optional<std::string> RecoveryRules::describe_wait(const std::string& possi
         names);
   }
   if (is_cluster_new() && !is_formation_permitted()) {
-    return "all listed nodes are empty, but the cluster file's formation_deadline has passed; if the cluster exists, "
-           "install the current cluster file or mount the disks. To form a new, empty one, run `quorate bootstrap`";
+    return "all listed nodes are empty, but the cluster file's formation_deadline has passed; if the cluster "
+           "exists, "
+           "install the current cluster file or mount the disks. To form a new, empty one, run `quorate "
+           "bootstrap`";
   }
   if (own_.is_discovering || is_cluster_new()) return std::nullopt;
   if (!possible_voter_names.empty()) {

@@ -28,7 +28,7 @@ constexpr Duration kRemoteNonVoterPingInterval = 2s;
 // Requests.
 constexpr Duration kRequestInterval = 100ms;  // Between repeats of a vote or recovery request.
 constexpr Duration kResendTimeout = 300ms;
-constexpr Duration kDiskTrustDelay = 3s;  // How long recovery waits for a missing site.
+constexpr Duration kDiskTrustDelay = 3s;          // How long recovery waits for a missing site.
 constexpr Duration kOperatorPermitTimeout = 10s;  // The operator's command repeats its request.
 // How long a node listens for peers that it does not know, before it forms a cluster or resumes one that lies
 // within a site. Peers dial and ping several times in this period.

@@ -10,7 +10,8 @@ struct TransferMaster {
   std::optional<std::string> successor;  // By default, the best placed other voter.
 };
 
-using ClusterChange = std::variant<TransferMaster, consensus::AddNode, consensus::RemoveNode, consensus::SetNode>;
+using ClusterChange =
+    std::variant<TransferMaster, consensus::AddNode, consensus::RemoveNode, consensus::SetNode>;
 
 // On success, the name of the new master, or of the node that was added, changed or removed.
 using ClusterChangeOutcome = std::variant<std::string, Error>;

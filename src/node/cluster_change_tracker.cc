@@ -47,8 +47,9 @@ std::optional<Error> start_change(Core& core, const AddNode& change) {
   const Member* member = core.get_membership().find_member_by_name(change.config.name);
   if (member == nullptr) return make_refusal(core.change_membership(change));
   if (member->config == change.config) return std::nullopt;
-  return Error{sqlstate::kDuplicateObject,
-               fmt::format("node {:?} is a member with other settings; use `quorate set-node`", change.config.name)};
+  return Error{
+      sqlstate::kDuplicateObject,
+      fmt::format("node {:?} is a member with other settings; use `quorate set-node`", change.config.name)};
 }
 
 std::optional<Error> start_change(Core& core, const RemoveNode& change) {
@@ -94,7 +95,8 @@ OptionalOutcome find_outcome(const Core& core, const Change& change, Request& re
     if (!member->is_learner) return name;
   } else if (request.has_joined) {
     return Error{sqlstate::kObjectNotInPrerequisiteState,
-                 fmt::format("node {:?} was {} before it had caught up", name, member == nullptr ? "removed" : "changed")};
+                 fmt::format("node {:?} was {} before it had caught up", name,
+                             member == nullptr ? "removed" : "changed")};
   }
   return check_mastership(core, request);
 }

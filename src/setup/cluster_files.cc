@@ -57,7 +57,8 @@ std::string format_cluster_file(const ClusterConfig& config, bool use_tls) {
   if (config.formation_deadline) {
     const absl::Time deadline = absl::FromUnixSeconds(config.formation_deadline->time_since_epoch().count());
     text += "# After this time, empty nodes form a cluster only with `quorate bootstrap`. Keep the key.\n";
-    text += format_entry("formation_deadline", absl::FormatTime("%Y-%m-%dT%H:%M:%SZ", deadline, absl::UTCTimeZone()));
+    text += format_entry("formation_deadline",
+                         absl::FormatTime("%Y-%m-%dT%H:%M:%SZ", deadline, absl::UTCTimeZone()));
   }
   if (config.preferred_master_site)
     text += format_entry("preferred_master_site", *config.preferred_master_site);

@@ -116,7 +116,8 @@ def test_trust_disk_ends_the_wait_of_two_restarted_voters(deploy, are_disks_empt
 
 def test_resumption_after_an_outage_can_wait_for_an_operator(deploy):
     deployment = deploy("a1", "b1", "c1")
-    deployment.config_file.write_text("trust_disks_after_outage = false\n" + deployment.config_file.read_text())
+    text = deployment.config_file.read_text()
+    deployment.config_file.write_text(f"trust_disks_after_outage = false\n{text}")
     start_with_one_row(deployment)
     survivors = deployment.nodes[:2]
     deployment.kill_node(deployment.nodes[2])
@@ -132,8 +133,8 @@ def test_backup_host_cannot_force_a_quorum(deploy, tmp_path):
     start_with_one_row(deployment)
     deployment.run_command("issue-keys", "--output", tmp_path / "keys")
     deployment.kill_node(deployment.nodes[1])
-    assert "backup_key_file" in run_quorate("force-quorum", CONSENT, "--config", tmp_path / "keys/backup.toml",
-                                            expected_exit_code=1)
+    assert "backup_key_file" in run_quorate("force-quorum", CONSENT, "--config",
+                                            tmp_path / "keys/backup.toml", expected_exit_code=1)
     # With the key as the secret of a full cluster file, the link opens, but the node refuses the request.
     key = (tmp_path / "keys/backup.key").read_text().strip()
     deployment.config_file.with_name("cluster.secret").write_text(key)
@@ -203,7 +204,8 @@ def test_force_quorum_goes_on_with_the_most_recent_survivor(deploy):
     for node in lost_nodes:
         deployment.start_node(node)
     for node in lost_nodes:
-        wait_until(lambda: "force-quorum" in (node.get_status().get("alarm") or ""), f"{node.name} has an alarm")
+        wait_until(lambda: "force-quorum" in (node.get_status().get("alarm") or ""),
+                   f"{node.name} has an alarm")
     replacement = lost_nodes[0]
     replace_machine(deployment, replacement)
     deployment.start_node(replacement)

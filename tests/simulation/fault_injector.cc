@@ -87,7 +87,8 @@ void FaultInjector::start_fork_phase() {
   }
   if (!scheduler_.draw_chance(0.15)) return;
   trace_fault("trust disk", present_nodes);
-  for (Node* node : present_nodes) node->run_input([](Core& core) { core.run_operator_action(consensus::TrustDisk{}); });
+  for (Node* node : present_nodes)
+    node->run_input([](Core& core) { core.run_operator_action(consensus::TrustDisk{}); });
 }
 
 void FaultInjector::replace_site_disks(const std::vector<Node*>& site, bool is_rollback) {
@@ -383,7 +384,8 @@ void FaultInjector::trust_disk() {
   const std::vector<Node*> nodes = draw_nodes();
   trace_fault("trust disk", nodes);
   trust_end_ = cluster_.get_time() + 2 * consensus::kOperatorPermitTimeout;
-  for (Node* node : nodes) node->run_input([](Core& core) { core.run_operator_action(consensus::TrustDisk{}); });
+  for (Node* node : nodes)
+    node->run_input([](Core& core) { core.run_operator_action(consensus::TrustDisk{}); });
 }
 
 // Some nodes refuse one of the next batches: either always, or only at times, also after a restart.

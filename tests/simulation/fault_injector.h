@@ -74,7 +74,7 @@ class FaultInjector {
   std::vector<Fault> faults_;  // A fault's weight is its count here.
   std::map<NodeId, std::unique_ptr<SimulatedFileSystem>> disk_copies_;
   std::vector<Node*> absent_site_;  // Of the last start_fork_phase.
-  TimePoint trust_end_;  // No disk is damaged until then, since an operator has vouched for them.
+  TimePoint trust_end_;             // No disk is damaged until then, since an operator has vouched for them.
 };
 
 }  // namespace quorate::simulation

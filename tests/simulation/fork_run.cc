@@ -76,7 +76,8 @@ void check_outcome(Cluster& cluster, FaultInjector& injector, RunResult& result)
   if (must_prevail && !has_committed) throw PromiseViolation("no progress after the faults ended");
 }
 
-// Cuts one site off, and forces a quorum on one of its nodes, whatever its log. The others may go on meanwhile.
+// Cuts one site off, and forces a quorum on one of its nodes, whatever its log. The others may go on
+// meanwhile.
 void check_forced_quorum(Cluster& cluster, FaultInjector& injector) {
   Scheduler& scheduler = cluster.environment.scheduler;
   const std::vector<Node*> nodes = cluster.get_all_nodes();
@@ -84,16 +85,19 @@ void check_forced_quorum(Cluster& cluster, FaultInjector& injector) {
   injector.repair_all();
   consensus::ForceQuorum action;
   for (const Node* node : nodes) {
-    if (node->get_config().site == survivor.get_config().site) action.survivor_names.push_back(node->get_name());
+    if (node->get_config().site == survivor.get_config().site)
+      action.survivor_names.push_back(node->get_name());
   }
   const std::string survivor_names = fmt::to_string(fmt::join(action.survivor_names, " "));
   for (const Node* node : nodes) {
-    if (node->get_config().site != survivor.get_config().site) cluster.cut_links(node->get_name(), survivor_names);
+    if (node->get_config().site != survivor.get_config().site)
+      cluster.cut_links(node->get_name(), survivor_names);
   }
   if (scheduler.draw_chance(0.5)) cluster.set_write_load(50ms);
   cluster.run_for(2 * consensus::kMasterSilenceTimeout);
   bool is_refused = false;
-  survivor.run_input([&](consensus::Core& core) { is_refused = core.run_operator_action(action).refusal.has_value(); });
+  survivor.run_input(
+      [&](consensus::Core& core) { is_refused = core.run_operator_action(action).refusal.has_value(); });
   if (is_refused) return;
 
   cluster.run_for(scheduler.draw_duration(0ms, scheduler.draw_chance(0.5) ? 2ms : 2s));
@@ -102,15 +106,19 @@ void check_forced_quorum(Cluster& cluster, FaultInjector& injector) {
   cluster.run_for(4 * consensus::kRemoteNonVoterPingInterval);
   const LogPosition committed = survivor.get_core().get_committed();
   cluster.run_for(1s);
-  if (survivor.get_core().get_committed() == committed) throw PromiseViolation("the forced quorum does not commit");
+  if (survivor.get_core().get_committed() == committed)
+    throw PromiseViolation("the forced quorum does not commit");
   for (const Node* node : nodes) {
     const consensus::Core& core = node->get_core();
     const bool is_survivor = std::ranges::count(action.survivor_names, node->get_name()) > 0;
-    const bool has_diverged = cluster.environment.history_checker.have_diverged(core.get_committed(), committed);
+    const bool has_diverged =
+        cluster.environment.history_checker.have_diverged(core.get_committed(), committed);
     if (is_survivor && !has_diverged ? !core.can_serve_reads() && !core.get_alarm() : core.can_serve_reads())
-      throw PromiseViolation(node->get_name() + (is_survivor && !has_diverged ? ": has not rejoined" : ": still serves"));
+      throw PromiseViolation(node->get_name() +
+                             (is_survivor && !has_diverged ? ": has not rejoined" : ": still serves"));
     if (has_diverged && !core.get_alarm())
-      throw PromiseViolation(node->get_name() + ": holds commits that the forced quorum lacks, without an alarm");
+      throw PromiseViolation(node->get_name() +
+                             ": holds commits that the forced quorum lacks, without an alarm");
   }
 }
 

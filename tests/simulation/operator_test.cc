@@ -15,12 +15,14 @@ class OperatorTest : public ClusterTest {
   // Returns the refusal, if any.
   std::optional<std::string> run_action(std::string_view name, const consensus::OperatorAction& action) {
     std::optional<std::string> refusal;
-    get_node(name).run_input([&](consensus::Core& core) { refusal = core.run_operator_action(action).refusal; });
+    get_node(name).run_input(
+        [&](consensus::Core& core) { refusal = core.run_operator_action(action).refusal; });
     return refusal;
   }
 
   void change_membership(const consensus::MembershipChange& change) {
-    get_master().run_input([&](consensus::Core& core) { EXPECT_EQ(core.change_membership(change), std::nullopt); });
+    get_master().run_input(
+        [&](consensus::Core& core) { EXPECT_EQ(core.change_membership(change), std::nullopt); });
     cluster_->run_for(2s);
   }
 
@@ -38,7 +40,8 @@ class OperatorTest : public ClusterTest {
   }
 
   size_t count_voters() {
-    return std::ranges::count_if(get_master().get_core().get_membership().members, &consensus::Member::is_voter);
+    return std::ranges::count_if(get_master().get_core().get_membership().members,
+                                 &consensus::Member::is_voter);
   }
 
   void create_cluster_after_its_deadline(std::string_view names) {

@@ -25,7 +25,7 @@ constexpr auto kSessionFunctions = std::to_array<SessionFunction>({{"set_config"
                                                                    {"pg_advisory_unlock_all", 0, 0},
                                                                    {"quorate_transfer_master", 0, 1},
                                                                    {"quorate_add_node", 6, 6},
-{"quorate_set_node", 6, 6},
+                                                                   {"quorate_set_node", 6, 6},
                                                                    {"quorate_remove_node", 1, 1}});
 
 // Returns true, as a parser that has recognized its statement does.

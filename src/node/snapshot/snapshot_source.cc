@@ -132,8 +132,8 @@ std::optional<TailReport> SnapshotSource::answer_peer(NodeId, uint64_t, const pr
                     .is_damaged = directory_.may_lack_pages()});
 }
 
-std::optional<consensus::OperatorReply> SnapshotSource::answer_peer(NodeId peer, uint64_t,
-                                                                    const protocol::RunOperatorAction& request) {
+std::optional<consensus::OperatorReply> SnapshotSource::answer_peer(
+    NodeId peer, uint64_t, const protocol::RunOperatorAction& request) {
   if (transport::has_only_backup_key(peer)) return std::nullopt;
   consensus::OperatorReply reply;
   visit_core_([&](consensus::Core& core) { reply = core.run_operator_action(request.action); });

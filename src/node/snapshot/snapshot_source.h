@@ -65,7 +65,8 @@ class SnapshotSource {
   std::optional<bool> answer_peer(NodeId, uint64_t, const snapshot_protocol::RetainLog& request);
   std::optional<Index> answer_peer(NodeId peer, uint64_t, const snapshot_protocol::PollReadIndex& request);
   std::optional<TailReport> answer_peer(NodeId, uint64_t, const snapshot_protocol::FindTail& request);
-  std::optional<consensus::OperatorReply> answer_peer(NodeId peer, uint64_t, const snapshot_protocol::RunOperatorAction& request);
+  std::optional<consensus::OperatorReply> answer_peer(NodeId peer, uint64_t,
+                                                      const snapshot_protocol::RunOperatorAction& request);
   snapshot_protocol::SourceState describe_state() const;
   bool has_stalled_checkpoint(Session& session);
 

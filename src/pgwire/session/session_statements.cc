@@ -15,9 +15,11 @@ std::vector<sql::Column> describe_show(const SessionContext& context, const std:
   return {{setting ? setting->first : name, Type::kText}};
 }
 
-// set_config(name, value, is_local), current_setting(name, missing_ok), quorate_add_node and quorate_set_node end in a boolean.
+// set_config(name, value, is_local), current_setting(name, missing_ok), quorate_add_node and quorate_set_node
+// end in a boolean.
 Type get_argument_type(const sql::SessionFunctionDetails& call, size_t index) {
-  if (call.function == "quorate_add_node" || call.function == "quorate_set_node") return index == 5 ? Type::kBoolean : Type::kText;
+  if (call.function == "quorate_add_node" || call.function == "quorate_set_node")
+    return index == 5 ? Type::kBoolean : Type::kText;
   return index == (call.function == "set_config" ? 2 : 1) ? Type::kBoolean : Type::kText;
 }
 
