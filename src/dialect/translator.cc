@@ -9,6 +9,7 @@
 #include "dialect/catalog/catalog.h"
 #include "dialect/first_release_definition.h"
 #include "dialect/functions/text.h"
+#include "dialect/lower/translate_lowered.h"
 #include "dialect/resolve/resolver.h"
 
 namespace quorate::sql {
@@ -54,7 +55,8 @@ Translation translate_data_statement(std::string_view text, ResolverContext& con
 // Translates a statement that the client did not write, so that a position in it would mislead.
 Translation translate_generated_statement(std::string_view text, ResolverContext& context) {
   try {
-    Translation translation = translate_data_statement(text, context);
+    Translation translation = translate_lowered(
+        text, context, [&](std::string_view lowered) { return translate_data_statement(lowered, context); });
     translation.source_map.clear();
     return translation;
   } catch (const SqlException& exception) {
@@ -104,7 +106,7 @@ Translation translate_copy_to(const CopyDetails& copy, ResolverContext& context)
       context);
 }
 
-Translation translate_body(std::string_view text, const ParsedStatement& parsed, ResolverContext& context) {
+Translation translate_source(std::string_view text, const ParsedStatement& parsed, ResolverContext& context) {
   if (parsed.kind == StatementKind::kCopyTo)
     return translate_copy_to(std::get<CopyDetails>(parsed.details), context);
   if (parsed.kind != StatementKind::kCall && parsed.kind != StatementKind::kDdl) {
@@ -130,6 +132,11 @@ Translation translate_body(std::string_view text, const ParsedStatement& parsed,
   translation.argument_types = std::move(context.argument_types);
   resolver.render_text(translation);
   return translation;
+}
+
+Translation translate_body(std::string_view text, const ParsedStatement& parsed, ResolverContext& context) {
+  return translate_lowered(
+      text, context, [&](std::string_view lowered) { return translate_source(lowered, parsed, context); });
 }
 
 // SQLite lets a recursion change a number's type, so a definition that was written for it is not refused for

@@ -6,6 +6,7 @@
 #include "dialect/functions/functions.h"
 #include "dialect/functions/key_casts.h"
 #include "sqlite/memory_budget.h"
+#include "sqlite/row_function_binding.h"
 #include "sqlite/sqlite_value.h"
 
 namespace quorate::sql {
@@ -130,7 +131,7 @@ int bind_dialect(sqlite3* handle, std::exception_ptr* exception) {
     const int code = sqlite3_set_clientdata(handle, name, reinterpret_cast<void*>(find), nullptr);
     if (code != SQLITE_OK) return code;
   }
-  return SQLITE_OK;
+  return bind_row_functions(handle, exception);
 }
 
 void keep_current_exception(std::exception_ptr& kept) noexcept {

@@ -176,11 +176,6 @@ class SingleValue final : public Aggregate {
   std::optional<Value> value_;
 };
 
-template <typename State>
-std::unique_ptr<Aggregate> create_state() {
-  return std::make_unique<State>();
-}
-
 constexpr auto kFunctions = std::to_array<AggregateFunction>({
     {"quorate_numeric_sum", 1, create_state<NumericSum<Statistic::kSum>>},
     {"quorate_numeric_avg", 1, create_state<NumericSum<Statistic::kAverage>>},
@@ -200,7 +195,13 @@ constexpr auto kFunctions = std::to_array<AggregateFunction>({
 }  // namespace
 
 std::span<const AggregateFunction> get_aggregate_functions() {
-  return kFunctions;
+  static const auto kAllFunctions = [] {
+    std::vector<AggregateFunction> functions(kFunctions.begin(), kFunctions.end());
+    for (const auto part : {get_collecting_aggregates(), get_statistical_aggregates()})
+      functions.insert(functions.end(), part.begin(), part.end());
+    return functions;
+  }();
+  return kAllFunctions;
 }
 
 }  // namespace quorate::sql

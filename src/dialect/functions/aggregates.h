@@ -27,6 +27,15 @@ struct AggregateFunction {
   std::unique_ptr<Aggregate> (*create_state)();
 };
 
+template <typename State>
+std::unique_ptr<Aggregate> create_state() {
+  return std::make_unique<State>();
+}
+
 std::span<const AggregateFunction> get_aggregate_functions();
+
+// The parts of get_aggregate_functions.
+std::span<const AggregateFunction> get_collecting_aggregates();
+std::span<const AggregateFunction> get_statistical_aggregates();
 
 }  // namespace quorate::sql

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <algorithm>
+#include <vector>
 
 #include "dialect/functions/functions.h"
 #include "dialect/types/types.h"
@@ -27,6 +28,26 @@ inline const std::string& get_text_argument(Value& argument) {
   return std::get<std::string>(argument);
 }
 
+inline bool is_null(const Value& value) {
+  return std::holds_alternative<Null>(value);
+}
+
+inline bool get_boolean_argument(Value& argument) {
+  return get_integer_argument(argument) != 0;
+}
+
+// The bytes of a non-NULL BYTEA or text.
+inline const std::string& get_bytes_argument(Value& argument) {
+  const auto* blob = std::get_if<Blob>(&argument);
+  return blob != nullptr ? blob->bytes : get_text_argument(argument);
+}
+
+// The elements of an array, and none for NULL.
+std::vector<Value> get_array_argument(Value& argument, Type element_type);
+
+// PostgreSQL's invalid_parameter_value is 22023, which means a reused request ID here. So this throws 22000.
+[[noreturn]] void throw_invalid_argument(std::string message);
+
 // Throws SqlException for an overflow or a NaN.
 double add_floats(double left, double right);
 
@@ -45,7 +66,6 @@ std::string join_text_arguments(std::string_view separator, Arguments arguments)
 // Makes `function` return NULL if any argument is NULL.
 template <Value (*function)(Arguments)>
 Value call_strict(Arguments arguments) {
-  const auto is_null = [](const Value& argument) { return std::holds_alternative<Null>(argument); };
   return std::ranges::any_of(arguments, is_null) ? Value() : function(arguments);
 }
 
@@ -57,5 +77,8 @@ std::span<const ScalarFunction> get_text_functions();
 std::span<const ScalarFunction> get_json_functions();
 std::span<const ScalarFunction> get_datetime_functions();
 std::span<const ScalarFunction> get_key_cast_functions();
+std::span<const ScalarFunction> get_array_functions();
+std::span<const ScalarFunction> get_record_functions();
+std::span<const ScalarFunction> get_packing_functions();
 
 }  // namespace quorate::sql

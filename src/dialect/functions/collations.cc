@@ -1,10 +1,12 @@
 #include "dialect/functions/collations.h"
 
 #include <array>
+#include <cmath>
 #include <tuple>
 
 #include "base/error.h"
 #include "dialect/syntax/ascii.h"
+#include "dialect/types/conversion.h"
 #include "dialect/types/jsonb.h"
 
 namespace quorate::sql {
@@ -41,9 +43,47 @@ int compare_padded_texts(std::string_view left, std::string_view right) {
       .compare(right.substr(0, right.find_last_not_of(' ') + 1));
 }
 
+template <typename Key>
+int compare_keys(const Key& left, const Key& right) {
+  return left < right ? -1 : right < left ? 1 : 0;
+}
+
+// Text that is no stored form sorts last. A record has its names and types among its values.
+template <Type element_type, bool is_record = false>
+int compare_arrays(std::string_view left_text, std::string_view right_text) {
+  if (left_text == right_text) return 0;
+  const std::optional<std::vector<Value>> left = parse_stored_array(left_text);
+  const std::optional<std::vector<Value>> right = parse_stored_array(right_text);
+  if (!left || !right) return left ? -1 : right ? 1 : left_text.compare(right_text);
+  for (size_t index = is_record ? 2 : 0; index < std::min(left->size(), right->size());
+       index += is_record ? 3 : 1) {
+    const auto* oid = is_record ? std::get_if<int64_t>(&(*left)[index - 1]) : nullptr;
+    const int order = compare_values((*left)[index], (*right)[index],
+                                     oid != nullptr ? static_cast<Type>(*oid) : element_type);
+    if (order != 0) return order;
+  }
+  return compare_keys(left->size(), right->size());
+}
+
+double get_float_key(const Value& value) {
+  if (const auto* integer = std::get_if<int64_t>(&value)) return static_cast<double>(*integer);
+  if (const auto* real = std::get_if<double>(&value)) return *real;
+  double real = 0;
+  const auto* text = std::get_if<std::string>(&value);
+  return text != nullptr && parse_number(*text, real) && !std::isnan(real) ? real : 0;
+}
+
 constexpr auto kCollations = std::to_array<Collation>({
     {"quorate_numeric", Type::kNumeric, compare_exact_numerics},
     {"quorate_jsonb", Type::kJsonb, compare_jsonb},
+    {"quorate_record", Type::kRecord, compare_arrays<Type::kUnknown, true>},
+    // It also serves all arrays that no other collation names.
+    {"quorate_array", Type::kTextArray, compare_arrays<Type::kText>},
+    {"quorate_float_array", Type::kFloat8Array, compare_arrays<Type::kFloat8>},
+    {"quorate_numeric_array", Type::kNumericArray, compare_arrays<Type::kNumeric>},
+    {"quorate_interval_array", Type::kIntervalArray, compare_arrays<Type::kInterval>},
+    {"quorate_jsonb_array", Type::kJsonbArray, compare_arrays<Type::kJsonb>},
+    {"quorate_record_array", Type::kRecordArray, compare_arrays<Type::kRecord>},
 });
 
 }  // namespace
@@ -57,7 +97,29 @@ std::span<const Collation> get_collations() {
 const Collation* find_collation(const ValueType& type) {
   if (type.declared.type == Type::kNumeric && type.is_stored_form) return nullptr;
   const auto* collation = std::ranges::find(kCollations, type.declared.type, &Collation::type);
-  return collation != kCollations.end() ? collation : nullptr;
+  if (collation != kCollations.end()) return collation;
+  const Type element_type = get_element_type(type.declared.type);
+  if (element_type == Type::kUnknown) return nullptr;
+  return find_collation({{is_float_type(element_type) ? Type::kFloat8Array : Type::kTextArray}});
+}
+
+int compare_values(const Value& left, const Value& right, Type type) {
+  if (std::holds_alternative<Null>(left) || std::holds_alternative<Null>(right))
+    return compare_keys(std::holds_alternative<Null>(left), std::holds_alternative<Null>(right));
+  if (is_float_type(type)) return compare_keys(get_float_key(left), get_float_key(right));
+  const auto* left_integer = std::get_if<int64_t>(&left);
+  const auto* right_integer = std::get_if<int64_t>(&right);
+  if (left_integer != nullptr && right_integer != nullptr) return compare_keys(*left_integer, *right_integer);
+  if (left_integer != nullptr) return compare_values(std::to_string(*left_integer), right, type);
+  if (right_integer != nullptr) return compare_values(left, std::to_string(*right_integer), type);
+  const auto get_bytes = [](const Value& value) -> std::string_view {
+    if (const auto* blob = std::get_if<Blob>(&value)) return blob->bytes;
+    const auto* text = std::get_if<std::string>(&value);
+    return text != nullptr ? std::string_view(*text) : "";
+  };
+  const Collation* collation = find_collation({.declared = {type}, .is_stored_form = false});
+  return collation != nullptr ? collation->compare(get_bytes(left), get_bytes(right))
+                              : get_bytes(left).compare(get_bytes(right));
 }
 
 }  // namespace quorate::sql

@@ -21,6 +21,10 @@ std::span<const Collation> get_collations();
 // Returns null if SQLite's own comparison is right for values of `type`.
 const Collation* find_collation(const ValueType& type);
 
+// Compares two values of `type` as PostgreSQL sorts them, with NULL last. Each has its stored form, or the
+// form of an element in an array's stored form. A NUMERIC is an integer or has its exact form.
+int compare_values(const Value& left, const Value& right, Type type);
+
 // Like SQLite's own RTRIM, so get_collations lacks it.
 extern const Collation kPaddedCollation;
 

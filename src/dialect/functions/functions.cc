@@ -94,12 +94,17 @@ constexpr auto kScalarFunctions = std::to_array<ScalarFunction>({
 
 }  // namespace
 
+void throw_invalid_argument(std::string message) {
+  throw SqlException(sqlstate::kDataException, std::move(message));
+}
+
 std::span<const ScalarFunction> get_scalar_functions() {
   static const auto kAllFunctions = [] {
     std::vector<ScalarFunction> functions(kScalarFunctions.begin(), kScalarFunctions.end());
     for (const auto part :
          {get_integer_functions(), get_float_functions(), get_numeric_functions(), get_text_functions(),
-          get_json_functions(), get_datetime_functions(), get_key_cast_functions()})
+          get_json_functions(), get_datetime_functions(), get_key_cast_functions(), get_array_functions(),
+          get_record_functions(), get_packing_functions()})
       functions.insert(functions.end(), part.begin(), part.end());
     return functions;
   }();

@@ -14,11 +14,6 @@
 namespace quorate::sql {
 namespace {
 
-const std::string& get_bytes_argument(Value& argument) {
-  const auto* blob = std::get_if<Blob>(&argument);
-  return blob != nullptr ? blob->bytes : get_text_argument(argument);
-}
-
 template <std::string (*map_text)(std::string_view)>
 Value map_text_argument(Arguments arguments) {
   return map_text(get_text_argument(arguments[0]));

@@ -4,6 +4,8 @@
 #include "base/sqlstate.h"
 #include "dialect/functions/collations.h"
 #include "dialect/functions/text.h"
+#include "dialect/lower/lowerings.h"
+#include "dialect/resolve/polymorphism.h"
 #include "dialect/resolve/resolver.h"
 #include "dialect/signatures/overloads.h"
 #include "dialect/types/call_argument.h"
@@ -31,6 +33,8 @@ std::vector<Type> list_argument_types(const Expression& call, bool are_loose_val
 std::string describe_call(const Expression& call, std::string_view name) {
   std::vector<std::string> types;
   std::ranges::transform(call.operands, std::back_inserter(types), describe_type);
+  if (name.starts_with(kLoweredCallPrefix))
+    return fmt::format("operation {}({})", name.substr(1), fmt::join(types, ", "));
   if (call.kind == ExpressionKind::kFunction)
     return fmt::format("function {}({})", name, fmt::join(types, ", "));
   types.emplace(types.end() - 1, name);
@@ -56,6 +60,17 @@ Type find_function_style_cast(const Expression& call, const std::string& name, c
   const std::span<const TypeProperties> types = get_type_properties();
   const auto found = std::ranges::find(types, name, &TypeProperties::internal_name);
   return found != types.end() ? found->type : kUnknown;
+}
+
+// Leaves the part of quorate_pack's arguments that describes the set-returning `call`. See row_functions.h.
+void write_row_call(const Expression& call, std::string_view sql, bool passes_type, Rewriter& rewriter) {
+  const auto [name, extra_arguments] = split_once(sql, ',');
+  const size_t extra_count = std::ranges::count(sql, ',') + (passes_type ? 1 : 0);
+  std::string text = fmt::format("'{}', {}", name, call.operands.size() + extra_count);
+  for (const Expression& argument : call.operands)
+    text.append(", ").append(rewriter.render_range(argument.range));
+  rewriter.overwrite_range(call.range,
+                           extra_arguments.empty() ? text : fmt::format("{},{}", text, extra_arguments));
 }
 
 // SQLite's lag cannot look ahead, and both functions take the default for a NULL offset.
@@ -102,12 +117,23 @@ void add_width_checks(const Expression& call, std::string_view name, const Signa
 
 void Resolver::resolve_call(Expression& call, const Scope& scope) {
   std::string name = to_lower(get_name(call));
-  const bool may_aggregate = std::ranges::any_of(
-      find_signatures(name), [](const Signature* signature) { return signature->has_trait(kAggregate); });
+  if (!call.is_table_function && has_signature_trait(name, kReturnsRows)) {
+    const Clause clause = scope.progress.clause;
+    if (scope.block != nullptr &&
+        (clause == Clause::kItems || clause == Clause::kOrderBy || clause == Clause::kGroupBy))
+      lower_set_returning_items(*scope.block, cursor_);
+    cursor_.throw_unsupported(call.token_index, "a set-returning function outside FROM and a select list");
+  }
+  const bool may_aggregate = has_signature_trait(name, kAggregate);
   const std::optional<ProgressSnapshot> snapshot =
       may_aggregate || call.window != nullptr ? std::optional(ProgressSnapshot(scope)) : std::nullopt;
   const CallCounts earlier_counts = call_counts_;
-  for (Expression& argument : call.operands) resolve_argument(argument, scope);
+  for (Expression& argument : call.operands) resolve_expression(argument, scope);
+  resolve_aggregate_ordering(call, scope);
+  if (name == "grouping" &&
+      (scope.block == nullptr || !scope.progress.is_after_grouping() || scope.block->terms.empty()))
+    cursor_.throw_error(call.token_index, sqlstate::kGroupingError,
+                        "arguments to GROUPING must be grouping expressions of the associated query level");
   for (Expression& filter : call.clauses) {
     const size_t earlier_volatile_count = call_counts_.volatile_count;
     const Expansion size = expansion_.measure_part([&] { resolve_condition(filter, scope, "FILTER"); });
@@ -135,8 +161,8 @@ void Resolver::resolve_call(Expression& call, const Scope& scope) {
     cursor_.throw_error(call.token_index, sqlstate::kWrongObjectType,
                         fmt::format("window function {} requires an OVER clause", name));
   }
-  if (!is_aggregate &&
-      (call.is_distinct || !call.clauses.empty() || (call.window != nullptr && !needs_window))) {
+  if (!is_aggregate && (call.is_distinct || !call.clauses.empty() || !call.ordering_terms.empty() ||
+                        (call.window != nullptr && !needs_window))) {
     cursor_.throw_error(call.token_index, sqlstate::kWrongObjectType,
                         fmt::format("{} is not an aggregate function", name));
   }
@@ -192,7 +218,7 @@ ValueType Resolver::convert_arguments(Expression& call, const std::string& name,
   for (size_t index = 0; index < call.operands.size(); ++index) {
     Expression& argument = call.operands[index];
     const Type parameter = signature.get_parameter(index);
-    if (argument.get_type() == kInterval && parameter != kInterval) refuse_interval(argument);
+    if (parameter == kAnyArray || parameter == kAnyElement) continue;
     if (signature.has_trait(kSqlite)) argument.type.typing = std::max(argument.type.typing, Typing::kLoose);
     if (parameter == kCommon) {
       common_arguments.push_back(&argument);
@@ -200,6 +226,8 @@ ValueType Resolver::convert_arguments(Expression& call, const std::string& name,
       coercer_.make_comparable(argument);
     } else if (parameter == kAsText) {
       coercer_.cast_to(argument, {kText});
+    } else if (parameter == kAsJson) {
+      convert_to_json_text(argument, coercer_);
     } else if (parameter == kAsOutput) {
       coercer_.convert_to_output(argument);
     } else if (parameter == kEmbedded && is_computed_json(argument)) {
@@ -237,7 +265,21 @@ void Resolver::apply_signature(Expression& call, const std::string& name, const 
   const bool is_error =
       name == "fail" || (call.kind == ExpressionKind::kOperator &&
                          std::ranges::any_of(call.operands, &ValueType::is_error, &Expression::type));
+  // PostgreSQL sorts the input of DISTINCT, and SQLite does not.
+  std::string distinct_order;
+  if (call.is_distinct && call.ordering_terms.empty() && signature.has_trait(kOrderSensitive)) {
+    Expression& key = make_placeholder(call.operands.front().type,
+                                       "(" + rewriter_.render_range(call.operands.front().range) + ")");
+    coercer_.make_comparable(key);
+    distinct_order = fmt::format(" ORDER BY {} NULLS LAST", rewriter_.render_range(key.range));
+  }
   call.type = convert_arguments(call, name, signature);
+  const Type array_type = unify_polymorphic_arguments(call, signature, coercer_, cursor_);
+  if (const Type element_type = get_element_type(array_type); signature.result == kAnyElement) {
+    call.type = {{element_type}, element_type != kNumeric};
+  } else if (signature.result == kAnyArray) {
+    call.type = {{get_array_type(element_type)}};
+  }
   // These three are syntax in PostgreSQL. No function's result has a type modifier.
   if (name != "coalesce" && name != "greatest" && name != "least") call.type.modifier = {};
   call.type.is_error |= call.type.is_untyped() && has_current_rules() && is_error;
@@ -247,15 +289,27 @@ void Resolver::apply_signature(Expression& call, const std::string& name, const 
     for (Expression& argument : call.operands) coercer_.make_comparable(argument);
   }
   if (has_current_rules()) add_width_checks(call, name, signature, rewriter_);
+  if (signature.has_trait(kPassesType))
+    rewriter_.wrap_range(call.operands.back().range, "", fmt::format(", {}", get_type_oid(array_type)));
+  if (!distinct_order.empty())
+    rewriter_.wrap_range(call.operands.back().range, "", std::move(distinct_order));
   std::string sql(signature.local_sql.empty() || coercer_.runs_in_utc() ? signature.sql
                                                                         : signature.local_sql);
   if (!signature.ascii_sql.empty() &&
       ValueType{.collation = derive_collation(call.operands)}.has_c_collation())
     sql = signature.ascii_sql;
+  if (signature.has_trait(kReturnsRows)) {
+    call.row_signature = &signature;
+    return write_row_call(call, sql, signature.has_trait(kPassesType), rewriter_);
+  }
   if (call.window != nullptr && signature.has_trait(kHasWindowVariant)) sql += "_window";
   // SQLite allows DISTINCT only with one argument, and does not sort the values.
   if (name == "string_agg" && call.is_distinct && !context_.schema.is_from_earlier_release())
     sql = "quorate_distinct_string_agg({0}, {1})";
+  if (name == "string_agg" && call.is_distinct && !call.ordering_terms.empty()) {
+    sql = "quorate_ordered_distinct_string_agg";
+    rewriter_.replace_token(call.token_index + 2, "");
+  }
   // An index of 279b3df does not show which of round(x) and round(x, 0) it had, and must match both.
   if (sql == "quorate_numeric_round" && call.operands.size() == 1 &&
       !context_.schema.is_from_earlier_release())
@@ -296,6 +350,10 @@ bool Resolver::type_special_call(Expression& call, const std::string& name) {
     call.type = operand.type;
     call.type.is_not_null = false;
     rewrite_call(call, "({0})", rewriter_);
+  } else if (name == "grouping" && !call.operands.empty() && call.operands.size() < 32) {
+    // lower_grouping_sets replaces the call unless GROUP BY is a plain list.
+    call.type = {choose_declared_type(kInt4, {})};
+    rewriter_.overwrite_range(call.range, "(0 + 0)");
   } else if (name == "json_array" && has_sqlite_meaning(call, name) != true) {
     type_json_array(call);
   } else if ((name == "enqueue" || name == "enqueue_unique") && !call.operands.empty()) {

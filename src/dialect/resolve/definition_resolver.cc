@@ -47,7 +47,7 @@ TableReference Resolver::parse_new_name() {
 // A definition of an earlier release keeps its name.
 void Resolver::check_name_unreserved(std::string_view name) const {
   if (context_.typing != Typing::kStrict ||
-      !Token{.text = name}.is_any({"quorate_jobs", "quorate_statements", "json_each",
+      !Token{.text = name}.is_any({"quorate_function_rows", "quorate_jobs", "quorate_statements", "json_each",
                                    "pragma_foreign_key_list", "pragma_index_info", "pragma_index_list",
                                    "pragma_index_xinfo", "pragma_table_info", "pragma_table_list",
                                    "pragma_table_xinfo"})) {

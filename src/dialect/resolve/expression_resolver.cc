@@ -7,6 +7,7 @@
 #include "dialect/resolve/folding.h"
 #include "dialect/resolve/grouping.h"
 #include "dialect/resolve/resolver.h"
+#include "dialect/syntax/lowering.h"
 #include "dialect/types/conversion.h"
 
 namespace quorate::sql {
@@ -64,16 +65,7 @@ void Resolver::resolve_expressions(std::vector<Expression>& expressions, const S
 }
 
 void Resolver::resolve_expression(Expression& expression, const Scope& scope) {
-  resolve_argument(expression, scope);
-  if (expression.get_type() == Type::kInterval) refuse_interval(expression);
-}
-
-void Resolver::refuse_interval(const Expression& interval) const {
-  cursor_.throw_unsupported(interval.range.begin,
-                            "an interval outside timestamp + interval and timestamp - interval");
-}
-
-void Resolver::resolve_argument(Expression& expression, const Scope& scope) {
+  parser_.apply_lowerings();
   const ExpansionMeter::Level level(expansion_);
   const size_t earlier_aggregate_count = scope.progress.aggregate_count;
   resolve_by_kind(expression, scope);
@@ -97,7 +89,7 @@ void Resolver::resolve_by_kind(Expression& expression, const Scope& scope) {
     case kColumn:
       return resolve_column(expression, scope);
     case kParentheses:
-      resolve_argument(expression.operands.front(), scope);
+      resolve_expression(expression.operands.front(), scope);
       return adopt_operand(expression);
     case kCollation:
       return resolve_collation(expression, scope);
@@ -122,9 +114,9 @@ void Resolver::resolve_by_kind(Expression& expression, const Scope& scope) {
       cursor_.throw_error(expression.token_index, sqlstate::kSyntaxError,
                           "DEFAULT is not allowed in this context");
     case kArray:
-      cursor_.throw_unsupported(expression.token_index, "ARRAY outside = ANY (...) and <> ALL (...)");
+      return resolve_array_value(expression, scope);
     case kRow:
-      cursor_.throw_unsupported(expression.token_index, "a row value outside a comparison of rows");
+      return resolve_record_value(expression, scope);
     default:
       expression.type = {{Type::kBoolean}};
       return resolve_predicate(expression, scope);
@@ -188,7 +180,7 @@ void Resolver::resolve_column(Expression& expression, const Scope& scope) {
   // In PostgreSQL these keywords are functions, even beside a column of that name.
   if (qualifier.empty() && has_current_rules() &&
       cursor_.get_token(expression.token_index)
-          .is_any({"USER", "CURRENT_ROLE", "SYSTEM_USER", "CURRENT_CATALOG", "LOCALTIME"})) {
+          .is_any({"USER", "CURRENT_ROLE", "SYSTEM_USER", "CURRENT_CATALOG"})) {
     cursor_.throw_unsupported(expression.token_index,
                               fmt::format("the keyword {} as a column reference", get_name(expression)),
                               "Put the name in double quotes, or qualify it.");
@@ -206,7 +198,7 @@ void Resolver::resolve_column(Expression& expression, const Scope& scope) {
   // SQLite could take a bare name for a result column's alias, for a column of a table outside the join, or
   // for one that is added later.
   const Clause clause = scope.progress.clause;
-  const bool may_be_captured = qualifies_all_names() || has_hidden_json_columns_ || match.scope != &scope ||
+  const bool may_be_captured = qualifies_all_names() || has_renamed_columns_ || match.scope != &scope ||
                                clause == Clause::kJoinCondition || clause == Clause::kOrderBy;
   if ((qualifier.empty() ? may_be_captured : !match.source->sql_name.empty()) ||
       !match.column->substitute.empty() || match.column->has_other_sql_name()) {
@@ -244,6 +236,9 @@ void Resolver::resolve_sqlite_name(Expression& expression, const Scope& scope) {
     rewriter_.replace_range(expression.range, "(" + rewriter_.render_range(output->expression->range) + ")");
     return;
   }
+  if ((qualifier.empty() || name == "*") &&
+      resolve_whole_row(expression, qualifier.empty() ? name : qualifier, scope))
+    return;
   const Source* source = qualifier.empty() ? nullptr : scope.find_source(qualifier);
   if (!qualifier.empty() && source == nullptr) {
     cursor_.throw_error(expression.range.begin, sqlstate::kUndefinedTable,
@@ -262,7 +257,9 @@ void Resolver::resolve_collation(Expression& expression, const Scope& scope) {
   Expression& operand = expression.operands.front();
   resolve_expression(operand, scope);
   coercer_.suggest_type(operand, {Type::kText});
-  if (operand.type.is_strict() && !is_text_type(operand.get_type())) {
+  if (is_text_type(get_element_type(operand.get_type()))) {
+    rewriter_.erase_range({operand.range.end, expression.range.end});  // An array needs its own collation.
+  } else if (operand.type.is_strict() && !is_text_type(operand.get_type())) {
     cursor_.throw_error(expression.token_index, sqlstate::kDatatypeMismatch,
                         "collations are not supported by type " + describe_type(operand));
   }
@@ -288,8 +285,9 @@ bool Resolver::is_sqlite_cast(const Expression& cast) const {
 void Resolver::resolve_cast(Expression& expression, const Scope& scope) {
   Expression& operand = expression.operands.front();
   const DeclaredType target = expression.type.declared;
-  resolve_argument(operand, scope);
-  if (operand.get_type() == Type::kInterval && target.type != Type::kInterval) refuse_interval(operand);
+  if (Expression& inner = skip_parentheses(operand); inner.kind == ExpressionKind::kArray)
+    inner.type.declared = target;
+  resolve_expression(operand, scope);
   if (operand.type.is_error)
     operand.type = {.declared = remove_modifiers(target), .typing = coercer_.choose_error_typing(operand)};
   if (is_sqlite_cast(expression)) {

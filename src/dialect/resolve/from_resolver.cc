@@ -133,8 +133,11 @@ void Resolver::add_sources(TableReference& table, Scope& scope) {
       scope.hidden_names.push_back(member.get_sql_name());
     scope.sources.resize(first_index);
   } else if (table.query != nullptr) {
-    source.columns = resolve_query(*table.query, *scope.parent, {.is_table = true});
+    source.columns = table.is_lateral ? resolve_lateral_query(table, scope)
+                                      : resolve_query(*table.query, *scope.parent, {.is_table = true});
     if (source.name.empty()) source.name = fmt::format("quorate_query_{}", table.query->range.begin);
+  } else if (!table.calls.empty()) {
+    source.columns = resolve_function_table(table, scope);
   } else {
     source.columns = resolve_table_name(table, scope);
   }
@@ -146,6 +149,7 @@ void Resolver::add_sources(TableReference& table, Scope& scope) {
                        fmt::format("table name {} specified more than once", quote_for_message(source.name)));
   }
   if (table.join == nullptr) write_alias(table, source, scope);
+  has_renamed_columns_ |= !table.column_names.empty();
   rename_columns(source, table.column_names);
   scope.sources.push_back(std::move(source));
 }
@@ -172,7 +176,7 @@ void Resolver::write_alias(const TableReference& table, Source& source, const Sc
 
 ResolvedColumns Resolver::resolve_table_name(TableReference& table, const Scope& scope) {
   resolve_expressions(table.arguments, scope);
-  if (std::optional<ResolvedColumns> columns = resolve_json_each(table)) return std::move(*columns);
+  lower_json_each(table);
   if (table.schema.empty()) {
     if (std::optional<ResolvedColumns> columns = find_common_table(table, scope)) return std::move(*columns);
   }
@@ -193,9 +197,7 @@ ResolvedColumns Resolver::resolve_table_name(TableReference& table, const Scope&
 
 const Table& Resolver::get_table(const TableReference& table) {
   if (const Table* definition = context_.schema.find_table(table.name)) return *definition;
-  if (cursor_.get_token(table.name_range.begin).is("ONLY") && has_current_rules())
-    cursor_.throw_unsupported(table.name_range.begin, "ONLY before a table's name",
-                              "Omit it: no table inherits from another.");
+
   const bool is_function = !table.arguments.empty();
   cursor_.throw_error(table.name_range.begin,
                       is_function ? sqlstate::kUndefinedFunction : sqlstate::kUndefinedTable,

@@ -11,24 +11,6 @@
 namespace quorate::sql {
 namespace {
 
-std::vector<Expression*> list_window_terms(Window& window) {
-  std::vector<Expression*> terms;
-  terms.reserve(window.partition_terms.size() + window.ordering_terms.size());
-  for (Expression& term : window.partition_terms) terms.push_back(&term);
-  for (OrderingTerm& term : window.ordering_terms) terms.push_back(&term.expression);
-  return terms;
-}
-
-// In the order of the text, and without the expressions of a subquery.
-std::vector<Expression*> list_children(Expression& expression) {
-  std::vector<Expression*> children;
-  if (expression.window != nullptr) children = list_window_terms(*expression.window);
-  for (Expression& operand : expression.operands) children.push_back(&operand);
-  for (Expression& clause : expression.clauses) children.push_back(&clause);
-  std::ranges::sort(children, {}, [](const Expression* child) { return child->range.begin; });
-  return children;
-}
-
 size_t hash_token(const Token& token) {
   if (token.is("!=")) return hash_token({token.kind, "<>"});
   const std::string text = unquote_token(token);
@@ -101,6 +83,24 @@ class GroupingCheck {
 
 }  // namespace
 
+std::vector<Expression*> list_window_terms(Window& window) {
+  std::vector<Expression*> terms;
+  terms.reserve(window.partition_terms.size() + window.ordering_terms.size());
+  for (Expression& term : window.partition_terms) terms.push_back(&term);
+  for (OrderingTerm& term : window.ordering_terms) terms.push_back(&term.expression);
+  return terms;
+}
+
+std::vector<Expression*> list_children(Expression& expression) {
+  std::vector<Expression*> children;
+  if (expression.window != nullptr) children = list_window_terms(*expression.window);
+  for (Expression& operand : expression.operands) children.push_back(&operand);
+  for (Expression& clause : expression.clauses) children.push_back(&clause);
+  for (OrderingTerm& term : expression.ordering_terms) children.push_back(&term.expression);
+  std::ranges::sort(children, {}, [](const Expression* child) { return child->range.begin; });
+  return children;
+}
+
 size_t get_identity(Expression& expression, const TokenCursor& cursor) {
   if (expression.identity != 0) return expression.identity;
   if (expression.kind == ExpressionKind::kParentheses)
@@ -129,6 +129,7 @@ void check_grouping(const Scope& scope, std::span<Expression* const> keys, const
   GroupingCheck check(scope, keys, cursor);
   QueryBlock& block = *scope.block;
   for (const OutputColumn& output : scope.outputs) check.accept_grouped_parts(*output.expression);
+  for (Expression& term : block.distinct_terms) check.accept_grouped_parts(term);
   if (block.having) check.accept_grouped_parts(*block.having);
   for (OrderingTerm& term : block.ordering_terms) check.accept_grouped_parts(term.expression);
   for (Window& window : block.windows) {

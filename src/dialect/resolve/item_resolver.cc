@@ -3,6 +3,7 @@
 
 #include "base/sqlstate.h"
 #include "dialect/functions/text.h"
+#include "dialect/lower/lowerings.h"
 #include "dialect/resolve/resolver.h"
 
 namespace quorate::sql {
@@ -33,6 +34,11 @@ std::vector<OutputColumn> Resolver::resolve_items(std::vector<ResultItem>& items
     if (item.expression) {
       const size_t earlier_effect_count = call_counts_.effect_count;
       const Expansion expansion = resolve_output(*item.expression, scope);
+      // SQLite's [name] is an identifier, so the subscript in "a [1]" would be taken for an alias.
+      const Type type = item.expression->get_type();
+      if (item.name && cursor_.get_token(item.expression->range.end).text.starts_with('[') &&
+          (type == Type::kJsonb || get_element_type(type) != Type::kUnknown))
+        cursor_.throw_unsupported(item.expression->range.end, "white space before a subscript");
       outputs.push_back({item.name ? *item.name : get_column_name(*item.expression, scope), &*item.expression,
                          &item, expansion});
       outputs.back().has_effect = call_counts_.effect_count != earlier_effect_count;
@@ -98,12 +104,25 @@ void Resolver::write_outputs(const std::vector<OutputColumn>& outputs, const Res
 // The name that an expression has of its own, and passes on through casts and ELSE. Empty if it has none.
 std::string Resolver::find_own_name(const Expression& expression, const Scope& scope) const {
   switch (expression.kind) {
+    case ExpressionKind::kArray:
+      return "array";
+    case ExpressionKind::kRow:
+      return "row";
     case ExpressionKind::kColumn: {
+      if (get_qualifier(expression).starts_with(kSetAliasPrefix))
+        return std::string(split_once(get_name(expression), kSetColumnSeparator).first);
+      if (get_name(expression) == "*") return get_qualifier(expression);
       const ResolvedColumn* column =
           scope.find_column(get_qualifier(expression), get_name(expression)).column;
       return column != nullptr ? column->name : get_name(expression);
     }
     case ExpressionKind::kFunction:
+      if (const std::string name = get_name(expression); name.starts_with(kLoweredCallPrefix)) {
+        if (name == "?subscript" || name == "?slice")
+          return find_own_name(expression.operands.front(), scope);
+        return expression.ordering_terms.empty() ? "" : name.substr(1);
+      }
+      [[fallthrough]];
     case ExpressionKind::kExists:
       return cursor_.get_token(expression.token_index).is("trim") ? "btrim" : to_lower(get_name(expression));
     case ExpressionKind::kSearchedCase:

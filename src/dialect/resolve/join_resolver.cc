@@ -10,7 +10,10 @@ namespace {
 
 void allow_nulls(std::span<Source> sources) {
   for (Source& source : sources) {
+    source.is_null_extended = true;
     for (ResolvedColumn& column : source.columns) {
+      if (column.type.is_not_null && source.presence_test.empty())
+        source.presence_test = source.format_reference(column) + " IS NOT NULL";
       column.type.is_not_null = false;
       column.folding = Folding::kNone;
     }
@@ -48,7 +51,11 @@ void Resolver::resolve_join(Join& join, Scope& scope) {
   const size_t left_index = scope.sources.size();
   add_sources(join.left, scope);
   const size_t right_index = scope.sources.size();
+  // The right side of such a join cannot refer to the left one, even with LATERAL.
+  const size_t first_visible_index = scope.first_visible_index;
+  if (join.preserves_right) scope.first_visible_index = right_index;
   add_sources(join.right, scope);
+  scope.first_visible_index = first_visible_index;
   const std::span<Source> left = std::span(scope.sources).subspan(left_index, right_index - left_index);
   const std::span<Source> right = std::span(scope.sources).subspan(right_index);
   if (join.condition) {
@@ -56,7 +63,7 @@ void Resolver::resolve_join(Join& join, Scope& scope) {
     scope.progress.clause = Clause::kJoinCondition;
     resolve_condition(*join.condition, scope, "JOIN/ON");
     scope.progress.clause = Clause::kOther;
-    scope.first_visible_index = 0;
+    scope.first_visible_index = first_visible_index;
   }
   Source merged;
   std::vector<std::string> equalities;

@@ -129,9 +129,27 @@ Expression& Resolver::resolve_key(Expression& term, const Scope& scope) {
   return term;
 }
 
-void Resolver::resolve_ordering(QueryBlock& block, const Scope& scope) {
+void Resolver::resolve_aggregate_ordering(Expression& call, const Scope& scope) {
+  for (OrderingTerm& term : call.ordering_terms) {
+    if (call.window != nullptr)
+      cursor_.throw_unsupported(term.range.begin, "ORDER BY inside a window function's call");
+    resolve_expression(term.expression, scope);
+    const auto is_key = [&](Expression& argument) {
+      return get_identity(argument, cursor_) == get_identity(term.expression, cursor_);
+    };
+    if (call.is_distinct && std::ranges::none_of(call.operands, is_key))
+      cursor_.throw_error(term.range.begin, sqlstate::kInvalidColumnReference,
+                          "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
+    coercer_.make_comparable(term.expression);
+    order_nulls(term, term.expression.type.is_not_null);
+  }
+}
+
+std::vector<Expression*> Resolver::resolve_ordering(QueryBlock& block, const Scope& scope) {
+  std::vector<Expression*> keys;
   for (OrderingTerm& term : block.ordering_terms) {
     Expression& key = resolve_key(term.expression, scope);
+    keys.push_back(&key);
     const size_t identity = get_identity(key, cursor_);
     const auto is_key = [&](const OutputColumn& output) {
       return get_identity(*output.expression, cursor_) == identity;
@@ -148,6 +166,7 @@ void Resolver::resolve_ordering(QueryBlock& block, const Scope& scope) {
     if (key.kind == ExpressionKind::kColumn) term.column_identity = identity;
     order_nulls(term, !term.is_nullable);
   }
+  return keys;
 }
 
 // The ORDER BY of a set operation or of VALUES sees only the result columns.

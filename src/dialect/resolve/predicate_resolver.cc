@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "base/sqlstate.h"
+#include "dialect/resolve/call_template.h"
 #include "dialect/resolve/resolver.h"
 #include "dialect/types/conversion.h"
 
@@ -52,6 +53,12 @@ void Resolver::resolve_predicate(Expression& expression, const Scope& scope) {
     }
     case ExpressionKind::kNullTest:
       resolve_expressions(expression.operands, scope);
+      if (const Expression& operand = expression.operands.front(); operand.get_type() == Type::kRecord) {
+        const bool is_negated = cursor_.get_token(expression.range.end - 2).is("NOT") ||
+                                cursor_.get_token(expression.token_index).is("NOTNULL");
+        rewrite_call(expression, is_negated ? "quorate_record_has_no_null" : "quorate_record_has_no_value",
+                     rewriter_);
+      }
       return coercer_.refuse_untyped_parameter(expression.operands.front());
     default:
       resolve_expressions(expression.operands, scope);
@@ -176,14 +183,23 @@ void Resolver::resolve_in_array(Expression& expression, const Scope& scope) {
   Expression& left = expression.operands[0];
   Expression& array = expression.operands[1];
   resolve_expression(left, scope);
-  if (array.kind == ExpressionKind::kArray ||
-      (array.kind == ExpressionKind::kCast && array.operands.front().kind == ExpressionKind::kArray)) {
+  const Expression& constructor = array.kind == ExpressionKind::kCast ? array.operands.front() : array;
+  if (constructor.kind == ExpressionKind::kArray && constructor.query == nullptr)
     return resolve_array_constructor(expression, scope);
-  }
+  const size_t earlier_call_count = scope.progress.aggregate_count + scope.progress.window_call_count;
   resolve_expression(array, scope);
-  // These types have no array type, so their elements arrive as text.
-  const bool takes_left_type =
-      array.is_flexible && (is_json_type(left.get_type()) || left.get_type() == Type::kChar);
+  // The subquery below serves an index, but cannot be in a constraint, or contain an aggregate of this query.
+  if (scope.progress.aggregate_count + scope.progress.window_call_count != earlier_call_count ||
+      (coercer_.is_definition() && scope.parent == nullptr && !is_stored_)) {
+    const bool is_all = !cursor_.get_token(expression.token_index).is("=");
+    restart_translation(
+        cursor_, {{expression.range, format_quantified_call(cursor_.get_text(left.range), is_all ? "<>" : "=",
+                                                            is_all, cursor_.get_text(array.range))}});
+  }
+  // CHAR has no array type, so its elements arrive as text.
+  const bool takes_left_type = array.is_flexible && left.get_type() == Type::kChar;
+  if (get_element_type(left.get_type()) != Type::kUnknown)
+    cursor_.throw_unsupported(left.range.begin, "an array of several dimensions");
   if (array.is_flexible) {
     if (!left.is_flexible && left.get_type() == Type::kUnknown) {
       cursor_.throw_error(array.range.begin, sqlstate::kIndeterminateDatatype,

@@ -4,6 +4,7 @@
 
 #include "base/sqlstate.h"
 #include "dialect/functions/text.h"
+#include "dialect/lower/lowerings.h"
 #include "dialect/resolve/grouping.h"
 #include "dialect/resolve/resolver.h"
 #include "dialect/types/conversion.h"
@@ -85,6 +86,7 @@ void Resolver::QueryResult::add_row(const std::vector<OutputColumn>& outputs) {
 ResolvedColumns Resolver::resolve_query(Query& query, const Scope& outer, const QueryUse& use) {
   const ExpansionMeter::Level level(
       expansion_, {kQueryNodeCount * query.blocks.size(), 1 + query.blocks.size() / kSetOperandsPerLevel});
+  parser_.apply_lowerings();
   const Scope query_scope{.parent = &outer};
   resolve_common_tables(query.common_tables, query_scope);
   const CallCounts earlier_counts = call_counts_;
@@ -119,6 +121,9 @@ ResolvedColumns Resolver::resolve_query(Query& query, const Scope& outer, const 
         coercer_.unify_values(values, "UNION");
     }
   }
+  if (const auto block = std::ranges::find_if(query.blocks, &QueryBlock::keeps_duplicates);
+      block != query.blocks.end())
+    lower_duplicate_preserving_operation(query, block - query.blocks.begin(), result.columns, cursor_);
   const bool is_recursive = use.common_table != nullptr && use.common_table->columns;
   if (!is_recursive) isolate_set_operands(result);
   unify_columns(query, use, result);
@@ -151,6 +156,7 @@ std::vector<OutputColumn> Resolver::resolve_select(Query& query, QueryBlock& blo
                                                    QueryResult& result) {
   Scope scope{.parent = &outer, .block = &block};
   Clause& clause = scope.progress.clause;
+  const size_t outer_volatile_count = call_counts_.volatile_count;
   resolve_tables(block, scope);
   const size_t earlier_volatile_count = call_counts_.volatile_count;
   clause = Clause::kWindow;
@@ -164,7 +170,12 @@ std::vector<OutputColumn> Resolver::resolve_select(Query& query, QueryBlock& blo
   clause = Clause::kHaving;
   if (block.having) resolve_condition(*block.having, scope, "HAVING");
   clause = Clause::kOrderBy;
-  if (query.blocks.size() == 1) resolve_ordering(block, scope);
+  const std::vector<Expression*> ordering_keys =
+      query.blocks.size() == 1 ? resolve_ordering(block, scope) : std::vector<Expression*>();
+  std::vector<Expression*> distinct_keys;
+  distinct_keys.reserve(block.distinct_terms.size());
+  for (Expression& term : block.distinct_terms) distinct_keys.push_back(&resolve_key(term, scope));
+  if (!distinct_keys.empty()) lower_distinct_on(scope, distinct_keys, ordering_keys, cursor_);
   clause = Clause::kGroupBy;
   std::vector<Expression*> keys;
   keys.reserve(block.terms.size());
@@ -183,6 +194,13 @@ std::vector<OutputColumn> Resolver::resolve_select(Query& query, QueryBlock& blo
       cursor_.throw_error(index, sqlstate::kGroupingError, "aggregate functions are not allowed in GROUP BY");
   }
 
+  if (!block.grouping_sets.empty() && !block.items.empty()) {
+    // Each set reads the tables again.
+    if (call_counts_.volatile_count != outer_volatile_count)
+      cursor_.throw_unsupported(block.range.begin, "a volatile function in a query with grouping sets",
+                                "Call it in a WITH query.");
+    lower_grouping_sets(scope, keys, query.blocks.size() == 1, cursor_);
+  }
   const bool is_grouped = !keys.empty() || block.having || scope.progress.aggregate_count != 0;
   if (is_grouped && context_.typing == Typing::kStrict) check_grouping(scope, keys, cursor_);
   // Without GROUP BY, SQLite groups only if a result column has an aggregate.

@@ -112,9 +112,7 @@ class Resolver {
   void resolve_expression(Expression& expression, const Scope& scope);
   void resolve_expressions(std::vector<Expression>& expressions, const Scope& scope);
   void resolve_condition(Expression& condition, const Scope& scope, std::string_view construct);
-  // Like resolve_expression, but allows an interval.
-  void resolve_argument(Expression& expression, const Scope& scope);
-  [[noreturn]] void refuse_interval(const Expression& interval) const;
+
   void resolve_by_kind(Expression& expression, const Scope& scope);
   static void adopt_operand(Expression& expression);
   void resolve_parameter(Expression& expression);
@@ -140,6 +138,15 @@ class Resolver {
   void resolve_in_query(Expression& expression, const Scope& scope);
   void resolve_in_array(Expression& expression, const Scope& scope);
   void resolve_array_constructor(Expression& expression, const Scope& scope);
+
+  // composite_resolver.cc
+  void resolve_array_value(Expression& array, const Scope& scope);
+  void resolve_record_value(Expression& row, const Scope& scope);
+  bool resolve_whole_row(Expression& reference, std::string_view table_name, const Scope& scope);
+
+  // function_table_resolver.cc
+  ResolvedColumns resolve_function_table(TableReference& table, const Scope& scope);
+  ResolvedColumns resolve_lateral_query(TableReference& table, const Scope& scope);
 
   // pairwise_comparison.cc
   bool has_mixed_pairs(std::span<Expression* const> operands) const;
@@ -178,7 +185,7 @@ class Resolver {
   // shared_names.cc
   // Returns nothing if the signatures decide. Throws for a call that could be meant either way.
   std::optional<bool> has_sqlite_meaning(const Expression& call, std::string_view name) const;
-  std::optional<ResolvedColumns> resolve_json_each(TableReference& table);
+  void lower_json_each(const TableReference& table);
   void type_json_array(Expression& call);
 
   // untyped_comparison.cc
@@ -277,7 +284,9 @@ class Resolver {
   std::optional<size_t> find_output(const Expression& term, const std::vector<OutputColumn>& outputs);
   Expression& refer_to_output(Expression& term, const std::vector<OutputColumn>& outputs, size_t index);
   Expression& resolve_key(Expression& term, const Scope& scope);
-  void resolve_ordering(QueryBlock& block, const Scope& scope);
+  // Returns the result of resolve_key for each term.
+  std::vector<Expression*> resolve_ordering(QueryBlock& block, const Scope& scope);
+  void resolve_aggregate_ordering(Expression& call, const Scope& scope);
   void resolve_result_ordering(QueryBlock& block, const QueryResult& result);
   void resolve_window(Window& window, const Scope& scope);
   void resolve_frame_offsets(Window& window, const Scope& scope);
@@ -337,8 +346,8 @@ class Resolver {
   // The translation will be stored in the schema, so it must not depend on objects that may appear later.
   bool is_stored_ = false;
   bool is_view_ = false;
-  bool has_hidden_json_columns_ =
-      false;  // SQLite's json_each has columns, such as id, that PostgreSQL's lacks.
+  // SQLite knows a column by a name that an alias has replaced, so each reference needs its table's name.
+  bool has_renamed_columns_ = false;
   ExpansionMeter expansion_;
   CallCounts call_counts_;
   // The numbers of untyped parameters that keep both readings, although a comparison may have made them text.

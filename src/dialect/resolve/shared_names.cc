@@ -40,10 +40,7 @@ std::optional<bool> Resolver::has_sqlite_meaning(const Expression& call, std::st
     }
     return (has_path && !first.is_flexible && is_text_type(first.get_type())) || !is_strict_value(first);
   }
-  if (name == "||" && (get_element_type(first.get_type()) != kUnknown ||
-                       get_element_type(call.operands.back().get_type()) != kUnknown)) {
-    cursor_.throw_unsupported(call.token_index, "|| of an array");
-  }
+
   // SQLite takes the pattern first, and PostgreSQL the text.
   if (name == "like" && has_current_rules() && call.operands.size() == 2 &&
       std::ranges::all_of(call.operands, is_strict_value))
@@ -70,28 +67,17 @@ std::optional<bool> Resolver::has_sqlite_meaning(const Expression& call, std::st
   return !is_strict_value(first) || is_number_type(first.get_type()) || first.constant == Value("now");
 }
 
-// SQLite's json_each, which also takes arrays and paths, lists the source text of the object's members.
-std::optional<ResolvedColumns> Resolver::resolve_json_each(TableReference& table) {
+// In ROWS FROM, json_each and jsonb_each are PostgreSQL's functions. Does nothing for a call of SQLite's.
+void Resolver::lower_json_each(const TableReference& table) {
   const bool is_jsonb_each = equals_ignoring_case(table.name, "jsonb_each") && has_current_rules();
   if ((!is_jsonb_each && !equals_ignoring_case(table.name, "json_each")) || table.arguments.size() != 1)
-    return std::nullopt;
-  Expression& object = table.arguments.front();
+    return;
+  const Expression& object = table.arguments.front();
   const bool may_be_object =
       object.constant ? has_constant_prefix(object, '{') : object.is_flexible && has_current_rules();
-  if (!is_strict_value(object) || !(is_json_type(object.get_type()) || may_be_object)) return std::nullopt;
-  if (is_jsonb_each)
-    cursor_.throw_unsupported(table.name_range.begin, "jsonb_each",
-                              "Use json_each(value::json), or SQLite's jsonb_each(value, '$').");
-  if (object.get_type() == kJsonb) {
-    cursor_.throw_error(table.name_range.begin, sqlstate::kUndefinedFunction,
-                        "function json_each(jsonb) does not exist",
-                        "Cast the argument to json, or use SQLite's json_each(value, '$').");
-  }
-  has_hidden_json_columns_ = true;
-  coercer_.suggest_type(object, {kJson});
-  rewriter_.wrap_range(object.range, "quorate_json_members(", ")");
-  return ResolvedColumns{{.name = "key", .type = {{kText}}, .sql_name = "key"},
-                         {.name = "value", .type = {{kJson}}, .sql_name = "atom"}};
+  if (!is_strict_value(object) || !(is_json_type(object.get_type()) || may_be_object)) return;
+  const TokenRange call{table.name_range.begin, object.range.end + 1};
+  restart_translation(cursor_, {{call, fmt::format("ROWS FROM ({})", cursor_.get_text(call))}});
 }
 
 void Resolver::type_json_array(Expression& call) {

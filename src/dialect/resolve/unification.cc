@@ -495,13 +495,12 @@ void Coercer::align_numeric_forms(Values operands) {
 void Coercer::make_comparable(Expression& expression) {
   suggest_type(expression, {kText});
   const Type type = expression.get_type();
-  if (type == kJson && expression.type.is_strict()) {
+  if ((type == kJson || type == kJsonArray) && expression.type.is_strict()) {
     cursor_.throw_error(expression.range.begin, sqlstate::kUndefinedFunction,
                         "could not identify a comparison operator for type json",
                         "Cast it to jsonb or text.");
   }
-  if (get_element_type(type) != kUnknown)
-    cursor_.throw_unsupported(expression.range.begin, "a comparison of arrays");
+
   if (expression.type.declared == kPaddedCharType && !std::exchange(expression.is_collated, true))
     rewriter_.wrap_range(expression.range, "", " COLLATE RTRIM");
   const Collation* collation = find_collation(expression.type);

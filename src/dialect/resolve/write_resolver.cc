@@ -5,6 +5,7 @@
 #include "dialect/catalog/catalog_model.h"
 #include "dialect/catalog/sequences.h"
 #include "dialect/functions/text.h"
+#include "dialect/lower/lowerings.h"
 #include "dialect/resolve/resolver.h"
 #include "dialect/syntax/statement_parsers.h"
 #include "dialect/types/call_argument.h"
@@ -135,10 +136,12 @@ ResolvedColumns Resolver::resolve_data_statement(const Scope& outer) {
 }
 
 ResolvedColumns Resolver::resolve_write(Write& write, const Scope& outer) {
+  parser_.apply_lowerings();
   Scope statement_scope{.parent = &outer};
   resolve_common_tables(write.common_tables, statement_scope);
   const Table& table = get_table(write.target);
   Source target{write.target.alias.empty() ? write.target.name : write.target.alias, get_columns(table)};
+  if (write.is_delete && !write.block.tables.empty()) lower_delete_using(write, target, cursor_);
   // plan_write may evaluate a DELETE's condition and its RETURNING clause in one query.
   if (write.is_delete && !write.target.alias.empty() && !write.block.items.empty()) {
     rewriter_.erase_range(write.target.alias_range);

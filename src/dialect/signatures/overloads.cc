@@ -15,8 +15,10 @@ bool is_known(Type argument) {
 }
 
 bool accepts_argument(Type parameter, Type argument) {
-  return parameter <= kUntyped || !is_known(argument) ||
-         has_cast(argument, parameter, CastContext::kImplicit);
+  const bool is_array = get_element_type(argument) != Type::kUnknown;
+  if (parameter == kAnyArray) return is_array || argument == Type::kUnknown;
+  if (parameter == kAnyElement) return !is_array;
+  return parameter <= kAsJson || !is_known(argument) || has_cast(argument, parameter, CastContext::kImplicit);
 }
 
 bool is_exact_match(Type parameter, Type argument) {
@@ -91,9 +93,9 @@ std::optional<std::vector<Type>> assume_uniform_type(ArgumentTypes arguments) {
 }  // namespace
 
 const Signatures& find_signatures(const std::string& name) {
-  static const std::array kTables = {list_number_signatures(),   list_aggregate_signatures(),
-                                     list_text_signatures(),     list_json_signatures(),
-                                     list_datetime_signatures(), list_general_signatures()};
+  static const std::array kTables = {
+      list_number_signatures(),   list_aggregate_signatures(), list_text_signatures(), list_json_signatures(),
+      list_datetime_signatures(), list_general_signatures(),   list_array_signatures()};
   static const auto kOverloads = [] {
     absl::flat_hash_map<std::string, Signatures> overloads;
     for (const std::vector<Signature>& table : kTables) {
@@ -109,10 +111,24 @@ const Signatures& find_signatures(const std::string& name) {
   return entry != kOverloads.end() ? entry->second : kNone;
 }
 
+bool has_signature_trait(const std::string& name, SignatureTrait trait) {
+  return std::ranges::any_of(find_signatures(name),
+                             [&](const Signature* signature) { return signature->has_trait(trait); });
+}
+
 Signatures choose_signatures(const Signatures& overloads, ArgumentTypes arguments, bool is_operator) {
   Signatures candidates = overloads;
   std::erase_if(candidates,
                 [&](const Signature* candidate) { return !accepts_arguments(*candidate, arguments); });
+  if (is_operator) {
+    // An operator on arrays needs one. Beside it, an unknown operand is an array too.
+    const auto count_arrays = [](const Signature* candidate) {
+      return std::ranges::count(candidate->parameters, kAnyArray);
+    };
+    if (std::ranges::count(arguments, Type::kUnknown, get_element_type) == std::ssize(arguments))
+      std::erase_if(candidates, count_arrays);
+    keep_best(candidates, count_arrays);
+  }
   keep_best(candidates, is_for_untyped_values);
   keep_best(candidates, [](const Signature* candidate) { return !candidate->has_trait(kSqlite); });
   if (candidates.size() < 2) return candidates;

@@ -28,6 +28,12 @@ inline constexpr Type kUntyped{6};
 // A result that is an integer or a double, and is described as a double.
 inline constexpr Type kUntypedNumber{7};
 
+// Arrays and elements that are converted to one element type, or a result of that type.
+inline constexpr Type kAnyArray{8};
+inline constexpr Type kAnyElement{9};
+// A parameter that takes any value, as the text of to_json. NULL stays NULL.
+inline constexpr Type kAsJson{10};
+
 enum SignatureTrait : uint32_t {
   kVariadic = 1 << 0,  // The last parameter takes one or more arguments.
   kAggregate = 1 << 1,
@@ -42,6 +48,13 @@ enum SignatureTrait : uint32_t {
   // Only PostgreSQL has it. It is listed so that its calls do not resolve to another signature.
   kUnsupported = 1 << 8,
   kUndefined = 1 << 9,  // An exception to a more general signature: PostgreSQL does not have it.
+  // It returns a set. Its `sql` is the name of a RowFunction, with any further arguments behind commas.
+  kReturnsRows = 1 << 10,
+  // The translation takes the OID of the kAnyArray type as a further argument.
+  kPassesType = 1 << 11,
+  kIdenticalArrays = 1 << 12,  // Its kAnyArray arguments are not converted.
+  kOrderSensitive = 1 << 13,   // An aggregate whose result shows that DISTINCT sorts its input.
+
 };
 
 struct Signature {
@@ -56,6 +69,8 @@ struct Signature {
   std::string_view local_sql;
   // If the result depends on the case or class of letters: replaces `sql` under the collation "C".
   std::string_view ascii_sql;
+  // The names and types of a set's columns. Empty for one column of type `result` that is named by its alias.
+  std::vector<std::pair<std::string_view, Type>> columns;
 
   bool has_trait(SignatureTrait trait) const { return (traits & trait) != 0; }
   Type get_parameter(size_t index) const { return parameters[std::min(index, parameters.size() - 1)]; }
@@ -67,6 +82,7 @@ std::vector<Signature> list_aggregate_signatures();
 std::vector<Signature> list_text_signatures();
 std::vector<Signature> list_json_signatures();
 std::vector<Signature> list_datetime_signatures();
+std::vector<Signature> list_array_signatures();
 std::vector<Signature> list_general_signatures();
 
 }  // namespace quorate::sql

@@ -37,12 +37,6 @@ bool is_literal(const Token& token) {
          token.kind == TokenKind::kBlob || token.is_any({"NULL", "TRUE", "FALSE"});
 }
 
-// SQLite would take the unit for an alias.
-void refuse_interval_unit(const TokenCursor& cursor) {
-  if (cursor.peek_token().is_any({"YEAR", "MONTH", "DAY", "HOUR", "MINUTE", "SECOND"}))
-    cursor.throw_unsupported(cursor.get_index(), "a unit after an interval", "Write it inside the string.");
-}
-
 }  // namespace
 
 void check_expression_depth(size_t depth) {
@@ -85,8 +79,14 @@ bool Parser::is_at_name(uint32_t distance) const {
 bool Parser::is_at_typed_literal() const {
   const Token& token = cursor_.peek_token();
   if (token.kind != TokenKind::kWord) return false;
-  if (cursor_.peek_token(1).kind != TokenKind::kString)
-    return token.is_any({"TIME", "TIMESTAMP"}) && cursor_.peek_token(1).is_any({"WITH", "WITHOUT"});
+  uint32_t distance = cursor_.peek_token(1).is_any({"PRECISION", "VARYING"}) ? 2 : 1;
+  if (distance == 2) return cursor_.peek_token(2).kind == TokenKind::kString;
+  if (cursor_.peek_token(1).is("(") && cursor_.peek_token(2).kind == TokenKind::kNumber &&
+      cursor_.peek_token(3).is(")"))
+    distance = 4;
+  if (cursor_.peek_token(distance).kind != TokenKind::kString)
+    return token.is_any({"TIME", "TIMESTAMP"}) && cursor_.peek_token(distance).is_any({"WITH", "WITHOUT"}) &&
+           cursor_.peek_token(distance + 1).is("TIME");
   return token.is("INTERVAL") || parse_written_type(token.text).type != Type::kUnknown;
 }
 
@@ -130,16 +130,28 @@ void Parser::parse_collation() {
   }
 }
 
-void Parser::parse_cast_type(Expression& expression) {
+std::string Parser::parse_cast_type(Expression& expression) {
   expression.kind = ExpressionKind::kCast;
   const bool names_sequence = cursor_.get_token(expression.range.begin - 2).is_any({"nextval", "setval"});
   if (names_sequence && cursor_.accept_token("REGCLASS")) {
     expression.type.declared = {Type::kText};
+  } else if (cursor_.accept_token("INTERVAL")) {
+    expression.type.declared = {cursor_.accept_sequence({"[", "]"}) ? Type::kIntervalArray : Type::kInterval};
+    return parse_interval_modifiers();
   } else {
-    expression.type.declared =
-        cursor_.accept_token("INTERVAL") ? DeclaredType{Type::kInterval} : cursor_.read_type();
-    if (expression.get_type() == Type::kInterval) refuse_interval_unit(cursor_);
+    expression.type.declared = cursor_.read_type();
   }
+  return "";
+}
+
+void Parser::parse_typed_literal(Expression& expression) {
+  std::string modifiers = parse_cast_type(expression);
+  if (cursor_.peek_token().kind != TokenKind::kString) cursor_.throw_syntax_error();
+  const bool has_length = cursor_.get_token(cursor_.get_index() - 1).is(")");
+  expression.operands.push_back(parse_prefix());
+  if (expression.get_type() == Type::kChar && !has_length) expression.type.declared.length = -1;
+  if (expression.get_type() == Type::kInterval && modifiers.empty()) modifiers = parse_interval_modifiers();
+  lower_interval_cast(expression, modifiers);
 }
 
 void Parser::parse_primary(Expression& expression) {
@@ -172,11 +184,14 @@ bool Parser::parse_keyword_expression(Expression& expression) {
     const NestingGuard guard(*this);
     expression.operands.push_back(parse_expression());
     cursor_.expect_token("AS");
-    parse_cast_type(expression);
+    const std::string modifiers = parse_cast_type(expression);
     cursor_.expect_token(")");
+    lower_interval_cast(expression, modifiers);
   } else if (cursor_.accept_sequence({"ARRAY", "["})) {
     const NestingGuard guard(*this);
     expression.kind = ExpressionKind::kArray;
+    if (cursor_.peek_token().is("["))
+      cursor_.throw_unsupported(cursor_.get_index(), "an array of several dimensions");
     if (!cursor_.peek_token().is("]")) parse_expressions(expression.operands);
     cursor_.expect_token("]");
   } else if (next.is("(") && cursor_.accept_token("RAISE")) {
@@ -187,17 +202,21 @@ bool Parser::parse_keyword_expression(Expression& expression) {
     if (cursor_.accept_token(",")) expression.operands.push_back(parse_expression());
     cursor_.expect_token(")");
   } else if (is_at_quantifier()) {
-    refuse_quantifier();
-  } else if (cursor_.peek_token().is("ARRAY") && is_at_query(2)) {
-    cursor_.throw_unsupported(cursor_.get_index(), "ARRAY of a subquery");
+    cursor_.throw_syntax_error();
+  } else if (cursor_.peek_token().is("ARRAY") && next.is("(") &&
+             (is_at_query(2) || skip_parenthesized_query(1) != 0)) {
+    cursor_.read_token();
+    expression.kind = ExpressionKind::kArray;
+    expression.query = parse_subquery();
+  } else if (next.is("(") && cursor_.accept_token("ROW")) {
+    expression.kind = ExpressionKind::kRow;
+    rewriter_.replace_token(expression.token_index, "");
+    expression.operands = parse_argument_list();
+    if (expression.operands.empty())
+      cursor_.throw_unsupported(expression.token_index, "a row without fields");
   } else if (is_at_typed_literal()) {
-    parse_cast_type(expression);
-    if (cursor_.peek_token().kind != TokenKind::kString) cursor_.throw_syntax_error();
-    expression.operands.push_back(parse_prefix());
-    if (expression.get_type() == Type::kChar) expression.type.declared.length = -1;
-    refuse_interval_unit(cursor_);
+    parse_typed_literal(expression);
   } else {
-    refuse_keywords({"GROUPING", "SETS"});
     return false;
   }
   return true;
@@ -212,7 +231,7 @@ void Parser::parse_parenthesized(Expression& expression) {
   const NestingGuard guard(*this);
   cursor_.expect_token("(");
   parse_expressions(expression.operands);
-  refuse_parenthesized_operand();
+
   cursor_.expect_token(")");
   expression.kind = expression.operands.size() == 1 ? ExpressionKind::kParentheses : ExpressionKind::kRow;
 }
@@ -235,17 +254,18 @@ void Parser::parse_case(Expression& expression) {
 void Parser::parse_name(Expression& expression) {
   const uint32_t begin = cursor_.get_index();
   const std::string first_name = to_lower(unquote_token(cursor_.peek_token()));
-  if (cursor_.peek_token(1).is(".") && ((first_name == "pg_catalog" && cursor_.peek_token(3).is("(")) ||
-                                        (first_name == "public" && cursor_.peek_token(3).is(".")))) {
+  const bool is_system_schema = first_name == "pg_catalog" || first_name == "information_schema";
+  if (cursor_.peek_token(1).is(".") &&
+      ((is_system_schema && cursor_.peek_token(3).is("(")) || cursor_.peek_token(3).is("."))) {
     cursor_.set_index(begin + 2);
     rewriter_.erase_range(cursor_.get_range_from(begin));
   }
   if (!is_at_name()) cursor_.throw_syntax_error();
   const Token& name = cursor_.read_token();
-  while (cursor_.accept_token(".")) cursor_.read_name();
+  while (cursor_.accept_token(".") && !cursor_.accept_token("*")) cursor_.read_name();
   expression.token_index = cursor_.get_index() - 1;
-  const bool is_niladic = name.is_any({"CURRENT_TIMESTAMP", "CURRENT_DATE", "CURRENT_TIME", "LOCALTIMESTAMP",
-                                       "CURRENT_USER", "SESSION_USER", "CURRENT_SCHEMA"});
+  const bool is_niladic = name.is_any({"CURRENT_TIMESTAMP", "CURRENT_DATE", "CURRENT_TIME", "LOCALTIME",
+                                       "LOCALTIMESTAMP", "CURRENT_USER", "SESSION_USER", "CURRENT_SCHEMA"});
   const bool has_arguments = cursor_.peek_token().is("(");
   expression.kind = is_niladic || has_arguments ? ExpressionKind::kFunction : ExpressionKind::kColumn;
   expression.arguments_end = cursor_.get_index();
@@ -255,8 +275,8 @@ void Parser::parse_name(Expression& expression) {
 void Parser::parse_call(Expression& expression) {
   const NestingGuard guard(*this);
   const Token& name = cursor_.get_token(expression.token_index);
-  if (name.is("POSITION")) cursor_.throw_unsupported(expression.token_index, "position", "Use strpos.");
   cursor_.expect_token("(");
+  if (parse_keyword_arguments(expression)) return;
   if (name.is("EXTRACT") && cursor_.peek_token(1).is("FROM")) {
     const uint32_t index = cursor_.get_index();
     std::string field = cursor_.read_name();
@@ -267,19 +287,16 @@ void Parser::parse_call(Expression& expression) {
     rewriter_.replace_token(index + 1, ",");
   }
   expression.is_distinct = !cursor_.accept_token("ALL") && cursor_.accept_token("DISTINCT");
-  const auto refuse_keyword_argument = [&](std::initializer_list<std::string_view> keywords) {
-    if (!cursor_.peek_token().is_any(keywords)) return;
-    const std::string keyword =
-        cursor_.peek_token().is("ORDER") ? "ORDER BY" : to_upper(cursor_.peek_token().text);
-    cursor_.throw_unsupported(cursor_.get_index(), fmt::format("{} inside a call of {}", keyword, name.text));
-  };
-  refuse_keyword_argument({"BOTH", "LEADING", "TRAILING", "VARIADIC"});
+  refuse_keywords({"VARIADIC"});
   if (!(name.is_any({"count", R"("count")"}) && cursor_.accept_token("*")) && !cursor_.peek_token().is(")"))
     parse_expressions(expression.operands);
-  refuse_keyword_argument({"ORDER", "FROM", "FOR", "PLACING"});
+  if (cursor_.peek_token().is("=>"))
+    cursor_.throw_unsupported(cursor_.get_index(), fmt::format("a named argument of {}", name.text));
+  if (!expression.operands.empty() && cursor_.accept_sequence({"ORDER", "BY"}))
+    expression.ordering_terms = parse_ordering();
   cursor_.expect_token(")");
   expression.arguments_end = cursor_.get_index();
-  refuse_keywords({"WITHIN", "GROUP"});
+  if (cursor_.accept_sequence({"WITHIN", "GROUP"})) parse_ordered_set(expression);
   if (cursor_.accept_sequence({"FILTER", "(", "WHERE"})) {
     expression.clauses.push_back(parse_expression());
     cursor_.expect_token(")");

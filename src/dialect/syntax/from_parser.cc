@@ -40,6 +40,7 @@ void Parser::parse_joins(QueryBlock& block) {
 
 // `left` starts at the token `begin`.
 TableReference Parser::parse_join_chain(TableReference left, uint32_t begin, size_t& table_count) {
+  uint32_t open_join_index = 0;  // Of the right side of the last join that lacks its condition.
   while (is_at_join()) {
     Join join{.left = std::move(left), .range = {begin}};
     while (!cursor_.accept_token("JOIN")) {
@@ -50,8 +51,16 @@ TableReference Parser::parse_join_chain(TableReference left, uint32_t begin, siz
       join.is_natural |= keyword.is("NATURAL");
       if (keyword.is("NATURAL")) rewriter_.replace_token(cursor_.get_index() - 1, "");
     }
+    const uint32_t right_index = cursor_.get_index();
     join.right = parse_table_reference(table_count);
+    if (!is_at_join_condition() && !join.is_natural && !cursor_.get_token(right_index - 2).is("CROSS"))
+      open_join_index = right_index;
     left = parse_join_condition(std::move(join));
+  }
+  // In "a JOIN b JOIN c ON x ON y", the later joins form the right side of the first.
+  if (open_join_index != 0 && is_at_join_condition()) {
+    const TokenRange right = cursor_.get_range_from(open_join_index);
+    restart_translation(cursor_, {{right, fmt::format("({})", cursor_.get_text(right))}});
   }
   return left;
 }
@@ -78,18 +87,21 @@ TableReference Parser::parse_join_condition(Join join) {
 
 TableReference Parser::parse_table_reference(size_t& table_count) {
   TableReference table;
-  if (cursor_.peek_token(1).is("(") || cursor_.peek_token(2).is("("))
-    refuse_keywords({"LATERAL"}, "Use a correlated subquery or a window function.");
+  const bool precedes_call = cursor_.peek_token(1).is_identifier() &&
+                             (cursor_.peek_token(2).is_any({"(", "."}) || cursor_.peek_token(1).is("ROWS"));
+  table.is_lateral = (cursor_.peek_token(1).is("(") || precedes_call) && cursor_.accept_token("LATERAL");
+  if (table.is_lateral) rewriter_.replace_token(cursor_.get_index() - 1, "");
   if (is_at_subquery()) {
     table.query = parse_subquery();
   } else if (cursor_.accept_token("(")) {
     const NestingGuard guard(*this);
     const uint32_t begin = cursor_.get_index();
     table = parse_join_chain(parse_table_reference(table_count), begin, table_count);
-    refuse_parenthesized_operand();
     cursor_.expect_token(")");
+  } else if (is_at_function_table()) {
+    parse_function_table(table);
   } else {
-    if (cursor_.peek_token(1).is_identifier()) refuse_keywords({"ONLY"});
+    skip_only_keyword();
     table = parse_table_name();
     if (cursor_.peek_token().is("(")) table.arguments = parse_argument_list();
   }
@@ -97,11 +109,49 @@ TableReference Parser::parse_table_reference(size_t& table_count) {
     throw SqlException(sqlstate::kProgramLimitExceeded,
                        fmt::format("join exceeds the limit of {} tables", kMaxJoinedTables));
   }
-  refuse_keywords({"WITH", "ORDINALITY"});
+  if (!table.arguments.empty() && cursor_.peek_token().is("WITH") && cursor_.peek_token(1).is("ORDINALITY")) {
+    const TokenRange call = cursor_.get_range_from(table.name_range.begin);
+    restart_translation(cursor_, {{call, fmt::format("ROWS FROM ({})", cursor_.get_text(call))}});
+  }
   parse_table_alias(table);
   refuse_keywords({"TABLESAMPLE"});
   parse_index_hint();
   return table;
+}
+
+// False for SQLite's table-valued functions.
+bool Parser::is_at_function_table() const {
+  if (cursor_.peek_token().is("ROWS") && cursor_.peek_token(1).is("FROM")) return true;
+  const uint32_t distance = cursor_.peek_token(1).is(".") ? 2 : 0;
+  if (!is_at_name() || !cursor_.peek_token(distance + 1).is("(")) return false;
+  const std::string name = to_lower(unquote_token(cursor_.peek_token(distance)));
+  return !name.starts_with("pragma_") && !name.starts_with("quorate_") &&
+         !Token{.text = name}.is_any({"json_each", "jsonb_each", "json_tree", "jsonb_tree"});
+}
+
+void Parser::parse_function_table(TableReference& table) {
+  const uint32_t begin = cursor_.get_index();
+  if (cursor_.accept_sequence({"ROWS", "FROM"})) {
+    table.calls = parse_argument_list();
+    if (table.calls.empty()) cursor_.throw_syntax_error();
+  } else {
+    table.calls.push_back(parse_prefix());
+  }
+  const Expression& first = table.calls.front();
+  table.name = to_lower(unquote_token(cursor_.get_token(first.token_index)));
+  table.has_ordinality = cursor_.accept_sequence({"WITH", "ORDINALITY"});
+  table.name_range = cursor_.get_range_from(begin);
+  if (table.name != "unnest" || table.calls.size() > 1 || first.operands.size() < 2) return;
+  std::vector<std::string_view> arrays;
+  arrays.reserve(first.operands.size());
+  for (const Expression& array : first.operands) arrays.push_back(cursor_.get_text(array.range));
+  add_lowering(begin, fmt::format("ROWS FROM (unnest({})){}", fmt::join(arrays, "), unnest("),
+                                  table.has_ordinality ? " WITH ORDINALITY" : ""));
+}
+
+// No table inherits from another, so ONLY has no effect.
+void Parser::skip_only_keyword() {
+  if (is_at_name(1) && cursor_.accept_token("ONLY")) rewriter_.replace_token(cursor_.get_index() - 1, "");
 }
 
 // The resolver substitutes the references to renamed columns, and to the columns of an aliased join.

@@ -40,7 +40,8 @@ Parser::Precedence Parser::get_precedence() const {
     if (token.is_any({"=", "==", "<>", "!=", "<", "<=", ">", ">="})) return kComparison;
     if (token.is_any({"+", "-"})) return kAdditive;
     if (token.is_any({"*", "/", "%"})) return kMultiplicative;
-    if (token.is("[")) cursor_.throw_unsupported(cursor_.get_index(), "a subscript");
+    if (token.is("^")) return kExponent;
+    if (token.is("[")) return kSubscript;
     return token.is("::") ? kCast : kOtherOperator;
   }
   if (token.is("OR")) return kOr;
@@ -49,9 +50,8 @@ Parser::Precedence Parser::get_precedence() const {
   if (token.is_any({"NOT", "IN", "BETWEEN", "SIMILAR"}) || is_pattern_keyword(token)) return kMembership;
   if (token.is("COLLATE")) return kCollate;
   const Token& next = cursor_.peek_token(1);
-  if (token.is("AT") && next.is_any({"TIME", "LOCAL"}))
-    cursor_.throw_unsupported(cursor_.get_index(), "AT TIME ZONE", "Use SET TIME ZONE and a cast.");
-  if (token.is("OVERLAPS") && next.is("(")) cursor_.throw_unsupported(cursor_.get_index(), "OVERLAPS");
+  if (token.is("AT") && next.is_any({"TIME", "LOCAL"})) return kAtTimeZone;
+  if (token.is("OVERLAPS") && next.is_any({"(", "ROW"})) return kMembership;
   return token.is("OPERATOR") && next.is("(") ? kOtherOperator : kNone;
 }
 
@@ -69,10 +69,12 @@ Expression Parser::parse_prefix() {
   const Token& token = cursor_.peek_token();
   if (token.is("-") && cursor_.peek_token(1).kind == TokenKind::kNumber && !cursor_.peek_token(2).is("::")) {
     cursor_.set_index(++expression.token_index + 1);
-  } else if (cursor_.accept_any({"-", "+", "~", "@", "|/", "NOT"})) {
+  } else if (cursor_.accept_any({"-", "+", "~", "@", "|/", "||/", "NOT"})) {
     const NestingGuard guard(*this);
     expression.kind = token.is("NOT") ? ExpressionKind::kLogical : ExpressionKind::kOperator;
-    expression.operands.push_back(parse_binary(token.is("NOT") ? kNot : token.is("~") ? kAdditive : kUnary));
+    expression.operands.push_back(parse_binary(token.is("NOT")            ? kNot
+                                               : token.is_any({"-", "+"}) ? kUnary
+                                                                          : kAdditive));
     mark_ambiguous_operands(expression, cursor_);
   } else {
     const uint32_t outer_depth = std::exchange(max_depth_, 0);
@@ -104,7 +106,13 @@ Expression Parser::parse_infix(Expression left, Precedence precedence) {
       break;
     case kCast:
       cursor_.read_token();
-      parse_cast_type(expression);
+      lower_interval_cast(expression, parse_cast_type(expression));
+      break;
+    case kSubscript:
+      parse_subscript(expression);
+      break;
+    case kAtTimeZone:
+      parse_time_zone_conversion(expression);
       break;
     default:
       parse_operator(expression, precedence);
@@ -123,6 +131,7 @@ void Parser::parse_operator(Expression& expression, Precedence precedence) {
     cursor_.expect_token(")");
     rewriter_.replace_token(cursor_.get_index() - 1, "");
   }
+  if (is_at_quantifier()) return parse_quantified_test(expression, symbol.text);
   expression.kind = precedence <= kAnd ? ExpressionKind::kLogical
                     : symbol.is_any({"~", "!~", "~*", "!~*", "~~", "!~~", "~~*", "!~~*"})
                         ? ExpressionKind::kPattern
@@ -154,7 +163,8 @@ void Parser::parse_comparison(Expression& expression) {
     return;
   }
   const bool is_all = cursor_.peek_token().is("ALL");
-  if (!(is_all ? symbol.is_any({"<>", "!="}) : symbol.is("="))) refuse_quantifier();
+  if (!(is_all ? symbol.is_any({"<>", "!="}) : symbol.is("=")))
+    return parse_quantified_test(expression, symbol.text);
   cursor_.read_token();
   rewriter_.replace_range(cursor_.get_range_from(expression.token_index), is_all ? "NOT IN" : "IN");
   if (is_at_subquery()) return parse_in_list(expression);
@@ -167,20 +177,18 @@ bool Parser::is_at_quantifier() const {
   return cursor_.peek_token().is_any({"ANY", "SOME", "ALL"}) && cursor_.peek_token(1).is("(");
 }
 
-void Parser::refuse_quantifier() const {
-  cursor_.throw_unsupported(cursor_.get_index(), "a quantified comparison other than = ANY and <> ALL");
-}
-
 void Parser::parse_membership_test(Expression& expression) {
   const auto parse_operand = [&] { expression.operands.push_back(parse_binary(kMembership + 1)); };
   if (cursor_.accept_sequence({"NOT", "NULL"})) {
     expression.kind = ExpressionKind::kNullTest;
     return;
   }
-  cursor_.accept_token("NOT");
+  if (cursor_.peek_token().is("OVERLAPS")) return parse_overlap_test(expression);
+  const bool is_negated = cursor_.accept_token("NOT");
   if (cursor_.accept_token("IN")) return parse_in_list(expression);
-  refuse_keywords({"SIMILAR", "TO"}, "Use ~ with a regular expression.");
-  refuse_keywords({"BETWEEN", "SYMMETRIC"});
+  if (cursor_.accept_sequence({"SIMILAR", "TO"})) return parse_similarity_test(expression, is_negated);
+  if (cursor_.accept_sequence({"BETWEEN", "SYMMETRIC"}))
+    return parse_symmetric_range_test(expression, is_negated);
   if (cursor_.accept_token("BETWEEN")) {
     const NestingGuard guard(*this);
     expression.operands.push_back(parse_binary(kIs));
@@ -190,7 +198,10 @@ void Parser::parse_membership_test(Expression& expression) {
   if (!is_pattern_keyword(cursor_.peek_token())) cursor_.throw_syntax_error();
   expression.kind = ExpressionKind::kPattern;
   expression.token_index = cursor_.get_index();
-  cursor_.read_token();
+  const Token& keyword = cursor_.read_token();
+  if (is_at_quantifier() && keyword.is_any({"LIKE", "ILIKE"}))
+    return parse_quantified_test(expression,
+                                 std::string(is_negated ? "!~~" : "~~") + (keyword.is("ILIKE") ? "*" : ""));
   parse_operand();
   if (cursor_.accept_token("ESCAPE")) parse_operand();
 }

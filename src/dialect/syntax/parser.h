@@ -1,6 +1,7 @@
 #pragma once
 #include <variant>
 
+#include "dialect/syntax/lowering.h"
 #include "dialect/syntax/syntax.h"
 
 namespace quorate::sql {
@@ -27,6 +28,11 @@ class Parser {
   void parse_ordering_terms(std::vector<Expression>& terms);
   std::vector<OrderingTerm> parse_ordering();
 
+  // Throws a LoweringRequest if the parsed syntax needs lowering. Until then, its tree is incomplete.
+  void apply_lowerings() const {
+    if (!lowerings_.empty()) restart_translation(cursor_, lowerings_);
+  }
+
   size_t get_window_count() const { return window_count_; }
 
   // The parenthesized part of CREATE TABLE.
@@ -46,9 +52,12 @@ class Parser {
     kOtherOperator,
     kAdditive,
     kMultiplicative,
+    kExponent,
+    kAtTimeZone,
     kCollate,
     kUnary,
     kCast,
+    kSubscript,
   };
 
   // Counts one level of recursion while it exists.
@@ -70,14 +79,16 @@ class Parser {
   void parse_is_test(Expression& expression);
   void parse_comparison(Expression& expression);
   bool is_at_quantifier() const;
-  [[noreturn]] void refuse_quantifier() const;
+
   void parse_membership_test(Expression& expression);
   void parse_in_list(Expression& expression);
 
   // expression_parser.cc
   void refuse_keywords(std::initializer_list<std::string_view> keywords, const char* hint = "");
   void parse_collation();
-  void parse_cast_type(Expression& expression);
+  // Returns the result of parse_interval_modifiers for an interval.
+  std::string parse_cast_type(Expression& expression);
+  void parse_typed_literal(Expression& expression);
   void parse_primary(Expression& expression);
   bool parse_keyword_expression(Expression& expression);
   void parse_parenthesized(Expression& expression);
@@ -90,15 +101,38 @@ class Parser {
   bool is_at_name(uint32_t distance = 0) const;
   bool is_at_typed_literal() const;
 
+  // special_forms.cc
+  void add_lowering(uint32_t begin, std::string text);
+  // Parses an expression, and returns its source.
+  std::string_view parse_source(int min_precedence = kOr);
+  void parse_subscript(Expression& expression);
+  void parse_time_zone_conversion(Expression& expression);
+  void parse_overlap_test(Expression& expression);
+  void parse_similarity_test(Expression& expression, bool is_negated);
+  void parse_symmetric_range_test(Expression& expression, bool is_negated);
+  void parse_quantified_test(Expression& expression, std::string_view symbol);
+  std::string parse_interval_modifiers();
+  void lower_interval_cast(const Expression& cast, std::string_view modifiers);
+  bool parse_keyword_arguments(Expression& call);
+  std::string parse_trim_arguments();
+  std::string parse_substring_arguments(std::string_view function);
+  std::string parse_interval_arguments();
+  void parse_ordered_set(Expression& call);
+
+  // grouping_parser.cc
+  void parse_grouping(QueryBlock& block);
+  GroupingSets parse_grouping_element(QueryBlock& block);
+
   // query_parser.cc
+  uint32_t skip_parenthesized_query(uint32_t distance, size_t nesting = 0) const;
   bool is_at_query(uint32_t distance = 0) const;
   bool is_at_subquery() const;
   std::unique_ptr<Query> parse_subquery();
-  void refuse_parenthesized_operand() const;
+  QueryBlock parse_parenthesized_operand(bool is_first);
   std::optional<SetOperator> parse_set_operator();
   std::vector<CommonTable> parse_common_tables();
   void parse_query_blocks(Query& query);
-  QueryBlock parse_query_block();
+  QueryBlock parse_query_block(bool is_first);
   void parse_result_items(QueryBlock& block);
   std::optional<std::string> parse_alias();
   void parse_where(QueryBlock& block);
@@ -113,6 +147,9 @@ class Parser {
   TableReference parse_join_chain(TableReference left, uint32_t begin, size_t& table_count);
   TableReference parse_join_condition(Join join);
   TableReference parse_table_reference(size_t& table_count);
+  bool is_at_function_table() const;
+  void parse_function_table(TableReference& table);
+  void skip_only_keyword();
   void parse_table_alias(TableReference& table);
   void parse_index_hint();
 
@@ -135,6 +172,7 @@ class Parser {
   TokenCursor& cursor_;
   Rewriter& rewriter_;
   bool allows_keyword_names_ = false;
+  std::vector<SourceEdit> lowerings_;  // In the order of the text.
   size_t nesting_ = 0;
   size_t window_count_ = 0;
   uint32_t max_depth_ = 0;  // Of the expressions inside the operand that is being parsed.
@@ -143,7 +181,9 @@ class Parser {
 // Whether `token` is a keyword that SQLite does not take for an identifier.
 bool is_reserved_word(const Token& token);
 
-[[noreturn]] void refuse_parenthesized_query(const TokenCursor& cursor);
+// The call that compares `value` with each element of `array`, for ANY or ALL.
+std::string format_quantified_call(std::string_view value, std::string_view symbol, bool is_all,
+                                   std::string_view array);
 
 // Each throws 54000 past its limit.
 void check_column_count(size_t column_count);

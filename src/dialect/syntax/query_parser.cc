@@ -8,6 +8,18 @@ namespace {
 
 constexpr size_t kMaxSetOperandCount = 500;  // SQLite's limit.
 
+bool begins_query(const Token& token) {
+  return token.is_any({"SELECT", "VALUES", "WITH", "TABLE"});
+}
+
+bool is_set_operator(const Token& token) {
+  return token.is_any({"UNION", "INTERSECT", "EXCEPT"});
+}
+
+bool continues_query(const Token& token) {
+  return is_set_operator(token) || token.is_any({"ORDER", "LIMIT", "OFFSET", "FETCH", "FOR"});
+}
+
 // INTERSECT binds tighter than UNION and EXCEPT, whereas SQLite applies all three from left to right.
 void group_intersections(const std::vector<QueryBlock>& blocks, Rewriter& rewriter) {
   for (size_t first = 0, last = 0; first < blocks.size(); first = ++last) {
@@ -19,28 +31,40 @@ void group_intersections(const std::vector<QueryBlock>& blocks, Rewriter& rewrit
 
 }  // namespace
 
+// Returns the distance of the token after the query in parentheses at `distance`, or 0 if there is none.
+uint32_t Parser::skip_parenthesized_query(uint32_t distance, size_t nesting) const {
+  if (nesting > limits::kMaxSyntaxNesting || !cursor_.peek_token(distance++).is("(")) return 0;
+  if (!begins_query(cursor_.peek_token(distance))) {
+    distance = skip_parenthesized_query(distance, nesting + 1);
+    if (distance == 0 ||
+        !(cursor_.peek_token(distance).is(")") || continues_query(cursor_.peek_token(distance))))
+      return 0;
+  }
+  for (uint32_t depth = 1; depth > 0; ++distance) {
+    const Token& token = cursor_.peek_token(distance);
+    if (token.kind == TokenKind::kEnd) return 0;
+    if (token.is("(")) ++depth;
+    if (token.is(")")) --depth;
+  }
+  return distance;
+}
+
+// False for a query that is in parentheses as a whole.
 bool Parser::is_at_query(uint32_t distance) const {
-  return cursor_.peek_token(distance).is_any({"SELECT", "VALUES", "WITH"});
+  if (begins_query(cursor_.peek_token(distance))) return true;
+  const uint32_t end_distance = skip_parenthesized_query(distance);
+  return end_distance != 0 && continues_query(cursor_.peek_token(end_distance));
 }
 
 // A subquery may have several pairs of parentheses.
 bool Parser::is_at_subquery() const {
-  uint32_t pair_count = 0;
-  while (pair_count <= limits::kMaxSyntaxNesting && cursor_.peek_token(pair_count).is("(")) ++pair_count;
-  if (pair_count == 0 || !is_at_query(pair_count)) return false;
-  uint32_t distance = pair_count;
-  for (uint32_t depth = pair_count; depth > 0 && pair_count > 1; ++distance) {
-    const Token& token = cursor_.peek_token(distance);
-    if (token.kind == TokenKind::kEnd || (depth < pair_count && !token.is(")"))) return false;
-    if (token.is("(")) ++depth;
-    if (token.is(")")) --depth;
-  }
-  return true;
+  return cursor_.peek_token().is("(") &&
+         (begins_query(cursor_.peek_token(1)) || skip_parenthesized_query(0) != 0);
 }
 
 std::variant<Query, Write> Parser::parse_data_statement(bool is_from_earlier_release) {
   Query query{.range = {cursor_.get_index()}, .common_tables = parse_common_tables()};
-  if (is_at_query()) {
+  if (is_at_query() || cursor_.peek_token().is("(")) {
     parse_query_blocks(query);
     return query;
   }
@@ -59,9 +83,8 @@ std::unique_ptr<Query> Parser::parse_subquery() {
   const NestingGuard guard(*this);
   const uint32_t begin = cursor_.get_index();
   cursor_.expect_token("(");
-  const bool is_redundant = cursor_.peek_token().is("(");
+  const bool is_redundant = cursor_.peek_token().is("(") && !is_at_query();
   auto query = is_redundant ? parse_subquery() : std::make_unique<Query>(parse_query());
-  refuse_parenthesized_operand();
   cursor_.expect_token(")");
   // SQLite would take "IN ((SELECT ...))" for a list of one value.
   if (is_redundant) {
@@ -71,14 +94,19 @@ std::unique_ptr<Query> Parser::parse_subquery() {
   return query;
 }
 
-// Call it where a closing parenthesis is due.
-void Parser::refuse_parenthesized_operand() const {
-  if (cursor_.peek_token().is_any({"UNION", "INTERSECT", "EXCEPT"})) refuse_parenthesized_query(cursor_);
-}
-
-void refuse_parenthesized_query(const TokenCursor& cursor) {
-  cursor.throw_unsupported(cursor.get_index(), "a parenthesized query as a statement or in a set operation",
-                           "Write SELECT * FROM (query) instead.");
+// The query loses its parentheses if that keeps its meaning, so that its untyped values stay so. Otherwise it
+// becomes a subquery.
+QueryBlock Parser::parse_parenthesized_operand(bool is_first) {
+  const uint32_t begin = cursor_.get_index();
+  const std::unique_ptr<Query> query = parse_subquery();
+  const bool is_only_operand = is_first && !is_set_operator(cursor_.peek_token());
+  const bool has_final_clauses = query->blocks.back().range.end != query->range.end;
+  const bool needs_subquery = !query->common_tables.empty() ||
+                              (is_only_operand ? has_final_clauses && continues_query(cursor_.peek_token())
+                                               : has_final_clauses || query->blocks.size() > 1);
+  const std::string_view text = cursor_.get_text(query->range);
+  add_lowering(begin, needs_subquery ? fmt::format("SELECT * FROM ({})", text) : std::string(text));
+  return {};
 }
 
 std::vector<CommonTable> Parser::parse_common_tables() {
@@ -101,12 +129,11 @@ std::vector<CommonTable> Parser::parse_common_tables() {
 }
 
 std::optional<SetOperator> Parser::parse_set_operator() {
-  refuse_keywords({"INTERSECT", "ALL"});
-  refuse_keywords({"EXCEPT", "ALL"});
   if (cursor_.accept_sequence({"UNION", "ALL"})) return SetOperator::kUnionAll;
   const Token& keyword = cursor_.peek_token();
   if (!cursor_.accept_any({"UNION", "INTERSECT", "EXCEPT"})) return std::nullopt;
-  if (cursor_.accept_token("DISTINCT")) rewriter_.replace_token(cursor_.get_index() - 1, "");
+  if (!cursor_.accept_token("ALL") && cursor_.accept_token("DISTINCT"))
+    rewriter_.replace_token(cursor_.get_index() - 1, "");
   return keyword.is("UNION")    ? SetOperator::kUnion
          : keyword.is("EXCEPT") ? SetOperator::kExcept
                                 : SetOperator::kIntersect;
@@ -119,7 +146,8 @@ void Parser::parse_query_blocks(Query& query) {
                          fmt::format("set operation exceeds the limit of {} queries", kMaxSetOperandCount));
     }
     const uint32_t begin = cursor_.get_index();
-    QueryBlock& block = query.blocks.emplace_back(parse_query_block());
+    QueryBlock& block = query.blocks.emplace_back(parse_query_block(query.blocks.empty()));
+    block.keeps_duplicates = *next != SetOperator::kUnionAll && cursor_.get_token(begin - 1).is("ALL");
     block.range = cursor_.get_range_from(begin);
     block.set_operator = *next;
   }
@@ -134,7 +162,7 @@ void Parser::parse_query_blocks(Query& query) {
   query.range.end = cursor_.get_index();
 }
 
-QueryBlock Parser::parse_query_block() {
+QueryBlock Parser::parse_query_block(bool is_first) {
   QueryBlock block;
   if (cursor_.accept_token("VALUES")) {
     do {
@@ -142,15 +170,30 @@ QueryBlock Parser::parse_query_block() {
     } while (cursor_.accept_token(","));
     return block;
   }
-  if (cursor_.peek_token().is("(")) refuse_parenthesized_query(cursor_);
+  if (cursor_.peek_token().is("(")) return parse_parenthesized_operand(is_first);
+  if (cursor_.accept_token("TABLE")) {
+    add_lowering(cursor_.get_index() - 1, "SELECT * FROM");
+    parse_joins(block);
+    return block;
+  }
   cursor_.expect_token("SELECT");
-  refuse_keywords({"DISTINCT", "ON"}, "Use row_number() in a subquery.");
-  block.is_distinct = cursor_.peek_token().is("DISTINCT");
-  if (cursor_.accept_any({"DISTINCT", "ALL"}) || !cursor_.peek_token().is("FROM")) parse_result_items(block);
+  if (cursor_.accept_sequence({"DISTINCT", "ON"})) {
+    block.distinct_terms = parse_argument_list();
+    if (block.distinct_terms.empty()) cursor_.throw_syntax_error();
+    parse_result_items(block);
+  } else {
+    block.is_distinct = cursor_.peek_token().is("DISTINCT");
+    if (cursor_.accept_any({"DISTINCT", "ALL"}) || !cursor_.peek_token().is("FROM"))
+      parse_result_items(block);
+  }
   if (cursor_.peek_token().is("INTO")) cursor_.throw_unsupported(cursor_.get_index(), "SELECT INTO");
+  const uint32_t source_begin = cursor_.get_index();
   if (cursor_.accept_token("FROM")) parse_joins(block);
+  block.from_end = cursor_.get_index();
   parse_where(block);
-  if (cursor_.accept_sequence({"GROUP", "BY"})) parse_expressions(block.terms);
+  block.source_range = cursor_.get_range_from(source_begin);
+  if (cursor_.accept_sequence({"GROUP", "BY"})) parse_grouping(block);
+  block.grouping_end = cursor_.get_index();
   if (cursor_.accept_token("HAVING")) block.having = parse_expression();
   if (cursor_.accept_token("WINDOW")) {
     do {
@@ -170,6 +213,10 @@ QueryBlock Parser::parse_query_block() {
 void Parser::parse_result_items(QueryBlock& block) {
   do {
     ResultItem item{.range = {cursor_.get_index()}};
+    if (cursor_.peek_token(1).is(".") && cursor_.peek_token(3).is(".") && cursor_.peek_token(4).is("*")) {
+      cursor_.set_index(item.range.begin + 2);  // Skips the schema.
+      rewriter_.erase_range(cursor_.get_range_from(item.range.begin));
+    }
     if (cursor_.peek_token(1).is(".") && cursor_.peek_token(2).is("*")) {
       item.name = cursor_.read_name();
       cursor_.accept_sequence({".", "*"});
@@ -209,8 +256,14 @@ std::vector<OrderingTerm> Parser::parse_ordering() {
   std::vector<OrderingTerm> terms;
   do {
     OrderingTerm& term = terms.emplace_back(parse_expression());
-    refuse_keywords({"USING"}, "Use ASC or DESC.");
-    term.is_descending = !cursor_.accept_token("ASC") && cursor_.accept_token("DESC");
+    if (const uint32_t begin = cursor_.get_index(); cursor_.accept_token("USING")) {
+      if (!cursor_.peek_token().is_any({"<", ">"}))
+        cursor_.throw_unsupported(begin, "ordering by an operator other than < and >");
+      term.is_descending = cursor_.read_token().is(">");
+      rewriter_.replace_range(cursor_.get_range_from(begin), term.is_descending ? "DESC" : "ASC");
+    } else {
+      term.is_descending = !cursor_.accept_token("ASC") && cursor_.accept_token("DESC");
+    }
     term.has_null_order = cursor_.accept_token("NULLS") && cursor_.accept_any({"FIRST", "LAST"});
     term.range = cursor_.get_range_from(term.expression.range.begin);
     check_column_count(terms.size());
@@ -232,7 +285,10 @@ void Parser::parse_order_and_limit(QueryBlock& block) {
   } else {
     return parse_offset_and_fetch(block);
   }
-  if (!block.offset && cursor_.accept_token("OFFSET")) block.offset = parse_expression();
+  if (!block.offset && cursor_.accept_token("OFFSET")) {
+    block.offset = parse_expression();
+    if (cursor_.accept_any({"ROW", "ROWS"})) rewriter_.replace_token(cursor_.get_index() - 1, "");
+  }
 }
 
 // Rewrites "[OFFSET n [ROWS]] [FETCH FIRST m ROWS ONLY]" to "LIMIT [n,] m".
@@ -242,8 +298,11 @@ void Parser::parse_offset_and_fetch(QueryBlock& block) {
   if (has_offset) block.offset = parse_expression();
   const uint32_t begin = cursor_.get_index();
   if (has_offset) cursor_.accept_any({"ROW", "ROWS"});
-  if (cursor_.peek_token().is("LIMIT"))
-    cursor_.throw_unsupported(cursor_.get_index(), "LIMIT after OFFSET", "Write LIMIT first.");
+  if (cursor_.accept_token("LIMIT")) {
+    const std::string_view limit = cursor_.accept_token("ALL") ? "ALL" : parse_source();
+    return add_lowering(offset_index,
+                        fmt::format("LIMIT {} OFFSET {}", limit, cursor_.get_text(block.offset->range)));
+  }
   const bool has_count =
       cursor_.accept_sequence({"FETCH", "FIRST"}) || cursor_.accept_sequence({"FETCH", "NEXT"});
   if (has_offset) rewriter_.replace_token(offset_index, has_count ? "LIMIT" : "LIMIT -1 OFFSET");

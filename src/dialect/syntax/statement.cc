@@ -188,8 +188,7 @@ bool classify_definition(TokenCursor& cursor, ParsedStatement& statement) {
 
 [[noreturn]] void refuse_statement(const TokenCursor& cursor) {
   const Token& first = cursor.peek_token();
-  if (first.is("(")) refuse_parenthesized_query(cursor);
-  if (first.is_any({"TABLE", "PRAGMA", "ATTACH", "DETACH", "VACUUM", "LISTEN", "NOTIFY", "PREPARE", "EXECUTE",
+  if (first.is_any({"PRAGMA", "ATTACH", "DETACH", "VACUUM", "LISTEN", "NOTIFY", "PREPARE", "EXECUTE",
                     "DECLARE", "FETCH", "MOVE", "GRANT", "REVOKE", "LOCK", "DO", "COMMENT", "MERGE"})) {
     cursor.throw_unsupported(0, to_upper(first.text));
   }
@@ -205,7 +204,7 @@ bool accepts_options(StatementKind kind) {
 bool classify_data_statement(TokenCursor& cursor, ParsedStatement& statement) {
   skip_with_clause(cursor);
   const Token& first = cursor.peek_token();
-  if (first.is_any({"SELECT", "VALUES"})) {
+  if (first.is_any({"SELECT", "VALUES", "TABLE", "("})) {
     statement.kind = calls_writing_function(cursor) ? StatementKind::kWrite : StatementKind::kRead;
     statement.verb = "SELECT";
   } else if (first.is_any({"INSERT", "REPLACE", "UPDATE", "DELETE", "TRUNCATE"})) {

@@ -12,7 +12,9 @@
 namespace quorate::sql {
 
 struct Join;
+struct OrderingTerm;
 struct Query;
+struct Signature;
 struct Window;
 
 enum class ExpressionKind : uint8_t {
@@ -30,8 +32,8 @@ enum class ExpressionKind : uint8_t {
   kNullTest,
   kPattern,  // LIKE, ILIKE, GLOB, REGEXP, MATCH and ~.
   kInQuery,
-  kInArray,  // = ANY and <> ALL.
-  kArray,
+  kInArray,       // = ANY and <> ALL.
+  kArray,         // ARRAY[...], or ARRAY(query).
   kSearchedCase,  // `operands` are the results, and `clauses` the conditions.
   kSimpleCase,    // `operands` are the results, and `clauses` the compared expressions.
   kCast,
@@ -53,6 +55,7 @@ struct Expression {
   uint32_t depth = 1;
   std::vector<Expression> operands;
   std::vector<Expression> clauses;
+  std::vector<OrderingTerm> ordering_terms;  // Of an aggregate call.
   std::unique_ptr<Query> query;
   std::unique_ptr<Window> window;
 
@@ -66,6 +69,8 @@ struct Expression {
   Folding folding = Folding::kNone;
   // Unlike that of `type`, no conversion resets it.
   TextCollation collation = TextCollation::kDefault;
+  bool is_table_function = false;            // A call that is an item of FROM.
+  const Signature* row_signature = nullptr;  // Of such a call, if it returns a set.
   uint32_t parameter_number = 0;
   std::optional<Value> constant;
   // Equal for expressions of one query block that compute the same value. Set for a column reference; see
@@ -117,7 +122,10 @@ struct TableReference {
   std::string alias;
   TokenRange alias_range;  // With AS. If there is no alias, it is empty and follows the table.
   std::vector<std::string> column_names;
-  std::vector<Expression> arguments;
+  std::vector<Expression> arguments;  // Of one of SQLite's table-valued functions.
+  std::vector<Expression> calls;  // Of other functions, which `name_range` spans. Several are in ROWS FROM.
+  bool has_ordinality = false;
+  bool is_lateral = false;
 };
 
 struct Join {
@@ -134,16 +142,27 @@ struct Join {
 
 enum class SetOperator : uint8_t { kUnionAll, kUnion, kIntersect, kExcept };
 
+// Each set holds indexes of QueryBlock::terms.
+using GroupingSets = std::vector<std::vector<size_t>>;
+
 // One SELECT or VALUES of a compound query, or the like clauses of a write.
 struct QueryBlock {
   TokenRange range;
   SetOperator set_operator = SetOperator::kUnionAll;  // Joins the block to the preceding ones.
+  bool keeps_duplicates = false;                      // INTERSECT ALL or EXCEPT ALL.
   bool is_distinct = false;
+  std::vector<Expression> distinct_terms;  // DISTINCT ON.
   std::vector<ResultItem> items;
   std::vector<std::vector<Expression>> rows;
   std::vector<TableReference> tables;
   std::vector<Expression> conditions;  // WHERE.
   std::vector<Expression> terms;       // GROUP BY, or the targets of ON CONFLICT.
+  GroupingSets grouping_sets;          // Empty if GROUP BY is a plain list.
+  bool has_distinct_sets = false;
+  TokenRange source_range;  // FROM or USING, and WHERE.
+  // The index of the token after FROM and GROUP BY, or after the position of such a clause.
+  uint32_t from_end = 0;
+  uint32_t grouping_end = 0;
   std::optional<Expression> having;
   std::vector<Window> windows;
   std::vector<OrderingTerm> ordering_terms;

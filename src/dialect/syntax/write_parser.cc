@@ -40,12 +40,16 @@ Write Parser::parse_write(bool is_from_earlier_release) {
     cursor_.expect_token("DELETE");
     cursor_.expect_token("FROM");
     parse_target(write);
+    write.block.source_range.begin = cursor_.get_index();
+    if (cursor_.accept_token("USING")) parse_joins(write.block);
   }
   parse_where(write.block);
+  write.block.source_range.end = cursor_.get_index();
   if (cursor_.accept_token("RETURNING")) parse_result_items(write.block);
   const auto is_star = [](const ResultItem& item) { return !item.expression && !item.name; };
   if (!write.block.tables.empty() && std::ranges::any_of(write.block.items, is_star))
-    cursor_.throw_unsupported(begin, "RETURNING * in UPDATE ... FROM", "List the updated table's columns.");
+    cursor_.throw_unsupported(begin, "RETURNING * in UPDATE ... FROM or DELETE ... USING",
+                              "List the target table's columns.");
   parse_order_and_limit(write.block);
   return write;
 }
@@ -70,6 +74,7 @@ TableReference Parser::parse_truncate_target() {
 }
 
 void Parser::parse_target(Write& write) {
+  skip_only_keyword();
   write.target = parse_table_name();
   const uint32_t alias_index = cursor_.get_index();
   if (cursor_.accept_token("AS") ||
@@ -85,7 +90,7 @@ void Parser::parse_insert(Write& write) {
   if (cursor_.accept_token("OR")) cursor_.read_token();
   cursor_.expect_token("INTO");
   parse_target(write);
-  if (cursor_.peek_token().is("(") && !is_at_query(1)) write.columns = cursor_.read_name_list();
+  if (cursor_.peek_token().is("(") && !is_at_subquery()) write.columns = cursor_.read_name_list();
   if (const std::string* name = find_repeated_name(write.columns)) {
     cursor_.throw_error(write.target.name_range.end, sqlstate::kDuplicateColumn,
                         fmt::format("column \"{}\" specified more than once", *name));
@@ -93,7 +98,7 @@ void Parser::parse_insert(Write& write) {
   const uint32_t overriding_index = cursor_.get_index();
   write.overrides_identity = cursor_.accept_sequence({"OVERRIDING", "SYSTEM", "VALUE"});
   rewriter_.erase_range(cursor_.get_range_from(overriding_index));
-  if (cursor_.peek_token().is("(")) {
+  if (cursor_.peek_token().is("(") && !is_at_query()) {
     write.source = parse_subquery();
     rewriter_.replace_token(write.source->range.begin - 1, "");
     rewriter_.replace_token(write.source->range.end, "");
@@ -130,6 +135,15 @@ void Parser::parse_assignments(Write& write) {
     Assignment assignment;
     assignment.columns =
         cursor_.peek_token().is("(") ? cursor_.read_name_list() : std::vector{cursor_.read_name()};
+    if (const uint32_t name_index = cursor_.get_index() - 1; cursor_.accept_token("[")) {
+      const std::string_view subscript = parse_source();
+      if (!cursor_.accept_sequence({"]", "="}))
+        cursor_.throw_unsupported(name_index, "an assignment to a slice or to a nested element");
+      const std::string_view value = parse_source();
+      add_lowering(name_index, fmt::format(R"({0} = "?assign"({0}, {1}, {2}))",
+                                           cursor_.get_token(name_index).text, subscript, value));
+      continue;
+    }
     cursor_.expect_token("=");
     assignment.value = parse_expression();
     std::ranges::copy(assignment.columns, std::back_inserter(names));

@@ -9,32 +9,15 @@
 #include "base/limits.h"
 #include "base/sqlstate.h"
 #include "dialect/execution_host.h"
+#include "dialect/functions/text.h"
 #include "dialect/memory_size.h"
 #include "dialect/syntax/ascii.h"
 #include "dialect/types/conversion.h"
+#include "dialect/types/jsonb.h"
 #include "dialect/types/wire_format.h"
 
 namespace quorate::sql {
 namespace {
-
-std::optional<std::vector<Value>> parse_stored_array(std::string_view text) {
-  boost::json::error_code error;
-  const boost::json::value document = boost::json::parse(text, error);
-  if (error) return std::nullopt;
-  std::vector<Value> elements;
-  for (const boost::json::value& element : document.as_array()) {
-    if (element.is_null()) {
-      elements.emplace_back();
-    } else if (element.is_int64()) {
-      elements.emplace_back(element.get_int64());
-    } else if (element.is_string()) {
-      elements.emplace_back(std::string(element.get_string()));
-    } else {
-      return std::nullopt;
-    }
-  }
-  return elements;
-}
 
 // Consumes one element, and the white space around it.
 std::optional<Value> read_element(std::string_view& rest) {
@@ -61,6 +44,8 @@ std::optional<std::vector<Value>> parse_array_literal(std::string_view text) {
   if (!consume_prefix(text, "{") || !consume_suffix(text, "}")) return std::nullopt;
   std::vector<Value> elements;
   if (strip_whitespace(text).empty()) return elements;
+  if (strip_leading_whitespace(text).starts_with('{'))
+    throw SqlException(sqlstate::kFeatureNotSupported, "an array of several dimensions is not supported");
   do {
     std::optional<Value> element = read_element(text);
     if (!element) return std::nullopt;
@@ -71,6 +56,26 @@ std::optional<std::vector<Value>> parse_array_literal(std::string_view text) {
 }
 
 }  // namespace
+
+std::optional<std::vector<Value>> parse_stored_array(std::string_view text) {
+  boost::json::error_code error;
+  const boost::json::value document = boost::json::parse(text, error);
+  if (error || !document.is_array()) return std::nullopt;
+  std::vector<Value> elements;
+  elements.reserve(document.get_array().size());
+  for (const boost::json::value& element : document.get_array()) {
+    if (element.is_null()) {
+      elements.emplace_back();
+    } else if (element.is_int64()) {
+      elements.emplace_back(element.get_int64());
+    } else if (element.is_string()) {
+      elements.emplace_back(std::string(element.get_string()));
+    } else {
+      return std::nullopt;
+    }
+  }
+  return elements;
+}
 
 bool resembles_stored_array(std::string_view text) {
   return strip_leading_whitespace(text).starts_with('[');
@@ -102,6 +107,8 @@ std::vector<Value> parse_array(std::string_view text, Type element_type) {
   size_t checked_bytes = 0;
   for (Value& element : *elements) {
     convert_value(element, type);
+    if (auto* json = std::get_if<std::string>(&element); json != nullptr && element_type == Type::kJsonb)
+      *json = normalize_jsonb(*json);
     byte_count += sizeof element + count_content_bytes({&element, 1});
     if (byte_count - checked_bytes < kBytesBetweenChecks) continue;
     checked_bytes = byte_count;
@@ -129,7 +136,9 @@ std::string format_array(std::span<const Value> elements, Type element_type) {
       }
     }
   }
-  return boost::json::serialize(array);
+  std::string text = boost::json::serialize(array);
+  check_value_size(text.size());
+  return text;
 }
 
 }  // namespace quorate::sql

@@ -1,5 +1,7 @@
 #include "dialect/types/conversion.h"
 
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <boost/algorithm/hex.hpp>
@@ -16,6 +18,7 @@
 #include "dialect/types/decimal.h"
 #include "dialect/types/json_reader.h"
 #include "dialect/types/jsonb.h"
+#include "dialect/types/record.h"
 #include "dialect/types/wire_format.h"
 
 namespace quorate::sql {
@@ -218,7 +221,7 @@ void prepare_source(Value& value, Type source, const DeclaredType& target, TimeZ
     value = value == Value(int64_t{0}) ? "false" : "true";
   } else if (source == Type::kNumeric) {
     convert_result_value(value, {source, -1, target.scale});
-  } else if (get_element_type(source) != Type::kUnknown) {
+  } else if (get_element_type(source) != Type::kUnknown || source == Type::kRecord) {
     value = format_value(value, source, zone);
   }
 }
@@ -299,6 +302,9 @@ void convert_value(Value& value, const DeclaredType& type) {
     case Type::kBytea:
       if (!std::holds_alternative<Blob>(value)) value = Blob{parse_bytea(get_text(value, type.type))};
       return;
+    case Type::kRecord:
+      parse_record(get_text(value, type.type));
+      return;
     case Type::kUuid:
       value = format_uuid(parse_uuid(get_text(value, type.type)));
       return;
@@ -308,7 +314,10 @@ void convert_value(Value& value, const DeclaredType& type) {
         throw SqlException(sqlstate::kUndefinedObject,
                            fmt::format("there is no type with OID {}", get_type_oid(type.type)));
       }
-      value = format_array(parse_array(get_text(value, type.type), element_type), element_type);
+      std::string& text = get_text(value, type.type);
+      if (is_vector_type(type.type) && !resembles_stored_array(text))
+        text = "{" + absl::StrJoin(absl::StrSplit(text, ' ', absl::SkipEmpty()), ",") + "}";
+      value = format_array(parse_array(text, element_type), element_type);
   }
 }
 
@@ -397,7 +406,9 @@ bool is_zone_dependent(Type source, Type target) {
   const auto has_zone = [](Type type) {
     return type == Type::kTimestampTz || type == Type::kTimestampTzArray;
   };
-  return (has_zone(source) && is_local(target)) || (is_local(source) && has_zone(target));
+  return ((has_zone(source) || source == Type::kRecord || source == Type::kRecordArray) &&
+          is_local(target)) ||
+         (is_local(source) && has_zone(target));
 }
 
 std::string parse_uuid(std::string_view text) {

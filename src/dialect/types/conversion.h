@@ -61,6 +61,8 @@ std::string format_uuid(std::string_view bytes);
 // Reads an array's stored form, or PostgreSQL's {a,b} syntax, into the stored forms of its elements. A
 // NUMERIC element gets its exact form.
 std::vector<Value> parse_array(std::string_view text, Type element_type);
+// Reads a stored form into integers, strings and NULLs, without converting them or checking any limit.
+std::optional<std::vector<Value>> parse_stored_array(std::string_view text);
 // Throws 22P02 if `type` is an array type, and parse_array would take the client's `text` for a stored form.
 void check_array_input(std::string_view text, Type type);
 bool resembles_stored_array(std::string_view text);

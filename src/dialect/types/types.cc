@@ -35,6 +35,7 @@ constexpr auto kTypes = std::to_array<TypeProperties>({
     {Type::kNumeric, Type::kNumericArray, -1, "numeric", "numeric"},
     {Type::kUuid, Type::kUuidArray, 16, "uuid", "uuid"},
     {Type::kOid, Type::kOidArray, 4, "oid", "oid"},
+    {Type::kRecord, Type::kRecordArray, -1, "record", "record"},
     {Type::kInt2Vector, Type::kUnknown, -1, "int2vector", "int2vector"},
     {Type::kOidVector, Type::kUnknown, -1, "oidvector", "oidvector"},
 });

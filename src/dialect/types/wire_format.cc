@@ -20,6 +20,7 @@
 #include "dialect/types/conversion.h"
 #include "dialect/types/datetime.h"
 #include "dialect/types/decimal.h"
+#include "dialect/types/record.h"
 
 namespace quorate::sql {
 namespace {
@@ -169,6 +170,14 @@ std::string read_array(BinaryReader& reader, Type element_type) {
   return format_array(elements, element_type);
 }
 
+void append_binary_field(std::string& output, const Value& value, Type type) {
+  const bool is_null = std::holds_alternative<Null>(value);
+  std::string bytes;
+  if (!is_null) append_binary_value(bytes, value, type);
+  append_integer<int32_t>(output, is_null ? -1 : static_cast<int32_t>(bytes.size()));
+  output += bytes;
+}
+
 void append_binary_array(std::string& output, const std::vector<Value>& elements, Type element_type) {
   append_integer<uint32_t>(output, elements.empty() ? 0 : 1);
   append_integer<uint32_t>(output, std::ranges::count(elements, Value()) > 0 ? 1 : 0);
@@ -176,12 +185,14 @@ void append_binary_array(std::string& output, const std::vector<Value>& elements
   if (elements.empty()) return;
   append_integer<uint32_t>(output, elements.size());
   append_integer<uint32_t>(output, 1);
-  for (const Value& element : elements) {
-    const bool is_null = std::holds_alternative<Null>(element);
-    std::string bytes;
-    if (!is_null) append_binary_value(bytes, element, element_type);
-    append_integer<int32_t>(output, is_null ? -1 : static_cast<int32_t>(bytes.size()));
-    output += bytes;
+  for (const Value& element : elements) append_binary_field(output, element, element_type);
+}
+
+void append_binary_record(std::string& output, const std::vector<RecordField>& fields) {
+  append_integer<uint32_t>(output, fields.size());
+  for (const RecordField& field : fields) {
+    append_integer<uint32_t>(output, get_type_oid(field.type));
+    append_binary_field(output, field.value, field.type);
   }
 }
 
@@ -328,6 +339,12 @@ void append_text_value(std::string& output, const Value& value, Type type, TimeZ
     output += format_numeric(value);
   } else if (!is_storage_class_allowed(type, value.index())) {
     append_text_value(output, get_converted_value(value, type), type);
+  } else if (type == Type::kRecord) {
+    output += format_record_text(std::get<std::string>(value), zone);
+  } else if (is_vector_type(type)) {
+    std::string_view separator;
+    for (const Value& element : parse_array(std::get<std::string>(value), get_element_type(type)))
+      append_storage_class(output += std::exchange(separator, " "), element);
   } else if (const Type element_type = get_element_type(type); element_type != Type::kUnknown) {
     append_text_array(output, parse_array(std::get<std::string>(value), element_type), element_type, zone);
   } else if (type == Type::kTimestampTz && !zone.is_utc()) {
@@ -373,6 +390,8 @@ void append_binary_value(std::string& output, const Value& value, Type type) {
     case Type::kUuid:
       output += parse_uuid(std::get<std::string>(value));
       return;
+    case Type::kRecord:
+      return append_binary_record(output, parse_record(std::get<std::string>(value)));
     case Type::kJsonb:
       append_integer<uint8_t>(output, kJsonbVersion);
       return append_storage_class(output, value);

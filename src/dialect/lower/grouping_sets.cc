@@ -1,0 +1,170 @@
+#include <fmt/format.h>
+
+#include <set>
+
+#include "base/sqlstate.h"
+#include "dialect/lower/lowerings.h"
+#include "dialect/resolve/grouping.h"
+
+namespace quorate::sql {
+namespace {
+
+// The union's columns are the number of the set, the distinct keys and the aggregates.
+class GroupingSetLowering {
+ public:
+  GroupingSetLowering(const Scope& scope, std::span<Expression* const> keys, const TokenCursor& cursor)
+      : scope_(scope), block_(*scope.block), cursor_(cursor) {
+    std::vector<size_t> key_indexes;  // By term.
+    for (Expression* key : keys) {
+      if (key->range.end > cursor.get_token_count())
+        cursor.throw_unsupported(block_.range.begin,
+                                 "a grouping set that refers to a column of * by its position");
+      key_indexes.push_back(find_key(get_identity(*key, cursor)));
+      if (key_indexes.back() == keys_.size()) keys_.push_back(key);
+    }
+    for (const std::vector<size_t>& term_indexes : block_.grouping_sets) {
+      std::set<size_t> members;
+      for (const size_t index : term_indexes) members.insert(key_indexes[index]);
+      if (!block_.has_distinct_sets || std::ranges::count(sets_, members) == 0)
+        sets_.push_back(std::move(members));
+    }
+  }
+
+  [[noreturn]] void lower_block(bool has_own_ordering) {
+    for (const OutputColumn& output : scope_.outputs) {
+      if (output.item->expression) substitute_columns(*output.expression);
+    }
+    if (block_.having) substitute_columns(*block_.having);
+    for (Window& window : block_.windows) {
+      for (Expression* term : list_window_terms(window)) substitute_columns(*term);
+    }
+    const std::span<OrderingTerm> ordering =
+        has_own_ordering ? std::span(block_.ordering_terms) : std::span<OrderingTerm>();
+    for (OrderingTerm& term : ordering) substitute_columns(term.expression);
+    substitute_in_subqueries();
+    std::vector<std::string> items;
+    for (const OutputColumn& output : scope_.outputs) {
+      items.push_back(fmt::format("{} AS {}",
+                                  output.item->expression
+                                      ? apply_edits(cursor_, output.expression->range, edits_)
+                                      : format_key(output.expression->identity, output.item->range.begin),
+                                  quote_identifier(output.name)));
+    }
+    const uint32_t end = ordering.empty() ? block_.range.end : ordering.back().range.end;
+    const uint32_t tail_begin = block_.having ? block_.having->range.end : block_.grouping_end;
+    restart_translation(
+        cursor_,
+        {{{block_.items.front().range.begin, end},
+          fmt::format("{} FROM ({}) AS quorate_groups ({}) {} {}", fmt::join(items, ", "), format_union(),
+                      format_lowered_columns(1 + keys_.size() + aggregates_.size()),
+                      block_.having ? "WHERE " + apply_edits(cursor_, block_.having->range, edits_) : "",
+                      apply_edits(cursor_, {tail_begin, end}, edits_))}});
+  }
+
+ private:
+  static std::string format_column(size_t index) { return "quorate_groups." + format_lowered_column(index); }
+
+  // Returns the number of keys if no key has `identity`.
+  size_t find_key(size_t identity) const {
+    return std::ranges::find(keys_, identity, [&](Expression* key) { return get_identity(*key, cursor_); }) -
+           keys_.begin();
+  }
+
+  std::string format_key(size_t identity, uint32_t token_index) const {
+    const size_t index = find_key(identity);
+    if (index == keys_.size())
+      cursor_.throw_error(token_index, sqlstate::kGroupingError,
+                          "column must appear in the GROUP BY clause or be used in an aggregate function");
+    return format_column(1 + index);
+  }
+
+  std::string format_grouping_call(Expression& call) const {
+    std::string text = "CASE " + format_column(0);
+    for (size_t set_index = 0; set_index < sets_.size(); ++set_index) {
+      uint32_t mask = 0;
+      for (Expression& argument : call.operands) {
+        const size_t index = find_key(get_identity(argument, cursor_));
+        if (index == keys_.size())
+          cursor_.throw_error(
+              argument.range.begin, sqlstate::kGroupingError,
+              "arguments to GROUPING must be grouping expressions of the associated query level");
+        mask = mask << 1 | (sets_[set_index].contains(index) ? 0 : 1);
+      }
+      text += fmt::format(" WHEN {} THEN {}", set_index, mask);
+    }
+    return text + " END";
+  }
+
+  void substitute_columns(Expression& expression) {
+    const bool is_call = expression.kind == ExpressionKind::kFunction;
+    if (is_call && std::ranges::count(scope_.progress.aggregate_token_indexes, expression.token_index) != 0) {
+      edits_.push_back({expression.range, format_column(1 + keys_.size() + aggregates_.size())});
+      aggregates_.push_back(cursor_.get_text(expression.range));
+    } else if (is_call && cursor_.get_token(expression.token_index).is("GROUPING")) {
+      edits_.push_back({expression.range, format_grouping_call(expression)});
+    } else if (const size_t identity = get_identity(expression, cursor_);
+               expression.kind != ExpressionKind::kLiteral && find_key(identity) != keys_.size()) {
+      edits_.push_back({expression.range, format_key(identity, expression.range.begin)});
+    } else {
+      for (Expression* child : list_children(expression)) substitute_columns(*child);
+    }
+  }
+
+  void substitute_in_subqueries() {
+    if (aggregates_.size() != scope_.progress.aggregate_count)
+      cursor_.throw_unsupported(block_.range.begin,
+                                "an aggregate of a query with grouping sets inside a subquery");
+    for (const ColumnUse& use : scope_.progress.grouped_uses) {
+      const auto contains_use = [&](const SourceEdit& edit) {
+        return edit.range.begin <= use.token_index && use.token_index < edit.range.end;
+      };
+      if (use.token_index >= cursor_.get_token_count() || std::ranges::any_of(edits_, contains_use)) continue;
+      uint32_t end = use.token_index + 1;
+      while (cursor_.get_token(end).is(".")) end += 2;
+      edits_.push_back({{use.token_index, end}, format_key(use.column->get_identity(), use.token_index)});
+    }
+  }
+
+  std::string format_branch(size_t set_index, const std::set<size_t>& members) const {
+    std::string text = fmt::format("SELECT {}", set_index);
+    std::vector<size_t> positions;
+    for (size_t index = 0; index < keys_.size(); ++index) {
+      text.append(", ").append(members.contains(index) ? cursor_.get_text(keys_[index]->range) : "NULL");
+      if (members.contains(index)) positions.push_back(index + 2);
+    }
+    for (const std::string_view aggregate : aggregates_) text.append(", ").append(aggregate);
+    // The count makes one group of the empty set.
+    return text + fmt::format(", count(*) {} {}{}", cursor_.get_text(block_.source_range),
+                              positions.empty() ? "" : "GROUP BY ", fmt::join(positions, ", "));
+  }
+
+  std::string format_union() const {
+    std::vector<std::string> branches;
+    // A first branch with all keys gives the NULLs of the others their types.
+    if (sets_.front().size() != keys_.size()) {
+      std::set<size_t> all_keys;
+      while (all_keys.size() < keys_.size()) all_keys.insert(all_keys.size());
+      branches.push_back(fmt::format("({} LIMIT 0)", format_branch(0, all_keys)));
+    }
+    for (size_t index = 0; index < sets_.size(); ++index)
+      branches.push_back(format_branch(index, sets_[index]));
+    return fmt::to_string(fmt::join(branches, " UNION ALL "));
+  }
+
+  const Scope& scope_;
+  QueryBlock& block_;
+  const TokenCursor& cursor_;
+  std::vector<Expression*> keys_;
+  std::vector<std::set<size_t>> sets_;  // Each holds indexes of `keys_`.
+  std::vector<std::string_view> aggregates_;
+  std::vector<SourceEdit> edits_;
+};
+
+}  // namespace
+
+void lower_grouping_sets(const Scope& scope, std::span<Expression* const> keys, bool has_own_ordering,
+                         const TokenCursor& cursor) {
+  GroupingSetLowering(scope, keys, cursor).lower_block(has_own_ordering);
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,111 @@
+// Resolves the constructors of arrays and records.
+#include <fmt/format.h>
+
+#include "base/sqlstate.h"
+#include "dialect/resolve/polymorphism.h"
+#include "dialect/resolve/resolver.h"
+#include "dialect/syntax/statement.h"
+
+namespace quorate::sql {
+namespace {
+
+// `names` are those of the `fields`, which have been resolved.
+std::string format_record(std::span<Expression* const> fields, std::span<const std::string> names,
+                          Coercer& coercer, Rewriter& rewriter) {
+  std::vector<std::string> arguments;
+  for (size_t index = 0; index < fields.size(); ++index) {
+    const Type type = prepare_typed_value(*fields[index], coercer);
+    arguments.push_back(fmt::format("{}, {}, {}", quote_literal(names[index]), static_cast<uint32_t>(type),
+                                    rewriter.render_range(fields[index]->range)));
+  }
+  return fmt::format("quorate_record({})", fmt::join(arguments, ", "));
+}
+
+}  // namespace
+
+// An enclosing cast has set the type of `array` to its target, which then applies to each element.
+void Resolver::resolve_array_value(Expression& array, const Scope& scope) {
+  if (array.query != nullptr) {
+    const std::vector<Expression*> fields = resolve_subquery_fields(*array.query, scope);
+    if (fields.size() != 1)
+      cursor_.throw_error(array.range.begin, sqlstate::kSyntaxError, "subquery must return only one column");
+    array.type = {.declared = {prepare_array_element(*fields.front(), coercer_, cursor_)},
+                  .is_not_null = true};
+    rewriter_.replace_token(array.range.begin, "");
+    return rewriter_.wrap_range(array.query->range,
+                                fmt::format("SELECT coalesce(quorate_array_agg({}), '[]') FROM (",
+                                            rewriter_.render_range(fields.front()->range)),
+                                ")");
+  }
+  resolve_expressions(array.operands, scope);
+  const std::vector<Expression*> elements = get_pointers(array.operands);
+  DeclaredType type = array.type.declared;
+  if (const Type element_type = get_element_type(type.type); element_type != Type::kUnknown) {
+    for (Expression* element : elements) coercer_.cast_to(*element, {element_type, type.length, type.scale});
+  } else if (elements.empty()) {
+    cursor_.throw_error(array.range.begin, sqlstate::kIndeterminateDatatype,
+                        "cannot determine type of empty array", "Cast it, for example ARRAY[]::integer[].");
+  } else {
+    coercer_.unify_values(elements, "ARRAY");
+  }
+  std::vector<Value> constants;
+  for (Expression* element : elements) {
+    const Type array_type = prepare_array_element(*element, coercer_, cursor_);
+    if (get_element_type(array.get_type()) == Type::kUnknown && type.type != Type::kInt8Array)
+      type = {array_type};
+    if (element->constant) constants.push_back(*element->constant);
+  }
+  array.type = {.declared = type, .is_not_null = true};
+  if (constants.size() == elements.size()) {
+    array.constant = format_array(constants, get_element_type(type.type));
+    return rewriter_.overwrite_range(array.range, quote_literal(std::get<std::string>(*array.constant)));
+  }
+  rewriter_.replace_range({array.range.begin, array.range.begin + 2}, "quorate_array(");
+  rewriter_.replace_token(array.range.end - 1, ")");
+}
+
+void Resolver::resolve_record_value(Expression& row, const Scope& scope) {
+  resolve_expressions(row.operands, scope);
+  std::vector<std::string> names;
+  for (const Expression& field : row.operands) {
+    if (field.kind == ExpressionKind::kColumn && get_name(field) == "*")
+      cursor_.throw_unsupported(field.range.begin, "table.* inside a row");
+    names.push_back(fmt::format("f{}", names.size() + 1));
+  }
+  rewriter_.overwrite_range(row.range, format_record(get_pointers(row.operands), names, coercer_, rewriter_));
+  row.type = {.declared = {Type::kRecord}, .is_not_null = true};
+}
+
+// Resolves a table's name as a value. Returns false if no visible table has the name.
+bool Resolver::resolve_whole_row(Expression& reference, std::string_view table_name, const Scope& scope) {
+  const Source* source = scope.find_source(table_name);
+  if (source == nullptr) return false;
+  const Scope* owner = &scope;
+  while (std::ranges::none_of(owner->sources, [&](const Source& other) { return &other == source; }))
+    owner = owner->parent;
+  std::vector<Expression*> fields;
+  std::vector<std::string> names;
+  for (const ResolvedColumn& column : source->columns) {
+    if (column.is_hidden) continue;
+    fields.push_back(&make_placeholder({}, source->format_reference(column)));
+    const TokenRange range = std::exchange(fields.back()->range, reference.range);
+    refer_to_column(*fields.back(), {owner, source, &column});
+    fields.back()->range = range;
+    names.push_back(column.name);
+  }
+  std::string text = format_record(fields, names, coercer_, rewriter_);
+  if (source->is_null_extended) {
+    if (source->presence_test.empty()) {
+      cursor_.throw_unsupported(
+          reference.range.begin,
+          "a whole row from the nullable side of an outer join, of a table without a NOT NULL column,",
+          "List its columns.");
+    }
+    text = fmt::format("iif({}, {}, NULL)", source->presence_test, text);
+  }
+  rewriter_.overwrite_range(reference.range, std::move(text));
+  reference.type = {{Type::kRecord}};
+  return true;
+}
+
+}  // namespace quorate::sql

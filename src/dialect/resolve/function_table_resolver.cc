@@ -1,0 +1,101 @@
+// Resolves functions and LATERAL subqueries in FROM. Both become a scan of kFunctionTableName, whose argument
+// SQLite evaluates for each row of the tables that it refers to.
+#include <fmt/format.h>
+
+#include "dialect/functions/row_functions.h"
+#include "dialect/lower/lowerings.h"
+#include "dialect/resolve/resolver.h"
+#include "dialect/syntax/statement.h"
+
+namespace quorate::sql {
+namespace {
+
+// Gives the first `value_count` of `columns` the names that they have in the scan, and any other that of the
+// ordinality.
+void name_scan_columns(ResolvedColumns& columns, size_t value_count, uint32_t token_index,
+                       const TokenCursor& cursor) {
+  if (value_count > kMaxFunctionColumnCount)
+    cursor.throw_unsupported(
+        token_index,
+        fmt::format("a function or LATERAL subquery in FROM with over {} columns", kMaxFunctionColumnCount));
+  for (size_t index = 0; index < columns.size(); ++index) {
+    columns[index].sql_name = format_function_column(index < value_count ? index + 1 : 0);
+    columns[index].folding = Folding::kNone;
+  }
+}
+
+}  // namespace
+
+ResolvedColumns Resolver::resolve_function_table(TableReference& table, const Scope& scope) {
+  const size_t earlier_reference_count = scope.progress.reference_count;
+  ResolvedColumns columns;
+  std::vector<std::string> calls;
+  bool has_named_columns = false;
+  for (Expression& call : table.calls) {
+    call.is_table_function = true;
+    resolve_expression(call, scope);
+    coercer_.suggest_type(call, {Type::kText});
+    const Signature* signature = call.row_signature;
+    const size_t earlier_column_count = columns.size();
+    has_named_columns = signature != nullptr && !signature->columns.empty();
+    if (has_named_columns) {
+      for (const auto& [name, type] : signature->columns)
+        columns.push_back({.name = std::string(name), .type = {{type}}});
+    } else {
+      if (call.get_type() == Type::kRecord)
+        cursor_.throw_unsupported(call.token_index, "a function in FROM that returns records");
+      columns.push_back({.name = table.calls.size() == 1 && !table.alias.empty()
+                                     ? table.alias
+                                     : get_column_name(call, scope),
+                         .type = call.type});
+    }
+    const std::string sql = rewriter_.render_range(call.range);
+    calls.push_back(fmt::format("{}, {}", columns.size() - earlier_column_count,
+                                signature != nullptr ? sql : fmt::format("'value', 1, {}", sql)));
+  }
+  const size_t value_count = columns.size();
+  // ROWS FROM pads the shorter results with NULLs.
+  for (ResolvedColumn& column : columns) column.type.is_not_null = false;
+  if (table.has_ordinality)
+    columns.push_back({.name = "ordinality", .type = {.declared = {Type::kInt8}, .is_not_null = true}});
+  name_scan_columns(columns, value_count, table.name_range.begin, cursor_);
+  std::string sql = fmt::format("{}(quorate_pack({}))", kFunctionTableName, fmt::join(calls, ", "));
+  // SQLite can materialize a subquery once and index it, whereas it calls a function again for each outer
+  // row.
+  if (scope.progress.reference_count == earlier_reference_count) {
+    std::vector<std::string> names;
+    std::ranges::transform(columns, std::back_inserter(names), &ResolvedColumn::sql_name);
+    sql = fmt::format("(SELECT {} FROM {} LIMIT -1 OFFSET 0)", fmt::join(names, ", "), sql);
+  }
+  rewriter_.overwrite_range(table.name_range, std::move(sql));
+  for (ResolvedColumn& column : columns) column.is_hidden = table.alias.starts_with(kSetAliasPrefix);
+  // The alias of a function with one column also stands for that column's value.
+  const std::string& first_name =
+      table.column_names.empty() ? columns.front().name : table.column_names.front();
+  const std::string& alias = table.alias.empty() ? table.name : table.alias;
+  if (columns.size() == 1 && table.column_names.size() < 2 && !equals_ignoring_case(first_name, alias) &&
+      find_source_column(scope.sources, "", alias).column == nullptr) {
+    columns.push_back(columns.front());
+    columns.back().name = alias;
+    columns.back().is_hidden = true;
+  }
+  return columns;
+}
+
+ResolvedColumns Resolver::resolve_lateral_query(TableReference& table, const Scope& scope) {
+  const size_t earlier_reference_count = scope.progress.reference_count;
+  ResolvedColumns columns = resolve_query(*table.query, scope, {.is_table = true});
+  if (scope.progress.reference_count == earlier_reference_count) return columns;
+  std::vector<std::string> names;
+  std::ranges::transform(columns, std::back_inserter(names), &ResolvedColumn::sql_name);
+  const TokenRange range = table.query->range;
+  name_scan_columns(columns, columns.size(), range.begin, cursor_);
+  rewriter_.wrap_range({range.begin - 1, range.end}, std::string(kFunctionTableName), "");
+  rewriter_.wrap_range(range,
+                       fmt::format("quorate_pack({}, 'packed_rows', 1, (SELECT quorate_pack_rows({}) FROM (",
+                                   columns.size(), quote_identifiers(names)),
+                       ")))");
+  return columns;
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,65 @@
+// Arrays, records and series. The names that begin with a question mark are those that lowerings call.
+#include "dialect/signatures/signature.h"
+
+namespace quorate::sql {
+
+std::vector<Signature> list_array_signatures() {
+  using enum Type;
+  return {
+      {"?subscript", {kAnyArray, kInt8}, kAnyElement, "quorate_array_element", kPassesType},
+      {"?slice", {kAnyArray, kInt8, kInt8}, kAnyArray, "quorate_array_slice", kPassesType},
+      {"?assign", {kAnyArray, kInt8, kAnyElement}, kAnyArray, "quorate_array_assign", kPassesType},
+      {"?extremes", {kAnyArray}, kAnyArray, "quorate_array_extremes", kPassesType},
+      {"?compare", {kAnyElement, kAnyArray, kText, kBoolean}, kBoolean, "quorate_array_compare", kPassesType},
+      {"?match",
+       {kText, kTextArray, kText, kBoolean},
+       kBoolean,
+       "quorate_array_match",
+       0,
+       "",
+       "quorate_ascii_array_match"},
+      {"?match", {kChar, kTextArray, kText, kBoolean}, kBoolean, "", kUnsupported},
+      {"cardinality", {kAnyArray}, kInt4, "quorate_array_cardinality", kPassesType},
+      {"array_length", {kAnyArray, kInt4}, kInt4, "quorate_array_length", kPassesType},
+      {"array_lower", {kAnyArray, kInt4}, kInt4, "quorate_array_lower", kPassesType},
+      {"array_upper", {kAnyArray, kInt4}, kInt4, "quorate_array_upper", kPassesType},
+      {"array_ndims", {kAnyArray}, kInt4, "quorate_array_dimension_count", kPassesType},
+      {"array_dims", {kAnyArray}, kText, "quorate_array_dimensions", kPassesType},
+      {"|| array_cat", {kAnyArray, kAnyArray}, kAnyArray, "quorate_array_concatenate", kPassesType},
+      {"|| array_append", {kAnyArray, kAnyElement}, kAnyArray, "quorate_array_append", kPassesType},
+      {"|| array_prepend", {kAnyElement, kAnyArray}, kAnyArray, "quorate_array_prepend", kPassesType},
+      {"@>", {kAnyArray, kAnyArray}, kBoolean, "quorate_array_contains", kPassesType | kIdenticalArrays},
+      {"<@", {kAnyArray, kAnyArray}, kBoolean, "quorate_array_is_contained", kPassesType | kIdenticalArrays},
+      {"&&", {kAnyArray, kAnyArray}, kBoolean, "quorate_array_overlaps", kPassesType | kIdenticalArrays},
+      {"array_position", {kAnyArray, kAnyElement}, kInt4, "quorate_array_position", kPassesType},
+      {"array_position", {kAnyArray, kAnyElement, kInt4}, kInt4, "quorate_array_position", kPassesType},
+      {"array_positions", {kAnyArray, kAnyElement}, kInt4Array, "quorate_array_positions", kPassesType},
+      {"array_remove", {kAnyArray, kAnyElement}, kAnyArray, "quorate_array_remove", kPassesType},
+      {"array_replace",
+       {kAnyArray, kAnyElement, kAnyElement},
+       kAnyArray,
+       "quorate_array_replace",
+       kPassesType},
+      {"array_fill", {kAnyElement, kInt4Array}, kAnyArray, "quorate_array_fill", kPassesType},
+      {"trim_array", {kAnyArray, kInt4}, kAnyArray, "quorate_array_trim", kPassesType},
+      {"array_reverse", {kAnyArray}, kAnyArray, "quorate_array_reverse", kPassesType},
+      {"array_sort", {kAnyArray}, kAnyArray, "quorate_array_sort", kPassesType},
+      {"array_sort", {kAnyArray, kBoolean}, kAnyArray, "quorate_array_sort", kPassesType},
+      {"array_sort", {kAnyArray, kBoolean, kBoolean}, kAnyArray, "quorate_array_sort", kPassesType},
+      {"array_to_string", {kAnyArray, kText}, kText, "quorate_array_to_string", kPassesType},
+      {"array_to_string", {kAnyArray, kText, kText}, kText, "quorate_array_to_string", kPassesType},
+      {"array_agg", {kAnyElement}, kAnyArray, "quorate_array_agg", kAggregate | kOrderSensitive},
+      {"array_agg", {kAnyArray}, kAnyArray, "", kUnsupported},
+      {"unnest", {kAnyArray}, kAnyElement, "unnest", kReturnsRows | kPassesType},
+      {"generate_subscripts", {kAnyArray, kInt4}, kInt4, "subscripts", kReturnsRows | kPassesType},
+      {"generate_subscripts", {kAnyArray, kInt4, kBoolean}, kInt4, "subscripts", kReturnsRows | kPassesType},
+      {"generate_series", {kInt4, kInt4}, kInt4, "integer_series, 1", kReturnsRows},
+      {"generate_series", {kInt4, kInt4, kInt4}, kInt4, "integer_series", kReturnsRows},
+      {"generate_series", {kInt8, kInt8}, kInt8, "integer_series, 1", kReturnsRows},
+      {"generate_series", {kInt8, kInt8, kInt8}, kInt8, "integer_series", kReturnsRows},
+      {"generate_series", {kNumeric, kNumeric}, kNumeric, "numeric_series, 1", kReturnsRows},
+      {"generate_series", {kNumeric, kNumeric, kNumeric}, kNumeric, "numeric_series", kReturnsRows},
+  };
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,236 @@
+// Parses the expressions that the SQL standard writes with keywords, and lowers each to a call.
+#include <fmt/format.h>
+
+#include "base/sqlstate.h"
+#include "dialect/syntax/parser.h"
+#include "dialect/syntax/statement.h"
+
+namespace quorate::sql {
+
+// Only the innermost of nested lowerings applies in one pass.
+void Parser::add_lowering(uint32_t begin, std::string text) {
+  if (lowerings_.empty() || lowerings_.back().range.end <= begin)
+    lowerings_.push_back({cursor_.get_range_from(begin), std::move(text)});
+}
+
+std::string_view Parser::parse_source(int min_precedence) {
+  return cursor_.get_text(parse_binary(min_precedence).range);
+}
+
+// An omitted bound of a slice becomes the lowest or highest index.
+void Parser::parse_subscript(Expression& expression) {
+  const NestingGuard guard(*this);
+  const std::string_view array = cursor_.get_text(expression.operands.front().range);
+  cursor_.expect_token("[");
+  const std::string_view first = cursor_.peek_token().is(":") ? "0" : parse_source();
+  const bool is_slice = cursor_.accept_token(":");
+  const std::string_view last = !is_slice || cursor_.peek_token().is("]") ? "2147483647" : parse_source();
+  cursor_.expect_token("]");
+  if (is_slice && cursor_.peek_token().is("["))
+    cursor_.throw_unsupported(cursor_.get_index(), "an array of several dimensions");
+  add_lowering(expression.range.begin, is_slice ? fmt::format(R"("?slice"({}, {}, {}))", array, first, last)
+                                                : fmt::format(R"("?subscript"({}, {}))", array, first));
+}
+
+void Parser::parse_time_zone_conversion(Expression& expression) {
+  cursor_.expect_token("AT");
+  const std::string_view time = cursor_.get_text(expression.operands.front().range);
+  if (cursor_.accept_token("LOCAL"))
+    return add_lowering(expression.range.begin, fmt::format("timezone({})", time));
+  cursor_.expect_token("TIME");
+  cursor_.expect_token("ZONE");
+  const std::string_view zone = parse_source(kAtTimeZone + 1);
+  add_lowering(expression.range.begin, fmt::format("timezone({}, {})", zone, time));
+}
+
+void Parser::parse_overlap_test(Expression& expression) {
+  cursor_.expect_token("OVERLAPS");
+  const Expression& left = expression.operands.front();
+  const Expression right = parse_prefix();
+  std::vector<std::string_view> bounds;
+  for (const Expression* period : {&left, &right}) {
+    if (period->kind != ExpressionKind::kRow || period->operands.size() != 2)
+      cursor_.throw_error(period->range.begin, sqlstate::kSyntaxError,
+                          "each operand of OVERLAPS must be a row of two values");
+    for (const Expression& bound : period->operands) bounds.push_back(cursor_.get_text(bound.range));
+  }
+  add_lowering(expression.range.begin, fmt::format(R"("overlaps"({}))", fmt::join(bounds, ", ")));
+}
+
+// These two start after their keywords.
+void Parser::parse_similarity_test(Expression& expression, bool is_negated) {
+  std::string arguments(parse_source(kMembership + 1));
+  if (cursor_.accept_token("ESCAPE")) arguments.append(", ").append(parse_source(kMembership + 1));
+  add_lowering(expression.range.begin, fmt::format("(({}) {}~ similar_to_escape({}))",
+                                                   cursor_.get_text(expression.operands.front().range),
+                                                   is_negated ? "!" : "", arguments));
+}
+
+void Parser::parse_symmetric_range_test(Expression& expression, bool is_negated) {
+  const NestingGuard guard(*this);
+  const std::string_view first = parse_source(kIs);
+  cursor_.expect_token("AND");
+  const std::string_view second = parse_source(kMembership + 1);
+  add_lowering(expression.range.begin,
+               fmt::format("({0}(({1}) BETWEEN ({2}) AND ({3}) OR ({1}) BETWEEN ({3}) AND ({2})))",
+                           is_negated ? "NOT " : "", cursor_.get_text(expression.operands.front().range),
+                           first, second));
+}
+
+// Starts at ANY, SOME or ALL. `symbol` is the operator, with LIKE and ILIKE as ~~ and ~~*.
+void Parser::parse_quantified_test(Expression& expression, std::string_view symbol) {
+  const NestingGuard guard(*this);
+  const Token operation{.text = symbol};
+  const bool is_comparison = operation.is_any({"=", "<>", "!=", "<", "<=", ">", ">="});
+  const Expression& left = expression.operands.front();
+  if ((!is_comparison && !operation.is_any({"~~", "!~~", "~~*", "!~~*", "~", "!~", "~*", "!~*"})) ||
+      skip_parentheses(left).kind == ExpressionKind::kRow)
+    cursor_.throw_unsupported(expression.token_index,
+                              fmt::format("{} with ANY or ALL for these operands", symbol));
+  const bool is_all = cursor_.read_token().is("ALL");
+  std::string array;
+  if (is_at_subquery()) {
+    array = fmt::format("ARRAY({})", cursor_.get_text(parse_subquery()->range));
+    // Only the lowest value, the highest value and a NULL can decide such a comparison.
+    if (is_comparison) array = fmt::format(R"((SELECT "?extremes"({})))", array);
+  } else {
+    array = cursor_.get_text(parse_parenthesized_expression().range);
+  }
+  add_lowering(expression.range.begin,
+               format_quantified_call(cursor_.get_text(left.range), symbol, is_all, array));
+}
+
+std::string format_quantified_call(std::string_view value, std::string_view symbol, bool is_all,
+                                   std::string_view array) {
+  return fmt::format(R"("?{}"({}, {}, '{}', {}))", contains_character(symbol, '~') ? "match" : "compare",
+                     value, array, symbol, is_all);
+}
+
+// Consumes the fields and the precision that follow an interval's type name or string. Returns the further
+// arguments of the function `interval` that applies them, or an empty string if there are none.
+std::string Parser::parse_interval_modifiers() {
+  const std::initializer_list<std::string_view> fields = {"YEAR", "MONTH", "DAY", "HOUR", "MINUTE", "SECOND"};
+  const uint32_t begin = cursor_.get_index();
+  if (cursor_.accept_any(fields) && cursor_.accept_token("TO") && !cursor_.accept_any(fields))
+    cursor_.throw_syntax_error();
+  std::string range;
+  for (uint32_t index = begin; index < cursor_.get_index(); ++index)
+    range.append(index == begin ? "" : " ").append(to_lower(cursor_.get_token(index).text));
+  std::string_view precision = "6";
+  if ((range.empty() || range.ends_with("second")) && cursor_.peek_token(1).kind == TokenKind::kNumber &&
+      cursor_.accept_token("(")) {
+    precision = cursor_.read_token().text;
+    cursor_.expect_token(")");
+  }
+  return cursor_.get_index() == begin ? "" : fmt::format("'{}', {}", range, precision);
+}
+
+void Parser::lower_interval_cast(const Expression& cast, std::string_view modifiers) {
+  if (!modifiers.empty())
+    add_lowering(cast.range.begin, fmt::format(R"("interval"({}, {}))",
+                                               cursor_.get_text(cast.operands.front().range), modifiers));
+}
+
+// Starts after the opening parenthesis of the call. Returns false, and consumes nothing, unless the call has
+// one of the special forms.
+bool Parser::parse_keyword_arguments(Expression& call) {
+  const Token& name = cursor_.get_token(call.token_index);
+  if (!name.is_any({"POSITION", "SUBSTRING", "TRIM", "OVERLAY", "make_interval"})) return false;
+  bool has_keyword = false;
+  for (uint32_t distance = 0, depth = 1;
+       depth > 0 && !has_keyword && cursor_.peek_token(distance).kind != TokenKind::kEnd; ++distance) {
+    const Token& token = cursor_.peek_token(distance);
+    depth += token.is("(") ? 1 : token.is(")") ? -1 : 0;
+    has_keyword = depth == 1 &&
+                  (name.is("POSITION") ? token.is("IN")
+                   : name.is("make_interval")
+                       ? token.is("=>")
+                       : token.is_any({"FROM", "FOR", "SIMILAR", "PLACING", "BOTH", "LEADING", "TRAILING"}) &&
+                             !cursor_.get_token(cursor_.get_index() + distance - 1).is("DISTINCT"));
+  }
+  if (!has_keyword) return false;
+  std::string text;
+  if (name.is("POSITION")) {
+    const std::string_view part = parse_source(kOtherOperator);
+    cursor_.expect_token("IN");
+    text = fmt::format(R"("position"({}, {}))", parse_source(), part);
+  } else if (name.is("make_interval")) {
+    text = parse_interval_arguments();
+  } else {
+    text = name.is("TRIM") ? parse_trim_arguments() : parse_substring_arguments(name.text);
+  }
+  cursor_.expect_token(")");
+  add_lowering(call.range.begin, std::move(text));
+  return true;
+}
+
+// Each of these returns the lowered call.
+std::string Parser::parse_trim_arguments() {
+  const char* function = cursor_.accept_token("LEADING")    ? "ltrim"
+                         : cursor_.accept_token("TRAILING") ? "rtrim"
+                                                            : "btrim";
+  cursor_.accept_token("BOTH");
+  std::vector<std::string_view> arguments;
+  if (!cursor_.peek_token().is("FROM")) arguments.push_back(parse_source());
+  if (cursor_.accept_token("FROM")) arguments.insert(arguments.begin(), parse_source());
+  while (cursor_.accept_token(",")) arguments.push_back(parse_source());
+  return fmt::format("{}({})", function, fmt::join(arguments, ", "));
+}
+
+std::string Parser::parse_substring_arguments(std::string_view function) {
+  std::string text = fmt::format("{}({}", function, parse_source(kOtherOperator));
+  if (cursor_.accept_token("SIMILAR")) {
+    text.append(", ").append(parse_source(kOtherOperator));
+    cursor_.expect_token("ESCAPE");
+    return text.append(", ").append(parse_source()).append(")");
+  }
+  if (cursor_.accept_token("PLACING")) text.append(", ").append(parse_source());
+  std::string_view length = cursor_.accept_token("FOR") ? parse_source() : "";
+  const std::string_view start = cursor_.accept_token("FROM") ? parse_source() : "";
+  if (length.empty() && cursor_.accept_token("FOR")) length = parse_source();
+  if (start.empty() && length.empty()) cursor_.throw_syntax_error();
+  if (start.empty()) return text + fmt::format(", 1, CAST({} AS int4))", length);
+  return text + fmt::format(", {}{}{})", start, length.empty() ? "" : ", ", length);
+}
+
+std::string Parser::parse_interval_arguments() {
+  constexpr std::array<std::string_view, 7> kNames = {"years", "months", "weeks", "days",
+                                                      "hours", "mins",   "secs"};
+  std::array<std::string_view, kNames.size()> arguments;
+  size_t next_index = 0;
+  do {
+    size_t index = next_index++;
+    if (cursor_.peek_token(1).is("=>")) {
+      index = std::ranges::find(kNames, cursor_.read_folded_name()) - kNames.begin();
+      cursor_.read_token();
+      next_index = kNames.size();
+    }
+    if (index >= kNames.size() || !arguments[index].empty())
+      cursor_.throw_error(
+          cursor_.get_index(), sqlstate::kUndefinedFunction,
+          fmt::format("make_interval takes each of {} at most once", fmt::join(kNames, ", ")));
+    arguments[index] = parse_source();
+  } while (cursor_.accept_token(","));
+  std::ranges::replace(arguments, "", "0");
+  return fmt::format("make_interval({})", fmt::join(arguments, ", "));
+}
+
+// Starts after WITHIN GROUP. The sorted value becomes the first argument of an ordinary ordered aggregate.
+void Parser::parse_ordered_set(Expression& call) {
+  cursor_.expect_token("(");
+  cursor_.expect_token("ORDER");
+  cursor_.expect_token("BY");
+  const std::vector<OrderingTerm> terms = parse_ordering();
+  cursor_.expect_token(")");
+  const Token& name = cursor_.get_token(call.token_index);
+  if (!name.is_any({"percentile_cont", "percentile_disc", "mode"}) || terms.size() != 1 || call.is_distinct ||
+      !call.ordering_terms.empty())
+    cursor_.throw_unsupported(call.token_index, fmt::format("WITHIN GROUP in this call of {}", name.text));
+  std::string arguments(cursor_.get_text(terms.front().expression.range));
+  for (const Expression& fraction : call.operands)
+    arguments.append(", ").append(cursor_.get_text(fraction.range));
+  add_lowering(call.range.begin, fmt::format(R"("?{}"({} ORDER BY {}))", to_lower(name.text), arguments,
+                                             cursor_.get_text(terms.front().range)));
+}
+
+}  // namespace quorate::sql

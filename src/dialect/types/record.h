@@ -1,0 +1,25 @@
+#pragma once
+
+// A record's stored form is that of an array with the name, the type's OID and the value of each field.
+#include <span>
+#include <string>
+#include <vector>
+
+#include "dialect/types/time_zone.h"
+#include "dialect/types/value.h"
+
+namespace quorate::sql {
+
+struct RecordField {
+  std::string name;
+  Type type = Type::kUnknown;
+  Value value;  // A NUMERIC has its exact form.
+};
+
+// Throws SqlException unless `text` is a record's stored form.
+std::vector<RecordField> parse_record(std::string_view text);
+
+// PostgreSQL's output, such as (1,"a b").
+std::string format_record_text(std::string_view stored_text, TimeZone zone);
+
+}  // namespace quorate::sql
