@@ -107,43 +107,19 @@ TEST_F(ExecutorTest, RaiseIsNoRestrictViolation) {
   EXPECT_EQ(run("DELETE FROM items"), sqlstate::kRaiseException);
 }
 
-TEST_F(ExecutorTest, EarlierEntryKeepsItsConstraintName) {
-  run_all({"CREATE TABLE t (a INT PRIMARY KEY, b INT UNIQUE, CHECK (b > 0))", "INSERT INTO t VALUES (1, 1)"});
-  for (const auto& [row, expected] : {std::pair("(1, 1)", "t_b_key"), std::pair("(2, 0)", "t_check")}) {
-    const Command command{.user = user,
-                          .statements = {{std::string("INSERT INTO t VALUES ") + row}},
-                          .user_generation = std::nullopt};
-    EXPECT_EQ(execute(command).result.error.value_or(Error{}).constraint, expected);
-  }
-}
-
-TEST_F(ExecutorTest, EarlierEntryKeepsItsErrorForIndexesWithEqualColumns) {
+TEST_F(ExecutorTest, ErrorNamesTheViolatedOneOfIndexesWithEqualColumns) {
   run_all({"CREATE TABLE t (a INT, b INT)", "CREATE UNIQUE INDEX i ON t (a) WHERE b = 1",
            "CREATE UNIQUE INDEX j ON t (a) WHERE b = 2", "INSERT INTO t VALUES (1, 2)"});
-  const Command command{
-      .user = user, .statements = {{"INSERT INTO t VALUES (1, 2)"}}, .user_generation = std::nullopt};
-  EXPECT_EQ(execute(command).result.error.value_or(Error{}).constraint, "i");
   EXPECT_EQ(run_for_error("INSERT INTO t VALUES (1, 2)").constraint, "j");
-}
-
-TEST_F(ExecutorTest, EarlierEntryComparesNoExactNumericWithText) {
-  run_all({"CREATE TABLE t (n NUMERIC, u)", "INSERT INTO t VALUES (1, '1')"});
-  const Command command{
-      .user = user, .statements = {{"DELETE FROM t WHERE n = u"}}, .user_generation = std::nullopt};
-  EXPECT_FALSE(execute(command).result.error);
-  EXPECT_EQ(read("SELECT count(*) FROM t WHERE n = u"), "1");
 }
 
 TEST_F(ExecutorTest, OnConstraintPrefersTheExactName) {
   run_all({R"(CREATE TABLE t (a INT CONSTRAINT "K" UNIQUE, b INT CONSTRAINT k UNIQUE))",
-           R"(CREATE TABLE ambiguous (a INT CONSTRAINT K UNIQUE, b INT CONSTRAINT "K" UNIQUE))",
            "INSERT INTO t VALUES (1, 1)",
            "INSERT INTO t VALUES (2, 1) ON CONFLICT ON CONSTRAINT K DO NOTHING",
            R"(INSERT INTO t VALUES (1, 2) ON CONFLICT ON CONSTRAINT "K" DO NOTHING)"});
   EXPECT_EQ(run(R"(INSERT INTO t VALUES (1, 2) ON CONFLICT ON CONSTRAINT "k" DO NOTHING)"),
             sqlstate::kUniqueViolation);
-  EXPECT_EQ(run(R"(INSERT INTO ambiguous VALUES (1, 2) ON CONFLICT ON CONSTRAINT "K" DO NOTHING)"),
-            sqlstate::kFeatureNotSupported);
 }
 
 TEST_F(ExecutorTest, MapsStatementErrors) {
@@ -217,7 +193,7 @@ TEST_F(ExecutorTest, RunsProcedures) {
 
   const StatementDescription description =
       Block(*this).get_executor().describe_local(user, "CALL add_item($1, $2)", {});
-  EXPECT_THAT(description.parameter_types, ElementsAre(Type::kInt8, Type::kVarchar));
+  EXPECT_THAT(description.parameter_types, ElementsAre(Type::kInt4, Type::kVarchar));
   EXPECT_THAT(description.columns, ElementsAre(Column{"total", Type::kInt8}));
 }
 

@@ -62,9 +62,11 @@ def test_cast_of_an_untyped_value_selects_the_format_of_postgres(connection):
     assert connection.execute(query).fetchone() == ("'a'",)
 
 
-def test_integer_beside_fail_is_a_condition(connection):
+def test_integer_beside_fail_needs_a_cast_to_be_a_condition(connection):
     query = "SELECT 1 WHERE (SELECT CASE WHEN 2 > 1 THEN 1 ELSE fail('x') END)"
-    assert connection.execute(query).fetchall() == [(1,)]
+    with pytest.raises(psycopg.errors.DatatypeMismatch):
+        connection.execute(query)
+    assert connection.execute(query + "::boolean").fetchall() == [(1,)]
 
 
 @pytest.mark.parametrize("expression, expected", [
@@ -98,7 +100,8 @@ def test_jsonb_each_of_postgres_is_refused(connection, argument):
     "CASE u WHEN 1 THEN false WHEN %s THEN true END", "u IN (2, %s)", "u = ANY(ARRAY[2, %s])", "(%s) = u"])
 def test_untyped_parameter_takes_no_type_from_other_items(connection, unique_name, condition):
     connection.execute(f"CREATE TABLE {unique_name} (u); INSERT INTO {unique_name} VALUES (7), ('7'), (1)")
-    assert connection.execute(f"SELECT count(*) FROM {unique_name} WHERE {condition}", ["7"]).fetchone() == (2,)
+    query = f"SELECT count(*) FROM {unique_name} WHERE {condition}"
+    assert connection.execute(query, ["7"]).fetchone() == (2,)
 
 
 @pytest.mark.parametrize("condition", ["%s = u", "(%s) = u"])

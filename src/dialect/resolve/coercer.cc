@@ -19,6 +19,7 @@ bool needs_conversion(const ValueType& source, const DeclaredType& target, CastC
   const Type type = source.declared.type;
   if (is_integer_type(type) && is_integer_type(target.type))
     return target.type != kInt8 && context != CastContext::kImplicit;
+  if (type == kFloat4 && target.type == kFloat8) return false;
   if (source.declared == kPaddedCharType || (target.type == kChar && type != kChar)) return true;
   if (is_text_type(target.type)) return !is_text_type(type) && type != kJson;
   if (type == kTimestamp && target.type == kTimestampTz) return false;
@@ -177,6 +178,8 @@ void Coercer::convert_to_numeric(Expression& expression) {
   if (!expression.type.is_untyped() && is_integer_type(expression.get_type())) {
     expression.type.declared = {kNumeric, -1, 0};
   } else {
+    if (expression.get_type() == kFloat4 && !expression.type.is_untyped())
+      wrap_conversion(expression, {kNumeric}, CastContext::kExplicit);
     if (expression.get_type() == kJsonb) wrap_value(expression, "nullif(", ", 'null')", expression.type);
     wrap_value(expression, "quorate_numeric(", ", 0)", change_type(expression.type, {kNumeric}, false));
   }
@@ -186,7 +189,7 @@ void Coercer::wrap_conversion(Expression& expression, const DeclaredType& target
   if (!is_number_type(target.type)) widen_numeric(expression);
   const Type source = expression.type.is_untyped() ? kUnknown : expression.get_type();
   const ValueType result = change_type(expression.type, target);
-  if (is_integer_type(source) && is_float_type(target.type))
+  if (is_integer_type(source) && target.type == kFloat8)
     return wrap_value(expression, "CAST(", " AS REAL)", result);
   // A cast also rounds a quotient to the digits that a NUMERIC column holds.
   const bool is_cast = context == CastContext::kExplicit ||
@@ -249,9 +252,8 @@ void Coercer::convert_to_output(Expression& expression) {
 void Coercer::expose_to_sqlite(Expression& expression, RequiredDigits digits) {
   if (expression.type.is_stored_form) return;
   digits = has_current_rules() ? limit_required_digits(expression, digits) : RequiredDigits::kNone;
-  const ValueType result{.declared = {kFloat8},
-                         .typing = Typing::kDynamic,
-                         .is_inexact = digits < RequiredDigits::kAllInText && !is_from_earlier_release_};
+  const ValueType result{
+      .declared = {kFloat8}, .typing = Typing::kDynamic, .is_inexact = digits < RequiredDigits::kAllInText};
   // Like a literal in SQLite, '2.0' becomes a double and '2' an integer.
   if (digits == RequiredDigits::kNone) return wrap_value(expression, "(", " + 0)", result);
   wrap_value(expression, "quorate_untyped_number(", fmt::format(", {})", static_cast<int>(digits)), result);

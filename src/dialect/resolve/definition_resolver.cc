@@ -1,4 +1,6 @@
 // Translates DROP and the definitions of indexes, views and triggers, and dispatches those of tables.
+#include <fmt/format.h>
+
 #include "base/sqlstate.h"
 #include "dialect/resolve/resolver.h"
 #include "dialect/resolve/stored_expression.h"
@@ -44,7 +46,7 @@ TableReference Resolver::parse_new_name() {
 }
 
 // A relation would hide the built-in table of its name, which translations and the executor's queries read.
-// A definition of an earlier release keeps its name.
+// An imported definition keeps its name.
 void Resolver::check_name_unreserved(std::string_view name) const {
   if (context_.typing != Typing::kStrict ||
       !Token{.text = name}.is_any({"quorate_function_rows", "quorate_jobs", "quorate_statements", "json_each",
@@ -111,15 +113,24 @@ void Resolver::resolve_immutable(Expression& expression, const std::function<voi
 void Resolver::translate_create_view() {
   is_view_ = true;
   parse_new_name();
-  if (cursor_.peek_token().is("(")) cursor_.skip_parentheses();
+  const uint32_t list_begin = cursor_.get_index();
+  std::vector<std::string> names;
+  if (cursor_.peek_token().is("(")) names = cursor_.read_name_list();
+  const TokenRange list_range = cursor_.get_range_from(list_begin);
   cursor_.expect_token("AS");
   Query query = parser_.parse_query();
   cursor_.expect_end();
   ViewSummary summary;
   summary.expansion =
       expansion_.measure_part([&] { summary.columns = resolve_query(query, {}, {.is_table = true}); });
-  if (has_earlier_spelling()) {
-    for (ResolvedColumn& column : summary.columns) column.folding = Folding::kNone;
+  if (!names.empty() && has_current_rules()) {
+    if (names.size() > summary.columns.size())
+      cursor_.throw_error(list_begin, sqlstate::kSyntaxError,
+                          "CREATE VIEW specifies more column names than columns");
+    // SQLite needs a name for each column.
+    for (const ResolvedColumn& column : std::span(summary.columns).subspan(names.size()))
+      names.push_back(column.name);
+    rewriter_.replace_range(list_range, fmt::format("({})", quote_identifiers(names)));
   }
   summary.expansion.depth += parser_.get_window_count();
   rewriter_.replace_token(query.range.begin - 1, "AS " + format_view_summary(summary));
@@ -140,7 +151,7 @@ void Resolver::translate_create_trigger() {
   }
   cursor_.expect_token("BEGIN");
   // PostgreSQL parses a trigger's function in the session that fires it, but its WHEN clause at creation.
-  if (has_current_rules() && !context_.is_restored_source) coercer_.defer_local_literals();
+  if (has_current_rules()) coercer_.defer_local_literals();
   do {
     // The checks of check_truncate would not hold when the trigger fires.
     if (cursor_.peek_token().is("TRUNCATE") && has_current_rules())

@@ -229,11 +229,6 @@ ValueType Coercer::unify_values(Values values, std::string_view construct) {
   return result;
 }
 
-Typing Coercer::choose_error_typing(const Expression& error) {
-  typed_errors_.token_indexes.insert(error.token_index);
-  return typed_errors_.loose_token_indexes.contains(error.token_index) ? Typing::kLoose : Typing::kStrict;
-}
-
 // An error gives no value, so it takes the type of the other values. Returns nothing if `values` has no
 // error, or if the result is untyped.
 std::optional<ValueType> Coercer::unify_with_errors(Values values, std::string_view construct) {
@@ -243,8 +238,6 @@ std::optional<ValueType> Coercer::unify_with_errors(Values values, std::string_v
   std::ranges::remove_copy_if(values, std::back_inserter(results), is_error);
   const bool is_flexible = std::ranges::all_of(results, &Expression::is_flexible);
   if (is_flexible && std::ranges::all_of(results, is_null_constant)) return (*error)->type;
-  const Typing typing = choose_error_typing(**error);
-  for (Expression* value : results) value->type.typing = std::max(value->type.typing, typing);
   if (is_flexible && results.front()->type.typing != Typing::kStrict) return std::nullopt;
   ValueType type = convert_to_common_type(results, construct);
   type.is_not_null = false;
@@ -256,7 +249,7 @@ std::optional<ValueType> Coercer::unify_with_errors(Values values, std::string_v
 
 ValueType Coercer::convert_to_common_type(Values values, std::string_view construct) {
   if (const std::optional<ValueType> type = unify_with_errors(values, construct)) return *type;
-  const CommonType common = choose_common_type(values);
+  CommonType common = choose_common_type(values);
   if (common.is_dynamic) {
     const bool is_number = std::ranges::all_of(values, is_number_type, &Expression::get_type);
     expose_all(values, common.type, RequiredDigits::kAllInCast);
@@ -265,6 +258,10 @@ ValueType Coercer::convert_to_common_type(Values values, std::string_view constr
             Typing::kDynamic,
             std::ranges::any_of(values, may_be_rounded_numeric)};
   }
+  // A "char" converts to text, but is of another category.
+  if (const auto single = std::ranges::find(values, kSingleChar, &Expression::get_type);
+      single != values.end() && common.type.type != kSingleChar)
+    common.mismatch = *single;
   if (common.mismatch != nullptr) {
     cursor_.throw_error(
         common.mismatch->range.begin, sqlstate::kDatatypeMismatch,
@@ -306,7 +303,6 @@ ValueType Coercer::unify_padded_values(Values values) {
 }
 
 void Coercer::unify_dynamic_operands(Values operands, const DeclaredType& type) {
-  if (is_from_earlier_release_) return expose_all(operands, type, RequiredDigits::kNone);
   const std::vector<Expression*> columns = list_columns_without_affinity(operands);
   // An exact NUMERIC would differ from its own rounded copy.
   if (needs_exact_comparison(operands, columns, cursor_) &&
@@ -322,7 +318,24 @@ void Coercer::unify_dynamic_operands(Values operands, const DeclaredType& type) 
   for (Expression* column : columns) wrap_value(*column, "CAST(", " AS NUMERIC)", column->type);
 }
 
+void Coercer::widen_real_comparison(Values operands) {
+  const auto is_other_number = [](const Expression* operand) {
+    return !operand->is_flexible && is_number_type(operand->get_type()) && operand->get_type() != kFloat4;
+  };
+  if (std::ranges::none_of(operands, is_other_number)) return;
+  for (Expression* operand : operands) {
+    if (operand->get_type() == kFloat4) convert_to(*operand, {kFloat8}, CastContext::kImplicit);
+  }
+}
+
+void Coercer::convert_real_items(Values operands) {
+  const CommonType common = choose_common_type(operands);
+  if (common.is_dynamic || common.mismatch != nullptr || common.type.type != kFloat4) return;
+  for (Expression* item : operands.subspan(1)) convert_to(*item, common.type, CastContext::kImplicit);
+}
+
 void Coercer::unify_operands(Values operands, uint32_t token_index) {
+  widen_real_comparison(operands);
   CommonType common = choose_common_type(operands);
   if (common.is_dynamic) {
     // Each pair is compared on its own, so an item takes no type from the others. Only a column can be
@@ -356,7 +369,7 @@ void Coercer::unify_operands(Values operands, uint32_t token_index) {
 // A local time such as 9999-12-31 23:59 can be compared even if no TIMESTAMPTZ holds it.
 void Coercer::convert_operand(Expression& operand, const DeclaredType& type) {
   if (type.type != kTimestampTz || !operand.type.is_strict() || !is_datetime_type(operand.get_type()) ||
-      !needs_session_zone(operand, type.type) || operand.constant || is_from_earlier_release_)
+      !needs_session_zone(operand, type.type) || operand.constant)
     return convert_to(operand, type, CastContext::kImplicit);
   wrap_value(operand, "quorate_local_key(", ")", {.declared = type, .is_not_null = operand.type.is_not_null});
 }
@@ -406,7 +419,7 @@ void Coercer::convert_float_operands(Values operands, const DeclaredType& type) 
     if (!is_column) convert_to(*operand, type, CastContext::kImplicit);
     (is_column && operand->get_type() == kInt8 ? columns : others).push_back(operand);
   }
-  if (columns.empty() || is_from_earlier_release_) return;
+  if (columns.empty()) return;
   if (std::ranges::any_of(others, may_be_inexact_integer)) {
     for (Expression* column : columns) convert_to(*column, type, CastContext::kImplicit);
     return;
@@ -474,8 +487,7 @@ void Coercer::convert_text_items(Values operands) {
 // indexes. Two keys may be equal although their values differ.
 void Coercer::align_numeric_forms(Values operands) {
   // A parameter has no index to keep, so it is converted instead of an exact column that it is compared with.
-  const bool keeps_parameters =
-      is_from_earlier_release_ || (operands.size() > 2 && has_stored_form(operands.front()));
+  const bool keeps_parameters = operands.size() > 2 && has_stored_form(operands.front());
   const auto is_stored_variable = [&](const Expression* operand) {
     return has_stored_form(operand) && !operand->constant &&
            (operand->parameter_number == 0 || keeps_parameters);

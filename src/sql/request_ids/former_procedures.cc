@@ -43,7 +43,7 @@ StatementDescription describe_call(const StatementPlan& plan, Schema& schema) {
 
 void retain_procedure_definition(TransactionContext& context, const std::string& name) {
   const ProcedureDetails* procedure = context.schema.find_procedure(name);
-  if (procedure == nullptr || context.is_from_earlier_release) return;
+  if (procedure == nullptr) return;
   context.connection.run_query(
       fmt::format("CREATE TABLE IF NOT EXISTS {} (name TEXT, parameter_count INTEGER, "
                   "definition TEXT NOT NULL, PRIMARY KEY (name, parameter_count)) WITHOUT ROWID",
@@ -65,7 +65,7 @@ StatementDescription describe_former_call(TransactionContext& context, const Sta
     for (const Row& row : context.connection.run_query(
              fmt::format("SELECT definition FROM {} WHERE name = ?1", kFormerProcedureTable),
              {std::get<ProcedureDetails>(plan.get_parsed().details).name})) {
-      const auto procedure = std::get<ProcedureDetails>(parse_statement(get_text(row[0])).details);
+      const ProcedureDetails procedure = parse_stored_procedure(get_text(row[0]));
       SchemaWithProcedure former_schema(schema, procedure);
       try {
         return describe_call(plan, former_schema);
