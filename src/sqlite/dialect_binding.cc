@@ -120,7 +120,7 @@ int bind_dialect(sqlite3* handle, std::exception_ptr* exception) {
   }
   for (const AggregateFunction& function : get_aggregate_functions()) {
     const int code = sqlite3_create_window_function(
-        handle, function.name, function.argument_count, kFlags,
+        handle, function.name.c_str(), function.argument_count, kFlags,
         new Binding{exception, nullptr, function.create_state}, step_aggregate<&Aggregate::add_row>,
         finish_aggregate, read_aggregate, step_aggregate<&Aggregate::remove_row>, delete_binding);
     if (code != SQLITE_OK) return code;

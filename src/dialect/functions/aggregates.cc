@@ -181,7 +181,7 @@ class SingleValue final : public Aggregate {
   std::optional<Value> value_;
 };
 
-constexpr auto kFunctions = std::to_array<AggregateFunction>({
+const auto kFunctions = std::to_array<AggregateFunction>({
     {"quorate_numeric_sum", 1, create_state<NumericSum<Statistic::kSum>>},
     {"quorate_numeric_avg", 1, create_state<NumericSum<Statistic::kAverage>>},
     {"quorate_float_sum", 1, create_state<FloatSum<Statistic::kSum, false>>},
@@ -204,8 +204,9 @@ constexpr auto kFunctions = std::to_array<AggregateFunction>({
 std::span<const AggregateFunction> get_aggregate_functions() {
   static const auto kAllFunctions = [] {
     std::vector<AggregateFunction> functions(kFunctions.begin(), kFunctions.end());
-    for (const auto part : {get_collecting_aggregates(), get_statistical_aggregates()})
-      functions.insert(functions.end(), part.begin(), part.end());
+    add_collecting_aggregates(functions);
+    add_json_aggregates(functions);
+    add_statistical_aggregates(functions);
     return functions;
   }();
   return kAllFunctions;

@@ -3,6 +3,8 @@
 
 #include <memory>
 #include <span>
+#include <string>
+#include <vector>
 
 #include "dialect/types/value.h"
 
@@ -22,7 +24,7 @@ class Aggregate {
 };
 
 struct AggregateFunction {
-  const char* name;
+  std::string name;
   int argument_count;
   std::unique_ptr<Aggregate> (*create_state)();
 };
@@ -35,7 +37,8 @@ std::unique_ptr<Aggregate> create_state() {
 std::span<const AggregateFunction> get_aggregate_functions();
 
 // The parts of get_aggregate_functions.
-std::span<const AggregateFunction> get_collecting_aggregates();
-std::span<const AggregateFunction> get_statistical_aggregates();
+void add_collecting_aggregates(std::vector<AggregateFunction>& functions);
+void add_json_aggregates(std::vector<AggregateFunction>& functions);
+void add_statistical_aggregates(std::vector<AggregateFunction>& functions);
 
 }  // namespace quorate::sql

@@ -42,6 +42,9 @@ inline const std::string& get_bytes_argument(Value& argument) {
   return blob != nullptr ? blob->bytes : get_text_argument(argument);
 }
 
+// The microseconds of a non-NULL DATE, TIMESTAMP or TIMESTAMPTZ.
+int64_t get_time_argument(Value& argument);
+
 // The elements of an array, and none for NULL.
 std::vector<Value> get_array_argument(Value& argument, Type element_type);
 
@@ -80,5 +83,8 @@ std::span<const ScalarFunction> get_key_cast_functions();
 std::span<const ScalarFunction> get_array_functions();
 std::span<const ScalarFunction> get_record_functions();
 std::span<const ScalarFunction> get_packing_functions();
+std::span<const ScalarFunction> get_interval_functions();
+std::span<const ScalarFunction> get_json_constructors();
+std::span<const ScalarFunction> get_jsonb_functions();
 
 }  // namespace quorate::sql

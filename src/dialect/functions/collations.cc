@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "dialect/syntax/ascii.h"
 #include "dialect/types/conversion.h"
+#include "dialect/types/interval.h"
 #include "dialect/types/jsonb.h"
 
 namespace quorate::sql {
@@ -48,6 +49,18 @@ int compare_keys(const Key& left, const Key& right) {
   return left < right ? -1 : right < left ? 1 : 0;
 }
 
+// Text that is no interval sorts last.
+int compare_intervals(std::string_view left, std::string_view right) {
+  const auto get_key = [](std::string_view text) -> std::pair<std::string_view, WideCount> {
+    try {
+      return {"", parse_interval(text).get_span_us()};
+    } catch (const SqlException&) {
+      return {text, 0};
+    }
+  };
+  return left == right ? 0 : compare_keys(get_key(left), get_key(right));
+}
+
 // Text that is no stored form sorts last. A record has its names and types among its values.
 template <Type element_type, bool is_record = false>
 int compare_arrays(std::string_view left_text, std::string_view right_text) {
@@ -76,6 +89,7 @@ double get_float_key(const Value& value) {
 constexpr auto kCollations = std::to_array<Collation>({
     {"quorate_numeric", Type::kNumeric, compare_exact_numerics},
     {"quorate_jsonb", Type::kJsonb, compare_jsonb},
+    {"quorate_interval", Type::kInterval, compare_intervals},
     {"quorate_record", Type::kRecord, compare_arrays<Type::kUnknown, true>},
     // It also serves all arrays that no other collation names.
     {"quorate_array", Type::kTextArray, compare_arrays<Type::kText>},

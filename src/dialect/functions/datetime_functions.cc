@@ -18,10 +18,6 @@ TimeZone get_utc() {
   return {};
 }
 
-int64_t get_time_argument(Value& argument) {
-  return parse_datetime(get_text_argument(argument), Type::kTimestampTz);
-}
-
 Value add_days(Arguments arguments) {
   return format_datetime(add_time_units(get_time_argument(arguments[0]), get_integer_argument(arguments[1]),
                                         kMicrosecondsPerDay),
@@ -41,8 +37,10 @@ Value subtract_dates(Arguments arguments) {
 // Takes a time, an interval, and 1 to add it or -1 to subtract it.
 template <ZoneGetter get_zone>
 Value shift_time(Arguments arguments) {
-  return format_timestamp(add_interval(get_time_argument(arguments[0]), get_text_argument(arguments[1]),
-                                       get_integer_argument(arguments[2]) < 0 ? -1 : 1, get_zone()));
+  const Interval interval = parse_interval(get_text_argument(arguments[1]));
+  return format_timestamp(add_interval(get_time_argument(arguments[0]),
+                                       get_integer_argument(arguments[2]) < 0 ? -interval : interval,
+                                       get_zone()));
 }
 
 template <ZoneGetter get_zone>
@@ -51,48 +49,20 @@ Value truncate_timestamp(Arguments arguments) {
       truncate_time(get_time_argument(arguments[1]), get_text_argument(arguments[0]), get_zone()));
 }
 
-int64_t get_field_millionths(Arguments arguments, TimeZone zone) {
-  return extract_field_millionths(get_time_argument(arguments[1]), get_text_argument(arguments[0]), zone);
-}
-
-template <ZoneGetter get_zone>
-Value extract_double(Arguments arguments) {
-  return static_cast<double>(get_field_millionths(arguments, get_zone())) / 1e6;
-}
-
 // Returns the exact form of a NUMERIC.
-template <ZoneGetter get_zone>
+template <Type type, ZoneGetter get_zone = get_utc>
 Value extract_numeric(Arguments arguments) {
-  const int64_t millionths = get_field_millionths(arguments, get_zone());
-  const std::string field = to_lower(get_text_argument(arguments[0]));
-  if (field != "epoch" && field != "second") return std::to_string(millionths / 1'000'000);
-  const auto [whole, fraction] = std::div(std::abs(millionths), int64_t{1'000'000});
-  return fmt::format("{}{}.{:06}", millionths < 0 ? "-" : "", whole, fraction);
+  const std::string& field = get_text_argument(arguments[0]);
+  if (type == Type::kInterval) return extract_field(parse_interval(get_text_argument(arguments[1])), field);
+  const int64_t time_us = type == Type::kTime ? parse_time_of_day(get_text_argument(arguments[1]))
+                                              : get_time_argument(arguments[1]);
+  return extract_field(time_us, field, type, get_zone());
 }
 
-Value extract_date_field(Arguments arguments) {
-  const std::string field = to_lower(get_text_argument(arguments[0]));
-  if (field == "hour" || field == "minute" || field == "second")
-    throw SqlException(sqlstate::kFeatureNotSupported,
-                       fmt::format("unit \"{}\" not supported for type date", field));
-  return std::to_string(get_field_millionths(arguments, get_utc()) / 1'000'000);
-}
-
-// Applies `extract_field`, which takes a timestamp, to a TIME.
-template <Value (*extract_field)(Arguments)>
-Value extract_time_field(Arguments arguments) {
-  const std::string field = to_lower(get_text_argument(arguments[0]));
-  if (field != "hour" && field != "minute" && field != "second" && field != "epoch") {
-    throw SqlException(sqlstate::kFeatureNotSupported,
-                       fmt::format("unit \"{}\" not supported for type time", field));
-  }
-  std::string time(get_text_argument(arguments[1]));
-  if (field == "hour") {  // A timestamp has no hour 24, so the hour is read as a minute.
-    arguments[0] = "minute";
-    time = "00:" + time.substr(0, 2);
-  }
-  arguments[1] = "1970-01-01 " + time;
-  return extract_field(arguments);
+template <Type type, ZoneGetter get_zone = get_utc>
+Value extract_double(Arguments arguments) {
+  Value number = extract_numeric<type, get_zone>(arguments);
+  return get_float_argument(number);
 }
 
 // Takes a DATE or a TIMESTAMP that is compared with a TIMESTAMPTZ.
@@ -116,21 +86,29 @@ constexpr auto kFunctions = std::to_array<ScalarFunction>({
     {"quorate_subtract_dates", 2, call_strict<subtract_dates>},
     {"quorate_add_interval", 3, call_strict<shift_time<get_utc>>},
     {"date_trunc", 2, call_strict<truncate_timestamp<get_utc>>},
-    {"date_part", 2, call_strict<extract_double<get_utc>>},
-    {"quorate_extract", 2, call_strict<extract_numeric<get_utc>>},
-    {"quorate_extract_time", 2, call_strict<extract_time_field<extract_numeric<get_utc>>>},
-    {"quorate_time_part", 2, call_strict<extract_time_field<extract_double<get_utc>>>},
-    {"quorate_extract_date", 2, call_strict<extract_date_field>},
+    {"date_part", 2, call_strict<extract_double<Type::kTimestampTz>>},
+    {"quorate_extract", 2, call_strict<extract_numeric<Type::kTimestampTz>>},
+    {"quorate_extract_time", 2, call_strict<extract_numeric<Type::kTime>>},
+    {"quorate_time_part", 2, call_strict<extract_double<Type::kTime>>},
+    {"quorate_extract_date", 2, call_strict<extract_numeric<Type::kDate>>},
+    {"quorate_extract_interval", 2, call_strict<extract_numeric<Type::kInterval>>},
+    {"quorate_interval_part", 2, call_strict<extract_double<Type::kInterval>>},
     {"quorate_local_add_interval", 3, call_strict<shift_time<get_session_time_zone>>, kUsesTimeZone},
     {"quorate_local_bound", 2, call_strict<get_local_bound>, kUsesTimeZone},
     {"quorate_local_key", 1, call_strict<compute_instant_key>, kUsesTimeZone},
     {"quorate_local_nullif", 2, compute_local_nullif, kUsesTimeZone},
     {"quorate_local_date_trunc", 2, call_strict<truncate_timestamp<get_session_time_zone>>, kUsesTimeZone},
-    {"quorate_local_date_part", 2, call_strict<extract_double<get_session_time_zone>>, kUsesTimeZone},
-    {"quorate_local_extract", 2, call_strict<extract_numeric<get_session_time_zone>>, kUsesTimeZone},
+    {"quorate_local_date_part", 2, call_strict<extract_double<Type::kTimestampTz, get_session_time_zone>>,
+     kUsesTimeZone},
+    {"quorate_local_extract", 2, call_strict<extract_numeric<Type::kTimestampTz, get_session_time_zone>>,
+     kUsesTimeZone},
 });
 
 }  // namespace
+
+int64_t get_time_argument(Value& argument) {
+  return parse_datetime(get_text_argument(argument), Type::kTimestampTz);
+}
 
 Value get_local_bound(Arguments arguments) {
   const int64_t time_us = get_time_argument(arguments[0]);

@@ -3,8 +3,12 @@
 
 #include "base/error.h"
 #include "base/sqlstate.h"
+#include "dialect/execution_host.h"
 #include "dialect/functions/arguments.h"
+#include "dialect/functions/json_parts.h"
+#include "dialect/functions/row_functions.h"
 #include "dialect/functions/text.h"
+#include "dialect/syntax/ascii.h"
 #include "dialect/types/conversion.h"
 #include "dialect/types/json_reader.h"
 #include "dialect/types/jsonb.h"
@@ -55,19 +59,89 @@ void check_surrogate_pairs(std::string_view json) {
   }
 }
 
+template <bool is_jsonb>
+void check_extractable(std::string_view json) {
+  check_no_escaped_nul(json);
+  if (!is_jsonb) check_surrogate_pairs(json);
+}
+
+template <bool is_jsonb, bool returns_text>
+Value format_child(std::string_view child) {
+  if (returns_text && get_json_kind(child) <= JsonKind::kString) return convert_json_to_text(child);
+  return is_jsonb ? normalize_jsonb(child) : std::string(child);
+}
+
 // The operators -> and, with `returns_text`, ->>.
 template <bool is_jsonb, bool returns_text>
 Value get_child(Arguments arguments) {
   const std::string& json = get_text_argument(arguments[0]);
   const std::string_view child = find_child(json, arguments[1], is_jsonb);
-  check_no_escaped_nul(is_jsonb ? child : json);
-  if (!is_jsonb) check_surrogate_pairs(json);
+  check_extractable<is_jsonb>(is_jsonb ? child : json);
   if (child.empty()) return {};
-  JsonReader reader(child);
-  if (returns_text && reader.peek_kind() == JsonKind::kNull) return {};
-  if (returns_text && reader.peek_kind() == JsonKind::kString) return reader.read_string();
-  return is_jsonb ? normalize_jsonb(child) : std::string(child);
+  return format_child<is_jsonb, returns_text>(child);
 }
+
+// The operators #> and #>>.
+template <bool is_jsonb, bool returns_text>
+Value get_descendant(Arguments arguments) {
+  std::string_view json = get_text_argument(arguments[0]);
+  check_extractable<is_jsonb>(json);
+  for (Value& selector : get_array_argument(arguments[1], Type::kText)) {
+    const JsonKind kind = get_json_kind(json);
+    if (is_null(selector) || !is_json_container(kind)) return {};
+    if (const auto index = parse_json_index(get_text_argument(selector)); index && kind == JsonKind::kArray)
+      selector = *index;
+    json = find_child(json, selector, is_jsonb);
+    if (json.empty()) return {};
+  }
+  return format_child<is_jsonb, returns_text>(strip_whitespace(json));
+}
+
+// Takes a value and each element of a path.
+template <bool is_jsonb, bool returns_text>
+Value extract_path(Arguments arguments) {
+  if (arguments.empty()) return {};
+  std::array<Value, 2> operands = {std::move(arguments[0]), format_array(arguments.subspan(1), Type::kText)};
+  return get_descendant<is_jsonb, returns_text>(operands);
+}
+
+Value get_kind_name(Arguments arguments) {
+  constexpr std::array kNames = {"null", "string", "number", "boolean", "array", "object"};
+  return kNames[static_cast<size_t>(get_json_kind(get_text_argument(arguments[0]))) -
+                static_cast<size_t>(JsonKind::kNull)];
+}
+
+// Lists the keys, the values or both of an array or an object.
+template <bool is_jsonb, JsonKind kind, bool has_keys, bool has_values, bool returns_text = false>
+std::unique_ptr<RowSource> open_parts(Arguments arguments) {
+  const std::string json =
+      is_jsonb ? normalize_jsonb(get_text_argument(arguments[0])) : get_text_argument(arguments[0]);
+  if (get_json_kind(json) != kind)
+    throw_invalid_argument(kind == JsonKind::kArray ? "cannot extract elements from a non-array"
+                                                    : "cannot extract keys from a non-object");
+  if (has_keys || returns_text) check_extractable<is_jsonb>(json);
+  std::vector<Value> values;
+  for (JsonPart& part : list_json_parts(json)) {
+    ExecutionHost::reserve_growth(values.size() * sizeof(Value));
+    if (has_keys) values.emplace_back(std::move(part.key));
+    if (has_values)
+      values.push_back(returns_text ? convert_json_to_text(part.value) : std::string(part.value));
+  }
+  return make_list_source(std::move(values));
+}
+
+constexpr auto kRowFunctions = std::to_array<RowFunction>({
+    {"json_array_elements", 1, open_parts<false, JsonKind::kArray, false, true>},
+    {"jsonb_array_elements", 1, open_parts<true, JsonKind::kArray, false, true>},
+    {"json_array_elements_text", 1, open_parts<false, JsonKind::kArray, false, true, true>},
+    {"jsonb_array_elements_text", 1, open_parts<true, JsonKind::kArray, false, true, true>},
+    {"json_each", 1, open_parts<false, JsonKind::kObject, true, true>},
+    {"jsonb_each", 1, open_parts<true, JsonKind::kObject, true, true>},
+    {"json_each_text", 1, open_parts<false, JsonKind::kObject, true, true, true>},
+    {"jsonb_each_text", 1, open_parts<true, JsonKind::kObject, true, true, true>},
+    {"json_object_keys", 1, open_parts<false, JsonKind::kObject, true, false>},
+    {"jsonb_object_keys", 1, open_parts<true, JsonKind::kObject, true, false>},
+});
 
 Value get_array_length(Arguments arguments) {
   const std::string& json = get_text_argument(arguments[0]);
@@ -95,16 +169,9 @@ Value quote_members(Arguments arguments) {
 
 // Takes a value that has been cast to text, and the OID of its type before that.
 Value convert_to_json(Arguments arguments) {
-  std::string text = get_text_argument(arguments[0]);
-  const auto type = static_cast<Type>(get_integer_argument(arguments[1]));
-  if (is_json_type(type) || type == Type::kBoolean || (is_number_type(type) && !text.ends_with("Infinity")))
-    return text;
-  if (const size_t space = text.find(' '); is_datetime_type(type) && space != std::string::npos) {
-    text[space] = 'T';
-    if (type == Type::kTimestampTz && text.find_last_of("+-") + 3 == text.size()) text += ":00";
-  }
   std::string json;
-  append_json_string(json, text);
+  append_json_scalar(json, get_text_argument(arguments[0]),
+                     static_cast<Type>(get_integer_argument(arguments[1])));
   return json;
 }
 
@@ -120,11 +187,25 @@ constexpr auto kFunctions = std::to_array<ScalarFunction>({
     {"quorate_jsonb_get_text", 2, call_strict<get_child<true, true>>},
     {"quorate_json_array", -1, build_array},
     {"quorate_json_array_length", 1, call_strict<get_array_length>},
+    {"quorate_json_path", 2, call_strict<get_descendant<false, false>>},
+    {"quorate_json_path_text", 2, call_strict<get_descendant<false, true>>},
+    {"quorate_jsonb_path", 2, call_strict<get_descendant<true, false>>},
+    {"quorate_jsonb_path_text", 2, call_strict<get_descendant<true, true>>},
+    {"quorate_json_extract_path", -1, call_strict<extract_path<false, false>>},
+    {"quorate_json_extract_path_text", -1, call_strict<extract_path<false, true>>},
+    {"quorate_jsonb_extract_path", -1, call_strict<extract_path<true, false>>},
+    {"quorate_jsonb_extract_path_text", -1, call_strict<extract_path<true, true>>},
+    {"quorate_json_typeof", 1, call_strict<get_kind_name>},
+    // Definitions that earlier releases stored call these.
     {"quorate_json_members", 1, call_strict<quote_members>},
     {"quorate_to_json", 2, call_strict<convert_to_json>},
 });
 
 }  // namespace
+
+std::span<const RowFunction> get_json_row_functions() {
+  return kRowFunctions;
+}
 
 std::span<const ScalarFunction> get_json_functions() {
   return kFunctions;

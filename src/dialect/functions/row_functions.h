@@ -46,6 +46,8 @@ struct RowFunction {
 
 // The functions of each subject.
 std::span<const RowFunction> get_array_row_functions();
+std::span<const RowFunction> get_json_row_functions();
+std::span<const RowFunction> get_time_row_functions();
 
 // Appends `values` to the argument of a scan.
 void append_packed_values(std::string& output, std::span<const Value> values);

@@ -33,7 +33,7 @@ std::vector<Type> list_argument_types(const Expression& call, bool are_loose_val
 std::string describe_call(const Expression& call, std::string_view name) {
   std::vector<std::string> types;
   std::ranges::transform(call.operands, std::back_inserter(types), describe_type);
-  if (name.starts_with(kLoweredCallPrefix))
+  if (call.kind == ExpressionKind::kFunction && name.starts_with(kLoweredCallPrefix))
     return fmt::format("operation {}({})", name.substr(1), fmt::join(types, ", "));
   if (call.kind == ExpressionKind::kFunction)
     return fmt::format("function {}({})", name, fmt::join(types, ", "));
@@ -280,6 +280,9 @@ void Resolver::apply_signature(Expression& call, const std::string& name, const 
     coercer_.make_comparable(key);
     distinct_order = fmt::format(" ORDER BY {} NULLS LAST", rewriter_.render_range(key.range));
   }
+  const bool has_composite_argument =
+      !call.operands.empty() && (call.operands.front().get_type() == kRecord ||
+                                 get_element_type(call.operands.front().get_type()) != kUnknown);
   call.type = convert_arguments(call, name, signature);
   const Type array_type = unify_polymorphic_arguments(call, signature, coercer_, cursor_);
   if (const Type element_type = get_element_type(array_type); signature.result == kAnyElement) {
@@ -305,14 +308,18 @@ void Resolver::apply_signature(Expression& call, const std::string& name, const 
   if (!signature.ascii_sql.empty() &&
       ValueType{.collation = derive_collation(call.operands)}.has_c_collation())
     sql = signature.ascii_sql;
+  if (sql == kPrefixedName) sql += name;
+  // PostgreSQL puts each such element on a line of its own.
+  if (name == "json_agg" && has_composite_argument) sql = "quorate_json_line_agg";
   if (signature.has_trait(kReturnsRows)) {
     call.row_signature = &signature;
     return write_row_call(call, sql, signature.has_trait(kPassesType), rewriter_);
   }
   if (call.window != nullptr && signature.has_trait(kHasWindowVariant)) sql += "_window";
   // SQLite allows DISTINCT only with one argument, and does not sort the values.
-  if (name == "string_agg" && call.is_distinct)
-    sql = "quorate_distinct_string_agg({0}, {1})";
+  if (name == "string_agg" && call.is_distinct && signature.result == kBytea)
+    cursor_.throw_unsupported(call.token_index, "string_agg of distinct bytea values");
+  if (name == "string_agg" && call.is_distinct) sql = "quorate_distinct_string_agg({0}, {1})";
   if (name == "string_agg" && call.is_distinct && !call.ordering_terms.empty()) {
     sql = "quorate_ordered_distinct_string_agg";
     rewriter_.replace_token(call.token_index + 2, "");

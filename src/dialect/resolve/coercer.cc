@@ -27,8 +27,9 @@ bool needs_conversion(const ValueType& source, const DeclaredType& target, CastC
 }
 
 bool is_mutable_cast(Type source, Type target) {
-  return (is_datetime_type(source) && is_text_type(target)) ||
-         (is_text_type(source) && (is_datetime_type(target) || target == kTime));
+  const auto has_styles = [](Type type) { return is_datetime_type(type) || type == kInterval; };
+  return (has_styles(source) && is_text_type(target)) ||
+         (is_text_type(source) && (has_styles(target) || target == kTime));
 }
 
 ValueType change_type(ValueType type, const DeclaredType& declared, bool is_stored_form = true) {

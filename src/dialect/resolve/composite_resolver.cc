@@ -5,6 +5,7 @@
 #include "dialect/resolve/polymorphism.h"
 #include "dialect/resolve/resolver.h"
 #include "dialect/syntax/statement.h"
+#include "dialect/types/conversion.h"
 
 namespace quorate::sql {
 namespace {
@@ -51,6 +52,7 @@ void Resolver::resolve_array_value(Expression& array, const Scope& scope) {
   std::vector<Value> constants;
   for (Expression* element : elements) {
     const Type array_type = prepare_array_element(*element, coercer_, cursor_);
+    // An INTEGER of an earlier release has 64 bits, even beside narrower ones.
     if (get_element_type(array.get_type()) == Type::kUnknown && type.type != Type::kInt8Array)
       type = {array_type};
     if (element->constant) constants.push_back(*element->constant);

@@ -123,7 +123,7 @@ std::string Resolver::find_own_name(const Expression& expression, const Scope& s
       if (const std::string name = get_name(expression); name.starts_with(kLoweredCallPrefix)) {
         if (name == "?subscript" || name == "?slice")
           return find_own_name(expression.operands.front(), scope);
-        return expression.ordering_terms.empty() ? "" : name.substr(1);
+        return expression.ordering_terms.empty() && name != "?interval" ? "" : name.substr(1);
       }
       [[fallthrough]];
     case ExpressionKind::kExists:

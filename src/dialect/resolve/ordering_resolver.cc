@@ -8,6 +8,8 @@
 #include "dialect/resolve/resolver.h"
 #include "dialect/syntax/table_names.h"
 #include "dialect/types/conversion.h"
+#include "dialect/types/datetime.h"
+#include "dialect/types/interval.h"
 
 namespace quorate::sql {
 namespace {
@@ -224,6 +226,8 @@ void Resolver::resolve_frame_offsets(Window& window, const Scope& scope) {
     }
     const Expression& key = ordered->ordering_terms.front().expression;
     if (key.get_type() == Type::kNumeric && ordered == &window) return scale_numeric_range(window);
+    if ((is_datetime_type(key.get_type()) || key.get_type() == Type::kInterval) && ordered == &window)
+      return scale_time_range(window);
     if (key.type.is_untyped() || is_float_type(key.get_type())) {
       offset_type = {Type::kFloat8};
     } else if (!is_integer_type(key.get_type())) {
@@ -252,6 +256,28 @@ void Resolver::scale_numeric_range(Window& window) {
     offset.constant = fmt::format("{}e{}", std::get<std::string>(*offset.constant), scale);
     coercer_.cast_to(offset, {Type::kInt8});
   }
+}
+
+// The key and the offsets become microseconds, which is exact unless the length of an offset depends on the
+// key.
+void Resolver::scale_time_range(Window& window) {
+  Expression& key = window.ordering_terms.front().expression;
+  const Type type = key.get_type();
+  for (Expression& offset : window.frame_offsets) {
+    coercer_.convert_to(offset, {Type::kInterval}, CastContext::kImplicit);
+    if (!offset.constant || *offset.constant == Value())
+      cursor_.throw_unsupported(offset.range.begin, "an interval offset of RANGE that is not a literal");
+    const Interval interval = parse_interval(std::get<std::string>(*offset.constant));
+    if (type != Type::kInterval &&
+        (interval.month_count != 0 ||
+         (interval.day_count != 0 && type == Type::kTimestampTz && !coercer_.runs_in_utc())))
+      cursor_.throw_unsupported(
+          offset.range.begin, "an offset of RANGE with months, or with days in a time zone other than UTC,");
+    rewriter_.overwrite_range(
+        offset.range, std::to_string(Interval::make_checked(0, 0, interval.get_span_us()).duration_us));
+  }
+  coercer_.wrap_value(key, "quorate_microseconds(", fmt::format(", {})", get_type_oid(type)),
+                      {{Type::kInt8}});
 }
 
 // SQLite takes a negative count for none, and refuses NULL. PostgreSQL does the reverse.

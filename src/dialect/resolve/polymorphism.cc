@@ -4,6 +4,7 @@
 
 #include "base/sqlstate.h"
 #include "dialect/signatures/casts.h"
+#include "dialect/types/conversion.h"
 
 namespace quorate::sql {
 namespace {

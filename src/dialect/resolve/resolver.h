@@ -287,6 +287,7 @@ class Resolver {
   void resolve_window(Window& window, const Scope& scope);
   void resolve_frame_offsets(Window& window, const Scope& scope);
   void scale_numeric_range(Window& window);
+  void scale_time_range(Window& window);
   void resolve_limits(QueryBlock& block, const Scope& scope);
 
   // ordered_scan_resolver.cc

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/sqlstate.h"
+#include "dialect/resolve/polymorphism.h"
 #include "dialect/resolve/resolver.h"
 #include "dialect/types/conversion.h"
 
@@ -45,11 +46,10 @@ std::optional<bool> Resolver::has_sqlite_meaning(const Expression& call, std::st
   if (name == "like" && has_current_rules() && call.operands.size() == 2 &&
       std::ranges::all_of(call.operands, is_strict_value))
     cursor_.throw_unsupported(call.token_index, "the function like", "Use the operator LIKE.");
-  if (name == "json_object" && call.operands.size() <= 2 &&
-      (has_constant_prefix(first, '{') || get_element_type(first.get_type()) != kUnknown ||
-       (first.is_flexible && first.parameter_number != 0 && has_current_rules()))) {
-    cursor_.throw_unsupported(call.token_index, "json_object of arrays",
-                              "For SQLite's json_object(key, value), cast the key to text.");
+  if (name == "json_object") {
+    return call.operands.size() > 2 || !has_current_rules() ||
+           !(has_constant_prefix(first, '{') || get_element_type(first.get_type()) != kUnknown ||
+             (first.is_flexible && first.parameter_number != 0));
   }
   if (name == "json_array") return !std::ranges::all_of(call.operands, is_strict_value);
   if (name == "format") {
@@ -83,12 +83,8 @@ void Resolver::lower_json_each(const TableReference& table) {
 void Resolver::type_json_array(Expression& call) {
   const bool is_jsonb = std::ranges::count(call.operands, kJsonb, &Expression::get_type) != 0;
   for (Expression& element : call.operands) {
-    const Type type = element.get_type();
-    if (type == kInterval || get_element_type(type) != kUnknown)
-      cursor_.throw_unsupported(element.range.begin, "json_array of type " + describe_type(element));
-    coercer_.restore_padding(element);
-    coercer_.cast_to(element, {kText});
-    coercer_.wrap_value(element, "quorate_to_json(", fmt::format(", {})", get_type_oid(type)), {{kJson}});
+    coercer_.suggest_type(element, {kText});
+    convert_to_json_text(element, coercer_);
   }
   rewrite_call(call, "quorate_json_array", rewriter_);
   call.type = {{kJson}};

@@ -30,6 +30,8 @@ constexpr auto kCastRules = std::to_array<CastRule>({
     {{kInt4, kBoolean}, {kInt4, kBoolean}, kExplicit},
     {{kDate, kTimestamp}, {kTimestamp, kTimestampTz}, kImplicit},
     {{kTimestamp, kTimestampTz}, {kDate, kTime, kTimestamp}, kAssignment},
+    {{kTime}, {kInterval}, kImplicit},
+    {{kInterval}, {kTime}, kAssignment},
     {{kJson, kJsonb}, {kJson, kJsonb}, kAssignment},
     {{kJsonb}, {kBoolean, kInt2, kInt4, kInt8, kNumeric, kFloat4, kFloat8}, kExplicit},
 });

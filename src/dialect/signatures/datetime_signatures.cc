@@ -5,7 +5,7 @@ namespace quorate::sql {
 
 std::vector<Signature> list_datetime_signatures() {
   using enum Type;
-  return {
+  std::vector<Signature> signatures = {
       {"+", {kDate, kInt4}, kDate, "quorate_add_days"},
       {"+", {kInt4, kDate}, kDate, "quorate_add_to_days"},
       {"-", {kDate, kInt4}, kDate, "quorate_add_days({0}, -({1}))"},
@@ -26,11 +26,84 @@ std::vector<Signature> list_datetime_signatures() {
        "quorate_add_interval({0}, {1}, -1)",
        0,
        "quorate_local_add_interval({0}, {1}, -1)"},
-      {"-", {kTimestamp, kTimestamp}, kInterval, "", kUnsupported},
-      {"-", {kTimestampTz, kTimestampTz}, kInterval, "", kUnsupported},
-      {"+ -", {kInterval, kInterval}, kInterval, "", kUnsupported},
-      {"+", {kInterval, kDate}, kTimestamp, "", kUnsupported},
-      {"date_trunc date_part extract", {kText, kInterval}, kInterval, "", kUnsupported},
+      {"date_add", {kTimestampTz, kInterval}, kTimestampTz, "quorate_local_add_interval({0}, {1}, 1)"},
+      {"date_subtract", {kTimestampTz, kInterval}, kTimestampTz, "quorate_local_add_interval({0}, {1}, -1)"},
+      {"date_add", {kTimestampTz, kInterval, kText}, kTimestampTz, "quorate_zoned_add"},
+      {"date_subtract", {kTimestampTz, kInterval, kText}, kTimestampTz, "quorate_zoned_subtract"},
+      {"+", {kInterval, kDate}, kTimestamp, "quorate_add_interval({1}, {0}, 1)"},
+      {"+", {kInterval, kTimestamp}, kTimestamp, "quorate_add_interval({1}, {0}, 1)"},
+      {"+",
+       {kInterval, kTimestampTz},
+       kTimestampTz,
+       "quorate_add_interval({1}, {0}, 1)",
+       0,
+       "quorate_local_add_interval({1}, {0}, 1)"},
+      {"+", {kDate, kTime}, kTimestamp, "quorate_add_interval({0}, {1}, 1)"},
+      {"+", {kTime, kDate}, kTimestamp, "quorate_add_interval({1}, {0}, 1)"},
+      {"+", {kTime, kInterval}, kTime, "quorate_shift_time({0}, {1}, 1)"},
+      {"+", {kInterval, kTime}, kTime, "quorate_shift_time({1}, {0}, 1)"},
+      {"-", {kTime, kInterval}, kTime, "quorate_shift_time({0}, {1}, -1)"},
+      {"-", {kTime, kTime}, kInterval, "quorate_interval_subtract"},
+      {"-", {kTimestamp, kTimestamp}, kInterval, "quorate_subtract_timestamps"},
+      {"-", {kTimestampTz, kTimestampTz}, kInterval, "quorate_subtract_timestamps"},
+      {"+", {kInterval, kInterval}, kInterval, "quorate_interval_add"},
+      {"-", {kInterval, kInterval}, kInterval, "quorate_interval_subtract"},
+      {"-", {kInterval}, kInterval, "quorate_interval_subtract('00:00:00', {0})"},
+      {"*", {kInterval, kFloat8}, kInterval, "quorate_interval_multiply"},
+      {"*", {kFloat8, kInterval}, kInterval, "quorate_interval_multiply({1}, {0})"},
+      {"/", {kInterval, kFloat8}, kInterval, "quorate_interval_divide"},
+      // With a qualifier and a precision.
+      {"?interval", {kText, kText, kInt4}, kInterval, "quorate_interval_restrict({0}, {1}, {2}, 1)"},
+      {"?interval", {kInterval, kText, kInt4}, kInterval, "quorate_interval_restrict({0}, {1}, {2}, 0)"},
+      {"justify_hours", {kInterval}, kInterval, "quorate_justify_hours"},
+      {"justify_days", {kInterval}, kInterval, "quorate_justify_days"},
+      {"justify_interval", {kInterval}, kInterval, "quorate_justify_interval"},
+      {"age", {kTimestamp, kTimestamp}, kInterval, "quorate_age"},
+      {"age", {kTimestampTz, kTimestampTz}, kInterval, "quorate_local_age"},
+      {"age", {kTimestamp}, kInterval, "quorate_age(quorate_local_cast(now(), 1184, 1082, -1, -1), {0})"},
+      {"age", {kTimestampTz}, kInterval, "quorate_local_age(quorate_local_date_trunc('day', now()), {0})"},
+      {"make_date", {kInt4, kInt4, kInt4}, kDate, "quorate_make_date"},
+      {"make_time", {kInt4, kInt4, kFloat8}, kTime, "quorate_make_time"},
+      {"make_timestamp", {kInt4, kInt4, kInt4, kInt4, kInt4, kFloat8}, kTimestamp, "quorate_make_timestamp"},
+      {"make_timestamptz",
+       {kInt4, kInt4, kInt4, kInt4, kInt4, kFloat8},
+       kTimestampTz,
+       "quorate_local_cast(quorate_make_timestamp({0}, {1}, {2}, {3}, {4}, {5}), 1114, 1184, -1, -1)"},
+      {"make_timestamptz",
+       {kInt4, kInt4, kInt4, kInt4, kInt4, kFloat8, kText},
+       kTimestampTz,
+       "quorate_make_zoned_timestamp"},
+      {"make_interval",
+       {kInt4, kInt4, kInt4, kInt4, kInt4, kInt4, kFloat8},
+       kInterval,
+       "quorate_make_interval"},
+      {"to_timestamp", {kFloat8}, kTimestampTz, "quorate_unix_timestamp"},
+      {"timezone", {kText, kTimestampTz}, kTimestamp, "quorate_to_zone"},
+      {"timezone", {kText, kTimestamp}, kTimestampTz, "quorate_from_zone"},
+      {"timezone", {kInterval, kTimestampTz}, kTimestamp, "quorate_to_offset"},
+      {"timezone", {kInterval, kTimestamp}, kTimestampTz, "quorate_from_offset"},
+      {"timezone", {kTimestampTz}, kTimestamp, "quorate_local_cast({0}, 1184, 1114, -1, -1)"},
+      {"timezone", {kTimestamp}, kTimestampTz, "quorate_local_cast({0}, 1114, 1184, -1, -1)"},
+      {"date_bin", {kInterval, kTimestamp, kTimestamp}, kTimestamp, "quorate_date_bin"},
+      {"date_bin", {kInterval, kTimestampTz, kTimestampTz}, kTimestampTz, "quorate_date_bin"},
+      {"overlaps", {kTime, kTime, kTime, kTime}, kBoolean, "quorate_overlaps"},
+      {"overlaps", {kTimestamp, kTimestamp, kTimestamp, kTimestamp}, kBoolean, "quorate_overlaps"},
+      {"overlaps", {kTimestampTz, kTimestampTz, kTimestampTz, kTimestampTz}, kBoolean, "quorate_overlaps"},
+      {"generate_series", {kTimestamp, kTimestamp, kInterval}, kTimestamp, "time_series", kReturnsRows},
+      {"generate_series",
+       {kTimestampTz, kTimestampTz, kInterval},
+       kTimestampTz,
+       "local_time_series",
+       kReturnsRows},
+      {"generate_series",
+       {kTimestampTz, kTimestampTz, kInterval, kText},
+       kTimestampTz,
+       "time_series",
+       kReturnsRows},
+      {"date_trunc", {kText, kInterval}, kInterval, "quorate_interval_trunc"},
+      {"date_trunc", {kText, kTimestampTz, kText}, kTimestampTz, "quorate_zoned_date_trunc"},
+      {"date_part", {kText, kInterval}, kFloat8, "quorate_interval_part"},
+      {"extract", {kText, kInterval}, kNumeric, "quorate_extract_interval"},
       {"date_trunc", {kText, kTimestamp}, kTimestamp},
       {"date_trunc", {kText, kTimestampTz}, kTimestampTz, "", 0, "quorate_local_date_trunc"},
       {"date_part", {kText, kDate}, kFloat8},
@@ -41,7 +114,11 @@ std::vector<Signature> list_datetime_signatures() {
       {"extract", {kText, kDate}, kNumeric, "quorate_extract_date"},
       {"extract", {kText, kTimestamp}, kNumeric, "quorate_extract"},
       {"extract", {kText, kTimestampTz}, kNumeric, "quorate_extract", 0, "quorate_local_extract"},
-      {"now current_timestamp transaction_timestamp", {}, kTimestampTz, "now()"},
+      {"now current_timestamp transaction_timestamp statement_timestamp", {}, kTimestampTz, "now()"},
+      {"current_timestamp", {kInt4}, kTimestampTz, "quorate_cast(now(), 1184, 1184, -1, {0})"},
+      {"localtimestamp", {kInt4}, kTimestamp, "quorate_local_cast(now(), 1184, 1114, -1, {0})"},
+      {"localtime", {}, kTime, "quorate_local_cast(now(), 1184, 1083, -1, -1)"},
+      {"localtime", {kInt4}, kTime, "quorate_local_cast(now(), 1184, 1083, -1, {0})"},
       {"localtimestamp", {}, kTimestamp, "now()", 0, "quorate_local_cast(now(), 1184, 1114, -1, -1)"},
       {"current_date", {}, kDate, "date(now())", 0, "quorate_local_cast(now(), 1184, 1082, -1, -1)"},
       // The text of a TIMETZ. It is untyped, so that it can be stored in a TIME and compared with one.
@@ -61,6 +138,27 @@ std::vector<Signature> list_datetime_signatures() {
       {"unixepoch", {}, kInt4, "", kSqlite},
       {"unixepoch", {kAny}, kInt4, "", kVariadic | kSqlite},
   };
+  for (size_t count = 0; count < 7; ++count)
+    signatures.push_back({"make_interval", std::vector(count, kInt4), kInterval, "quorate_make_interval"});
+  // The length of a period needs its start a second time.
+  for (const auto& [type, with_first_length, with_second_length, with_both_lengths] :
+       {std::tuple(
+            kTime, "quorate_overlaps({0}, quorate_shift_time({0}, {1}, 1), {2}, {3})",
+            "quorate_overlaps({0}, {1}, {2}, quorate_shift_time({2}, {3}, 1))",
+            "quorate_overlaps({0}, quorate_shift_time({0}, {1}, 1), {2}, quorate_shift_time({2}, {3}, 1))"),
+        std::tuple(kTimestamp, "quorate_overlaps({0}, quorate_add_interval({0}, {1}, 1), {2}, {3})",
+                   "quorate_overlaps({0}, {1}, {2}, quorate_add_interval({2}, {3}, 1))",
+                   "quorate_overlaps({0}, quorate_add_interval({0}, {1}, 1), {2}, quorate_add_interval({2}, "
+                   "{3}, 1))"),
+        std::tuple(kTimestampTz, "quorate_overlaps({0}, quorate_local_add_interval({0}, {1}, 1), {2}, {3})",
+                   "quorate_overlaps({0}, {1}, {2}, quorate_local_add_interval({2}, {3}, 1))",
+                   "quorate_overlaps({0}, quorate_local_add_interval({0}, {1}, 1), {2}, "
+                   "quorate_local_add_interval({2}, {3}, 1))")}) {
+    signatures.push_back({"overlaps", {type, kInterval, type, type}, kBoolean, with_first_length});
+    signatures.push_back({"overlaps", {type, type, type, kInterval}, kBoolean, with_second_length});
+    signatures.push_back({"overlaps", {type, kInterval, type, kInterval}, kBoolean, with_both_lengths});
+  }
+  return signatures;
 }
 
 }  // namespace quorate::sql

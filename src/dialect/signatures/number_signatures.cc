@@ -64,9 +64,7 @@ std::vector<Signature> list_number_signatures() {
       {"radians", {kFloat8}, kFloat8, "quorate_float_multiply({0}, pi() / 180)"},
       {"random", {}, kFloat8, "quorate_random"},
 
-      // These make a call with an argument of unknown type ambiguous, as it is in PostgreSQL.
-      {"-", {kInterval}, kInterval, "", kUnsupported},
-      {"* /", {kInterval, kFloat8}, kInterval, "", kUnsupported},
+      // It makes a call with an argument of unknown type ambiguous, as it is in PostgreSQL.
       {"trunc", {kInterval}, kInterval, "", kUndefined},
 
       {"round", {kFloat8, kInt8}, kFloat8, "", kSqlite},

@@ -57,6 +57,9 @@ enum SignatureTrait : uint32_t {
 
 };
 
+// The `sql` of a signature that is translated to its own name behind "quorate_".
+inline constexpr std::string_view kPrefixedName = "quorate_";
+
 struct Signature {
   std::string_view names;  // In lower case, separated by spaces.
   std::vector<Type> parameters;

@@ -127,7 +127,7 @@ std::string Parser::parse_interval_modifiers() {
 
 void Parser::lower_interval_cast(const Expression& cast, std::string_view modifiers) {
   if (!modifiers.empty())
-    add_lowering(cast.range.begin, fmt::format(R"("interval"({}, {}))",
+    add_lowering(cast.range.begin, fmt::format(R"("?interval"({}, {}))",
                                                cursor_.get_text(cast.operands.front().range), modifiers));
 }
 

@@ -1,120 +1,15 @@
 #include "dialect/types/calendar.h"
 
-#include <absl/strings/str_split.h>
+#include <absl/time/civil_time.h>
 #include <fmt/format.h>
 
-#include <array>
-#include <cmath>
-
-#include "base/error.h"
-#include "base/sqlstate.h"
-#include "dialect/functions/text.h"
-#include "dialect/syntax/ascii.h"
+#include "dialect/types/datetime.h"
+#include "dialect/types/decimal.h"
 
 namespace quorate::sql {
 namespace {
 
-constexpr int kDaysPerIntervalMonth = 30;
-
-// Exactly one of the three lengths is not 0.
-struct TimeUnit {
-  std::string_view name;
-  std::string_view abbreviation;
-  int64_t duration_us = 0;
-  int64_t day_count = 0;
-  int64_t month_count = 0;
-};
-
-constexpr auto kTimeUnits = std::to_array<TimeUnit>({{"microsecond", "usec", 1},
-                                                     {"millisecond", "msec", 1000},
-                                                     {"second", "sec", kMicrosecondsPerSecond},
-                                                     {"minute", "min", kMicrosecondsPerMinute},
-                                                     {"hour", "hr", kMicrosecondsPerHour},
-                                                     {"day", "day", 0, 1},
-                                                     {"week", "week", 0, 7},
-                                                     {"month", "mon", 0, 0, 1},
-                                                     {"quarter", "quarter", 0, 0, 3},
-                                                     {"year", "yr", 0, 0, 12}});
-
-[[noreturn]] void throw_unknown_unit(std::string_view name) {
-  throw SqlException(sqlstate::kFeatureNotSupported,
-                     fmt::format("time unit {} is not supported", quote_for_message(name)));
-}
-
-const TimeUnit& get_time_unit(std::string_view name) {
-  std::string singular = to_lower(name);
-  if (singular.ends_with('s') && singular != "quarters") singular.pop_back();
-  for (const TimeUnit& unit : kTimeUnits) {
-    if (singular == unit.name || singular == unit.abbreviation) return unit;
-  }
-  throw_unknown_unit(name);
-}
-
-// The sums of at most one 64-bit count of each unit, which cannot overflow.
-struct Interval {
-  __extension__ using Count = __int128;
-
-  // As in PostgreSQL, a fraction of a year is rounded to months, and any other carries to smaller units.
-  void add_quantity(int64_t count, double fraction, const TimeUnit& unit) {
-    const auto scale_fraction = [&](int64_t length) { return fraction * static_cast<double>(length); };
-    const double fractional_days =
-        scale_fraction(unit.month_count == 1 ? kDaysPerIntervalMonth : unit.day_count);
-    month_count += Count{count} * unit.month_count;
-    if (unit.month_count > 1) month_count += std::llrint(scale_fraction(unit.month_count));
-    day_count += Count{count} * unit.day_count + static_cast<int64_t>(fractional_days);
-    const double fractional_us =
-        scale_fraction(unit.duration_us) + std::fmod(fractional_days, 1) * kMicrosecondsPerDay;
-    // Exactly half a microsecond is dropped.
-    duration_us += Count{count} * unit.duration_us + static_cast<int64_t>(fractional_us) +
-                   std::llrint(std::fmod(fractional_us, 1));
-  }
-
-  Count month_count = 0;
-  Count day_count = 0;
-  Count duration_us = 0;
-};
-
-// Splits [sign] digits [. digits] into its integer part and its fraction, which both have its sign.
-std::optional<std::pair<int64_t, double>> parse_quantity(std::string_view text) {
-  const int sign = consume_prefix(text, "-") ? -1 : 1;
-  if (sign > 0) consume_prefix(text, "+");
-  const auto [integer_digits, fraction_digits] = split_once(text, '.');
-  int64_t count = 0;
-  double fraction = 0;
-  if (text.find_first_not_of(".0123456789") != std::string_view::npos || text.empty() || text == "." ||
-      !parse_number(fmt::format("0{}", integer_digits), count) ||
-      !parse_number(fmt::format("0.{}", fraction_digits), fraction)) {
-    return std::nullopt;
-  }
-  return std::pair(sign * count, sign * fraction);
-}
-
-Interval parse_interval(std::string_view text) {
-  const auto make_error = [&] {
-    return SqlException(Error{.sqlstate = sqlstate::kInvalidDatetimeFormat,
-                              .message = "invalid input syntax for type interval: " + quote_for_message(text),
-                              .hint = "Use numbers and distinct units, such as '1 month 2 days'."});
-  };
-  Interval interval;
-  std::vector<const TimeUnit*> used_units;
-  std::optional<std::pair<int64_t, double>> quantity;
-  for (const auto piece :
-       absl::StrSplit(absl::string_view(text.data(), text.size()), ' ', absl::SkipEmpty())) {
-    const std::string_view word(piece.data(), piece.size());
-    if (!quantity) {
-      quantity = parse_quantity(word);
-      if (!quantity) throw make_error();
-      continue;
-    }
-    const TimeUnit& unit = get_time_unit(word);
-    if (unit.name == "quarter" || std::ranges::count(used_units, &unit) != 0) throw make_error();
-    used_units.push_back(&unit);
-    interval.add_quantity(quantity->first, quantity->second, unit);
-    quantity.reset();
-  }
-  if (quantity || used_units.empty()) throw make_error();
-  return interval;
-}
+using enum TimeUnit;
 
 int64_t add_months(int64_t time_us, int64_t month_count) {
   const absl::CivilSecond start = get_civil_time(time_us);
@@ -124,64 +19,146 @@ int64_t add_months(int64_t time_us, int64_t month_count) {
   return get_time_us(day) + get_time_remainder(time_us, kMicrosecondsPerDay);
 }
 
-// A count that `Integer` cannot hold leads outside the supported years, and so does its replacement.
-template <typename Integer>
-Integer clamp_count(Interval::Count count) {
-  using Limits = std::numeric_limits<Integer>;
-  return static_cast<Integer>(std::clamp<Interval::Count>(count, Limits::min(), Limits::max()));
+std::string format_scaled(int64_t count, int scale) {
+  return Decimal(count).shift_point(-scale).format_text();
+}
+
+// The fields up to kHour of a time of day or of an interval's duration.
+std::string extract_clock_field(int64_t duration_us, TimeUnit unit) {
+  if (unit <= kSecond) return format_scaled(duration_us % kMicrosecondsPerMinute, 3 * static_cast<int>(unit));
+  return std::to_string(unit == kMinute ? duration_us / kMicrosecondsPerMinute % 60
+                                        : duration_us / kMicrosecondsPerHour);
+}
+
+int64_t extract_date_field(int64_t local_us, TimeUnit unit) {
+  const absl::CivilSecond time = get_civil_time(local_us);
+  // The year before 1 is -1.
+  const auto skip_year_zero = [](int64_t year) { return year > 0 ? year : year - 1; };
+  switch (unit) {
+    case kDay:
+      return time.day();
+    case kWeek:
+      return get_iso_week_date(local_us).week;
+    case kMonth:
+      return time.month();
+    case kQuarter:
+      return (time.month() + 2) / 3;
+    case kYear:
+      return skip_year_zero(time.year());
+    case kDecade:
+      return time.year() / 10;
+    case kCentury:
+      return skip_year_zero((time.year() + 99) / 100);
+    case kMillennium:
+      return skip_year_zero((time.year() + 999) / 1000);
+    case kDayOfWeek:
+      return get_iso_week_date(local_us).weekday % 7;
+    case kIsoDayOfWeek:
+      return get_iso_week_date(local_us).weekday;
+    case kDayOfYear:
+      return absl::GetYearDay(time);
+    case kIsoYear:
+      return skip_year_zero(get_iso_week_date(local_us).year);
+    default:
+      return kUnixEpochJulianDay + (absl::CivilDay(time) - absl::CivilDay());
+  }
 }
 
 }  // namespace
 
-int64_t add_interval(int64_t time_us, std::string_view interval, int sign, TimeZone zone) {
-  const auto [month_count, day_count, duration_us] = parse_interval(interval);
-  if (month_count != 0) {
+int64_t add_interval(int64_t time_us, const Interval& interval, TimeZone zone) {
+  if (interval.month_count != 0)
+    time_us = convert_to_utc(add_months(convert_to_local(time_us, zone), interval.month_count), zone);
+  if (interval.day_count != 0)
     time_us = convert_to_utc(
-        add_months(convert_to_local(time_us, zone), clamp_count<int32_t>(sign * month_count)), zone);
+        add_time_units(convert_to_local(time_us, zone), interval.day_count, kMicrosecondsPerDay), zone);
+  return add_time_units(time_us, interval.duration_us, 1);
+}
+
+Interval compute_age(int64_t time_us, int64_t origin_us, TimeZone zone) {
+  if (time_us < origin_us) return -compute_age(origin_us, time_us, zone);
+  const int64_t local_us = convert_to_local(time_us, zone);
+  const int64_t local_origin_us = convert_to_local(origin_us, zone);
+  const absl::CivilDay day(get_civil_time(local_us));
+  const absl::CivilDay origin(get_civil_time(local_origin_us));
+  int64_t month_count = absl::CivilMonth(day) - absl::CivilMonth(origin);
+  int64_t day_count = day.day() - origin.day();
+  int64_t duration_us = get_time_remainder(local_us, kMicrosecondsPerDay) -
+                        get_time_remainder(local_origin_us, kMicrosecondsPerDay);
+  if (duration_us < 0) {
+    duration_us += kMicrosecondsPerDay;
+    --day_count;
   }
-  if (day_count != 0) {
-    time_us = convert_to_utc(add_time_units(convert_to_local(time_us, zone),
-                                            clamp_count<int64_t>(sign * day_count), kMicrosecondsPerDay),
-                             zone);
-  }
-  return add_time_units(time_us, clamp_count<int64_t>(sign * duration_us), 1);
+  // A borrowed month has the length of the origin's.
+  for (; day_count < 0; --month_count) day_count += (absl::CivilDay(absl::CivilMonth(origin) + 1) - 1).day();
+  return Interval::make_checked(month_count, day_count, duration_us);
 }
 
 int64_t truncate_time(int64_t time_us, std::string_view unit_name, TimeZone zone) {
-  const TimeUnit& unit = get_time_unit(unit_name);
+  const TimeUnit unit = get_time_unit(unit_name);
+  if (unit > kMillennium) refuse_time_unit(unit_name, Type::kTimestamp);
   const int64_t local_us = convert_to_local(time_us, zone);
   // A unit shorter than a day keeps the offset, which distinguishes the two instances of a repeated hour.
-  if (unit.duration_us != 0)
-    return add_time_units(time_us, -get_time_remainder(local_us, unit.duration_us), 1);
-  if (unit.day_count != 0)
-    return convert_to_utc(local_us - get_time_remainder(local_us, unit.day_count * kMicrosecondsPerDay),
-                          zone);
+  if (unit < kDay)
+    return add_time_units(time_us, -get_time_remainder(local_us, get_unit_microseconds(unit)), 1);
+  if (unit < kMonth)
+    return convert_to_utc(local_us - get_time_remainder(local_us, get_unit_microseconds(unit)), zone);
   const absl::CivilMonth month(get_civil_time(local_us));
-  return convert_to_utc(get_time_us(month - (month.month() - 1) % unit.month_count), zone);
+  // Centuries and millennia begin with the year 1.
+  const absl::CivilMonth origin(unit > kDecade ? 1 : 0, 1);
+  return convert_to_utc(get_time_us(month - (month - origin) % get_unit_months(unit)), zone);
 }
 
-int64_t extract_field_millionths(int64_t time_us, std::string_view field, TimeZone zone) {
-  const std::string name = to_lower(field);
-  if (name == "epoch") return time_us;
+std::string extract_field(int64_t time_us, std::string_view field, Type type, TimeZone zone) {
+  const TimeUnit unit = get_time_unit(field);
+  if (unit == kEpoch)
+    return type == Type::kDate ? std::to_string(time_us / kMicrosecondsPerSecond) : format_scaled(time_us, 6);
+  if ((unit <= kHour ? type == Type::kDate : type == Type::kTime) ||
+      (unit >= kZoneOffset && type != Type::kTimestampTz))
+    refuse_time_unit(field, type);
+  if (type == Type::kTime) return extract_clock_field(time_us, unit);
   const int64_t local_us = convert_to_local(time_us, zone);
-  if (name == "second") return get_time_remainder(local_us, kMicrosecondsPerMinute);
-  const absl::CivilSecond time = get_civil_time(local_us);
-  const int iso_weekday = static_cast<int>(absl::GetWeekday(time)) + 1;
-  const absl::CivilDay thursday = absl::CivilDay(time) + (4 - iso_weekday);  // It decides the ISO week.
-  const std::pair<std::string_view, int64_t> fields[] = {{"year", time.year() > 0 ? time.year() : -1},
-                                                         {"quarter", (time.month() + 2) / 3},
-                                                         {"month", time.month()},
-                                                         {"week", (absl::GetYearDay(thursday) + 6) / 7},
-                                                         {"day", time.day()},
-                                                         {"hour", time.hour()},
-                                                         {"minute", time.minute()},
-                                                         {"dow", iso_weekday % 7},
-                                                         {"isodow", iso_weekday},
-                                                         {"doy", absl::GetYearDay(time)}};
-  for (const auto& [field_name, value] : fields) {
-    if (name == field_name) return value * 1'000'000;
+  const int64_t time_of_day_us = get_time_remainder(local_us, kMicrosecondsPerDay);
+  if (unit <= kHour) return extract_clock_field(time_of_day_us, unit);
+  if (unit == kZoneOffset) return std::to_string((local_us - time_us) / kMicrosecondsPerSecond);
+  if (unit > kZoneOffset) return extract_clock_field(local_us - time_us, unit == kZoneHour ? kHour : kMinute);
+  const int64_t value = extract_date_field(local_us, unit);
+  if (unit != kJulianDay || type == Type::kDate) return std::to_string(value);
+  return (Decimal(value) + Decimal(time_of_day_us) / Decimal(kMicrosecondsPerDay)).format_text();
+}
+
+std::string extract_field(const Interval& interval, std::string_view field) {
+  const TimeUnit unit = get_time_unit(field);
+  if (unit <= kHour) return extract_clock_field(interval.duration_us, unit);
+  const int64_t month_of_year = interval.month_count % 12;
+  switch (unit) {
+    case kDay:
+      return std::to_string(interval.day_count);
+    case kWeek:
+      return std::to_string(interval.day_count / 7);
+    case kMonth:
+      return std::to_string(month_of_year);
+    case kQuarter:
+      return std::to_string(month_of_year / 3 + (interval.month_count < 0 ? -1 : 1));
+    case kEpoch: {
+      // A year has 365.25 days, so the count is of quarter days.
+      const int64_t quarter_count = int64_t{1461} * (interval.month_count / 12) +
+                                    4 * (kDaysPerIntervalMonth * month_of_year + interval.day_count);
+      return (Decimal(quarter_count) * Decimal(kMicrosecondsPerDay / 4) + Decimal(interval.duration_us))
+          .shift_point(-6)
+          .format_text();
+    }
+    default:
+      if (unit > kMillennium) refuse_time_unit(field, Type::kInterval);
+      return std::to_string(interval.month_count / get_unit_months(unit));
   }
-  throw_unknown_unit(field);
+}
+
+IsoWeekDate get_iso_week_date(int64_t local_us) {
+  const absl::CivilDay day(get_civil_time(local_us));
+  const int weekday = static_cast<int>(absl::GetWeekday(day)) + 1;
+  const absl::CivilDay thursday = day + (4 - weekday);  // It decides the week's year.
+  return {thursday.year(), (absl::GetYearDay(thursday) + 6) / 7, weekday};
 }
 
 }  // namespace quorate::sql

@@ -192,6 +192,9 @@ void prepare_text_source(std::string& text, Type source, const DeclaredType& dec
     text.resize(
         std::max(text.find_last_not_of(' ') + 1, get_text_prefix(text, declared_target.length).size()));
   if (source == Type::kChar || target == Type::kChar) text.resize(text.find_last_not_of(' ') + 1);
+  if (source == Type::kInterval && target == Type::kTime)
+    text = format_time_of_day(
+        get_time_remainder(parse_interval(text).duration_us % kMicrosecondsPerDay, kMicrosecondsPerDay));
   if (source == Type::kJsonb || target == Type::kJsonb) {
     text = normalize_jsonb(text);
     if (source != Type::kJsonb) check_no_escaped_nul(text);
@@ -303,8 +306,7 @@ void convert_value(Value& value, const DeclaredType& type) {
     case Type::kChar:
       return convert_to_text(value, type);
     case Type::kInterval:
-      convert_to_text(value, type);
-      add_interval(0, std::get<std::string>(value), 0, TimeZone());  // Checks the syntax.
+      value = format_interval(parse_interval(get_text(value, type.type)));
       return;
     case Type::kFloat4:
       return convert_to_float<float>(value, type.type);

@@ -80,6 +80,39 @@ absl::TimeZone get_region_rules(int32_t index) {
   return rules[index];
 }
 
+// The abbreviations of PostgreSQL's default set whose offset has never changed, in minutes east of UTC.
+std::optional<int32_t> find_abbreviation(const std::string& name) {
+  static const absl::flat_hash_map<std::string, int32_t> kOffsets = {
+      {"Z", 0},       {"ZULU", 0},    {"UT", 0},       {"UTC", 0},    {"UCT", 0},      {"GMT", 0},
+      {"WET", 0},     {"WETDST", 60}, {"BST", 60},     {"CET", 60},   {"MET", 60},     {"MEZ", 60},
+      {"WAT", 60},    {"CEST", 120},  {"CETDST", 120}, {"MEST", 120}, {"MESZ", 120},   {"METDST", 120},
+      {"EET", 120},   {"IST", 120},   {"SAST", 120},   {"EEST", 180}, {"EETDST", 180}, {"EAT", 180},
+      {"PKT", 300},   {"NPT", 345},   {"MMT", 390},    {"ICT", 420},  {"HKT", 480},    {"AWST", 480},
+      {"PHT", 480},   {"MYT", 480},   {"JST", 540},    {"KST", 540},  {"ACST", 570},   {"AEST", 600},
+      {"ACDT", 630},  {"AEDT", 660},  {"NZST", 720},   {"NZDT", 780}, {"NDT", -150},   {"BRT", -180},
+      {"ADT", -180},  {"NST", -210},  {"AST", -240},   {"EDT", -240}, {"EST", -300},   {"CDT", -300},
+      {"CST", -360},  {"MDT", -360},  {"MST", -420},   {"PDT", -420}, {"PST", -480},   {"AKDT", -480},
+      {"AKST", -540}, {"HST", -600}};
+  const auto entry = kOffsets.find(name);
+  return entry != kOffsets.end() ? std::optional(entry->second * 60) : std::nullopt;
+}
+
+// The offset that `name` last had in `rules` up to `time_s`, or else the first that it had.
+std::optional<int32_t> find_used_abbreviation(const absl::TimeZone& rules, const std::string& name,
+                                              int64_t time_s) {
+  constexpr absl::CivilSecond kLastTransition(2040);
+  std::optional<int32_t> offset_s;
+  absl::TimeZone::CivilTransition transition;
+  absl::Time time = absl::FromCivil(absl::CivilSecond(1), rules);
+  while (true) {
+    const absl::TimeZone::CivilInfo info = rules.At(time);
+    if (info.zone_abbr == name && (!offset_s || absl::ToUnixSeconds(time) <= time_s)) offset_s = info.offset;
+    if (!rules.NextTransition(time, &transition) || transition.to > kLastTransition) return offset_s;
+    // The local time after a transition is unique or repeated, and `trans` is the transition in both cases.
+    time = std::max(rules.At(transition.to).trans, time + absl::Seconds(1));
+  }
+}
+
 std::optional<int32_t> parse_hour_offset(std::string_view text) {
   double hours = 0;
   consume_prefix(text, "+");
@@ -119,6 +152,24 @@ std::optional<TimeZone> TimeZone::parse_name(std::string_view name, std::string*
     return std::nullopt;
   }
   return zone;
+}
+
+std::optional<TimeZone> TimeZone::parse_specification(std::string_view name, TimeZone session_zone,
+                                                      int64_t time_s) {
+  const std::string upper_name = to_upper(name);
+  std::optional<int32_t> offset_s;
+  if (session_zone.region_index_ >= 0 && name.size() < 6 && name.find('/') == std::string_view::npos)
+    offset_s = find_used_abbreviation(get_region_rules(session_zone.region_index_), upper_name, time_s);
+  if (!offset_s) offset_s = find_abbreviation(upper_name);
+  if (!offset_s && find_region(name)) return parse_name(name);
+  if (!offset_s) offset_s = parse_posix_offset(name);
+  return offset_s ? std::optional(make_fixed(*offset_s)) : std::nullopt;
+}
+
+std::string TimeZone::get_abbreviation(int64_t unix_time_s) const {
+  if (region_index_ >= 0)
+    return get_region_rules(region_index_).At(absl::FromUnixSeconds(unix_time_s)).zone_abbr;
+  return is_utc() ? "UTC" : format_utc_offset(fixed_offset_s_);
 }
 
 int32_t TimeZone::get_offset_at_utc(int64_t unix_time_s) const {

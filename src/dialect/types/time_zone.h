@@ -16,6 +16,20 @@ class TimeZone {
   // would show in `canonical_name`, which is itself a valid name.
   static std::optional<TimeZone> parse_name(std::string_view name, std::string* canonical_name = nullptr);
 
+  // Takes the zone of AT TIME ZONE or of a literal: an abbreviation, a region's name or POSIX's syntax, in
+  // which
+  // a bare offset counts west too. An abbreviation that `session_zone` has used means its offset near
+  // `time_s`.
+  static std::optional<TimeZone> parse_specification(std::string_view name, TimeZone session_zone,
+                                                     int64_t time_s);
+  static TimeZone make_fixed(int32_t offset_s) {
+    TimeZone zone;
+    zone.fixed_offset_s_ = offset_s;
+    return zone;
+  }
+
+  // Such as EST or +05.
+  std::string get_abbreviation(int64_t unix_time_s) const;
   bool is_utc() const { return *this == TimeZone(); }
   int32_t get_offset_at_utc(int64_t unix_time_s) const;
   // As in PostgreSQL, a skipped local time has the offset before the transition, and a repeated one the

@@ -21,6 +21,7 @@
 #include "dialect/types/conversion.h"
 #include "dialect/types/datetime.h"
 #include "dialect/types/decimal.h"
+#include "dialect/types/interval.h"
 #include "dialect/types/record.h"
 
 namespace quorate::sql {
@@ -141,7 +142,13 @@ std::string read_interval(BinaryReader& reader) {
   const auto duration_us = reader.read_integer<int64_t>();
   const auto day_count = reader.read_integer<int32_t>();
   const auto month_count = reader.read_integer<int32_t>();
-  return fmt::format("{} months {} days {} microseconds", month_count, day_count, duration_us);
+  return format_interval(Interval::make_checked(month_count, day_count, duration_us));
+}
+
+void append_binary_interval(std::string& output, const Interval& interval) {
+  append_integer<int64_t>(output, interval.duration_us);
+  append_integer<int32_t>(output, interval.day_count);
+  append_integer<int32_t>(output, interval.month_count);
 }
 
 std::string read_array(BinaryReader& reader, Type element_type) {
@@ -398,6 +405,8 @@ void append_binary_value(std::string& output, const Value& value, Type type) {
     case Type::kUuid:
       output += parse_uuid(std::get<std::string>(value));
       return;
+    case Type::kInterval:
+      return append_binary_interval(output, parse_interval(std::get<std::string>(value)));
     case Type::kRecord:
       return append_binary_record(output, parse_record(std::get<std::string>(value)));
     case Type::kJsonb:
