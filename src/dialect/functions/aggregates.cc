@@ -181,12 +181,7 @@ class SingleValue final : public Aggregate {
   std::optional<Value> value_;
 };
 
-template <typename State>
-std::unique_ptr<Aggregate> create_state() {
-  return std::make_unique<State>();
-}
-
-constexpr auto kFunctions = std::to_array<AggregateFunction>({
+const auto kFunctions = std::to_array<AggregateFunction>({
     {"quorate_numeric_sum", 1, create_state<NumericSum<Statistic::kSum>>},
     {"quorate_numeric_avg", 1, create_state<NumericSum<Statistic::kAverage>>},
     {"quorate_float_sum", 1, create_state<FloatSum<Statistic::kSum, false>>},
@@ -207,7 +202,14 @@ constexpr auto kFunctions = std::to_array<AggregateFunction>({
 }  // namespace
 
 std::span<const AggregateFunction> get_aggregate_functions() {
-  return kFunctions;
+  static const auto kAllFunctions = [] {
+    std::vector<AggregateFunction> functions(kFunctions.begin(), kFunctions.end());
+    add_collecting_aggregates(functions);
+    add_json_aggregates(functions);
+    add_statistical_aggregates(functions);
+    return functions;
+  }();
+  return kAllFunctions;
 }
 
 }  // namespace quorate::sql

@@ -3,6 +3,8 @@
 
 #include <memory>
 #include <span>
+#include <string>
+#include <vector>
 
 #include "dialect/types/value.h"
 
@@ -22,11 +24,21 @@ class Aggregate {
 };
 
 struct AggregateFunction {
-  const char* name;
+  std::string name;
   int argument_count;
   std::unique_ptr<Aggregate> (*create_state)();
 };
 
+template <typename State>
+std::unique_ptr<Aggregate> create_state() {
+  return std::make_unique<State>();
+}
+
 std::span<const AggregateFunction> get_aggregate_functions();
+
+// The parts of get_aggregate_functions.
+void add_collecting_aggregates(std::vector<AggregateFunction>& functions);
+void add_json_aggregates(std::vector<AggregateFunction>& functions);
+void add_statistical_aggregates(std::vector<AggregateFunction>& functions);
 
 }  // namespace quorate::sql
