@@ -1,0 +1,172 @@
+"""Command line: runs PostgreSQL's regression files on PostgreSQL and on Quorate, and counts the outcomes.
+
+scripts/fetch_regression_files.sh downloads the files. Each gets a new database and a new node. A statement
+counts if PostgreSQL accepts it. PostgreSQL rolls back what Quorate refuses, so both keep the same data.
+"""
+
+import argparse
+import contextlib
+import functools
+import re
+import sys
+import tempfile
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Iterator
+
+from psycopg import pq
+
+from support.cluster import BINARY
+from support.deployment import Deployment
+from support.postgres import PROGRAM_DIRECTORY, create_database, run_postgres
+
+# The files on the supported types, on queries, on writes and on constraints.
+FILE_NAMES = """
+    aggregates arrays boolean case char constraints date delete enum expressions float4 float8 foreign_key
+    generated_stored groupingsets horology identity insert insert_conflict int2 int4 int8 interval join json
+    jsonb limit numeric numerology returning select select_distinct select_distinct_on select_having
+    select_implicit strings subselect text time timestamp timestamptz union update uuid varchar window with
+""".split()
+TOKEN = re.compile(r"""--[^\n]*|/\*.*?\*/|^\\[^\n]*|\b[eE]'(?:[^'\\]|\\.)*'|'[^']*'|"[^"]*"
+                       |(\$\w*\$).*?\1|\w+|\\g\w*[^\n]*|.""", re.DOTALL | re.MULTILINE | re.VERBOSE)
+COPY_DATA = re.compile(r"^copy[^;]*from stdin[^;]*;.*?^\\\.$", re.DOTALL | re.MULTILINE | re.IGNORECASE)
+SKIPPED = re.compile(r"(COPY|SET|RESET|SHOW|BEGIN|START|COMMIT|END|ROLLBACK|ABORT|SAVEPOINT|RELEASE|EXPLAIN"
+                     r"|VACUUM|ANALYZE)\b", re.IGNORECASE)
+# Their results depend on the time or on chance, so only the number of rows is compared.
+VOLATILE = re.compile(r"\b(now|random|gen_random_uuid|uuidv\d|current_(time|timestamp)|localtime(stamp)?)\b",
+                      re.IGNORECASE)
+
+Rows = list[tuple[bytes | None, ...]]
+
+
+@dataclass(frozen=True)
+class Result:
+    file_name: str
+    statement: str
+    outcome: str  # agree, refused, different, or accepted if only PostgreSQL refuses it.
+    detail: str = ""
+
+
+def split_statements(script: str) -> Iterator[str]:
+    """Leaves out comments and psql's commands."""
+    tokens: list[str] = []
+    depth = 0
+    for match in TOKEN.finditer(COPY_DATA.sub("", script)):
+        token = match[0]
+        depth += (token == "(") - (token == ")")
+        if (token == ";" and depth <= 0) or token.startswith("\\g"):
+            if (statement := "".join(tokens).strip()) and not SKIPPED.match(statement):
+                yield statement
+            tokens, depth = [], 0
+        elif not token.startswith(("--", "/*", "\\")):
+            tokens.append(token)
+
+
+def run_statement(connection: pq.abc.PGconn, statement: str) -> Rows | str:
+    """Returns the rows, or the error's SQLSTATE and message."""
+    result = connection.exec_(statement.encode())
+    if connection.status != pq.ConnStatus.OK:
+        raise ConnectionError(f"the connection broke at: {statement}")
+    if result.status == pq.ExecStatus.FATAL_ERROR:
+        fields = (pq.DiagnosticField.SQLSTATE, pq.DiagnosticField.MESSAGE_PRIMARY)
+        return " ".join((result.error_field(field) or b"").decode(errors="replace") for field in fields)
+    return [tuple(result.get_value(row, column) for column in range(result.nfields))
+            for row in range(result.ntuples)]
+
+
+def compare_statement(postgres: pq.abc.PGconn, quorate: pq.abc.PGconn,
+                      statement: str) -> tuple[str, str] | None:
+    """Returns the outcome and its detail, or None if both refuse the statement."""
+    run_statement(postgres, "BEGIN")
+    expected = run_statement(postgres, statement)
+    if isinstance(expected, str):
+        run_statement(postgres, "ROLLBACK")
+        run_statement(quorate, "BEGIN")
+        actual = run_statement(quorate, statement)
+        run_statement(quorate, "ROLLBACK")
+        return None if isinstance(actual, str) else ("accepted", expected)
+    actual = run_statement(quorate, statement)
+    commit_result = run_statement(postgres, "ROLLBACK" if isinstance(actual, str) else "COMMIT")
+    if isinstance(actual, str):
+        return "refused", actual
+    if isinstance(commit_result, str):
+        return "accepted", commit_result
+    # The order of ties is unspecified, so the rows are compared as multisets.
+    missing, surplus = Counter(expected) - Counter(actual), Counter(actual) - Counter(expected)
+    if len(actual) == len(expected) and (not missing or VOLATILE.search(statement)):
+        return "agree", ""
+    return "different", f"PostgreSQL: {list(missing)[:2]}; Quorate: {list(surplus)[:2]}"
+
+
+def load_shared_tables(postgres: pq.abc.PGconn, quorate: pq.abc.PGconn, directory: Path) -> None:
+    """Runs test_setup.sql, and loads its data files into the tables that both servers have."""
+    script = (directory / "sql" / "test_setup.sql").read_text()
+    for statement in split_statements(script):
+        if re.match(r"CREATE TABLE|INSERT", statement):
+            compare_statement(postgres, quorate, statement)
+    for file_name, table in re.findall(r"'/data/(\S+)'\nCOPY (\w+) FROM", script):
+        for connection in (postgres, quorate):
+            if connection.exec_(f"COPY {table} FROM STDIN".encode()).status == pq.ExecStatus.COPY_IN:
+                connection.put_copy_data((directory / "data" / file_name).read_bytes())
+                connection.put_copy_end()
+                list(iter(connection.get_result, None))
+    for copy, table in (("onek2", "onek"), ("tenk2", "tenk1")):
+        compare_statement(postgres, quorate, f"INSERT INTO {copy} SELECT * FROM {table}")
+    for statement in split_statements((directory / "sql" / "create_index.sql").read_text()):
+        if re.match(r"CREATE INDEX (onek|tenk)\w* ON \w+ USING btree", statement):
+            compare_statement(postgres, quorate, statement.replace(" int4_ops", "").replace(" name_ops", ""))
+
+
+def run_file(arguments: argparse.Namespace, connection_string: str, file_name: str) -> list[Result]:
+    with contextlib.ExitStack() as stack:
+        deployment = stack.enter_context(Deployment(Path(stack.enter_context(tempfile.TemporaryDirectory()))))
+        deployment.start_nodes(arguments.binary)
+        postgres, quorate = (pq.PGconn.connect(string.encode()) for string in
+                             (create_database(connection_string), deployment.nodes[0].connection_string))
+        for connection in (postgres, quorate):
+            stack.callback(connection.finish)
+            run_statement(connection, "SET statement_timeout = '5s'")
+        load_shared_tables(postgres, quorate, arguments.directory)
+        statements = split_statements((arguments.directory / "sql" / f"{file_name}.sql").read_text())
+        return [Result(file_name, statement, *outcome) for statement in statements
+                if (outcome := compare_statement(postgres, quorate, statement))]
+
+
+def print_report(results: list[Result], arguments: argparse.Namespace) -> None:
+    for result in results:
+        if result.outcome in arguments.show:
+            print(f"[{result.outcome}] {result.file_name}: {' '.join(result.statement.split())}",
+                  f"-- {result.detail}")
+    refusals = Counter(re.sub(r': ".*', "", result.detail) for result in results if result.outcome == "refused")
+    for message, count in refusals.most_common(arguments.groups):
+        print(f"{count:5}x {message}")
+    counts = Counter(result.outcome for result in results)
+    print(f"Of {len(results) - counts['accepted']} statements that PostgreSQL accepts, {counts['agree']} agree,",
+          f"{counts['refused']} are refused and {counts['different']} differ.",
+          f"Quorate accepts {counts['accepted']} others.")
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(prog="differential.regression", description=__doc__)
+    parser.add_argument("directory", type=Path, help="the output of scripts/fetch_regression_files.sh")
+    parser.add_argument("--files", nargs="+", default=FILE_NAMES, help="names without .sql")
+    parser.add_argument("--processes", type=int, default=1)
+    parser.add_argument("--binary", type=Path, default=BINARY)
+    parser.add_argument("--postgres", type=Path, default=PROGRAM_DIRECTORY, metavar="DIRECTORY",
+                        help="the directory of initdb and pg_ctl")
+    parser.add_argument("--show", nargs="*", choices=["refused", "different", "accepted"],
+                        default=["different"], help="outcomes whose statements to print")
+    parser.add_argument("--groups", type=int, default=30, help="the number of frequent refusals to print")
+    arguments = parser.parse_args()
+    with (run_postgres(arguments.postgres) as connection_string,
+          ProcessPoolExecutor(arguments.processes) as pool):
+        parts = pool.map(functools.partial(run_file, arguments, connection_string), arguments.files)
+        results = [result for part in parts for result in part]
+    print_report(results, arguments)
+    return int(any(result.outcome == "different" for result in results))
+
+
+if __name__ == "__main__":
+    sys.exit(main())
