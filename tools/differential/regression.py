@@ -139,12 +139,12 @@ def print_report(results: list[Result], arguments: argparse.Namespace) -> None:
         if result.outcome in arguments.show:
             print(f"[{result.outcome}] {result.file_name}: {' '.join(result.statement.split())}",
                   f"-- {result.detail}")
-    refusals = Counter(re.sub(r': ".*', "", result.detail) for result in results if result.outcome == "refused")
+    refusals = Counter(result.detail.split(': "')[0] for result in results if result.outcome == "refused")
     for message, count in refusals.most_common(arguments.groups):
         print(f"{count:5}x {message}")
     counts = Counter(result.outcome for result in results)
-    print(f"Of {len(results) - counts['accepted']} statements that PostgreSQL accepts, {counts['agree']} agree,",
-          f"{counts['refused']} are refused and {counts['different']} differ.",
+    print(f"Of {len(results) - counts['accepted']} statements that PostgreSQL accepts,",
+          f"{counts['agree']} agree, {counts['refused']} are refused and {counts['different']} differ.",
           f"Quorate accepts {counts['accepted']} others.")
 
 

@@ -289,8 +289,7 @@ void Resolver::resolve_cast(Expression& expression, const Scope& scope) {
   if (Expression& inner = skip_parentheses(operand); inner.kind == ExpressionKind::kArray)
     inner.type.declared = target;
   resolve_expression(operand, scope);
-  if (operand.type.is_error)
-    operand.type = {.declared = remove_modifiers(target)};
+  if (operand.type.is_error) operand.type = {.declared = remove_modifiers(target)};
   if (is_sqlite_cast(expression)) {
     expression.type.declared = parse_declared_type(cursor_.get_token(operand.range.end + 1).text);
     if (operand.parameter_number != 0) coercer_.suggest_type(operand, expression.type.declared);

@@ -52,9 +52,13 @@ std::vector<OutputColumn> Resolver::resolve_items(std::vector<ResultItem>& items
 
 void Resolver::expand_star(ResultItem& item, const Scope& scope, std::vector<OutputColumn>& outputs) {
   const size_t first_index = outputs.size();
+  // SQLite's * would include its columns.
+  const bool has_lowered_source = std::ranges::any_of(
+      scope.sources, [](const Source& source) { return source.name.starts_with(kSetAliasPrefix); });
   for (const Source& source : scope.sources) {
     if (item.name ? !equals_ignoring_case(*item.name, source.name) : source.needs_qualifier) continue;
-    const bool may_be_displaced = qualifies_all_names() && outputs.size() != first_index;
+    const bool may_be_displaced =
+        has_lowered_source || (qualifies_all_names() && outputs.size() != first_index);
     for (const ResolvedColumn& column : source.columns) {
       if (column.is_hidden || (column.is_merged && !item.name)) continue;
       expansion_.add_star_column(source.name.size() + column.name.size());

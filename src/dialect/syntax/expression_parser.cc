@@ -87,7 +87,8 @@ bool Parser::is_at_typed_literal() const {
   if (cursor_.peek_token(distance).kind != TokenKind::kString)
     return token.is_any({"TIME", "TIMESTAMP"}) && cursor_.peek_token(distance).is_any({"WITH", "WITHOUT"}) &&
            cursor_.peek_token(distance + 1).is("TIME");
-  return token.is("INTERVAL") || parse_written_type(token.text, cursor_.get_type_names()).type != Type::kUnknown;
+  return token.is("INTERVAL") ||
+         parse_written_type(token.text, cursor_.get_type_names()).type != Type::kUnknown;
 }
 
 void Parser::finish_expression(Expression& expression) {

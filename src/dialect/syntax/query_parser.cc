@@ -217,7 +217,8 @@ void Parser::parse_result_items(QueryBlock& block) {
       cursor_.set_index(item.range.begin + 2);  // Skips the schema.
       rewriter_.erase_range(cursor_.get_range_from(item.range.begin));
     }
-    if (cursor_.peek_token(1).is(".") && cursor_.peek_token(2).is("*")) {
+    if (cursor_.peek_token(1).is(".") && cursor_.peek_token(2).is("*") &&
+        !cursor_.peek_token(3).is_any({"IS", "::", "=", "<>"})) {
       item.name = cursor_.read_name();
       cursor_.accept_sequence({".", "*"});
     } else if (!cursor_.accept_token("*")) {

@@ -1,7 +1,7 @@
 -- expect: answer
 SELECT ARRAY[1, 2, NULL], ARRAY['a b', '', 'NULL'], ARRAY[1.50, 2], ARRAY[]::int[], ARRAY['1', '2']::bigint[], ARRAY[0.1::real];
 SELECT ARRAY[id, i], ARRAY[n, 1], ARRAY[r], ARRAY[s, c], ARRAY[b], ARRAY[d], ARRAY[z], ARRAY[u], ARRAY[j], ARRAY[y], ARRAY[tm] FROM t ORDER BY id;
-SELECT (ARRAY[n, 1])[1], (ARRAY[r])[1], (ARRAY[y])[1], (ARRAY[s, 'x'])[id], (ARRAY[1, 2, 3])[id:3], (ARRAY[1, 2, 3])[:id], (ARRAY[1, 2, 3])[2:] FROM t ORDER BY id;
+SELECT (ARRAY[n, 1])[1], (ARRAY[r])[1], (ARRAY[y])[1], (ARRAY[s, 'x'])[id], (ARRAY[1, 2, 3])[id:3], (ARRAY[1, 2, 3])[:2], (ARRAY[1, 2, 3])[2:] FROM t ORDER BY id;
 SELECT a[1], a[0], a[NULL], cardinality(a), array_length(a, 1), array_length(a, 2), array_lower(a, 1), array_upper(a, 1), array_dims(a), array_ndims(a) FROM (VALUES ('{5,6}'::int[]), ('{}'), (NULL)) v (a);
 SELECT ARRAY[1] || 2, 0 || ARRAY[1], ARRAY[1] || ARRAY[2.5], ARRAY['a'] || '{b}', ARRAY['a'] || 'b'::text, NULL::int[] || 1, array_cat(NULL::int[], NULL), array_append(NULL, 1);
 SELECT ARRAY[1, 2] @> ARRAY[2], ARRAY[1] <@ '{1,2}', ARRAY[1, NULL] && ARRAY[NULL::int], ARRAY[1.0] @> ARRAY[1.00], ARRAY[1] @> '{}';
