@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include <bit>
 #include <set>
 
 #include "backup/interruption.h"
@@ -47,8 +48,6 @@ void hash_tables(const SqliteDatabase& database, PartHashers& parts) {
 
 std::string_view describe_record_kind(char kind) {
   switch (kind) {
-    case sql::kRequestKind:
-      return "request IDs";
     case sql::kPendingJobKind:
     case sql::kFailedJobKind:
     case sql::kCommittedJobKind:
@@ -59,7 +58,7 @@ std::string_view describe_record_kind(char kind) {
   }
 }
 
-void hash_records(const storage::RecordReader& reader, int64_t request_horizon_ms, PartHashers& parts) {
+void hash_records(const storage::RecordReader& reader, PartHashers& parts) {
   for (char kind = '!'; kind <= '~'; ++kind) {
     const std::string part(describe_record_kind(kind));
     const std::string end(1, static_cast<char>(kind + 1));
@@ -67,14 +66,25 @@ void hash_records(const storage::RecordReader& reader, int64_t request_horizon_m
       const std::vector<storage::Record> records = reader.scan_records(begin, end, kRecordsPerScan);
       if (records.empty()) break;
       throw_if_interrupted();
-      for (const storage::Record& record : records) {
-        const auto time_ms =
-            kind == sql::kRequestKind ? sql::parse_request_time_ms(record.key) : std::nullopt;
-        if (!time_ms || *time_ms >= request_horizon_ms) parts[part].add_item(record);
-      }
+      for (const storage::Record& record : records) parts[part].add_item(record);
       begin = records.back().key + '\0';
     }
   }
+}
+
+// Nodes store them in different orders, so this adds up the digests of the records.
+PartDigest hash_request_records(const storage::RecordStore& store, int64_t request_horizon_ms) {
+  sql::Hasher hasher;
+  uint64_t record_count = 0;
+  __uint128_t sum = 0;
+  store.visit_request_records([&](std::string_view key, std::string_view value) {
+    if (sql::parse_request_time_ms(key).value_or(request_horizon_ms) < request_horizon_ms) return;
+    throw_if_interrupted();
+    hasher.add_values(key, value);
+    sum += std::bit_cast<__uint128_t>(hasher.take_digest());
+    ++record_count;
+  });
+  return {record_count, std::bit_cast<sql::Digest>(sum)};
 }
 
 // nullopt stands for the nodes that lack the part.
@@ -98,14 +108,16 @@ void list_part_differences(const std::string& part, const NodesByVersion& versio
 }  // namespace
 
 ContentDigest compute_content_digest(const std::filesystem::path& state_directory,
-                                     const storage::RecordReader& records, int64_t request_horizon_ms) {
+                                     const storage::RecordStore& records, int64_t request_horizon_ms) {
   const SqliteDatabase database = open_checkpoint(state_directory);
   if (const auto damage = database.find_damage(/*checks_indexes=*/true))
     throw CorruptionError(fmt::format("its database is inconsistent: {}; REINDEX repairs an index", *damage));
   PartHashers parts;
   hash_tables(database, parts);
-  hash_records(records, request_horizon_ms, parts);
+  hash_records(records, parts);
   ContentDigest digest;
+  if (const PartDigest requests = hash_request_records(records, request_horizon_ms); requests.item_count != 0)
+    digest.emplace("request IDs", requests);
   for (auto& [part, hasher] : parts) digest.emplace(part, hasher.take_digest());
   return digest;
 }

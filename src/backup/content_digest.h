@@ -23,7 +23,7 @@ using ContentDigest = std::map<std::string, PartDigest>;
 // before `request_horizon_ms`, which each node removes at its own time. Throws CorruptionError if the
 // database is malformed or an index differs from its table.
 ContentDigest compute_content_digest(const std::filesystem::path& state_directory,
-                                     const storage::RecordReader& records, int64_t request_horizon_ms);
+                                     const storage::RecordStore& records, int64_t request_horizon_ms);
 
 // Returns one line for each node and part in which the node differs from most of `digests`, which are by node
 // name. If no version of a part is the most common one, all nodes are listed.

@@ -23,6 +23,8 @@ struct FileWrite {
   std::span<const char> data;
 };
 
+class ReadQueue;
+
 class File {
  public:
   static constexpr size_t kMaxBatchWriteCount = 32;
@@ -31,6 +33,9 @@ class File {
 
   // Returns the byte count read, which is short only at the end of the file.
   virtual size_t read_at(uint64_t offset, std::span<char> buffer) = 0;
+  // Returns a queue for up to `depth` reads at once, which must not outlive the file. By default, each read
+  // blocks.
+  virtual std::unique_ptr<ReadQueue> open_read_queue(size_t depth);
   virtual void write_at(uint64_t offset, std::span<const char> data) = 0;
   // Performs up to kMaxBatchWriteCount disjoint writes in any order, and waits for all of them.
   virtual void write_batch(std::span<const FileWrite> writes) = 0;

@@ -15,6 +15,7 @@
 #include "base/error.h"
 #include "base/file.h"
 #include "base/file_system_features.h"
+#include "base/read_queue.h"
 
 namespace quorate {
 namespace {
@@ -105,6 +106,10 @@ class PosixFile final : public File {
       if (byte_count == 0 || (is_direct_ && total_bytes % kDirectIoAlignment != 0)) break;
     }
     return total_bytes;
+  }
+
+  std::unique_ptr<ReadQueue> open_read_queue(size_t depth) override {
+    return open_descriptor_read_queue(descriptor_, depth);
   }
 
   void write_at(uint64_t offset, std::span<const char> data) override {

@@ -49,9 +49,7 @@ Master::Master(Replica& replica, const CrashHistory& crashes, Options options)
                 .run_task = [this] { return run_task(); },
                 .get_ready_count = [this] { return get_ready_count(); },
                 .on_idle = [this] { return rounds_.end_round(); }}),
-      jobs_(replica.get_records(), parked_job_count_, std::bind_front(&Master::start_jobs, this)) {
-  replica_.get_record_store().start_key_filter();
-}
+      jobs_(replica.get_records(), parked_job_count_, std::bind_front(&Master::start_jobs, this)) {}
 
 // Workers call `jobs_`, which is destroyed first.
 Master::~Master() {

@@ -3,7 +3,6 @@
 #include "base/metrics.h"
 #include "base/sqlstate.h"
 #include "base/thread.h"
-#include "sql/request_ids/request_record.h"
 #include "storage/damage_state.h"
 
 namespace quorate::execution {
@@ -12,8 +11,6 @@ namespace {
 // Each advance is a log entry.
 constexpr int64_t kMinHorizonStepMs = 1000;
 constexpr Duration kReclaimPollInterval = std::chrono::seconds(5);
-// A pass rewrites all request records, so the interval between passes grows with their size.
-constexpr uint64_t kReclaimedBytesPerSecond = 2 * kMiB;
 
 }  // namespace
 
@@ -50,18 +47,8 @@ void RequestReclaimer::reclaim_if_due() {
   static auto& stored_bytes_gauge =
       metrics::get_gauge("quorate_request_record_bytes", "Disk space that the records of request IDs use");
   storage::RecordStore& store = replica_.get_record_store();
-  const uint64_t stored_bytes = store.get_permanent_bytes();
-  stored_bytes_gauge.Set(static_cast<double>(stored_bytes));
-  const int64_t horizon_ms = replica_.get_records().read_stored_request_horizon_ms();
-  if (horizon_ms == reclaimed_horizon_ms_ ||
-      Clock::now() - reclaimed_at_ < std::chrono::seconds(stored_bytes / kReclaimedBytesPerSecond)) {
-    return;
-  }
-  store.remove_permanent_records([horizon_ms](std::string_view key) {
-    return sql::parse_request_time_ms(key).value_or(horizon_ms) < horizon_ms;
-  });
-  reclaimed_horizon_ms_ = horizon_ms;
-  reclaimed_at_ = Clock::now();
+  stored_bytes_gauge.Set(static_cast<double>(store.get_request_bytes()));
+  store.expire_request_records(replica_.get_records().read_stored_request_horizon_ms());
 }
 
 }  // namespace quorate::execution

@@ -25,8 +25,6 @@ class RequestReclaimer {
   void reclaim_if_due();
 
   Replica& replica_;
-  int64_t reclaimed_horizon_ms_ = 0;
-  TimePoint reclaimed_at_ = Clock::now();
   Wakeup wakeup_;
   std::jthread thread_;
 };

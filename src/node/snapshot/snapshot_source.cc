@@ -95,7 +95,7 @@ std::optional<protocol::ReadLog::Reply> SnapshotSource::answer_peer(NodeId, uint
 
 std::optional<uint64_t> SnapshotSource::answer_peer(NodeId, uint64_t, const protocol::MeasureState&) {
   const storage::PageStore& pages = replica_.get_pages();
-  return pages.get_file_bytes() + pages.get_dirty_bytes() + replica_.get_record_store().get_permanent_bytes();
+  return pages.get_file_bytes() + pages.get_dirty_bytes() + replica_.get_record_store().get_request_bytes();
 }
 
 std::optional<protocol::QueryDamage::Reply> SnapshotSource::answer_peer(NodeId, uint64_t,

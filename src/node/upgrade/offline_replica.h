@@ -26,7 +26,7 @@ class OfflineReplica {
   LogPosition get_position() const { return position_; }
   // A copy's records may be ahead of its pages. The state is consistent from this index on.
   Index get_first_consistent_index() { return engine_->get_replica().get_first_consistent_index(); }
-  const storage::RecordReader& get_records() { return engine_->get_replica().get_record_store(); }
+  const storage::RecordStore& get_records() { return engine_->get_replica().get_record_store(); }
   int64_t read_request_horizon_ms() {
     return engine_->get_replica().get_records().read_stored_request_horizon_ms();
   }

@@ -9,10 +9,12 @@
 #include "base/sqlstate.h"
 #include "dialect/command.h"
 #include "sql/hasher.h"
+#include "storage/records/record.h"
+#include "storage/records/requests/request_time.h"
 
 namespace quorate::sql {
 
-constexpr char kRequestKind = 'r';
+constexpr char kRequestKind = storage::kRequestRecordKind;
 
 // 48 bits: it only has to expose a client that reuses an ID, and billions are stored.
 using Fingerprint = std::array<uint8_t, 6>;
@@ -57,8 +59,7 @@ inline bool requires_unused_request_id(const Statement& update) {
   });
 }
 
-// If `key` is that of a request ID in the form of a version 7 UUID, returns its milliseconds since the epoch.
-std::optional<int64_t> parse_request_time_ms(std::string_view key);
+using storage::parse_request_time_ms;
 
 std::string encode_request_record(const Fingerprint& raw_fingerprint,
                                   const Fingerprint& converted_fingerprint, const StatementResult& result,

@@ -5,6 +5,10 @@
 
 namespace quorate::storage {
 
+// The first byte of a key is its kind, a printable character. Records of this kind, the request IDs, are
+// stored for billions of keys, and for lookups that mostly miss. They have no order, so scans omit them.
+constexpr char kRequestRecordKind = 'r';
+
 struct Record {
   std::string key;
   std::string value;

@@ -75,7 +75,7 @@ class BlobFileVerifier {
     const auto header = read_fields<BlobFileHeader>();
     uint64_t record_count = 0;
     for (const uint64_t size = file_->get_size(); offset_ + sizeof(BlobFileFooter) < size; ++record_count) {
-      const uint32_t family_id = verify_record() == kPermanentRecordKind ? 1 : 0;
+      const uint32_t family_id = verify_record() == kRequestRecordKind ? 1 : 0;
       check_part(header == BlobFileHeader{.column_family_id = family_id}, "file header");
     }
     const auto footer = read_fields<BlobFileFooter>();
@@ -127,11 +127,13 @@ class BlobFileVerifier {
 }  // namespace
 
 bool is_record_data_file(const std::filesystem::path& path) {
-  return path.extension() == ".sst" || path.extension() == ".blob";
+  return path.extension() == ".sst" || path.extension() == ".blob" || parse_file_name(path);
 }
 
 void verify_record_data_file(const std::filesystem::path& path) {
-  if (path.extension() == ".blob") {
+  if (const std::optional<FileName> name = parse_file_name(path)) {
+    ImmutableFile({get_posix_file_system(), path.parent_path()}, *name).verify_pages();
+  } else if (path.extension() == ".blob") {
     BlobFileVerifier(path).verify_file();
   } else {
     verify_record_table(path);

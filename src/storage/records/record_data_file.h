@@ -1,4 +1,5 @@
-// The files that hold a record store's data: RocksDB's tables (*.sst) and blob files (*.blob).
+// The files that hold a record store's data: RocksDB's tables (*.sst) and blob files (*.blob), and the
+// request records (*.ids) with their indexes (*.idx).
 #pragma once
 
 #include <filesystem>

@@ -32,40 +32,126 @@ void check_store_status(const rocksdb::Status& status, const std::filesystem::pa
   throw StorageError(message);
 }
 
-// Sorts before every record. Each column family has its own copy.
+// Sorts before every record.
 constexpr std::string_view kStateKey = "\x01";
 constexpr std::string_view kMinRecordKey = "\x02";
 
-constexpr size_t kMemoryBytesPerKeyFilterByte = 8;
+// In version 1, this column family held the request records, and its own copy of the state.
+constexpr uint32_t kLegacyFormatVersion = 1;
+constexpr const char* kLegacyFamilyName = "permanent";
 
 struct StoreState {
-  uint32_t version;
+  uint32_t version = kRecordStoreFormatVersion;
   Index applied_index;
+  RequestManifest manifest;  // Absent in version 1.
 };
 
-std::vector<rocksdb::ColumnFamilyDescriptor> describe_families(const RecordStoreOptions& options) {
-  return {{rocksdb::kDefaultColumnFamilyName, options.transient}, {"permanent", options.permanent}};
+std::optional<std::string> read_value(rocksdb::DB& database, const rocksdb::Snapshot* snapshot,
+                                      rocksdb::ColumnFamilyHandle& family, std::string_view key) {
+  rocksdb::ReadOptions options;
+  options.snapshot = snapshot;
+  std::string value;
+  const rocksdb::Status status = database.Get(options, &family, key, &value);
+  if (status.IsNotFound()) return std::nullopt;
+  check_store_status(status, database.GetName());
+  return value;
 }
 
-Index read_family_index(rocksdb::DB& database, rocksdb::ColumnFamilyHandle& family) {
-  std::string state;
-  const rocksdb::Status status = database.Get({}, &family, kStateKey, &state);
-  if (status.IsNotFound()) return {};
-  check_store_status(status, database.GetName());
-  if (const auto version = Decoder(state).read<uint32_t>(); version != kRecordStoreFormatVersion) {
+std::unique_ptr<rocksdb::Iterator> open_iterator(rocksdb::DB& database, rocksdb::ReadOptions options,
+                                                 rocksdb::ColumnFamilyHandle& family) {
+  // There are none. While it looks for them, RocksDB 7.8 skips a table whose first block it cannot read,
+  // and reports no error (RocksDB pull request 11782).
+  options.ignore_range_deletions = true;
+  return std::unique_ptr<rocksdb::Iterator>(database.NewIterator(options, &family));
+}
+
+class LegacyFamily final : public LegacyRequests {
+ public:
+  LegacyFamily(rocksdb::DB& database, std::unique_ptr<rocksdb::ColumnFamilyHandle> family)
+      : database_(database), family_(std::move(family)) {}
+
+  std::optional<std::string> read_record(std::string_view key) const override {
+    return read_value(database_, nullptr, *family_, key);
+  }
+
+  void visit_records(std::string_view begin, absl::FunctionRef<bool(const RequestWrite&)> visitor) const override {
+    rocksdb::ReadOptions options;
+    options.fill_cache = false;
+    const std::unique_ptr<rocksdb::Iterator> iterator = open_iterator(database_, options, *family_);
+    for (iterator->Seek(std::max(begin, kMinRecordKey));
+         iterator->Valid() && visitor({Index(), iterator->key().ToStringView(), iterator->value().ToStringView()});)
+      iterator->Next();
+    check_store_status(iterator->status(), database_.GetName());
+  }
+
+  uint64_t get_stored_bytes() const override {
+    uint64_t table_bytes = 0;
+    uint64_t blob_bytes = 0;
+    database_.GetIntProperty(family_.get(), rocksdb::DB::Properties::kTotalSstFilesSize, &table_bytes);
+    database_.GetIntProperty(family_.get(), rocksdb::DB::Properties::kTotalBlobFileSize, &blob_bytes);
+    return table_bytes + blob_bytes;
+  }
+
+  void drop_records() override { check_store_status(database_.DropColumnFamily(family_.get()), database_.GetName()); }
+
+ private:
+  rocksdb::DB& database_;
+  const std::unique_ptr<rocksdb::ColumnFamilyHandle> family_;
+};
+
+StoreState read_state(rocksdb::DB& database, rocksdb::ColumnFamilyHandle* legacy_family) {
+  const std::optional<std::string> bytes = read_value(database, nullptr, *database.DefaultColumnFamily(), kStateKey);
+  Decoder decoder(bytes ? *bytes : std::string_view());
+  StoreState state{bytes ? decoder.read<uint32_t>() : 0};
+  if (state.version > kRecordStoreFormatVersion) {
     throw StorageError(describe_store_failure(
         database.GetName(), fmt::format("it has format version {}, but this release reads version {}",
-                                        version, kRecordStoreFormatVersion)));
+                                        state.version, kRecordStoreFormatVersion)));
   }
-  return decode<StoreState>(state).applied_index;
+  if (bytes) decoder.read_into(state.applied_index);
+  if (state.version > kLegacyFormatVersion) {
+    decoder.read_into(state.manifest);
+  } else {
+    state.manifest.hash_seed = generate_file_id();
+    if (bytes || legacy_family != nullptr) state.manifest.legacy_cursor = "";
+    if (legacy_family != nullptr && read_value(database, nullptr, *legacy_family, kStateKey) != bytes) {
+      throw CorruptionError(
+          describe_store_failure(database.GetName(), "its column families have different applied indexes"));
+    }
+  }
+  if (state.manifest.legacy_cursor && legacy_family == nullptr)
+    throw CorruptionError(describe_store_failure(database.GetName(), "its request records are missing"));
+  return state;
 }
 
-Index read_stored_index(rocksdb::DB& database, rocksdb::ColumnFamilyHandle& transient,
-                        rocksdb::ColumnFamilyHandle& permanent) {
-  const Index index = read_family_index(database, transient);
-  if (index == read_family_index(database, permanent)) return index;
-  throw CorruptionError(
-      describe_store_failure(database.GetName(), "its column families have different applied indexes"));
+struct OpenedDatabase {
+  std::unique_ptr<rocksdb::DB> database;
+  std::unique_ptr<rocksdb::ColumnFamilyHandle> legacy_family;  // Or null.
+  StoreState state;
+};
+
+OpenedDatabase open_database(const std::filesystem::path& directory, const RecordStoreOptions& options,
+                             bool is_read_only) {
+  std::vector<rocksdb::ColumnFamilyDescriptor> descriptors = {{rocksdb::kDefaultColumnFamilyName, options.records}};
+  // If this fails, as for a new store, the opening reports any error.
+  std::vector<std::string> names;
+  rocksdb::DB::ListColumnFamilies(options.database, directory, &names).PermitUncheckedError();
+  if (std::ranges::count(names, kLegacyFamilyName) != 0)
+    descriptors.emplace_back(kLegacyFamilyName, options.legacy_requests);
+  std::vector<rocksdb::ColumnFamilyHandle*> families;
+  rocksdb::DB* database = nullptr;
+  const rocksdb::Status status =
+      is_read_only ? rocksdb::DB::OpenForReadOnly(options.database, directory, descriptors, &families, &database)
+                   : rocksdb::DB::Open(options.database, directory, descriptors, &families, &database);
+  // These report a missing file or column family.
+  if (is_read_only && (status.IsNotFound() || status.IsInvalidArgument()))
+    throw CorruptionError(describe_store_failure(directory, status.ToString()));
+  check_store_status(status, directory);
+  OpenedDatabase opened{std::unique_ptr<rocksdb::DB>(database)};
+  const std::unique_ptr<rocksdb::ColumnFamilyHandle> default_family(families[0]);
+  if (families.size() > 1) opened.legacy_family.reset(families[1]);
+  opened.state = read_state(*database, opened.legacy_family.get());
+  return opened;
 }
 
 struct ClosedStore {
@@ -75,28 +161,23 @@ struct ClosedStore {
 
 // A store without data files may be partly created.
 ClosedStore read_closed_store(const std::filesystem::path& directory) {
-  constexpr size_t kMemoryBytes = 4 * kMiB;
+  constexpr size_t kMemoryBytes = 8 * kMiB;
   constexpr int kMaxOpenFileCount = 20;
-  if (std::ranges::none_of(get_posix_file_system().list_directory(directory), is_record_data_file)) return {};
+  FileSystem& file_system = get_posix_file_system();
+  if (std::ranges::none_of(file_system.list_directory(directory), is_record_data_file)) return {};
   RecordStoreOptions options = make_record_store_options(kMemoryBytes);
-  options.database.create_if_missing = options.database.create_missing_column_families = false;
+  options.database.create_if_missing = false;
   options.database.use_direct_io_for_flush_and_compaction = false;
   options.database.max_open_files = kMaxOpenFileCount;
-  std::vector<rocksdb::ColumnFamilyHandle*> families;
-  rocksdb::DB* opened = nullptr;
-  const rocksdb::Status status = rocksdb::DB::OpenForReadOnly(options.database, directory,
-                                                              describe_families(options), &families, &opened);
-  // These report a missing file or column family.
-  if (status.IsNotFound() || status.IsInvalidArgument())
-    throw CorruptionError(describe_store_failure(directory, status.ToString()));
-  check_store_status(status, directory);
-  const std::unique_ptr<rocksdb::DB> database(opened);
-  const std::unique_ptr<rocksdb::ColumnFamilyHandle> transient(families[0]);
-  const std::unique_ptr<rocksdb::ColumnFamilyHandle> permanent(families[1]);
-  ClosedStore store{read_stored_index(*database, *transient, *permanent)};
+  const OpenedDatabase opened = open_database(directory, options, /*is_read_only=*/true);
+  ClosedStore store{opened.state.applied_index};
   uint64_t manifest_bytes = 0;
-  check_store_status(database->GetLiveFiles(store.file_names, &manifest_bytes, /*flush_memtable=*/false),
+  check_store_status(opened.database->GetLiveFiles(store.file_names, &manifest_bytes, /*flush_memtable=*/false),
                      directory);
+  for (const FileName& name : opened.state.manifest.list_files()) {
+    ImmutableFile({file_system, directory}, name).check_existence();
+    store.file_names.push_back('/' + name.format_name());
+  }
   return store;
 }
 
@@ -118,21 +199,18 @@ void verify_record_database(const std::filesystem::path& directory) {
 }
 
 RecordDatabase::RecordDatabase(const std::filesystem::path& directory, size_t memory_bytes, Index min_index)
-    : directory_(directory), permanent_keys_(memory_bytes / kMemoryBytesPerKeyFilterByte) {
+    : directory_(directory) {
   get_posix_file_system().create_directory(directory);
   check_record_database(directory, min_index);
-  RecordStoreOptions options =
-      make_record_store_options(memory_bytes - memory_bytes / kMemoryBytesPerKeyFilterByte);
+  RecordStoreOptions options = make_record_store_options(memory_bytes);
   options.database.use_direct_io_for_flush_and_compaction &= supports_direct_io(directory);
-  options.permanent.compaction_filter_factory = filter_factory_;
-  std::vector<rocksdb::ColumnFamilyHandle*> families;
-  rocksdb::DB* database = nullptr;
-  check_status(
-      rocksdb::DB::Open(options.database, directory, describe_families(options), &families, &database));
-  rocksdb_.reset(database);
-  transient_.reset(families[0]);
-  permanent_.reset(families[1]);
-  initial_index_ = read_stored_index(*rocksdb_, *transient_, *permanent_);
+  OpenedDatabase opened = open_database(directory, options, /*is_read_only=*/false);
+  rocksdb_ = std::move(opened.database);
+  if (opened.legacy_family)
+    legacy_requests_ = std::make_shared<LegacyFamily>(*rocksdb_, std::move(opened.legacy_family));
+  written_state_ = encode(opened.state);
+  initial_index_ = opened.state.applied_index;
+  initial_manifest_ = std::move(opened.state.manifest);
 }
 
 RecordDatabase::Snapshot RecordDatabase::open_snapshot() const {
@@ -140,100 +218,71 @@ RecordDatabase::Snapshot RecordDatabase::open_snapshot() const {
           [this](const rocksdb::Snapshot* snapshot) { rocksdb_->ReleaseSnapshot(snapshot); }};
 }
 
-void RecordDatabase::prefetch_key(std::string_view key) const {
-  if (key.starts_with(kPermanentRecordKind)) permanent_keys_.prefetch_key(key);
-}
-
-bool RecordDatabase::may_contain_key(std::string_view key) const {
-  return !key.starts_with(kPermanentRecordKind) || permanent_keys_.may_contain_key(key);
-}
-
 std::optional<std::string> RecordDatabase::read_record(const Snapshot& snapshot, std::string_view key) const {
-  return read_value(snapshot.get(), get_family(key), key);
+  return read_value(*rocksdb_, snapshot.get(), *rocksdb_->DefaultColumnFamily(), key);
 }
 
 std::vector<Record> RecordDatabase::scan_records(const Snapshot& snapshot, std::string_view begin,
                                                  std::string_view end, size_t max_count) const {
-  static constexpr char kKindBounds[] = {kPermanentRecordKind, kPermanentRecordKind + 1};
-  const std::string_view permanent_begin(&kKindBounds[0], 1);
-  const std::string_view permanent_end(&kKindBounds[1], 1);
-
   std::vector<Record> records;
-  scan_family(snapshot, std::max(begin, kMinRecordKey), std::min(end, permanent_begin), max_count, records);
-  scan_family(snapshot, std::max(begin, permanent_begin), std::min(end, permanent_end), max_count, records);
-  scan_family(snapshot, std::max(begin, permanent_end), end, max_count, records);
+  begin = std::max(begin, kMinRecordKey);
+  if (begin >= end || max_count == 0) return records;
+  size_t value_bytes = 0;
+  const rocksdb::Slice upper_bound(end);
+  rocksdb::ReadOptions options;
+  options.snapshot = snapshot.get();
+  options.iterate_upper_bound = &upper_bound;
+  const std::unique_ptr<rocksdb::Iterator> iterator =
+      open_iterator(*rocksdb_, options, *rocksdb_->DefaultColumnFamily());
+  for (iterator->Seek(begin); iterator->Valid(); iterator->Next()) {
+    records.push_back({iterator->key().ToString(), iterator->value().ToString()});
+    value_bytes += records.back().value.size();
+    // Next could step over many tombstones.
+    if (records.size() == max_count || value_bytes >= kMaxScanPageBytes) break;
+  }
+  check_status(iterator->status());
   return records;
 }
 
-void RecordDatabase::start_key_filter() {
-  uint64_t key_count = 0;
-  rocksdb_->GetIntProperty(permanent_.get(), rocksdb::DB::Properties::kEstimateNumKeys, &key_count);
-  permanent_keys_.start_build(key_count, [this](absl::FunctionRef<bool(std::string_view)> visit_key) {
-    rocksdb::ReadOptions options;
-    options.fill_cache = false;
-    const std::unique_ptr<rocksdb::Iterator> iterator = open_iterator(options, *permanent_);
-    for (iterator->SeekToFirst(); iterator->Valid() && visit_key(iterator->key().ToStringView());)
-      iterator->Next();
-    check_status(iterator->status());
-  });
-}
-
-void RecordDatabase::write_records(Index index, std::span<const BufferedWrite* const> writes) {
+void RecordDatabase::write_records(std::span<const BufferedWrite* const> writes) {
   constexpr size_t kBatchBytesPerWrite = 12;
   size_t reserved_bytes = kKiB;
   for (const BufferedWrite* write : writes)
     reserved_bytes += kBatchBytesPerWrite + write->key_bytes + write->get_value().value_or("").size();
   rocksdb::WriteBatch batch(reserved_bytes);
-  const std::string state = encode(StoreState{kRecordStoreFormatVersion, index});
-  check_status(batch.Put(transient_.get(), kStateKey, state));
-  check_status(batch.Put(permanent_.get(), kStateKey, state));
-  std::vector<std::string_view> permanent_keys;
   for (size_t position = 0; position < writes.size(); ++position) {
     prefetch_later_write(writes, position);
     const std::string_view key = writes[position]->get_key();
     const std::optional<std::string_view> value = writes[position]->get_value();
-    rocksdb::ColumnFamilyHandle* const family = &get_family(key);
-    if (family == permanent_.get()) permanent_keys.push_back(key);
-    check_status(value ? batch.Put(family, key, *value) : batch.Delete(family, key));
+    check_status(value ? batch.Put(key, *value) : batch.Delete(key));
   }
+  write_batch(batch);
+}
 
+void RecordDatabase::flush(Index index, const RequestManifest& manifest) {
+  if (std::string state = encode(StoreState{kRecordStoreFormatVersion, index, manifest}); state != written_state_) {
+    rocksdb::WriteBatch batch;
+    check_status(batch.Put(kStateKey, state));
+    write_batch(batch);
+    written_state_ = std::move(state);
+  }
+  rocksdb::FlushOptions options;
+  options.allow_write_stall = true;  // Otherwise it waits for compactions.
+  check_status(rocksdb_->Flush(options));
+}
+
+void RecordDatabase::write_batch(rocksdb::WriteBatch& batch) {
   halt_if_crashed();
   rocksdb::WriteOptions options;
   options.disableWAL = true;
-  const std::unique_lock lock = permanent_keys_.add_keys(permanent_keys);
   check_status(rocksdb_->Write(options, &batch));
 }
 
-void RecordDatabase::flush() {
-  rocksdb::FlushOptions options;
-  options.allow_write_stall = true;  // Otherwise it waits for compactions.
-  check_status(rocksdb_->Flush(options, {transient_.get(), permanent_.get()}));
-}
-
-void RecordDatabase::remove_permanent_records(RecordFilterFactory::Predicate should_remove) {
-  filter_factory_->set_predicate(std::move(should_remove));
-  rocksdb::CompactRangeOptions options;
-  options.exclusive_manual_compaction = false;
-  options.blob_garbage_collection_policy = rocksdb::BlobGarbageCollectionPolicy::kForce;
-  options.blob_garbage_collection_age_cutoff = 1;
-  options.allow_write_stall = true;
-  check_status(rocksdb_->CompactRange(options, permanent_.get(), nullptr, nullptr));
-}
-
 void RecordDatabase::export_to(const std::filesystem::path& directory) {
-  // The checkpoint's own flush chooses column families while writes go on, so it is not relied on.
   constexpr uint64_t kNeverFlush = std::numeric_limits<uint64_t>::max();
   rocksdb::Checkpoint* checkpoint = nullptr;
   check_status(rocksdb::Checkpoint::Create(rocksdb_.get(), &checkpoint));
   check_status(std::unique_ptr<rocksdb::Checkpoint>(checkpoint)->CreateCheckpoint(directory, kNeverFlush));
-}
-
-uint64_t RecordDatabase::get_permanent_bytes() const {
-  uint64_t table_bytes = 0;
-  uint64_t blob_bytes = 0;
-  rocksdb_->GetIntProperty(permanent_.get(), rocksdb::DB::Properties::kTotalSstFilesSize, &table_bytes);
-  rocksdb_->GetIntProperty(permanent_.get(), rocksdb::DB::Properties::kTotalBlobFileSize, &blob_bytes);
-  return table_bytes + blob_bytes;
 }
 
 std::vector<std::filesystem::path> RecordDatabase::list_data_files() const {
@@ -253,49 +302,6 @@ uint64_t RecordDatabase::verify_data_file(const std::filesystem::path& path) {
   if (std::ranges::count(list_data_files(), path) == 0) return 0;
   verify_record_data_file(path);
   return std::filesystem::file_size(path);
-}
-
-rocksdb::ColumnFamilyHandle& RecordDatabase::get_family(std::string_view key) const {
-  return key.starts_with(kPermanentRecordKind) ? *permanent_ : *transient_;
-}
-
-std::optional<std::string> RecordDatabase::read_value(const rocksdb::Snapshot* snapshot,
-                                                      rocksdb::ColumnFamilyHandle& family,
-                                                      std::string_view key) const {
-  rocksdb::ReadOptions options;
-  options.snapshot = snapshot;
-  std::string value;
-  const rocksdb::Status status = rocksdb_->Get(options, &family, key, &value);
-  if (status.IsNotFound()) return std::nullopt;
-  check_status(status);
-  return value;
-}
-
-std::unique_ptr<rocksdb::Iterator> RecordDatabase::open_iterator(rocksdb::ReadOptions options,
-                                                                 rocksdb::ColumnFamilyHandle& family) const {
-  // There are none. While it looks for them, RocksDB 7.8 skips a table whose first block it cannot read,
-  // and reports no error (RocksDB pull request 11782).
-  options.ignore_range_deletions = true;
-  return std::unique_ptr<rocksdb::Iterator>(rocksdb_->NewIterator(options, &family));
-}
-
-// Appends from a range within one column family, until `records` has `max_count`.
-void RecordDatabase::scan_family(const Snapshot& snapshot, std::string_view begin, std::string_view end,
-                                 size_t max_count, std::vector<Record>& records) const {
-  if (begin >= end || is_scan_page_full(records, max_count)) return;
-  size_t value_bytes = count_value_bytes(records);
-  const rocksdb::Slice upper_bound(end);
-  rocksdb::ReadOptions options;
-  options.snapshot = snapshot.get();
-  options.iterate_upper_bound = &upper_bound;
-  const std::unique_ptr<rocksdb::Iterator> iterator = open_iterator(options, get_family(begin));
-  for (iterator->Seek(begin); iterator->Valid(); iterator->Next()) {
-    records.push_back({iterator->key().ToString(), iterator->value().ToString()});
-    value_bytes += records.back().value.size();
-    // Next could step over many tombstones.
-    if (records.size() == max_count || value_bytes >= kMaxScanPageBytes) break;
-  }
-  check_status(iterator->status());
 }
 
 void RecordDatabase::check_status(const rocksdb::Status& status) const {

@@ -32,14 +32,31 @@ size_t draw_segment_bytes(size_t memory_bytes) {
 
 // A reader looks in the buffer, and then in its *base*: a snapshot of the database that is not ahead of the
 // reader, and has every earlier write that has left the buffer. So readers pin none of the buffer's memory.
+// Request records need no base, since each is stored with its index.
 struct RecordStore::State {
   using Base = RecordDatabase::Snapshot;
 
-  State(std::filesystem::path store_directory, size_t memory_bytes, Index min_index)
+  State(std::filesystem::path store_directory, size_t memory_bytes, Index min_index, RequestFileAccess access)
       : directory(std::move(store_directory)),
         database(directory, memory_bytes, min_index),
-        segment_bytes(draw_segment_bytes(memory_bytes)) {}
-  ~State() { flush_wakeup.close(); }
+        requests({.location = {access.file_system != nullptr ? *access.file_system : get_posix_file_system(),
+                               directory},
+                  .filter_bytes = get_request_filter_bytes(memory_bytes),
+                  .manifest = database.get_initial_manifest(),
+                  .legacy = database.take_legacy_requests(),
+                  .request_save =
+                      [this] {
+                        const std::lock_guard flush_lock(flush_mutex);
+                        save_state();
+                      },
+                  .on_disk_read = std::move(access.on_disk_read)}),
+        segment_bytes(draw_segment_bytes(memory_bytes)) {
+    requests.start_maintenance();
+  }
+  ~State() {
+    requests.stop_maintenance();
+    flush_wakeup.close();
+  }
 
   // `own_base` is an element of `snapshot_bases`, or null.
   Base get_base(const Base* own_base) {
@@ -48,9 +65,8 @@ struct RecordStore::State {
   }
 
   std::optional<std::string> read_record(std::string_view key, Index index, const Base* own_base) {
-    database.prefetch_key(key);
     if (auto value = buffer.find_record(key, index)) return std::move(*value);
-    if (!database.may_contain_key(key)) return std::nullopt;
+    if (key.starts_with(kRequestRecordKind)) return requests.read_record(key, index);
     return database.read_record(get_base(own_base), key);
   }
 
@@ -61,36 +77,74 @@ struct RecordStore::State {
     });
   }
 
-  // Stops at the index of each open snapshot, to give it a base, and at each checkpoint, to export it.
-  void flush_commits(size_t retained_bytes, Index max_index = kMaxIndex) {
+  // Stops at each checkpoint, to export it.
+  void flush_commits(Index max_index = kMaxIndex) {
     const std::lock_guard flush_lock(flush_mutex);
     const Index last_index = std::clamp(max_index, stored_index, applied_index.load());
     do {
       std::unique_lock lock(mutex);
-      const auto next_snapshot = snapshot_bases.upper_bound(stored_index);
-      Index index =
-          next_snapshot == snapshot_bases.end() ? last_index : std::min(next_snapshot->first, last_index);
-      if (const auto next = checkpoint_indexes.upper_bound(stored_index); next != checkpoint_indexes.end())
-        index = std::min(index, *next);
+      const auto next = checkpoint_indexes.upper_bound(stored_index);
+      const Index index = next == checkpoint_indexes.end() ? last_index : std::min(*next, last_index);
       const bool leaves_checkpoint = index > stored_index && checkpoint_indexes.contains(stored_index);
       lock.unlock();
-      if (leaves_checkpoint) export_checkpoint();
-      store_writes(index);
+      if (leaves_checkpoint) {
+        export_state(get_checkpoint_records_path(directory, stored_index));
+        get_posix_file_system().flush_directory(directory.parent_path());
+      }
+      store_requests(index);
+      do {
+        store_other_writes(find_next_stop(index));
+      } while (stored_index < index);
     } while (stored_index < last_index);
-    buffer.release_segments(retained_bytes);
-    database.flush();
+    // The last stored segment stays, since the master looks up recent jobs and request IDs most.
+    buffer.release_segments(2 * segment_bytes);
+    save_state();
   }
 
-  void export_checkpoint() {
-    database.flush();
-    database.export_to(get_checkpoint_records_path(directory, stored_index));
-    get_posix_file_system().flush_directory(directory.parent_path());
+  // The next five require `flush_mutex`.
+
+  // RocksDB flushes only here, so its files always have the manifest of their own index.
+  void save_state() {
+    requests.save_manifest([&](const RequestManifest& manifest) { database.flush(stored_index, manifest); });
   }
 
-  void store_writes(Index index) {
-    const WriteBuffer::WriteList list = buffer.list_unstored_writes(index);
-    if (list.writes.empty() && index == stored_index) return;
-    database.write_records(index, sort_last_writes(list.writes));
+  // A crash leaves no partial export at `path`.
+  void export_state(const std::filesystem::path& path) {
+    save_state();
+    const std::filesystem::path partial_path = path.string() + ".partial";
+    std::filesystem::remove_all(partial_path);
+    database.export_to(partial_path);
+    for (const std::shared_ptr<ImmutableFile>& file : requests.list_saved_files())
+      file->link_into(partial_path);
+    get_posix_file_system().flush_directory(partial_path);
+    get_posix_file_system().rename_file(partial_path, path);
+  }
+
+  // Each open snapshot needs a base at its index.
+  Index find_next_stop(Index max_index) {
+    const std::lock_guard lock(mutex);
+    const auto next = snapshot_bases.upper_bound(stored_index);
+    return next == snapshot_bases.end() ? max_index : std::min(next->first, max_index);
+  }
+
+  void store_requests(Index index) {
+    const WriteBuffer::WriteList list = buffer.list_unstored_writes(index, WriteBuffer::Kinds::kRequests);
+    requests.add_writes([&](WriteVisitor add_write) {
+      size_t position = 0;
+      for (const WriteBuffer::ListedSegment& segment : list.segments) {
+        for (; position < segment.list_end; ++position) {
+          prefetch_later_write(list.writes, position);
+          const BufferedWrite& write = *list.writes[position];
+          add_write({std::max(write.index, segment.min_index), write.get_key(), write.get_value()});
+        }
+      }
+    });
+  }
+
+  void store_other_writes(Index index) {
+    const WriteBuffer::WriteList list = buffer.list_unstored_writes(index, WriteBuffer::Kinds::kOthers);
+    if (list.segments.empty() && index == stored_index) return;
+    database.write_records(sort_last_writes(list.writes));
     Base base = database.open_snapshot();
     const std::lock_guard lock(mutex);
     for (auto [next, end] = snapshot_bases.equal_range(stored_index); next != end; ++next) {
@@ -102,11 +156,9 @@ struct RecordStore::State {
     writes_stored.notify_all();
   }
 
-  // The last stored segment stays, since the master looks up recent jobs and request IDs most.
-  void flush_commits(Index max_index = kMaxIndex) { flush_commits(2 * segment_bytes, max_index); }
-
   const std::filesystem::path directory;
   RecordDatabase database;
+  RequestStore requests;
   const size_t segment_bytes;
   WriteBuffer buffer{segment_bytes};
   std::atomic<Index> applied_index = database.get_initial_index();
@@ -157,9 +209,9 @@ class RecordStore::Snapshot final : public RecordReader {
 };
 
 RecordStore::RecordStore(const std::filesystem::path& directory, size_t memory_bytes,
-                         std::optional<Index> checkpoint_index) {
+                         std::optional<Index> checkpoint_index, RequestFileAccess request_access) {
   if (checkpoint_index) revert_records(directory, *checkpoint_index);
-  state_ = std::make_unique<State>(directory, memory_bytes, checkpoint_index.value_or(Index()));
+  state_ = std::make_unique<State>(directory, memory_bytes, checkpoint_index.value_or(Index()), std::move(request_access));
   if (checkpoint_index) begin_checkpoint(*checkpoint_index);
 }
 
@@ -174,8 +226,11 @@ std::vector<Record> RecordStore::scan_records(std::string_view begin, std::strin
   return Snapshot(*state_).scan_records(begin, end, max_count);
 }
 
-void RecordStore::start_key_filter() {
-  state_->database.start_key_filter();
+void RecordStore::visit_request_records(
+    const std::function<void(std::string_view key, std::string_view value)>& visitor) const {
+  const Index index = get_applied_index();
+  state_->flush_commits();
+  state_->requests.visit_writes(index, [&](const RequestWrite& write) { visitor(write.key, *write.value); });
 }
 
 std::optional<std::string> RecordStore::read_installed_record(std::string_view key) const {
@@ -251,27 +306,42 @@ Duration RecordStore::get_flush_cpu_time() {
   return get_thread_cpu_time(state_->flush_thread);
 }
 
-void RecordStore::remove_permanent_records(std::function<bool(std::string_view key)> should_remove) {
-  state_->flush_commits(/*retained_bytes=*/0);
-  state_->database.remove_permanent_records(std::move(should_remove));
+void RecordStore::expire_request_records(int64_t horizon_ms) {
+  if (!state_->requests.has_expired_files(horizon_ms)) return;
+  flush();
+  state_->requests.expire_records(horizon_ms);
 }
 
-uint64_t RecordStore::get_permanent_bytes() const {
-  return state_->database.get_permanent_bytes();
+void RecordStore::wait_for_maintenance() {
+  state_->requests.wait_for_maintenance();
+}
+
+uint64_t RecordStore::get_request_bytes() const {
+  return state_->requests.get_stored_bytes();
 }
 
 std::vector<std::filesystem::path> RecordStore::list_data_files() const {
-  return state_->database.list_data_files();
+  std::vector<std::filesystem::path> paths = state_->database.list_data_files();
+  for (const std::shared_ptr<ImmutableFile>& file : state_->requests.list_saved_files())
+    paths.push_back(file->get_path());
+  return paths;
 }
 
 uint64_t RecordStore::verify_data_file(const std::filesystem::path& path) {
-  return state_->database.verify_data_file(path);
+  std::vector<std::shared_ptr<ImmutableFile>> files = state_->requests.list_saved_files();
+  std::erase_if(files, [&](const auto& file) { return file->get_path() != path; });
+  if (files.empty()) return state_->database.verify_data_file(path);
+  files.front()->verify_pages();
+  return files.front()->get_name().page_count * kFilePageBytes;
 }
 
 void RecordStore::export_to(const std::filesystem::path& directory) {
   const Index index = get_applied_index();
   flush();
-  state_->database.export_to(directory);
+  {
+    const std::lock_guard flush_lock(state_->flush_mutex);
+    state_->export_state(directory);
+  }
   // The export copies RocksDB's MANIFEST from disk, which the open store never reads again.
   check_record_database(directory, index);
 }

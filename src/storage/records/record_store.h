@@ -14,16 +14,15 @@
 #include "base/types.h"
 #include "storage/records/record.h"
 
+namespace quorate {
+class FileSystem;
+}  // namespace quorate
+
 namespace quorate::storage {
 
 class WriteSegment;
 
-constexpr uint32_t kRecordStoreFormatVersion = 1;
-
-// The first byte of a key is its kind, a printable character. Records of this kind, the request IDs,
-// are stored for billions of keys that no write deletes, and for lookups that mostly miss. A scan of
-// them first sorts the recent ones, which is slow.
-constexpr char kPermanentRecordKind = 'r';
+constexpr uint32_t kRecordStoreFormatVersion = 2;
 
 // Thread-safe. Methods throw StorageError.
 class RecordReader {
@@ -36,13 +35,20 @@ class RecordReader {
                                            size_t max_count) const = 0;
 };
 
+// How a RecordStore reaches the files of its request records.
+struct RequestFileAccess {
+  FileSystem* file_system = nullptr;  // The POSIX one by default.
+  // Called on the reading thread with true before a lookup reads from disk, and with false after it.
+  std::function<void(bool)> on_disk_read;
+};
+
 // As a RecordReader, it sees the last commit.
 class RecordStore : public RecordReader {
  public:
   // With `checkpoint_index`, the index of the page checkpoint, the store reverts to that index if it can, and
   // throws CorruptionError if it ends before it.
   RecordStore(const std::filesystem::path& directory, size_t memory_bytes,
-              std::optional<Index> checkpoint_index = std::nullopt);
+              std::optional<Index> checkpoint_index = std::nullopt, RequestFileAccess request_access = {});
   // Does not flush.
   ~RecordStore() override;
 
@@ -50,9 +56,9 @@ class RecordStore : public RecordReader {
   std::vector<Record> scan_records(std::string_view begin, std::string_view end,
                                    size_t max_count) const override;
 
-  // Makes lookups of absent records of kPermanentRecordKind cheaper, once a background thread has read all
-  // their keys. Only a master needs that.
-  void start_key_filter();
+  // Flushes, and then visits the committed records of kRequestRecordKind in no particular order. A key that has
+  // been written twice is visited twice.
+  void visit_request_records(const std::function<void(std::string_view key, std::string_view value)>& visitor) const;
 
   // These two also see the writes that have not committed.
   std::optional<std::string> read_installed_record(std::string_view key) const;
@@ -83,13 +89,14 @@ class RecordStore : public RecordReader {
   void end_checkpoint(Index index);
   // The CPU time that background flushes have used outside RocksDB's threads. Makes a system call.
   Duration get_flush_cpu_time();
-  // Flushes, so that no crash or export keeps the removal and loses an earlier commit. Then rewrites the
-  // records of kPermanentRecordKind without those whose key satisfies `should_remove`, and blocks until it is
-  // done. Snapshots lose them too. Background threads go on applying `should_remove` until the next call.
-  void remove_permanent_records(std::function<bool(std::string_view key)> should_remove);
-  // The size of the files that hold the records of kPermanentRecordKind.
-  uint64_t get_permanent_bytes() const;
-  // The tables and blob files in use.
+  // Lets background threads remove the request records whose parse_request_time_ms is before `horizon_ms`, a
+  // file at a time. Snapshots lose them too. No crash or export keeps the removal and loses an earlier commit.
+  void expire_request_records(int64_t horizon_ms);
+  // Blocks until those threads have nothing left to merge, remove or load.
+  void wait_for_maintenance();
+  // The size of the files that hold the request records.
+  uint64_t get_request_bytes() const;
+  // The immutable files in use. See record_data_file.h.
   std::vector<std::filesystem::path> list_data_files() const;
   // Reads all of such a file, and returns its size, or 0 if it is no longer in use. Throws CorruptionError.
   uint64_t verify_data_file(const std::filesystem::path& path);

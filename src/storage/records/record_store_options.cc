@@ -55,9 +55,7 @@ class DamageListener final : public rocksdb::EventListener {
 rocksdb::DBOptions make_database_options() {
   rocksdb::DBOptions options;
   options.create_if_missing = true;
-  options.create_missing_column_families = true;
-  // Without a write-ahead log, only this keeps the column families at the same apply after a crash.
-  options.atomic_flush = true;
+  options.max_total_wal_size = kMiB;  // It stays empty, and would be preallocated to the size of a memtable.
   options.avoid_flush_during_shutdown = true;
   options.avoid_unnecessary_blocking_io = true;
   options.allow_concurrent_memtable_write = false;
@@ -99,6 +97,10 @@ rocksdb::BlockBasedTableOptions make_table_options(size_t cache_bytes) {
   return options;
 }
 
+size_t get_block_cache_bytes(size_t memory_bytes) {
+  return std::min(memory_bytes / 6, 256 * kMiB);
+}
+
 }  // namespace
 
 // RocksDB keeps only the text of errno.
@@ -118,10 +120,16 @@ size_t get_max_segment_bytes(size_t memory_bytes) {
   return std::min(memory_bytes / 12, 32 * kMiB);
 }
 
+size_t get_request_filter_bytes(size_t memory_bytes) {
+  return memory_bytes - 6 * get_max_segment_bytes(memory_bytes) - get_block_cache_bytes(memory_bytes);
+}
+
 RecordStoreOptions make_record_store_options(size_t memory_bytes) {
   rocksdb::ColumnFamilyOptions common;
-  common.table_factory.reset(rocksdb::NewBlockBasedTableFactory(make_table_options(memory_bytes / 2)));
-  common.write_buffer_size = 4 * get_max_segment_bytes(memory_bytes);  // RecordStore flushes before that.
+  common.table_factory.reset(rocksdb::NewBlockBasedTableFactory(make_table_options(get_block_cache_bytes(memory_bytes))));
+  // Only RecordStore may flush: in between, the request records are ahead of the others.
+  common.write_buffer_size = 64 * kGiB;
+  common.arena_block_size = 256 * kKiB;
   common.compression = rocksdb::kLZ4Compression;
   // A scan or compaction holds one block of each file of level 0, so large values must stay out of blocks.
   // A blob file is deleted with its last value. Garbage collection would rewrite failed jobs at every flush.
@@ -134,25 +142,15 @@ RecordStoreOptions make_record_store_options(size_t memory_bytes) {
   common.level0_slowdown_writes_trigger = common.level0_stop_writes_trigger = std::numeric_limits<int>::max();
 
   RecordStoreOptions options{make_database_options(), common, common};
-  options.transient.level0_file_num_compaction_trigger = 2;  // Scans step over every tombstone.
-  options.transient.level_compaction_dynamic_level_bytes = true;
+  options.records.level0_file_num_compaction_trigger = 2;  // Scans step over every tombstone.
+  options.records.level_compaction_dynamic_level_bytes = true;
   // Each flush spans the whole queue of jobs, and so rewrites the base level.
-  options.transient.max_bytes_for_level_base = 8 * kMiB;
-  options.transient.target_file_size_base = 8 * kMiB;
-  options.transient.sst_partitioner_factory = std::make_shared<NumberedKeyPartitionerFactory>();
-  options.permanent.compaction_style = rocksdb::kCompactionStyleUniversal;
-  options.permanent.level0_file_num_compaction_trigger = 12;
-  options.permanent.compaction_options_universal.min_merge_width = 6;
-  // No key is written twice, so merging all runs would free nothing.
-  options.permanent.compaction_options_universal.max_size_amplification_percent = 100'000;
-  options.permanent.compaction_options_universal.size_ratio = 20;
-  options.permanent.num_levels = 20;
-  // A compaction holds its output file's filter and index outside the block cache, 2 bytes for each key.
-  options.permanent.target_file_size_base = 256 * kMiB;
-  options.permanent.ttl = 0;  // Only remove_permanent_records needs to rewrite old files.
-  options.permanent.periodic_compaction_seconds = 0;
-  options.permanent.soft_pending_compaction_bytes_limit = 0;
-  options.permanent.hard_pending_compaction_bytes_limit = 0;
+  options.records.max_bytes_for_level_base = 8 * kMiB;
+  options.records.target_file_size_base = 8 * kMiB;
+  options.records.sst_partitioner_factory = std::make_shared<NumberedKeyPartitionerFactory>();
+  options.legacy_requests.compaction_style = rocksdb::kCompactionStyleUniversal;
+  options.legacy_requests.num_levels = 20;
+  options.legacy_requests.disable_auto_compactions = true;
   return options;
 }
 

@@ -7,14 +7,14 @@ namespace quorate::storage {
 
 struct RecordStoreOptions {
   rocksdb::DBOptions database;
-  rocksdb::ColumnFamilyOptions transient;  // Few live keys, constantly put and deleted.
-  rocksdb::ColumnFamilyOptions permanent;  // Keys of kPermanentRecordKind.
+  rocksdb::ColumnFamilyOptions records;          // Few live keys, constantly put and deleted.
+  rocksdb::ColumnFamilyOptions legacy_requests;  // Only read. See LegacyRequests.
 };
 
-// Of the WriteBuffer, in a store that has `memory_bytes`.
+// These divide the `memory_bytes` of a store: among the segments of its WriteBuffer, the filters of its
+// RequestStore, and RocksDB's cache.
 size_t get_max_segment_bytes(size_t memory_bytes);
-
-// Half of `memory_bytes` goes to the cache of filters, indexes and data. The rest is for recent writes.
+size_t get_request_filter_bytes(size_t memory_bytes);
 RecordStoreOptions make_record_store_options(size_t memory_bytes);
 
 // Whether `status` reports a failed checksum, or a sector that the disk cannot read.

@@ -31,7 +31,7 @@ class RecordStoreTest : public testing::Test {
     return directory_.get_path() / name;
   }
 
-  // Writes `index` to one transient key and to one new permanent key.
+  // Writes `index` to one fixed key and to one new request record.
   static void apply_counter(RecordStore& store, uint64_t index) {
     const std::string value = std::to_string(index);
     store.apply({index}, std::vector<RecordWrite>{{"counter", value}, {"r" + value, std::string(500, 'x')}});
@@ -40,29 +40,15 @@ class RecordStoreTest : public testing::Test {
   static void expect_consistent_counter(const RecordStore& store) {
     const uint64_t index = store.get_applied_index().value;
     EXPECT_EQ(store.read_record("counter"), std::to_string(index));
-    std::vector<Record> page = store.scan_records("r", "s", index + 1);
-    size_t record_count = page.size();
-    while (is_scan_page_full(page, index + 1)) {
-      EXPECT_LT(count_value_bytes(page), kMaxScanPageBytes + page.back().value.size());
-      page = store.scan_records(page.back().key + '\0', "s", index + 1);
-      record_count += page.size();
-    }
+    uint64_t record_count = 0;
+    store.visit_request_records([&](std::string_view, std::string_view) { ++record_count; });
     EXPECT_EQ(record_count, index);
+    EXPECT_TRUE(store.read_record("r" + std::to_string(index)));
+    EXPECT_FALSE(store.read_record("r" + std::to_string(index + 1)));
   }
 
   TemporaryDirectory directory_;
 };
-
-TEST_F(RecordStoreTest, RemovalIsDurableTogetherWithEarlierApplies) {
-  {
-    RecordStore store(get_path(), kMemoryBytes);
-    for (uint64_t index = 1; index <= 100; ++index) apply_counter(store, index);
-    store.remove_permanent_records([](std::string_view key) { return key.size() == 3; });
-  }
-  const RecordStore store(get_path(), kMemoryBytes);
-  EXPECT_EQ(store.read_record("counter"), "100");
-  EXPECT_EQ(store.scan_records("r", "s", 100).size(), 10);
-}
 
 TEST_F(RecordStoreTest, RevertsToTheLastCompletedCheckpoint) {
   for (const bool completes_checkpoint : {false, true}) {
@@ -99,18 +85,6 @@ TEST_F(RecordStoreTest, ExportDetectsADamagedManifest) {
   EXPECT_THROW(store.export_to(get_path("export")), CorruptionError);
 }
 
-TEST_F(RecordStoreTest, KeyFilterHidesNoRecordWhileItIsBuilt) {
-  constexpr uint64_t kLastIndex = 20'000;
-  RecordStore store(get_path(), kMemoryBytes);
-  for (uint64_t index = 1; index <= kLastIndex; ++index) {
-    if (index == kLastIndex / 4) store.start_key_filter();
-    apply_counter(store, index);
-    ASSERT_TRUE(store.read_record("r" + std::to_string(index)));
-  }
-  for (uint64_t index = 1; index <= kLastIndex; ++index)
-    ASSERT_TRUE(store.read_record("r" + std::to_string(index)));
-}
-
 TEST_F(RecordStoreTest, MatchesAnOrderedMap) {
   RecordStore store(get_path(), kMemoryBytes);
   std::map<std::string, std::string> model;
@@ -136,7 +110,7 @@ TEST_F(RecordStoreTest, MatchesAnOrderedMap) {
     const size_t max_count = random() % 20;
     std::vector<Record> expected;
     for (const auto& [key, value] : model) {
-      if (begin <= key && key < end && expected.size() < max_count) expected.push_back({key, value});
+      if (begin <= key && key < end && key[0] != kRequestRecordKind && expected.size() < max_count) expected.push_back({key, value});
     }
     ASSERT_EQ(encode(store.scan_records(begin, end, max_count)), encode(expected));
     ASSERT_EQ(store.read_record(end), model.contains(end) ? std::optional(model[end]) : std::nullopt);
@@ -159,7 +133,7 @@ TEST_F(RecordStoreTest, EveryViewMatchesAnOrderedMapThroughDiscardsAndRestarts) 
     const size_t max_count = size_t{1} << random() % 11;
     std::vector<Record> expected;
     for (const auto& [key, value] : model) {
-      if (begin <= key && key < end && expected.size() < max_count) expected.push_back({key, value});
+      if (begin <= key && key < end && key[0] != kRequestRecordKind && expected.size() < max_count) expected.push_back({key, value});
     }
     ASSERT_EQ(encode(scan_records(begin, end, max_count)), encode(expected));
     ASSERT_EQ(read_record(end), model.contains(end) ? std::optional(model.at(end)) : std::nullopt);
@@ -168,7 +142,6 @@ TEST_F(RecordStoreTest, EveryViewMatchesAnOrderedMapThroughDiscardsAndRestarts) 
   std::vector<Model> models(1);  // By index.
   for (int round = 0; round < 4; ++round) {
     RecordStore store(get_path(), round % 2 == 0 ? kSmallMemoryBytes : kMemoryBytes);
-    if (round >= 2) store.start_key_filter();
     ASSERT_LT(store.get_applied_index().value, models.size());
     models.resize(store.get_applied_index().value + 1);
     std::array<std::pair<std::shared_ptr<const RecordReader>, Index>, 4> snapshots;
@@ -246,7 +219,8 @@ TEST_F(RecordStoreTest, SnapshotIgnoresLaterApplies) {
   store.flush();
   EXPECT_EQ(snapshot->read_record("counter"), "1");
   EXPECT_EQ(snapshot->read_record("r2"), std::nullopt);
-  EXPECT_EQ(snapshot->scan_records("a", "z", 10).size(), 2);
+  EXPECT_EQ(snapshot->scan_records("a", "z", 10).size(), 1);
+  EXPECT_TRUE(snapshot->read_record("r1"));
 }
 
 TEST_F(RecordStoreTest, ReopensAtOneApplyAtOrAfterTheLastFlush) {
@@ -288,13 +262,13 @@ TEST_F(RecordStoreTest, VerifiesTheTablesOfAnExport) {
   store.export_to(get_path("export"));
   size_t table_count = 0;
   for (const auto& entry : std::filesystem::directory_iterator(get_path("export"))) {
-    if (entry.path().extension() != ".sst") continue;
+    if (!is_record_data_file(entry)) continue;
     ++table_count;
-    verify_record_table(entry);
+    verify_record_data_file(entry);
     get_posix_file_system().open_file(entry, Caching::kBuffered)->write_at(10, std::string("damage"));
-    EXPECT_THROW(verify_record_table(entry), CorruptionError);
+    EXPECT_THROW(verify_record_data_file(entry), CorruptionError);
   }
-  EXPECT_EQ(table_count, 2);
+  EXPECT_EQ(table_count, 3);
 }
 
 TEST_F(RecordStoreTest, ReportsDamagedAndMissingTablesAsCorruption) {
@@ -344,33 +318,24 @@ TEST_F(RecordStoreTest, FailedStatOfATableIsNoCorruption) {
   EXPECT_FALSE(is_record_damage(open_store()));  // ELOOP
 }
 
-// Compacts 100 records of `kind` into one level of small tables, and damages the first block of the second.
-void write_damaged_tables(const std::filesystem::path& path, char kind) {
+// Compacts 100 records into one level of small tables, and damages the first block of the second.
+void write_damaged_tables(const std::filesystem::path& path) {
   RecordStoreOptions options = make_record_store_options(kMemoryBytes);
-  options.transient.target_file_size_base = options.permanent.target_file_size_base = 1;
-  std::vector<rocksdb::ColumnFamilyHandle*> families;
+  options.records.target_file_size_base = 1;
   rocksdb::DB* handle = nullptr;
-  ASSERT_TRUE(rocksdb::DB::Open(
-                  options.database, path,
-                  {{rocksdb::kDefaultColumnFamilyName, options.transient}, {"permanent", options.permanent}},
-                  &families, &handle)
-                  .ok());
+  ASSERT_TRUE(rocksdb::DB::Open({options.database, options.records}, path, &handle).ok());
   const std::unique_ptr<rocksdb::DB> database(handle);
-  const std::unique_ptr<rocksdb::ColumnFamilyHandle> transient(families[0]);
-  const std::unique_ptr<rocksdb::ColumnFamilyHandle> permanent(families[1]);
-  rocksdb::ColumnFamilyHandle* const family = families[kind == kPermanentRecordKind ? 1 : 0];
   // Two overlapping runs, so that the compaction cannot just move one table.
   for (int run = 0; run < 2; ++run) {
-    for (int number = 100; number < 200; ++number) {
-      ASSERT_TRUE(database->Put({}, family, fmt::format("{}{}", kind, number), std::string(kKiB, 'x')).ok());
-    }
-    ASSERT_TRUE(database->Flush({}, family).ok());
+    for (int number = 100; number < 200; ++number)
+      ASSERT_TRUE(database->Put({}, fmt::format("j{}", number), std::string(kKiB, 'x')).ok());
+    ASSERT_TRUE(database->Flush({}).ok());
   }
   rocksdb::CompactRangeOptions compaction;
   compaction.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForce;
-  ASSERT_TRUE(database->CompactRange(compaction, family, nullptr, nullptr).ok());
+  ASSERT_TRUE(database->CompactRange(compaction, nullptr, nullptr).ok());
   rocksdb::ColumnFamilyMetaData metadata;
-  database->GetColumnFamilyMetaData(family, &metadata);
+  database->GetColumnFamilyMetaData(&metadata);
   const std::vector<rocksdb::SstFileMetaData>& tables = metadata.levels.back().files;
   ASSERT_GE(tables.size(), 3);
   get_posix_file_system()
@@ -379,37 +344,17 @@ void write_damaged_tables(const std::filesystem::path& path, char kind) {
 }
 
 TEST_F(RecordStoreTest, ScanReportsADamagedFirstBlockOfALaterTable) {
-  ASSERT_NO_FATAL_FAILURE(write_damaged_tables(get_path(), 'j'));
+  ASSERT_NO_FATAL_FAILURE(write_damaged_tables(get_path()));
   RecordStore store(get_path(), kMemoryBytes);
   apply_counter(store, 1);
   EXPECT_THROW(store.scan_records("j", "k", 100), CorruptionError);
-}
-
-TEST_F(RecordStoreTest, KeyFilterReportsADamagedFirstBlockOfALaterTable) {
-  GTEST_FLAG_SET(death_test_style, "threadsafe");  // RocksDB's threads do not survive a fork.
-  // An incomplete filter would hide the last record, whose table is intact.
-  const auto is_last_record_visible = [&] {
-    write_damaged_tables(get_path(), kPermanentRecordKind);
-    RecordStore store(get_path(), kMemoryBytes);
-    store.start_key_filter();
-    while (!has_damage() && store.read_record("r199")) std::this_thread::yield();
-    std::this_thread::sleep_for(std::chrono::milliseconds(100));  // The filter's thread ends.
-    return has_damage() && store.read_record("r199");
-  };
-  // In a process of its own, since has_damage stays true.
-  const auto check_and_exit = [&] {
-    const bool is_visible = is_last_record_visible();
-    std::filesystem::remove_all(directory_.get_path());
-    std::_Exit(is_visible ? EXIT_SUCCESS : EXIT_FAILURE);
-  };
-  EXPECT_EXIT(check_and_exit(), testing::ExitedWithCode(EXIT_SUCCESS), "");
 }
 
 TEST_F(RecordStoreTest, AcceptsWritesWhileDamagePreventsCompaction) {
   GTEST_FLAG_SET(death_test_style, "threadsafe");
   const auto write_tables_and_exit = [&] {
     alarm(30);  // Ends a stalled write.
-    write_damaged_tables(get_path(), 'j');
+    write_damaged_tables(get_path());
     RecordStore store(get_path(), kMemoryBytes);
     const std::vector<RecordWrite> writes{{"j100", "first"}, {"j199", "last"}};
     for (uint64_t index = 1; index <= 120; ++index) {
@@ -445,23 +390,10 @@ TEST_F(RecordStoreTest, ExportHasLargeValuesInBlobFilesWhoseEveryByteIsVerified)
     }
     verify_record_data_file(entry);
   }
-  EXPECT_EQ(blob_file_count, 2);
+  EXPECT_EQ(blob_file_count, 1);
   const RecordStore exported(get_path("export"), kMemoryBytes);
   EXPECT_EQ(exported.read_record("r1"), value);
   EXPECT_EQ(exported.scan_records("j", "k", 10).at(1).value, value);
-}
-
-TEST_F(RecordStoreTest, RemovalFreesTheSpaceOfLargeValues) {
-  std::string value(kMiB, '\0');
-  std::ranges::generate(value, [random = std::mt19937(1)]() mutable { return static_cast<char>(random()); });
-  RecordStore store(get_path(), 16 * kMemoryBytes);
-  store.apply({1}, std::vector<RecordWrite>{{"r1", value}, {"r2", value}, {"r3", value}});
-  store.flush();
-  EXPECT_GT(store.get_permanent_bytes(), 3 * kMiB);
-  store.remove_permanent_records([](std::string_view key) { return key == "r1" || key == "r3"; });
-  EXPECT_LT(store.get_permanent_bytes(), 2 * kMiB);
-  EXPECT_EQ(store.read_record("r1"), std::nullopt);
-  EXPECT_EQ(store.read_record("r2"), value);
 }
 
 TEST_F(RecordStoreTest, RefusesADirectoryThatIsInUse) {

@@ -119,7 +119,7 @@ WriteBuffer::SegmentBytes WriteBuffer::get_storable_bytes(Index max_index) const
   return bytes;
 }
 
-WriteBuffer::WriteList WriteBuffer::list_unstored_writes(Index max_index) const {
+WriteBuffer::WriteList WriteBuffer::list_unstored_writes(Index max_index, Kinds kinds) const {
   WriteList list;
   std::unique_lock lock(mutex_);
   size_t write_count = 0;
@@ -128,26 +128,30 @@ WriteBuffer::WriteList WriteBuffer::list_unstored_writes(Index max_index) const 
     const auto unstored = segment->get_writes().subspan(segment->stored_count);
     const size_t count =
         std::ranges::upper_bound(unstored, max_index, {}, &BufferedWrite::index) - unstored.begin();
-    if (count != 0) list.segments.emplace_back(segment, segment->stored_count + count);
+    if (count != 0) list.segments.push_back({segment, segment->stored_count + count, 0, segment->get_min_index()});
     write_count += count;
   }
   lock.unlock();
 
-  list.writes.resize(write_count);
-  auto output = list.writes.begin();
-  for (const auto& [segment, end_position] : list.segments) {
-    for (size_t position = segment->stored_count; position < end_position; position += kMaxCopiedCount) {
+  list.writes.resize(write_count);  // Page faults must not happen under the lock.
+  size_t listed_count = 0;
+  for (auto& [segment, end_position, list_end, min_index] : list.segments) {
+    for (size_t position = segment->stored_count; position < end_position;) {
       const std::lock_guard copy_lock(mutex_);
-      output = std::copy_n(&segment->get_writes()[position],
-                           std::min(kMaxCopiedCount, end_position - position), output);
+      for (const size_t end = std::min(position + kMaxCopiedCount, end_position); position < end; ++position) {
+        list.writes[listed_count] = segment->get_writes()[position];
+        listed_count += size_t{(segment->get_kinds()[position] == kRequestRecordKind) == (kinds == Kinds::kRequests)};
+      }
     }
+    list_end = listed_count;
   }
+  list.writes.resize(listed_count);
   return list;
 }
 
 void WriteBuffer::mark_stored(const WriteList& list) {
   const std::lock_guard lock(mutex_);
-  for (const auto& [segment, end_position] : list.segments) segment->stored_count = end_position;
+  for (const ListedSegment& listed : list.segments) listed.segment->stored_count = listed.end_position;
 }
 
 void WriteBuffer::release_segments(size_t retained_bytes) {
@@ -167,6 +171,7 @@ WriteBuffer::Page WriteBuffer::read_page(std::string_view begin, std::string_vie
   const char kind = begin.empty() ? '\0' : begin.front();
   const std::string next_kind(1, static_cast<char>(kind + 1));
   Page page{.end = std::string(kind == '\xff' ? end : std::min<std::string_view>(end, next_kind))};
+  if (kind == kRequestRecordKind) return page;
   const std::lock_guard scan_lock(scan_mutex_);
   {
     const std::lock_guard lock(mutex_);

@@ -13,8 +13,8 @@ namespace quorate::storage {
 
 class WriteSegment;
 
-// The most recent writes to records, committed or not, each with its log index. They stay until RocksDB has
-// them and their memory is needed, so a reader that looks here first and in RocksDB afterwards misses none.
+// The most recent writes to records, committed or not, each with its log index. They stay until they are
+// stored and their memory is needed, so a reader that looks here first and on disk afterwards misses none.
 // Thread-safe. See journal/record-buffer.md.
 class WriteBuffer {
  private:
@@ -26,10 +26,17 @@ class WriteBuffer {
   using Scan =
       absl::FunctionRef<std::vector<Record>(std::string_view begin, std::string_view end, size_t max_count)>;
 
+  enum class Kinds { kRequests, kOthers };
+
+  struct ListedSegment {
+    std::shared_ptr<Segment> segment;  // Keeps the writes in memory.
+    size_t end_position = 0;           // After its last write of any kind up to the list's index.
+    size_t list_end = 0;               // The position after its last one in WriteList::writes.
+    Index min_index;                   // See WriteSegment::get_min_index.
+  };
   struct WriteList {
     std::vector<const BufferedWrite*> writes;  // Oldest first.
-    // They keep the writes in memory. Each has the position after its last listed write.
-    std::vector<std::pair<std::shared_ptr<Segment>, size_t>> segments;
+    std::vector<ListedSegment> segments;
   };
 
   struct SegmentBytes {
@@ -57,7 +64,8 @@ class WriteBuffer {
   SegmentBytes get_storable_bytes(Index max_index) const;
 
   // These three have one caller at a time.
-  WriteList list_unstored_writes(Index max_index) const;
+  WriteList list_unstored_writes(Index max_index, Kinds kinds) const;
+  // Marks the writes of all kinds.
   void mark_stored(const WriteList& list);
   // Frees the oldest segments, while they are stored and more than `retained_bytes` remain.
   void release_segments(size_t retained_bytes);
