@@ -16,6 +16,7 @@
 #include "cli/signals.h"
 #include "node/failure_handler.h"
 #include "pgwire/server/server.h"
+#include "tools/bench/computed/computed_file.h"
 #include "tools/emulator/network_namespace.h"
 
 namespace quorate::cli {
@@ -31,6 +32,7 @@ struct ServeOptions {
   std::filesystem::path data_directory;
   std::filesystem::path marker_directory;
   std::filesystem::path peer_network_namespace;
+  bool has_computed_files = false;
 };
 
 // A node's state is crash-safe, so no destructor needs to run.
@@ -92,7 +94,7 @@ std::unique_ptr<node::Node> start_node(const ClusterConfig& config, const ServeO
   }).detach();
   std::unique_ptr<node::Node> node;
   const auto construct_node = [&] {
-    node = std::make_unique<node::Node>(config, options.node_name, options.data_directory,
+    node = std::make_unique<node::Node>(options.has_computed_files ? bench::get_computed_file_system() : get_posix_file_system(), config, options.node_name, options.data_directory,
                                         [&restarter] { restarter.restart_process(); });
   };
   if (options.peer_network_namespace.empty()) {
@@ -180,6 +182,8 @@ void add_serve_command(CLI::App& app, char** arguments) {
       ->check(CLI::ExistingDirectory);
   command.add_option("--peer-network-namespace", options->peer_network_namespace,
                      "Open the peer links in this network namespace, such as /run/netns/backbone");
+  command.add_flag("--computed-files", options->has_computed_files,
+                   "For benchmarks: --data-dir has a computed preload from bench-preload");
   command.callback([options, arguments] { run_node(*options, arguments); });
 }
 

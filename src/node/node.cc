@@ -11,7 +11,7 @@
 
 namespace quorate::node {
 
-Node::Node(const ClusterConfig& config, const std::string& node_name,
+Node::Node(FileSystem& file_system, const ClusterConfig& config, const std::string& node_name,
            const std::filesystem::path& data_directory, std::function<void()> on_restart_required) {
   const bool has_peers = config.nodes.size() > 1;
   const auto handle_failure = [this, has_peers, on_restart_required](const std::exception& error) {
@@ -26,7 +26,7 @@ Node::Node(const ClusterConfig& config, const std::string& node_name,
   };
   try {
     MemberMarker(config, node_name, data_directory).remove_file_if_wiped();
-    directory_ = std::make_unique<DataDirectory>(get_posix_file_system(), data_directory, config.name,
+    directory_ = std::make_unique<DataDirectory>(file_system, data_directory, config.name,
                                                  config.get_node(node_name).name);
   } catch (const StorageError& error) {
     handle_open_failure(error);

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "base/cluster_config.h"
+#include "base/file.h"
 #include "node/database.h"
 #include "node/status/status.h"
 
@@ -22,7 +23,7 @@ class Node {
   //
   // `on_restart_required` restarts the process and does not return. It is called, on any thread, after
   // a storage failure, a divergence, or the arrival of a snapshot.
-  Node(const ClusterConfig& config, const std::string& node_name, const std::filesystem::path& data_directory,
+  Node(FileSystem& file_system, const ClusterConfig& config, const std::string& node_name, const std::filesystem::path& data_directory,
        std::function<void()> on_restart_required);
   ~Node();
 

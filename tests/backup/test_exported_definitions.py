@@ -108,7 +108,7 @@ def test_export_needs_no_intact_records(deploy, tmp_path):
             connection.execute(f"""INSERT INTO notes VALUES ('{os.urandom(300).hex()}') RETURNING body
                                    WITH (request_id = '{request_id}')""")
     deployment.stop_node(node)
-    path = max(node.data_directory.glob("state/records/*.sst"), key=os.path.getsize)
+    path = max(node.data_directory.glob("state/records/*.ids"), key=os.path.getsize)
     with path.open("r+b") as table_file:
         table_file.seek(path.stat().st_size // 2)
         table_file.write(b"damaged")

@@ -88,6 +88,21 @@ def test_large_checks_the_preloaded_receipts(tmp_path: Path) -> None:
     assert answers["violations"] == [] and answers["committed_count"] > 50_000
 
 
+def test_computed_preload_survives_a_failover_and_a_restart(tmp_path: Path) -> None:
+    report_file = tmp_path / "report.json"
+    process = start_bench(report_file, "demo", "--no-emulation", "--layout", "1,1,1", "--memory-limit", "256MiB",
+                          "--preload", "computed", "--preload-request-ids", "3000000")
+    answers = read_report(process, report_file)["answers"]
+    assert answers["violations"] == [] and answers["committed_count"] > 0
+
+
+def test_stored_preload_is_an_intact_database(tmp_path: Path) -> None:
+    report_file = tmp_path / "report.json"
+    process = start_bench(report_file, "large", "--no-emulation", "--layout", "1", "--memory-limit", "256MiB",
+                          "--preload", "stored", "--preload-users", "1000", "--directory", str(tmp_path / "run"))
+    assert read_report(process, report_file)["answers"]["violations"] == []
+
+
 def test_replicas_reports_a_read_rate(tmp_path: Path) -> None:
     report_file = tmp_path / "report.json"
     process = start_bench(report_file, "replicas", "--no-emulation", "--layout", "1+1,1,1")

@@ -205,7 +205,7 @@ def test_single_node_that_cannot_open_its_database_exits_and_keeps_it(deploy):
     assert node.query("SELECT note FROM items") == [("item-note",)]
 
 
-def test_damaged_record_block_fails_only_its_request_ids_also_after_a_compaction(deploy):
+def test_damaged_record_block_fails_only_its_request_ids_also_after_a_merge(deploy):
     def make_requests(prefix):
         return [f"INSERT INTO others VALUES ('{prefix}') WITH (request_id = '{prefix}-{number}')"
                 for number in range(1000)]
@@ -213,20 +213,20 @@ def test_damaged_record_block_fails_only_its_request_ids_also_after_a_compaction
     requests = make_requests("first")
     deployment = create_stopped_deployment(deploy, SINGLE_NODE, "; ".join(requests))
     (node,) = deployment.nodes
-    path = max(node.data_directory.rglob("*.sst"), key=lambda path: path.stat().st_size)
+    path = max(node.data_directory.rglob("*.ids"), key=lambda path: path.stat().st_size)
     table = bytearray(path.read_bytes())
     table[len(table) // 3] ^= 1
     path.write_bytes(table)
-    for number in range(10):  # Each stop flushes a table, and eight tables start a compaction.
+    for number in range(10):  # Each stop flushes a generation, and four start a merge.
         deployment.start_nodes()
         node.query("; ".join(make_requests(number)))
         deployment.stop_node(node)
     deployment.start_nodes()
+    wait_until(lambda: f"{path.name} fails its checksum" in node.read_log(), "a merge meets the damage")
     with node.connect() as client:
         send_commands(client, requests)
         assert {outcome.sqlstate for outcome in receive_outcomes(client, len(requests))} == {None, "XX001"}
     assert node.query("SELECT count(*) FROM others WHERE value = 'first'") == [(len(requests),)]
-    wait_until(lambda: "compaction error" in node.read_log().lower(), "a compaction meets the damage")
     node.query("DELETE FROM items")
     check_no_restart(deployment)
 

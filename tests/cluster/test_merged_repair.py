@@ -92,7 +92,7 @@ def damage_record_file(node, pattern):
         file.write(b"damage")
 
 
-@pytest.mark.parametrize("pattern", ["MANIFEST-*", "*.sst"])
+@pytest.mark.parametrize("pattern", ["MANIFEST-*", "*.sst", "*.ids", "*.idx"])
 def test_backup_avoids_a_source_with_damaged_records(deploy, tmp_path, pattern):
     deployment, expected_rows = stop_loaded_nodes(deploy)
     deployment.set_keys(preferred_master_site="a")

@@ -136,7 +136,7 @@ def test_expired_records_free_their_space_and_stay_refused_after_a_restore(clust
         assert {outcome.sqlstate for outcome in receive_outcomes(connection, len(old_ids))} == {None}
 
     def get_table_bytes(other):
-        return sum(path.stat().st_size for path in (other.data_directory / "state").rglob("*.sst"))
+        return sum(path.stat().st_size for path in (other.data_directory / "state").rglob("*.ids"))
 
     restart_with_retention(cluster, "1h")
     assert all(get_table_bytes(other) > 2000 * len(old_ids) for other in cluster.nodes)

@@ -140,7 +140,8 @@ def test_copy_with_pages_of_a_later_checkpoint_gives_no_wrong_rows(deploy, tmp_p
 @pytest.mark.parametrize("pattern, text, error", [
     ("state/pages/database.sqlite", b"first-note", errno.ENODATA),
     ("state/pages/database.sqlite", b"SQLite format", errno.EIO),
-    ("state/records/*.sst", b"first-request", errno.ENODATA), ("log/*.log", b"127.0.0.1", errno.EILSEQ)])
+    ("state/records/*.ids", b"first-request", errno.EIO),
+    ("state/records/*.sst", b"rocksdb.column.family", errno.ENODATA), ("log/*.log", b"127.0.0.1", errno.EILSEQ)])
 def test_unreadable_sector_is_repaired_from_a_peer(deploy, tmp_path, pattern, text, error):
     deployment = start_with_schema(deploy, *THREE_NODES)
     node = deployment.nodes[-1]
@@ -232,7 +233,7 @@ def test_damage_that_no_statement_reads_is_found_and_repaired(deploy):
         deployment.start_node(node)
         wait_until(node.is_healthy, f"{node.name} serves")
     flip_stored_bit(find_database_file(page_node), "first-note")
-    (path,) = (path for path in record_node.data_directory.glob("state/records/*.sst")
+    (path,) = (path for path in record_node.data_directory.glob("state/records/*.ids")
                if b"first-request" in path.read_bytes())
     flip_stored_bit(path, "first-request")
     for node in (page_node, record_node):

@@ -1,7 +1,7 @@
 #include "tools/bench/checker.h"
 
 #include <absl/container/flat_hash_map.h>
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 
@@ -42,11 +42,10 @@ void compare_totals(std::string_view table, TotalsByKey expected, const SqlResul
 
 }  // namespace
 
-Checker::Checker(uint64_t seed, const std::deque<History>& histories, bool has_other_clients,
-                 size_t page_size)
+Checker::Checker(uint64_t seed, const std::deque<History>& histories, Options options)
     : seed_(seed),
-      has_other_clients_(has_other_clients),
-      page_size_(has_other_clients ? page_size / kOtherClientFactor + 1 : page_size) {
+      has_other_clients_(options.has_other_clients),
+      page_size_(has_other_clients_ ? options.page_size / kOtherClientFactor + 1 : options.page_size) {
   for (const History& history : histories) {
     first_receipt_ids_.push_back(history.first_receipt_id);
     size_t write_index = 0;
@@ -58,7 +57,16 @@ Checker::Checker(uint64_t seed, const std::deque<History>& histories, bool has_o
     }
   }
   std::ranges::sort(receipts_, {}, &ExpectedReceipt::get_key);
+  if (options.generated_user_count == 0) {
+    split_all_users();
+  } else {
+    generated_rows_.emplace(options.generated_user_count);
+    split_written_users(options.sample_interval);
+  }
+  verdicts_.resize(ranges_.size());
+}
 
+void Checker::split_all_users() {
   int64_t first_user_id = -INT64_MAX;
   size_t first_index = 0;
   for (size_t index = 0; index < receipts_.size(); ++index) {
@@ -70,7 +78,31 @@ Checker::Checker(uint64_t seed, const std::deque<History>& histories, bool has_o
     first_index = index;
   }
   ranges_.push_back({first_user_id, INT64_MAX, std::span(receipts_).subspan(first_index)});
-  verdicts_.resize(ranges_.size());
+}
+
+// A user of the sample has a range of its own.
+void Checker::split_written_users(uint32_t sample_interval) {
+  const auto is_sampled = [&](uint32_t user_id) { return Random(seed_, user_id).draw_below(sample_interval) == 0; };
+  for (size_t index = 0, live_count = receipts_.size(); index < live_count; ++index) {
+    const uint32_t user_id = receipts_[index].user_id;
+    if ((index > 0 && receipts_[index - 1].user_id == user_id) || !is_sampled(user_id)) continue;
+    const ComputedUser user = generated_rows_->get_user(user_id);
+    for (uint32_t position = 0; position < user.receipt_count; ++position)
+      receipts_.push_back({user.get_receipt_id(position), user_id, Presence::kRequired});
+  }
+  std::ranges::sort(receipts_, {}, &ExpectedReceipt::get_key);
+  for (const ExpectedReceipt& receipt : receipts_) {
+    const uint32_t user_id = receipt.user_id;
+    if (ranges_.empty() || ranges_.back().user_ids.back() != user_id) {
+      if (ranges_.empty() || is_sampled(user_id) || !ranges_.back().omits_preloaded_receipts ||
+          ranges_.back().receipts.size() >= page_size_) {
+        ranges_.push_back({user_id, 0, {&receipt, size_t{0}}, {}, !is_sampled(user_id)});
+      }
+      ranges_.back().user_ids.push_back(user_id);
+      ranges_.back().end_user_id = int64_t{user_id} + 1;
+    }
+    ranges_.back().receipts = {ranges_.back().receipts.data(), &receipt + 1};
+  }
 }
 
 size_t Checker::count_receipts(Presence presence) const {
@@ -79,6 +111,12 @@ size_t Checker::count_receipts(Presence presence) const {
 
 Checker::RangeRows Checker::fetch_range(const Range& range, QueryFunction run_query) const {
   RangeRows rows;
+  // "+ 0" makes the planner seek each listed user, instead of scanning all users between the bounds.
+  const std::string_view user_column = range.user_ids.empty() ? "user_id" : "user_id + 0";
+  const std::string user_condition =
+      range.user_ids.empty() ? "" : fmt::format(" AND user_id IN ({})", fmt::join(range.user_ids, ", "));
+  const std::string receipt_condition =
+      range.omits_preloaded_receipts ? fmt::format(" AND receipt_id >= {}", kFirstLiveReceiptId) : "";
   // A range with a very busy user takes several pages.
   ReceiptKey first_key(range.first_user_id, -INT64_MAX);
   std::span<const ExpectedReceipt> remaining = range.receipts;
@@ -92,16 +130,17 @@ Checker::RangeRows Checker::fetch_range(const Range& range, QueryFunction run_qu
         page,
         run_query(fmt::format(
             "SELECT user_id, receipt_id, spent_on, merchant, category, amount_cents, note FROM receipts "
-            "WHERE (user_id, receipt_id) >= ({}, {}) AND (user_id, receipt_id) < ({}, {}) ORDER BY user_id, "
-            "receipt_id",
-            first_key.first, first_key.second, end_key.first, end_key.second)));
+            "WHERE ({0}, receipt_id) >= ({1}, {2}) AND ({0}, receipt_id) < ({3}, {4}){5}{6} "
+            "ORDER BY user_id, receipt_id",
+            user_column, first_key.first, first_key.second, end_key.first, end_key.second, user_condition,
+            receipt_condition)));
     first_key = end_key;
   } while (!remaining.empty());
 
   const auto select_totals = [&](std::string_view table, std::string_view category) {
     return run_query(fmt::format(
-        "SELECT user_id, {}, receipt_count, total_cents FROM {} WHERE user_id >= {} AND user_id < {}",
-        category, table, range.first_user_id, range.end_user_id));
+        "SELECT user_id, {1}, receipt_count, total_cents FROM {2} WHERE {0} >= {3} AND {0} < {4}{5}",
+        user_column, category, table, range.first_user_id, range.end_user_id, user_condition));
   };
   rows.accounts = select_totals("accounts", "''");
   rows.summaries = select_totals("summary_cache", "category");
@@ -117,16 +156,25 @@ uint64_t Checker::check_range(size_t range_index, QueryFunction run_query, Repor
   const std::lock_guard lock(verdict.mutex);
   if (verdict.correct_row_hash == row_hash) return verdict.digest;
   verdict.correct_row_hash = row_hash;
-  verdict.digest = check_rows(rows, [&](const std::string& violation) {
+  verdict.digest = check_rows(ranges_[range_index], rows, [&](const std::string& violation) {
     verdict.correct_row_hash.reset();
     report(violation);
   });
   return verdict.digest;
 }
 
-uint64_t Checker::check_rows(const RangeRows& rows, ReportFunction report) const {
+uint64_t Checker::check_rows(const Range& range, const RangeRows& rows, ReportFunction report) const {
   TotalsByKey accounts;
   TotalsByKey summaries;
+  for (const uint32_t user_id : range.omits_preloaded_receipts ? range.user_ids : std::vector<uint32_t>()) {
+    const ComputedUser user = generated_rows_->get_user(user_id);
+    for (uint32_t category = 0; category < kCategoryCount; ++category) {
+      for (Totals* totals : {&accounts[{user_id, ""}], &summaries[{user_id, kCategories[category]}]}) {
+        totals->receipt_count += user.count_receipts(category);
+        totals->total_cents += user.sum_amounts(category);
+      }
+    }
+  }
   uint64_t digest = 0;
   for (const auto& [expected, page] : rows.pages) {
     check_page(expected, page, report);

@@ -8,6 +8,7 @@
 #include <span>
 #include <vector>
 
+#include "tools/bench/computed/ledger_rows.h"
 #include "tools/bench/history.h"
 #include "tools/bench/sql_result.h"
 
@@ -20,10 +21,17 @@ class Checker {
   using QueryFunction = absl::FunctionRef<SqlResult(const std::string& statement)>;
   using ReportFunction = absl::FunctionRef<void(const std::string& violation)>;
 
-  // With `has_other_clients`, receipts of other generator threads count in the sums and are otherwise
-  // ignored.
-  Checker(uint64_t seed, const std::deque<History>& histories, bool has_other_clients,
-          size_t page_size = 20'000);
+  struct Options {
+    // Receipts of other generator threads then count in the sums, and are otherwise ignored.
+    bool has_other_clients = false;
+    // The tables started with the LedgerRows of this many users. Then only the users of the histories are
+    // checked, and the preloaded receipts of one in `sample_interval` of them.
+    uint32_t generated_user_count = 0;
+    uint32_t sample_interval = 256;
+    size_t page_size = 20'000;
+  };
+
+  Checker(uint64_t seed, const std::deque<History>& histories, Options options);
 
   size_t get_range_count() const { return ranges_.size(); }
   size_t get_committed_count() const { return count_receipts(Presence::kRequired); }
@@ -49,6 +57,8 @@ class Checker {
     int64_t first_user_id;
     int64_t end_user_id;
     std::span<const ExpectedReceipt> receipts;
+    std::vector<uint32_t> user_ids;  // If it has any, the range omits all others.
+    bool omits_preloaded_receipts = false;
   };
   struct RangeRows {
     std::vector<std::pair<std::span<const ExpectedReceipt>, SqlResult>> pages;
@@ -62,9 +72,11 @@ class Checker {
     uint64_t digest = 0;
   };
 
+  void split_all_users();
+  void split_written_users(uint32_t sample_interval);
   size_t count_receipts(Presence presence) const;
   RangeRows fetch_range(const Range& range, QueryFunction run_query) const;
-  uint64_t check_rows(const RangeRows& rows, ReportFunction report) const;
+  uint64_t check_rows(const Range& range, const RangeRows& rows, ReportFunction report) const;
   void check_page(std::span<const ExpectedReceipt> expected, const SqlResult& rows,
                   ReportFunction report) const;
   bool is_from_other_client(int64_t receipt_id) const;
@@ -72,9 +84,10 @@ class Checker {
   uint64_t seed_;
   bool has_other_clients_;
   size_t page_size_;
+  std::optional<LedgerRows> generated_rows_;
   std::vector<uint64_t> first_receipt_ids_;
   std::vector<ExpectedReceipt> receipts_;  // In key order.
-  std::vector<Range> ranges_;              // They cover all user IDs.
+  std::vector<Range> ranges_;              // Without `generated_rows_`, they cover all user IDs.
   mutable std::deque<Verdict> verdicts_;   // By range.
 };
 

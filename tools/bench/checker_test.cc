@@ -22,6 +22,7 @@ using testing::Optional;
 constexpr uint64_t kSeed = 5;
 constexpr size_t kWriteCount = 200;
 constexpr size_t kPageSize = 10;
+constexpr uint32_t kSampleInterval = 4;
 constexpr uint32_t kBusyUser = 7;  // Has every even write, so its receipts span several pages.
 constexpr size_t kRefusedIndex = 51;
 constexpr size_t kUnknownIndex = 53;
@@ -89,8 +90,8 @@ class CheckerTest : public testing::Test {
         "BY 1, 2");
   }
 
-  std::vector<std::string> find_violations(bool has_other_clients = false) {
-    const Checker checker(kSeed, histories_, has_other_clients, kPageSize);
+  std::vector<std::string> find_violations(bool has_other_clients = false, uint32_t generated_user_count = 0) {
+    const Checker checker(kSeed, histories_, {has_other_clients, generated_user_count, kSampleInterval, kPageSize});
     std::vector<std::string> violations;
     digests_.clear();
     for (size_t index = 0; index < checker.get_range_count(); ++index) {
@@ -131,6 +132,27 @@ TEST_F(CheckerTest, FindsEachLostAndEachDuplicatedReceipt) {
     EXPECT_THAT(find_violations(), ElementsAre(HasSubstr("is missing"))) << index;
     insert_write(index);
   }
+}
+
+TEST_F(CheckerTest, FindsLostReceiptsBesideGeneratedOnes) {
+  constexpr uint32_t kUserCount = 1'000'000;  // None of the test's users is busy.
+  execute("BEGIN");
+  for (uint32_t user_id = 1; user_id <= 23; ++user_id) {
+    const ComputedUser user = LedgerRows(kUserCount).get_user(user_id);
+    for (uint32_t position = 0; position < user.receipt_count; ++position)
+      insert_receipt(user_id, user.get_receipt_id(position));
+  }
+  execute("COMMIT");
+  rebuild_totals();
+  EXPECT_THAT(find_violations(false, kUserCount), IsEmpty());
+  for (size_t index = 0; index < 23; ++index) {
+    execute("BEGIN");
+    delete_write(index);
+    EXPECT_THAT(find_violations(false, kUserCount), Contains(HasSubstr("is missing"))) << index;
+    execute("ROLLBACK");
+  }
+  execute("UPDATE receipts SET note = '' WHERE receipt_id % 256 = 1");
+  EXPECT_THAT(find_violations(false, kUserCount), Contains(HasSubstr("wrong contents")));
 }
 
 TEST_F(CheckerTest, FindsARefusedReceipt) {

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <fstream>
 
+#include "tools/bench/node_preload.h"
 #include "tools/bench/scenario.h"
 #include "tools/dev/cluster_flags.h"
 
@@ -14,8 +15,7 @@ namespace {
 
 constexpr double kMaxRate = 2'000'000;
 constexpr double kMaxSeconds = 3600;
-constexpr uint32_t kMaxPreloadedUserCount = 1'900'000;  // Their receipt IDs stay below kFirstLiveReceiptId.
-constexpr uint64_t kMaxPreloadedRequestIdCount = 10'000'000'000;
+constexpr uint32_t kMaxSqlUserCount = 1'900'000;  // Their receipt IDs stay below kFirstLiveReceiptId.
 
 struct Arguments {
   std::string scenario = "burst";
@@ -27,6 +27,46 @@ struct Arguments {
 const std::map<std::string, Engine> kEngines = {{"quorate", Engine::kQuorate},
                                                 {"postgres-sync", Engine::kPostgresSynchronous},
                                                 {"postgres-async", Engine::kPostgresAsynchronous}};
+
+const std::map<std::string, PreloadMethod> kPreloadMethods = {
+    {"sql", PreloadMethod::kSql}, {"stored", PreloadMethod::kStored}, {"computed", PreloadMethod::kComputed}};
+
+size_t get_machine_memory_bytes() {
+  return static_cast<size_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
+}
+
+// The defaults of a computed preload are the full workload: 2 TB, a billion request IDs and 16 GiB.
+void configure_computed_preload(RunOptions& options) {
+  // A command changes about 0.2 preloaded pages for the first time.
+  constexpr double kSlotBytesPerCommand = 1000;
+  constexpr double kFurtherSeconds = 15;
+  dev::LocalClusterOptions& local = options.deployment.local;
+  size_t node_count = 0;
+  for (const dev::SiteLayout& site : local.sites) node_count += site.voter_count + site.non_voter_count;
+  local.memory_limit_bytes = local.memory_limit_bytes.value_or(
+      std::clamp(get_machine_memory_bytes() / (node_count + 2) / kMiB * kMiB, 256 * kMiB, 16 * kGiB));
+  local.serve_arguments.emplace_back("--computed-files");
+  if (options.preloaded_user_count == 0) options.preloaded_user_count = options.load.user_count;
+  options.preloaded_request_id_count = options.preloaded_request_id_count.value_or(1'000'000'000);
+  // Few commands for each user change more pages each.
+  const double command_count = std::max(options.rate, 4000.0) * (options.seconds.value_or(120) + kFurtherSeconds);
+  options.slot_bytes = options.slot_bytes.value_or(static_cast<size_t>(command_count * kSlotBytesPerCommand));
+}
+
+void configure_preload(RunOptions& options) {
+  if (options.preload_method == PreloadMethod::kComputed) configure_computed_preload(options);
+  if (!options.has_generated_preload()) {
+    if (options.preloaded_user_count <= kMaxSqlUserCount) return;
+    throw std::runtime_error(fmt::format("--preload sql takes at most {} users", kMaxSqlUserCount));
+  }
+  if (options.deployment.engine != Engine::kQuorate || options.schema.has_auto_key)
+    throw std::runtime_error("--preload stored and computed need --engine quorate, and the schema of burst");
+  if (options.preloaded_user_count < kMinGeneratedUserCount) {
+    throw std::runtime_error(
+        fmt::format("--preload stored and computed need --preload-users {} or more", kMinGeneratedUserCount));
+  }
+  if (options.slot_bytes == 0U) throw std::runtime_error("--slot-space must not be 0");
+}
 
 std::vector<Scenario> get_all_scenarios() {
   std::vector<Scenario> scenarios;
@@ -57,6 +97,7 @@ void run_scenario(Arguments arguments) {
   options.deployment.engine = kEngines.at(arguments.engine);
   const Scenario scenario = find_scenario(arguments.scenario, options.deployment);
   scenario.configure(options);
+  configure_preload(options);
   std::ofstream json_file;
   if (!arguments.json_path.empty()) json_file.open(arguments.json_path);
   if (json_file.fail())
@@ -102,9 +143,8 @@ void add_common_flags(CLI::App& command, Arguments& arguments) {
 // The six nodes, the emulator and the clients share the machine.
 void size_demo_for_machine(RunOptions& options, int core_count) {
   options.rate = core_count >= 32 ? 40'000 : std::max(500, (core_count - 2) * 1000);
-  const auto memory_bytes = static_cast<size_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
   options.deployment.local.memory_limit_bytes =
-      std::clamp(memory_bytes / 10 / kMiB * kMiB, 512 * kMiB, 4 * kGiB);
+      std::clamp(get_machine_memory_bytes() / 10 / kMiB * kMiB, 512 * kMiB, 4 * kGiB);
 }
 
 }  // namespace
@@ -130,13 +170,22 @@ void add_bench_command(CLI::App& app) {
       .add_option("--threads-per-site", options.load.threads_per_site, "Generator threads (default: by rate)")
       ->check(CLI::Range(1, 32));
   command
+      .add_option_function<std::string>(
+          "--preload", [&options](const std::string& name) { options.preload_method = kPreloadMethods.at(name); },
+          "How earlier receipts get there: by SQL, written into the nodes' files, or computed when they are read")
+      ->check(CLI::IsMember(kPreloadMethods));
+  command
+      .add_option("--slot-space", options.slot_bytes,
+                  "Disk space of each node for the computed pages that change (default: by rate and length)")
+      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true));
+  command
       .add_option("--preload-users", options.preloaded_user_count,
                   "Use only this many users, each with 550 earlier receipts")
-      ->check(CLI::Range(uint32_t{1}, kMaxPreloadedUserCount));
+      ->check(CLI::Range(uint32_t{1}, kMaxGeneratedUserCount));
   command
       .add_option("--preload-request-ids", options.preloaded_request_id_count,
-                  "First store this many request IDs on each node of a local cluster")
-      ->check(CLI::Range(uint64_t{1}, kMaxPreloadedRequestIdCount));
+                  "Earlier request IDs on each node")
+      ->check(CLI::Range(uint64_t{0}, kMaxPreloadedRequestIdCount));
   command.add_option("--engine", arguments->engine, "Database under test")
       ->capture_default_str()
       ->check(CLI::IsMember(kEngines));
@@ -171,6 +220,7 @@ void add_bench_command(CLI::App& app) {
     }
     run_scenario(*arguments);
   });
+  add_preload_command(app);
 }
 
 void add_demo_command(CLI::App& app) {

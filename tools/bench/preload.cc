@@ -15,7 +15,6 @@ namespace quorate::bench {
 namespace {
 
 constexpr uint32_t kBusyUserCount = 10;
-constexpr uint32_t kReceiptsPerBusyUser = 50'000;
 constexpr size_t kReceiptsPerCopy = 2000;  // It fits the transaction limit of the smallest memory_limit.
 constexpr size_t kThreadCount = 8;
 
@@ -75,16 +74,20 @@ class UserCopier {
 
 }  // namespace
 
-History preload_users(const Topology& topology, uint64_t seed, uint32_t user_count) {
+std::vector<uint32_t> list_busy_users(uint32_t user_count) {
   std::set<uint32_t> busy_users;
   for (uint32_t rank = 1; rank <= kBusyUserCount; ++rank)
     busy_users.insert(get_user_by_rank(rank, user_count));
+  return {busy_users.begin(), busy_users.end()};
+}
 
+History preload_users(const Topology& topology, uint64_t seed, uint32_t user_count) {
+  const std::vector<uint32_t> busy_users = list_busy_users(user_count);
   History history;
   std::vector<size_t> boundaries = {0};
   for (uint32_t user_id = 1; user_id <= user_count; ++user_id) {
     history.writes.insert(history.writes.end(),
-                          busy_users.contains(user_id) ? kReceiptsPerBusyUser : kPreloadedReceiptsPerUser,
+                          std::ranges::binary_search(busy_users, user_id) ? kReceiptsPerBusyUser : kPreloadedReceiptsPerUser,
                           {.user_id = user_id, .is_committed = true});
     if (user_id == user_count || history.writes.size() - boundaries.back() >= 2 * kReceiptsPerCopy) {
       boundaries.push_back(history.writes.size());

@@ -7,15 +7,13 @@
 #include <cstring>
 #include <vector>
 
+#include "tools/bench/computed/ledger_rows.h"
 #include "tools/bench/random.h"
 #include "tools/bench/traffic.h"
 
 namespace quorate::bench {
 namespace {
 
-constexpr std::array<const char*, kCategoryCount> kCategories = {
-    "airfare", "equipment", "fuel",    "groceries", "insurance", "lodging",
-    "meals",   "office",    "postage", "software",  "transit",   "utilities"};
 constexpr const char* kCommonWords =
     "the of and to for a in with on at from by was is team client meeting lunch trip office paid card "
     "dinner invoice project order travel hotel taxi tax tip total per day week month after before new "
@@ -82,6 +80,12 @@ void generate_note(Random& random, std::string& note) {
 }  // namespace
 
 void generate_receipt(uint64_t seed, uint64_t receipt_id, Receipt& receipt) {
+  if (is_computed_receipt(receipt_id)) {
+    const ReceiptView view = compute_receipt(receipt_id);
+    receipt = {std::string(view.spent_on), std::string(view.merchant), std::string(view.category),
+               view.amount_cents, std::string(view.note)};
+    return;
+  }
   Random random(seed, receipt_id);
   const uint64_t month = random.draw_between(1, 12);
   const uint64_t day = random.draw_between(1, 28);

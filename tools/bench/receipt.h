@@ -8,7 +8,10 @@
 
 namespace quorate::bench {
 
-constexpr size_t kCategoryCount = 12;
+constexpr uint32_t kCategoryCount = 12;
+constexpr std::array<std::string_view, kCategoryCount> kCategories = {
+    "airfare", "equipment", "fuel",    "groceries", "insurance", "lodging",
+    "meals",   "office",    "postage", "software",  "transit",   "utilities"};
 
 struct Receipt {
   std::string spent_on;

@@ -4,8 +4,8 @@
 
 #include "base/sqlstate.h"
 #include "tools/bench/final_check.h"
+#include "tools/bench/node_preload.h"
 #include "tools/bench/preload.h"
-#include "tools/bench/request_id_preload.h"
 
 namespace quorate::bench {
 namespace {
@@ -76,16 +76,22 @@ void Run::prepare_database() {
     wait_for_marker(client, "prepared");
     return;
   }
-  if (options_.preloaded_request_id_count > 0) {
+  const uint64_t request_id_count = options_.preloaded_request_id_count.value_or(0);
+  if (request_id_count > 0 && !options_.has_generated_preload()) {
     if (!is_local() || get_topology().engine != Engine::kQuorate) {
       throw std::runtime_error("--preload-request-ids needs a new local cluster with --engine quorate");
     }
-    fmt::print(stderr, "Preloading {} request IDs\n", options_.preloaded_request_id_count);
-    preload_request_ids(get_cluster(), load.seed, options_.preloaded_request_id_count);
+    fmt::print(stderr, "Preloading {} request IDs\n", request_id_count);
+    preload_request_ids(get_cluster(), request_id_count);
   }
   create_schema(get_topology(), schema_, options_.drops_tables);
   job_workers_ = start_job_workers(get_topology(), schema_, violations_);
-  if (options_.preloaded_user_count > 0) {
+  if (options_.has_generated_preload()) {
+    const bool is_computed = options_.preload_method == PreloadMethod::kComputed;
+    fmt::print(stderr, "Preloading {} users and {} request IDs, which are {}\n", load.user_count, request_id_count,
+               is_computed ? "computed when they are read" : "stored");
+    preload_nodes(deployment_, {load.user_count, request_id_count, is_computed ? options_.slot_bytes.value() : 0});
+  } else if (options_.preloaded_user_count > 0) {
     fmt::print(stderr, "Preloading {} users\n", load.user_count);
     const TimePoint start_time = Clock::now();
     preloaded_ = preload_users(get_topology(), load.seed, load.user_count);
@@ -168,7 +174,9 @@ void Run::finish() {
   fmt::print(stderr, "Waiting for the jobs, and checking every receipt on every node\n");
   const TimePoint check_start_time = Clock::now();
   if (preloaded_) histories.push_back(std::move(*preloaded_));
-  const Checker checker(options_.load.seed, histories, options_.load.only_site.has_value());
+  const Checker checker(options_.load.seed, histories,
+                        {.has_other_clients = options_.load.only_site.has_value(),
+                         .generated_user_count = options_.has_generated_preload() ? options_.load.user_count : 0});
   if (preloaded_) histories.pop_back();
   if (checker.get_unknown_count() > 0) sleep_for_seconds(kInFlightSeconds);
   synchronize_processes("stopped");

@@ -11,6 +11,12 @@
 
 namespace quorate::bench {
 
+enum class PreloadMethod {
+  kSql,
+  kStored,    // Writes LedgerRows into the files of the stopped nodes.
+  kComputed,  // The same in computed files.
+};
+
 struct RunOptions {
   DeploymentOptions deployment;
   SchemaOptions schema;
@@ -19,9 +25,13 @@ struct RunOptions {
   std::optional<double> seconds;  // Of a scenario's main phases.
   std::optional<int64_t> job_count;
   size_t trial_count = 20;
+  std::optional<PreloadMethod> preload_method;  // SQL by default.
   uint32_t preloaded_user_count = 0;
-  uint64_t preloaded_request_id_count = 0;
+  std::optional<uint64_t> preloaded_request_id_count;
+  std::optional<size_t> slot_bytes;  // See GeneratedPreload.
   bool drops_tables = false;
+
+  bool has_generated_preload() const { return preload_method.value_or(PreloadMethod::kSql) != PreloadMethod::kSql; }
 };
 
 // A scenario is a script: it holds phases, injects faults, calls finish, and then states its targets. Methods

@@ -13,6 +13,8 @@ namespace {
 
 using enum Scenario::Requirement;
 
+constexpr double kLargeSeconds = 600;
+
 void play_burst(Run& run) {
   const Phase& burst = run.hold_phase("burst", run.get_rate(), run.get_seconds(60));
   run.finish();
@@ -55,7 +57,11 @@ void play_blocks(Run& run) {
 
 void configure_large(RunOptions& options) {
   constexpr size_t kBytesPerReceipt = 300;
+  options.seconds = options.seconds.value_or(kLargeSeconds);
   if (options.preloaded_user_count > 0) return;
+  if (options.deployment.engine == Engine::kQuorate)
+    options.preload_method = options.preload_method.value_or(PreloadMethod::kComputed);
+  if (options.preload_method == PreloadMethod::kComputed) return;
   const size_t memory_bytes =
       options.deployment.local.memory_limit_bytes.value_or(ClusterConfig().memory_limit_bytes);
   options.preloaded_user_count =
@@ -75,17 +81,17 @@ void evict_from_page_cache(const std::filesystem::path& directory) {
 }
 
 void play_large(Run& run) {
-  // Pages and the log use direct I/O, but the record store reads through the kernel's page cache.
+  // Pages, request IDs and the log use direct I/O, but RocksDB reads jobs through the kernel's page cache.
   std::optional<PeriodicTask> eviction;
   if (run.is_local()) {
     eviction.emplace("bench-evict", std::chrono::milliseconds(100),
                      [&] { evict_from_page_cache(run.get_cluster().get_directory()); });
   }
-  const Phase& large = run.hold_phase("large", run.get_rate(), run.get_seconds(600));
+  const Phase& large = run.hold_phase("large", run.get_rate(), run.get_seconds(kLargeSeconds));
   eviction.reset();
   run.finish();
   expect_full_goodput(run, large);
-  expect_headline_p99(run, large, 25);
+  expect_headline_p99(run, large, (large.floors_ms.empty() ? 0 : large.floors_ms.at(large.master_site)) + 10);
   double worst_p99_ms = 0;
   for (const Phase& second : run.get_report().timeline) {
     if (second.begin.time >= large.begin.time)
@@ -211,7 +217,7 @@ std::vector<Scenario> get_speed_scenarios() {
        }},
       {"blocks", "burst with each command as a transaction block of six round trips", kQuorate, play_blocks,
        configure_blocks},
-      {"large", "burst on preloaded data of 10 times a node's memory", kAnyEngine, play_large,
+      {"large", "burst on 2 TB of computed data, or on stored data of 10 times a node's memory", kAnyEngine, play_large,
        configure_large},
       {"idle", "Hold the cluster and its schema for other clients", kAnyEngine, play_idle},
       {"lossy", "0.1% and 1% packet loss between sites", kLocalQuorate, play_lossy},

@@ -108,7 +108,7 @@ bool can_emulate_links() {
 }
 
 LocalCluster::LocalCluster(const LocalClusterOptions& options)
-    : executable_(options.executable),
+    : executable_(options.executable), serve_arguments_(options.serve_arguments),
       cpus_(apply_cpu_partition(options)),
       network_(create_network(options)),
       directory_(create_cluster_directory(options.directory)),
@@ -347,6 +347,7 @@ void LocalCluster::start_nodes(const std::string& target) {
     const std::string& node = config_.nodes[index].name;
     std::vector<std::string> arguments = {"quorate", "serve", "--config",   get_config_path(),
                                           "--node",  node,    "--data-dir", get_data_directory(node)};
+    arguments.insert(arguments.end(), serve_arguments_.begin(), serve_arguments_.end());
     if (is_emulated())
       arguments.push_back("--peer-network-namespace=" + get_namespace_path(*network_, index));
     const cpu_set_t& cpus = cpus_.sites[config_.nodes[index].site.front() - 'a'];

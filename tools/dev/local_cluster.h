@@ -48,6 +48,7 @@ struct LocalClusterOptions {
   // is used and removed at the end.
   std::filesystem::path directory;
   std::filesystem::path executable = "/proc/self/exe";
+  std::vector<std::string> serve_arguments;  // Further ones for each node.
 };
 
 // Whether this user may set `use_emulation`. Like LocalCluster, it must precede the process's first thread.
@@ -126,6 +127,7 @@ class LocalCluster {
   emulator::Link& get_link(const std::string& source_site, const std::string& destination_site) const;
 
   std::filesystem::path executable_;
+  std::vector<std::string> serve_arguments_;
   CpuPartition cpus_;
   std::unique_ptr<emulator::Network> network_;  // Null without emulation. Its hosts are the nodes, in order.
   std::filesystem::path directory_;

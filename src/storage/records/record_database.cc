@@ -133,9 +133,10 @@ struct OpenedDatabase {
 OpenedDatabase open_database(const std::filesystem::path& directory, const RecordStoreOptions& options,
                              bool is_read_only) {
   std::vector<rocksdb::ColumnFamilyDescriptor> descriptors = {{rocksdb::kDefaultColumnFamilyName, options.records}};
-  // If this fails, as for a new store, the opening reports any error.
   std::vector<std::string> names;
-  rocksdb::DB::ListColumnFamilies(options.database, directory, &names).PermitUncheckedError();
+  // If this fails, the opening reports the error.
+  if (get_posix_file_system().has_file(directory / "CURRENT"))
+    rocksdb::DB::ListColumnFamilies(options.database, directory, &names).PermitUncheckedError();
   if (std::ranges::count(names, kLegacyFamilyName) != 0)
     descriptors.emplace_back(kLegacyFamilyName, options.legacy_requests);
   std::vector<rocksdb::ColumnFamilyHandle*> families;

@@ -166,7 +166,7 @@ FileWriter::FileWriter(FileLocation location, FileKind kind, WritePacer pace)
       file_(location_.file_system.open_file(unfinished_path_, Caching::kDirect)) {}
 
 FileWriter::~FileWriter() {
-  try_remove_file(location_.file_system, unfinished_path_);
+  if (!is_finished_) try_remove_file(location_.file_system, unfinished_path_);
 }
 
 std::shared_ptr<ImmutableFile> FileWriter::finish_file() {
@@ -174,6 +174,7 @@ std::shared_ptr<ImmutableFile> FileWriter::finish_file() {
   auto file = std::make_shared<ImmutableFile>(location_, name_);
   file->set_obsolete(true);
   location_.file_system.rename_file(unfinished_path_, file->get_path());
+  is_finished_ = true;
   return file;
 }
 

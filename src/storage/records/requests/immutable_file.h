@@ -132,6 +132,7 @@ class FileWriter {
   const std::filesystem::path unfinished_path_;
   const std::unique_ptr<File> file_;
   size_t unflushed_bytes_ = 0;
+  bool is_finished_ = false;
 };
 
 }  // namespace quorate::storage

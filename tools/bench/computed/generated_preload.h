@@ -1,0 +1,23 @@
+#pragma once
+
+#include <filesystem>
+
+namespace quorate::bench {
+
+constexpr uint32_t kMinGeneratedUserCount = 1000;  // No tree is a single page.
+constexpr uint32_t kMaxGeneratedUserCount = 16'000'000;
+constexpr uint64_t kMaxPreloadedRequestIdCount = 10'000'000'000;
+
+struct GeneratedPreload {
+  uint32_t user_count = 0;
+  uint64_t request_id_count = 0;
+  // The disk space for the computed pages that the run will change. With 0, all pages and request IDs are
+  // stored, and the result is an ordinary database.
+  uint64_t slot_bytes = 0;
+};
+
+// Fills the ledger's empty tables with LedgerRows, in the `state_directory` of a node that has stopped cleanly.
+// Throws std::runtime_error.
+void generate_preload(const std::filesystem::path& state_directory, const GeneratedPreload& preload);
+
+}  // namespace quorate::bench
