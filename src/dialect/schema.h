@@ -21,6 +21,7 @@ struct TableColumn {
   std::string rowid_table;       // The table's name, if the column is an alias of its rowid.
   std::string sql_name;          // Of a column named true or false: SQLite's name, with a suffix in a view.
   bool is_assigned_key = false;  // A rowid alias that an INSERT may omit.
+  bool has_c_collation = false;  // It is declared with COLLATE "C".
 
   const std::string& get_sql_name() const { return sql_name.empty() ? name : sql_name; }
 };
@@ -61,9 +62,6 @@ class Schema {
 
   // The users' objects in rowid order, without internal ones. It reads the whole schema.
   virtual std::vector<SchemaObject> list_objects() = 0;
-
-  // Whether the statement is replayed from an earlier release's log, and must have the effects that it had.
-  virtual bool is_from_earlier_release() const { return false; }
 
   // Whether SQLite will compile the translation, and so report the errors that the translator leaves to it.
   virtual bool is_checked_by_sqlite() const { return true; }

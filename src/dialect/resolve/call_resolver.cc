@@ -43,6 +43,21 @@ bool is_computed_json(const Expression& argument) {
          (kind == ExpressionKind::kOperator || kind == ExpressionKind::kFunction);
 }
 
+// Returns the type if `call` is a cast in the syntax of a function, such as float8(x), and otherwise
+// kUnknown.
+Type find_function_style_cast(const Expression& call, const std::string& name, const TokenCursor& cursor) {
+  if (call.kind != ExpressionKind::kFunction || call.operands.size() != 1) return kUnknown;
+  // PostgreSQL takes time(x) only with quotes or a schema. Without, it is SQLite's function.
+  const bool is_time_cast =
+      name == "time" &&
+      (cursor.get_token(call.token_index).kind != TokenKind::kWord || call.range.begin != call.token_index) &&
+      (call.operands.front().is_flexible || call.operands.front().type.is_strict());
+  if (!is_time_cast && !find_signatures(name).empty()) return kUnknown;
+  const std::span<const TypeProperties> types = get_type_properties();
+  const auto found = std::ranges::find(types, name, &TypeProperties::internal_name);
+  return found != types.end() ? found->type : kUnknown;
+}
+
 // SQLite's lag cannot look ahead, and both functions take the default for a NULL offset.
 std::string format_offset_call(const Expression& call, std::string_view name) {
   if (call.operands.size() < 2 || get_integer_constant(call.operands[1]).value_or(-1) >= 0) return "";
@@ -241,14 +256,14 @@ void Resolver::apply_signature(Expression& call, const std::string& name, const 
   if (has_current_rules()) add_width_checks(call, name, signature, rewriter_);
   std::string sql(signature.local_sql.empty() || coercer_.runs_in_utc() ? signature.sql
                                                                         : signature.local_sql);
+  if (!signature.ascii_sql.empty() &&
+      ValueType{.collation = derive_collation(call.operands)}.has_c_collation())
+    sql = signature.ascii_sql;
   if (call.window != nullptr && signature.has_trait(kHasWindowVariant)) sql += "_window";
   // SQLite allows DISTINCT only with one argument, and does not sort the values.
-  if (name == "string_agg" && call.is_distinct && !context_.schema.is_from_earlier_release())
-    sql = "quorate_distinct_string_agg({0}, {1})";
+  if (name == "string_agg" && call.is_distinct) sql = "quorate_distinct_string_agg({0}, {1})";
   // An index of 279b3df does not show which of round(x) and round(x, 0) it had, and must match both.
-  if (sql == "quorate_numeric_round" && call.operands.size() == 1 &&
-      !context_.schema.is_from_earlier_release())
-    sql += "({0}, 0)";
+  if (sql == "quorate_numeric_round" && call.operands.size() == 1) sql += "({0}, 0)";
   if (name == "lag" || name == "lead") sql = format_offset_call(call, name);
   // SQLite passes collations only to its own functions.
   if (const Collation* collation = call.type.declared == kPaddedCharType && has_current_rules()
@@ -260,9 +275,6 @@ void Resolver::apply_signature(Expression& call, const std::string& name, const 
   }
   rewrite_call(call, sql, rewriter_);
   if (!signature.has_trait(kMayOverflow)) return;
-  // An empty wrap still affects the spaces of the text.
-  if (&call == unchecked_operation_ && call.get_type() == kInt8)
-    return rewriter_.wrap_range(call.range, "", "");
   rewriter_.wrap_range(call.range, fmt::format("quorate_int{}(", get_type_size(call.get_type())), ")");
 }
 
@@ -275,6 +287,16 @@ bool Resolver::type_special_call(Expression& call, const std::string& name) {
     const ValueType first = call.operands[0].type;
     type_nullif(call);
     call.type.modifier = call.get_type() == first.declared.type ? first.modifier : TypeModifier();
+  } else if (const Type target = find_function_style_cast(call, name, cursor_); target != kUnknown) {
+    Expression& operand = call.operands.front();
+    if (target == kChar) {
+      coercer_.cast_to_unbounded_char(operand);
+    } else {
+      coercer_.cast_to(operand, {target});
+    }
+    call.type = operand.type;
+    call.type.is_not_null = false;
+    rewrite_call(call, "({0})", rewriter_);
   } else if (name == "json_array" && has_sqlite_meaning(call, name) != true) {
     type_json_array(call);
   } else if ((name == "enqueue" || name == "enqueue_unique") && !call.operands.empty()) {
@@ -303,7 +325,7 @@ void Resolver::type_nullif(Expression& call) {
   coercer_.widen_real_comparison(operands);
   // A conversion to TIMESTAMPTZ and back would shift a local time that the zone skips.
   if ((own_type.type == kTimestamp || own_type.type == kDate) && has_type(kTimestampTz) &&
-      !coercer_.runs_in_utc() && !context_.schema.is_from_earlier_release()) {
+      !coercer_.runs_in_utc()) {
     call.type = value.type;
     call.type.is_not_null = false;
     return rewrite_call(call, "quorate_local_nullif", rewriter_);
@@ -349,22 +371,14 @@ void Resolver::type_enqueue(Expression& call) {
                         "Create the procedure first.");
   }
   if (procedure != nullptr && procedure->parameters.size() + 1 != call.operands.size()) procedure = nullptr;
-  if (context_.schema.is_from_earlier_release()) {  // It applied only the time zone.
-    for (size_t index = 1; procedure != nullptr && index < call.operands.size(); ++index) {
-      Expression& argument = call.operands[index];
-      const DeclaredType& type = procedure->parameters[index - 1].type;
-      coercer_.suggest_type(argument, type);
-      if (is_zone_dependent(argument.get_type(), type.type)) coercer_.cast_to(argument, {type.type});
-    }
-    return;
-  }
   std::vector<Type> types;
   bool needs_types = false;
   for (Expression& argument : std::span(call.operands).subspan(1)) {
     const DeclaredType* target = procedure != nullptr ? &procedure->parameters[types.size()].type : nullptr;
     const Type source = prepare_call_argument(argument, target);
     types.push_back(source);
-    needs_types |= source != kUnknown && (target == nullptr || source != target->type);
+    needs_types |= source != kUnknown && (target == nullptr || source != target->type ||
+                                          (source == kVarchar && target->length >= 0));
   }
   if (needs_types)
     rewriter_.wrap_range(name.range, fmt::format("CAST('{}' || (", format_type_prefix(types)), ") AS BLOB)");

@@ -59,6 +59,12 @@ std::string describe_type(const Expression& expression) {
                                 : format_type_name({get_signature_type(expression.type.declared)});
 }
 
+TextCollation derive_collation(std::span<const Expression> operands) {
+  TextCollation collation = TextCollation::kDefault;
+  for (const Expression& operand : operands) collation = std::max(collation, operand.collation);
+  return collation;
+}
+
 std::optional<int64_t> get_integer_constant(const Expression& expression) {
   const auto* integer = expression.constant ? std::get_if<int64_t>(&*expression.constant) : nullptr;
   return integer != nullptr && is_integer_type(expression.get_type()) ? std::optional(*integer)
@@ -246,9 +252,8 @@ void Coercer::convert_to_output(Expression& expression) {
 void Coercer::expose_to_sqlite(Expression& expression, RequiredDigits digits) {
   if (expression.type.is_stored_form) return;
   digits = has_current_rules() ? limit_required_digits(expression, digits) : RequiredDigits::kNone;
-  const ValueType result{.declared = {kFloat8},
-                         .typing = Typing::kDynamic,
-                         .is_inexact = digits < RequiredDigits::kAllInText && !is_from_earlier_release_};
+  const ValueType result{
+      .declared = {kFloat8}, .typing = Typing::kDynamic, .is_inexact = digits < RequiredDigits::kAllInText};
   // Like a literal in SQLite, '2.0' becomes a double and '2' an integer.
   if (digits == RequiredDigits::kNone) return wrap_value(expression, "(", " + 0)", result);
   wrap_value(expression, "quorate_untyped_number(", fmt::format(", {})", static_cast<int>(digits)), result);

@@ -222,14 +222,11 @@ ValueType Coercer::unify_values(Values values, std::string_view construct) {
       construct == "COALESCE" ? find_coalesce_modifier(values, type) : find_common_modifier(values, type);
   ValueType result = convert_to_common_type(values, construct);
   result.modifier = modifier;
+  for (const Expression* value : values)
+    result.collation = std::max({result.collation, value->collation, value->type.collation});
   // The rows of VALUES are unified again with the other operands of a set operation.
   for (Expression* value : values) value->type.modifier = modifier;
   return result;
-}
-
-Typing Coercer::choose_error_typing(const Expression& error) {
-  typed_errors_.token_indexes.insert(error.token_index);
-  return typed_errors_.loose_token_indexes.contains(error.token_index) ? Typing::kLoose : Typing::kStrict;
 }
 
 // An error gives no value, so it takes the type of the other values. Returns nothing if `values` has no
@@ -241,8 +238,6 @@ std::optional<ValueType> Coercer::unify_with_errors(Values values, std::string_v
   std::ranges::remove_copy_if(values, std::back_inserter(results), is_error);
   const bool is_flexible = std::ranges::all_of(results, &Expression::is_flexible);
   if (is_flexible && std::ranges::all_of(results, is_null_constant)) return (*error)->type;
-  const Typing typing = choose_error_typing(**error);
-  for (Expression* value : results) value->type.typing = std::max(value->type.typing, typing);
   if (is_flexible && results.front()->type.typing != Typing::kStrict) return std::nullopt;
   ValueType type = convert_to_common_type(results, construct);
   type.is_not_null = false;
@@ -308,7 +303,6 @@ ValueType Coercer::unify_padded_values(Values values) {
 }
 
 void Coercer::unify_dynamic_operands(Values operands, const DeclaredType& type) {
-  if (is_from_earlier_release_) return expose_all(operands, type, RequiredDigits::kNone);
   const std::vector<Expression*> columns = list_columns_without_affinity(operands);
   // An exact NUMERIC would differ from its own rounded copy.
   if (needs_exact_comparison(operands, columns, cursor_) &&
@@ -343,7 +337,17 @@ void Coercer::convert_real_items(Values operands) {
 void Coercer::unify_operands(Values operands, uint32_t token_index) {
   widen_real_comparison(operands);
   CommonType common = choose_common_type(operands);
-  if (common.is_dynamic) return unify_dynamic_operands(operands, common.type);
+  if (common.is_dynamic) {
+    // Each pair is compared on its own, so an item takes no type from the others. Only a column can be
+    // ordered against a parameter without a type.
+    const Expression& first = *operands.front();
+    const bool is_range_test =
+        cursor_.get_token(token_index).is("BETWEEN") || cursor_.get_token(token_index + 1).is("BETWEEN");
+    const bool keeps_items_untyped = has_current_rules() && !first.is_flexible &&
+                                     first.get_type() == kUnknown &&
+                                     (!is_range_test || first.kind == ExpressionKind::kColumn);
+    return unify_dynamic_operands(operands, keeps_items_untyped ? DeclaredType() : common.type);
+  }
   if (common.mismatch != nullptr) {
     const Token& symbol = cursor_.get_token(token_index);
     cursor_.throw_error(
@@ -365,7 +369,7 @@ void Coercer::unify_operands(Values operands, uint32_t token_index) {
 // A local time such as 9999-12-31 23:59 can be compared even if no TIMESTAMPTZ holds it.
 void Coercer::convert_operand(Expression& operand, const DeclaredType& type) {
   if (type.type != kTimestampTz || !operand.type.is_strict() || !is_datetime_type(operand.get_type()) ||
-      !needs_session_zone(operand, type.type) || operand.constant || is_from_earlier_release_)
+      !needs_session_zone(operand, type.type) || operand.constant)
     return convert_to(operand, type, CastContext::kImplicit);
   wrap_value(operand, "quorate_local_key(", ")", {.declared = type, .is_not_null = operand.type.is_not_null});
 }
@@ -415,7 +419,7 @@ void Coercer::convert_float_operands(Values operands, const DeclaredType& type) 
     if (!is_column) convert_to(*operand, type, CastContext::kImplicit);
     (is_column && operand->get_type() == kInt8 ? columns : others).push_back(operand);
   }
-  if (columns.empty() || is_from_earlier_release_) return;
+  if (columns.empty()) return;
   if (std::ranges::any_of(others, may_be_inexact_integer)) {
     for (Expression* column : columns) convert_to(*column, type, CastContext::kImplicit);
     return;
@@ -483,8 +487,7 @@ void Coercer::convert_text_items(Values operands) {
 // indexes. Two keys may be equal although their values differ.
 void Coercer::align_numeric_forms(Values operands) {
   // A parameter has no index to keep, so it is converted instead of an exact column that it is compared with.
-  const bool keeps_parameters =
-      is_from_earlier_release_ || (operands.size() > 2 && has_stored_form(operands.front()));
+  const bool keeps_parameters = operands.size() > 2 && has_stored_form(operands.front());
   const auto is_stored_variable = [&](const Expression* operand) {
     return has_stored_form(operand) && !operand->constant &&
            (operand->parameter_number == 0 || keeps_parameters);

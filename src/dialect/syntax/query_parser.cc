@@ -38,13 +38,13 @@ bool Parser::is_at_subquery() const {
   return true;
 }
 
-std::variant<Query, Write> Parser::parse_data_statement(bool is_from_earlier_release) {
+std::variant<Query, Write> Parser::parse_data_statement() {
   Query query{.range = {cursor_.get_index()}, .common_tables = parse_common_tables()};
   if (is_at_query()) {
     parse_query_blocks(query);
     return query;
   }
-  Write write = parse_write(is_from_earlier_release);
+  Write write = parse_write();
   write.common_tables = std::move(query.common_tables);
   return write;
 }
@@ -155,6 +155,11 @@ QueryBlock Parser::parse_query_block() {
   if (cursor_.accept_token("WINDOW")) {
     do {
       std::string name = cursor_.read_name();
+      const auto has_name = [&](const Window& window) { return equals_ignoring_case(window.name, name); };
+      if (std::ranges::any_of(block.windows, has_name)) {
+        cursor_.throw_error(cursor_.get_index() - 1, sqlstate::kWindowingError,
+                            fmt::format("window \"{}\" is already defined", name));
+      }
       cursor_.expect_token("AS");
       block.windows.emplace_back(parse_window()).name = std::move(name);
     } while (cursor_.accept_token(","));
