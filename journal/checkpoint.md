@@ -67,3 +67,14 @@ So a checkpoint that is on schedule writes 128 KiB at a time, and one that is be
 
 It is still bounded by 800,000 entries and the duration of a checkpoint, and not by 3 s. By calculation, 3 s needs a checkpoint every 3 s at 40,000 a second. Each rewrites the
 same hot pages twice, which about doubles the bytes that delay the log's flushes. That was not built or measured.
+
+## A deadline instead of a rate
+
+A checkpoint wrote 64 MiB/s until 30% of the cache was dirty. The burst on 2 TB needs about 100, with the journal. With 16 GiB, checkpoints ran back to back for 27 to 33 s, asleep for over half of that.
+With 64 GiB one fell 95 s behind, and a restart would have replayed 7 to 14 million entries, by calculation.
+
+Now the writer keeps its progress at or above the largest of three fractions: of the cycle's time, of its entries, and of the room for dirty pages below half of the cache. It ends at 85% of each.
+
+- Progress counts a byte of the database file as six of the journal. By bytes alone, the random writes would get half of the time, at twice the rate.
+- The cycle is 10 s under load. The model gives 0.32 written pages a command at 30 s and 0.27 at 120 s, so longer cycles save little, whereas the replay grows in proportion.
+- Earlier trials on 2 TB: no journal at all gained little, since the random writes remain. Emulated log-structured writes took the p99 from seconds to 4 to 17 ms with 1 GiB, as prefetch alone did. They need a 2 GB map and garbage collection, and end the ordinary SQLite file.

@@ -8,19 +8,19 @@
 namespace quorate::execution {
 namespace {
 
-// A checkpoint is due at any of these. The last two bound the replay after a restart.
-constexpr double kDueDirtyFraction = 0.3;
-constexpr double kDueEntryCount = 800'000;
-constexpr Duration kDueInterval = std::chrono::seconds(30);
-
-constexpr double kBaseBytesPerSecond = 64.0 * kMiB;
+// A checkpoint that is ahead of its schedule still writes this much, and more if something waits for it.
+constexpr double kMinBytesPerSecond = 32.0 * kMiB;
+constexpr double kAwaitedBytesPerSecond = 128.0 * kMiB;
 constexpr double kStoppingBytesPerSecond = 512.0 * kMiB;
 // The writer makes up for a delay of up to this much.
 constexpr Duration kMaxPacingLag = std::chrono::milliseconds(4);
+constexpr Duration kSchedulePollInterval = std::chrono::milliseconds(2);
+// Further behind its schedule, the writer takes larger batches.
+constexpr double kMaxProgressLag = 0.03;
 
 double draw_threshold_scale() {
   std::random_device device;
-  return std::uniform_real_distribution(0.6, 1.0)(device);
+  return std::uniform_real_distribution(0.85, 1.0)(device);
 }
 
 }  // namespace
@@ -32,6 +32,7 @@ Checkpointer::Checkpointer(storage::PageStore& pages, storage::RecordStore& reco
       threshold_scale_(draw_threshold_scale()),
       checkpoint_index_(pages.get_checkpoint_metadata().position.index),
       started_index_(checkpoint_index_.load()),
+      commit_index_(checkpoint_index_.load()),
       thread_(start_thread("checkpoint", [this] {
         while (wakeup_.wait()) {
           if (started_index_.load() > checkpoint_index_.load()) write_checkpoint();
@@ -43,9 +44,11 @@ Checkpointer::~Checkpointer() {
 }
 
 void Checkpointer::start_if_due(const storage::CheckpointMetadata& committed) {
-  if (!is_due(committed.position.index)) return;
-  is_requested_ = false;
+  commit_index_ = committed.position.index;
+  if (!is_due()) return;
+  was_requested_ = is_requested_.exchange(false);
   started_at_ = Clock::now();
+  initial_dirty_fraction_ = get_backlog().dirty_fraction;
   pages_.begin_checkpoint(committed);
   records_.begin_checkpoint(committed.position.index);
   started_index_ = committed.position.index;
@@ -57,12 +60,16 @@ void Checkpointer::request_final_checkpoint() {
   request_checkpoint();
 }
 
-bool Checkpointer::is_due(Index commit_index) const {
+bool Checkpointer::is_due() const {
   const Index checkpoint_index = checkpoint_index_;
-  if (started_index_.load() > checkpoint_index || commit_index == checkpoint_index) return false;
-  return is_requested_ || get_dirty_fraction() > kDueDirtyFraction * threshold_scale_ ||
-         static_cast<double>(commit_index - checkpoint_index) > kDueEntryCount * threshold_scale_ ||
-         Clock::now() - started_at_ > kDueInterval * threshold_scale_;
+  if (started_index_.load() > checkpoint_index || commit_index_.load() == checkpoint_index) return false;
+  return is_requested_ || get_checkpoint_urgency(get_backlog()) >= threshold_scale_;
+}
+
+CheckpointBacklog Checkpointer::get_backlog() const {
+  return {Clock::now() - started_at_, commit_index_.load() - started_index_.load(),
+          static_cast<double>(pages_.get_dirty_bytes()) / static_cast<double>(page_cache_bytes_),
+          initial_dirty_fraction_};
 }
 
 void Checkpointer::write_checkpoint() {
@@ -72,30 +79,29 @@ void Checkpointer::write_checkpoint() {
   // Replay starts at the checkpoint, so the records must not be behind it.
   records_.flush_checkpoint(started_index_);
   TimePoint next_write_at = Clock::now();
-  pages_.write_checkpoint([&](size_t byte_count) {
-    const std::chrono::duration<double> delay(static_cast<double>(byte_count) / get_bytes_per_second());
-    const TimePoint now = Clock::now();
-    const bool is_on_schedule = next_write_at > now - kMaxPacingLag;
-    next_write_at =
-        std::max(next_write_at, now - kMaxPacingLag) + std::chrono::duration_cast<Duration>(delay);
-    std::this_thread::sleep_until(next_write_at);
-    step_started_at_ = Clock::now();
-    return is_on_schedule;
-  });
+  pages_.write_checkpoint([&](size_t byte_count) { return pace_write(byte_count, next_write_at); });
   records_.end_checkpoint(started_index_);
   step_started_at_ = TimePoint::max();
   checkpoint_index_ = started_index_.load();
   phase.observe(Clock::now() - started_at);
 }
 
-// The rate doubles with each further tenth of the cache that is dirty.
-double Checkpointer::get_bytes_per_second() const {
-  const double pressure = std::max(0.0, get_dirty_fraction() - kDueDirtyFraction);
-  return (is_stopping_ ? kStoppingBytesPerSecond : kBaseBytesPerSecond) * std::exp2(pressure * 10);
+// Waits until the schedule or the minimum rate needs the write. Returns whether the writer keeps the schedule.
+bool Checkpointer::pace_write(size_t byte_count, TimePoint& next_write_at) {
+  const auto get_lag = [&] { return get_required_progress(get_backlog()) - pages_.get_checkpoint_progress(); };
+  TimePoint now = Clock::now();
+  for (; now < next_write_at && get_lag() < 0; now = Clock::now())
+    std::this_thread::sleep_until(std::min(next_write_at, now + kSchedulePollInterval));
+  const bool keeps_min_rate = next_write_at > now - kMaxPacingLag;
+  const std::chrono::duration<double> delay(static_cast<double>(byte_count) / get_min_bytes_per_second());
+  next_write_at = std::clamp(next_write_at, now - kMaxPacingLag, now) + std::chrono::duration_cast<Duration>(delay);
+  step_started_at_ = now;
+  return keeps_min_rate && get_lag() < kMaxProgressLag;
 }
 
-double Checkpointer::get_dirty_fraction() const {
-  return static_cast<double>(pages_.get_dirty_bytes()) / static_cast<double>(page_cache_bytes_);
+double Checkpointer::get_min_bytes_per_second() const {
+  if (is_stopping_) return kStoppingBytesPerSecond;
+  return was_requested_ || is_requested_ || pages_.has_waiting_copy() ? kAwaitedBytesPerSecond : kMinBytesPerSecond;
 }
 
 }  // namespace quorate::execution

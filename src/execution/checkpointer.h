@@ -4,13 +4,14 @@
 #include <thread>
 
 #include "base/wakeup.h"
+#include "execution/checkpoint_schedule.h"
 #include "storage/pages/page_store.h"
 #include "storage/records/record_store.h"
 
 namespace quorate::execution {
 
-// Decides when to checkpoint, and writes checkpoints on its own thread, paced so that log flushes on the
-// same disk stay fast.
+// Writes checkpoints on its own thread, as checkpoint_schedule.h decides. Steady writes keep the log's flushes
+// and the reads of pages on the same disk fast.
 class Checkpointer {
  public:
   Checkpointer(storage::PageStore& pages, storage::RecordStore& records, size_t page_cache_bytes);
@@ -28,10 +29,11 @@ class Checkpointer {
   Duration get_disk_wait() const { return std::max(Clock::now() - step_started_at_.load(), Duration{}); }
 
  private:
-  bool is_due(Index commit_index) const;
+  bool is_due() const;
+  CheckpointBacklog get_backlog() const;
   void write_checkpoint();
-  double get_bytes_per_second() const;
-  double get_dirty_fraction() const;
+  bool pace_write(size_t byte_count, TimePoint& next_write_at);
+  double get_min_bytes_per_second() const;
 
   storage::PageStore& pages_;
   storage::RecordStore& records_;
@@ -44,7 +46,11 @@ class Checkpointer {
   std::atomic<bool> is_requested_ = false;
   std::atomic<bool> is_stopping_ = false;
   std::atomic<TimePoint> step_started_at_ = TimePoint::max();
+  std::atomic<Index> commit_index_;
+  // Of the last checkpoint's start. They do not change while it runs.
   TimePoint started_at_ = Clock::now();
+  double initial_dirty_fraction_ = 0;
+  bool was_requested_ = false;
 
   Wakeup wakeup_;
   std::jthread thread_;

@@ -21,7 +21,10 @@ Engine::Engine(FileSystem& file_system, Options options)
       replayer_(replica_, crashes_, origin_,
                 {[this](ExecutedBatch executed) { push_event(Replayed{std::move(executed)}); },
                  [this](Replayer::Refusal refusal) { push_event(std::move(refusal)); },
-                 options_.salvage ? options_.salvage->on_difference : nullptr}) {}
+                 options_.salvage ? options_.salvage->on_difference : nullptr}) {
+  if (options_.warms_cache)
+    cache_warmer_.emplace(file_system, options_.directory / kPagesDirectoryName, replica_.get_pages());
+}
 
 // The master uses the replica, whose apply thread uses `master_`.
 Engine::~Engine() {

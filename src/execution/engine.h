@@ -6,6 +6,7 @@
 #include "execution/master/master.h"
 #include "execution/master/request_retention.h"
 #include "execution/replay/replayer.h"
+#include "storage/loading/cache_warmer.h"
 
 namespace quorate::execution {
 
@@ -36,6 +37,7 @@ class Engine {
     // Applies while this node is the master. Without it, the request horizon stays where it is.
     std::optional<std::chrono::seconds> request_id_retention;
     std::optional<Salvage> salvage;
+    bool warms_cache = false;  // See storage::CacheWarmer.
   };
 
   Engine(FileSystem& file_system, Options options);
@@ -95,6 +97,7 @@ class Engine {
   std::unique_ptr<Master> master_;
   Replica replica_;
   RequestReclaimer reclaimer_{replica_};
+  std::optional<storage::CacheWarmer> cache_warmer_;
   const CrashHistory crashes_;
   Replayer replayer_;
   std::future<void> master_call_;  // Pauses or destroys a master, and so waits for its threads.

@@ -92,7 +92,8 @@ execution::Engine::Options Runtime::make_engine_options() {
                   turns_.request_turn();
               },
           .on_applied = [this](Index index) { reads_.set_applied_index(index); },
-          .request_id_retention = config_.request_id_retention};
+          .request_id_retention = config_.request_id_retention,
+          .warms_cache = true};
 }
 
 TimePoint Runtime::run_turn(TimePoint now) {

@@ -53,3 +53,6 @@ ssize_t pread(int descriptor, void* buffer, size_t byte_count, off_t offset) {
 }
 
 ssize_t pread64(int, void*, size_t, off_t) __attribute__((alias("pread")));
+
+// Asynchronous reads would bypass the faults.
+int io_uring_queue_init(unsigned entry_count, void* ring, unsigned flags) { return -ENOSYS; }

@@ -8,11 +8,15 @@
 
 #include "base/check.h"
 #include "base/error.h"
+#include "base/read_queue.h"
 
 namespace quorate::storage {
 namespace {
 
 constexpr auto kTornReadRetryDelay = std::chrono::milliseconds(1);
+
+// Writes to the database file are mostly random. Those to the journal are sequential.
+constexpr uint64_t kDatabaseCostFactor = 6;
 
 // The minimum exceeds the checkpoints of 30 hours at the usual interval. The count is random, since the
 // original of a copy may have restarted too.
@@ -80,6 +84,10 @@ void DatabaseFile::read_pages(PageNumber first_number, std::span<char> output) {
   }
 }
 
+std::unique_ptr<ReadQueue> DatabaseFile::open_read_queue(size_t depth) {
+  return database_->open_read_queue(depth);
+}
+
 // Describes the first page of `bytes` that is damaged or is not the page that belongs there.
 std::optional<std::string> DatabaseFile::describe_invalid_page(PageNumber number,
                                                                std::span<const char> bytes) const {
@@ -112,6 +120,8 @@ void DatabaseFile::commit_checkpoint(CheckpointMetadata metadata, const Checkpoi
     pending_ = std::make_shared<const Checkpoint>(std::move(next));
   }
 
+  total_cost_ = kPageBytes * (kDatabaseCostFactor * (plan.direct_pages.size() + plan.journaled_pages.size()) +
+                              plan.journaled_pages.size());
   if (const uint64_t size = get_page_offset(plan.layout.page_count + 1); database_->get_size() < size) {
     database_->resize(size);
     database_->flush();
@@ -122,7 +132,7 @@ void DatabaseFile::commit_checkpoint(CheckpointMetadata metadata, const Checkpoi
     }
   });
 
-  PageWriter journal_writer(*journal_, pace);
+  PageWriter journal_writer(*journal_, count_cost(pace, 1));
   for (const PageNumber number : plan.journaled_pages) {
     format_page(number, read_source_page, journal_writer.add_page(++journal_page_count_));
   }
@@ -138,6 +148,7 @@ void DatabaseFile::apply_journal(const PaceFunction& pace) {
   // Only now may the next checkpoint overwrite the journal.
   write_manifest(file_system_, directory_, pending_->make_manifest());
   journal_page_count_ = 0;
+  total_cost_ = done_cost_ = 0;
   const std::scoped_lock lock(mutex_);
   checkpoint_ = std::exchange(pending_, nullptr);
 }
@@ -146,9 +157,17 @@ void DatabaseFile::write_database_pages(const PaceFunction& pace,
                                         absl::FunctionRef<void(PageWriter&)> add_pages) {
   ++overwrite_sequence_;
   const absl::Cleanup end_overwrite = [this] { ++overwrite_sequence_; };
-  PageWriter writer(*database_, pace);
+  PageWriter writer(*database_, count_cost(pace, kDatabaseCostFactor));
   add_pages(writer);
   writer.finish();
+}
+
+PaceFunction DatabaseFile::count_cost(const PaceFunction& pace, uint64_t cost_factor) {
+  return [this, &pace, cost_factor](size_t byte_count) {
+    const bool is_on_schedule = pace(byte_count);
+    done_cost_ += cost_factor * byte_count;
+    return is_on_schedule;
+  };
 }
 
 // The header page comes last, so that a copy which begins with a checkpoint's header has its other pages too.

@@ -36,15 +36,22 @@ class DatabaseFile {
   // checkpoint is overwriting comes back whole, in either version. Throws CorruptionError.
   void read_pages(PageNumber first_number, std::span<char> output);
 
+  // For asynchronous reads of single pages, which then need is_page_intact.
+  std::unique_ptr<ReadQueue> open_read_queue(size_t depth);
+  bool is_page_intact(PageNumber number, ConstPageSpan page) const { return !describe_invalid_page(number, page); }
+
   // Makes the checkpoint durable, without changing any page that the previous one uses.
   void commit_checkpoint(CheckpointMetadata metadata, const CheckpointPlan& plan, PageSource read_source_page,
                          const PaceFunction& pace);
   // Copies the journaled pages into the database file.
   void apply_journal(const PaceFunction& pace);
+  // For their `pace`: the fraction of the disk's work in both that is done.
+  double get_write_progress() const { return total_cost_ == 0 ? 0 : static_cast<double>(done_cost_) / static_cast<double>(total_cost_); }
 
  private:
   void write_database_pages(const PaceFunction& pace, absl::FunctionRef<void(PageWriter&)> add_pages);
   std::optional<std::string> describe_invalid_page(PageNumber number, std::span<const char> bytes) const;
+  PaceFunction count_cost(const PaceFunction& pace, uint64_t cost_factor);
   void copy_journal(PageWriter& writer);
   void create_database();
   void check_database();
@@ -57,6 +64,9 @@ class DatabaseFile {
 
   bool has_skipped_numbers_ = false;  // In this run.
   uint32_t journal_page_count_ = 0;
+  // Of the running checkpoint, in the bytes of sequential writes that take as long.
+  uint64_t total_cost_ = 0;
+  uint64_t done_cost_ = 0;
   std::atomic<uint64_t> overwrite_sequence_ = 0;  // Odd while the database file is being written.
 
   mutable std::mutex mutex_;

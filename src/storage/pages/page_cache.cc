@@ -7,6 +7,9 @@ namespace {
 
 constexpr uint8_t kClockCountAfterHit = 2;
 constexpr size_t kSweepBucketCount = 32;
+// While as many pages are added as the cache holds. Evictions alone move the clock about as fast.
+constexpr double kPassesPerTurnover = 2.5;
+constexpr size_t kMaxAgingSweepCount = 256;  // In one call.
 // Evicting several pages at a time amortizes retiring them.
 constexpr size_t kMaxExtraEvictionCount = 16;
 // Below this fraction of the table, finding an evictable page takes too long.
@@ -124,13 +127,41 @@ bool PageCache::make_room(size_t version_count) {
   Garbage garbage;
   for (size_t swept_count = 0; swept_count < max_swept_count; swept_count += kSweepBucketCount) {
     if (has_room(target_count) || evictable_count_ * kMaxBucketsPerEvictablePage < buckets_.size()) break;
-    const size_t first_bucket = clock_hand_.fetch_add(kSweepBucketCount);
-    const Reclaimer::ReadGuard guard(reclaimer_);
-    for (size_t offset = 0; offset < kSweepBucketCount; ++offset)
-      sweep_bucket(first_bucket + offset, garbage);
+    sweep_buckets(&garbage);
   }
   if (!garbage.versions.empty()) retire(std::move(garbage));
   return has_room(version_count);
+}
+
+void PageCache::evict_page(PageNumber number) {
+  Garbage garbage;
+  {
+    const std::scoped_lock lock(get_mutex(number));
+    CachedPage* page = find_page(number);
+    if (page == nullptr || !page->is_evictable) return;
+    unlink_version(*page->newest, garbage);
+  }
+  retire(std::move(garbage));
+}
+
+void PageCache::age_pages() {
+  const double turnover_count = static_cast<double>(get_added_page_count()) / static_cast<double>(max_version_count_);
+  const auto min_hand = static_cast<size_t>(turnover_count * kPassesPerTurnover * static_cast<double>(buckets_.size()));
+  for (size_t count = 0; count < kMaxAgingSweepCount && clock_hand_ + kSweepBucketCount <= min_hand; ++count)
+    sweep_buckets(nullptr);
+}
+
+void PageCache::visit_all_pages(CachedPageVisitor visitor) {
+  for (size_t first_bucket = 0; first_bucket < buckets_.size(); first_bucket += kStripeCount) {
+    const Reclaimer::ReadGuard guard(reclaimer_);
+    for (size_t offset = 0; offset < kStripeCount; ++offset) __builtin_prefetch(get_bucket(first_bucket + offset));
+    for (size_t offset = 0; offset < kStripeCount; ++offset) {
+      for (CachedPage* page = get_bucket(first_bucket + offset); page != nullptr; page = page->next_in_bucket) {
+        if (const PageVersion* version = page->newest)
+          visitor(page->number, *get_annotated_page(version), page->clock_count == kClockCountAfterHit);
+      }
+    }
+  }
 }
 
 size_t PageCache::get_unevictable_bytes() const {
@@ -148,15 +179,20 @@ bool PageCache::has_room(size_t version_count) const {
   return get_used_count() + version_count <= max_version_count_;
 }
 
-void PageCache::sweep_bucket(size_t bucket_index, Garbage& garbage) {
-  for (CachedPage* page = get_bucket(bucket_index); page != nullptr; page = page->next_in_bucket) {
-    if (!page->is_evictable) continue;
-    if (const uint8_t clock_count = page->clock_count; clock_count > 0) {
-      page->clock_count.store(clock_count - 1, std::memory_order_relaxed);
-      continue;
+void PageCache::sweep_buckets(Garbage* garbage) {
+  const size_t first_bucket = clock_hand_.fetch_add(kSweepBucketCount);
+  const Reclaimer::ReadGuard guard(reclaimer_);
+  for (size_t offset = 0; offset < kSweepBucketCount; ++offset) __builtin_prefetch(get_bucket(first_bucket + offset));
+  for (size_t offset = 0; offset < kSweepBucketCount; ++offset) {
+    for (CachedPage* page = get_bucket(first_bucket + offset); page != nullptr; page = page->next_in_bucket) {
+      if (!page->is_evictable) continue;
+      if (const uint8_t clock_count = page->clock_count; clock_count > 0) {
+        page->clock_count.store(clock_count - 1, std::memory_order_relaxed);
+      } else if (garbage != nullptr) {
+        const std::scoped_lock lock(get_mutex(page->number));
+        if (page->is_evictable) unlink_version(*page->newest, *garbage);
+      }
     }
-    const std::scoped_lock lock(get_mutex(page->number));
-    if (page->is_evictable) unlink_version(*page->newest, garbage);
   }
 }
 
@@ -166,6 +202,7 @@ PageVersion* PageCache::link_version(PageWrite write, Index index) {
     std::atomic<CachedPage*>& bucket = get_bucket(write.number);
     page = new CachedPage{.number = write.number, .next_in_bucket = bucket.load()};
     publish(bucket, page);
+    added_page_count_.fetch_add(1, std::memory_order_relaxed);
   }
   PageVersion* older = page->newest;
   auto* version = new (get_page_annotation(write.contents.release()))

@@ -82,6 +82,16 @@ class PageCache {
 
   // Evicts clean pages to fit `version_count` more versions. Returns false if too few are clean.
   bool make_room(size_t version_count);
+  // Evicts the page if it is clean.
+  void evict_page(PageNumber number);
+  // Moves the eviction clock in step with the added pages. Otherwise no page would age until the cache is full,
+  // and one call of make_room would then sweep the whole table twice.
+  void age_pages();
+  // Pages that have entered the cache so far, new versions aside.
+  uint64_t get_added_page_count() const { return added_page_count_.load(std::memory_order_relaxed); }
+  // Sees the number and the newest contents of a page, and whether it has been used since the clock passed it.
+  using CachedPageVisitor = absl::FunctionRef<void(PageNumber, const PageBytes&, bool is_recently_used)>;
+  void visit_all_pages(CachedPageVisitor visitor);
   // Memory held elsewhere that counts against the capacity.
   void set_external_bytes(size_t bytes) { external_count_ = bytes / kBytesPerVersion; }
   // The same, for a second owner.
@@ -102,7 +112,8 @@ class PageCache {
   CachedPage* find_page(PageNumber number);
   size_t get_used_count() const { return version_count_ + external_count_ + withheld_count_; }
   bool has_room(size_t version_count) const;
-  void sweep_bucket(size_t bucket_index, Garbage& garbage);
+  // Without `garbage`, it evicts nothing.
+  void sweep_buckets(Garbage* garbage);
 
   // These require the page's lock.
   PageVersion* link_version(PageWrite write, Index index);
@@ -118,6 +129,7 @@ class PageCache {
   Reclaimer reclaimer_;
   alignas(kCacheLineBytes) std::atomic<size_t> version_count_ = 0;
   std::atomic<size_t> evictable_count_ = 0;
+  std::atomic<uint64_t> added_page_count_ = 0;
   alignas(kCacheLineBytes) std::atomic<size_t> clock_hand_ = 0;
 };
 

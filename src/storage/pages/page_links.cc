@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <boost/endian/conversion.hpp>
+
 #include "base/error.h"
 #include "storage/pages/page_format.h"
 
@@ -15,6 +17,9 @@ constexpr size_t kMaxTableLocalBytes = kUsableBytes - 35;
 constexpr size_t kMaxIndexLocalBytes = (kUsableBytes - 12) * 64 / 255 - 23;
 constexpr uint8_t kTableFlag = 0x01;
 constexpr uint8_t kLeafFlag = 0x08;
+constexpr uint8_t kInteriorIndexType = 0x02;
+constexpr uint8_t kInteriorTableType = 0x05;
+constexpr size_t kInteriorHeaderBytes = 12;
 
 class PageParser {
  public:
@@ -103,6 +108,21 @@ PageLinks parse_page_links(ConstPageSpan page, PageReference reference) {
   PageParser parser(page, reference.number);
   return reference.is_overflow ? std::move(parser).parse_overflow_page()
                                : std::move(parser).parse_tree_page();
+}
+
+size_t count_child_pages(ConstPageSpan page) {
+  const auto* bytes = reinterpret_cast<const uint8_t*>(page.data());
+  if (bytes[0] != kInteriorIndexType && bytes[0] != kInteriorTableType) return 0;
+  const size_t cell_count = boost::endian::load_big_u16(bytes + 3);
+  return kInteriorHeaderBytes + 2 * cell_count <= kUsableBytes ? cell_count + 1 : 0;
+}
+
+PageNumber get_child_page(ConstPageSpan page, size_t index) {
+  const auto* bytes = reinterpret_cast<const uint8_t*>(page.data());
+  const size_t offset = index + 1 == count_child_pages(page)
+                            ? kInteriorHeaderBytes - sizeof(PageNumber)
+                            : boost::endian::load_big_u16(bytes + kInteriorHeaderBytes + 2 * index);
+  return boost::endian::load_big_u32(bytes + std::min(offset, kUsableBytes));
 }
 
 }  // namespace quorate::storage

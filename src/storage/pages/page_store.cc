@@ -1,13 +1,15 @@
 #include "storage/pages/page_store.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include <algorithm>
 #include <thread>
 
 #include "base/check.h"
 #include "base/error.h"
+#include "base/metrics.h"
 #include "base/sqlstate.h"
+#include "storage/disk_wait.h"
+#include "storage/loading/page_loader.h"
+#include "storage/loading/scan_detector.h"
 
 namespace quorate::storage {
 namespace {
@@ -21,6 +23,12 @@ constexpr auto kCollectionPause = std::chrono::microseconds(50);
 constexpr size_t kBytesPerFreeRange = 64;
 // Each page that goes back to the kernel costs a system call, and the caller must not be held for long.
 constexpr int kMaxTrimRoundCount = 16;
+// Pages that are loaded much further ahead would be evicted before their use.
+constexpr size_t kCachedPagesPerHeldPage = 16;
+// After it, a scan reads its next page itself.
+constexpr auto kMaxReadAheadWait = std::chrono::milliseconds(20);
+
+constinit thread_local ScanDetector scan_detector;
 
 void check_not_cancelled(const Snapshot& snapshot) {
   if (!snapshot.is_cancelled()) return;
@@ -41,9 +49,13 @@ PageStore::PageStore(FileSystem& file_system, PageStoreOptions options)
       snapshots_(get_checkpoint_metadata().position.index),
       allocator_(file_.get_checkpoint()->layout.free_pages, file_.get_checkpoint()->layout.page_count),
       collector_(cache_, snapshots_, allocator_, options_.cache_bytes / 4),
-      copies_(file_.get_checkpoint()) {
+      copies_(file_.get_checkpoint()),
+      loader_(std::make_unique<PageLoader>(file_, cache_, snapshots_,
+                                           options_.cache_bytes / kPageBytes / kCachedPagesPerHeldPage + 1)) {
   update_external_bytes();
 }
+
+PageStore::~PageStore() = default;
 
 void PageStore::install(Index index, PageChanges changes) {
   QUORATE_CHECK(index == snapshots_.get_installed_index() + 1);
@@ -71,6 +83,7 @@ void PageStore::commit(Index index) {
 void PageStore::collect_garbage() {
   collector_.collect_garbage();
   cache_.make_room(0);
+  cache_.age_pages();
   trim_spare_page_buffers(get_unused_page_count());
 }
 
@@ -135,6 +148,7 @@ void PageStore::write_checkpoint(const PaceFunction& pace) {
 
 void PageStore::visit_page(const Snapshot& snapshot, PageNumber number, PageVisitor visitor) {
   if (!visit_cached_page(snapshot, number, visitor)) load_page(snapshot, number, visitor);
+  scan_detector.record_read(number);
   check_not_cancelled(snapshot);
 }
 
@@ -143,6 +157,7 @@ void PageStore::read_page(const Snapshot& snapshot, PageNumber number, PageSpan 
 }
 
 bool PageStore::has_contents(const Snapshot& snapshot, PageNumber number, ContentId content_id) {
+  scan_detector.record_read(number);
   ContentId found_id = 0;
   return visit_cached_page(snapshot, number, [&](const PageBytes&, ContentId id) { found_id = id; }) &&
          found_id == content_id && !snapshot.is_cancelled();
@@ -155,13 +170,15 @@ bool PageStore::visit_cached_page(const Snapshot& snapshot, PageNumber number, P
 }
 
 void PageStore::load_page(const Snapshot& snapshot, PageNumber number, PageVisitor visitor) {
+  static auto& read_count = metrics::get_counter("quorate_page_reads_total", "Pages read from disk into the cache",
+                                                 {{"kind", "blocking"}});
   check_not_cancelled(snapshot);
+  if (read_ahead(snapshot, number) && visit_cached_page(snapshot, number, visitor)) return;
+  read_count.Increment();
+  loader_->count_needed_read();
   PageWrite page{number, allocate_page_buffer()};
   try {
-    if (options_.on_disk_read) options_.on_disk_read(true);
-    const absl::Cleanup end_read = [this] {
-      if (options_.on_disk_read) options_.on_disk_read(false);
-    };
+    const DiskWait wait(options_.on_disk_read);
     file_.read_pages(number, *page.contents);
   } catch (const CorruptionError&) {
     // A cancelled snapshot may ask for a page that the file no longer has.
@@ -171,6 +188,20 @@ void PageStore::load_page(const Snapshot& snapshot, PageNumber number, PageVisit
   }
   visitor(*page.contents, page.content_id);
   cache_.add_loaded_page(std::move(page), [&] { return !snapshot.is_cancelled(); });
+}
+
+// If the missing page `number` continues a scan, loads it together with the next ones, and returns true.
+bool PageStore::read_ahead(const Snapshot& snapshot, PageNumber number) {
+  const auto [upcoming_pages, passed_pages] = scan_detector.handle_miss(
+      number, [&](PageNumber other, PageVisitor visitor) { return visit_cached_page(snapshot, other, visitor); });
+  // A long scan reuses its own memory, and so keeps the working set.
+  if (is_cache_nearly_full()) {
+    for (const PageNumber passed : passed_pages) cache_.evict_page(passed);
+  }
+  if (upcoming_pages.size() <= 1) return false;
+  const DiskWait wait(options_.on_disk_read);
+  loader_->start_load(make_list_search(upcoming_pages), LoadPriority::kScan)->wait_for(kMaxReadAheadWait);
+  return true;
 }
 
 // An older snapshot reads the file for every page that it does not find in the cache.

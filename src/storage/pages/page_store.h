@@ -19,6 +19,8 @@
 
 namespace quorate::storage {
 
+class PageLoader;
+
 // A page with a valid checksum refers to one that is free or past the end. The disk is not at fault.
 class InvalidPageReference : public std::runtime_error {
  public:
@@ -40,6 +42,7 @@ class PageStore {
  public:
   // Recovers the last checkpoint, or creates an empty database at index 0.
   PageStore(FileSystem& file_system, PageStoreOptions options);
+  ~PageStore();
 
   CheckpointMetadata get_checkpoint_metadata() const { return file_.get_checkpoint()->metadata; }
 
@@ -73,6 +76,13 @@ class PageStore {
   size_t get_used_bytes() const { return cache_.get_used_bytes(); }
   uint64_t get_file_bytes() const { return uint64_t{file_.get_checkpoint()->layout.page_count} * kPageBytes; }
 
+  PageLoader& get_loader() { return *loader_; }
+  // Whether further pages would soon evict others.
+  bool is_cache_nearly_full() const { return get_used_bytes() > options_.cache_bytes / 8 * 7; }
+  // See PageCache.
+  uint64_t get_added_page_count() const { return cache_.get_added_page_count(); }
+  void visit_cached_pages(PageCache::CachedPageVisitor visitor) { cache_.visit_all_pages(visitor); }
+
   // Reads the pages of `range` that the last checkpoint uses from the file. Throws CorruptionError.
   void verify_stored_pages(PageRange range);
 
@@ -83,6 +93,9 @@ class PageStore {
   // throw. After any exception the store serves reads, but cannot write another checkpoint.
   void begin_checkpoint(CheckpointMetadata metadata);
   void write_checkpoint(const PaceFunction& pace);
+  // For `pace`: the fraction of the checkpoint's writing that is done, and whether a copy waits for its end.
+  double get_checkpoint_progress() const { return file_.get_write_progress(); }
+  bool has_waiting_copy() const { return copies_.has_finishing_copy(); }
 
   // The rest serves PageTransaction.
 
@@ -116,6 +129,7 @@ class PageStore {
 
   bool visit_cached_page(const Snapshot& snapshot, PageNumber number, PageVisitor visitor);
   void load_page(const Snapshot& snapshot, PageNumber number, PageVisitor visitor);
+  bool read_ahead(const Snapshot& snapshot, PageNumber number);
   void wait_for_readers(Index index, const PaceFunction& pace);
   void collect_all_garbage();
   size_t get_unused_page_count() const;
@@ -130,6 +144,7 @@ class PageStore {
   CopyTracker copies_;
   std::optional<BegunCheckpoint> begun_checkpoint_;
   std::atomic<Index> waiting_checkpoint_index_;  // Of the last checkpoint that has waited for snapshots.
+  const std::unique_ptr<PageLoader> loader_;
 };
 
 }  // namespace quorate::storage

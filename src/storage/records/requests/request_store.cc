@@ -1,8 +1,7 @@
 #include "storage/records/requests/request_store.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include "base/metrics.h"
+#include "storage/disk_wait.h"
 #include "storage/records/requests/request_batch.h"
 
 namespace quorate::storage {
@@ -53,10 +52,7 @@ std::optional<std::string> RequestStore::read_record(std::string_view key, Index
   for (const Generation& generation : version->generations) {
     if (generation.entry.is_expiring != is_expiring || !generation.may_contain_hash(hash)) continue;
     disk_lookup_count.Increment();
-    if (on_disk_read_) on_disk_read_(true);
-    const absl::Cleanup end_read = [this] {
-      if (on_disk_read_) on_disk_read_(false);
-    };
+    const DiskWait wait(on_disk_read_);
     generation.visit_candidates(hash, [&](const RequestWrite& write) {
       if (write.key != key || write.index > max_index || write.index < last_index) return;
       last_index = write.index;
