@@ -36,14 +36,16 @@ class RingReadQueue final : public ReadQueue {
  public:
   RingReadQueue(int descriptor, size_t depth) : descriptor_(descriptor), reads_(depth) {
     // Completions then interrupt the thread only when it waits for them. The flags need Linux 6.1.
-    const int result = io_uring_queue_init(depth, &ring_, IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN);
+    const int result =
+        io_uring_queue_init(depth, &ring_, IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN);
     if (result < 0)
       throw StorageError(fmt::format("io_uring_setup: {}", std::generic_category().message(-result)));
     for (Read& read : reads_) free_reads_.push_back(&read);
   }
 
   ~RingReadQueue() override {
-    while (free_reads_.size() < reads_.size()) finish_reads(1, std::chrono::seconds(1), [](uint64_t, bool) {});
+    while (free_reads_.size() < reads_.size())
+      finish_reads(1, std::chrono::seconds(1), [](uint64_t, bool) {});
     io_uring_queue_exit(&ring_);
   }
 

@@ -13,7 +13,8 @@ namespace quorate {
 // for the running reads.
 class ReadQueue {
  public:
-  // Gets the tag of a read, and whether that has filled its buffer. File::read_at tells the cause of a failure.
+  // Gets the tag of a read, and whether that has filled its buffer. File::read_at tells the cause of a
+  // failure.
   using OnFinished = absl::FunctionRef<void(uint64_t tag, bool has_succeeded)>;
 
   virtual ~ReadQueue() = default;

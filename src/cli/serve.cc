@@ -94,8 +94,9 @@ std::unique_ptr<node::Node> start_node(const ClusterConfig& config, const ServeO
   }).detach();
   std::unique_ptr<node::Node> node;
   const auto construct_node = [&] {
-    node = std::make_unique<node::Node>(options.has_computed_files ? bench::get_computed_file_system() : get_posix_file_system(), config, options.node_name, options.data_directory,
-                                        [&restarter] { restarter.restart_process(); });
+    node = std::make_unique<node::Node>(
+        options.has_computed_files ? bench::get_computed_file_system() : get_posix_file_system(), config,
+        options.node_name, options.data_directory, [&restarter] { restarter.restart_process(); });
   };
   if (options.peer_network_namespace.empty()) {
     construct_node();

@@ -16,8 +16,8 @@ struct CheckpointBacklog {
 // The next checkpoint is due when this reaches 1.
 double get_checkpoint_urgency(const CheckpointBacklog& backlog);
 
-// The fraction of the running checkpoint that must be written by now. It reaches 1 shortly before the next one is
-// due, and before half of the cache is dirty.
+// The fraction of the running checkpoint that must be written by now. It reaches 1 shortly before the next
+// one is due, and before half of the cache is dirty.
 double get_required_progress(const CheckpointBacklog& backlog);
 
 }  // namespace quorate::execution

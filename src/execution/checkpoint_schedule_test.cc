@@ -51,7 +51,8 @@ TEST(CheckpointScheduleTest, WritesSteadilyAndBoundsTheReplayAndTheDirtyPagesFor
     for (const double entries_per_second : {15'000, 40'000, 160'000}) {
       const double pages_per_second = 0.4 * entries_per_second;
       const Outcome outcome = simulate_load(entries_per_second, pages_per_second, cache_page_count);
-      SCOPED_TRACE(testing::Message() << cache_page_count << " pages, " << entries_per_second << " entries a second");
+      SCOPED_TRACE(testing::Message()
+                   << cache_page_count << " pages, " << entries_per_second << " entries a second");
       EXPECT_LE(outcome.max_dirty_fraction, 0.5);
       EXPECT_LE(outcome.max_unsaved_seconds, 19);
       EXPECT_LE(outcome.max_pages_per_second, 1.3 * pages_per_second);

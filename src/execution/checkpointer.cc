@@ -86,22 +86,27 @@ void Checkpointer::write_checkpoint() {
   phase.observe(Clock::now() - started_at);
 }
 
-// Waits until the schedule or the minimum rate needs the write. Returns whether the writer keeps the schedule.
+// Waits until the schedule or the minimum rate needs the write. Returns whether the writer keeps the
+// schedule.
 bool Checkpointer::pace_write(size_t byte_count, TimePoint& next_write_at) {
-  const auto get_lag = [&] { return get_required_progress(get_backlog()) - pages_.get_checkpoint_progress(); };
+  const auto get_lag = [&] {
+    return get_required_progress(get_backlog()) - pages_.get_checkpoint_progress();
+  };
   TimePoint now = Clock::now();
   for (; now < next_write_at && get_lag() < 0; now = Clock::now())
     std::this_thread::sleep_until(std::min(next_write_at, now + kSchedulePollInterval));
   const bool keeps_min_rate = next_write_at > now - kMaxPacingLag;
   const std::chrono::duration<double> delay(static_cast<double>(byte_count) / get_min_bytes_per_second());
-  next_write_at = std::clamp(next_write_at, now - kMaxPacingLag, now) + std::chrono::duration_cast<Duration>(delay);
+  next_write_at =
+      std::clamp(next_write_at, now - kMaxPacingLag, now) + std::chrono::duration_cast<Duration>(delay);
   step_started_at_ = now;
   return keeps_min_rate && get_lag() < kMaxProgressLag;
 }
 
 double Checkpointer::get_min_bytes_per_second() const {
   if (is_stopping_) return kStoppingBytesPerSecond;
-  return was_requested_ || is_requested_ || pages_.has_waiting_copy() ? kAwaitedBytesPerSecond : kMinBytesPerSecond;
+  return was_requested_ || is_requested_ || pages_.has_waiting_copy() ? kAwaitedBytesPerSecond
+                                                                      : kMinBytesPerSecond;
 }
 
 }  // namespace quorate::execution

@@ -10,8 +10,8 @@
 
 namespace quorate::execution {
 
-// Writes checkpoints on its own thread, as checkpoint_schedule.h decides. Steady writes keep the log's flushes
-// and the reads of pages on the same disk fast.
+// Writes checkpoints on its own thread, as checkpoint_schedule.h decides. Steady writes keep the log's
+// flushes and the reads of pages on the same disk fast.
 class Checkpointer {
  public:
   Checkpointer(storage::PageStore& pages, storage::RecordStore& records, size_t page_cache_bytes);

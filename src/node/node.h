@@ -23,8 +23,8 @@ class Node {
   //
   // `on_restart_required` restarts the process and does not return. It is called, on any thread, after
   // a storage failure, a divergence, or the arrival of a snapshot.
-  Node(FileSystem& file_system, const ClusterConfig& config, const std::string& node_name, const std::filesystem::path& data_directory,
-       std::function<void()> on_restart_required);
+  Node(FileSystem& file_system, const ClusterConfig& config, const std::string& node_name,
+       const std::filesystem::path& data_directory, std::function<void()> on_restart_required);
   ~Node();
 
   Database& get_database();

@@ -1,6 +1,8 @@
 """`quorate bench` on real clusters: it survives faults, and it reports wrong answers."""
 
+import contextlib
 import json
+import sqlite3
 import subprocess
 from pathlib import Path
 from typing import Any, Callable
@@ -90,8 +92,9 @@ def test_large_checks_the_preloaded_receipts(tmp_path: Path) -> None:
 
 def test_computed_preload_survives_a_failover_and_a_restart(tmp_path: Path) -> None:
     report_file = tmp_path / "report.json"
-    process = start_bench(report_file, "demo", "--no-emulation", "--layout", "1,1,1", "--memory-limit", "256MiB",
-                          "--preload", "computed", "--preload-request-ids", "3000000")
+    process = start_bench(report_file, "demo", "--no-emulation", "--layout", "1,1,1",
+                          "--memory-limit", "256MiB", "--preload", "computed",
+                          "--preload-request-ids", "3000000")
     answers = read_report(process, report_file)["answers"]
     assert answers["violations"] == [] and answers["committed_count"] > 0
 
@@ -99,8 +102,13 @@ def test_computed_preload_survives_a_failover_and_a_restart(tmp_path: Path) -> N
 def test_stored_preload_is_an_intact_database(tmp_path: Path) -> None:
     report_file = tmp_path / "report.json"
     process = start_bench(report_file, "large", "--no-emulation", "--layout", "1", "--memory-limit", "256MiB",
-                          "--preload", "stored", "--preload-users", "1000", "--directory", str(tmp_path / "run"))
+                          "--preload", "stored", "--preload-users", "1000", "--directory", str(tmp_path))
     assert read_report(process, report_file)["answers"]["violations"] == []
+    path = tmp_path / "a1/state/pages/database.sqlite"
+    assert path.stat().st_size > 300_000_000
+    with contextlib.closing(sqlite3.connect(f"file:{path}?immutable=1", uri=True)) as database:
+        database.execute("PRAGMA ignore_check_constraints = ON")  # They call the server's functions.
+        assert database.execute("PRAGMA integrity_check").fetchall() == [("ok",)]
 
 
 def test_replicas_reports_a_read_rate(tmp_path: Path) -> None:

@@ -126,10 +126,13 @@ def test_writes_go_on_while_compactions_lack_cpu_time(deploy):
     deployment.start_nodes()
     [node] = deployment.nodes
     node.query("CREATE TABLE counters AS SELECT 0 AS value")
-    update = make_update(result_bytes=30_000)  # Compactions do not rewrite larger values.
+    node.query("CREATE PROCEDURE reject(image BYTEA) AS $$ SELECT fail('rejected') $$")
+    # Failed jobs stay in RocksDB. Compactions do not rewrite larger values.
+    update = ("UPDATE counters SET value = value + 1 RETURNING enqueue('reject', randomblob(30000))"
+              " WITH (request_id = '{request_id}')")
     with (starve_thread(deployment.get_process_id(node), "rocksdb:low"),
           run_clients(node, update, client_count=8) as writes):
-        # A compaction starts at 12 tables, and by default RocksDB stops writes at 36.
+        # By default RocksDB stops writes at 36.
         while len(list(node.data_directory.glob("state/records/*.sst"))) < 50:
             assert len(writes) < 20_000, "the compactions are not starved"
             wait_for_completions(writes, 100)

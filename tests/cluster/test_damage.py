@@ -207,8 +207,8 @@ def test_single_node_that_cannot_open_its_database_exits_and_keeps_it(deploy):
 
 def test_damaged_record_block_fails_only_its_request_ids_also_after_a_merge(deploy):
     def make_requests(prefix):
-        return [f"INSERT INTO others VALUES ('{prefix}') WITH (request_id = '{prefix}-{number}')"
-                for number in range(1000)]
+        return [f"INSERT INTO others VALUES ('{prefix}') RETURNING randomblob(50) "
+                f"WITH (request_id = '{prefix}-{number}')" for number in range(1000)]
 
     requests = make_requests("first")
     deployment = create_stopped_deployment(deploy, SINGLE_NODE, "; ".join(requests))

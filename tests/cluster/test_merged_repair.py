@@ -36,6 +36,7 @@ def stop_loaded_nodes(deploy, names=THREE_NODES):
     deployment = deploy(*names)
     deployment.start_nodes()
     deployment.nodes[0].query(SCHEMA)
+    deployment.nodes[0].query("UPDATE counter SET value = value WITH (request_id = 'first')")
     expected_rows = [node.query(QUERY) for node in deployment.nodes][0]
     for node in deployment.nodes:
         deployment.stop_node(node)

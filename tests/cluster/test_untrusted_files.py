@@ -60,11 +60,14 @@ def damage_log_behind_records(deploy):
     (node,) = deployment.nodes
     deployment.stop_node(node)
     deployment.start_nodes()
-    old_files = set(node.data_directory.glob("state/records/*.blob"))
+    directory = node.data_directory / "state/records"
+    old_files = set(directory.glob("*.ids"))
     node.query("SELECT enqueue('add_item', 'job')")
     for number in range(8):
         node.query(make_large_insert(number))
-    wait_until(lambda: len(set(node.data_directory.glob("state/records/*.blob")) - old_files) > 1,
+    new_files = wait_until(lambda: set(directory.glob("*.ids")) - old_files, "the record store flushes")
+    started_at = min(path.stat().st_mtime_ns for path in new_files)
+    wait_until(lambda: max(directory.glob("MANIFEST-*")).stat().st_mtime_ns > started_at,
                "the record store has flushed")
     deployment.kill_node(node)
     (segment,) = (path for path in node.data_directory.glob("log/*.log") if b"row-0" in path.read_bytes())
@@ -103,7 +106,7 @@ def test_record_tables_survive_the_loss_of_their_catalog(deploy, pattern):
     if pattern == "CURRENT":
         path.unlink()
     else:
-        path.write_bytes(contents[:-20])
+        path.write_bytes(contents[:len(contents) // 2])
     assert deployment.start_node(node).wait(timeout=20) == 1
     path.write_bytes(contents)
     deployment.start_nodes()
@@ -140,8 +143,9 @@ def test_copy_with_pages_of_a_later_checkpoint_gives_no_wrong_rows(deploy, tmp_p
 @pytest.mark.parametrize("pattern, text, error", [
     ("state/pages/database.sqlite", b"first-note", errno.ENODATA),
     ("state/pages/database.sqlite", b"SQLite format", errno.EIO),
-    ("state/records/*.ids", b"first-request", errno.EIO),
-    ("state/records/*.sst", b"rocksdb.column.family", errno.ENODATA), ("log/*.log", b"127.0.0.1", errno.EILSEQ)])
+    ("state/records/*.idx", b"", errno.EBADMSG),
+    ("state/records/*.sst", b"partitionedfilter", errno.ENODATA),
+    ("log/*.log", b"127.0.0.1", errno.EILSEQ)])
 def test_unreadable_sector_is_repaired_from_a_peer(deploy, tmp_path, pattern, text, error):
     deployment = start_with_schema(deploy, *THREE_NODES)
     node = deployment.nodes[-1]

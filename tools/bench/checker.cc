@@ -82,7 +82,9 @@ void Checker::split_all_users() {
 
 // A user of the sample has a range of its own.
 void Checker::split_written_users(uint32_t sample_interval) {
-  const auto is_sampled = [&](uint32_t user_id) { return Random(seed_, user_id).draw_below(sample_interval) == 0; };
+  const auto is_sampled = [&](uint32_t user_id) {
+    return Random(seed_, user_id).draw_below(sample_interval) == 0;
+  };
   for (size_t index = 0, live_count = receipts_.size(); index < live_count; ++index) {
     const uint32_t user_id = receipts_[index].user_id;
     if ((index > 0 && receipts_[index - 1].user_id == user_id) || !is_sampled(user_id)) continue;

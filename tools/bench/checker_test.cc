@@ -90,8 +90,10 @@ class CheckerTest : public testing::Test {
         "BY 1, 2");
   }
 
-  std::vector<std::string> find_violations(bool has_other_clients = false, uint32_t generated_user_count = 0) {
-    const Checker checker(kSeed, histories_, {has_other_clients, generated_user_count, kSampleInterval, kPageSize});
+  std::vector<std::string> find_violations(bool has_other_clients = false,
+                                           uint32_t generated_user_count = 0) {
+    const Checker checker(kSeed, histories_,
+                          {has_other_clients, generated_user_count, kSampleInterval, kPageSize});
     std::vector<std::string> violations;
     digests_.clear();
     for (size_t index = 0; index < checker.get_range_count(); ++index) {

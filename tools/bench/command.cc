@@ -49,7 +49,8 @@ void configure_computed_preload(RunOptions& options) {
   if (options.preloaded_user_count == 0) options.preloaded_user_count = options.load.user_count;
   options.preloaded_request_id_count = options.preloaded_request_id_count.value_or(1'000'000'000);
   // Few commands for each user change more pages each.
-  const double command_count = std::max(options.rate, 4000.0) * (options.seconds.value_or(120) + kFurtherSeconds);
+  const double command_count =
+      std::max(options.rate, 4000.0) * (options.seconds.value_or(120) + kFurtherSeconds);
   options.slot_bytes = options.slot_bytes.value_or(static_cast<size_t>(command_count * kSlotBytesPerCommand));
 }
 
@@ -171,8 +172,10 @@ void add_bench_command(CLI::App& app) {
       ->check(CLI::Range(1, 32));
   command
       .add_option_function<std::string>(
-          "--preload", [&options](const std::string& name) { options.preload_method = kPreloadMethods.at(name); },
-          "How earlier receipts get there: by SQL, written into the nodes' files, or computed when they are read")
+          "--preload",
+          [&options](const std::string& name) { options.preload_method = kPreloadMethods.at(name); },
+          "How earlier receipts get there: by SQL, written into the nodes' files, or computed when they are "
+          "read")
       ->check(CLI::IsMember(kPreloadMethods));
   command
       .add_option("--slot-space", options.slot_bytes,

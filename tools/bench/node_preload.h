@@ -8,8 +8,8 @@
 
 namespace quorate::bench {
 
-// Returns once every node has the preload. The ledger's tables must exist and be empty. For an existing cluster,
-// it prints what the operator must run. Throws std::runtime_error.
+// Returns once every node has the preload. The ledger's tables must exist and be empty. For an existing
+// cluster, it prints what the operator must run. Throws std::runtime_error.
 void preload_nodes(Deployment& deployment, const GeneratedPreload& preload);
 
 // Only for a local cluster.

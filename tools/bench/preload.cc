@@ -86,9 +86,10 @@ History preload_users(const Topology& topology, uint64_t seed, uint32_t user_cou
   History history;
   std::vector<size_t> boundaries = {0};
   for (uint32_t user_id = 1; user_id <= user_count; ++user_id) {
-    history.writes.insert(history.writes.end(),
-                          std::ranges::binary_search(busy_users, user_id) ? kReceiptsPerBusyUser : kPreloadedReceiptsPerUser,
-                          {.user_id = user_id, .is_committed = true});
+    history.writes.insert(
+        history.writes.end(),
+        std::ranges::binary_search(busy_users, user_id) ? kReceiptsPerBusyUser : kPreloadedReceiptsPerUser,
+        {.user_id = user_id, .is_committed = true});
     if (user_id == user_count || history.writes.size() - boundaries.back() >= 2 * kReceiptsPerCopy) {
       boundaries.push_back(history.writes.size());
     }

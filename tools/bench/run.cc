@@ -88,9 +88,10 @@ void Run::prepare_database() {
   job_workers_ = start_job_workers(get_topology(), schema_, violations_);
   if (options_.has_generated_preload()) {
     const bool is_computed = options_.preload_method == PreloadMethod::kComputed;
-    fmt::print(stderr, "Preloading {} users and {} request IDs, which are {}\n", load.user_count, request_id_count,
-               is_computed ? "computed when they are read" : "stored");
-    preload_nodes(deployment_, {load.user_count, request_id_count, is_computed ? options_.slot_bytes.value() : 0});
+    fmt::print(stderr, "Preloading {} users and {} request IDs, which are {}\n", load.user_count,
+               request_id_count, is_computed ? "computed when they are read" : "stored");
+    preload_nodes(deployment_,
+                  {load.user_count, request_id_count, is_computed ? options_.slot_bytes.value() : 0});
   } else if (options_.preloaded_user_count > 0) {
     fmt::print(stderr, "Preloading {} users\n", load.user_count);
     const TimePoint start_time = Clock::now();
@@ -174,9 +175,10 @@ void Run::finish() {
   fmt::print(stderr, "Waiting for the jobs, and checking every receipt on every node\n");
   const TimePoint check_start_time = Clock::now();
   if (preloaded_) histories.push_back(std::move(*preloaded_));
-  const Checker checker(options_.load.seed, histories,
-                        {.has_other_clients = options_.load.only_site.has_value(),
-                         .generated_user_count = options_.has_generated_preload() ? options_.load.user_count : 0});
+  const Checker checker(
+      options_.load.seed, histories,
+      {.has_other_clients = options_.load.only_site.has_value(),
+       .generated_user_count = options_.has_generated_preload() ? options_.load.user_count : 0});
   if (preloaded_) histories.pop_back();
   if (checker.get_unknown_count() > 0) sleep_for_seconds(kInFlightSeconds);
   synchronize_processes("stopped");

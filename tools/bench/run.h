@@ -31,7 +31,9 @@ struct RunOptions {
   std::optional<size_t> slot_bytes;  // See GeneratedPreload.
   bool drops_tables = false;
 
-  bool has_generated_preload() const { return preload_method.value_or(PreloadMethod::kSql) != PreloadMethod::kSql; }
+  bool has_generated_preload() const {
+    return preload_method.value_or(PreloadMethod::kSql) != PreloadMethod::kSql;
+  }
 };
 
 // A scenario is a script: it holds phases, injects faults, calls finish, and then states its targets. Methods

@@ -108,7 +108,8 @@ bool can_emulate_links() {
 }
 
 LocalCluster::LocalCluster(const LocalClusterOptions& options)
-    : executable_(options.executable), serve_arguments_(options.serve_arguments),
+    : executable_(options.executable),
+      serve_arguments_(options.serve_arguments),
       cpus_(apply_cpu_partition(options)),
       network_(create_network(options)),
       directory_(create_cluster_directory(options.directory)),

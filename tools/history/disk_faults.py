@@ -7,7 +7,8 @@ from pathlib import Path
 _SECTOR_BYTES = 512
 
 FILE_PATTERNS = ["state/pages/database.sqlite", "state/pages/checkpoint", "log/*.log", "state/records/*.sst",
-                 "state/records/*.ids", "state/records/*.idx", "state/records/MANIFEST-*", "consensus", "identity"]
+                 "state/records/*.ids", "state/records/*.idx", "state/records/MANIFEST-*",
+                 "consensus", "identity"]
 
 
 def _get_used_size(path: Path) -> int:

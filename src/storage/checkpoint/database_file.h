@@ -38,7 +38,9 @@ class DatabaseFile {
 
   // For asynchronous reads of single pages, which then need is_page_intact.
   std::unique_ptr<ReadQueue> open_read_queue(size_t depth);
-  bool is_page_intact(PageNumber number, ConstPageSpan page) const { return !describe_invalid_page(number, page); }
+  bool is_page_intact(PageNumber number, ConstPageSpan page) const {
+    return !describe_invalid_page(number, page);
+  }
 
   // Makes the checkpoint durable, without changing any page that the previous one uses.
   void commit_checkpoint(CheckpointMetadata metadata, const CheckpointPlan& plan, PageSource read_source_page,
@@ -46,7 +48,9 @@ class DatabaseFile {
   // Copies the journaled pages into the database file.
   void apply_journal(const PaceFunction& pace);
   // For their `pace`: the fraction of the disk's work in both that is done.
-  double get_write_progress() const { return total_cost_ == 0 ? 0 : static_cast<double>(done_cost_) / static_cast<double>(total_cost_); }
+  double get_write_progress() const {
+    return total_cost_ == 0 ? 0 : static_cast<double>(done_cost_) / static_cast<double>(total_cost_);
+  }
 
  private:
   void write_database_pages(const PaceFunction& pace, absl::FunctionRef<void(PageWriter&)> add_pages);

@@ -54,7 +54,8 @@ size_t load_hot_pages(FileSystem& file_system, const std::filesystem::path& path
     std::partial_sum(numbers.begin(), numbers.end(), numbers.begin());
     for (std::span<const PageNumber> rest = numbers; !rest.empty();) {
       if (pages.is_cache_nearly_full() || !should_continue()) return page_count;
-      const size_t count = std::min(rest.size(), loader.is_data_cold(Clock::now()) ? kSharedReadCount : kExclusiveReadCount);
+      const size_t count =
+          std::min(rest.size(), loader.is_data_cold(Clock::now()) ? kSharedReadCount : kExclusiveReadCount);
       const auto ticket = loader.start_load(make_list_search(rest.first(count)), LoadPriority::kBackground);
       while (!ticket->wait_for(kStopPollInterval) && should_continue()) continue;
       rest = rest.subspan(count);
@@ -84,7 +85,8 @@ void CacheWarmer::run_loop() {
   };
   run_tolerating_errors([&] {
     const TimePoint started_at = Clock::now();
-    if (const size_t count = load_hot_pages(file_system_, path_, pages_, [&] { return wakeup_.wait({}); }); count != 0) {
+    if (const size_t count = load_hot_pages(file_system_, path_, pages_, [&] { return wakeup_.wait({}); });
+        count != 0) {
       spdlog::info("warmed the cache with {} pages in {:.1f} s", count,
                    std::chrono::duration<double>(Clock::now() - started_at).count());
     }
@@ -92,7 +94,8 @@ void CacheWarmer::run_loop() {
   for (uint64_t saved_count = pages_.get_added_page_count(); wakeup_.wait(kSaveInterval);) {
     const uint64_t added_count = pages_.get_added_page_count();
     const size_t cached_count = pages_.get_used_bytes() / PageCache::kBytesPerVersion;
-    if (added_count - saved_count < std::max(kMinChangedPageCount, cached_count / kChangedPageDivisor)) continue;
+    if (added_count - saved_count < std::max(kMinChangedPageCount, cached_count / kChangedPageDivisor))
+      continue;
     saved_count = added_count;
     run_tolerating_errors([&] { save_hot_pages(file_system_, path_, pages_); });
   }

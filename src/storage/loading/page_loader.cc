@@ -106,7 +106,8 @@ void PageLoader::run_loop() {
       Lane& lane = get_lane(load.priority);
       lane.queue.push_back(lane.loads.insert(lane.loads.end(), std::move(load)));
     }
-    for (size_t lane_index = 0; lane_index < lanes_.size(); ++lane_index) run_steps(static_cast<LoadPriority>(lane_index));
+    for (size_t lane_index = 0; lane_index < lanes_.size(); ++lane_index)
+      run_steps(static_cast<LoadPriority>(lane_index));
     if (!reads_.empty()) {
       queue_->finish_reads(reads_.size(), kCompletionWait,
                            [this](uint64_t tag, bool has_succeeded) { finish_read(tag, has_succeeded); });
@@ -152,8 +153,9 @@ bool PageLoader::add_next_roots(Lane& lane) {
 void PageLoader::start_step(const Step& step, std::shared_ptr<Snapshot>& snapshot) {
   const PageNumber number = step.target.number;
   const auto visit_cached_page = [&] {
-    return cache_.visit_page(number, kNewestIndex, PageCache::SearchFrom::kNewest,
-                             [&](const PageBytes& page, ContentId) { descend(step, page, /*was_cached=*/true); });
+    return cache_.visit_page(
+        number, kNewestIndex, PageCache::SearchFrom::kNewest,
+        [&](const PageBytes& page, ContentId) { descend(step, page, /*was_cached=*/true); });
   };
   bool is_done = number == 0 || step.load->ticket.expired() || visit_cached_page();
   if (!is_done && !snapshot) {
@@ -181,8 +183,8 @@ void PageLoader::start_step(const Step& step, std::shared_ptr<Snapshot>& snapsho
 
 // An execution that needs a page whose read has failed reads it again, and reports the cause.
 void PageLoader::finish_read(PageNumber number, bool has_succeeded) {
-  static auto& read_count = metrics::get_counter("quorate_page_reads_total", "Pages read from disk into the cache",
-                                                 {{"kind", "ahead"}});
+  static auto& read_count = metrics::get_counter("quorate_page_reads_total",
+                                                 "Pages read from disk into the cache", {{"kind", "ahead"}});
   auto node = reads_.extract(number);
   Read& read = node.mapped();
   --get_lane(read.steps.front().load->priority).read_count;

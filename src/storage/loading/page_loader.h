@@ -1,6 +1,6 @@
 // Loads pages into the cache with asynchronous reads, on a thread of its own, so that no worker waits for the
-// disk one page at a time. Every load is a hint: it completes even if a read fails, and its pages may be evicted
-// at any time. See journal/prefetch.md.
+// disk one page at a time. Every load is a hint: it completes even if a read fails, and its pages may be
+// evicted at any time. See journal/prefetch.md.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

@@ -24,8 +24,10 @@ class TreeSearch final : public PageSearch {
     steps.push_back({root_, 0});
     return false;
   }
-  void add_children(uint32_t tag, ConstPageSpan page, bool /*was_cached*/, std::vector<SearchStep>& steps) override {
-    for (size_t index = 0; index < count_child_pages(page); ++index) steps.push_back({get_child_page(page, index), tag});
+  void add_children(uint32_t tag, ConstPageSpan page, bool /*was_cached*/,
+                    std::vector<SearchStep>& steps) override {
+    for (size_t index = 0; index < count_child_pages(page); ++index)
+      steps.push_back({get_child_page(page, index), tag});
   }
 
  private:
@@ -46,7 +48,8 @@ class PageLoaderTest : public testing::Test {
     const auto add_page = [&](std::span<const PageNumber> children) {
       const PageNumber number = changes.allocated.emplace_back(store_->get_allocator().allocate_page());
       auto* bytes = reinterpret_cast<uint8_t*>(
-          changes.written.emplace_back(test::make_page_write(number, get_leaf_value(number))).contents->data());
+          changes.written.emplace_back(test::make_page_write(number, get_leaf_value(number)))
+              .contents->data());
       if (children.empty()) return number;
       bytes[0] = 5;
       boost::endian::store_big_u16(bytes + 3, children.size() - 1);
@@ -69,10 +72,11 @@ class PageLoaderTest : public testing::Test {
 
   void open_store(size_t cache_bytes) {
     store_.reset();
-    store_.emplace(get_posix_file_system(),
-                   PageStoreOptions{.directory = directory_.get_path(),
-                                    .cache_bytes = cache_bytes,
-                                    .on_disk_read = [this](bool is_start) { wait_count_ += is_start ? 1 : 0; }});
+    store_.emplace(get_posix_file_system(), PageStoreOptions{.directory = directory_.get_path(),
+                                                             .cache_bytes = cache_bytes,
+                                                             .on_disk_read = [this](bool is_start) {
+                                                               wait_count_ += is_start ? 1 : 0;
+                                                             }});
     wait_count_ = 0;
   }
 
@@ -117,7 +121,9 @@ TEST_F(PageLoaderTest, SkipsDamagedAndMissingPages) {
       .open_file(directory_.get_path() / kDatabaseFileName, Caching::kBuffered)
       ->write_at(get_page_offset(leaves_[0]) + 9, std::string("damage"));
   const std::array<PageNumber, 4> numbers = {0, leaves_[0], 1'000'000, leaves_[1]};
-  ASSERT_TRUE(store_->get_loader().start_load(make_list_search(numbers), LoadPriority::kBackground)->wait_for(kTimeout));
+  ASSERT_TRUE(store_->get_loader()
+                  .start_load(make_list_search(numbers), LoadPriority::kBackground)
+                  ->wait_for(kTimeout));
   expect_leaves({&leaves_[1], 1});
   EXPECT_EQ(wait_count_, 0);
   EXPECT_THROW(read_page(leaves_[0]), CorruptionError);
@@ -129,7 +135,9 @@ TEST_F(PageLoaderTest, WaitsWhileTicketsHoldTooManyPages) {
   ASSERT_TRUE(first->wait_for(kTimeout));
   const std::shared_ptr<LoadTicket> second = load_tree(parents_[1]);
   // Another priority goes on, which also shows that the thread has seen `second`.
-  ASSERT_TRUE(store_->get_loader().start_load(make_list_search({&root_, 1}), LoadPriority::kScan)->wait_for(kTimeout));
+  ASSERT_TRUE(store_->get_loader()
+                  .start_load(make_list_search({&root_, 1}), LoadPriority::kScan)
+                  ->wait_for(kTimeout));
   EXPECT_EQ(store_->get_added_page_count(), kFanout + 2);
   first.reset();
   EXPECT_TRUE(second->wait_for(kTimeout));
@@ -143,7 +151,8 @@ TEST_F(PageLoaderTest, NeverCachesAVersionThatACheckpointHasReplaced) {
   });
   for (uint64_t round = 1; round <= 40; ++round) {
     PageChanges changes;
-    for (const PageNumber number : numbers) changes.written.push_back(test::make_page_write(number, round << 8));
+    for (const PageNumber number : numbers)
+      changes.written.push_back(test::make_page_write(number, round << 8));
     test::commit_changes(*store_, std::move(changes));
     test::run_checkpoint(*store_);
     store_->withhold_memory(kMiB);  // Evicts them.

@@ -21,32 +21,37 @@ ScanDetector::ReadAhead ScanDetector::handle_miss(PageNumber number, CachedPageS
   const auto is_parent = [&](PageNumber candidate) {
     children.clear();
     return candidate != 0 &&
-           visit_cached_page(candidate, [&](const PageBytes& page, ContentId) {
-             for (size_t index = 0; index < count_child_pages(page); ++index)
-               children.push_back(get_child_page(page, index));
-           }) &&
+           visit_cached_page(candidate,
+                             [&](const PageBytes& page, ContentId) {
+                               for (size_t index = 0; index < count_child_pages(page); ++index)
+                                 children.push_back(get_child_page(page, index));
+                             }) &&
            std::ranges::count(children, number) != 0;
   };
   PageNumber parent = 0;
   for (size_t age = 1; parent == 0 && age <= recent_pages_.size() + scans_.size(); ++age) {
-    const PageNumber candidate = age <= recent_pages_.size() ? recent_pages_[(read_count_ - age) % recent_pages_.size()]
-                                                             : scans_[age - recent_pages_.size() - 1].parent;
+    const PageNumber candidate = age <= recent_pages_.size()
+                                     ? recent_pages_[(read_count_ - age) % recent_pages_.size()]
+                                     : scans_[age - recent_pages_.size() - 1].parent;
     if (is_parent(candidate)) parent = candidate;
   }
   if (parent == 0) return {};
 
   const auto child_count = static_cast<int>(children.size());
-  Scan& scan = continue_scan(parent, static_cast<int>(std::ranges::find(children, number) - children.begin()), child_count);
+  Scan& scan = continue_scan(parent, static_cast<int>(std::ranges::find(children, number) - children.begin()),
+                             child_count);
   ReadAhead read_ahead;
   if (scan.miss_count >= kMinScanMissCount) {
     if (scan.page_count > kMaxRetainedPageCount)
       read_ahead.passed_pages.assign(scan.window.begin(), scan.window.begin() + scan.window_page_count);
-    const size_t max_count = std::clamp(scan.page_count + kFirstWindowPageCount, size_t{1}, kMaxWindowPageCount);
+    const size_t max_count =
+        std::clamp(scan.page_count + kFirstWindowPageCount, size_t{1}, kMaxWindowPageCount);
     std::vector<PageNumber>& pages = read_ahead.upcoming_pages;
     for (int index = scan.child_index; index >= 0 && index < child_count && pages.size() < max_count;
          index += scan.direction) {
       scan.child_index = index;
-      if (!visit_cached_page(children[index], [](const PageBytes&, ContentId) {})) pages.push_back(children[index]);
+      if (!visit_cached_page(children[index], [](const PageBytes&, ContentId) {}))
+        pages.push_back(children[index]);
     }
     std::ranges::copy(pages, scan.window.begin());
     scan.window_page_count = pages.size();
@@ -59,7 +64,8 @@ ScanDetector::ReadAhead ScanDetector::handle_miss(PageNumber number, CachedPageS
 ScanDetector::Scan& ScanDetector::continue_scan(PageNumber parent, int child_index, int child_count) {
   const auto is_continued = [&](const Scan& scan) {
     if (scan.parent != parent) {  // It may have gone on to the next parent.
-      return scan.is_at_end && scan.page_count != 0 && child_index == (scan.direction < 0 ? child_count - 1 : 0);
+      return scan.is_at_end && scan.page_count != 0 &&
+             child_index == (scan.direction < 0 ? child_count - 1 : 0);
     }
     const int distance = child_index - scan.child_index;
     return distance != 0 && std::abs(distance) <= kMaxGapPageCount && distance * scan.direction >= 0;

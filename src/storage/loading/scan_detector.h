@@ -8,8 +8,8 @@
 
 namespace quorate::storage {
 
-// Finds out from one thread's reads of pages that it is scanning a B-tree, and which pages come next. It needs
-// nothing from SQLite: a scan misses consecutive children of one parent. Not thread-safe.
+// Finds out from one thread's reads of pages that it is scanning a B-tree, and which pages come next. It
+// needs nothing from SQLite: a scan misses consecutive children of one parent. Not thread-safe.
 class ScanDetector {
  public:
   static constexpr size_t kMaxWindowPageCount = 64;

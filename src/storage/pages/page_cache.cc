@@ -145,8 +145,10 @@ void PageCache::evict_page(PageNumber number) {
 }
 
 void PageCache::age_pages() {
-  const double turnover_count = static_cast<double>(get_added_page_count()) / static_cast<double>(max_version_count_);
-  const auto min_hand = static_cast<size_t>(turnover_count * kPassesPerTurnover * static_cast<double>(buckets_.size()));
+  const double turnover_count =
+      static_cast<double>(get_added_page_count()) / static_cast<double>(max_version_count_);
+  const auto min_hand =
+      static_cast<size_t>(turnover_count * kPassesPerTurnover * static_cast<double>(buckets_.size()));
   for (size_t count = 0; count < kMaxAgingSweepCount && clock_hand_ + kSweepBucketCount <= min_hand; ++count)
     sweep_buckets(nullptr);
 }
@@ -154,9 +156,11 @@ void PageCache::age_pages() {
 void PageCache::visit_all_pages(CachedPageVisitor visitor) {
   for (size_t first_bucket = 0; first_bucket < buckets_.size(); first_bucket += kStripeCount) {
     const Reclaimer::ReadGuard guard(reclaimer_);
-    for (size_t offset = 0; offset < kStripeCount; ++offset) __builtin_prefetch(get_bucket(first_bucket + offset));
+    for (size_t offset = 0; offset < kStripeCount; ++offset)
+      __builtin_prefetch(get_bucket(first_bucket + offset));
     for (size_t offset = 0; offset < kStripeCount; ++offset) {
-      for (CachedPage* page = get_bucket(first_bucket + offset); page != nullptr; page = page->next_in_bucket) {
+      for (CachedPage* page = get_bucket(first_bucket + offset); page != nullptr;
+           page = page->next_in_bucket) {
         if (const PageVersion* version = page->newest)
           visitor(page->number, *get_annotated_page(version), page->clock_count == kClockCountAfterHit);
       }
@@ -182,7 +186,8 @@ bool PageCache::has_room(size_t version_count) const {
 void PageCache::sweep_buckets(Garbage* garbage) {
   const size_t first_bucket = clock_hand_.fetch_add(kSweepBucketCount);
   const Reclaimer::ReadGuard guard(reclaimer_);
-  for (size_t offset = 0; offset < kSweepBucketCount; ++offset) __builtin_prefetch(get_bucket(first_bucket + offset));
+  for (size_t offset = 0; offset < kSweepBucketCount; ++offset)
+    __builtin_prefetch(get_bucket(first_bucket + offset));
   for (size_t offset = 0; offset < kSweepBucketCount; ++offset) {
     for (CachedPage* page = get_bucket(first_bucket + offset); page != nullptr; page = page->next_in_bucket) {
       if (!page->is_evictable) continue;

@@ -84,12 +84,13 @@ class PageCache {
   bool make_room(size_t version_count);
   // Evicts the page if it is clean.
   void evict_page(PageNumber number);
-  // Moves the eviction clock in step with the added pages. Otherwise no page would age until the cache is full,
-  // and one call of make_room would then sweep the whole table twice.
+  // Moves the eviction clock in step with the added pages. Otherwise no page would age until the cache is
+  // full, and one call of make_room would then sweep the whole table twice.
   void age_pages();
   // Pages that have entered the cache so far, new versions aside.
   uint64_t get_added_page_count() const { return added_page_count_.load(std::memory_order_relaxed); }
-  // Sees the number and the newest contents of a page, and whether it has been used since the clock passed it.
+  // Sees the number and the newest contents of a page, and whether it has been used since the clock passed
+  // it.
   using CachedPageVisitor = absl::FunctionRef<void(PageNumber, const PageBytes&, bool is_recently_used)>;
   void visit_all_pages(CachedPageVisitor visitor);
   // Memory held elsewhere that counts against the capacity.

@@ -170,8 +170,8 @@ bool PageStore::visit_cached_page(const Snapshot& snapshot, PageNumber number, P
 }
 
 void PageStore::load_page(const Snapshot& snapshot, PageNumber number, PageVisitor visitor) {
-  static auto& read_count = metrics::get_counter("quorate_page_reads_total", "Pages read from disk into the cache",
-                                                 {{"kind", "blocking"}});
+  static auto& read_count = metrics::get_counter(
+      "quorate_page_reads_total", "Pages read from disk into the cache", {{"kind", "blocking"}});
   check_not_cancelled(snapshot);
   if (read_ahead(snapshot, number) && visit_cached_page(snapshot, number, visitor)) return;
   read_count.Increment();
@@ -193,7 +193,8 @@ void PageStore::load_page(const Snapshot& snapshot, PageNumber number, PageVisit
 // If the missing page `number` continues a scan, loads it together with the next ones, and returns true.
 bool PageStore::read_ahead(const Snapshot& snapshot, PageNumber number) {
   const auto [upcoming_pages, passed_pages] = scan_detector.handle_miss(
-      number, [&](PageNumber other, PageVisitor visitor) { return visit_cached_page(snapshot, other, visitor); });
+      number,
+      [&](PageNumber other, PageVisitor visitor) { return visit_cached_page(snapshot, other, visitor); });
   // A long scan reuses its own memory, and so keeps the working set.
   if (is_cache_nearly_full()) {
     for (const PageNumber passed : passed_pages) cache_.evict_page(passed);

@@ -74,12 +74,14 @@ class LegacyFamily final : public LegacyRequests {
     return read_value(database_, nullptr, *family_, key);
   }
 
-  void visit_records(std::string_view begin, absl::FunctionRef<bool(const RequestWrite&)> visitor) const override {
+  void visit_records(std::string_view begin,
+                     absl::FunctionRef<bool(const RequestWrite&)> visitor) const override {
     rocksdb::ReadOptions options;
     options.fill_cache = false;
     const std::unique_ptr<rocksdb::Iterator> iterator = open_iterator(database_, options, *family_);
     for (iterator->Seek(std::max(begin, kMinRecordKey));
-         iterator->Valid() && visitor({Index(), iterator->key().ToStringView(), iterator->value().ToStringView()});)
+         iterator->Valid() &&
+         visitor({Index(), iterator->key().ToStringView(), iterator->value().ToStringView()});)
       iterator->Next();
     check_store_status(iterator->status(), database_.GetName());
   }
@@ -92,7 +94,9 @@ class LegacyFamily final : public LegacyRequests {
     return table_bytes + blob_bytes;
   }
 
-  void drop_records() override { check_store_status(database_.DropColumnFamily(family_.get()), database_.GetName()); }
+  void drop_records() override {
+    check_store_status(database_.DropColumnFamily(family_.get()), database_.GetName());
+  }
 
  private:
   rocksdb::DB& database_;
@@ -100,7 +104,8 @@ class LegacyFamily final : public LegacyRequests {
 };
 
 StoreState read_state(rocksdb::DB& database, rocksdb::ColumnFamilyHandle* legacy_family) {
-  const std::optional<std::string> bytes = read_value(database, nullptr, *database.DefaultColumnFamily(), kStateKey);
+  const std::optional<std::string> bytes =
+      read_value(database, nullptr, *database.DefaultColumnFamily(), kStateKey);
   Decoder decoder(bytes ? *bytes : std::string_view());
   StoreState state{bytes ? decoder.read<uint32_t>() : 0};
   if (state.version > kRecordStoreFormatVersion) {
@@ -132,7 +137,8 @@ struct OpenedDatabase {
 
 OpenedDatabase open_database(const std::filesystem::path& directory, const RecordStoreOptions& options,
                              bool is_read_only) {
-  std::vector<rocksdb::ColumnFamilyDescriptor> descriptors = {{rocksdb::kDefaultColumnFamilyName, options.records}};
+  std::vector<rocksdb::ColumnFamilyDescriptor> descriptors = {
+      {rocksdb::kDefaultColumnFamilyName, options.records}};
   std::vector<std::string> names;
   // If this fails, the opening reports the error.
   if (get_posix_file_system().has_file(directory / "CURRENT"))
@@ -142,8 +148,9 @@ OpenedDatabase open_database(const std::filesystem::path& directory, const Recor
   std::vector<rocksdb::ColumnFamilyHandle*> families;
   rocksdb::DB* database = nullptr;
   const rocksdb::Status status =
-      is_read_only ? rocksdb::DB::OpenForReadOnly(options.database, directory, descriptors, &families, &database)
-                   : rocksdb::DB::Open(options.database, directory, descriptors, &families, &database);
+      is_read_only
+          ? rocksdb::DB::OpenForReadOnly(options.database, directory, descriptors, &families, &database)
+          : rocksdb::DB::Open(options.database, directory, descriptors, &families, &database);
   // These report a missing file or column family.
   if (is_read_only && (status.IsNotFound() || status.IsInvalidArgument()))
     throw CorruptionError(describe_store_failure(directory, status.ToString()));
@@ -173,8 +180,8 @@ ClosedStore read_closed_store(const std::filesystem::path& directory) {
   const OpenedDatabase opened = open_database(directory, options, /*is_read_only=*/true);
   ClosedStore store{opened.state.applied_index};
   uint64_t manifest_bytes = 0;
-  check_store_status(opened.database->GetLiveFiles(store.file_names, &manifest_bytes, /*flush_memtable=*/false),
-                     directory);
+  check_store_status(
+      opened.database->GetLiveFiles(store.file_names, &manifest_bytes, /*flush_memtable=*/false), directory);
   for (const FileName& name : opened.state.manifest.list_files()) {
     ImmutableFile({file_system, directory}, name).check_existence();
     store.file_names.push_back('/' + name.format_name());
@@ -261,7 +268,8 @@ void RecordDatabase::write_records(std::span<const BufferedWrite* const> writes)
 }
 
 void RecordDatabase::flush(Index index, const RequestManifest& manifest) {
-  if (std::string state = encode(StoreState{kRecordStoreFormatVersion, index, manifest}); state != written_state_) {
+  if (std::string state = encode(StoreState{kRecordStoreFormatVersion, index, manifest});
+      state != written_state_) {
     rocksdb::WriteBatch batch;
     check_status(batch.Put(kStateKey, state));
     write_batch(batch);

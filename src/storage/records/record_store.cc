@@ -211,7 +211,8 @@ class RecordStore::Snapshot final : public RecordReader {
 RecordStore::RecordStore(const std::filesystem::path& directory, size_t memory_bytes,
                          std::optional<Index> checkpoint_index, RequestFileAccess request_access) {
   if (checkpoint_index) revert_records(directory, *checkpoint_index);
-  state_ = std::make_unique<State>(directory, memory_bytes, checkpoint_index.value_or(Index()), std::move(request_access));
+  state_ = std::make_unique<State>(directory, memory_bytes, checkpoint_index.value_or(Index()),
+                                   std::move(request_access));
   if (checkpoint_index) begin_checkpoint(*checkpoint_index);
 }
 

@@ -56,9 +56,10 @@ class RecordStore : public RecordReader {
   std::vector<Record> scan_records(std::string_view begin, std::string_view end,
                                    size_t max_count) const override;
 
-  // Flushes, and then visits the committed records of kRequestRecordKind in no particular order. A key that has
-  // been written twice is visited twice.
-  void visit_request_records(const std::function<void(std::string_view key, std::string_view value)>& visitor) const;
+  // Flushes, and then visits the committed records of kRequestRecordKind in no particular order. A key that
+  // has been written twice is visited twice.
+  void visit_request_records(
+      const std::function<void(std::string_view key, std::string_view value)>& visitor) const;
 
   // These two also see the writes that have not committed.
   std::optional<std::string> read_installed_record(std::string_view key) const;
@@ -90,7 +91,8 @@ class RecordStore : public RecordReader {
   // The CPU time that background flushes have used outside RocksDB's threads. Makes a system call.
   Duration get_flush_cpu_time();
   // Lets background threads remove the request records whose parse_request_time_ms is before `horizon_ms`, a
-  // file at a time. Snapshots lose them too. No crash or export keeps the removal and loses an earlier commit.
+  // file at a time. Snapshots lose them too. No crash or export keeps the removal and loses an earlier
+  // commit.
   void expire_request_records(int64_t horizon_ms);
   // Blocks until those threads have nothing left to merge, remove or load.
   void wait_for_maintenance();

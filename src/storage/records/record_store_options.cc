@@ -126,7 +126,8 @@ size_t get_request_filter_bytes(size_t memory_bytes) {
 
 RecordStoreOptions make_record_store_options(size_t memory_bytes) {
   rocksdb::ColumnFamilyOptions common;
-  common.table_factory.reset(rocksdb::NewBlockBasedTableFactory(make_table_options(get_block_cache_bytes(memory_bytes))));
+  common.table_factory.reset(
+      rocksdb::NewBlockBasedTableFactory(make_table_options(get_block_cache_bytes(memory_bytes))));
   // Only RecordStore may flush: in between, the request records are ahead of the others.
   common.write_buffer_size = 64 * kGiB;
   common.arena_block_size = 256 * kKiB;

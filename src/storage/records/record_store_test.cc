@@ -110,7 +110,8 @@ TEST_F(RecordStoreTest, MatchesAnOrderedMap) {
     const size_t max_count = random() % 20;
     std::vector<Record> expected;
     for (const auto& [key, value] : model) {
-      if (begin <= key && key < end && key[0] != kRequestRecordKind && expected.size() < max_count) expected.push_back({key, value});
+      if (begin <= key && key < end && key[0] != kRequestRecordKind && expected.size() < max_count)
+        expected.push_back({key, value});
     }
     ASSERT_EQ(encode(store.scan_records(begin, end, max_count)), encode(expected));
     ASSERT_EQ(store.read_record(end), model.contains(end) ? std::optional(model[end]) : std::nullopt);
@@ -133,7 +134,8 @@ TEST_F(RecordStoreTest, EveryViewMatchesAnOrderedMapThroughDiscardsAndRestarts) 
     const size_t max_count = size_t{1} << random() % 11;
     std::vector<Record> expected;
     for (const auto& [key, value] : model) {
-      if (begin <= key && key < end && key[0] != kRequestRecordKind && expected.size() < max_count) expected.push_back({key, value});
+      if (begin <= key && key < end && key[0] != kRequestRecordKind && expected.size() < max_count)
+        expected.push_back({key, value});
     }
     ASSERT_EQ(encode(scan_records(begin, end, max_count)), encode(expected));
     ASSERT_EQ(read_record(end), model.contains(end) ? std::optional(model.at(end)) : std::nullopt);

@@ -128,7 +128,8 @@ WriteBuffer::WriteList WriteBuffer::list_unstored_writes(Index max_index, Kinds 
     const auto unstored = segment->get_writes().subspan(segment->stored_count);
     const size_t count =
         std::ranges::upper_bound(unstored, max_index, {}, &BufferedWrite::index) - unstored.begin();
-    if (count != 0) list.segments.push_back({segment, segment->stored_count + count, 0, segment->get_min_index()});
+    if (count != 0)
+      list.segments.push_back({segment, segment->stored_count + count, 0, segment->get_min_index()});
     write_count += count;
   }
   lock.unlock();
@@ -138,9 +139,11 @@ WriteBuffer::WriteList WriteBuffer::list_unstored_writes(Index max_index, Kinds 
   for (auto& [segment, end_position, list_end, min_index] : list.segments) {
     for (size_t position = segment->stored_count; position < end_position;) {
       const std::lock_guard copy_lock(mutex_);
-      for (const size_t end = std::min(position + kMaxCopiedCount, end_position); position < end; ++position) {
+      for (const size_t end = std::min(position + kMaxCopiedCount, end_position); position < end;
+           ++position) {
         list.writes[listed_count] = segment->get_writes()[position];
-        listed_count += size_t{(segment->get_kinds()[position] == kRequestRecordKind) == (kinds == Kinds::kRequests)};
+        listed_count +=
+            size_t{(segment->get_kinds()[position] == kRequestRecordKind) == (kinds == Kinds::kRequests)};
       }
     }
     list_end = listed_count;

@@ -47,7 +47,8 @@ class SlotMap {
 
   uint32_t allocate_slot(PageNumber number) {
     if (used_count_ == slot_count_) {
-      throw StorageError(fmt::format("all {} slots of the computed database are in use; raise --slot-space", slot_count_));
+      throw StorageError(
+          fmt::format("all {} slots of the computed database are in use; raise --slot-space", slot_count_));
     }
     get_stored_pages()[used_count_] = number;
     return used_count_++;
@@ -99,7 +100,8 @@ class ComputedDatabaseFile final : public File {
     std::vector<Location> locations;
     size_t computed_bytes = 0;
     for (size_t done = 0; done < buffer.size(); done += kPageBytes)
-      computed_bytes += locations.emplace_back(locate_page(get_number(offset + done))).is_computed ? kPageBytes : 0;
+      computed_bytes +=
+          locations.emplace_back(locate_page(get_number(offset + done))).is_computed ? kPageBytes : 0;
     if (computed_bytes != 0) real_file_->read_at(locations.front().offset, buffer.first(computed_bytes));
     for (size_t done = 0; const Location& location : locations) {
       const storage::PageSpan page = buffer.subspan(done).first<kPageBytes>();
@@ -113,7 +115,9 @@ class ComputedDatabaseFile final : public File {
     return buffer.size();
   }
 
-  std::unique_ptr<ReadQueue> open_read_queue(size_t depth) override { return std::make_unique<Queue>(*this, depth); }
+  std::unique_ptr<ReadQueue> open_read_queue(size_t depth) override {
+    return std::make_unique<Queue>(*this, depth);
+  }
 
   void write_at(uint64_t offset, std::span<const char> data) override { write_batch({{{offset, data}}}); }
 
@@ -126,7 +130,8 @@ class ComputedDatabaseFile final : public File {
         const PageNumber number = get_number(offset + done);
         Location location = locate_page(number);
         if (location.is_computed)
-          location.offset = get_slot_offset(new_slots.emplace_back(number, slots_.allocate_slot(number)).second);
+          location.offset =
+              get_slot_offset(new_slots.emplace_back(number, slots_.allocate_slot(number)).second);
         const size_t byte_count = number >= pages_.get_end_page() ? data.size() - done : kPageBytes;
         real_writes.push_back({location.offset, data.subspan(done, byte_count)});
         done += byte_count;
@@ -162,7 +167,8 @@ class ComputedDatabaseFile final : public File {
   // Takes reads of single pages.
   class Queue final : public ReadQueue {
    public:
-    Queue(ComputedDatabaseFile& file, size_t depth) : file_(file), queue_(file.real_file_->open_read_queue(depth)) {}
+    Queue(ComputedDatabaseFile& file, size_t depth)
+        : file_(file), queue_(file.real_file_->open_read_queue(depth)) {}
 
     void add_read(uint64_t offset, std::span<char> buffer, uint64_t tag) override {
       QUORATE_CHECK(buffer.size() == kPageBytes);
@@ -174,7 +180,8 @@ class ComputedDatabaseFile final : public File {
     void finish_reads(size_t min_count, Duration timeout, OnFinished on_finished) override {
       queue_->finish_reads(min_count, timeout, [&](uint64_t tag, bool has_succeeded) {
         if (const auto read = computed_reads_.extract(tag))
-          file_.pages_.generate_page(read.mapped().first, storage::PageSpan(read.mapped().second, kPageBytes));
+          file_.pages_.generate_page(read.mapped().first,
+                                     storage::PageSpan(read.mapped().second, kPageBytes));
         on_finished(tag, has_succeeded);
       });
     }
@@ -186,7 +193,9 @@ class ComputedDatabaseFile final : public File {
   };
 
   static PageNumber get_number(uint64_t offset) { return offset / kPageBytes + 1; }
-  uint64_t get_slot_offset(uint64_t slot) const { return slot_offset_ + slot * slot_stride_ % slot_count_ * kPageBytes; }
+  uint64_t get_slot_offset(uint64_t slot) const {
+    return slot_offset_ + slot * slot_stride_ % slot_count_ * kPageBytes;
+  }
   uint64_t get_end_offset() const { return storage::get_page_offset(pages_.get_end_page()); }
   uint64_t get_tail_offset() const { return slot_offset_ + slot_count_ * kPageBytes; }
 
@@ -217,8 +226,8 @@ uint64_t format_computed_database(File& file, const ComputedDatabase& database, 
   return bytes.size();
 }
 
-std::unique_ptr<File> open_computed_database(std::unique_ptr<File> real_file, const ComputedDatabase& database,
-                                             uint64_t slot_count) {
+std::unique_ptr<File> open_computed_database(std::unique_ptr<File> real_file,
+                                             const ComputedDatabase& database, uint64_t slot_count) {
   return std::make_unique<ComputedDatabaseFile>(std::move(real_file), database, slot_count);
 }
 

@@ -10,7 +10,7 @@ namespace quorate::bench {
 // Moves the pages of `file`, and writes an empty slot map. Returns the offset of the slots.
 uint64_t format_computed_database(File& file, const ComputedDatabase& database, uint64_t slot_count);
 
-std::unique_ptr<File> open_computed_database(std::unique_ptr<File> real_file, const ComputedDatabase& database,
-                                             uint64_t slot_count);
+std::unique_ptr<File> open_computed_database(std::unique_ptr<File> real_file,
+                                             const ComputedDatabase& database, uint64_t slot_count);
 
 }  // namespace quorate::bench

@@ -36,10 +36,11 @@ const storage::FilterPage& get_filter_page(uint64_t page_index) {
   static const std::vector<storage::FilterPage> kPages = [] {
     std::vector<storage::FilterPage> pages(64);
     Random random(0, 0);
-    for (size_t count = pages.size() * storage::FilterPage::kBlockCount * storage::FilterBlock::kKeyCount; count > 0;
-         --count) {
+    for (size_t count = pages.size() * storage::FilterPage::kBlockCount * storage::FilterBlock::kKeyCount;
+         count > 0; --count) {
       storage::FilterPage& page = pages[random.draw_below(pages.size())];
-      page.blocks[random.draw_below(page.blocks.size())].add_hash(random.draw_bits() >> (64 - storage::kKeyHashBits));
+      page.blocks[random.draw_below(page.blocks.size())].add_hash(random.draw_bits() >>
+                                                                  (64 - storage::kKeyHashBits));
     }
     return pages;
   }();
@@ -49,7 +50,10 @@ const storage::FilterPage& get_filter_page(uint64_t page_index) {
 class ComputedRequestFile final : public File {
  public:
   ComputedRequestFile(std::unique_ptr<File> real_file, const ComputedRequests& requests, uint64_t slot_count)
-      : real_file_(std::move(real_file)), requests_(requests), layout_(requests.capacity), slot_count_(slot_count) {}
+      : real_file_(std::move(real_file)),
+        requests_(requests),
+        layout_(requests.capacity),
+        slot_count_(slot_count) {}
 
   size_t read_at(uint64_t offset, std::span<char> buffer) override {
     buffer = buffer.first(std::min(buffer.size(), get_size() - std::min(offset, get_size())));
@@ -90,10 +94,11 @@ class ComputedRequestFile final : public File {
     const auto get_first_hash = [&](__uint128_t index) {
       return static_cast<uint64_t>(((index << storage::kKeyHashBits) + page_count - 1) / page_count);
     };
-    page.entry_count =
-        static_cast<uint16_t>(requests_.capacity / page_count + (home_index < requests_.capacity % page_count ? 1 : 0));
+    page.entry_count = static_cast<uint16_t>(requests_.capacity / page_count +
+                                             (home_index < requests_.capacity % page_count ? 1 : 0));
     const uint64_t first_hash = get_first_hash(home_index);
-    const uint64_t step = (get_first_hash(home_index + 1) - first_hash) / std::max<uint64_t>(page.entry_count, 1);
+    const uint64_t step =
+        (get_first_hash(home_index + 1) - first_hash) / std::max<uint64_t>(page.entry_count, 1);
     Random random(requests_.address, home_index);
     for (uint64_t position = 0; position < page.entry_count; ++position)
       page.entries[position] = {first_hash + position * step + random.draw_below(step), requests_.address};
@@ -114,15 +119,16 @@ void add_computed_requests(const std::filesystem::path& directory, uint64_t requ
     uint64_t& address = manifest.next_addresses[0];
     const auto create_file = [&](storage::FileKind kind, uint64_t page_count, uint64_t max_slot_count) {
       const storage::FileName name{kind, storage::generate_file_id(), page_count};
-      create_computed_file(directory / name.format_name(),
-                           {ComputedRequests{name, record_count, address}, std::min(page_count, max_slot_count)});
+      create_computed_file(directory / name.format_name(), {ComputedRequests{name, record_count, address},
+                                                            std::min(page_count, max_slot_count)});
       return name;
     };
     const storage::IndexLayout layout(record_count);
-    const storage::FileName index_name =
-        create_file(storage::FileKind::kIndex, layout.filter_page_count + layout.home_page_count, kMaxIndexSlotCount);
+    const storage::FileName index_name = create_file(
+        storage::FileKind::kIndex, layout.filter_page_count + layout.home_page_count, kMaxIndexSlotCount);
     const storage::RecordFileEntry file{
-        create_file(storage::FileKind::kRecords, record_count * kBytesPerRecord / kFilePageBytes + 1, kMaxRecordSlotCount),
+        create_file(storage::FileKind::kRecords, record_count * kBytesPerRecord / kFilePageBytes + 1,
+                    kMaxRecordSlotCount),
         address, record_count};
     manifest.generations.push_back({.index_name = index_name, .capacity = record_count, .files = {file}});
     address = file.get_end_address();
@@ -130,8 +136,8 @@ void add_computed_requests(const std::filesystem::path& directory, uint64_t requ
   database.flush(database.get_initial_index(), manifest);
 }
 
-std::unique_ptr<File> open_computed_requests(std::unique_ptr<File> real_file, const ComputedRequests& requests,
-                                             uint64_t slot_count) {
+std::unique_ptr<File> open_computed_requests(std::unique_ptr<File> real_file,
+                                             const ComputedRequests& requests, uint64_t slot_count) {
   return std::make_unique<ComputedRequestFile>(std::move(real_file), requests, slot_count);
 }
 

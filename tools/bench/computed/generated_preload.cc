@@ -32,12 +32,14 @@ PageNumber find_root_page(const fs::path& database_path, const std::string& name
   const std::string query =
       fmt::format("PRAGMA writable_schema = ON; SELECT rootpage FROM sqlite_schema WHERE name = '{}'", name);
   if (sqlite3_exec(opened, query.c_str(), store_root, &root, nullptr) != SQLITE_OK)
-    throw std::runtime_error(fmt::format("cannot read {}: {}", database_path.string(), sqlite3_errmsg(opened)));
+    throw std::runtime_error(
+        fmt::format("cannot read {}: {}", database_path.string(), sqlite3_errmsg(opened)));
   if (root == 0) throw std::runtime_error(fmt::format("{} has no {}", database_path.string(), name));
   return root;
 }
 
-void write_root(File& file, const LedgerPages& pages, LedgerTree tree, PageNumber root, uint32_t checkpoint_number) {
+void write_root(File& file, const LedgerPages& pages, LedgerTree tree, PageNumber root,
+                uint32_t checkpoint_number) {
   constexpr char kLeafFlag = 0x08;
   AlignedPage page{};
   file.read_at(storage::get_page_offset(root), page.bytes);
@@ -72,7 +74,8 @@ void store_all_pages(File& file, const LedgerPages& pages) {
     std::vector<AlignedPage> chunk;
     for (PageNumber first = 0; (first = next_number.fetch_add(kChunkPageCount)) < pages.get_end_page();) {
       chunk.resize(std::min(kChunkPageCount, pages.get_end_page() - first));
-      for (PageNumber index = 0; index < chunk.size(); ++index) pages.generate_page(first + index, chunk[index].bytes);
+      for (PageNumber index = 0; index < chunk.size(); ++index)
+        pages.generate_page(first + index, chunk[index].bytes);
       file.write_at(storage::get_page_offset(first), storage::get_bytes(chunk));
     }
   });
@@ -87,18 +90,20 @@ void generate_preload(const fs::path& state_directory, const GeneratedPreload& p
   const fs::path database_path = pages_directory / storage::kDatabaseFileName;
   std::optional<storage::CheckpointManifest> manifest = storage::read_manifest(file_system, pages_directory);
   if (!manifest || manifest->journal_page_count != 0)
-    throw std::runtime_error(fmt::format("{} is not from a node that has stopped cleanly", state_directory.string()));
+    throw std::runtime_error(
+        fmt::format("{} is not from a node that has stopped cleanly", state_directory.string()));
   const LedgerPages pages(preload.user_count, manifest->page_count + 1);
   manifest->page_count = pages.get_end_page() - 1;
   const uint64_t needed_bytes =
       preload.slot_bytes != 0 ? preload.slot_bytes : storage::get_page_offset(pages.get_end_page());
   if (const uint64_t free_bytes = fs::space(pages_directory).available; free_bytes < needed_bytes) {
-    throw std::runtime_error(fmt::format("the preload needs {} MiB in {}, but {} MiB are free", needed_bytes / kMiB,
-                                         pages_directory.string(), free_bytes / kMiB));
+    throw std::runtime_error(fmt::format("the preload needs {} MiB in {}, but {} MiB are free",
+                                         needed_bytes / kMiB, pages_directory.string(), free_bytes / kMiB));
   }
 
   std::array<PageNumber, kLedgerTreeNames.size()> roots{};
-  for (size_t tree = 0; tree < roots.size(); ++tree) roots[tree] = find_root_page(database_path, kLedgerTreeNames[tree]);
+  for (size_t tree = 0; tree < roots.size(); ++tree)
+    roots[tree] = find_root_page(database_path, kLedgerTreeNames[tree]);
   const std::unique_ptr<File> file = file_system.open_file(database_path, Caching::kDirect);
   for (size_t tree = 0; tree < roots.size(); ++tree)
     write_root(*file, pages, static_cast<LedgerTree>(tree), roots[tree], manifest->checkpoint_number);

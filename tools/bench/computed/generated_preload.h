@@ -16,8 +16,8 @@ struct GeneratedPreload {
   uint64_t slot_bytes = 0;
 };
 
-// Fills the ledger's empty tables with LedgerRows, in the `state_directory` of a node that has stopped cleanly.
-// Throws std::runtime_error.
+// Fills the ledger's empty tables with LedgerRows, in the `state_directory` of a node that has stopped
+// cleanly. Throws std::runtime_error.
 void generate_preload(const std::filesystem::path& state_directory, const GeneratedPreload& preload);
 
 }  // namespace quorate::bench

@@ -79,7 +79,8 @@ uint64_t find_scattering_stride(uint64_t count) {
   return stride;
 }
 
-LedgerPages::LedgerPages(uint32_t user_count, PageNumber first_page) : first_page_(first_page), rows_(user_count) {
+LedgerPages::LedgerPages(uint32_t user_count, PageNumber first_page)
+    : first_page_(first_page), rows_(user_count) {
   // The mean bytes of a leaf's cell with its pointer. User IDs take three or four bytes.
   const double id_bytes = user_count < 1 << 23 ? 3 : 3.3;
   const std::array<double, 4> cell_bytes = {253.8 + id_bytes, 23.8 + id_bytes, 13 + id_bytes,
@@ -97,7 +98,8 @@ LedgerPages::LedgerPages(uint32_t user_count, PageNumber first_page) : first_pag
     while (shape.page_counts.back() > 1) {
       shape.first_positions.push_back(position_count_);
       position_count_ += shape.page_counts.back();
-      shape.page_counts.push_back(static_cast<uint64_t>(std::ceil(static_cast<double>(shape.page_counts.back()) / child_count)));
+      shape.page_counts.push_back(
+          static_cast<uint64_t>(std::ceil(static_cast<double>(shape.page_counts.back()) / child_count)));
     }
   }
   multiplier_ = find_scattering_stride(position_count_);

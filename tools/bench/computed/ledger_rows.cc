@@ -28,7 +28,8 @@ uint32_t get_variant(const ComputedUser& user) {
 
 uint32_t get_amount_step(uint32_t variant) {
   constexpr auto compute_step = [](uint32_t count) { return kMaxAmountCents / (count / kCategoryCount + 1); };
-  return variant == kBusyVariant ? compute_step(kReceiptsPerBusyUser) : compute_step(kPreloadedReceiptsPerUser);
+  return variant == kBusyVariant ? compute_step(kReceiptsPerBusyUser)
+                                 : compute_step(kPreloadedReceiptsPerUser);
 }
 
 int64_t compute_amount(uint32_t variant, uint64_t rank) {
@@ -74,7 +75,8 @@ int64_t ComputedUser::sum_amounts(uint32_t category) const {
   return count * get_amount(0) + count * (count - 1) / 2 * get_amount_step(get_variant(*this));
 }
 
-LedgerRows::LedgerRows(uint32_t user_count) : user_count_(user_count), busy_user_ids_(list_busy_users(user_count)) {}
+LedgerRows::LedgerRows(uint32_t user_count)
+    : user_count_(user_count), busy_user_ids_(list_busy_users(user_count)) {}
 
 ComputedUser LedgerRows::get_user(uint32_t user_id) const {
   const auto busy = std::ranges::lower_bound(busy_user_ids_, user_id);
@@ -89,7 +91,8 @@ ComputedUser LedgerRows::find_user(uint64_t row_index) const {
   for (const uint32_t user_id : busy_user_ids_) {
     const uint64_t first_row_index = uint64_t{user_id - 1} * kPreloadedReceiptsPerUser + extra_count;
     if (row_index < first_row_index) break;
-    if (row_index < first_row_index + kReceiptsPerBusyUser) return {user_id, kReceiptsPerBusyUser, first_row_index};
+    if (row_index < first_row_index + kReceiptsPerBusyUser)
+      return {user_id, kReceiptsPerBusyUser, first_row_index};
     extra_count += kReceiptsPerBusyUser - kPreloadedReceiptsPerUser;
   }
   const uint64_t user_index = (row_index - extra_count) / kPreloadedReceiptsPerUser;

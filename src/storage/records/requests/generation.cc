@@ -18,7 +18,8 @@ std::vector<IndexEntry> sort_entries(std::span<const IndexEntry> entries) {
   for (const IndexEntry& entry : entries) ++offsets[find_hash_range(entry.hash, entries.size()) + 1];
   std::partial_sum(offsets.begin(), offsets.end(), offsets.begin());
   std::vector<IndexEntry> sorted(entries.size());
-  for (const IndexEntry& entry : entries) sorted[offsets[find_hash_range(entry.hash, entries.size())]++] = entry;
+  for (const IndexEntry& entry : entries)
+    sorted[offsets[find_hash_range(entry.hash, entries.size())]++] = entry;
   for (size_t next = 1; next < sorted.size(); ++next) {
     for (size_t index = next; index > 0 && sorted[index].hash < sorted[index - 1].hash; --index)
       std::swap(sorted[index], sorted[index - 1]);
@@ -33,7 +34,8 @@ std::shared_ptr<ImmutableFile> merge_indexes(const FileLocation& location, std::
   std::vector<IndexEntry> heads;
   std::vector<bool> has_expired_files;
   for (const Generation& input : inputs) {
-    cursors.emplace_back(*input.index, input.get_layout().filter_page_count, FileReader::kSequentialPageCount);
+    cursors.emplace_back(*input.index, input.get_layout().filter_page_count,
+                         FileReader::kSequentialPageCount);
     heads.push_back(cursors.back().read_entry().value_or(IndexEntry{kEnd}));
     has_expired_files.push_back(input.entry.count_records() != input.entry.capacity);
   }
@@ -66,7 +68,8 @@ void concatenate_files(const FileLocation& location, Generation& generation, siz
   output.name = generation.files[begin]->get_name();
   entries[begin] = output;
   const auto erase_others = [&](auto& items) {
-    items.erase(items.begin() + static_cast<ptrdiff_t>(begin) + 1, items.begin() + static_cast<ptrdiff_t>(end));
+    items.erase(items.begin() + static_cast<ptrdiff_t>(begin) + 1,
+                items.begin() + static_cast<ptrdiff_t>(end));
   };
   erase_others(entries);
   erase_others(generation.files);
@@ -88,8 +91,9 @@ Generation Generation::open_files(const FileLocation& location, GenerationEntry 
 
 bool Generation::may_contain_hash(KeyHash hash) const {
   if (filter && !filter->may_contain_hash(hash)) return false;
-  return interim_filters.empty() ||
-         std::ranges::any_of(interim_filters, [&](const auto& other) { return other->may_contain_hash(hash); });
+  return interim_filters.empty() || std::ranges::any_of(interim_filters, [&](const auto& other) {
+           return other->may_contain_hash(hash);
+         });
 }
 
 void Generation::visit_candidates(KeyHash hash, WriteVisitor visitor) const {
@@ -128,7 +132,8 @@ uint64_t GenerationWriter::finish_records() {
 
 Generation GenerationWriter::finish_index(uint64_t address) {
   IndexWriter writer(location_, IndexLayout(entries_.size()), pace_);
-  for (const IndexEntry& entry : sort_entries(entries_)) writer.add_entry({entry.hash, address + entry.address});
+  for (const IndexEntry& entry : sort_entries(entries_))
+    writer.add_entry({entry.hash, address + entry.address});
   Generation generation{.index = writer.finish_file(), .files = {file_}};
   RecordFileEntry file{file_->get_name(), address, entries_.size()};
   if (!times_.empty()) {

@@ -1,5 +1,5 @@
-// Takes the input as the payload of a record file and of an index, with valid checksums. Reads must end or throw
-// CorruptionError.
+// Takes the input as the payload of a record file and of an index, with valid checksums. Reads must end or
+// throw CorruptionError.
 #include "base/error.h"
 #include "storage/records/requests/record_blocks.h"
 #include "storage/records/requests/request_index.h"

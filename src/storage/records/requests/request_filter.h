@@ -45,7 +45,9 @@ class RequestFilter {
   void release_blocks(double fraction);
 
  private:
-  uint64_t* find_block(KeyHash hash) const { return words_ + find_hash_range(hash, block_count_) * lane_count_; }
+  uint64_t* find_block(KeyHash hash) const {
+    return words_ + find_hash_range(hash, block_count_) * lane_count_;
+  }
 
   const uint64_t block_count_;
   const size_t lane_count_;

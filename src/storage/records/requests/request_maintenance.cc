@@ -29,7 +29,8 @@ auto find_generation(auto& generations, uint64_t id) {
 void remove_record_file(std::vector<Generation>& generations, uint64_t id, uint64_t file_id) {
   const auto generation = find_generation(generations, id);
   std::erase_if(generation->files, [&](const auto& file) { return file->get_name().id == file_id; });
-  std::erase_if(generation->entry.files, [&](const RecordFileEntry& file) { return file.name.id == file_id; });
+  std::erase_if(generation->entry.files,
+                [&](const RecordFileEntry& file) { return file.name.id == file_id; });
   if (generation->files.empty()) generations.erase(generation);
 }
 
@@ -99,7 +100,8 @@ bool RequestStore::run_filter_load(Lock& lock) {
   size_t used_bytes = 0;
   for (const Generation& generation : generations) {
     capacities.push_back(generation.entry.capacity);
-    if (generation.filter) used_bytes += get_filter_bytes(capacities.back(), generation.filter->get_lane_count());
+    if (generation.filter)
+      used_bytes += get_filter_bytes(capacities.back(), generation.filter->get_lane_count());
   }
   const std::vector<size_t> lane_counts = plan_filter_lanes(capacities, filter_bytes_);
   const auto needs_load = [&](size_t position) {
@@ -112,7 +114,8 @@ bool RequestStore::run_filter_load(Lock& lock) {
   };
   std::optional<size_t> selected;
   for (size_t position = 0; position < generations.size(); ++position) {
-    if (needs_load(position) && (!selected || capacities[position] < capacities[*selected])) selected = position;
+    if (needs_load(position) && (!selected || capacities[position] < capacities[*selected]))
+      selected = position;
   }
   if (!selected) return false;
 
@@ -144,13 +147,16 @@ bool RequestStore::run_filter_load(Lock& lock) {
 
 bool RequestStore::run_expiry(Lock& lock) {
   const int64_t horizon_ms = horizon_ms_;
-  for (const std::shared_ptr<const Version> version = version_; const Generation& generation : version->generations) {
+  for (const std::shared_ptr<const Version> version = version_;
+       const Generation& generation : version->generations) {
     const uint64_t id = generation.get_id();
     if (!generation.entry.is_expiring || claimed_ids_.contains(id)) continue;
     for (size_t position = 0; position < generation.files.size(); ++position) {
       const RecordFileEntry& entry = generation.entry.files[position];
       if (entry.expiry.due_ms >= horizon_ms) continue;
-      const auto remove_file = [&](Version& next) { remove_record_file(next.generations, id, entry.name.id); };
+      const auto remove_file = [&](Version& next) {
+        remove_record_file(next.generations, id, entry.name.id);
+      };
       run_unlocked(lock, {&id, 1}, [&] {
         Batch batch(*this, make_pacer());
         if (entry.expiry.last_ms >= horizon_ms) {

@@ -42,7 +42,8 @@ size_t plan_merge(std::span<const uint64_t> record_counts) {
   uint64_t newer_record_count = 0;
   for (size_t count = 1; count <= record_counts.size(); ++count) {
     const uint64_t record_count = record_counts[record_counts.size() - count];
-    if (count >= kMergeFactor && newer_record_count >= (kMergeFactor - 1) * record_count) merged_count = count;
+    if (count >= kMergeFactor && newer_record_count >= (kMergeFactor - 1) * record_count)
+      merged_count = count;
     newer_record_count += record_count;
   }
   return merged_count;

@@ -45,7 +45,8 @@ std::optional<std::string> RequestStore::read_record(std::string_view key, Index
   const std::shared_ptr<const Version> version = get_version();
   const bool is_expiring = parse_request_time_ms(key).has_value();
   for (const Generation& generation : version->generations) {
-    if (generation.filter && generation.entry.is_expiring == is_expiring) generation.filter->prefetch_hash(hash);
+    if (generation.filter && generation.entry.is_expiring == is_expiring)
+      generation.filter->prefetch_hash(hash);
   }
   std::optional<Index> last_index;
   std::optional<std::string> value;
@@ -84,7 +85,7 @@ void RequestStore::add_writes(absl::FunctionRef<void(WriteVisitor)> list_writes)
 // A new generation gets its whole filter at once. A background thread shrinks it if it does not fit.
 void RequestStore::add_batch(Batch& batch, absl::FunctionRef<void(Version&)> change) {
   std::array<uint64_t, 2> byte_counts{};
-  for (size_t series = 0; std::optional<GenerationWriter>& writer : batch.get_writers())
+  for (size_t series = 0; std::optional<GenerationWriter> & writer : batch.get_writers())
     byte_counts[series++] = writer ? writer->finish_records() : 0;
 
   const std::lock_guard append_lock(append_mutex_);
@@ -100,7 +101,8 @@ void RequestStore::add_batch(Batch& batch, absl::FunctionRef<void(Version&)> cha
   location_.file_system.flush_directory(location_.directory);
 
   const Lock lock(mutex_);
-  for (size_t series = 0; series < byte_counts.size(); ++series) next_addresses_[series] += byte_counts[series];
+  for (size_t series = 0; series < byte_counts.size(); ++series)
+    next_addresses_[series] += byte_counts[series];
   change_version([&](Version& version) {
     version.generations.insert(version.generations.end(), generations.begin(), generations.end());
     change(version);
@@ -160,7 +162,8 @@ void RequestStore::expire_records(int64_t horizon_ms) {
 
 uint64_t RequestStore::get_stored_bytes() const {
   uint64_t page_count = 0;
-  for (const std::shared_ptr<ImmutableFile>& file : list_saved_files()) page_count += file->get_name().page_count;
+  for (const std::shared_ptr<ImmutableFile>& file : list_saved_files())
+    page_count += file->get_name().page_count;
   const std::shared_ptr<LegacyRequests> legacy = get_version()->legacy;
   return page_count * kFilePageBytes + (legacy ? legacy->get_stored_bytes() : 0);
 }

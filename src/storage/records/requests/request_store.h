@@ -120,8 +120,8 @@ class RequestStore {
   // Of the generations that a thread is rewriting, or that are damaged. The legacy records have the ID 0.
   std::set<uint64_t> claimed_ids_;
   std::set<uint64_t> loading_ids_;  // Of those whose filters a thread is loading.
-  uint64_t work_round_ = 0;       // Grows whenever there may be new work.
-  size_t idle_thread_count_ = 0;  // Of those that have found none in this round.
+  uint64_t work_round_ = 0;         // Grows whenever there may be new work.
+  size_t idle_thread_count_ = 0;    // Of those that have found none in this round.
   std::atomic<bool> is_stopping_ = false;
   std::vector<std::jthread> threads_;
 };

@@ -32,11 +32,12 @@ class TestStore {
   explicit TestStore(FileSystem& file_system, size_t filter_bytes = kMiB) : file_system_(file_system) {
     file_system_.create_directory("/records");
     const std::optional<std::string> saved = read_checked_file(file_system_, "/manifest", 1);
-    store_.emplace(RequestStore::Options{.location = {file_system_, "/records"},
-                                         .filter_bytes = filter_bytes,
-                                         .manifest = saved ? decode<RequestManifest>(*saved) : RequestManifest{7},
-                                         .request_save = [this] { add_keys({}); },
-                                         .on_disk_read = [this](bool is_start) { disk_lookup_count += is_start; }});
+    store_.emplace(
+        RequestStore::Options{.location = {file_system_, "/records"},
+                              .filter_bytes = filter_bytes,
+                              .manifest = saved ? decode<RequestManifest>(*saved) : RequestManifest{7},
+                              .request_save = [this] { add_keys({}); },
+                              .on_disk_read = [this](bool is_start) { disk_lookup_count += is_start; }});
   }
 
   RequestStore* operator->() { return &*store_; }
@@ -216,7 +217,8 @@ TEST(RequestStoreTest, MergesRewriteEachRecordALogarithmicNumberOfTimes) {
   for (uint64_t flush = 0; flush < kFlushCount; ++flush) {
     added_count += record_counts.emplace_back(1 + random() % 200'000);
     while (const size_t merged_count = plan_merge(record_counts)) {
-      const uint64_t sum = std::reduce(record_counts.end() - static_cast<ptrdiff_t>(merged_count), record_counts.end());
+      const uint64_t sum =
+          std::reduce(record_counts.end() - static_cast<ptrdiff_t>(merged_count), record_counts.end());
       record_counts.resize(record_counts.size() - merged_count);
       rewritten_count += record_counts.emplace_back(sum);
     }
@@ -242,7 +244,8 @@ void write_legacy_store(const std::filesystem::path& path, uint64_t key_count) {
   rocksdb::WriteBatch batch;
   for (rocksdb::ColumnFamilyHandle* family : families) batch.Put(family, "\1", "\1\5");
   batch.Put(others.get(), "job", "pending");
-  for (uint64_t number = 0; number < key_count; ++number) batch.Put(requests.get(), make_key(number), "result");
+  for (uint64_t number = 0; number < key_count; ++number)
+    batch.Put(requests.get(), make_key(number), "result");
   ASSERT_TRUE(database->Write({}, &batch).ok());
   ASSERT_TRUE(database->Flush({}, families).ok());
 }
