@@ -28,3 +28,8 @@ Generations are not cut at the same log indexes on all nodes. That would let a s
 IDs that are not version 7 still keep their results for ever. Shrinking them to a hash would need 96 bits of it, and would turn a late retry's result into 22023.
 
 An ID from the far future must not keep its file. So a file is due at the end of the range that its earliest and median times suggest, and what has not expired by then moves to a new generation.
+
+## Committed jobs
+
+`job_state` must tell a committed job from an unknown one for ever, and that took a key of about 5 bytes for each. Expiry would change its answer. Job IDs are nearly consecutive,
+so RocksDB now holds bitmaps, which its compression shrinks further. A flush reads and rewrites the one or two that it touches, so no merge operator is needed.

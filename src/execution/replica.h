@@ -5,6 +5,7 @@
 
 #include "execution/attempt.h"
 #include "execution/checkpointer.h"
+#include "execution/prefetch/prefetcher.h"
 
 namespace quorate::execution {
 
@@ -40,6 +41,7 @@ class Replica {
   RecordState& get_records() { return records_; }
   ConflictTable& get_conflicts() { return conflicts_; }
   Checkpointer& get_checkpointer() { return checkpointer_; }
+  Prefetcher& get_prefetcher() { return prefetcher_; }
   size_t get_page_cache_bytes() const { return options_.page_cache_bytes; }
   // The most that one command or interactive block may write.
   size_t get_max_overlay_bytes() const { return options_.page_cache_bytes / 4; }
@@ -88,6 +90,7 @@ class Replica {
   RecordState records_;
   ConflictTable conflicts_;
   Checkpointer checkpointer_;
+  Prefetcher prefetcher_{pages_, records_};
 
   storage::CheckpointMetadata applied_;  // Owned by the apply thread.
   const Index initial_index_;

@@ -19,6 +19,9 @@ constexpr size_t kCacheBytesPerUnappliedEntry = 64 * kKiB;
 constexpr Duration kTickInterval = microseconds(700);
 constexpr Duration kMaxTickInterval = microseconds(1800);
 
+constexpr Duration kMaxCommandLoadWait = std::chrono::milliseconds(10);
+constexpr Duration kMaxJobLoadWait = std::chrono::milliseconds(250);
+
 constexpr auto kRelaxed = std::memory_order_relaxed;
 
 void set_backlog_gauges(size_t task_count, uint64_t unapplied_count) {
@@ -49,6 +52,10 @@ Master::Master(Replica& replica, const CrashHistory& crashes, Options options)
                 .run_task = [this] { return run_task(); },
                 .get_ready_count = [this] { return get_ready_count(); },
                 .on_idle = [this] { return rounds_.end_round(); }}),
+      loading_commands_(replica.get_prefetcher(),
+                        make_loading_options(storage::LoadPriority::kForeground, kMaxCommandLoadWait)),
+      loading_jobs_(replica.get_prefetcher(),
+                    make_loading_options(storage::LoadPriority::kBackground, kMaxJobLoadWait)),
       jobs_(replica.get_records(), parked_job_count_, std::bind_front(&Master::start_jobs, this)) {}
 
 // Workers call `jobs_`, which is destroyed first.
@@ -57,8 +64,17 @@ Master::~Master() {
   set_backlog_gauges(0, 0);
 }
 
-void Master::submit(std::vector<Task> tasks) {
-  if (const size_t task_count = tasks.size(); task_count != 0) push_input(std::move(tasks), task_count);
+LoadingQueue::Options Master::make_loading_options(storage::LoadPriority priority, Duration max_wait) {
+  return {priority, max_wait,
+          [this](std::vector<Task> tasks) {
+            const size_t task_count = tasks.size();
+            push_input(std::move(tasks), task_count);
+          },
+          [this] { workers_.wake_workers(); }};
+}
+
+void Master::cancel(OriginId origin, uint64_t connection_id) {
+  loading_commands_.push_action([=, this] { push_input(Cancellation{origin, connection_id}, 1); });
 }
 
 void Master::push_input(Input input, size_t task_count) {
@@ -67,6 +83,8 @@ void Master::push_input(Input input, size_t task_count) {
 }
 
 void Master::poll() {
+  loading_commands_.poll();
+  loading_jobs_.poll();
   if (const TimePoint now = Clock::now(); now - ticked_at_.load(kRelaxed) >= kMaxTickInterval) {
     if (const std::unique_lock lock(mutex_, std::try_to_lock); lock) {
       update_scheduler(now);
@@ -100,7 +118,7 @@ void Master::start_jobs(std::span<const sql::PendingJobHeader> jobs) {
     if (crashes_.has_job_crashed(number, job.enqueued_at_us))
       task.replace_with_failure(make_crash_error("a fatal signal in an earlier run"));
   }
-  submit(std::move(tasks));
+  loading_jobs_.push_tasks(std::move(tasks));
   poll();
 }
 

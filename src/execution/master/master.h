@@ -7,6 +7,7 @@
 #include "execution/master/job_scheduler.h"
 #include "execution/master/round_pacer.h"
 #include "execution/master/sequencer.h"
+#include "execution/prefetch/loading_queue.h"
 #include "execution/scheduler/task_scheduler.h"
 #include "execution/worker_pool.h"
 
@@ -33,8 +34,8 @@ class Master {
   ~Master();
 
   // These never wait for a worker. Call poll after a group of them, and about every millisecond.
-  void submit(std::vector<Task> tasks);
-  void cancel(OriginId origin, uint64_t connection_id) { push_input(Cancellation{origin, connection_id}, 1); }
+  void submit(std::vector<Task> tasks) { loading_commands_.push_tasks(std::move(tasks)); }
+  void cancel(OriginId origin, uint64_t connection_id);
   void record_preparations(std::vector<PreparationReport> reports) { push_input(std::move(reports), 1); }
   // Since `time`, the links to a quorum have been unbroken.
   void set_quorum_connected_at(TimePoint time) { quorum_connected_at_ = time; }
@@ -69,6 +70,7 @@ class Master {
     return function();
   }
 
+  LoadingQueue::Options make_loading_options(storage::LoadPriority priority, Duration max_wait);
   void push_input(Input input, size_t task_count);
   // These require `mutex_`.
   void update_scheduler(TimePoint now);
@@ -110,6 +112,8 @@ class Master {
   Sequencer sequencer_;
   RoundPacer rounds_{sequencer_};
   WorkerPool workers_;
+  LoadingQueue loading_commands_;
+  LoadingQueue loading_jobs_;
   JobScheduler jobs_;
 };
 

@@ -54,6 +54,7 @@ void Replayer::push(Batch batch) {
     if (is_refusing_) return;  // Only a discard that also drops this batch ends a refusal.
     queued_bytes_ += batch.payload->size();
     undecoded_.push_back({.executed = {std::move(batch)}, .pushed_at = Clock::now()});
+    start_prefetches();
     update_ready_count();
   }
   workers_.wake_workers();
@@ -65,8 +66,27 @@ Duration Replayer::get_longest_wait() const {
   return first_retry_time_ ? std::max(disk_wait, Clock::now() - *first_retry_time_) : disk_wait;
 }
 
-void Replayer::poll() {
+void Replayer::start_prefetches() {
+  if (!replica_.get_prefetcher().is_useful()) return;
+  for (const QueuedBatch& queued : undecoded_) {
+    const Batch& batch = queued.executed.batch;
+    if (batch.first_index >
+        undecoded_.front().executed.batch.last_index + BatchPrefetch::kLookaheadEntryCount)
+      return;
+    queued.prefetch.start(replica_.get_prefetcher(), batch, on_prefetched_);
+  }
+}
+
+void Replayer::notice_loaded_pages() {
+  {
+    const Lock lock(mutex_);
+    update_ready_count();
+  }
   workers_.wake_workers();
+}
+
+void Replayer::poll() {
+  notice_loaded_pages();  // The wait for them may have ended.
   preparer_.poll();
   static auto& entry_gauge =
       metrics::get_gauge("quorate_replay_lookahead_entries", "Decoded entries that await installation");
@@ -112,7 +132,7 @@ bool Replayer::is_refusing() const {
 
 bool Replayer::can_decode() const {
   return !is_decoding_ && !undecoded_.empty() && slots_.size() < kLookaheadCount &&
-         decoded_bytes_ < kMaxDecodedBytes;
+         decoded_bytes_ < kMaxDecodedBytes && !undecoded_.front().prefetch.should_wait();
 }
 
 bool Replayer::can_install() const {
@@ -163,6 +183,7 @@ void Replayer::decode_batch(Lock& lock) {
   const auto decoded = std::make_shared<QueuedBatch>(std::move(undecoded_.front()));
   const Batch& batch = decoded->executed.batch;
   undecoded_.pop_front();
+  start_prefetches();
   update_ready_count();
   lock.unlock();
   const bool has_commands = batch.kind == BatchKind::kCommands && !has_other_payload_version(batch);

@@ -3,6 +3,7 @@
 #include <deque>
 #include <functional>
 
+#include "execution/prefetch/batch_prefetch.h"
 #include "execution/replay/preparer.h"
 #include "execution/replay/replay_schedule.h"
 #include "execution/replica.h"
@@ -35,6 +36,9 @@ class Replayer {
 
   Replayer(Replica& replica, const CrashHistory& crashes, OriginId origin, Handlers handlers);
 
+  // Workers use `on_prefetched_`, which is destroyed first.
+  ~Replayer() { workers_.pause(); }
+
   // `batch` follows the last one pushed, or the installed index if all are installed.
   void push(Batch batch);
   // Drops all batches after `index`, here and in the replica.
@@ -57,6 +61,7 @@ class Replayer {
     ExecutedBatch executed;
     SharedBytes buffer;  // Set once it is decoded.
     TimePoint pushed_at;
+    mutable BatchPrefetch prefetch;
   };
   struct Slot {
     bool is_finished = false;
@@ -80,6 +85,8 @@ class Replayer {
   bool can_install() const;
   bool can_start() const;
   void update_ready_count();
+  void start_prefetches();
+  void notice_loaded_pages();
   void decode_batch(Lock& lock);
   void execute_next_slot(Lock& lock);
   std::unique_ptr<Attempt> execute_entry(const Slot& slot, std::string_view work, bool is_next);
@@ -111,6 +118,7 @@ class Replayer {
 
   Preparer preparer_;
   WorkerPool workers_;
+  CallbackGuard on_prefetched_{[this] { notice_loaded_pages(); }};
 };
 
 }  // namespace quorate::execution

@@ -27,8 +27,9 @@ struct Task {
   Priority priority = Priority::kNormal;
   TimePoint received_at;
   TimePoint deadline = TimePoint::max();
-  SharedBytes work;            // An encoded Work.
-  int64_t enqueued_at_us = 0;  // Of a job.
+  SharedBytes work;                             // An encoded Work.
+  int64_t enqueued_at_us = 0;                   // Of a job.
+  std::shared_ptr<const void> prefetch_ticket;  // Its pages count as loaded ahead until it is destroyed.
 
   // The rest belongs to the TaskScheduler.
   uint64_t reservation_ticket = 0;  // Orders tasks that need a reservation; 0 until this one does.

@@ -15,9 +15,9 @@
 namespace quorate::sql {
 
 // A job has one record, whose key is one of these bytes and its big-endian ID.
-constexpr char kPendingJobKind = 'p';    // The value is a Job.
-constexpr char kFailedJobKind = 'f';     // The value is a Job with its error.
-constexpr char kCommittedJobKind = 'c';  // The value is empty.
+constexpr char kPendingJobKind = 'p';                        // The value is a Job.
+constexpr char kFailedJobKind = 'f';                         // The value is a Job with its error.
+constexpr char kCommittedJobKind = storage::kNumberSetKind;  // The value is empty.
 // A pending job from enqueue_unique also has a record that maps its call to its ID, which is followed by
 // `true` if Job::is_unprivileged holds.
 constexpr char kUniqueJobKind = 'u';

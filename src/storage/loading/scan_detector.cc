@@ -20,13 +20,10 @@ ScanDetector::ReadAhead ScanDetector::handle_miss(PageNumber number, CachedPageS
   std::vector<PageNumber> children;
   const auto is_parent = [&](PageNumber candidate) {
     children.clear();
-    return candidate != 0 &&
-           visit_cached_page(candidate,
-                             [&](const PageBytes& page, ContentId) {
-                               for (size_t index = 0; index < count_child_pages(page); ++index)
-                                 children.push_back(get_child_page(page, index));
-                             }) &&
-           std::ranges::count(children, number) != 0;
+    visit_cached_page(candidate, [&](const PageBytes& page, ContentId) {
+      for (size_t index = 0; index < count_child_pages(page); ++index) children.push_back(get_child_page(page, index));
+    });
+    return std::ranges::count(children, number) != 0;
   };
   PageNumber parent = 0;
   for (size_t age = 1; parent == 0 && age <= recent_pages_.size() + scans_.size(); ++age) {

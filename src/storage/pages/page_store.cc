@@ -169,6 +169,7 @@ bool PageStore::has_contents(const Snapshot& snapshot, PageNumber number, Conten
 }
 
 const PageVersion* PageStore::find_cached_version(const Snapshot& snapshot, PageNumber number) {
+  scan_detector.record_read(number);
   const PageVersion* version =
       cache_.find_guarded_version(number, snapshot.get_index(), get_search_start(snapshot));
   return snapshot.is_cancelled() ? nullptr : version;

@@ -9,6 +9,9 @@ namespace quorate::storage {
 // stored for billions of keys, and for lookups that mostly miss. They have no order, so scans omit them.
 constexpr char kRequestRecordKind = 'r';
 
+// Records of this kind, the committed jobs, must have an empty value. One with a numbered key takes one bit.
+constexpr char kNumberSetKind = 'c';
+
 struct Record {
   std::string key;
   std::string value;

@@ -6,12 +6,14 @@
 
 #include <algorithm>
 #include <limits>
+#include <map>
 
 #include "base/codec.h"
 #include "base/crash_state.h"
 #include "base/error.h"
 #include "base/file.h"
 #include "base/file_system_features.h"
+#include "storage/records/number_bitmaps.h"
 #include "storage/records/record_data_file.h"
 #include "storage/records/record_store.h"
 #include "storage/records/record_store_options.h"
@@ -34,7 +36,7 @@ void check_store_status(const rocksdb::Status& status, const std::filesystem::pa
 
 // Sorts before every record.
 constexpr std::string_view kStateKey = "\x01";
-constexpr std::string_view kMinRecordKey = "\x02";
+constexpr std::string_view kMinRecordKey = "\x03";  // See also number_bitmaps.h.
 
 // In version 1, this column family held the request records, and its own copy of the state.
 constexpr uint32_t kLegacyFormatVersion = 1;
@@ -227,6 +229,9 @@ RecordDatabase::Snapshot RecordDatabase::open_snapshot() const {
 }
 
 std::optional<std::string> RecordDatabase::read_record(const Snapshot& snapshot, std::string_view key) const {
+  if (const std::optional<BitPosition> position = find_bit_position(key)) {
+    if (position->is_set(read_bitmap(snapshot.get(), *position))) return "";
+  }
   return read_value(*rocksdb_, snapshot.get(), *rocksdb_->DefaultColumnFamily(), key);
 }
 
@@ -236,20 +241,45 @@ std::vector<Record> RecordDatabase::scan_records(const Snapshot& snapshot, std::
   begin = std::max(begin, kMinRecordKey);
   if (begin >= end || max_count == 0) return records;
   size_t value_bytes = 0;
+  visit_range(snapshot, begin, end, [&](std::string_view key, std::string_view value) {
+    records.push_back({std::string(key), std::string(value)});
+    value_bytes += value.size();
+    return records.size() < max_count && value_bytes < kMaxScanPageBytes;
+  });
+  const auto [first_bitmap, end_bitmap] = find_bitmap_range(begin, end);
+  if (first_bitmap >= end_bitmap) return records;
+
+  const std::string page_end(is_scan_page_full(records, max_count) ? records.back().key : end);
+  const size_t plain_count = records.size();
+  visit_range(snapshot, first_bitmap, end_bitmap, [&](std::string_view key, std::string_view bitmap) {
+    append_bitmap_records(key, bitmap, begin, page_end, plain_count + max_count, records);
+    return records.size() < plain_count + max_count;
+  });
+  std::ranges::inplace_merge(records, records.begin() + static_cast<ptrdiff_t>(plain_count), {},
+                             &Record::key);
+  records.erase(std::ranges::unique(records, {}, &Record::key).begin(), records.end());
+  records.resize(std::min(records.size(), max_count));
+  return records;
+}
+
+// Stops when `visitor` returns false, since the next step could pass many tombstones.
+void RecordDatabase::visit_range(const Snapshot& snapshot, std::string_view begin, std::string_view end,
+                                 absl::FunctionRef<bool(std::string_view, std::string_view)> visitor) const {
   const rocksdb::Slice upper_bound(end);
   rocksdb::ReadOptions options;
   options.snapshot = snapshot.get();
   options.iterate_upper_bound = &upper_bound;
   const std::unique_ptr<rocksdb::Iterator> iterator =
       open_iterator(*rocksdb_, options, *rocksdb_->DefaultColumnFamily());
-  for (iterator->Seek(begin); iterator->Valid(); iterator->Next()) {
-    records.push_back({iterator->key().ToString(), iterator->value().ToString()});
-    value_bytes += records.back().value.size();
-    // Next could step over many tombstones.
-    if (records.size() == max_count || value_bytes >= kMaxScanPageBytes) break;
-  }
+  for (iterator->Seek(begin);
+       iterator->Valid() && visitor(iterator->key().ToStringView(), iterator->value().ToStringView());)
+    iterator->Next();
   check_status(iterator->status());
-  return records;
+}
+
+std::string RecordDatabase::read_bitmap(const rocksdb::Snapshot* snapshot,
+                                        const BitPosition& position) const {
+  return read_value(*rocksdb_, snapshot, *rocksdb_->DefaultColumnFamily(), position.bitmap_key).value_or("");
 }
 
 void RecordDatabase::write_records(std::span<const BufferedWrite* const> writes) {
@@ -258,12 +288,20 @@ void RecordDatabase::write_records(std::span<const BufferedWrite* const> writes)
   for (const BufferedWrite* write : writes)
     reserved_bytes += kBatchBytesPerWrite + write->key_bytes + write->get_value().value_or("").size();
   rocksdb::WriteBatch batch(reserved_bytes);
+  std::map<std::string, std::string> bitmaps;
   for (size_t position = 0; position < writes.size(); ++position) {
     prefetch_later_write(writes, position);
     const std::string_view key = writes[position]->get_key();
     const std::optional<std::string_view> value = writes[position]->get_value();
+    if (const std::optional<BitPosition> bit = find_bit_position(key)) {
+      auto [bitmap, is_new] = bitmaps.try_emplace(bit->bitmap_key);
+      if (is_new) bitmap->second = read_bitmap(nullptr, *bit);
+      bit->assign_bit(bitmap->second, value == "");
+      if (value == "") continue;
+    }
     check_status(value ? batch.Put(key, *value) : batch.Delete(key));
   }
+  for (const auto& [key, bitmap] : bitmaps) check_status(batch.Put(key, bitmap));
   write_batch(batch);
 }
 

@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "storage/records/buffered_write.h"
+#include "storage/records/number_bitmaps.h"
 #include "storage/records/record.h"
 #include "storage/records/requests/request_store.h"
 
@@ -42,6 +43,9 @@ class RecordDatabase {
   uint64_t verify_data_file(const std::filesystem::path& path);
 
  private:
+  void visit_range(const Snapshot& snapshot, std::string_view begin, std::string_view end,
+                   absl::FunctionRef<bool(std::string_view, std::string_view)> visitor) const;
+  std::string read_bitmap(const rocksdb::Snapshot* snapshot, const BitPosition& position) const;
   void write_batch(rocksdb::WriteBatch& batch);
   void check_status(const rocksdb::Status& status) const;
 

@@ -6,6 +6,7 @@
 #include <boost/endian/conversion.hpp>
 #include <map>
 #include <random>
+#include <set>
 #include <thread>
 
 #include "base/codec.h"
@@ -211,6 +212,61 @@ TEST_F(RecordStoreTest, KeepsAQueueOfNumberedKeysThroughCompactions) {
   ASSERT_EQ(pending.size(), kLength);
   EXPECT_EQ(pending.front().value, std::to_string(kEndNumber - kLength));
   EXPECT_EQ(store.scan_records("c", "d", kEndNumber).size(), kEndNumber - kLength);
+}
+
+std::string make_number_set_key(uint64_t number) {
+  std::string key(1 + sizeof number, kNumberSetKind);
+  boost::endian::store_big_u64(reinterpret_cast<uint8_t*>(&key[1]), number);
+  return key;
+}
+
+TEST_F(RecordStoreTest, BitmapsAndPlainKeysOfAnEarlierReleaseMatchAnOrderedSet) {
+  std::mt19937_64 random(1);
+  const auto make_key = [&] { return make_number_set_key((random() % 4 << 16) + 65'500 + random() % 70); };
+  std::set<std::string> model = {"b", "c", "d"};
+  while (model.size() < 50) model.insert(make_key());
+  {
+    const RecordStoreOptions options = make_record_store_options(kMemoryBytes);
+    rocksdb::DB* handle = nullptr;
+    ASSERT_TRUE(rocksdb::DB::Open({options.database, options.records}, get_path(), &handle).ok());
+    const std::unique_ptr<rocksdb::DB> database(handle);
+    for (const std::string& key : model) ASSERT_TRUE(database->Put({}, key, "").ok());
+  }
+  for (uint64_t index = 1; index <= 10; ++index) {
+    RecordStore store(get_path(), kMemoryBytes);
+    for (int lookup = 0; lookup < 200; ++lookup) {
+      const std::string begin = make_key().substr(0, random() % 14) + std::string(random() % 2, '\0');
+      const std::string end = random() % 4 == 0 ? "e" : make_key().substr(0, random() % 14);
+      const size_t max_count = 1 + random() % 100;
+      std::vector<Record> expected;
+      for (const std::string& key : model) {
+        if (begin <= key && key < end && expected.size() < max_count) expected.push_back({key, ""});
+      }
+      ASSERT_EQ(encode(store.scan_records(begin, end, max_count)), encode(expected));
+      const std::string key = make_key();
+      ASSERT_EQ(store.read_record(key).has_value(), model.contains(key));
+    }
+    std::vector<RecordWrite> writes(30);
+    for (RecordWrite& write : writes) {
+      model.erase(write.key = make_key());
+      if (random() % 4 != 0) write = {*model.insert(write.key).first, ""};
+    }
+    store.apply({index}, writes);
+    store.flush();
+  }
+}
+
+TEST_F(RecordStoreTest, ConsecutiveCommittedJobsTakeLessThanABitEach) {
+  constexpr uint64_t kJobCount = 200'000;
+  RecordStore store(get_path(), 64 * kMemoryBytes);
+  std::vector<RecordWrite> writes;
+  for (uint64_t number = 0; number < kJobCount; ++number) writes.push_back({make_number_set_key(number), ""});
+  store.apply({1}, writes);
+  store.flush();
+  uint64_t byte_count = 0;
+  for (const std::filesystem::path& path : store.list_data_files())
+    byte_count += std::filesystem::file_size(path);
+  EXPECT_LT(byte_count, kJobCount / 8);
 }
 
 TEST_F(RecordStoreTest, SnapshotIgnoresLaterApplies) {

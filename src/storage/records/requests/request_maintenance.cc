@@ -187,6 +187,7 @@ bool RequestStore::run_merge(Lock& lock) {
       inputs.push_back(generation);
       if (claimed_ids_.contains(generation.get_id())) inputs.clear();
     }
+    record_counts.reserve(inputs.size());
     for (const Generation& input : inputs) record_counts.push_back(input.entry.count_records());
     const size_t merged_count = plan_merge(record_counts);
     if (merged_count == 0) continue;

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "execution/prefetch/callback_guard.h"
+#include "execution/prefetch/prefetcher.h"
+
+namespace quorate::execution {
+
+// The loading of the pages of one batch that a follower will replay. Not thread-safe.
+class BatchPrefetch {
+ public:
+  // Batches are loaded this many entries ahead of the first one that has not started.
+  static constexpr uint64_t kLookaheadEntryCount = 1024;
+
+  // Does nothing if it has been called before.
+  void start(Prefetcher& prefetcher, const Batch& batch, const CallbackGuard& on_complete) {
+    if (!std::exchange(has_started_, true))
+      ticket_ = prefetcher.prefetch_batch(batch, on_complete.make_callback());
+  }
+
+  // Call only for the next batch to replay. It waits for a limited time, after which its workers read too.
+  bool should_wait() {
+    if (!ticket_ || ticket_->is_complete()) return false;
+    if (!deadline_) deadline_ = Clock::now() + kMaxWait;
+    return Clock::now() < *deadline_;
+  }
+
+ private:
+  static constexpr Duration kMaxWait = std::chrono::milliseconds(50);
+
+  bool has_started_ = false;
+  PrefetchTicket ticket_;
+  std::optional<TimePoint> deadline_;
+};
+
+}  // namespace quorate::execution

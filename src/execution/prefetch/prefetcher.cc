@@ -1,0 +1,117 @@
+#include "execution/prefetch/prefetcher.h"
+
+#include "execution/entry.h"
+#include "execution/prefetch/key_descents.h"
+#include "sql/jobs/job_record.h"
+
+namespace quorate::execution {
+namespace {
+
+// The loader's thread serves all commands, so it skips those that would take it long to decode or to plan.
+constexpr size_t kMaxWorkBytes = 256 * kKiB;
+constexpr size_t kMaxPayloadBytes = 4 * kMiB;
+constexpr size_t kMaxStatementCount = 256;
+
+}  // namespace
+
+struct Prefetcher::LoaderState {
+  explicit LoaderState(storage::PageStore& pages) : plans(pages) {}
+
+  SeekPlans plans;
+  RecentKeys recent_keys;
+};
+
+// Each part of the search is one command or job.
+class Prefetcher::WorkSearch final : public storage::PageSearch {
+ public:
+  WorkSearch(Prefetcher& prefetcher, std::vector<SharedBytes> works, std::optional<Batch> batch)
+      : prefetcher_(prefetcher), buffers_(std::move(works)), batch_(std::move(batch)) {}
+
+  void set_execution(SeekPlans::ExecutionToken execution) { execution_ = std::move(execution); }
+
+  bool add_roots(std::vector<storage::SearchStep>& steps) override {
+    try {
+      if (!descents_) start();
+      if (position_ < works_.size()) add_work(works_[position_++], steps);
+    } catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch): the execution reports it.
+    }
+    return position_ < works_.size();
+  }
+
+  void add_children(uint32_t tag, storage::ConstPageSpan page, bool was_cached,
+                    std::vector<storage::SearchStep>& steps) override {
+    descents_->add_children(tag, page, was_cached, steps);
+  }
+
+ private:
+  void start() {
+    std::unique_ptr<LoaderState>& state = prefetcher_.loader_state_;
+    if (!state) state = std::make_unique<LoaderState>(prefetcher_.pages_);
+    state->plans.set_schema_version(prefetcher_.pages_.open_committed_snapshot().get_schema_version());
+    descents_.emplace(state->recent_keys);
+    started_at_ = Clock::now();
+    for (const SharedBytes& work : buffers_) works_.emplace_back(*work);
+    if (!batch_) return;
+    const DecodedPayload payload = decode_payload(*batch_);
+    buffers_.push_back(payload.buffer);
+    for (const Entry& entry : payload.entries) works_.push_back(entry.work);
+  }
+
+  void add_work(std::string_view encoded_work, std::vector<storage::SearchStep>& steps) {
+    if (encoded_work.size() > kMaxWorkBytes) return;
+    SeekPlans& plans = prefetcher_.loader_state_->plans;
+    const DecodedWork decoded(encoded_work);
+    if (const auto* command = std::get_if<sql::Command>(&decoded.get_work())) {
+      const std::span statements(command->statements);
+      for (const sql::Statement& statement :
+           statements.first(std::min(statements.size(), kMaxStatementCount)))
+        descents_->add_roots(plans.find_statement_plan(statement, execution_), statement.parameters,
+                             started_at_, steps);
+    } else if (const auto* job = std::get_if<RunJob>(&decoded.get_work()); job != nullptr && !job->failure) {
+      const std::optional<std::string> record =
+          prefetcher_.records_.read_record(sql::make_pending_job_key(job->job_id));
+      if (!record) return;
+      const sql::JobCall call = sql::decode_job(*record).call;
+      descents_->add_roots(plans.find_job_plan(call.procedure, execution_), call.arguments, started_at_,
+                           steps);
+    }
+  }
+
+  Prefetcher& prefetcher_;
+  std::vector<SharedBytes> buffers_;  // They back `works_`.
+  const std::optional<Batch> batch_;
+  SeekPlans::ExecutionToken execution_;
+  std::vector<std::string_view> works_;
+  size_t position_ = 0;
+  TimePoint started_at_;
+  std::optional<KeyDescents> descents_;
+};
+
+Prefetcher::Prefetcher(storage::PageStore& pages, const storage::RecordReader& records)
+    : pages_(pages), records_(records) {}
+
+Prefetcher::~Prefetcher() {
+  pages_.get_loader().stop();
+}
+
+PrefetchTicket Prefetcher::prefetch_works(std::vector<SharedBytes> works, storage::LoadPriority priority,
+                                          std::function<void()> on_complete) {
+  return start_search(std::make_unique<WorkSearch>(*this, std::move(works), std::nullopt), priority,
+                      std::move(on_complete));
+}
+
+PrefetchTicket Prefetcher::prefetch_batch(Batch batch, std::function<void()> on_complete) {
+  if (batch.kind != BatchKind::kCommands || batch.payload->size() > kMaxPayloadBytes) return nullptr;
+  return start_search(std::make_unique<WorkSearch>(*this, std::vector<SharedBytes>(), std::move(batch)),
+                      storage::LoadPriority::kForeground, std::move(on_complete));
+}
+
+// The ticket owns the callback, so that expires when the work has been executed.
+PrefetchTicket Prefetcher::start_search(std::unique_ptr<WorkSearch> search, storage::LoadPriority priority,
+                                        std::function<void()> on_complete) {
+  auto callback = std::make_shared<const std::function<void()>>(std::move(on_complete));
+  search->set_execution(callback);
+  return pages_.get_loader().start_load(std::move(search), priority, [callback] { (*callback)(); });
+}
+
+}  // namespace quorate::execution

@@ -1,0 +1,44 @@
+// Loads the pages of commands and jobs before they run, by the keys in their parameters. All trees of all
+// commands are descended at once, so a group waits for the disk about as long as for its deepest search. See
+// journal/prefetch.md.
+#pragma once
+
+#include "base/batch.h"
+#include "storage/loading/page_loader.h"
+#include "storage/pages/page_store.h"
+#include "storage/records/record_store.h"
+
+namespace quorate::execution {
+
+// Keep it until the work has been executed. It is null if nothing is loaded.
+using PrefetchTicket = std::shared_ptr<storage::LoadTicket>;
+
+// Thread-safe. The calls only queue the work for the loader's thread, which also calls `on_complete`.
+class Prefetcher {
+ public:
+  // `records` has the pending jobs.
+  Prefetcher(storage::PageStore& pages, const storage::RecordReader& records);
+  // Stops the loader of `pages`.
+  ~Prefetcher();
+
+  // False while the data fits the cache. Loading ahead would then only cost time.
+  bool is_useful() const { return pages_.get_loader().is_data_cold(Clock::now()); }
+
+  // Each of `works` is an encoded Work.
+  PrefetchTicket prefetch_works(std::vector<SharedBytes> works, storage::LoadPriority priority,
+                                std::function<void()> on_complete);
+  PrefetchTicket prefetch_batch(Batch batch, std::function<void()> on_complete);
+
+ private:
+  struct LoaderState;
+  class WorkSearch;
+
+  PrefetchTicket start_search(std::unique_ptr<WorkSearch> search, storage::LoadPriority priority,
+                              std::function<void()> on_complete);
+
+  storage::PageStore& pages_;
+  const storage::RecordReader& records_;
+  std::unique_ptr<LoaderState> loader_state_;  // Only the loader's thread uses it, from its first search on.
+};
+
+}  // namespace quorate::execution
