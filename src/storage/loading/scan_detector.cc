@@ -21,7 +21,8 @@ ScanDetector::ReadAhead ScanDetector::handle_miss(PageNumber number, CachedPageS
   const auto is_parent = [&](PageNumber candidate) {
     children.clear();
     visit_cached_page(candidate, [&](const PageBytes& page, ContentId) {
-      for (size_t index = 0; index < count_child_pages(page); ++index) children.push_back(get_child_page(page, index));
+      for (size_t index = 0; index < count_child_pages(page); ++index)
+        children.push_back(get_child_page(page, index));
     });
     return std::ranges::count(children, number) != 0;
   };
