@@ -69,7 +69,7 @@ TEST_F(TranslationTest, UntypedParameterFollowsTheValueOfAnUntypedColumn) {
   EXPECT_EQ(run("SELECT a FROM t WHERE $1 = a", {"5"}), "5");
   EXPECT_EQ(run("SELECT a FROM t WHERE (a, 1) = ($1, 1)", {"20"}), "20");
   EXPECT_EQ(run("SELECT a FROM t WHERE a BETWEEN $1 AND $2", {"4", "30"}), "5;20");
-  EXPECT_EQ(run("SELECT $1 = json_extract('[5]', '$[0]')", {"5"}), "42P18");
+  EXPECT_EQ(run("SELECT $1 = json_extract('[5]', '$[0]')", {"5"}), "t");
 }
 
 TEST_F(TranslationTest, UntypedParameterMatchesNumbersAndTextInEachFormOfEquality) {
@@ -261,7 +261,7 @@ TEST_F(TranslationTest, ComputesWithDates) {
       {"SELECT now() + 1", "42883"},
       {"SELECT current_date * 2", "42883"},
       {"SELECT '9999-12-31'::date + 1", "22008"},
-      {"SELECT INTERVAL '1 day'", "0A000"},
+      {"SELECT INTERVAL '1 day'", "1 day"},
   });
 }
 
@@ -333,7 +333,7 @@ TEST_F(TranslationTest, ComparesWithArrays) {
                   {"SELECT i FROM t WHERE i = ANY(SELECT 2)", "2"},
                   {"SELECT 1 FROM json_each('[1]') WHERE value = ANY('{1}')", "42P18"},
                   {"SELECT 1 FROM t WHERE missing = ANY('{1}')", "42703"},
-                  {"SELECT i FROM t WHERE i > ANY('{1}')", "0A000"}});
+                  {"SELECT i FROM t WHERE i > ANY('{1}')", "2;3"}});
 }
 
 TEST_F(TranslationTest, TranslatesDefinitions) {

@@ -89,9 +89,9 @@ def test_untyped_parameter_matches_untyped_number(connection, unique_name, condi
 
 
 @pytest.mark.parametrize("argument", ["%s", "%s::jsonb"])
-def test_jsonb_each_of_postgres_is_refused(connection, argument):
-    with pytest.raises(psycopg.errors.FeatureNotSupported):
-        connection.execute(f"SELECT value FROM jsonb_each({argument})", ['{"a": true}'])
+def test_jsonb_each_without_a_path_is_that_of_postgres(connection, argument):
+    query = f"SELECT * FROM jsonb_each({argument})"
+    assert connection.execute(query, ['{"a": true}']).fetchall() == [("a", True)]
     query = f"SELECT key FROM jsonb_each({argument}, '$')"
     assert connection.execute(query, ['{"a": true}']).fetchall() == [("a",)]
 

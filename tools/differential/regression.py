@@ -100,7 +100,8 @@ def compare_statement(postgres: pq.abc.PGconn, quorate: pq.abc.PGconn,
     return "different", f"PostgreSQL: {list(missing)[:2]}; Quorate: {list(surplus)[:2]}"
 
 
-def load_shared_tables(postgres: pq.abc.PGconn, quorate: pq.abc.PGconn, directory: Path) -> None:
+def load_shared_tables(postgres: pq.abc.PGconn, quorate: pq.abc.PGconn, directory: Path,
+                       has_indexes: bool) -> None:
     """Runs test_setup.sql, and loads its data files into the tables that both servers have."""
     script = (directory / "sql" / "test_setup.sql").read_text()
     for statement in split_statements(script):
@@ -115,7 +116,7 @@ def load_shared_tables(postgres: pq.abc.PGconn, quorate: pq.abc.PGconn, director
     for copy, table in (("onek2", "onek"), ("tenk2", "tenk1")):
         compare_statement(postgres, quorate, f"INSERT INTO {copy} SELECT * FROM {table}")
     for statement in split_statements((directory / "sql" / "create_index.sql").read_text()):
-        if re.match(r"CREATE INDEX (onek|tenk)\w* ON \w+ USING btree", statement):
+        if has_indexes and re.match(r"CREATE INDEX (onek|tenk)\w* ON \w+ USING btree", statement):
             compare_statement(postgres, quorate, statement.replace(" int4_ops", "").replace(" name_ops", ""))
 
 
@@ -128,10 +129,12 @@ def run_file(arguments: argparse.Namespace, connection_string: str, file_name: s
         for connection in (postgres, quorate):
             stack.callback(connection.finish)
             run_statement(connection, "SET statement_timeout = '5s'")
-        load_shared_tables(postgres, quorate, arguments.directory)
+        # The windows of window.sql depend on the order of a scan, which an index would change.
+        load_shared_tables(postgres, quorate, arguments.directory, has_indexes=file_name != "window")
         statements = split_statements((arguments.directory / "sql" / f"{file_name}.sql").read_text())
-        return [Result(file_name, statement, *outcome) for statement in statements
-                if (outcome := compare_statement(postgres, quorate, statement))]
+        results = [Result(file_name, statement, *outcome) for statement in statements
+                   if (outcome := compare_statement(postgres, quorate, statement))]
+    return results
 
 
 def print_report(results: list[Result], arguments: argparse.Namespace) -> None:

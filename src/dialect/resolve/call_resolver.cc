@@ -234,6 +234,8 @@ ValueType Resolver::convert_arguments(Expression& call, const std::string& name,
     } else if (parameter == kAsText) {
       coercer_.cast_to(argument, {kText});
     } else if (parameter == kAsJson) {
+      if (argument.is_flexible && call.operands.size() == 1 && !signature.has_trait(kVariadic))
+        refuse_unknown_polymorphic_type(call, cursor_);
       convert_to_json_text(argument, coercer_);
     } else if (parameter == kAsOutput) {
       coercer_.convert_to_output(argument);

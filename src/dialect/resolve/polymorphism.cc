@@ -48,9 +48,7 @@ Type unify_polymorphic_arguments(Expression& call, const Signature& signature, C
   }
   if (!element_type &&
       (signature.has_trait(kAggregate) || std::ranges::count(signature.parameters, kAnyElement) == 0))
-    cursor.throw_error(call.token_index, sqlstate::kDatatypeMismatch,
-                       "could not determine polymorphic type because input has type unknown",
-                       "Cast the argument.");
+    refuse_unknown_polymorphic_type(call, cursor);
   // A CHAR beside an array of text is compared as text.
   if (element_type == kChar && is_text_type(get_element_type(own_array_type))) element_type = kText;
   const Type element = element_type.value_or(kText);
@@ -66,6 +64,12 @@ Type unify_polymorphic_arguments(Expression& call, const Signature& signature, C
     coercer.widen_numeric(call.operands[index]);
   }
   return array_type;
+}
+
+void refuse_unknown_polymorphic_type(const Expression& call, const TokenCursor& cursor) {
+  cursor.throw_error(call.token_index, sqlstate::kDatatypeMismatch,
+                     "could not determine polymorphic type because input has type unknown",
+                     "Cast the argument.");
 }
 
 Type prepare_array_element(Expression& element, Coercer& coercer, const TokenCursor& cursor) {

@@ -10,6 +10,8 @@ namespace quorate::sql {
 Type unify_polymorphic_arguments(Expression& call, const Signature& signature, Coercer& coercer,
                                  const TokenCursor& cursor);
 
+[[noreturn]] void refuse_unknown_polymorphic_type(const Expression& call, const TokenCursor& cursor);
+
 // The array type whose elements can hold the resolved `element`, which gets the form that they have.
 Type prepare_array_element(Expression& element, Coercer& coercer, const TokenCursor& cursor);
 

@@ -71,7 +71,7 @@ TEST(StatementTest, RefusesWithSqlstate) {
       {"SELECT $65536", "42P02"},
       {"SELECT 1; SELECT 2", "42601"},
       {"SELECT 'open", "42601"},
-      {"SELECT ?", "42601"},
+      {"SELECT !", "42601"},
       {"SELECT 1 WITH (request_id = 'a')", "42601"},
       {"CALL p() WITH (request = 'a')", "42601"},
       {"SELECT '\xff'", "22021"},

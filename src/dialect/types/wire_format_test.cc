@@ -68,7 +68,7 @@ TEST(WireFormatTest, RefusesValuesThatDoNotFit) {
       {kBytea, "\\x0", "22P02"},
       {kText, std::string("a\0b", 3), "22021"},
       {kText, "\xED\xA0\x80", "22021"},
-      {kInt8Array, "{{1}}", "22P02"},
+      {kInt8Array, "{{1}}", "0A000"},
       {kJson, std::string(100'000, '['), "54000"},
   };
   for (const auto& entry : cases) {

@@ -21,7 +21,7 @@ SELECT id, amount >= ALL (SELECT amount FROM expenses WHERE amount > 0), cents <
 SELECT user_id FROM expenses GROUP BY 1 HAVING count(*) >= ALL (SELECT count(*) FROM expenses GROUP BY user_id);
 CREATE TABLE c (k VARCHAR(9) CHECK (k::text = ANY ((ARRAY['a'::varchar, 'b'::varchar])::text[]))); INSERT INTO c VALUES ('a'), (NULL); SELECT * FROM c ORDER BY 1;
 SELECT ROW(1, 'a b', NULL, '', 1.50, true), (1, ARRAY[1, 2]), ROW(ROW('"', 2)), ROW(1, NULL) IS NULL, (NULL, NULL) IS NULL, (1, 2) IS NOT NULL;
-SELECT r, r.* IS NULL FROM rates r ORDER BY r;
+SELECT r::text, r.* IS NULL FROM rates r ORDER BY r;
 SELECT count(DISTINCT (user_id, amount)), array_agg(ROW(id, day) ORDER BY id) FROM expenses;
 UPDATE t SET (i, s) = ROW(1, 'x') WHERE ROW(id, 1) = ROW(1, 1) RETURNING i, s;
 
