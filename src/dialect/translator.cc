@@ -6,6 +6,7 @@
 #include "base/sqlstate.h"
 #include "dialect/catalog/catalog.h"
 #include "dialect/functions/text.h"
+#include "dialect/lower/translate_lowered.h"
 #include "dialect/resolve/resolver.h"
 
 namespace quorate::sql {
@@ -51,7 +52,8 @@ Translation translate_data_statement(std::string_view text, ResolverContext& con
 // Translates a statement that the client did not write, so that a position in it would mislead.
 Translation translate_generated_statement(std::string_view text, ResolverContext& context) {
   try {
-    Translation translation = translate_data_statement(text, context);
+    Translation translation = translate_lowered(
+        text, context, [&](std::string_view lowered) { return translate_data_statement(lowered, context); });
     translation.source_map.clear();
     return translation;
   } catch (const SqlException& exception) {
@@ -101,7 +103,7 @@ Translation translate_copy_to(const CopyDetails& copy, ResolverContext& context)
       context);
 }
 
-Translation translate_body(std::string_view text, const ParsedStatement& parsed, ResolverContext& context) {
+Translation translate_source(std::string_view text, const ParsedStatement& parsed, ResolverContext& context) {
   if (parsed.kind == StatementKind::kCopyTo)
     return translate_copy_to(std::get<CopyDetails>(parsed.details), context);
   if (parsed.kind != StatementKind::kCall && parsed.kind != StatementKind::kDdl) {
@@ -127,6 +129,11 @@ Translation translate_body(std::string_view text, const ParsedStatement& parsed,
   translation.argument_types = std::move(context.argument_types);
   resolver.render_text(translation);
   return translation;
+}
+
+Translation translate_body(std::string_view text, const ParsedStatement& parsed, ResolverContext& context) {
+  return translate_lowered(
+      text, context, [&](std::string_view lowered) { return translate_source(lowered, parsed, context); });
 }
 
 // SQLite lets a recursion change a number's type, so a definition that was written for it is not refused for
