@@ -1,5 +1,9 @@
 #pragma once
 
+#include <linux/futex.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
 #include <atomic>
 #include <boost/atomic/detail/pause.hpp>
 #include <mutex>
@@ -11,33 +15,40 @@ namespace quorate {
 class AdaptiveMutex {
  public:
   void lock() {
-    int spin_count = 0;
-    while (is_locked_.load(std::memory_order_relaxed) || !mutex_.try_lock()) {
-      if (++spin_count == kMaxSpinCount) {
-        mutex_.lock();
-        break;
-      }
-      boost::atomics::detail::pause();
-    }
-    is_locked_.store(true, std::memory_order_relaxed);
+    if (!try_lock()) [[unlikely]]
+      lock_contended();
   }
 
   bool try_lock() {
-    if (!mutex_.try_lock()) return false;
-    is_locked_.store(true, std::memory_order_relaxed);
-    return true;
+    int expected = kUnlocked;
+    return state_.compare_exchange_strong(expected, kLocked, std::memory_order_acquire);
   }
 
   void unlock() {
-    is_locked_.store(false, std::memory_order_relaxed);
-    mutex_.unlock();
+    if (state_.exchange(kUnlocked, std::memory_order_release) == kContended) [[unlikely]]
+      call_futex(FUTEX_WAKE_PRIVATE, 1);
   }
 
  private:
   static constexpr int kMaxSpinCount = 1000;
+  static constexpr int kUnlocked = 0;
+  static constexpr int kLocked = 1;
+  static constexpr int kContended = 2;  // A thread may be sleeping.
 
-  std::mutex mutex_;
-  std::atomic<bool> is_locked_ = false;  // A hint that spinners can read without taking the cache line.
+  [[gnu::noinline]] void lock_contended() {
+    for (int spin_count = 0; spin_count < kMaxSpinCount; ++spin_count) {
+      if (state_.load(std::memory_order_relaxed) == kUnlocked && try_lock()) return;
+      boost::atomics::detail::pause();
+    }
+    while (state_.exchange(kContended, std::memory_order_acquire) != kUnlocked)
+      call_futex(FUTEX_WAIT_PRIVATE, kContended);
+  }
+
+  void call_futex(int operation, int value) {
+    syscall(SYS_futex, &state_, operation, value, nullptr, nullptr, 0);
+  }
+
+  std::atomic<int> state_ = kUnlocked;
 };
 
 }  // namespace quorate

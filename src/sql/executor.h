@@ -4,6 +4,7 @@
 #include <memory>
 #include <mutex>
 
+#include "base/adaptive_mutex.h"
 #include "dialect/command.h"
 #include "dialect/user.h"
 #include "sqlite/environment.h"
@@ -76,7 +77,7 @@ class Executor {
   // While `is_in_use` is set, release_idle_sessions leaves the sessions alone.
   void set_in_use(bool Executor::* is_in_use, bool value);
 
-  std::mutex use_mutex_;  // Guards the three flags.
+  AdaptiveMutex use_mutex_;  // Guards the three flags.
   bool is_in_command_ = false;
   bool is_in_local_transaction_ = false;
   bool was_used_ = false;

@@ -14,31 +14,27 @@ void Hasher::add_result(const StatementResult& result) {
 
 Digest Hasher::get_digest() const {
   XXH128_canonical_t canonical;
-  XXH128_canonicalFromHash(&canonical, XXH3_128bits(buffer_.bytes.data(), buffer_.size));
+  XXH128_canonicalFromHash(&canonical, XXH3_128bits(buffer_.get_bytes().data(), buffer_.get_size()));
   return std::bit_cast<Digest>(canonical);
 }
 
 Digest Hasher::take_digest() {
   const Digest digest = get_digest();
   clear();
-  if (buffer_.bytes.size() > 4 * kChunkBytes) buffer_ = {};
+  if (buffer_.get_capacity() > 4 * kChunkBytes) buffer_ = {};
   return digest;
 }
 
 void Hasher::roll_back_to_savepoint() {
-  buffer_.size = has_saved_bytes_ ? 0 : savepoint_size_;
+  buffer_.truncate(has_saved_bytes_ ? 0 : savepoint_size_);
   if (std::exchange(has_saved_bytes_, false)) buffer_.append(saved_bytes_.data(), saved_bytes_.size());
 }
 
-void Hasher::Buffer::grow(size_t byte_count) {
-  bytes.resize(std::max(size + byte_count, std::min(2 * bytes.size(), 2 * kChunkBytes)));
-}
-
 void Hasher::fold_buffer() {
-  if (!std::exchange(has_saved_bytes_, true)) saved_bytes_.assign(buffer_.bytes.data(), savepoint_size_);
+  if (!std::exchange(has_saved_bytes_, true)) saved_bytes_ = buffer_.get_bytes().substr(0, savepoint_size_);
   const Digest digest = get_digest();
-  buffer_.size = 0;
-  if (buffer_.bytes.size() > 4 * kChunkBytes) buffer_ = {};
+  buffer_.truncate(0);
+  if (buffer_.get_capacity() > 4 * kChunkBytes) buffer_ = {};
   encode_to(buffer_, digest);
 }
 

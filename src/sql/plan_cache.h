@@ -4,9 +4,11 @@
 #include "dialect/syntax/literal_template.h"
 #include "dialect/types/time_zone.h"
 #include "sql/compiled_statement.h"
+#include "sql/plain_arguments.h"
 
 namespace quorate::sql {
 
+class ProcedurePlan;
 class TemplateCache;
 
 // Counts a plan's memory in its PlanCache and in the process's total, until its destruction.
@@ -43,6 +45,10 @@ class StatementPlan {
   // After compile: the parameters of the template that it returned, or nothing if it compiled the plan's
   // text.
   const std::vector<Value>& get_literals() const { return literals_; }
+
+  // StatementRunner sets these on first use.
+  std::shared_ptr<ProcedurePlan> called_procedure;
+  std::optional<PlainArguments> plain_arguments;
 
  private:
   std::string text_;

@@ -27,11 +27,6 @@ bool has_translated_parameters(StatementKind kind) {
   return is_query_kind(kind) && kind != StatementKind::kCopyFrom;
 }
 
-bool is_option_parameter(const ParsedStatement& parsed, size_t number) {
-  return (parsed.request_id && parsed.request_id->parameter_number == number) ||
-         (parsed.priority && parsed.priority->parameter_number == number);
-}
-
 std::string_view trim_whitespace(std::string_view text) {
   constexpr std::string_view kWhitespace = " \t\r\n";
   text.remove_prefix(std::min(text.find_first_not_of(kWhitespace), text.size()));
@@ -96,7 +91,7 @@ StatementDescription StatementRunner::describe_statement(StatementPlan& plan) {
   const Translation& translation = plan.compile(context_).get_translation();
   if (!plan.get_literals().empty()) return {{}, translation.columns};
   if (parsed.kind != StatementKind::kCall) return {translation.parameter_types, translation.columns};
-  return {translation.parameter_types, get_called_procedure(plan)->describe_result(context_)};
+  return {translation.parameter_types, get_called_procedure(plan).describe_result(context_)};
 }
 
 StatementResult StatementRunner::run_statement(StatementPlan& plan, const Statement& statement) {
@@ -105,9 +100,11 @@ StatementResult StatementRunner::run_statement(StatementPlan& plan, const Statem
     throw SqlException(sqlstate::kUndefinedParameter,
                        fmt::format("there is no parameter ${}", parsed.parameter_count));
   }
-  const absl::Cleanup release = [&] { release_large_buffers(arguments_); };
+  const absl::Cleanup release = [&] {
+    if (!std::exchange(viewed_arguments_, std::nullopt)) release_large_buffers(arguments_);
+  };
   if (parsed.request_id) return run_request(plan, statement);
-  convert_arguments(plan, statement);
+  if (!try_view_arguments(plan, statement)) convert_arguments(plan, statement);
   return run_with_arguments(plan, statement);
 }
 
@@ -121,11 +118,16 @@ StatementResult StatementRunner::run_request(StatementPlan& plan, const Statemen
   context_.check_may_write("a statement with a request ID", Role::kReadWrite);
   if (context_.inputs.is_recording()) context_.sequences.last_request_key = key;
 
-  convert_arguments(plan, statement);
   const auto version = FingerprintVersion::kTyped;
-  request_ = {std::move(key),
-              compute_fingerprint(plan, statement, statement.parameters, statement.parameter_types, version),
-              compute_converted_fingerprint(plan, statement, version), version};
+  if (try_view_arguments(plan, statement)) {
+    const auto [raw_fingerprint, converted_fingerprint] = compute_plain_fingerprints(plan, statement);
+    request_ = {std::move(key), raw_fingerprint, converted_fingerprint, version};
+  } else {
+    convert_arguments(plan, statement);
+    request_ = {std::move(key),
+                compute_fingerprint(plan, statement, statement.parameters, statement.parameter_types, version),
+                compute_converted_fingerprint(plan, statement, version), version};
+  }
   StatementResult result = run_with_arguments(plan, statement);
   context_.records.write_record(
       request_->key,
@@ -223,7 +225,7 @@ Fingerprint StatementRunner::compute_converted_fingerprint(StatementPlan& plan, 
   std::vector<Value> stored_forms;
   if (has_numeric_argument_) {
     stored_forms = arguments_;
-    remove_numeric_scales(get_called_procedure(plan)->get_details(), stored_forms);
+    remove_numeric_scales(get_called_procedure(plan).get_details(), stored_forms);
   }
   for (const Value& argument : has_numeric_argument_ ? stored_forms : arguments_)
     add_argument(fingerprint_hasher_, argument);
@@ -248,6 +250,39 @@ Fingerprint StatementRunner::compute_failure_fingerprint(StatementPlan& plan, co
   return compute_fingerprint(plan, statement, arguments, types, FingerprintVersion::kTyped);
 }
 
+bool StatementRunner::try_view_arguments(StatementPlan& plan, const Statement& statement) {
+  const ParsedStatement& parsed = plan.get_parsed();
+  constexpr size_t kMaxBytes = Hasher::kChunkBytes / 2;
+  if (!has_translated_parameters(parsed.kind) || !statement.copy_data.empty() || plan.get_text().size() >= kMaxBytes / 2)
+    return false;
+  if (!plan.plain_arguments) {
+    const Translation& translation = plan.compile(context_).get_translation();
+    if (parsed.kind == StatementKind::kCall && !is_direct_call(plan)) return false;
+    plan.plain_arguments.emplace(parsed, translation, parsed.kind == StatementKind::kCall ? &get_called_procedure(plan).get_details() : nullptr);
+  }
+  viewed_arguments_ = plan.plain_arguments->view_arguments(statement.parameters, kMaxBytes);
+  return viewed_arguments_.has_value();
+}
+
+std::pair<Fingerprint, Fingerprint> StatementRunner::compute_plain_fingerprints(StatementPlan& plan,
+                                                                                const Statement& statement) {
+  const ParsedStatement& parsed = plan.get_parsed();
+  if (parsed.kind != StatementKind::kCall) {
+    const Fingerprint fingerprint = compute_fingerprint(plan, statement, statement.parameters, {}, FingerprintVersion::kTyped);
+    return {fingerprint, fingerprint};
+  }
+  argument_hasher_.clear();
+  for (const Value& argument : *viewed_arguments_) add_argument(argument_hasher_, argument);
+  const auto hash_with_prefix = [&](const auto&... prefix) {
+    fingerprint_hasher_.add_values(prefix...);
+    fingerprint_hasher_.add_values_of(argument_hasher_);
+    return take_fingerprint(fingerprint_hasher_);
+  };
+  std::string buffer;
+  return {hash_with_prefix(trim_whitespace(get_statement_body(plan.get_text(), parsed, buffer)), statement.copy_data),
+          hash_with_prefix(std::get<ProcedureDetails>(parsed.details).name)};
+}
+
 void StatementRunner::convert_arguments(StatementPlan& plan, const Statement& statement) {
   if (!has_translated_parameters(plan.get_parsed().kind)) {
     arguments_ = statement.parameters;
@@ -261,8 +296,8 @@ void StatementRunner::convert_arguments(StatementPlan& plan, const Statement& st
     }
     return;
   }
-  const std::shared_ptr<ProcedurePlan> procedure = get_called_procedure(plan);
-  const std::vector<ProcedureParameter>& parameters = procedure->get_details().parameters;
+  ProcedurePlan& procedure = get_called_procedure(plan);
+  const std::vector<ProcedureParameter>& parameters = procedure.get_details().parameters;
   has_numeric_argument_ = std::ranges::any_of(
       parameters, [](const auto& parameter) { return parameter.type.type == Type::kNumeric; });
   arguments_.resize(translation.call_arguments.size());
@@ -279,7 +314,7 @@ void StatementRunner::convert_arguments(StatementPlan& plan, const Statement& st
     convert_parameter(translation, operand.parameter_number, arguments_[index]);
     argument_types_[index] = declared_type;
   }
-  convert_call_arguments(procedure->get_details(), arguments_, argument_types_);
+  convert_call_arguments(procedure.get_details(), arguments_, argument_types_);
 }
 
 bool StatementRunner::is_direct_call(StatementPlan& plan) {
@@ -287,9 +322,12 @@ bool StatementRunner::is_direct_call(StatementPlan& plan) {
          plan.compile(context_).get_translation().text.empty();
 }
 
-std::shared_ptr<ProcedurePlan> StatementRunner::get_called_procedure(const StatementPlan& plan) {
-  return plans_.get_procedure_plan(context_.schema,
-                                   std::get<ProcedureDetails>(plan.get_parsed().details).name);
+ProcedurePlan& StatementRunner::get_called_procedure(StatementPlan& plan) {
+  if (plan.called_procedure == nullptr) {
+    plan.called_procedure =
+        plans_.get_procedure_plan(context_.schema, std::get<ProcedureDetails>(plan.get_parsed().details).name);
+  }
+  return *plan.called_procedure;
 }
 
 StatementResult StatementRunner::run_with_arguments(StatementPlan& plan, const Statement& statement) {
@@ -302,7 +340,7 @@ StatementResult StatementRunner::run_with_arguments(StatementPlan& plan, const S
     case StatementKind::kRead:
     case StatementKind::kWrite:
     case StatementKind::kCopyTo:
-      row_count = run_compiled(plan, plan.compile(context_), arguments_, result);
+      row_count = run_compiled(plan, plan.compile(context_), get_arguments(), result);
       break;
     case StatementKind::kCall:
       run_call(plan, result);
@@ -329,15 +367,15 @@ StatementResult StatementRunner::run_with_arguments(StatementPlan& plan, const S
 }
 
 void StatementRunner::run_call(StatementPlan& plan, StatementResult& result) {
-  const std::shared_ptr<ProcedurePlan> procedure = get_called_procedure(plan);
+  ProcedurePlan& procedure = get_called_procedure(plan);
   if (!is_direct_call(plan)) {
     StatementResult evaluated;
     plan.compile(context_).run(arguments_, &evaluated);
     arguments_ = std::move(evaluated.values);
-    convert_call_arguments(procedure->get_details(), arguments_,
+    convert_call_arguments(procedure.get_details(), arguments_,
                            plan.compile(context_).get_translation().argument_types);
   }
-  call_procedure(context_, *procedure, arguments_, &result);
+  call_procedure(context_, procedure, get_arguments(), &result);
 }
 
 uint64_t StatementRunner::run_copy_from(StatementPlan& plan, const Statement& statement) {

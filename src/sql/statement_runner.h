@@ -51,9 +51,14 @@ class StatementRunner {
   // statement's parameters.
   void convert_arguments(StatementPlan& plan, const Statement& statement);
   bool is_direct_call(StatementPlan& plan);
-  std::shared_ptr<ProcedurePlan> get_called_procedure(const StatementPlan& plan);
+  ProcedurePlan& get_called_procedure(StatementPlan& plan);
+  // Sets `viewed_arguments_` instead, and returns true, if convert_arguments would only copy parameters.
+  bool try_view_arguments(StatementPlan& plan, const Statement& statement);
+  std::span<const Value> get_arguments() const { return viewed_arguments_.value_or(std::span(arguments_)); }
+  // The raw and the converted fingerprint after try_view_arguments, from one encoding of the arguments.
+  std::pair<Fingerprint, Fingerprint> compute_plain_fingerprints(StatementPlan& plan, const Statement& statement);
 
-  // These run after convert_arguments.
+  // These run after convert_arguments or try_view_arguments.
   StatementResult run_with_arguments(StatementPlan& plan, const Statement& statement);
   void run_call(StatementPlan& plan, StatementResult& result);
   uint64_t run_copy_from(StatementPlan& plan, const Statement& statement);
@@ -63,7 +68,9 @@ class StatementRunner {
   std::vector<Value> arguments_;       // A member, so that repeated statements reuse its strings' buffers.
   bool has_numeric_argument_ = false;  // Among the `arguments_` of a direct call.
   std::vector<Type> argument_types_;   // Their source types.
+  std::optional<std::span<const Value>> viewed_arguments_;
   Hasher fingerprint_hasher_;
+  Hasher argument_hasher_;
   std::optional<Request> request_;
 };
 

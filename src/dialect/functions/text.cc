@@ -52,6 +52,18 @@ bool is_ascii_word(const char* data) {
 bool is_ascii(std::string_view text) {
   if (text.size() < sizeof(uint64_t))
     return std::ranges::all_of(text, [](char byte) { return static_cast<int8_t>(byte) > 0; });
+  using Bytes = int8_t __attribute__((vector_size(16)));
+  if (text.size() >= 2 * sizeof(Bytes)) {
+    const auto find_other_bytes = [&](size_t offset) {
+      Bytes bytes;
+      std::memcpy(&bytes, text.data() + offset, sizeof bytes);
+      return bytes <= 0;
+    };
+    Bytes found = find_other_bytes(text.size() - sizeof(Bytes));
+    for (size_t offset = 0; offset + sizeof(Bytes) < text.size(); offset += sizeof(Bytes))
+      found |= find_other_bytes(offset);
+    return std::bit_cast<__int128>(found) == 0;
+  }
   const char* const last_word = text.data() + text.size() - sizeof(uint64_t);
   for (const char* word = text.data(); word < last_word; word += sizeof(uint64_t)) {
     if (!is_ascii_word(word)) return false;

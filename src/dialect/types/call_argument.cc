@@ -28,7 +28,7 @@ std::optional<JobTarget> parse_job_target(const Value& value) {
   const auto* blob = std::get_if<Blob>(&value);
   if (blob == nullptr) return std::nullopt;
   auto [oids, name] = split_once(blob->bytes, ':');
-  JobTarget target{std::string(name)};
+  JobTarget target{name};
   while (!oids.empty()) {
     const auto [oid_text, rest] = split_once(oids, ',');
     uint32_t oid = 0;

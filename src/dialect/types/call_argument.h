@@ -4,6 +4,8 @@
 #include <optional>
 #include <vector>
 
+#include <absl/container/inlined_vector.h>
+
 #include "dialect/types/types.h"
 
 namespace quorate::sql {
@@ -15,8 +17,8 @@ void convert_argument(Value& value, Type source, DeclaredType target);
 
 // The first argument of enqueue: a procedure's name, or a blob of format_type_prefix and the name.
 struct JobTarget {
-  std::string procedure_name;
-  std::vector<Type> argument_types;  // Empty if the arguments have the parameters' types.
+  std::string_view procedure_name;  // In the argument.
+  absl::InlinedVector<Type, 8> argument_types;  // Empty if the arguments have the parameters' types.
 };
 
 std::string format_type_prefix(std::span<const Type> argument_types);

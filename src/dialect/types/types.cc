@@ -43,9 +43,16 @@ constexpr auto kTypes = std::to_array<TypeProperties>({
     {Type::kOidVector, Type::kUnknown, -1, "oidvector", "oidvector"},
 });
 
-const TypeProperties* find_properties(Type type, Type TypeProperties::* field = &TypeProperties::type) {
-  const auto* properties = std::ranges::find(kTypes, type, field);
-  return type == Type::kUnknown || properties == kTypes.end() ? nullptr : properties;
+// Every conversion of a value asks, so a table by OID replaces a search.
+template <Type TypeProperties::* field = &TypeProperties::type>
+const TypeProperties* find_properties(Type type) {
+  static constexpr auto kRowNumbers = [] {
+    std::array<uint8_t, static_cast<size_t>(std::ranges::max(kTypes, {}, field).*field) + 1> numbers{};
+    for (size_t number = kTypes.size(); number > 0; --number) numbers[static_cast<size_t>(kTypes[number - 1].*field)] = number;
+    return numbers;
+  }();
+  const auto oid = static_cast<size_t>(type);
+  return type == Type::kUnknown || oid >= kRowNumbers.size() || kRowNumbers[oid] == 0 ? nullptr : &kTypes[kRowNumbers[oid] - 1];
 }
 
 // `name` is in lower case, with single spaces and without modifiers.
@@ -288,7 +295,7 @@ int16_t get_type_size(Type type) {
 
 Type get_element_type(Type array_type) {
   if (is_vector_type(array_type)) return array_type == Type::kInt2Vector ? Type::kInt2 : Type::kOid;
-  const TypeProperties* properties = find_properties(array_type, &TypeProperties::array_type);
+  const TypeProperties* properties = find_properties<&TypeProperties::array_type>(array_type);
   return properties != nullptr ? properties->type : Type::kUnknown;
 }
 

@@ -63,6 +63,20 @@ const uint8_t* find_body(const uint8_t* page, size_t index) {
   return {{body, local_size}, size};
 }
 
+[[gnu::always_inline]] inline Cell parse_cell(const uint8_t* page, size_t index) {
+  if (find_cell(page, index) < page + get_content_start(page)) reject_page();
+  const uint8_t* const body = find_body(page, index);
+  const uint8_t* end = body;
+  if (get_page_type(page) == PageType::kTableInterior) {
+    read_varint(end);
+    if (end > page + kUsableBytes) reject_page();
+  } else {
+    const Payload payload = parse_payload(page, body);
+    end = std::to_address(payload.local_bytes.end()) + (payload.has_overflow() ? kPageNumberBytes : 0);
+  }
+  return {{body, end}, is_leaf(page) ? 0 : load_big_u32(body - kPageNumberBytes)};
+}
+
 [[gnu::noinline]] int compare_any_body(const uint8_t* page, const uint8_t* body, const SearchKey& key) {
   const Payload payload = parse_payload(page, body);
   if (const std::optional<int> result = compare_record(payload.local_bytes, key.fields, key.order))
@@ -148,17 +162,7 @@ size_t count_local_bytes(size_t payload_size, bool is_table) {
 }
 
 Cell get_cell(const uint8_t* page, size_t index) {
-  if (find_cell(page, index) < page + get_content_start(page)) reject_page();
-  const uint8_t* const body = find_body(page, index);
-  const uint8_t* end = body;
-  if (get_page_type(page) == PageType::kTableInterior) {
-    read_varint(end);
-    if (end > page + kUsableBytes) reject_page();
-  } else {
-    const Payload payload = parse_payload(page, body);
-    end = std::to_address(payload.local_bytes.end()) + (payload.has_overflow() ? kPageNumberBytes : 0);
-  }
-  return {{body, end}, is_leaf(page) ? 0 : load_big_u32(body - kPageNumberBytes)};
+  return parse_cell(page, index);
 }
 
 PageNumber get_child(const uint8_t* page, size_t index) {
@@ -288,7 +292,7 @@ void build_page(uint8_t* page, PageType type, std::span<const Cell> cells, PageN
     const size_t byte_count = count_cell_bytes(cell, type);
     if (byte_count > offset - pointer_offset) reject_page();  // Only overlapping cells do not fit.
     offset -= byte_count - 2;
-    std::memset(page + offset, 0, kMinCellBytes);
+    if (cell.body.size() < kMinCellBytes) std::memset(page + offset, 0, kMinCellBytes);
     write_cell(page + offset, cell, type);
     store_big_u16(page + std::exchange(pointer_offset, pointer_offset + 2), offset);
   }
@@ -302,7 +306,7 @@ Node::Node(const uint8_t* page, bool copies_page) : type(get_page_type(page)) {
   if (copies_page) page = static_cast<const uint8_t*>(std::memcpy(copy_, page, kPageBytes));
   const size_t cell_count = get_cell_count(page);
   cells.reserve(cell_count + 2);
-  for (size_t index = 0; index < cell_count; ++index) cells.push_back(get_cell(page, index));
+  for (size_t index = 0; index < cell_count; ++index) cells.push_back(parse_cell(page, index));
   if (!is_leaf(type)) right_child = get_child(page, cell_count);
 }
 

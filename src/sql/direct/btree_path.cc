@@ -185,28 +185,32 @@ class Balancer {
     if (!sibling) {
       const CellList dividers =
           write_pages(node.type, node.cells, node.right_child, 0, number, min_page_count, first_end);
-      if (dividers.size() == 1) return insert_at(depth - 1, dividers[0]);
-      Node parent(parent_level.page, parent_level.is_written);
-      parent.cells.insert(parent.cells.begin() + parent_level.index, dividers.begin(), dividers.end());
-      return store_node(depth - 1, parent, std::nullopt);
+      return insert_dividers(depth - 1, dividers);
     }
     const Node sibling_node(sibling->level.page, sibling->level.is_written);
     const Node& left = sibling->is_left ? sibling_node : node;
     const Node& right = sibling->is_left ? node : sibling_node;
-    Node parent(parent_level.page, parent_level.is_written);
     const size_t divider_index = parent_level.index - sibling->is_left;
+    const Cell divider = get_cell(parent_level.page, divider_index);
+    const std::vector<uint8_t> divider_body(divider.body.begin(), divider.body.end());
     CellList cells;
     cells.reserve(left.cells.size() + 1 + right.cells.size());
     cells.assign(left.cells.begin(), left.cells.end());
-    if (count_divider_cells(node.type) != 0)
-      cells.push_back({parent.cells[divider_index].body, left.right_child});
+    if (count_divider_cells(node.type) != 0) cells.push_back({divider_body, left.right_child});
     cells.insert(cells.end(), right.cells.begin(), right.cells.end());
-    const CellList dividers =
-        write_pages(node.type, cells, right.right_child, parent.cells[divider_index].child,
-                    sibling->is_left ? number : sibling->level.number, min_page_count, first_end);
-    parent.cells.insert(parent.cells.erase(parent.cells.begin() + divider_index), dividers.begin(),
-                        dividers.end());
-    dividers.empty() ? store_smaller_parent(depth - 1, parent) : store_node(depth - 1, parent, std::nullopt);
+    const CellList dividers = write_pages(node.type, cells, right.right_child, divider.child,
+                                          sibling->is_left ? number : sibling->level.number, min_page_count, first_end);
+    remove_cell(path_.edit_level(parent_level), divider_index);
+    parent_level.index = divider_index;
+    dividers.empty() ? balance_smaller_parent(depth - 1) : insert_dividers(depth - 1, dividers);
+  }
+
+  void insert_dividers(int depth, const CellList& dividers) {
+    if (dividers.size() == 1) return insert_at(depth, dividers[0]);
+    const Level& level = path_.levels[depth];
+    Node node(level.page, level.is_written);
+    node.cells.insert(node.cells.begin() + level.index, dividers.begin(), dividers.end());
+    store_node(depth, node, std::nullopt);
   }
 
   // Returns the parent's cells for all pages but the last, which keeps `last_number`, so that the parent's
@@ -231,14 +235,14 @@ class Balancer {
     return dividers;
   }
 
-  // `node` has lost a child.
-  void store_smaller_parent(int depth, const Node& node) {
-    const PageNumber number = path_.levels[depth].number;
-    if (depth != 0 && node.count_bytes() < get_capacity(node.type) / 3) return merge_node(depth, node);
-    if (!node.cells.empty()) return write_page(number, node);
-    const uint8_t* const child = pages_.view_page(node.right_child).contents;
-    std::memcpy(pages_.edit_page(number, nullptr), child, kPageBytes);
-    pages_.free_page(node.right_child);
+  // The page at `depth` has lost a child. A root with only one takes that child's contents.
+  void balance_smaller_parent(int depth) {
+    Level& level = path_.levels[depth];
+    if (depth != 0 && is_underfull_without(level.page, 0)) return merge_node(depth, Node(level.page, level.is_written));
+    if (get_cell_count(level.page) != 0) return;
+    const PageNumber child = get_child(level.page, 0);
+    std::memcpy(path_.edit_level(level), pages_.view_page(child).contents, kPageBytes);
+    pages_.free_page(child);
   }
 
   BtreePath& path_;

@@ -33,9 +33,16 @@ std::string make_pending_job_key(int64_t job_id) {
   return make_job_key(kPendingJobKind, job_id);
 }
 
-std::string make_unique_job_key(const JobCall& call) {
-  std::string key(1, kUniqueJobKind);
-  encode_to(key, call);
+std::string make_unique_job_key(std::string_view user, std::string_view procedure, std::span<const Value> arguments) {
+  constexpr size_t kTypicalKeyBytes = 47;
+  std::string key;
+  key.reserve(kTypicalKeyBytes);
+  key += kUniqueJobKind;
+  // The encoding of a JobCall.
+  encode_to(key, user);
+  encode_to(key, procedure);
+  encode_to(key, arguments.size());
+  for (const Value& argument : arguments) encode_to(key, argument);
   if (key.size() <= kMaxUnhashedKeyBytes) return key;
 
   // A user name is never empty, so no unhashed key has 0 as its second byte.

@@ -1,5 +1,6 @@
 #include "sql/jobs/jobs.h"
 
+#include <absl/functional/function_ref.h>
 #include <fmt/format.h>
 
 #include "base/codec.h"
@@ -23,7 +24,7 @@ Error make_job_size_error(std::string_view part) {
 }
 
 std::string get_unique_key(const Job& job) {
-  return job.unique_key.value.empty() ? make_unique_job_key(job.call) : job.unique_key.value;
+  return job.unique_key.value.empty() ? make_unique_job_key(job.call.user, job.call.procedure, job.call.arguments) : job.unique_key.value;
 }
 
 bool is_user_unprivileged(const TransactionContext& context) {
@@ -82,26 +83,30 @@ bool can_join_job(TransactionContext& context, int64_t job_id) {
 }
 
 // Without a race it reads only the unique key.
-int64_t enqueue_unique_job(TransactionContext& context, const std::string& unique_key, JobCall call) {
+// Most calls join a pending job, and then need no JobCall.
+int64_t enqueue_unique_job(TransactionContext& context, const std::string& unique_key, absl::FunctionRef<JobCall()> make_call) {
   const std::optional<Inputs::Choice> returned = context.inputs.take_choice(unique_key);
   const std::optional<std::string> record = context.records.read_record(unique_key);
   Decoder decoder(record ? std::string_view(*record) : std::string_view());
   const std::optional<int64_t> pending_id = record ? std::optional(decoder.read<int64_t>()) : std::nullopt;
   const bool has_lower_role = !decoder.is_at_end() && context.role == Role::kAdmin;
   if (returned && (pending_id ? pending_id != returned->value : !returned->is_drawn))
-    return keep_returned_job(context, *returned, unique_key, std::move(call), pending_id);
+    return keep_returned_job(context, *returned, unique_key, make_call(), pending_id);
   const bool is_joined = pending_id && !has_lower_role && can_join_job(context, *pending_id);
   const int64_t job_id = returned    ? returned->value
                          : is_joined ? *pending_id
                                      : context.inputs.draw_sequence_value(kJobSequence);
   context.inputs.record_choice(unique_key, {job_id, /*is_drawn=*/!is_joined});
-  return is_joined ? job_id : write_unique_job(context, job_id, unique_key, std::move(call), pending_id);
+  return is_joined ? job_id : write_unique_job(context, job_id, unique_key, make_call(), pending_id);
 }
 
 // 1.50 and 1.5 are equal arguments.
-std::string make_key_by_value(const ProcedureDetails& procedure, JobCall call) {
-  remove_numeric_scales(procedure, call.arguments);
-  return make_unique_job_key(call);
+std::string make_key_by_value(const std::string& user, const ProcedureDetails& procedure, std::span<const Value> arguments) {
+  const auto is_numeric = [](const ProcedureParameter& parameter) { return parameter.type.type == Type::kNumeric; };
+  if (std::ranges::none_of(procedure.parameters, is_numeric)) return make_unique_job_key(user, procedure.name, arguments);
+  std::vector<Value> stored_forms(arguments.begin(), arguments.end());
+  remove_numeric_scales(procedure, stored_forms);
+  return make_unique_job_key(user, procedure.name, stored_forms);
 }
 
 Value enqueue_job(TransactionContext& context, std::span<Value> arguments, bool is_unique) {
@@ -112,17 +117,14 @@ Value enqueue_job(TransactionContext& context, std::span<Value> arguments, bool 
                        "the first argument of enqueue must be a procedure's name");
   }
   const ProcedureDetails& procedure = context.schema.get_procedure(target->procedure_name);
-  JobCall call{context.user,
-               procedure.name,
-               {std::make_move_iterator(arguments.begin() + 1), std::make_move_iterator(arguments.end())}};
-  convert_call_arguments(procedure, call.arguments, target->argument_types);
-
-  if (is_unique) {
-    const std::string unique_key = make_key_by_value(procedure, call);
-    return enqueue_unique_job(context, unique_key, std::move(call));
-  }
+  arguments = arguments.subspan(1);
+  convert_call_arguments(procedure, arguments, {target->argument_types.data(), target->argument_types.size()});
+  const auto make_call = [&] {
+    return JobCall{context.user, procedure.name, {std::make_move_iterator(arguments.begin()), std::make_move_iterator(arguments.end())}};
+  };
+  if (is_unique) return enqueue_unique_job(context, make_key_by_value(context.user, procedure, arguments), make_call);
   const int64_t job_id = context.inputs.draw_sequence_value(kJobSequence);
-  write_pending_job(context, job_id, std::move(call), is_user_unprivileged(context));
+  write_pending_job(context, job_id, make_call(), is_user_unprivileged(context));
   return job_id;
 }
 

@@ -28,7 +28,7 @@ std::string encode_fields(const Fingerprint& raw_fingerprint, const Fingerprint&
 
 template <typename Number>
 void add_number(Hasher& hasher, Number number) {
-  std::array<char, 32> text{};
+  std::array<char, 32> text;
   hasher.add_values('t', std::string_view(text.data(), std::to_chars(text.begin(), text.end(), number).ptr));
 }
 

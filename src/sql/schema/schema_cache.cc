@@ -89,6 +89,9 @@ const Table* SchemaCache::find_table(std::string_view name) {
 }
 
 const ProcedureDetails* SchemaCache::find_procedure(std::string_view name) {
+  if (const auto found = procedures_.find(absl::string_view(name.data(), name.size()));
+      found != procedures_.end())
+    return &found->second;
   std::string key = to_lower_case(name);
   if (const auto found = procedures_.find(key); found != procedures_.end()) return &found->second;
 

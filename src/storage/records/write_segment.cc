@@ -35,7 +35,8 @@ void WriteSegment::add_write(Index index, const RecordWrite& write) {
   auto* const buffered =
       new (bytes) BufferedWrite{index, nullptr, static_cast<uint32_t>(key.size()),
                                 write.value ? static_cast<uint32_t>(value.size()) : BufferedWrite::kDeletion};
-  std::ranges::copy(value, std::ranges::copy(key, bytes + sizeof(BufferedWrite)).out);
+  // GCC 12's std::ranges::copy would copy a byte at a time.
+  std::copy_n(value.data(), value.size(), std::copy_n(key.data(), key.size(), bytes + sizeof(BufferedWrite)));
 
   const Slot& slot = *last_writes_.lazy_emplace(key, [](const auto& construct) { construct(Slot{nullptr}); });
   buffered->previous = std::exchange(slot.write, buffered);
