@@ -7,12 +7,14 @@
 
 namespace quorate::sql {
 
-// An output for encode_to that, unlike std::string, writes no terminator and checks its capacity once for each
-// integer or string.
+// An output for encode_to that, unlike std::string, writes no terminator and checks its capacity once for
+// each integer or string.
 class EncodingBuffer {
  public:
   void push_back(char byte) { append(&byte, 1); }
-  void append(const char* data, size_t byte_count) { next_ = std::copy_n(data, byte_count, reserve_bytes(byte_count)); }
+  void append(const char* data, size_t byte_count) {
+    next_ = std::copy_n(data, byte_count, reserve_bytes(byte_count));
+  }
 
   size_t get_size() const { return next_ - bytes_.get(); }
   size_t get_capacity() const { return end_ - bytes_.get(); }
@@ -32,7 +34,9 @@ class EncodingBuffer {
     quorate::encode_to(cursor, text);
     buffer.next_ = cursor.next;
   }
-  friend void encode_to(EncodingBuffer& buffer, const std::string& text) { encode_to(buffer, std::string_view(text)); }
+  friend void encode_to(EncodingBuffer& buffer, const std::string& text) {
+    encode_to(buffer, std::string_view(text));
+  }
 
  private:
   static constexpr size_t kMaxIntegerBytes = 10;

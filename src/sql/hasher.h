@@ -18,7 +18,9 @@ class Hasher {
     if (buffer_.get_size() >= kChunkBytes) fold_buffer();
   }
   // Adds the values of `other` without encoding them again. Both together must have under kChunkBytes.
-  void add_values_of(const Hasher& other) { buffer_.append(other.buffer_.get_bytes().data(), other.buffer_.get_size()); }
+  void add_values_of(const Hasher& other) {
+    buffer_.append(other.buffer_.get_bytes().data(), other.buffer_.get_size());
+  }
 
   void add_result(const StatementResult& result);
 

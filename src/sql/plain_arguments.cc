@@ -39,7 +39,8 @@ PlainArguments::PlainArguments(const ParsedStatement& parsed, const Translation&
                                const ProcedureDetails* procedure) {
   if (translation.parameter_types.size() < parsed.parameter_count) return;
   const size_t count = procedure != nullptr ? procedure->parameters.size() : parsed.parameter_count;
-  if (procedure != nullptr && (translation.call_arguments.size() != count || parsed.parameter_count < count)) return;
+  if (procedure != nullptr && (translation.call_arguments.size() != count || parsed.parameter_count < count))
+    return;
   std::vector<Type> types;
   for (size_t index = 0; index < parsed.parameter_count; ++index) {
     // The arguments of a CALL must be its first parameters, in order, and its options the rest.
@@ -47,7 +48,8 @@ PlainArguments::PlainArguments(const ParsedStatement& parsed, const Translation&
     if (index >= count) continue;
     if (procedure != nullptr && translation.call_arguments[index].parameter_number != index + 1) return;
     const DeclaredType source{translation.parameter_types[index]};
-    const std::optional<Type> type = find_common_type(source, procedure != nullptr ? procedure->parameters[index].type : source);
+    const std::optional<Type> type =
+        find_common_type(source, procedure != nullptr ? procedure->parameters[index].type : source);
     if (!type) return;
     types.push_back(*type);
   }

@@ -12,11 +12,13 @@ bool is_option_parameter(const ParsedStatement& parsed, size_t number);
 class PlainArguments {
  public:
   // `procedure` is the one that the statement calls with plain operands, or null if it is no CALL.
-  PlainArguments(const ParsedStatement& parsed, const Translation& translation, const ProcedureDetails* procedure);
+  PlainArguments(const ParsedStatement& parsed, const Translation& translation,
+                 const ProcedureDetails* procedure);
 
   // Returns the arguments of the procedure or else the parameters of the statement, or nullopt if one needs a
   // conversion, is invalid, or if they have over `max_bytes`. `parameters` are all that the statement needs.
-  std::optional<std::span<const Value>> view_arguments(std::span<const Value> parameters, size_t max_bytes) const;
+  std::optional<std::span<const Value>> view_arguments(std::span<const Value> parameters,
+                                                       size_t max_bytes) const;
 
  private:
   // Of each argument: kText, or the narrowest integer type that it must fit. nullopt if there are others.

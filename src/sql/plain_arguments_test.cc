@@ -9,10 +9,12 @@ namespace {
 // An integer as text needs a conversion, so each retry takes the other way to its fingerprints.
 TEST(PlainArgumentsTest, GiveTheFingerprintsOfConvertedArguments) {
   TestDatabase database;
-  database.run_all({"CREATE TABLE t (number BIGINT, note TEXT)",
-                    "CREATE PROCEDURE add(number INTEGER, note TEXT) AS $$ INSERT INTO t VALUES (:number, :note) $$"});
+  database.run_all(
+      {"CREATE TABLE t (number BIGINT, note TEXT)",
+       "CREATE PROCEDURE add(number INTEGER, note TEXT) AS $$ INSERT INTO t VALUES (:number, :note) $$"});
   int request_count = 0;
-  for (const char* text : {"CALL add($1, $2) WITH (request_id = $3)", "INSERT INTO t VALUES ($1, $2) WITH (request_id = $3)"}) {
+  for (const char* text :
+       {"CALL add($1, $2) WITH (request_id = $3)", "INSERT INTO t VALUES ($1, $2) WITH (request_id = $3)"}) {
     for (const auto& [first, retry] : {std::pair<Value, Value>(7, " 7"), {" 7", 7}, {7, "7"}}) {
       const std::string id = fmt::to_string(++request_count);
       const std::string outcome = database.run(text, {first, "note", id});

@@ -124,9 +124,10 @@ StatementResult StatementRunner::run_request(StatementPlan& plan, const Statemen
     request_ = {std::move(key), raw_fingerprint, converted_fingerprint, version};
   } else {
     convert_arguments(plan, statement);
-    request_ = {std::move(key),
-                compute_fingerprint(plan, statement, statement.parameters, statement.parameter_types, version),
-                compute_converted_fingerprint(plan, statement, version), version};
+    request_ = {
+        std::move(key),
+        compute_fingerprint(plan, statement, statement.parameters, statement.parameter_types, version),
+        compute_converted_fingerprint(plan, statement, version), version};
   }
   StatementResult result = run_with_arguments(plan, statement);
   context_.records.write_record(
@@ -253,12 +254,15 @@ Fingerprint StatementRunner::compute_failure_fingerprint(StatementPlan& plan, co
 bool StatementRunner::try_view_arguments(StatementPlan& plan, const Statement& statement) {
   const ParsedStatement& parsed = plan.get_parsed();
   constexpr size_t kMaxBytes = Hasher::kChunkBytes / 2;
-  if (!has_translated_parameters(parsed.kind) || !statement.copy_data.empty() || plan.get_text().size() >= kMaxBytes / 2)
+  if (!has_translated_parameters(parsed.kind) || !statement.copy_data.empty() ||
+      plan.get_text().size() >= kMaxBytes / 2)
     return false;
   if (!plan.plain_arguments) {
     const Translation& translation = plan.compile(context_).get_translation();
     if (parsed.kind == StatementKind::kCall && !is_direct_call(plan)) return false;
-    plan.plain_arguments.emplace(parsed, translation, parsed.kind == StatementKind::kCall ? &get_called_procedure(plan).get_details() : nullptr);
+    plan.plain_arguments.emplace(
+        parsed, translation,
+        parsed.kind == StatementKind::kCall ? &get_called_procedure(plan).get_details() : nullptr);
   }
   viewed_arguments_ = plan.plain_arguments->view_arguments(statement.parameters, kMaxBytes);
   return viewed_arguments_.has_value();
@@ -268,7 +272,8 @@ std::pair<Fingerprint, Fingerprint> StatementRunner::compute_plain_fingerprints(
                                                                                 const Statement& statement) {
   const ParsedStatement& parsed = plan.get_parsed();
   if (parsed.kind != StatementKind::kCall) {
-    const Fingerprint fingerprint = compute_fingerprint(plan, statement, statement.parameters, {}, FingerprintVersion::kTyped);
+    const Fingerprint fingerprint =
+        compute_fingerprint(plan, statement, statement.parameters, {}, FingerprintVersion::kTyped);
     return {fingerprint, fingerprint};
   }
   argument_hasher_.clear();
@@ -279,7 +284,8 @@ std::pair<Fingerprint, Fingerprint> StatementRunner::compute_plain_fingerprints(
     return take_fingerprint(fingerprint_hasher_);
   };
   std::string buffer;
-  return {hash_with_prefix(trim_whitespace(get_statement_body(plan.get_text(), parsed, buffer)), statement.copy_data),
+  return {hash_with_prefix(trim_whitespace(get_statement_body(plan.get_text(), parsed, buffer)),
+                           statement.copy_data),
           hash_with_prefix(std::get<ProcedureDetails>(parsed.details).name)};
 }
 
@@ -324,8 +330,8 @@ bool StatementRunner::is_direct_call(StatementPlan& plan) {
 
 ProcedurePlan& StatementRunner::get_called_procedure(StatementPlan& plan) {
   if (plan.called_procedure == nullptr) {
-    plan.called_procedure =
-        plans_.get_procedure_plan(context_.schema, std::get<ProcedureDetails>(plan.get_parsed().details).name);
+    plan.called_procedure = plans_.get_procedure_plan(
+        context_.schema, std::get<ProcedureDetails>(plan.get_parsed().details).name);
   }
   return *plan.called_procedure;
 }

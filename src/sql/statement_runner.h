@@ -56,7 +56,8 @@ class StatementRunner {
   bool try_view_arguments(StatementPlan& plan, const Statement& statement);
   std::span<const Value> get_arguments() const { return viewed_arguments_.value_or(std::span(arguments_)); }
   // The raw and the converted fingerprint after try_view_arguments, from one encoding of the arguments.
-  std::pair<Fingerprint, Fingerprint> compute_plain_fingerprints(StatementPlan& plan, const Statement& statement);
+  std::pair<Fingerprint, Fingerprint> compute_plain_fingerprints(StatementPlan& plan,
+                                                                 const Statement& statement);
 
   // These run after convert_arguments or try_view_arguments.
   StatementResult run_with_arguments(StatementPlan& plan, const Statement& statement);

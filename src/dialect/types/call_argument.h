@@ -1,10 +1,10 @@
 // The arguments of a CALL and of a job. Both reach their procedure with the types of their expressions.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <optional>
 #include <vector>
-
-#include <absl/container/inlined_vector.h>
 
 #include "dialect/types/types.h"
 
@@ -17,7 +17,7 @@ void convert_argument(Value& value, Type source, DeclaredType target);
 
 // The first argument of enqueue: a procedure's name, or a blob of format_type_prefix and the name.
 struct JobTarget {
-  std::string_view procedure_name;  // In the argument.
+  std::string_view procedure_name;              // In the argument.
   absl::InlinedVector<Type, 8> argument_types;  // Empty if the arguments have the parameters' types.
 };
 

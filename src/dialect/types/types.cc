@@ -49,11 +49,14 @@ template <Type TypeProperties::* field = &TypeProperties::type>
 const TypeProperties* find_properties(Type type) {
   static constexpr auto kRowNumbers = [] {
     std::array<uint8_t, static_cast<size_t>(std::ranges::max(kTypes, {}, field).*field) + 1> numbers{};
-    for (size_t number = kTypes.size(); number > 0; --number) numbers[static_cast<size_t>(kTypes[number - 1].*field)] = number;
+    for (size_t number = kTypes.size(); number > 0; --number)
+      numbers[static_cast<size_t>(kTypes[number - 1].*field)] = number;
     return numbers;
   }();
   const auto oid = static_cast<size_t>(type);
-  return type == Type::kUnknown || oid >= kRowNumbers.size() || kRowNumbers[oid] == 0 ? nullptr : &kTypes[kRowNumbers[oid] - 1];
+  return type == Type::kUnknown || oid >= kRowNumbers.size() || kRowNumbers[oid] == 0
+             ? nullptr
+             : &kTypes[kRowNumbers[oid] - 1];
 }
 
 // `name` is in lower case, with single spaces and without modifiers.

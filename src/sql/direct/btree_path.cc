@@ -198,8 +198,9 @@ class Balancer {
     cells.assign(left.cells.begin(), left.cells.end());
     if (count_divider_cells(node.type) != 0) cells.push_back({divider_body, left.right_child});
     cells.insert(cells.end(), right.cells.begin(), right.cells.end());
-    const CellList dividers = write_pages(node.type, cells, right.right_child, divider.child,
-                                          sibling->is_left ? number : sibling->level.number, min_page_count, first_end);
+    const CellList dividers =
+        write_pages(node.type, cells, right.right_child, divider.child,
+                    sibling->is_left ? number : sibling->level.number, min_page_count, first_end);
     remove_cell(path_.edit_level(parent_level), divider_index);
     parent_level.index = divider_index;
     dividers.empty() ? balance_smaller_parent(depth - 1) : insert_dividers(depth - 1, dividers);
@@ -238,7 +239,8 @@ class Balancer {
   // The page at `depth` has lost a child. A root with only one takes that child's contents.
   void balance_smaller_parent(int depth) {
     Level& level = path_.levels[depth];
-    if (depth != 0 && is_underfull_without(level.page, 0)) return merge_node(depth, Node(level.page, level.is_written));
+    if (depth != 0 && is_underfull_without(level.page, 0))
+      return merge_node(depth, Node(level.page, level.is_written));
     if (get_cell_count(level.page) != 0) return;
     const PageNumber child = get_child(level.page, 0);
     std::memcpy(path_.edit_level(level), pages_.view_page(child).contents, kPageBytes);

@@ -33,7 +33,8 @@ std::string make_pending_job_key(int64_t job_id) {
   return make_job_key(kPendingJobKind, job_id);
 }
 
-std::string make_unique_job_key(std::string_view user, std::string_view procedure, std::span<const Value> arguments) {
+std::string make_unique_job_key(std::string_view user, std::string_view procedure,
+                                std::span<const Value> arguments) {
   constexpr size_t kTypicalKeyBytes = 47;
   std::string key;
   key.reserve(kTypicalKeyBytes);

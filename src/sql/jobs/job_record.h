@@ -49,7 +49,8 @@ struct Job {
 
 std::string make_job_key(char kind, int64_t job_id);
 std::string make_pending_job_key(int64_t job_id);
-std::string make_unique_job_key(std::string_view user, std::string_view procedure, std::span<const Value> arguments);
+std::string make_unique_job_key(std::string_view user, std::string_view procedure,
+                                std::span<const Value> arguments);
 std::string encode_job(const Job& job);
 
 // These throw DecodeError.

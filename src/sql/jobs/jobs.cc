@@ -24,7 +24,9 @@ Error make_job_size_error(std::string_view part) {
 }
 
 std::string get_unique_key(const Job& job) {
-  return job.unique_key.value.empty() ? make_unique_job_key(job.call.user, job.call.procedure, job.call.arguments) : job.unique_key.value;
+  return job.unique_key.value.empty()
+             ? make_unique_job_key(job.call.user, job.call.procedure, job.call.arguments)
+             : job.unique_key.value;
 }
 
 bool is_user_unprivileged(const TransactionContext& context) {
@@ -84,7 +86,8 @@ bool can_join_job(TransactionContext& context, int64_t job_id) {
 
 // Without a race it reads only the unique key.
 // Most calls join a pending job, and then need no JobCall.
-int64_t enqueue_unique_job(TransactionContext& context, const std::string& unique_key, absl::FunctionRef<JobCall()> make_call) {
+int64_t enqueue_unique_job(TransactionContext& context, const std::string& unique_key,
+                           absl::FunctionRef<JobCall()> make_call) {
   const std::optional<Inputs::Choice> returned = context.inputs.take_choice(unique_key);
   const std::optional<std::string> record = context.records.read_record(unique_key);
   Decoder decoder(record ? std::string_view(*record) : std::string_view());
@@ -101,9 +104,13 @@ int64_t enqueue_unique_job(TransactionContext& context, const std::string& uniqu
 }
 
 // 1.50 and 1.5 are equal arguments.
-std::string make_key_by_value(const std::string& user, const ProcedureDetails& procedure, std::span<const Value> arguments) {
-  const auto is_numeric = [](const ProcedureParameter& parameter) { return parameter.type.type == Type::kNumeric; };
-  if (std::ranges::none_of(procedure.parameters, is_numeric)) return make_unique_job_key(user, procedure.name, arguments);
+std::string make_key_by_value(const std::string& user, const ProcedureDetails& procedure,
+                              std::span<const Value> arguments) {
+  const auto is_numeric = [](const ProcedureParameter& parameter) {
+    return parameter.type.type == Type::kNumeric;
+  };
+  if (std::ranges::none_of(procedure.parameters, is_numeric))
+    return make_unique_job_key(user, procedure.name, arguments);
   std::vector<Value> stored_forms(arguments.begin(), arguments.end());
   remove_numeric_scales(procedure, stored_forms);
   return make_unique_job_key(user, procedure.name, stored_forms);
@@ -118,11 +125,15 @@ Value enqueue_job(TransactionContext& context, std::span<Value> arguments, bool 
   }
   const ProcedureDetails& procedure = context.schema.get_procedure(target->procedure_name);
   arguments = arguments.subspan(1);
-  convert_call_arguments(procedure, arguments, {target->argument_types.data(), target->argument_types.size()});
+  convert_call_arguments(procedure, arguments,
+                         {target->argument_types.data(), target->argument_types.size()});
   const auto make_call = [&] {
-    return JobCall{context.user, procedure.name, {std::make_move_iterator(arguments.begin()), std::make_move_iterator(arguments.end())}};
+    return JobCall{context.user,
+                   procedure.name,
+                   {std::make_move_iterator(arguments.begin()), std::make_move_iterator(arguments.end())}};
   };
-  if (is_unique) return enqueue_unique_job(context, make_key_by_value(context.user, procedure, arguments), make_call);
+  if (is_unique)
+    return enqueue_unique_job(context, make_key_by_value(context.user, procedure, arguments), make_call);
   const int64_t job_id = context.inputs.draw_sequence_value(kJobSequence);
   write_pending_job(context, job_id, make_call(), is_user_unprivileged(context));
   return job_id;
