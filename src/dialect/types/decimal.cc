@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <charconv>
+#include <cmath>
 
 #include "base/error.h"
 #include "base/limits.h"
@@ -21,6 +22,42 @@ constexpr auto kPowersOfTen = [] {
   for (size_t index = 1; index < powers.size(); ++index) powers[index] = 10 * powers[index - 1];
   return powers;
 }();
+
+struct ScaledWord {
+  int64_t coefficient;
+  int scale;
+};
+
+// Returns the shortest decimal of at most limits::kMaxNumericDigits digits whose nearest double is `real`, as
+// printing that many digits would. The division is correctly rounded, since both operands are exact.
+std::optional<ScaledWord> find_short_decimal(double real) {
+  for (int scale = 0; scale <= kWordDigits; ++scale) {
+    const auto unit = static_cast<double>(kPowersOfTen[scale]);
+    const double product = real * unit;
+    if (!(std::abs(product) < static_cast<double>(kPowersOfTen[limits::kMaxNumericDigits] - 1))) break;
+    const auto coefficient = static_cast<int64_t>(product + std::copysign(0.5, product));
+    if (static_cast<double>(coefficient) / unit == real) return ScaledWord{coefficient, scale};
+  }
+  return std::nullopt;
+}
+
+// Reads the usual exact form, [-] digits [. digits], if it has at most kWordDigits characters.
+std::optional<ScaledWord> parse_short_decimal(std::string_view text) {
+  const bool is_negative = consume_prefix(text, "-");
+  if (text.empty() || text.size() > kWordDigits || text == ".") return std::nullopt;
+  int64_t magnitude = 0;
+  std::optional<int> scale;
+  for (size_t index = 0; index < text.size(); ++index) {
+    if (absl::ascii_isdigit(text[index])) {
+      magnitude = 10 * magnitude + (text[index] - '0');
+    } else if (text[index] == '.' && !scale) {
+      scale = static_cast<int>(text.size() - index - 1);
+    } else {
+      return std::nullopt;
+    }
+  }
+  return ScaledWord{is_negative ? -magnitude : magnitude, scale.value_or(0)};
+}
 
 }  // namespace
 
@@ -44,11 +81,12 @@ Decimal::Decimal(Coefficient coefficient, int scale)
     : coefficient_(std::move(coefficient)), scale_(std::max(scale, 0)) {
   if (std::abs(scale) > limits::kMaxComputedDigits) throw_numeric_overflow();
   if (scale < 0) coefficient_ = shift_left(coefficient_, -scale);
-  const bool is_large = !is_zero() && msb(abs(coefficient_)) > size_t{3} * limits::kMaxComputedDigits;
+  const bool is_large = !has_one_word() && msb(abs(coefficient_)) > size_t{3} * limits::kMaxComputedDigits;
   if (is_large && count_integer_digits() > limits::kMaxComputedDigits) throw_numeric_overflow();
 }
 
 Decimal::Coefficient Decimal::shift_left(const Coefficient& coefficient, int digit_count) {
+  if (digit_count == 0) return coefficient;
   if (digit_count <= kWordDigits) return coefficient * kPowersOfTen[digit_count];
   return coefficient * pow(Coefficient(10), digit_count);
 }
@@ -82,17 +120,21 @@ std::optional<Decimal> Decimal::parse_text(std::string_view text) {
 
 Decimal Decimal::convert_from_value(const Value& value) {
   if (const auto* integer = std::get_if<int64_t>(&value)) return Decimal(*integer);
-  if (const auto* real = std::get_if<double>(&value))
+  if (const auto* real = std::get_if<double>(&value)) {
+    if (const auto word = find_short_decimal(*real)) return {word->coefficient, word->scale};
     return convert_from_value(fmt::format("{:.{}g}", *real, limits::kMaxNumericDigits));
+  }
   if (std::holds_alternative<Blob>(value))
     throw SqlException(sqlstate::kDatatypeMismatch, "cannot convert a blob to type numeric");
   const auto& text = std::get<std::string>(value);
+  if (const auto word = parse_short_decimal(text)) return {word->coefficient, word->scale};
   if (std::optional<Decimal> decimal = parse_text(strip_whitespace(text))) return std::move(*decimal);
   throw SqlException(sqlstate::kInvalidTextRepresentation,
                      "invalid input syntax for type numeric: " + quote_for_message(text));
 }
 
 Decimal Decimal::operator+(const Decimal& other) const {
+  if (scale_ == other.scale_) return {coefficient_ + other.coefficient_, scale_};
   const int scale = std::max(scale_, other.scale_);
   return {get_coefficient(scale) + other.get_coefficient(scale), scale};
 }
@@ -151,8 +193,8 @@ Decimal Decimal::round_to_storable() const {
 }
 
 std::string Decimal::format_digits() const {
-  const Coefficient magnitude = abs(coefficient_);
-  return magnitude < kPowersOfTen.back() ? std::to_string(magnitude.convert_to<int64_t>()) : magnitude.str();
+  // The backend stores the magnitude and the sign separately.
+  return has_one_word() ? fmt::format_int(*coefficient_.backend().limbs()).str() : abs(coefficient_).str();
 }
 
 int Decimal::count_integer_digits() const {
@@ -180,11 +222,18 @@ Value Decimal::convert_to_value() const {
 }
 
 std::string Decimal::format_text(int min_scale) const {
-  std::string text = format_digits();
-  text.insert(0, std::max<int64_t>(scale_ + 1 - std::ssize(text), 0), '0');
-  if (std::max(scale_, min_scale) > 0) text.insert(text.size() - scale_, 1, '.');
-  text.append(std::max(min_scale - scale_, 0), '0');
-  return get_sign() < 0 ? "-" + text : text;
+  const std::string digits = format_digits();
+  const size_t fraction_size = std::max(scale_, min_scale);
+  const size_t whole_digit_count = digits.size() - std::min<size_t>(digits.size(), scale_);
+  const size_t point_offset = (get_sign() < 0 ? 1 : 0) + std::max<size_t>(whole_digit_count, 1);
+  std::string text(point_offset + (fraction_size > 0 ? 1 + fraction_size : 0), '0');
+  if (get_sign() < 0) text[0] = '-';
+  digits.copy(&text[point_offset - whole_digit_count], whole_digit_count);
+  if (fraction_size == 0) return text;
+  text[point_offset] = '.';
+  const size_t fraction_digit_count = digits.size() - whole_digit_count;
+  digits.copy(&text[point_offset + 1 + scale_ - fraction_digit_count], fraction_digit_count, whole_digit_count);
+  return text;
 }
 
 }  // namespace quorate::sql

@@ -64,6 +64,7 @@ class Decimal {
   Decimal(Coefficient coefficient, int scale);
   static Coefficient shift_left(const Coefficient& coefficient, int digit_count);
   Coefficient get_coefficient(int scale) const { return shift_left(coefficient_, scale - scale_); }
+  bool has_one_word() const { return coefficient_.backend().size() == 1; }
   std::string format_digits() const;
   // The exponent and the first digit in base 10,000, by which PostgreSQL chooses a quotient's scale.
   std::pair<int, int64_t> get_leading_group() const;
