@@ -176,7 +176,8 @@ void Link::adopt_connection(ConnectionHandle connection) {
   if (channel_ != Channel::kSnapshot) established_->open_redundant_path(local_node_.datagram_socket);
   established_->probe_segment_size();
   connection_count_.Increment();
-  if (channel_ == Channel::kControl) spdlog::info("{}", describe_event("connected"));
+  if (channel_ == Channel::kControl || is_tool_address(peer_address_))
+    spdlog::info("{}", describe_event("connected"));
   local_node_.handlers.on_connected(peer_id_, channel_);
 }
 

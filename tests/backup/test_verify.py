@@ -44,7 +44,7 @@ def test_member_that_the_cluster_file_lacks_is_named(deployment):
 def test_client_name_depends_on_the_network_namespace(deployment, tmp_path):
     """Clients with the same name would replace each other's connections."""
     def list_client_hosts(node):
-        return set(re.findall(r'peer="client \d+ on ([^"]+)"', node.fetch("/metrics")[1]))
+        return set(re.findall(r"channel to client \d+ on (.+): connected", node.read_log()))
 
     for _ in range(2):
         deployment.run_command("verify")

@@ -53,7 +53,7 @@ def test_index_serves_a_join(connection, unique_name, key, value):
         CREATE INDEX {unique_name}_index ON {unique_name} ({key})""")
     plan = connection.execute(f"""EXPLAIN QUERY PLAN
         SELECT (SELECT count(*) FROM {unique_name} WHERE {key} = {value}) FROM {unique_name} a""").fetchall()
-    assert any(row[3].startswith("SEARCH") for row in plan)
+    assert any(f"INDEX {unique_name}_index (" in row[3] for row in plan)
 
 
 def test_restrict_allows_separate_cascades_beside_a_trigger(connection, unique_name):

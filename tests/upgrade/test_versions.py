@@ -20,8 +20,9 @@ def replace_mpfr(defective_mpfr, monkeypatch):
 
 def test_nodes_with_different_sqlite_sources_refuse_each_other(deploy, tmp_path):
     contents = BINARY.read_bytes()
-    source_id = re.search(rb"\d{4}-\d\d-\d\d \d\d:\d\d:\d\d [0-9a-f]{60}", contents)[0]
-    other_id = b"9" + source_id[1:]
+    patched_source = BINARY.with_name("sqlite3.c").read_bytes()
+    source_id = re.search(rb'quorate_sqlite_digest.. = "(\w+)"', patched_source)[1]
+    other_id = b"x" + source_id[1:]
     other_binary = tmp_path / "quorate"
     other_binary.write_bytes(contents.replace(source_id, other_id))
     other_binary.chmod(0o700)

@@ -1,4 +1,4 @@
-"""Times reconciliation joins and grouped reports on one node and on PostgreSQL, and compares their answers."""
+"""Times reconciliation joins and grouped reports on one node and on PostgreSQL, and compares the rows."""
 
 import argparse
 import time

@@ -18,11 +18,12 @@ namespace {
 
 enum class Statistic { kSum, kAverage };
 
+// An optional second argument is the scale of a term that is in the stored form.
 template <Statistic statistic, bool has_stored_result = false>
 class NumericSum final : public Aggregate {
  public:
-  void add_row(Arguments arguments) override { accumulate_term(arguments[0], 1); }
-  void remove_row(Arguments arguments) override { accumulate_term(arguments[0], -1); }
+  void add_row(Arguments arguments) override { accumulate_term(arguments, 1); }
+  void remove_row(Arguments arguments) override { accumulate_term(arguments, -1); }
 
   Value compute_result() override {
     if (row_count_ == 0) return {};
@@ -32,14 +33,20 @@ class NumericSum final : public Aggregate {
   }
 
  private:
-  void accumulate_term(const Value& argument, int direction) {
-    if (std::holds_alternative<Null>(argument)) return;
-    const Decimal term = Decimal::convert_from_value(argument);
-    total_ = direction > 0 ? total_ + term : total_ - term;
+  void accumulate_term(Arguments arguments, int direction) {
+    if (std::holds_alternative<Null>(arguments[0])) return;
+    const Decimal term = Decimal::convert_from_value(arguments[0]);
+    const int scale = std::max(
+        term.get_scale(), arguments.size() > 1 ? static_cast<int>(get_integer_argument(arguments[1])) : 0);
+    if (direction > 0) {
+      total_ += term;
+    } else {
+      total_ += -term;
+    }
     row_count_ += direction;
-    int64_t& scale_row_count = row_counts_by_scale_[term.get_scale()];
+    int64_t& scale_row_count = row_counts_by_scale_[scale];
     scale_row_count += direction;
-    if (scale_row_count == 0) row_counts_by_scale_.erase(term.get_scale());
+    if (scale_row_count == 0) row_counts_by_scale_.erase(scale);
   }
 
   Decimal total_;
@@ -188,6 +195,8 @@ std::unique_ptr<Aggregate> create_state() {
 
 constexpr auto kFunctions = std::to_array<AggregateFunction>({
     {"quorate_numeric_sum", 1, create_state<NumericSum<Statistic::kSum>>},
+    {"quorate_numeric_sum", 2, create_state<NumericSum<Statistic::kSum>>},
+    {"quorate_numeric_avg", 2, create_state<NumericSum<Statistic::kAverage>>},
     {"quorate_numeric_avg", 1, create_state<NumericSum<Statistic::kAverage>>},
     {"quorate_float_sum", 1, create_state<FloatSum<Statistic::kSum, false>>},
     {"quorate_float_avg", 1, create_state<FloatSum<Statistic::kAverage, false>>},

@@ -83,6 +83,12 @@ void add_width_checks(const Expression& call, std::string_view name, const Signa
   }
 }
 
+// Whether `call` can take a stored NUMERIC and its scale, which saves printing and parsing each row's value.
+bool accepts_scale_argument(const Expression& call, const Signature& signature) {
+  return (signature.sql == "quorate_numeric_sum" || signature.sql == "quorate_numeric_avg") &&
+         !call.is_distinct && call.window == nullptr;
+}
+
 }  // namespace
 
 void Resolver::resolve_call(Expression& call, const Scope& scope) {
@@ -203,7 +209,12 @@ ValueType Resolver::convert_arguments(Expression& call, const std::string& name,
     } else {
       coercer_.convert_to(argument, declare_type(parameter), CastContext::kImplicit);
       // The functions on NUMERIC also read stored forms, but not their scale.
-      if (argument.type.declared.scale > 0) coercer_.widen_numeric(argument);
+      const int scale = argument.type.declared.scale;
+      if (scale > 0 && argument.type.is_stored_form && accepts_scale_argument(call, signature)) {
+        rewriter_.wrap_range(argument.range, "", fmt::format(", {}", scale));
+      } else if (scale > 0) {
+        coercer_.widen_numeric(argument);
+      }
       result.typing = std::max(result.typing, argument.type.typing);
       result.is_inexact |= argument.type.is_inexact;
     }

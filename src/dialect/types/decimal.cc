@@ -139,6 +139,12 @@ Decimal Decimal::operator+(const Decimal& other) const {
   return {get_coefficient(scale) + other.get_coefficient(scale), scale};
 }
 
+Decimal& Decimal::operator+=(const Decimal& other) {
+  if (scale_ != other.scale_ || !has_one_word() || !other.has_one_word()) return *this = *this + other;
+  coefficient_ += other.coefficient_;
+  return *this;
+}
+
 Decimal Decimal::operator*(const Decimal& other) const {
   return {coefficient_ * other.coefficient_, scale_ + other.scale_};
 }
@@ -232,7 +238,8 @@ std::string Decimal::format_text(int min_scale) const {
   if (fraction_size == 0) return text;
   text[point_offset] = '.';
   const size_t fraction_digit_count = digits.size() - whole_digit_count;
-  digits.copy(&text[point_offset + 1 + scale_ - fraction_digit_count], fraction_digit_count, whole_digit_count);
+  digits.copy(&text[point_offset + 1 + scale_ - fraction_digit_count], fraction_digit_count,
+              whole_digit_count);
   return text;
 }
 

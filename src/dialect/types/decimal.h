@@ -27,6 +27,7 @@ class Decimal {
 
   Decimal operator-() const { return {-coefficient_, scale_}; }
   Decimal operator+(const Decimal& other) const;
+  Decimal& operator+=(const Decimal& other);
   Decimal operator-(const Decimal& other) const { return *this + -other; }
   Decimal operator*(const Decimal& other) const;
   // Rounds the quotient to at least 16 significant digits. Both throw 22012 for a zero divisor.

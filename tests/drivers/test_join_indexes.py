@@ -1,0 +1,93 @@
+"""Equality joins without a stored index: each gets an automatic one, and gives PostgreSQL's answer."""
+
+import random
+
+import psycopg
+import pytest
+
+COLUMNS = """id INT PRIMARY KEY, ref TEXT, code CHAR(4), cents INT, amount NUMERIC(12,2), wide NUMERIC(19,4),
+             ratio FLOAT8, day DATE, booked_at TIMESTAMPTZ, details JSONB"""
+# The operands in one list are comparable. {} stands for a table's alias.
+KEY_FAMILIES = [
+    ["{}.ref", "lower({}.ref)", "coalesce({}.ref, 'a')", "{}.cents::text", "{}.details->>'k'",
+     "{}.code::text"],
+    ["{}.cents", "-{}.cents", "{}.amount", "-{}.amount", "{}.wide", "{}.id % 3", "{}.cents / 2.0", "{}.ratio",
+     "length({}.ref)", "round({}.wide)"],
+    ["{}.day", "{}.day + 1", "{}.booked_at", "{}.booked_at::date", "date_trunc('day', {}.booked_at)"],
+    ["{}.code", "{}.ref::char(2)"],
+    ["{}.details", "{}.details->'k'"],
+]
+SOURCES = ["r", "w", "(SELECT * FROM r WHERE id % 5 <> 0)", "(SELECT * FROM r ORDER BY id LIMIT 25)", "empty"]
+JOIN_SHAPES = [f"SELECT l.id, x.id, x.ref FROM l {kind} JOIN {{source}} x ON {{condition}}"
+               for kind in ("", "LEFT", "RIGHT", "FULL")]
+SUBQUERY_SHAPES = [
+    "SELECT id FROM l WHERE NOT EXISTS (SELECT 1 FROM {source} x WHERE {condition})",
+    "SELECT id, (SELECT sum(x.amount) FROM {source} x WHERE {condition}) FROM l",
+    "SELECT id, (SELECT x.id FROM {source} x WHERE {condition} ORDER BY x.id DESC LIMIT 1) FROM l",
+]
+OTHER_SHAPES = [
+    "SELECT l.id, x.id FROM l RIGHT JOIN {source} x ON {condition} WHERE x.cents > 0",
+    "SELECT l.id, x.id, y.id FROM l RIGHT JOIN {source} x ON {condition} FULL JOIN r y ON y.cents = x.id + 0",
+    "SELECT id, ({left}, cents) NOT IN (SELECT {right}, x.cents FROM {source} x WHERE x.id < 12) FROM l",
+    "SELECT id, (cents, id % 7) IN (SELECT x.cents, x.id FROM {source} x WHERE {condition}) FROM l",
+    "DELETE FROM r AS l WHERE EXISTS (SELECT 1 FROM r x WHERE {condition} AND x.id < l.id) RETURNING id",
+    "UPDATE r AS l SET cents = (SELECT count(*) FROM r x WHERE {condition}) RETURNING id, cents",
+]
+SETTINGS = "-c TimeZone=America/New_York"
+
+
+def make_row(generator, row_id):
+    choices = [["a", "A", "1", "2", "a "], ["a", "1", "A "], [-2, -1, 0, 1, 2], ["1", "-1", "0.5", "2.00"],
+               ["1.0000", "0.5", "-2", "0.0001"], [0.5, 1, -0.0, 2], ["2026-03-07", "2026-03-08"],
+               ["2026-03-08 00:00-05", "2026-03-08 01:00Z", "2026-03-09 00:00-04"],
+               ['{"k": 1}', '{"k": 1.0}', '{"k": "a"}', "1"]]
+    values = ("NULL" if generator.random() < 0.15 else f"'{generator.choice(column)}'" for column in choices)
+    return f"({row_id}, {', '.join(values)})"
+
+
+@pytest.fixture(scope="module")
+def servers(cluster, postgres_database):
+    with (cluster.nodes[0].connect(options=SETTINGS) as quorate,
+          psycopg.connect(postgres_database, autocommit=True, options=SETTINGS) as postgres):
+        for connection, table_option in ((quorate, "WITHOUT ROWID"), (postgres, "")):
+            generator = random.Random(1)
+            connection.execute(f"CREATE TABLE empty ({COLUMNS})")
+            for table, option in (("l", ""), ("r", ""), ("w", table_option)):
+                rows = ", ".join(make_row(generator, row_id) for row_id in range(30))
+                connection.execute(f"CREATE TABLE {table} ({COLUMNS}) {option}")
+                connection.execute(f"INSERT INTO {table} VALUES {rows}")
+        yield quorate, postgres
+
+
+def fetch_sorted_rows(connection, statement):
+    with connection.transaction(force_rollback=True):
+        return sorted(connection.execute(statement.replace("%", "%%"), ()).fetchall(), key=repr)
+
+
+@pytest.mark.parametrize("shape", JOIN_SHAPES + SUBQUERY_SHAPES + OTHER_SHAPES)
+def test_random_join_agrees_with_postgres(servers, shape):
+    quorate, postgres = servers
+    generator = random.Random(shape)
+    for _ in range(60):
+        pairs = [(generator.choice(family).format("l"), generator.choice(family).format("x"))
+                 for family in generator.choices(KEY_FAMILIES, k=generator.choice([1, 1, 2]))]
+        terms = [" = ".join(generator.sample(pair, 2)) for pair in pairs]
+        terms += generator.choices(["x.cents <> 0", "l.id > 5", "l.ref IS NOT DISTINCT FROM lower(x.ref)"],
+                                   k=generator.randrange(2))
+        statement = shape.format(source=generator.choice(SOURCES), condition=" AND ".join(terms),
+                                 left=pairs[0][0], right=pairs[0][1])
+        try:
+            expected_rows = fetch_sorted_rows(postgres, statement)
+        except psycopg.errors.FeatureNotSupported:  # A FULL JOIN that it can neither hash nor merge.
+            continue
+        assert fetch_sorted_rows(quorate, statement) == expected_rows, statement
+
+
+@pytest.mark.parametrize("shape", JOIN_SHAPES + SUBQUERY_SHAPES)
+def test_every_equality_is_searched(servers, shape):
+    for family in KEY_FAMILIES:
+        for left in family:
+            for right in family:
+                statement = shape.format(source="r", condition=f"{left.format('l')} = {right.format('x')}")
+                plan = fetch_sorted_rows(servers[0], f"EXPLAIN QUERY PLAN {statement}")
+                assert any(row[3].startswith("SEARCH") for row in plan), statement
