@@ -4,8 +4,8 @@ CORE_COUNT := $(shell nproc)
 # A compiler process needs up to about 1.5 GiB.
 JOB_COUNT ?= $(shell awk '/^MemAvailable/ { jobs = int($$2 / 1500000); \
                print (jobs < 1 ? 1 : jobs < $(CORE_COUNT) ? jobs : $(CORE_COUNT)) }' /proc/meminfo)
-# A cluster test runs up to ten processes.
-TEST_JOB_COUNT ?= $(shell echo $$(( ($(CORE_COUNT) + 3) / 4 )))
+# A cluster test runs up to ten processes, which mostly wait.
+TEST_JOB_COUNT ?= $(shell echo $$(( (3 * $(CORE_COUNT) + 7) / 8 )))
 FUZZ_SECONDS ?= 20
 
 PREFIX ?= /usr/local
@@ -20,9 +20,10 @@ CMAKE := cmake -G Ninja -DCMAKE_BUILD_TYPE=Release -DCMAKE_CXX_COMPILER_LAUNCHER
 # SQLite's sqllogictest corpus. Without it, those tests are skipped.
 export QUORATE_SQLLOGICTEST_DIRECTORY ?= $(wildcard ../shared/sqllogictest)
 PYTHON := /usr/bin/python3
+PYTEST = QUORATE_BINARY=$(abspath $(BUILD_DIRECTORY))/quorate $(PYTHON) -m pytest
 CXX_FILES = $(shell find src tools tests -name '*.cc' -o -name '*.h')
 
-.PHONY: all configure upgrade-program install uninstall package demo test-programs test sanitize sanitize-address sanitize-thread lint format fuzz clean
+.PHONY: all configure upgrade-program install uninstall package demo test-programs test run-unit-tests run-end-to-end-tests sanitize sanitize-address sanitize-thread lint format fuzz clean
 
 all: configure
 	ninja -C $(BUILD_DIRECTORY) -j $(JOB_COUNT) quorate
@@ -55,10 +56,16 @@ test-programs: configure
 	ninja -C $(BUILD_DIRECTORY) -j $(JOB_COUNT)
 
 test: test-programs
-	ctest --test-dir $(BUILD_DIRECTORY) -j $(CORE_COUNT) --output-on-failure $(CTEST_FLAGS)
-	QUORATE_BINARY=$(abspath $(BUILD_DIRECTORY))/quorate $(PYTHON) -m pytest -m exclusive
-	QUORATE_BINARY=$(abspath $(BUILD_DIRECTORY))/quorate $(PYTHON) -m pytest -m 'not exclusive and not known_bug' -n $(TEST_JOB_COUNT) --durations 10
-	QUORATE_BINARY=$(abspath $(BUILD_DIRECTORY))/quorate $(PYTHON) -m pytest -m known_bug -n $(TEST_JOB_COUNT)
+	$(MAKE) -j 2 --keep-going --output-sync run-unit-tests run-end-to-end-tests
+	$(PYTEST) -m exclusive
+
+# A few long programs with one thread each take most of its time.
+run-unit-tests:
+	ctest --test-dir $(BUILD_DIRECTORY) -j $(TEST_JOB_COUNT) --output-on-failure $(CTEST_FLAGS)
+
+run-end-to-end-tests:
+	$(PYTEST) -m 'not exclusive and not known_bug' -n $(TEST_JOB_COUNT) --durations 10
+	$(PYTEST) -m known_bug -n $(TEST_JOB_COUNT)
 
 sanitize: sanitize-address sanitize-thread
 

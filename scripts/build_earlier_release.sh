@@ -1,6 +1,7 @@
 #!/bin/bash
 # Builds the server of the commit $1 with $2 jobs, as build/releases/$1$3/quorate. $3 is the compiler's
-# optimization option, if any. Needs build/sqlite, which `make configure` writes.
+# optimization option, if any. A commit never changes, so its program is kept in the user's cache directory.
+# Needs build/sqlite, which `make configure` writes.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -8,7 +9,9 @@ commit=$1
 job_count=${2:-$(nproc)}
 optimization=${3:-}
 directory=$PWD/build/releases/$commit$optimization
+cached_program=${XDG_CACHE_HOME:-$HOME/.cache}/quorate/releases/$commit$optimization
 [[ ! -x $directory/quorate ]] || exit 0
+[[ ! -x $cached_program ]] || exec install -D "$cached_program" "$directory/quorate"
 
 git cat-file -e "$commit^{commit}" ||
   { echo "The commit $commit is missing. Build in a full clone of the repository." >&2 && exit 1; }
@@ -23,5 +26,6 @@ sed --in-place '/-flto/d' "$directory/source/CMakeLists.txt"
     ninja -C "$directory/build" -j "$job_count" quorate
 } >"$directory/build.log" 2>&1 || { tail -n 40 "$directory/build.log" >&2 && exit 1; }
 mv "$directory/build/quorate" "$directory"
+install -D "$directory/quorate" "$cached_program.$$" && mv "$cached_program.$$" "$cached_program"
 rm -rf "$directory/source" "$directory/build"
 echo "Built $commit"

@@ -28,7 +28,7 @@ def run_postgres(program_directory: Path = PROGRAM_DIRECTORY) -> Iterator[str]:
 
         run_program("initdb", "--username=admin", "--auth=trust", "--locale=C.UTF-8", "--no-sync")
         run_program("pg_ctl", "start", "-o",
-                    f"-h '' -k {directory} -p 5432 -F -c timezone=UTC -c jit=off -c log_min_messages=fatal")
+                    f"-h '' -k {directory} -p 5432 -F -c timezone=UTC -c jit=off -c temp_file_limit=2GB -c log_min_messages=fatal")
         try:
             yield f"host={directory} port=5432 user=admin dbname=postgres"
         finally:
