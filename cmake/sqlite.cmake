@@ -21,7 +21,7 @@ target_compile_definitions(sqlite3
   PRIVATE
     # Results depend on these, so they do not follow SQLite's changing defaults.
     SQLITE_ENABLE_MATH_FUNCTIONS SQLITE_ENABLE_UPDATE_DELETE_LIMIT SQLITE_LIKE_DOESNT_MATCH_BLOBS SQLITE_SOUNDEX
-    SQLITE_MAX_FUNCTION_ARG=1000 SQLITE_MAX_PAGE_COUNT=1073741823 SQLITE_MAX_VARIABLE_NUMBER=250000
+    SQLITE_MAX_FUNCTION_ARG=1000 SQLITE_MAX_PAGE_COUNT=4294967294 SQLITE_MAX_VARIABLE_NUMBER=250000
     # The tools copy a table's 2,000 columns with its rowid. Connection lowers the limit for statements.
     SQLITE_MAX_COLUMN=2001
     # Skipping to the next distinct key loses rows under FILTER, and under NULLS FIRST or LAST.

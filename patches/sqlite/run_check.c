@@ -38,6 +38,13 @@ static void count_call(sqlite3_context* context, int argument_count, sqlite3_val
   sqlite3_result_int(context, ++call_count);
 }
 
+// The SQL function serialize_database() returns the bytes of all pages.
+static void serialize_database(sqlite3_context* context, int argument_count, sqlite3_value** arguments) {
+  sqlite3_int64 size = 0;
+  unsigned char* bytes = sqlite3_serialize(sqlite3_context_db_handle(context), "main", &size, 0);
+  sqlite3_result_blob64(context, bytes, size, sqlite3_free);
+}
+
 static void has_sign_bit(sqlite3_context* context, int argument_count, sqlite3_value** arguments) {
   sqlite3_result_int(context, signbit(sqlite3_value_double(arguments[0])) != 0);
 }
@@ -76,6 +83,7 @@ int main(int argc, char** argv) {
   sqlite3_open(":memory:", &database);
   sqlite3_create_function(database, "run_sql", -1, SQLITE_UTF8, NULL, run_sql, NULL, NULL);
   sqlite3_create_function(database, "count_progress", 1, SQLITE_UTF8, NULL, count_progress, NULL, NULL);
+  sqlite3_create_function(database, "serialize_database", 0, SQLITE_UTF8, NULL, serialize_database, NULL, NULL);
   sqlite3_create_function(database, "round_key", -1, SQLITE_UTF8, NULL, round_key, NULL, NULL);
   sqlite3_set_clientdata(database, "find_key_cast", find_key_cast, NULL);
   sqlite3_set_clientdata(database, "find_optional_cast", find_optional_cast, NULL);

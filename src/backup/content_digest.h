@@ -1,4 +1,4 @@
-// Digests of a state's logical contents. They do not depend on page numbers, which differ between nodes.
+// Digests of a state's logical contents. They do not depend on page numbers, which differ between layouts.
 #pragma once
 
 #include <filesystem>

@@ -297,7 +297,9 @@ class Importer {
   }
 
   void write_checkpoint() {
-    pages_.write_checkpoint({.position = kImportPosition, .semantics = node::get_current_semantics()});
+    pages_.write_checkpoint({.position = kImportPosition,
+                             .semantics = node::get_current_semantics(),
+                             .layout_id = storage::generate_layout_id()});
   }
 
   // Throws SqlException if a statement fails.

@@ -2,6 +2,7 @@
 
 #include "backup/files.h"
 #include "backup/node_copy.h"
+#include "backup/page_comparison.h"
 
 namespace quorate::backup {
 namespace {
@@ -72,6 +73,13 @@ Verification verify_nodes(const ClusterConfig& config, const std::set<std::strin
                                   replica.read_request_horizon_ms());
   });
   std::ranges::move(list_differences(result.digests), std::back_inserter(result.problems));
+  if (!result.problems.empty()) return result;
+  PageComparison pages =
+      compare_pages(run_for_each_node(names, result.problems, [&](const std::string& name) {
+        return compute_page_digest(scratch.get_path() / name);
+      }));
+  std::ranges::move(pages.problems, std::back_inserter(result.problems));
+  result.layouts = std::move(pages.layouts);
   return result;
 }
 

@@ -9,8 +9,9 @@ namespace quorate::backup {
 
 struct Verification {
   Index index;
-  std::map<std::string, ContentDigest> digests;  // By name, of the nodes that could be read.
-  std::vector<std::string> problems;             // Differences, and nodes that could not be read.
+  std::map<std::string, ContentDigest> digests;   // By name, of the nodes that could be read.
+  std::vector<std::string> problems;              // Differences, and nodes that could not be read.
+  std::vector<std::vector<std::string>> layouts;  // The groups of nodes that have identical pages.
 };
 
 // Compares the contents of the nodes `node_names`, or of all members if it is empty, at one commit index. It

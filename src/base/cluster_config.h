@@ -50,6 +50,7 @@ struct ClusterConfig {
   size_t log_retention_bytes = 4 * kGiB;  // Log kept for followers that fall behind.
   std::optional<std::chrono::seconds> request_id_retention;
   std::chrono::seconds isolated_read_timeout{30};
+  std::chrono::seconds layout_copy_delay{600};
   std::vector<NodeConfig> nodes;
   std::filesystem::path marker_directory;  // See node::MemberMarker. By default that of the cluster file.
 

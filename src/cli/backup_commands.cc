@@ -262,6 +262,10 @@ void run_verification(const Options& options, const std::set<std::string>& node_
   for (const auto& [part, digest] : result.digests.begin()->second) {
     if (!part.starts_with("definition")) fmt::print("{:>12}  {}\n", digest.item_count, part);
   }
+  for (const std::vector<std::string>& names : result.layouts) {
+    fmt::print(fmt::runtime(names.size() > 1 ? "{} have identical pages\n" : "{} has its own page layout\n"),
+               fmt::join(names, ", "));
+  }
   fmt::print("{} nodes have the same contents at commit index {}\n", result.digests.size(), result.index);
 }
 

@@ -1,6 +1,7 @@
 #include "execution/attempt.h"
 
 #include "sql/executor.h"
+#include "storage/pages/page_format.h"
 
 namespace quorate::execution {
 namespace {
@@ -30,11 +31,13 @@ sql::Execution execute_work(const Work& work, storage::PageTransaction& pages,
 }  // namespace
 
 Attempt::Attempt(storage::PageStore& page_store, const Work& work, EntryEnvironment& environment,
-                 size_t max_overlay_bytes)
-    : store(page_store) {
+                 size_t max_overlay_bytes, PageNumbering numbering)
+    : store(page_store), has_page_digest(numbering.role != PageNumbering::Role::kOtherLayout) {
   storage::PageTransaction transaction(store, store.open_installed_snapshot(),
                                        storage::PageTransaction::Purpose::kInstall, max_overlay_bytes);
   snapshot_index = transaction.get_snapshot().get_index();  // The transaction may move to a later one.
+  transaction.borrow_pages(numbering.borrowed_pages,
+                           /*may_allocate=*/numbering.role != PageNumbering::Role::kSameLayout);
   environment.set_transaction(transaction);
   sql::Execution execution = execute_work(work, transaction, environment);
 
@@ -47,6 +50,11 @@ Attempt::Attempt(storage::PageStore& page_store, const Work& work, EntryEnvironm
     records.request_horizon_ms = advance->time_ms;
   result = std::move(execution.result);
   std::copy_n(execution.digest.begin(), digest.size(), digest.begin());
+  if (has_page_digest) {
+    const uint64_t page_hash = storage::hash_page_changes(pages);
+    for (size_t index = kLogicalDigestBytes; index < digest.size(); ++index)
+      digest[index] ^= static_cast<uint8_t>(page_hash >> (index * 8));
+  }
 
   // A freed page needs no entry: every path to it goes through a written page.
   for (const storage::PageWrite& write : pages.written) write_set.push_back(write.number);
@@ -59,8 +67,16 @@ Attempt::Attempt(storage::PageStore& page_store, const Work& work, EntryEnvironm
   records.prepare_bulk_writes();
 }
 
+bool Attempt::has_same_effects(const ShortDigest& logged_digest) const {
+  return std::equal(digest.begin(), digest.begin() + kLogicalDigestBytes, logged_digest.begin());
+}
+
+bool Attempt::has_same_digest(const ShortDigest& logged_digest) const {
+  return has_page_digest ? digest == logged_digest : has_same_effects(logged_digest);
+}
+
 Attempt::~Attempt() {
-  if (!pages.allocated.empty()) store.abandon(std::move(pages));
+  if (!pages.reserved.empty()) store.abandon(std::move(pages));
 }
 
 }  // namespace quorate::execution

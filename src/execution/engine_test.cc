@@ -21,10 +21,10 @@ constexpr const char* kRunawayQuery =
     "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n) INSERT INTO notes SELECT max(i), '' "
     "FROM n";
 
-// Copies the balance of account 1 into a note, with a random suffix.
+// Copies the balance of account 1 into a note, with a random body that needs new pages.
 constexpr const char* kLongCommand =
     "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 300000) INSERT INTO notes SELECT "
-    "(SELECT balance FROM accounts WHERE id = 1), max(i)::text || random() FROM n";
+    "(SELECT balance FROM accounts WHERE id = 1), max(i)::text || random() || hex(zeroblob(9000)) FROM n";
 
 // Finishes only on a snapshot in which the balance of account 1 is positive.
 constexpr const char* kBalanceDependentQuery =
@@ -46,6 +46,7 @@ double get_announcement_count() {
 
 std::unique_ptr<Engine> open_engine(const std::filesystem::path& directory,
                                     size_t page_cache_bytes = 64 * kMiB) {
+  std::filesystem::create_directories(directory);
   return std::make_unique<Engine>(
       get_posix_file_system(), Engine::Options{directory, page_cache_bytes, 16 * kMiB, [] {}, [](Index) {}});
 }
@@ -97,12 +98,12 @@ class EngineTest : public testing::Test {
 
   void forward_batch(Engine::Sealed& sealed) {
     for (OwnResult& own : sealed.own_results) results_[own.command_number] = std::move(own);
-    if (std::exchange(corrupts_next_digest_, false)) {
+    if (const auto corrupt_entry = std::exchange(corrupt_next_entry_, nullptr)) {
       DecodedPayload payload = decode_payload(sealed.batch);
-      ++payload.entries.back().digest[0];
+      corrupt_entry(payload.entries.back());
       std::string encoded_entries;
       for (const Entry& entry : payload.entries) encode_to(encoded_entries, entry);
-      sealed.batch.payload = make_payload(encoded_entries);
+      sealed.batch.payload = make_payload(payload.layout_id, encoded_entries);
     }
     log_.push_back(sealed.batch);
     follower_->replay(sealed.batch);
@@ -155,7 +156,7 @@ class EngineTest : public testing::Test {
     log_.push_back({.term = term_,
                     .first_index = previous_index + 1,
                     .last_index = previous_index + entries.size(),
-                    .payload = make_payload(encoded_entries)});
+                    .payload = make_payload(storage::kInitialLayoutId, encoded_entries)});
     follower_->replay(log_.back());
     return log_.back().last_index;
   }
@@ -181,6 +182,56 @@ class EngineTest : public testing::Test {
     if (&engine == &master_) master_->open_master(term_).resume();
   }
 
+  // Makes the follower the master, and the master its follower.
+  void swap_roles() {
+    for (Engine* engine : {master_.get(), follower_.get()}) engine->discard_after(commit_index_);
+    master_.swap(follower_);
+    master_directory_.swap(follower_directory_);
+    discard_uncommitted_entries();
+  }
+
+  // Returns the hash of each page in use, from a checkpoint of all commits.
+  std::vector<uint64_t> hash_pages(std::unique_ptr<Engine>& engine, const std::filesystem::path& directory) {
+    std::vector<uint64_t> hashes;
+    restart_engine(engine, directory, [&] {
+      storage::DatabaseFile file(get_posix_file_system(), directory / kPagesDirectoryName);
+      const storage::FileLayout layout = file.get_checkpoint()->layout;
+      storage::AlignedPage page{};
+      for (storage::PageNumber number = 1; number <= layout.page_count; ++number) {
+        if (!layout.has_contents(number)) continue;
+        file.read_pages(number, page.bytes);
+        hashes.push_back(storage::hash_page(number, page.bytes));
+      }
+    });
+    return hashes;
+  }
+
+  // Commits splits, merges and overflow pages on several connections, some of them undone.
+  void churn_pages(std::mt19937& random) {
+    const auto make_write = [&] {
+      const uint64_t id = random() % 3000;
+      if (random() % 3 == 0) return fmt::format("DELETE FROM notes WHERE id BETWEEN {0} AND {0} + 40", id);
+      return fmt::format(
+          "INSERT OR REPLACE INTO notes SELECT id, hex(randomblob({0})) FROM accounts WHERE id BETWEEN {1} "
+          "AND "
+          "{1} + {2}",
+          random() % (random() % 4 == 0 ? 6000 : 200) + 1, id, random() % 50 == 0 ? 300 : random() % 10);
+    };
+    for (int index = 0; index < 300; ++index) {
+      std::vector<std::string> texts = {make_write()};
+      if (index % 5 == 0)
+        texts.insert(texts.end(), {"SAVEPOINT s", make_write(), make_write(), "ROLLBACK TO s"});
+      if (index % 7 == 0) texts.push_back(make_write());
+      if (index % 11 == 0) texts.emplace_back("SELECT fail('undone')");
+      if (index == 100) texts = {"CREATE INDEX notes_by_body ON notes (substr(body, 1, 300))"};
+      if (index == 200) texts = {"DROP INDEX IF EXISTS notes_by_body"};
+      submit(texts, random() % 8 + 1);
+    }
+    run_until([&] { return refused_index_ || results_.size() == last_number_; });
+    ASSERT_FALSE(refused_index_);
+    execute("SELECT 1");
+  }
+
   void discard_uncommitted_entries() {
     for (Engine* engine : {master_.get(), follower_.get()}) {
       engine->discard_after(commit_index_);
@@ -190,11 +241,12 @@ class EngineTest : public testing::Test {
     master_->open_master(++term_).resume();
   }
 
-  TemporaryDirectory master_directory_;
-  TemporaryDirectory follower_directory_;
+  TemporaryDirectory directory_;
+  std::filesystem::path master_directory_ = directory_.get_path() / "first";
+  std::filesystem::path follower_directory_ = directory_.get_path() / "second";
   // The pool of changed pages is per process, so the follower's count toward the master's limit.
-  std::unique_ptr<Engine> master_ = open_engine(master_directory_.get_path(), 256 * kMiB);
-  std::unique_ptr<Engine> follower_ = open_engine(follower_directory_.get_path());
+  std::unique_ptr<Engine> master_ = open_engine(master_directory_, 256 * kMiB);
+  std::unique_ptr<Engine> follower_ = open_engine(follower_directory_);
   Term term_{1};
   uint64_t last_number_ = 0;
   std::map<uint64_t, OwnResult> results_;
@@ -203,7 +255,7 @@ class EngineTest : public testing::Test {
   Index commit_index_;
   std::optional<Index> refused_index_;
   bool is_committing_ = true;
-  bool corrupts_next_digest_ = false;
+  std::function<void(Entry&)> corrupt_next_entry_;
 };
 
 TEST_F(EngineTest, ParallelExecutionAndReplayAreSerializable) {
@@ -282,13 +334,74 @@ TEST_F(EngineTest, DiscardForgetsRowsAndRequestIds) {
 }
 
 TEST_F(EngineTest, FollowerRefusesAnotherDigestAndResumesAfterDiscard) {
-  corrupts_next_digest_ = true;
+  corrupt_next_entry_ = [](Entry& entry) { ++entry.digest.front(); };
   submit({"CALL credit(1)"});
   run_until([&] { return refused_index_.has_value(); });
   EXPECT_EQ(*refused_index_, commit_index_ + 1);
   EXPECT_EQ(follower_->get_replica().get_installed_index(), commit_index_);
   discard_uncommitted_entries();
   EXPECT_EQ(execute("SELECT sum(balance) FROM accounts"), 0);
+}
+
+TEST_F(EngineTest, PagesStayIdenticalAcrossChangesOfMaster) {
+  std::mt19937 random(3);
+  for (int round_index = 0; round_index < 4; ++round_index) {
+    ASSERT_NO_FATAL_FAILURE(churn_pages(random));
+    is_committing_ = false;
+    submit({"DELETE FROM notes", "INSERT INTO notes VALUES (1, hex(zeroblob(50000)))"});
+    run_until([&] { return results_.size() == last_number_; });
+    swap_roles();
+  }
+  execute("SELECT 1");
+  EXPECT_EQ(follower_->get_replica().get_layout_id(), storage::kInitialLayoutId);
+  EXPECT_EQ(hash_pages(master_, master_directory_), hash_pages(follower_, follower_directory_));
+}
+
+TEST_F(EngineTest, NodesOfDifferentLayoutsFollowEachOther) {
+  restart_engine(follower_, follower_directory_, [&] {
+    const std::filesystem::path path = follower_directory_ / kPagesDirectoryName;
+    storage::CheckpointManifest manifest = *storage::read_manifest(get_posix_file_system(), path);
+    manifest.metadata.layout_id = storage::generate_layout_id();
+    storage::write_manifest(get_posix_file_system(), path, manifest);
+  });
+  std::mt19937 random(4);
+  for (int round_index = 0; round_index < 2; ++round_index) {
+    const storage::LayoutId earlier_id = follower_->get_replica().get_layout_id();
+    ASSERT_NO_FATAL_FAILURE(churn_pages(random));
+    EXPECT_NE(follower_->get_replica().get_layout_id(), earlier_id);
+    EXPECT_NE(follower_->get_replica().get_layout_id(), master_->get_replica().get_layout_id());
+    swap_roles();
+  }
+  corrupt_next_entry_ = [](Entry& entry) { ++entry.digest.front(); };
+  submit({"CALL credit(1)"});
+  run_until([&] { return refused_index_.has_value(); });
+}
+
+TEST_F(EngineTest, FollowerRefusesEqualRowsOnOtherPages) {
+  std::string numbers;
+  corrupt_next_entry_ = [&](Entry& entry) {
+    std::vector<storage::PageNumber> pages = decode_page_numbers(entry.reserved_pages);
+    pages.at(0) += 1000;
+    entry.reserved_pages = numbers = encode_page_numbers(pages);
+  };
+  submit({"INSERT INTO notes VALUES (1, hex(zeroblob(10000)))"});
+  run_until([&] { return refused_index_.has_value(); });
+  EXPECT_EQ(follower_->get_replica().get_installed_index(), commit_index_);
+}
+
+// The entry's digest matches, because its master has written the same bytes to the same pages.
+TEST_F(EngineTest, FollowerRefusesTheAllocationOfAPageInUse) {
+  restart_engine(master_, master_directory_, [&] {
+    const std::filesystem::path path = master_directory_ / kPagesDirectoryName;
+    storage::CheckpointManifest manifest = *storage::read_manifest(get_posix_file_system(), path);
+    storage::PageSet free_pages = storage::PageSet::deserialize(manifest.free_pages);
+    ASSERT_TRUE(free_pages.insert(storage::PageNumber{6}));  // A leaf of `accounts`.
+    manifest.free_pages = free_pages.serialize();
+    storage::write_manifest(get_posix_file_system(), path, manifest);
+  });
+  submit({"INSERT INTO notes VALUES (1, hex(zeroblob(100000)))"});
+  run_until([&] { return refused_index_.has_value(); });
+  EXPECT_EQ(follower_->get_replica().get_installed_index(), commit_index_);
 }
 
 TEST_F(EngineTest, RunawayCommandDelaysNoOtherAndCanBeCancelled) {
@@ -385,7 +498,7 @@ TEST_F(EngineTest, CommandPastItsDeadlineDoesNotRun) {
 }
 
 TEST_F(EngineTest, FirstEntryAfterARestartDependsOnTheCheckpoint) {
-  restart_engine(master_, master_directory_.get_path());
+  restart_engine(master_, master_directory_);
   EXPECT_EQ(sequence_without_follower({"CALL credit(1)"}).at(0).dependency_distance, 1);
 }
 
@@ -405,13 +518,13 @@ TEST_F(EngineTest, FullDatabaseRefusesGrowthUntilRowsAreDeleted) {
     const std::filesystem::path path = directory / kPagesDirectoryName;
     storage::CheckpointManifest manifest = *storage::read_manifest(get_posix_file_system(), path);
     manifest.page_count = storage::kMaxPageCount - storage::kMaxOverlayPageCount + 1;
-    manifest.free_ranges.clear();
+    manifest.free_pages.clear();
     storage::write_manifest(get_posix_file_system(), path, manifest);
     std::filesystem::resize_file(path / storage::kDatabaseFileName,
                                  storage::get_page_offset(manifest.page_count + 1));
   };
-  for (const auto& [engine, directory] : {std::pair(&master_, master_directory_.get_path()),
-                                          std::pair(&follower_, follower_directory_.get_path())})
+  for (const auto& [engine, directory] :
+       {std::pair(&master_, master_directory_), std::pair(&follower_, follower_directory_)})
     restart_engine(*engine, directory, [&] { fill_database(directory); });
 
   const std::string insert = "INSERT INTO notes VALUES (2, hex(zeroblob(10000)))";
@@ -440,9 +553,9 @@ TEST_F(EngineTest, ReplayFromACheckpointSkipsRecordsThatSurvived) {
 
   follower_.reset();
   // As in a snapshot, which has no export to revert to.
-  std::filesystem::remove_all(storage::get_checkpoint_records_path(
-      follower_directory_.get_path() / kRecordsDirectoryName, exported_index));
-  follower_ = open_engine(follower_directory_.get_path());
+  std::filesystem::remove_all(
+      storage::get_checkpoint_records_path(follower_directory_ / kRecordsDirectoryName, exported_index));
+  follower_ = open_engine(follower_directory_);
   const Index checkpoint_index = follower_->get_replica().get_installed_index();
   EXPECT_LT(checkpoint_index, follower_->get_replica().get_first_consistent_index());
   for (const Batch& batch : log_) {

@@ -8,6 +8,7 @@
 
 #include "base/batch.h"
 #include "dialect/command.h"
+#include "storage/checkpoint/checkpoint_manifest.h"
 
 namespace quorate::execution {
 
@@ -71,8 +72,10 @@ class DecodedWork {
   const bool is_reusable_;
 };
 
-// Enough to detect an accidental divergence. Digests do not compress, so the log carries no more.
+// Enough to detect an accidental divergence. Digests do not compress, so the log carries no more. All bytes
+// cover the logical effects, and those from kLogicalDigestBytes on also cover the written and freed pages.
 using ShortDigest = std::array<uint8_t, 8>;
+constexpr size_t kLogicalDigestBytes = 4;
 
 constexpr uint64_t kMaxDependencyDistance = 1024;
 
@@ -85,14 +88,22 @@ struct Entry {
   // limits, and on an older snapshot the work may never finish.
   uint32_t dependency_distance = 0;
   ShortDigest digest{};
+  // The master's PageChanges::reserved, from encode_page_numbers. For an Announce, those of its work.
+  std::string_view reserved_pages;
 };
 
-// `encoded_entries` is the concatenated encodings of a batch's entries.
-SharedBytes make_payload(std::string_view encoded_entries);
+std::string encode_page_numbers(std::span<const storage::PageNumber> numbers);
+// Throws DecodeError, also for a number that no page can be allocated under.
+std::vector<storage::PageNumber> decode_page_numbers(std::string_view encoded_numbers);
+
+// `encoded_entries` is the concatenated encodings of a batch's entries. `layout_id` is that of their
+// master's pages.
+SharedBytes make_payload(storage::LayoutId layout_id, std::string_view encoded_entries);
 
 struct DecodedPayload {
   SharedBytes buffer;  // Backs the views in `entries`.
   std::vector<Entry> entries;
+  storage::LayoutId layout_id;
 };
 
 // Whether `batch` holds commands of another release.

@@ -76,7 +76,7 @@ void Replica::install_membership(const Batch& batch) {
   QUORATE_CHECK(batch.last_index == get_installed_index() + 1);
   pages_.install(batch.last_index, {});
   installed_index_ = batch.last_index;
-  push_batch_end({{batch.last_index, batch.term}, encode(batch)});
+  push_batch_end({{batch.last_index, batch.term}, get_layout_id(), encode(batch)});
 }
 
 void Replica::discard_after(Index index) {
@@ -93,8 +93,13 @@ void Replica::discard_after(Index index) {
   installed_index_ = index;
 }
 
-void Replica::end_batch(LogPosition position) {
-  push_batch_end({position});
+void Replica::end_batch(LogPosition position, storage::LayoutId layout_id) {
+  push_batch_end({position, layout_id});
+}
+
+storage::LayoutId Replica::get_layout_id() {
+  const std::lock_guard lock(commit_mutex_);
+  return batch_ends_.empty() ? applied_.layout_id : batch_ends_.back().layout_id;
 }
 
 void Replica::push_batch_end(BatchEnd batch_end) {
@@ -148,6 +153,7 @@ void Replica::apply_committed_batches() {
     for (; !batch_ends_.empty() && batch_ends_.front().position.index <= commit_index_.load();
          batch_ends_.pop_front()) {
       applied_.position = batch_ends_.front().position;
+      applied_.layout_id = batch_ends_.front().layout_id;
       if (batch_ends_.front().membership) applied_.membership = *batch_ends_.front().membership;
     }
   }

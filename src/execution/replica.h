@@ -58,7 +58,9 @@ class Replica {
 
   Index get_installed_index() const { return installed_index_; }
   // Marks an installed position as the end of a batch. Only such positions are applied.
-  void end_batch(LogPosition position);
+  void end_batch(LogPosition position, storage::LayoutId layout_id);
+  // Of the pages at the end of the last installed batch.
+  storage::LayoutId get_layout_id();
   // `index` may be above the installed index.
   void set_commit_index(Index index);
   Index get_commit_index() const { return commit_index_; }
@@ -78,6 +80,7 @@ class Replica {
  private:
   struct BatchEnd {
     LogPosition position;
+    storage::LayoutId layout_id;
     std::optional<std::string> membership;  // The encoded batch, if it is a membership batch.
   };
 
@@ -92,7 +95,7 @@ class Replica {
   Checkpointer checkpointer_;
   Prefetcher prefetcher_{pages_, records_};
 
-  storage::CheckpointMetadata applied_;  // Owned by the apply thread.
+  storage::CheckpointMetadata applied_;  // Only the apply thread changes it, under `commit_mutex_`.
   const Index initial_index_;
   const Index first_consistent_index_;
   std::atomic<Index> installed_index_;

@@ -149,8 +149,8 @@ void Runtime::continue_replay() {
                              [this](const auto& request) { snapshot_fetcher_->require_snapshot(request); },
                              std::bind_front(&Runtime::set_can_serve_reads, this)},
       state);
-  snapshot_fetcher_.emplace(rpc_, directory_, std::bind_front(&Runtime::visit_driver, this),
-                            restart_process_);
+  snapshot_fetcher_.emplace(rpc_, directory_, std::bind_front(&Runtime::visit_driver, this), restart_process_,
+                            make_node_id(self_), config_.layout_copy_delay);
   consensus_->process_engine_events(std::move(replay_refusals_));
   request_read_index();
 }

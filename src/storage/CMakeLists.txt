@@ -1,1 +1,1 @@
-add_module(storage DEPENDS quorate_base re2 rocksdb)
+add_module(storage DEPENDS quorate_base re2 roaring rocksdb)

@@ -63,6 +63,7 @@ inline PageChanges allocate_pages(PageStore& store, PageModel& model, size_t cou
   for (uint64_t value = first_value; value < first_value + count; ++value) {
     const PageNumber number = store.get_allocator().allocate_page();
     QUORATE_CHECK(model.emplace(number, value).second);
+    changes.reserved.push_back(number);
     changes.allocated.push_back(number);
     changes.written.push_back(make_page_write(number, value));
   }

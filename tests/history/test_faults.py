@@ -17,6 +17,7 @@ from history.injector import FaultInjector
 from history.model import SUCCESS
 from history.recorder import record_history
 from support.cluster import BINARY
+from support.deployment import run_quorate
 
 FIRST_SEED, LAST_SEED = map(int, os.environ.get("HISTORY_SEEDS", "0-0").split("-"))
 CAMPAIGN_DURATION_S = float(os.environ.get("HISTORY_SECONDS", "120"))
@@ -59,6 +60,8 @@ def run_faults(start_cluster, tmp_path):
         assert any(attempt.sqlstate == SUCCESS for each in history.commands for attempt in each.attempts)
         for node in cluster.nodes:
             assert not list(filter(DEFECT_PATTERN.search, node.log_file.read_text().splitlines()))
+        report = run_quorate("verify", "--config", cluster.config_file, "--scratch-dir", tmp_path)
+        assert f"{', '.join(node.name for node in cluster.nodes)} have identical pages" in report
 
     return run
 

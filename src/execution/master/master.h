@@ -89,7 +89,8 @@ class Master {
   Action sequence_attempt(Run& run, Attempt& attempt, TaskScheduler::AttemptOutcome outcome, TimePoint now);
   void announce_if_needed(Run& run);
   void wait_for_followers(Run& run);
-  void sequence_internal_work(CommandId id, const Work& work, std::string_view inputs);
+  void sequence_internal_work(CommandId id, const Work& work, std::string_view inputs,
+                              std::span<const storage::PageNumber> held_pages = {});
   void fail_crashed_task(const Task& task, const Error& error);
 
   Replica& replica_;

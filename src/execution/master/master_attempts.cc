@@ -39,6 +39,19 @@ void check_limits(const CommandQueue::Lane& lane, TimePoint started_at, TimePoin
   check_default_time_limit(lane.get_current_task().deadline, now - started_at);
 }
 
+std::span<const storage::PageNumber> get_held_pages(const Task& task) {
+  if (!task.long_task || !task.long_task->pages) return {};
+  return task.long_task->pages->get_numbers();
+}
+
+// Returns whether `task` is to be announced, and now holds more pages than before.
+bool hold_announced_pages(const Task& task, Attempt& attempt, storage::PageStore& store) {
+  if (!task.long_task || !task.long_task->inputs) return false;
+  std::optional<storage::HeldPages>& pages = task.long_task->pages;
+  if (!pages) pages.emplace(store.get_allocator());
+  return pages->adopt_pages(attempt.pages);
+}
+
 void count_conflict() {
   static auto& conflict_total =
       metrics::get_counter("quorate_conflicts_total", "Attempts that failed validation");
@@ -122,7 +135,11 @@ Attempt Master::execute_work(const Task& task, const Work& work, RecordingEnviro
   std::optional<MemoryLease::Exemption> exemption;
   if (task.has_sole_permit) exemption.emplace();
   try {
-    return {replica_.get_pages(), work, environment, replica_.get_max_overlay_bytes()};
+    return {replica_.get_pages(),
+            work,
+            environment,
+            replica_.get_max_overlay_bytes(),
+            {.borrowed_pages = get_held_pages(task)}};
   } catch (const SqlException&) {
     throw;
   } catch (const std::exception& exception) {
@@ -157,7 +174,13 @@ Master::Action Master::sequence_attempt(Run& run, Attempt& attempt, TaskSchedule
   const Action action = use_scheduler([&] {
     outcome.is_valid = replica_.is_valid(attempt);
     const Action next_action = scheduler_.finish_attempt(run, outcome, now);
-    if (next_action != Action::kInstall) return next_action;
+    if (next_action != Action::kInstall) {
+      // Followers cannot use a preparation that lacked page numbers.
+      if (hold_announced_pages(run.task, attempt, replica_.get_pages()) &&
+          next_action == Action::kWaitForFollowers)
+        TaskScheduler::request_announcement(run, now);
+      return next_action;
+    }
     if (is_job) jobs_.release_job(static_cast<int64_t>(id.number));
     const Index index = sequencer_.sequence(id, *run.task.work, outcome.inputs, attempt);
     execution_time = scheduler_.finish_task(run, index, now);
@@ -177,7 +200,7 @@ void Master::announce_if_needed(Run& run) {
       metrics::get_counter("quorate_announcements_total", "Announcements of long commands and jobs");
   announcement_count.Increment();
   sequence_internal_work(kAnnouncementId, Announce{run.task.id, *run.task.work},
-                         run.task.long_task->inputs.value_or(""));
+                         run.task.long_task->inputs.value_or(""), get_held_pages(run.task));
 }
 
 void Master::wait_for_followers(Run& run) {
@@ -194,11 +217,14 @@ void Master::wait_for_followers(Run& run) {
 }
 
 // Such work reads nothing, so not even a schema change invalidates it.
-void Master::sequence_internal_work(CommandId id, const Work& work, std::string_view inputs) {
+void Master::sequence_internal_work(CommandId id, const Work& work, std::string_view inputs,
+                                    std::span<const storage::PageNumber> held_pages) {
   const auto ignore_interrupts = [] {};
   ReplayingEnvironment environment({}, 0, ignore_interrupts);
   Attempt attempt(replica_.get_pages(), work, environment, 0);
   attempt.read_set.clear();
+  attempt.pages.reserved.assign(held_pages.begin(), held_pages.end());
+  attempt.pages.borrowed_count = held_pages.size();
   const std::string encoded_work = encode(work);
   use_scheduler([&] { sequencer_.sequence(id, encoded_work, inputs, attempt); });
   sequencer_.seal_batches();  // The calling worker may now wait, or execute for long.

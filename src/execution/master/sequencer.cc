@@ -16,6 +16,7 @@ Sequencer::Sequencer(Replica& replica, Term term, OriginId origin,
 
 Index Sequencer::sequence(CommandId id, std::string_view work, std::string_view inputs, Attempt& attempt) {
   const Index dependency = replica_.find_dependency(attempt);
+  const std::string reserved_pages = encode_page_numbers(attempt.pages.reserved);
   const Index index = replica_.install(attempt);
   const std::lock_guard lock(batch_mutex_);
   if (open_batches_.empty() || open_batches_.back().encoded_entries.size() >= kTargetBatchBytes) {
@@ -28,7 +29,7 @@ Index Sequencer::sequence(CommandId id, std::string_view work, std::string_view 
   const uint64_t distance = index - dependency;
   encode_to(batch.encoded_entries,
             Entry{id, work, inputs, distance <= kMaxDependencyDistance ? static_cast<uint32_t>(distance) : 0,
-                  attempt.digest});
+                  attempt.digest, reserved_pages});
   if (id.origin == origin_)
     batch.own_results.push_back({id.number, index, retain_result(std::move(attempt.result))});
   return index;
@@ -46,12 +47,13 @@ int64_t Sequencer::seal_batches() {
   }
   for (OpenBatch& open : batches) {
     const TimePoint started_at = Clock::now();
+    const storage::LayoutId layout_id = replica_.get_layout_id();
     Batch batch{.term = term_,
                 .first_index = open.first_index,
                 .last_index = open.last_index,
-                .payload = make_payload(open.encoded_entries)};
+                .payload = make_payload(layout_id, open.encoded_entries)};
     phase.observe(Clock::now() - started_at);
-    replica_.end_batch({batch.last_index, term_});
+    replica_.end_batch({batch.last_index, term_}, layout_id);
     on_sealed_({std::move(batch), std::move(open.own_results)});
   }
   return batches.empty() ? 0

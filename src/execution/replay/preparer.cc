@@ -19,10 +19,11 @@ constexpr Duration kValidationInterval = std::chrono::milliseconds(100);
 
 struct Preparer::Preparation {
   CommandId id;
-  SharedBytes buffer;  // Backs `work` and `inputs`.
+  SharedBytes buffer;  // Backs the views.
   std::string_view work;
   std::string_view inputs;
-  LogPosition position;  // Of the announcement.
+  LogPosition position;                            // Of the announcement.
+  std::optional<std::string_view> reserved_pages;  // See replay_work.
   std::atomic<bool> is_cancelled = false;
   // While it is set, nothing is installed. Changes under the preparer's mutex.
   std::atomic<bool> is_awaited = false;
@@ -68,9 +69,11 @@ std::vector<std::shared_ptr<Preparer::Preparation>> Preparer::match_entries(Term
   return preparations;
 }
 
-void Preparer::start(const std::shared_ptr<Preparation>& preparation, LogPosition position) {
+void Preparer::start(const std::shared_ptr<Preparation>& preparation, LogPosition position,
+                     std::optional<std::string_view> reserved_pages) {
   if (crashes_.count_crashes(CrashHistory::make_announcement_key(preparation->id)) > 0) return;
   preparation->position = position;
+  preparation->reserved_pages = reserved_pages;
   {
     const std::lock_guard lock(mutex_);
     // No entry is being installed now, so the watch sees every write after the attempt's snapshot.
@@ -163,7 +166,7 @@ std::unique_ptr<Attempt> Preparer::execute_preparation(Preparation& preparation)
   try {
     return replay_work(replica_, crashes_, preparation.position,
                        CrashHistory::make_announcement_key(preparation.id), preparation.work, *environment,
-                       replica_.get_max_overlay_bytes());
+                       replica_.get_max_overlay_bytes(), preparation.reserved_pages);
   } catch (const AttemptAbandoned&) {
     return nullptr;
   }

@@ -23,7 +23,8 @@ class Preparer {
   // null. The vector is empty if all would be null.
   std::vector<std::shared_ptr<Preparation>> match_entries(Term term, const DecodedPayload& payload);
   // Call when the announcement at `position` is installed.
-  void start(const std::shared_ptr<Preparation>& preparation, LogPosition position);
+  void start(const std::shared_ptr<Preparation>& preparation, LogPosition position,
+             std::optional<std::string_view> reserved_pages);
   // Returns null if there is none. Waits for a running attempt while what it has read is unchanged, and
   // throws AttemptAbandoned if `calling_pool` pauses meanwhile. Only the thread that installs may call it.
   std::unique_ptr<Attempt> take_valid_attempt(Preparation& preparation, const WorkerPool& calling_pool);

@@ -24,15 +24,19 @@ void wait_before_retry(LogPosition position, const Error& error) {
 
 std::unique_ptr<Attempt> replay_work(Replica& replica, const CrashHistory& crashes, LogPosition position,
                                      LogPosition crash_key, std::string_view work,
-                                     ReplayingEnvironment& environment, size_t max_overlay_bytes) {
+                                     ReplayingEnvironment& environment, size_t max_overlay_bytes,
+                                     std::optional<std::string_view> reserved_pages) {
   const auto on_crash = [&](const Error& error) {
     crashes.record_crash(crash_key);
     spdlog::critical("replay of index {} of term {}: {}", position.index, position.term, error.message);
   };
   const CrashGuard guard(on_crash);
   try {
+    using enum PageNumbering::Role;
+    const std::vector<storage::PageNumber> numbers = decode_page_numbers(reserved_pages.value_or(""));
     return std::make_unique<Attempt>(replica.get_pages(), DecodedWork(work).get_work(), environment,
-                                     max_overlay_bytes);
+                                     max_overlay_bytes,
+                                     PageNumbering{reserved_pages ? kSameLayout : kOtherLayout, numbers});
   } catch (const SqlException& exception) {
     if (!sql::is_resource_failure(exception.get_error())) return nullptr;
     wait_before_retry(position, exception.get_error());

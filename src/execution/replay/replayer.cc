@@ -108,6 +108,7 @@ void Replayer::discard_after(Index index) {
     }
     for (; !slots_.empty() && slots_.back().index > index; slots_.pop_back()) release_slot(slots_.back());
     if (slots_.empty()) is_refusing_ = false;
+    last_same_layout_index_ = std::min(last_same_layout_index_, index);
     first_retry_time_.reset();
     schedule_ = {};
     schedule_.set_installed_index(std::min(index, replica_.get_installed_index()));
@@ -192,23 +193,40 @@ void Replayer::decode_batch(Lock& lock) {
   auto preparations = preparer_.match_entries(batch.term, payload);
   if (!has_commands) payload.entries.resize(batch.last_index - batch.first_index + 1);
   lock.lock();
+  assign_layout(*decoded, payload.layout_id);
+  // A page that this node allocates must not be one that an earlier entry is yet to take from the log.
+  const Index min_dependency = decoded->has_same_layout ? Index{} : last_same_layout_index_;
   Index index = batch.first_index;
   if (slots_.empty()) schedule_.set_installed_index(index - 1);
   for (const Entry& entry : payload.entries) {
     auto preparation = preparations.empty() ? nullptr : std::move(preparations[index - batch.first_index]);
-    const Slot& slot = slots_.emplace_back(
-        Slot{.is_finished = !has_commands || preparation,
-             .index = index,
-             .dependency = entry.dependency_distance == 0 ? Index{} : index - entry.dependency_distance,
-             .entry = entry,
-             .batch = decoded,
-             .preparation = std::move(preparation)});
+    const Slot& slot = slots_.emplace_back(Slot{
+        .is_finished = !has_commands || preparation,
+        .index = index,
+        .dependency = std::max(min_dependency,
+                               entry.dependency_distance == 0 ? Index{} : index - entry.dependency_distance),
+        .entry = entry,
+        .batch = decoded,
+        .preparation = std::move(preparation)});
     if (!slot.is_finished) schedule_.add_entry(index, slot.dependency);
     ++index;
   }
   decoded_bytes_ += decoded->buffer->size();
   is_decoding_ = false;
   update_ready_count();
+}
+
+// A salvage may depart from the log, after which the logged pages need not be free.
+void Replayer::assign_layout(QueuedBatch& batch, storage::LayoutId master_layout_id) {
+  batch.layout_id = slots_.empty() ? replica_.get_layout_id() : slots_.back().batch->layout_id;
+  if (batch.executed.batch.kind != BatchKind::kCommands) return;
+  batch.has_same_layout = batch.layout_id == master_layout_id &&
+                          master_layout_id != storage::kUnknownLayoutId && !handlers_.on_difference;
+  if (batch.has_same_layout) {
+    last_same_layout_index_ = batch.executed.batch.last_index;
+  } else {
+    batch.layout_id = storage::generate_layout_id();
+  }
 }
 
 void Replayer::execute_next_slot(Lock& lock) {
@@ -248,7 +266,7 @@ std::unique_ptr<Attempt> Replayer::execute_entry(const Slot& slot, std::string_v
                                    check_interrupt);
   std::unique_ptr<Attempt> attempt =
       replay_work(replica_, crashes_, slot.get_position(), slot.get_position(), work, environment,
-                  get_limit(replica_.get_max_overlay_bytes()));
+                  get_limit(replica_.get_max_overlay_bytes()), slot.get_reserved_pages());
   if (attempt && slot.entry.id.origin != origin_ && !handlers_.on_difference) attempt->result = {};
   return attempt;
 }
@@ -304,10 +322,25 @@ std::unique_ptr<Attempt> Replayer::take_valid_attempt(Slot& slot) {
   if (slot.entry.id == kAnnouncementId) return execute_entry(slot, slot.entry.work, /*is_next=*/true);
   std::unique_ptr<Attempt> attempt =
       slot.preparation ? preparer_.take_valid_attempt(*slot.preparation, workers_) : std::move(slot.attempt);
-  if (attempt && replica_.is_valid(*attempt)) return attempt;
+  // An announcement may have listed too few pages.
+  if (attempt && replica_.is_valid(*attempt) &&
+      (!slot.preparation || attempt->has_same_digest(slot.entry.digest)))
+    return attempt;
   conflict_count.Increment();
   attempt.reset();
   return execute_entry(slot, slot.entry.work, /*is_next=*/true);
+}
+
+bool Replayer::is_reproduced(const Slot& slot, const Attempt& attempt) const {
+  if (!attempt.has_same_effects(slot.entry.digest)) return false;
+  if (!attempt.has_same_digest(slot.entry.digest)) {
+    spdlog::error("the command at index {} changes the same rows as on its master, but other pages",
+                  slot.index);
+    return false;
+  }
+  if (replica_.get_pages().can_install(attempt.pages)) return true;
+  spdlog::error("the command at index {} allocates a page that this node has in use", slot.index);
+  return false;
 }
 
 Replayer::Outcome Replayer::install_entry(Slot& slot) {
@@ -317,7 +350,7 @@ Replayer::Outcome Replayer::install_entry(Slot& slot) {
   } catch (const AttemptAbandoned&) {
     return Outcome::kAbandoned;
   }
-  if (!attempt || attempt->digest != slot.entry.digest) {
+  if (!attempt || !is_reproduced(slot, *attempt)) {
     if (!handlers_.on_difference || has_other_payload_version(slot.batch->executed.batch)) {
       if (has_crashed_repeatedly(slot)) {
         spdlog::error(
@@ -336,13 +369,15 @@ Replayer::Outcome Replayer::install_entry(Slot& slot) {
     attempt->records.pending_job_delta = count_pending_job_delta(replica_.get_records(), attempt->records);
   }
   replica_.install(*attempt);
-  if (slot.entry.id == kAnnouncementId) preparer_.start(slot.preparation, slot.get_position());
+  if (slot.entry.id == kAnnouncementId)
+    preparer_.start(slot.preparation, slot.get_position(), slot.get_reserved_pages());
   ExecutedBatch& executed = slot.batch->executed;
   if (slot.entry.id.origin == origin_) {
     executed.own_results.push_back(
         {slot.entry.id.number, slot.index, retain_result(std::move(attempt->result))});
   }
-  if (slot.index == executed.batch.last_index) replica_.end_batch({slot.index, executed.batch.term});
+  if (slot.index == executed.batch.last_index)
+    replica_.end_batch({slot.index, executed.batch.term}, slot.batch->layout_id);
   return Outcome::kInstalled;
 }
 

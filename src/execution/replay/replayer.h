@@ -61,6 +61,9 @@ class Replayer {
     ExecutedBatch executed;
     SharedBytes buffer;  // Set once it is decoded.
     TimePoint pushed_at;
+    // Set once it is decoded.
+    bool has_same_layout = false;  // As its master, so that this node takes the logged page numbers.
+    storage::LayoutId layout_id;   // Of this node's pages after the batch.
     mutable BatchPrefetch prefetch;
   };
   struct Slot {
@@ -75,6 +78,9 @@ class Replayer {
     std::shared_ptr<Preparer::Preparation> preparation;
 
     LogPosition get_position() const { return {index, batch->executed.batch.term}; }
+    std::optional<std::string_view> get_reserved_pages() const {
+      return batch->has_same_layout ? std::optional(entry.reserved_pages) : std::nullopt;
+    }
   };
   enum class Outcome { kInstalled, kRefused, kAbandoned };
   using Lock = std::unique_lock<AdaptiveMutex>;
@@ -88,12 +94,14 @@ class Replayer {
   void start_prefetches();
   void notice_loaded_pages();
   void decode_batch(Lock& lock);
+  void assign_layout(QueuedBatch& batch, storage::LayoutId master_layout_id);
   void execute_next_slot(Lock& lock);
   std::unique_ptr<Attempt> execute_entry(const Slot& slot, std::string_view work, bool is_next);
   bool has_crashed_repeatedly(const Slot& slot) const;
   void install_finished_slots(Lock& lock);
   Outcome install_slot(Slot& slot);
   std::unique_ptr<Attempt> take_valid_attempt(Slot& slot);
+  bool is_reproduced(const Slot& slot, const Attempt& attempt) const;
   Outcome install_entry(Slot& slot);
   void release_slot(const Slot& slot);
 
@@ -104,8 +112,9 @@ class Replayer {
 
   mutable AdaptiveMutex mutex_;
   std::deque<QueuedBatch> undecoded_;
-  std::deque<Slot> slots_;   // The front one is the next to install.
-  ReplaySchedule schedule_;  // Has the slots that are neither running nor finished.
+  std::deque<Slot> slots_;        // The front one is the next to install.
+  ReplaySchedule schedule_;       // Has the slots that are neither running nor finished.
+  Index last_same_layout_index_;  // The end of the last decoded batch of commands with this node's layout.
   size_t queued_bytes_ = 0;
   size_t decoded_bytes_ = 0;
   size_t finished_bytes_ = 0;  // Of the attempts that wait for their turn.

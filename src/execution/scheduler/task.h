@@ -4,6 +4,7 @@
 #include "execution/conflict_table.h"
 #include "execution/entry.h"
 #include "execution/recorded_inputs.h"
+#include "storage/pages/page_allocator.h"
 
 namespace quorate::execution {
 
@@ -18,6 +19,8 @@ struct LongTask {
   Duration execution_time{};
   TimePoint announced_at;
   int lost_announcement_count = 0;
+  // Announcements list them, so that followers prepare the pages that the entry will have.
+  std::optional<storage::HeldPages> pages;
 };
 
 // A command or a job on the master.

@@ -88,12 +88,12 @@ class TaskScheduler {
   const CommandQueue& get_queue() const { return queue_; }
   // How many short tasks should run at once.
   size_t get_concurrency() const { return concurrency_; }
+  static void request_announcement(Run& run, TimePoint now);
 
  private:
   void make_long(Task& task);
   bool should_announce(const Task& task, const AttemptOutcome& outcome) const;
   Action prepare_followers(Run& run, const AttemptOutcome& outcome, TimePoint now);
-  static void request_announcement(Run& run, TimePoint now);
   // Returns kInstall if the attempt is valid and no older task's reservation stops it.
   Action validate_attempt(Run& run, const AttemptOutcome& outcome);
   void reserve_after_conflict(Run& run, std::span<const Resource> read_set, Index snapshot_index,

@@ -18,6 +18,7 @@ constexpr Duration kPollInterval = std::chrono::milliseconds(250);
 constexpr Duration kRetryDelay = std::chrono::seconds(1);
 constexpr Duration kPreviousSourceTimeout = std::chrono::seconds(10);
 constexpr Duration kRetentionInterval = std::chrono::seconds(5);
+constexpr Duration kRestartTurnTimeout = std::chrono::seconds(60);
 constexpr Duration kSpaceReportInterval = std::chrono::seconds(60);
 // A merge copies the database from each source, so the delay doubles after each failure, up to 18 hours.
 constexpr size_t kMaxMergeDelayExponent = 16;
@@ -35,16 +36,22 @@ std::string_view get_fetch_reason(const consensus::FetchSnapshot& request) {
 }  // namespace
 
 SnapshotFetcher::SnapshotFetcher(RpcEndpoint& rpc, const DataDirectory& directory, DriverVisitor visit_driver,
-                                 std::function<void()> restart_process)
+                                 std::function<void()> restart_process, NodeId self_id,
+                                 Duration layout_copy_delay)
     : rpc_(rpc),
       directory_(directory),
       visit_driver_(std::move(visit_driver)),
       restart_process_(std::move(restart_process)),
+      self_id_(self_id),
+      layout_copy_delay_(layout_copy_delay),
       thread_(start_thread("snapshot", [this] {
         while (wakeup_.wait(kPollInterval)) {
           if (const auto request = get_requirement()) return fetch_required_snapshot(*request);
           if (storage::has_damage()) {
             repair_damage();
+          } else if (Clock::now() >= next_layout_check_at_) {
+            copy_master_layout();
+            next_layout_check_at_ = Clock::now() + layout_copy_delay_;
           } else {
             consider_optional_snapshot();
           }
@@ -180,11 +187,7 @@ void SnapshotFetcher::try_merged_transfer(std::vector<NodeId> sources, Index min
       if (!accepts_damaged_pages) throw TransferError("some page is intact on no source");
       directory_.mark_incoming_snapshot_partial();
     }
-    SnapshotClient self(rpc_, RpcEndpoint::kSelf, {});
-    const Index index = read_checkpoint_metadata(directory_.get_incoming_path()).position.index;
-    self.call_source(snapshot_protocol::RetainLog{index});
-    if (self.call_source(snapshot_protocol::Describe{}).log_start_index > index)
-      throw TransferError("this node's log no longer reaches back to the snapshot");
+    check_log_reaches_snapshot();
   } catch (const std::runtime_error& error) {  // Also a full disk, since the node's own state is unharmed.
     spdlog::warn("cannot combine the sources: {}", error.what());
     return discard_transfer();
@@ -274,6 +277,71 @@ std::optional<NodeId> SnapshotFetcher::read_previous_source() {
   } catch (const CorruptionError&) {
     return std::nullopt;  // The next transfer replaces the file.
   }
+}
+
+void SnapshotFetcher::check_log_reaches_snapshot() {
+  SnapshotClient self(rpc_, RpcEndpoint::kSelf, {});
+  const Index index = read_checkpoint_metadata(directory_.get_incoming_path()).position.index;
+  self.call_source(snapshot_protocol::RetainLog{index});
+  if (self.call_source(snapshot_protocol::Describe{}).log_start_index > index)
+    throw TransferError("this node's log no longer reaches back to the snapshot");
+}
+
+std::optional<MemberLayout> SnapshotFetcher::find_layout_source() {
+  std::vector<MemberLayout> members = query_core([](const Core& core) {
+    std::vector<MemberLayout> layouts;
+    for (const consensus::Member& member : core.get_membership().members)
+      layouts.push_back(
+          {member.id, member.is_voter(), core.get_round_trip(member.id).value_or(Duration::max())});
+    return layouts;
+  });
+  for (MemberLayout& member : members) {
+    if (member.id != self_id_ && member.round_trip == Duration::max()) continue;
+    try {
+      member.state = SnapshotClient(rpc_, member.id == self_id_ ? RpcEndpoint::kSelf : member.id, {})
+                         .call_source(snapshot_protocol::Describe{});
+    } catch (const TransferError&) {
+      continue;
+    }
+  }
+  const MemberLayout* source = node::find_layout_source(self_id_, members);
+  return source != nullptr ? std::optional(*source) : std::nullopt;
+}
+
+// The node serves and votes meanwhile. Does not return if it installs a snapshot.
+void SnapshotFetcher::copy_master_layout() {
+  const std::optional<MemberLayout> source = find_layout_source();
+  if (!source || !check_space(source->id)) return;
+  spdlog::info("fetching a snapshot, because this node's page layout differs from the master's");
+  const auto check_progress = [this](uint64_t) {
+    space_.check_free_space();
+    if (get_requirement() || storage::has_damage()) throw TransferError("this node needs another snapshot");
+  };
+  SnapshotClient client(rpc_, source->id,
+                        {.on_progress = check_progress,
+                         .on_log_needed = std::bind_front(&SnapshotFetcher::retain_peer_logs, this)});
+  try {
+    prepare_receiver(client, source->state->commit_index).receive_snapshot();
+    if (!wait_for_restart_turn()) throw TransferError("a voter is missing, or the master has changed");
+    check_log_reaches_snapshot();
+  } catch (const std::runtime_error& error) {  // Also a full disk, since the node's own state is unharmed.
+    spdlog::warn("cannot copy the master's page layout: {}", error.what());
+    client.close_session();
+    return discard_transfer();
+  }
+  install_snapshot(client);
+}
+
+// Returns whether this node may restart, and the snapshot still has the master's layout.
+bool SnapshotFetcher::wait_for_restart_turn() {
+  const storage::CheckpointMetadata snapshot = read_checkpoint_metadata(directory_.get_incoming_path());
+  const TimePoint deadline = Clock::now() + kRestartTurnTimeout;
+  for (; Clock::now() < deadline && !get_requirement(); std::this_thread::sleep_for(kRetryDelay)) {
+    retain_peer_logs(snapshot.position.index);
+    if (const std::optional<MemberLayout> source = find_layout_source())
+      return source->state->layout_id == snapshot.layout_id;
+  }
+  return false;
 }
 
 void SnapshotFetcher::consider_optional_snapshot() {

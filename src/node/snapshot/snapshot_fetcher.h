@@ -6,21 +6,22 @@
 
 #include "base/wakeup.h"
 #include "node/consensus_driver.h"
+#include "node/snapshot/layout_source.h"
 #include "node/snapshot/snapshot_receiver.h"
 #include "node/snapshot/snapshot_space.h"
 
 namespace quorate::node {
 
-// Fetches the snapshots that consensus requires, those that replace damaged data, and the optional ones that
-// are faster than a replay, on a thread of its own. It then restarts the process, which installs the
-// snapshot. Thread-safe.
+// Fetches the snapshots that consensus requires, those that replace damaged data, those that have the
+// master's layout, and the optional ones that are faster than a replay, on a thread of its own. It then
+// restarts the process, which installs the snapshot. Thread-safe.
 class SnapshotFetcher {
  public:
   // Runs its argument on the thread that owns the driver, and waits for it.
   using DriverVisitor = std::function<void(const std::function<void(ConsensusDriver&)>&)>;
 
   SnapshotFetcher(RpcEndpoint& rpc, const DataDirectory& directory, DriverVisitor visit_driver,
-                  std::function<void()> restart_process);
+                  std::function<void()> restart_process, NodeId self_id, Duration layout_copy_delay);
   ~SnapshotFetcher();
 
   void require_snapshot(const consensus::FetchSnapshot& request);
@@ -45,6 +46,10 @@ class SnapshotFetcher {
   std::optional<NodeId> choose_source(Index min_index, bool can_switch);
   Sources find_sources(Index min_index);
   std::optional<NodeId> read_previous_source();
+  void check_log_reaches_snapshot();
+  std::optional<MemberLayout> find_layout_source();
+  void copy_master_layout();
+  bool wait_for_restart_turn();
   void consider_optional_snapshot();
   bool fetch_optional_snapshot(const consensus::SnapshotProposal& proposal);
   SnapshotReceiver prepare_receiver(SnapshotClient& client, Index min_index) const;
@@ -56,6 +61,8 @@ class SnapshotFetcher {
   const DataDirectory& directory_;
   const DriverVisitor visit_driver_;
   const std::function<void()> restart_process_;
+  const NodeId self_id_;
+  const Duration layout_copy_delay_;
 
   std::mutex mutex_;
   std::optional<consensus::FetchSnapshot> requirement_;
@@ -70,6 +77,7 @@ class SnapshotFetcher {
   size_t merged_source_count_ = 0;  // Of the last merge.
   TimePoint next_merge_at_;
   TimePoint next_retention_at_;
+  TimePoint next_layout_check_at_ = Clock::now() + layout_copy_delay_;
   Wakeup wakeup_;
   std::jthread thread_;
 };

@@ -79,6 +79,12 @@ bool replace_damaged_pages(const fs::path& directory, const fs::path& donor_dire
   const fs::path target_path = directory / execution::kPagesDirectoryName;
   const fs::path donor_path = donor_directory / execution::kPagesDirectoryName;
   storage::DatabaseFile target_file(file_system, target_path);
+  if (const storage::LayoutId layout_id = target_file.get_checkpoint()->metadata.layout_id;
+      layout_id != storage::kUnknownLayoutId &&
+      layout_id == read_checkpoint_metadata(donor_directory).layout_id) {
+    storage::DatabaseFile donor_file(file_system, donor_path);
+    return storage::copy_damaged_pages(target_file, donor_file) == 0;
+  }
   const auto target_roots = read_roots(target_path);
   auto donor_roots = read_roots(donor_path);
   if (!target_roots || !donor_roots) return false;

@@ -63,6 +63,7 @@ struct SourceState {
   uint64_t database_bytes = 0;
   Semantics semantics;
   std::vector<std::string> member_names;  // Of the committed membership.
+  storage::LayoutId layout_id;
 };
 
 // This request and the following ones need no session.

@@ -148,6 +148,7 @@ protocol::SourceState SnapshotSource::describe_state() const {
   state.time_us = get_wall_time_us();
   state.database_bytes = replica_.get_pages().get_file_bytes();
   state.semantics = get_current_semantics();
+  state.layout_id = replica_.get_layout_id();
   return state;
 }
 

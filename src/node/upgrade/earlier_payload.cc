@@ -100,7 +100,7 @@ Batch convert_earlier_payload(Batch batch) {
                                         .dependency_distance = earlier.dependency_distance,
                                         .digest = earlier.digest});
   }
-  batch.payload = execution::make_payload(entries);
+  batch.payload = execution::make_payload(storage::kUnknownLayoutId, entries);
   return batch;
 }
 

@@ -25,7 +25,7 @@ Batch truncate_batch(Batch batch, Index last_index) {
   for (const execution::Entry& entry : std::span(payload.entries).first(last_index - batch.first_index + 1))
     encode_to(encoded_entries, entry);
   batch.last_index = last_index;
-  batch.payload = execution::make_payload(encoded_entries);
+  batch.payload = execution::make_payload(payload.layout_id, encoded_entries);
   return batch;
 }
 

@@ -50,13 +50,20 @@ void upgrade_state(const std::filesystem::path& state_directory, bool tolerates_
     spdlog::warn("rebuilding expression and partial indexes, because the checkpoint has {}", differences);
     warnings = sql::rebuild_computed_indexes([&](OfflinePageStore::Transaction execute) {
       if (pages.is_checkpoint_due()) pages.write_checkpoint(checkpoint);
-      pages.run_transaction(execute);
+      pages.run_transaction([&](storage::PageTransaction& transaction) {
+        storage::PageChanges changes = execute(transaction);
+        if (!changes.written.empty() && checkpoint.layout_id != storage::kUnknownLayoutId)
+          checkpoint.layout_id = storage::generate_layout_id();
+        return changes;
+      });
     });
   }
   if (!tolerates_damage && storage::has_damage())
     throw CorruptionError("a damaged page prevents the upgrade of its table");
   for (const std::string& warning : warnings) spdlog::warn("{}", warning);
   checkpoint.semantics = semantics;
+  if (checkpoint.position.index == Index()) checkpoint.layout_id = storage::kInitialLayoutId;
+  if (checkpoint.layout_id == storage::kUnknownLayoutId) checkpoint.layout_id = storage::generate_layout_id();
   pages.write_checkpoint(std::move(checkpoint));
 }
 

@@ -16,7 +16,7 @@ StoredPageReader::StoredPageReader(const std::filesystem::path& state_directory)
     : directory_(state_directory / execution::kPagesDirectoryName),
       manifest_(storage::read_manifest(get_posix_file_system(), directory_)
                     .value_or(storage::CheckpointManifest{})),
-      layout_{manifest_.page_count, storage::PageSet(manifest_.free_ranges)} {
+      layout_{manifest_.page_count, storage::PageSet::deserialize(manifest_.free_pages)} {
   if (manifest_.page_count == 0) return;
   database_ = get_posix_file_system().open_file(directory_ / storage::kDatabaseFileName, Caching::kBuffered);
   journal_ = get_posix_file_system().open_file(directory_ / storage::kJournalFileName, Caching::kBuffered);

@@ -1,46 +1,78 @@
 #include "storage/checkpoint/checkpoint_manifest.h"
 
+#include <random>
+
 #include "base/codec.h"
 
 namespace quorate::storage {
 namespace {
 
-// Version 1 has no semantics.
-CheckpointManifest decode_version_1(std::string_view contents) {
-  struct Fields {
-    uint32_t checkpoint_number;
-    LogPosition position;
-    std::string membership;
-    PageNumber page_count;
-    std::vector<PageRange> free_ranges;
-    uint32_t journal_page_count;
-  };
-  auto fields = decode<Fields>(contents);
-  return {fields.checkpoint_number,
-          {fields.position, std::move(fields.membership)},
-          fields.page_count,
-          std::move(fields.free_ranges),
-          fields.journal_page_count};
-}
+struct Version1Manifest {
+  uint32_t checkpoint_number;
+  LogPosition position;
+  std::string membership;
+  PageNumber page_count;
+  std::vector<PageRange> free_ranges;
+  uint32_t journal_page_count;
+};
 
 // Version 2 ends before the skipped numbers.
-CheckpointManifest decode_version_2(const std::string& contents) {
-  return decode<CheckpointManifest>(contents + encode(std::vector<CheckpointRange>()));
+struct Version3Manifest {
+  uint32_t checkpoint_number;
+  LogPosition position;
+  std::string membership;
+  Semantics semantics;
+  PageNumber page_count;
+  std::vector<PageRange> free_ranges;
+  uint32_t journal_page_count;
+  std::vector<CheckpointRange> skipped_numbers;
+};
+
+Version3Manifest decode_earlier_manifest(const VersionedContents& file) {
+  if (file.version == 3) return decode<Version3Manifest>(file.contents);
+  if (file.version == 2)
+    return decode<Version3Manifest>(file.contents + encode(std::vector<CheckpointRange>()));
+  const auto first = decode<Version1Manifest>(file.contents);
+  return {first.checkpoint_number, first.position,    first.membership,        {},
+          first.page_count,        first.free_ranges, first.journal_page_count};
 }
 
 }  // namespace
 
+LayoutId generate_layout_id() {
+  thread_local std::mt19937_64 generator = [] {
+    std::random_device device;
+    std::seed_seq seed{device(), device(), device(), device()};
+    return std::mt19937_64(seed);
+  }();
+  return {std::uniform_int_distribution<uint64_t>(kInitialLayoutId.value + 1)(generator)};
+}
+
 void write_manifest(FileSystem& file_system, const std::filesystem::path& directory,
                     const CheckpointManifest& manifest) {
-  write_checked_file(file_system, directory / kManifestFileName, kPageStoreFormatVersion, encode(manifest));
+  const std::filesystem::path path = directory / kManifestFileName;
+  const auto& [position, membership, semantics, layout_id] = manifest.metadata;
+  if (layout_id != kUnknownLayoutId)
+    return write_checked_file(file_system, path, kPageStoreFormatVersion, encode(manifest));
+  write_checked_file(
+      file_system, path, /*version=*/3,
+      encode(Version3Manifest{manifest.checkpoint_number, position, membership, semantics,
+                              manifest.page_count, PageSet::deserialize(manifest.free_pages).get_ranges(),
+                              manifest.journal_page_count, manifest.skipped_numbers}));
 }
 
 std::optional<CheckpointManifest> read_manifest(FileSystem& file_system,
                                                 const std::filesystem::path& directory) {
   const auto file = read_checked_file(file_system, directory / kManifestFileName, 1, kPageStoreFormatVersion);
   if (!file) return std::nullopt;
-  if (file->version == 1) return decode_version_1(file->contents);
-  return file->version == 2 ? decode_version_2(file->contents) : decode<CheckpointManifest>(file->contents);
+  if (file->version == kPageStoreFormatVersion) return decode<CheckpointManifest>(file->contents);
+  const Version3Manifest earlier = decode_earlier_manifest(*file);
+  return {{earlier.checkpoint_number,
+           {earlier.position, earlier.membership, earlier.semantics},
+           earlier.page_count,
+           PageSet(earlier.free_ranges).serialize(),
+           earlier.journal_page_count,
+           earlier.skipped_numbers}};
 }
 
 }  // namespace quorate::storage

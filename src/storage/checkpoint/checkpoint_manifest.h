@@ -15,12 +15,24 @@ constexpr const char* kDatabaseFileName = "database.sqlite";
 constexpr const char* kJournalFileName = "double_write";
 constexpr const char* kManifestFileName = "checkpoint";
 
-constexpr uint32_t kPageStoreFormatVersion = 3;
+constexpr uint32_t kPageStoreFormatVersion = 4;
+
+// Two states with the same layout ID and log position have the same pages, apart from the bytes that
+// hash_page omits. A state gets a new ID whenever it changes in a way that the log does not fix.
+using LayoutId = StrongInteger<struct LayoutTag>;
+// Of a state or a batch of an earlier release. It matches no state.
+constexpr LayoutId kUnknownLayoutId{};
+// Of the empty database.
+constexpr LayoutId kInitialLayoutId{1};
+
+// Returns a random ID that is neither of those.
+LayoutId generate_layout_id();
 
 struct CheckpointMetadata {
   LogPosition position;
   std::string membership;  // Payload of the last membership batch at or before `position`.
   Semantics semantics;     // Under which the definitions and indexes are valid.
+  LayoutId layout_id;
 };
 
 // Checkpoint numbers from `begin` up to, but not including, `end`.
@@ -34,7 +46,7 @@ struct CheckpointManifest {
   uint32_t checkpoint_number = 0;
   CheckpointMetadata metadata;
   PageNumber page_count = 0;
-  std::vector<PageRange> free_ranges;
+  std::string free_pages;  // A serialized PageSet.
   // Pages at the start of the journal that may not have reached the database file.
   uint32_t journal_page_count = 0;
   // Ascending. Each run of the store skips numbers before its first checkpoint. A page with such a number is
@@ -42,6 +54,7 @@ struct CheckpointManifest {
   std::vector<CheckpointRange> skipped_numbers;
 };
 
+// With kUnknownLayoutId it writes version 3, which the upgrade program can read.
 void write_manifest(FileSystem& file_system, const std::filesystem::path& directory,
                     const CheckpointManifest& manifest);
 // Returns nullopt if the directory has none. Throws as read_checked_file does.

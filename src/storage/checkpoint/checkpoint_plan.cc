@@ -34,7 +34,7 @@ std::set<PageNumber> update_layout(FileLayout& layout, std::span<const PageNumbe
     layout.free_pages.erase(number);
     changed_regions.insert(get_region_begin(number));
   }
-  for (const PageRange& range : freed.get_ranges()) add_free_range(range);
+  freed.visit_ranges(add_free_range);
   return changed_regions;
 }
 

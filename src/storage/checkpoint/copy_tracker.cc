@@ -21,8 +21,7 @@ void CopyTracker::add_copy(uint64_t copy_id) {
   pages.resize(layout.page_count + 1, true);
   pages.reset(0);
   if (kLockBytePage <= layout.page_count) pages.reset(kLockBytePage);
-  for (const PageRange& range : layout.free_pages.get_ranges())
-    pages.reset(range.begin, range.end - range.begin);
+  layout.free_pages.visit_ranges([&](PageRange range) { pages.reset(range.begin, range.end - range.begin); });
   for (PageNumber trunk = layout.find_trunk(0); trunk != 0;
        trunk = layout.find_trunk(trunk + FileLayout::kRegionPageCount)) {
     pages.set(trunk);

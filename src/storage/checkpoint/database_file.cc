@@ -37,7 +37,7 @@ void read_exactly(File& file, const std::filesystem::path& directory, const char
 
 CheckpointManifest DatabaseFile::Checkpoint::make_manifest() const {
   return {
-      number,         metadata, layout.page_count, layout.free_pages.get_ranges(), /*journal_page_count=*/0,
+      number,         metadata, layout.page_count, layout.free_pages.serialize(), /*journal_page_count=*/0,
       skipped_numbers};
 }
 
@@ -57,7 +57,7 @@ DatabaseFile::DatabaseFile(FileSystem& file_system, std::filesystem::path direct
   if (std::optional<CheckpointManifest> manifest = read_manifest(file_system_, directory_)) {
     checkpoint_ = std::make_shared<const Checkpoint>(
         Checkpoint{manifest->checkpoint_number, std::move(manifest->metadata),
-                   FileLayout{manifest->page_count, PageSet(manifest->free_ranges)},
+                   FileLayout{manifest->page_count, PageSet::deserialize(manifest->free_pages)},
                    std::move(manifest->skipped_numbers)});
     journal_page_count_ = manifest->journal_page_count;
     if (journal_page_count_ > 0) pending_ = checkpoint_;
@@ -204,7 +204,7 @@ void DatabaseFile::create_database() {
   }
   checkpoint_ = std::make_shared<const Checkpoint>();
   commit_checkpoint(
-      {}, {.layout = {.page_count = 1}, .journaled_pages = {kHeaderPage}},
+      {.layout_id = kInitialLayoutId}, {.layout = {.page_count = 1}, .journaled_pages = {kHeaderPage}},
       [](PageNumber /*number*/, PageSpan output) { format_header_page(output); }, skip_pacing);
 }
 

@@ -59,8 +59,10 @@ class PageRepair {
     for (const auto& [number, source] : sources_) written.push_back(number);
     const CheckpointPlan plan =
         plan_checkpoint(checkpoint_->layout, written, list_freed_pages(), [](PageNumber) { return false; });
+    CheckpointMetadata metadata = checkpoint_->metadata;
+    if (metadata.layout_id != kUnknownLayoutId) metadata.layout_id = generate_layout_id();
     target_.commit_checkpoint(
-        checkpoint_->metadata, plan,
+        std::move(metadata), plan,
         [this](PageNumber number, PageSpan output) { format_page(number, output); }, skip_pacing);
     target_.apply_journal(skip_pacing);
     return damaged_page_count_;
@@ -138,7 +140,46 @@ class PageRepair {
   size_t damaged_page_count_ = 0;
 };
 
+bool is_page_intact(DatabaseFile& file, PageNumber number) {
+  try {
+    AlignedPage page{};
+    file.read_pages(number, page.bytes);
+    return true;
+  } catch (const CorruptionError&) {
+    return false;
+  }
+}
+
 }  // namespace
+
+size_t copy_damaged_pages(DatabaseFile& target, DatabaseFile& donor) {
+  QUORATE_CHECK(target.get_checkpoint()->metadata.position == donor.get_checkpoint()->metadata.position);
+  const std::shared_ptr<const DatabaseFile::Checkpoint> checkpoint = target.get_checkpoint();
+  const FileLayout& layout = checkpoint->layout;
+  std::vector<PageNumber> copied_pages;
+  size_t damaged_page_count = 0;
+  for (PageNumber number = 1; number <= layout.page_count; ++number) {
+    if (number == kLockBytePage || layout.free_pages.contains(number) || is_page_intact(target, number))
+      continue;
+    if (is_page_intact(donor, number)) {
+      copied_pages.push_back(number);
+    } else {
+      ++damaged_page_count;
+    }
+  }
+  const auto read_page = [&](PageNumber number, PageSpan output) {
+    AlignedPage page{};
+    (number == kHeaderPage ? target : donor).read_pages(number, page.bytes);
+    std::ranges::copy(page.bytes, output.begin());
+  };
+  // Freeing the free pages again renews their trunks.
+  target.commit_checkpoint(
+      checkpoint->metadata,
+      plan_checkpoint(layout, copied_pages, layout.free_pages, [](PageNumber) { return false; }), read_page,
+      skip_pacing);
+  target.apply_journal(skip_pacing);
+  return damaged_page_count;
+}
 
 size_t repair_pages(DatabaseFile& target, DatabaseFile& donor, std::span<const RootPair> roots) {
   QUORATE_CHECK(target.get_checkpoint()->metadata.position == donor.get_checkpoint()->metadata.position);

@@ -18,8 +18,8 @@ using PageSpan = std::span<char, kPageBytes>;
 using ConstPageSpan = std::span<const char, kPageBytes>;
 
 // The database size that every transaction sees. It is constant so that growth never changes page 1,
-// and just under SQLite's default max_page_count.
-constexpr PageNumber kClaimedPageCount = (1U << 30) - 2;
+// and just under SQLite's largest max_page_count.
+constexpr PageNumber kClaimedPageCount = 0xffff'fffd;
 
 struct PageBufferDeleter {
   void operator()(PageBytes* page) const;
@@ -78,14 +78,21 @@ struct PageWrite {
   ContentId content_id = generate_content_id();
 };
 
-// What one transaction did to the pages. Its holder owns the `allocated` page numbers until it passes
-// the changes to PageStore::install or PageStore::abandon. Every allocated page is also written.
+// What one transaction did to the pages. Its holder must pass it to PageStore::install or
+// PageStore::abandon. Every allocated page is also reserved and written.
 struct PageChanges {
+  // The reserved pages that the holder has from the allocator.
+  std::span<const PageNumber> get_own_pages() const { return std::span(reserved).subspan(borrowed_count); }
+
   std::vector<PageWrite> written;
   std::vector<PageNumber> allocated;
   std::vector<PageNumber> freed;
   // Connections must reload what they cache: the schema, statistics, procedures or users.
   bool changes_schema = false;
+  // The numbers that the transaction has taken for new pages, in that order. With the same numbers, another
+  // execution writes the same bytes. The first `borrowed_count` came from PageTransaction::borrow_pages.
+  std::vector<PageNumber> reserved;
+  size_t borrowed_count = 0;
 };
 
 }  // namespace quorate::storage

@@ -1,6 +1,9 @@
 #include "storage/pages/page_format.h"
 
 #include <xxhash.h>
+#ifdef __x86_64__
+#include <xxh_x86dispatch.h>  // Makes XXH3 use the CPU's widest vectors.
+#endif
 
 #include <algorithm>
 #include <boost/endian/conversion.hpp>
@@ -44,6 +47,18 @@ void store_integer(PageSpan page, size_t offset, std::type_identity_t<Integer> v
 
 uint64_t compute_checksum(ConstPageSpan page) {
   return XXH3_64bits(page.data(), kChecksumOffset);
+}
+
+uint64_t hash_numbered_page(PageNumber number, uint64_t content_hash) {
+  return XXH3_64bits_withSeed(&content_hash, sizeof content_hash, number);
+}
+
+uint64_t hash_header_page(ConstPageSpan original) {
+  PageBytes page;
+  std::ranges::copy(original, page.begin());
+  std::fill(&page[kChangeCounterOffset], &page[kSchemaCookieOffset], 0);
+  std::fill(&page[kVersionValidForOffset], &page[kSchemaRootOffset], 0);
+  return XXH3_64bits(page.data(), kTrailerOffset);
 }
 
 }  // namespace
@@ -103,6 +118,18 @@ PageNumber parse_trunk_page(ConstPageSpan page, std::vector<PageNumber>& leaves)
     leaves.push_back(load_integer(page, kTrunkLeavesOffset + index * sizeof(PageNumber)));
   }
   return load_integer(page, 0);
+}
+
+uint64_t hash_page(PageNumber number, ConstPageSpan page) {
+  return hash_numbered_page(
+      number, number == kHeaderPage ? hash_header_page(page) : XXH3_64bits(page.data(), kTrailerOffset));
+}
+
+uint64_t hash_page_changes(const PageChanges& changes) {
+  uint64_t sum = 0;
+  for (const PageWrite& write : changes.written) sum += hash_page(write.number, *write.contents);
+  for (const PageNumber number : changes.freed) sum += hash_numbered_page(number, 0);
+  return sum;
 }
 
 void seal_page(PageSpan page, PageTrailer trailer) {

@@ -42,6 +42,12 @@ void format_trunk_page(PageSpan page, PageNumber next_trunk, std::span<const Pag
 // Appends the trunk's leaves to `leaves`, and returns the next trunk.
 PageNumber parse_trunk_page(ConstPageSpan page, std::vector<PageNumber>& leaves);
 
+// Omits the bytes that are private to a node: the trailer, and the fields of page 1 that
+// are_header_pages_equivalent ignores.
+uint64_t hash_page(PageNumber number, ConstPageSpan page);
+// Covers the written pages and the numbers of the freed ones, in any order.
+uint64_t hash_page_changes(const PageChanges& changes);
+
 struct PageTrailer {
   PageNumber number = 0;
   uint32_t checkpoint_number = 0;  // Of the checkpoint that wrote the page.

@@ -1,56 +1,105 @@
 #include "storage/pages/page_set.h"
 
-#include <algorithm>
+#include <roaring/roaring.h>
+
+#include "base/codec.h"
 
 namespace quorate::storage {
 
-PageSet::PageSet(const std::vector<PageRange>& ranges) {
+void PageSet::BitmapDeleter::operator()(roaring_bitmap_t* bitmap) const {
+  roaring_bitmap_free(bitmap);
+}
+
+PageSet::PageSet(roaring_bitmap_t* bitmap) : bitmap_(bitmap) {
+  if (bitmap == nullptr) throw std::bad_alloc();
+  page_count_ = roaring_bitmap_get_cardinality(bitmap);
+}
+
+PageSet::PageSet() : PageSet(roaring_bitmap_create()) {}
+
+PageSet::PageSet(const std::vector<PageRange>& ranges) : PageSet() {
   for (const PageRange& range : ranges) insert(range);
 }
 
-void PageSet::insert(PageRange range) {
-  if (range.begin >= range.end) return;
-  auto next = begin_by_end_.lower_bound(range.begin);
-  while (next != begin_by_end_.end() && next->second <= range.end) {
-    const auto [end, begin] = *next;
-    range = {std::min(range.begin, begin), std::max(range.end, end)};
-    page_count_ -= end - begin;
-    next = begin_by_end_.erase(next);
-  }
-  begin_by_end_.emplace_hint(next, range.end, range.begin);
-  page_count_ += range.end - range.begin;
+PageSet::PageSet(const PageSet& other) : PageSet(roaring_bitmap_copy(other.bitmap_.get())) {}
+
+PageSet& PageSet::operator=(PageSet other) noexcept {
+  bitmap_.swap(other.bitmap_);
+  page_count_ = other.page_count_;
+  return *this;
 }
 
-void PageSet::erase(PageNumber number) {
-  const auto range = begin_by_end_.upper_bound(number);
-  if (range == begin_by_end_.end() || range->second > number) return;
-  const auto [end, begin] = *range;
-  --page_count_;
-  if (number + 1 < end) {
-    range->second = number + 1;
-  } else {
-    begin_by_end_.erase(range);
-  }
-  if (begin < number) begin_by_end_.emplace(number, begin);
+PageSet PageSet::deserialize(std::string_view bytes) {
+  if (bytes.empty()) return {};
+  roaring_bitmap_t* bitmap = roaring_bitmap_portable_deserialize_safe(bytes.data(), bytes.size());
+  if (bitmap == nullptr) throw DecodeError("the set of free pages is malformed");
+  PageSet pages(bitmap);
+  roaring_bitmap_remove_run_compression(bitmap);
+  return pages;
+}
+
+std::string PageSet::serialize() const {
+  const PageSet compact(*this);
+  roaring_bitmap_run_optimize(compact.bitmap_.get());
+  std::string bytes(roaring_bitmap_portable_size_in_bytes(compact.bitmap_.get()), '\0');
+  roaring_bitmap_portable_serialize(compact.bitmap_.get(), bytes.data());
+  return bytes;
+}
+
+void PageSet::insert(PageRange range) {
+  for (PageNumber number = range.begin; number < range.end; ++number) insert(number);
+}
+
+bool PageSet::insert(PageNumber number) {
+  const bool is_new = roaring_bitmap_add_checked(bitmap_.get(), number);
+  page_count_ += is_new ? 1 : 0;
+  return is_new;
+}
+
+bool PageSet::erase(PageNumber number) {
+  const bool was_member = roaring_bitmap_remove_checked(bitmap_.get(), number);
+  page_count_ -= was_member ? 1 : 0;
+  return was_member;
+}
+
+bool PageSet::contains(PageNumber number) const {
+  return roaring_bitmap_contains(bitmap_.get(), number);
 }
 
 std::optional<PageNumber> PageSet::find_at_or_after(PageNumber number) const {
-  const auto range = begin_by_end_.upper_bound(number);
-  if (range == begin_by_end_.end()) return std::nullopt;
-  return std::max(number, range->second);
+  roaring_uint32_iterator_t iterator;
+  roaring_init_iterator(bitmap_.get(), &iterator);
+  if (!iterator.has_value ||
+      (iterator.current_value < number && !roaring_move_uint32_iterator_equalorlarger(&iterator, number)))
+    return std::nullopt;
+  return iterator.current_value;
 }
 
 std::optional<PageNumber> PageSet::find_before(PageNumber number) const {
-  const auto range = begin_by_end_.lower_bound(number);
-  if (range != begin_by_end_.end() && range->second < number) return number - 1;
-  if (range == begin_by_end_.begin()) return std::nullopt;
-  return std::prev(range)->first - 1;
+  roaring_uint32_iterator_t iterator;
+  roaring_init_iterator_last(bitmap_.get(), &iterator);
+  if (!iterator.has_value) return std::nullopt;
+  if (iterator.current_value < number) return iterator.current_value;
+  roaring_move_uint32_iterator_equalorlarger(&iterator, number);
+  return roaring_previous_uint32_iterator(&iterator) ? std::optional(iterator.current_value) : std::nullopt;
+}
+
+size_t PageSet::get_used_bytes() const {
+  return roaring_bitmap_portable_size_in_bytes(bitmap_.get());
+}
+
+void PageSet::visit_ranges(absl::FunctionRef<void(PageRange)> visitor) const {
+  roaring_uint32_iterator_t iterator;
+  for (roaring_init_iterator(bitmap_.get(), &iterator); iterator.has_value;) {
+    PageRange range{iterator.current_value, iterator.current_value + 1};
+    while (roaring_advance_uint32_iterator(&iterator) && iterator.current_value == range.end) ++range.end;
+    visitor(range);
+  }
 }
 
 std::vector<PageRange> PageSet::get_ranges() const {
   std::vector<PageRange> ranges;
-  ranges.reserve(begin_by_end_.size());
-  for (const auto& [end, begin] : begin_by_end_) ranges.push_back({begin, end});
+  visit_ranges([&](PageRange range) { ranges.push_back(range); });
   return ranges;
 }
 

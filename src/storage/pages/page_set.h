@@ -1,11 +1,15 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
 
+#include <memory>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "storage/pages/page.h"
+
+struct roaring_bitmap_s;
 
 namespace quorate::storage {
 
@@ -17,26 +21,46 @@ struct PageRange {
   bool operator==(const PageRange&) const = default;
 };
 
-// A set of page numbers, stored as maximal ranges. Not thread-safe.
+// A set of page numbers, as a Roaring bitmap. It takes at most two bytes for each member, and at most one bit
+// for each page of the database. Only its const methods are thread-safe.
 class PageSet {
  public:
-  PageSet() = default;
+  PageSet();
   explicit PageSet(const std::vector<PageRange>& ranges);
+  PageSet(const PageSet& other);
+  PageSet(PageSet&&) = default;
+  PageSet& operator=(PageSet other) noexcept;
+
+  // `bytes` is the result of serialize, or empty for an empty set. Throws DecodeError.
+  static PageSet deserialize(std::string_view bytes);
+  // Returns Roaring's portable format.
+  std::string serialize() const;
 
   void insert(PageRange range);
-  void insert(PageNumber number) { insert({number, number + 1}); }
-  void erase(PageNumber number);
+  // Each returns whether the set has changed.
+  bool insert(PageNumber number);
+  bool erase(PageNumber number);
 
-  bool contains(PageNumber number) const { return find_at_or_after(number) == number; }
+  bool contains(PageNumber number) const;
   std::optional<PageNumber> find_at_or_after(PageNumber number) const;
   std::optional<PageNumber> find_before(PageNumber number) const;
 
   size_t get_page_count() const { return page_count_; }
-  size_t get_range_count() const { return begin_by_end_.size(); }
+  size_t get_used_bytes() const;
+  // Both give the maximal ranges in ascending order.
+  void visit_ranges(absl::FunctionRef<void(PageRange)> visitor) const;
   std::vector<PageRange> get_ranges() const;
 
  private:
-  absl::btree_map<PageNumber, PageNumber> begin_by_end_;
+  struct BitmapDeleter {
+    void operator()(roaring_bitmap_s* bitmap) const;
+  };
+
+  // Takes `bitmap`, and throws std::bad_alloc if it is null.
+  explicit PageSet(roaring_bitmap_s* bitmap);
+
+  // Has no run container, which single changes would fragment to 16 bits a page.
+  std::unique_ptr<roaring_bitmap_s, BitmapDeleter> bitmap_;
   size_t page_count_ = 0;
 };
 

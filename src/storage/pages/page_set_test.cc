@@ -33,6 +33,39 @@ TEST(PageSetTest, MatchesOrderedSet) {
   }
 }
 
+// The numbers span the boundary of two containers, which change between arrays and bitmaps.
+TEST(PageSetTest, DenseSetMatchesOrderedSetAfterSerialization) {
+  constexpr PageNumber kBase = 0xfffe'0000 - 10'000;
+  std::mt19937 random(2);
+  PageSet actual;
+  std::set<PageNumber> expected;
+  for (int step = 0; step < 200'000; ++step) {
+    const PageNumber number = kBase + random() % 20'000;
+    const bool is_growing = step / 50'000 % 2 == 0;
+    if ((random() % 8 != 0) == is_growing) {
+      ASSERT_EQ(actual.insert(number), expected.insert(number).second);
+    } else {
+      ASSERT_EQ(actual.erase(number), expected.erase(number) == 1);
+    }
+    if (step % 10'000 == 0) actual = PageSet::deserialize(actual.serialize());
+
+    const PageNumber probe = kBase - 100 + random() % 20'200;
+    const auto next = expected.lower_bound(probe);
+    ASSERT_EQ(actual.get_page_count(), expected.size());
+    ASSERT_EQ(actual.find_at_or_after(probe), next == expected.end() ? std::nullopt : std::optional(*next));
+    ASSERT_EQ(actual.find_before(probe),
+              next == expected.begin() ? std::nullopt : std::optional(*std::prev(next)));
+  }
+}
+
+TEST(PageSetTest, ScatteredPagesTakeOneBitEach) {
+  constexpr PageNumber kPageCount = 1 << 22;
+  PageSet pages = PageSet::deserialize(PageSet({{0, kPageCount}}).serialize());
+  for (PageNumber number = 0; number < kPageCount; number += 2) pages.erase(number);
+  EXPECT_LT(pages.get_used_bytes(), kPageCount / 8 * 101 / 100);
+  EXPECT_LT(pages.serialize().size(), kPageCount / 8 * 101 / 100);
+}
+
 TEST(PageSetTest, MergesAdjacentRanges) {
   const PageSet pages({{1, 3}, {5, 7}, {3, 5}, {8, 9}});
   EXPECT_EQ(pages.get_ranges(), (std::vector<PageRange>{{1, 7}, {8, 9}}));

@@ -19,8 +19,8 @@ constexpr auto kSnapshotPollInterval = std::chrono::milliseconds(2);
 constexpr auto kMinCheckpointWait = std::chrono::milliseconds(200);
 // Lets the committing thread take the collector's lock.
 constexpr auto kCollectionPause = std::chrono::microseconds(50);
-// A free range is in the allocator and, during a checkpoint, in three layouts and a manifest.
-constexpr size_t kBytesPerFreeRange = 64;
+// The free pages are in the allocator twice and, during a checkpoint, in three layouts and a manifest.
+constexpr size_t kFreePageSetCopyCount = 6;
 // Each page that goes back to the kernel costs a system call, and the caller must not be held for long.
 constexpr int kMaxTrimRoundCount = 16;
 // Pages that are loaded much further ahead would be evicted before their use.
@@ -65,13 +65,14 @@ PageStore::~PageStore() = default;
 void PageStore::install(Index index, PageChanges changes) {
   QUORATE_CHECK(index == snapshots_.get_installed_index() + 1);
   const bool changes_schema = changes.changes_schema;
+  allocator_.install_changes(changes);
   collector_.add_changes(index, std::move(changes));
   snapshots_.advance_installed_index(index, changes_schema);
 }
 
-// NOLINTNEXTLINE(performance-unnecessary-value-param): takes ownership of the allocated pages.
+// NOLINTNEXTLINE(performance-unnecessary-value-param): takes ownership of the reserved pages.
 void PageStore::abandon(PageChanges changes) {
-  allocator_.release_pages(changes.allocated);
+  allocator_.return_unused_pages(changes.get_own_pages());
 }
 
 void PageStore::discard_after(Index index) {
@@ -240,8 +241,8 @@ void PageStore::collect_all_garbage() {
 }
 
 void PageStore::update_external_bytes() {
-  const size_t free_range_count = file_.get_checkpoint()->layout.free_pages.get_range_count();
-  cache_.set_external_bytes(free_range_count * kBytesPerFreeRange + copies_.get_used_bytes());
+  const size_t free_page_set_bytes = file_.get_checkpoint()->layout.free_pages.get_used_bytes();
+  cache_.set_external_bytes(free_page_set_bytes * kFreePageSetCopyCount + copies_.get_used_bytes());
 }
 
 }  // namespace quorate::storage

@@ -37,7 +37,7 @@ struct PageStoreOptions {
   Duration max_checkpoint_wait = limits::kMaxCheckpointWait;
 };
 
-// Thread-safe, except that calls to install and discard_after must not overlap each other.
+// Thread-safe, except that calls to can_install, install and discard_after must not overlap each other.
 class PageStore {
  public:
   // Recovers the last checkpoint, or creates an empty database at index 0.
@@ -50,10 +50,12 @@ class PageStore {
   // Is never cancelled. While it is open, later frees are not reused and later checkpoints wait.
   Snapshot open_installed_snapshot() { return snapshots_.open_snapshot(SnapshotKind::kWriter); }
 
+  // Whether the pages that `changes` allocate are free in the installed state. install requires that.
+  bool can_install(const PageChanges& changes) const { return allocator_.are_pages_free(changes.allocated); }
   // Makes `changes` the versions of `index`, which is the installed index plus one. Runs in the
   // sequencer's critical section.
   void install(Index index, PageChanges changes);
-  // Returns the allocated pages of changes that will not be installed.
+  // Returns the reserved pages of changes that will not be installed.
   void abandon(PageChanges changes);
   // Drops the versions above `index`. No snapshot above it may be open, and none of the changes
   // computed from those versions may still be held.

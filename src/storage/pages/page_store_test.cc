@@ -41,8 +41,16 @@ class PageStoreTest : public ::testing::Test {
   std::vector<PageNumber> peek_allocations() {
     std::vector<PageNumber> numbers(64);
     for (PageNumber& number : numbers) number = store_.get_allocator().allocate_page();
-    store_.abandon({.allocated = numbers});
+    store_.abandon({.reserved = numbers});
     return numbers;
+  }
+
+  // The changes of a follower that takes `number` from the log.
+  static PageChanges make_logged_allocation(PageNumber number) {
+    PageChanges changes = make_update(number, 1);
+    changes.allocated = changes.reserved = {number};
+    changes.borrowed_count = 1;
+    return changes;
   }
 
   void expect_cancelled(const Snapshot& snapshot, PageNumber number) {
@@ -114,6 +122,36 @@ TEST_F(PageStoreTest, DiscardUndoesFreesAndAllocations) {
 
   EXPECT_THAT(peek_allocations(), Contains(allocated_page));
   EXPECT_THAT(peek_allocations(), Not(Contains(freed_page)));
+}
+
+TEST_F(PageStoreTest, LoggedAllocationMustBeFreeAndIsNotHandedOut) {
+  const PageNumber used_page = commit_new_page(10);
+  for (const PageNumber number : {kHeaderPage, used_page, kLockBytePage, kMaxPageCount + 1})
+    EXPECT_FALSE(store_.can_install(make_logged_allocation(number))) << number;
+  // This thread's shard has the first, and the second lies past the end of the file.
+  for (const PageNumber number : {peek_allocations().front(), PageNumber{70}}) {
+    ASSERT_TRUE(store_.can_install(make_logged_allocation(number)));
+    commit_changes(store_, make_logged_allocation(number));
+    EXPECT_FALSE(store_.can_install(make_logged_allocation(number)));
+    EXPECT_THAT(peek_allocations(), Not(Contains(number)));
+  }
+}
+
+TEST_F(PageStoreTest, LoggedReuseMayPrecedeTheReleaseOfItsPage) {
+  const PageNumber page = commit_new_page(10);
+  std::optional<Snapshot> older_writer = store_.open_installed_snapshot();
+  commit_changes(store_, {.freed = {page}});
+  commit_changes(store_, make_logged_allocation(page));
+  older_writer.reset();
+  store_.collect_garbage();
+  EXPECT_THAT(peek_allocations(), Not(Contains(page)));
+
+  store_.install(Index{4}, {.freed = {page}});
+  store_.install(Index{5}, make_logged_allocation(page));
+  store_.discard_after(Index{4});
+  EXPECT_THAT(peek_allocations(), Not(Contains(page)));
+  commit_changes(store_, {});
+  EXPECT_THAT(peek_allocations(), Contains(page));
 }
 
 TEST_F(PageStoreTest, OldSnapshotPinsOneVersionOfHotPage) {

@@ -40,13 +40,14 @@ PageTransaction::PageTransaction(PageTransaction& parent, StatementPages& statem
 }
 
 PageTransaction::~PageTransaction() {
-  if (purpose_ == Purpose::kLocal) return;
-  if (!allocated_pages_.empty()) {
-    for (const PageNumber number : allocated_pages_) store_.get_allocator().release_pages({&number, 1});
-  }
-  if (first_trunk_ == 0) return;
-  if (next_trunks_.empty()) store_.get_allocator().release_pages({&first_trunk_, 1});
-  for (const auto& [number, next_trunk] : next_trunks_) store_.get_allocator().release_pages({&number, 1});
+  if (may_allocate_ && reserved_pages_.size() > borrowed_pages_.size())
+    store_.get_allocator().return_unused_pages(std::span(reserved_pages_).subspan(borrowed_pages_.size()));
+}
+
+void PageTransaction::borrow_pages(std::span<const PageNumber> numbers, bool may_allocate) {
+  QUORATE_CHECK(purpose_ == Purpose::kInstall && reserved_pages_.empty());
+  borrowed_pages_ = numbers;
+  may_allocate_ = may_allocate;
 }
 
 PageStamp PageTransaction::read_page(PageNumber number, PageSpan output) {
@@ -55,6 +56,7 @@ PageStamp PageTransaction::read_page(PageNumber number, PageSpan output) {
     return {write->content_id};
   }
   if (is_reserved(number)) {
+    has_used_reserved_page_ = true;
     if (next_trunks_[number] == 0) {
       const PageNumber next_trunk = reserve_page();
       next_trunks_.emplace(next_trunk, 0);
@@ -172,6 +174,12 @@ PageChanges PageTransaction::take_changes() {
     changes.allocated.assign(allocated_pages_.begin(), allocated_pages_.end());
     allocated_pages_.clear();
   }
+  if (has_used_reserved_page_) {
+    changes.reserved.assign(reserved_pages_.begin(), reserved_pages_.end());
+    changes.borrowed_count =
+        std::min(reserved_pages_.size(), may_allocate_ ? borrowed_pages_.size() : SIZE_MAX);
+    reserved_pages_.clear();
+  }
   has_unwritten_changes_ |= !changes.freed.empty();
   changes.written = overlay_.take_pages();
   store_.make_room(changes.written.size());
@@ -179,7 +187,11 @@ PageChanges PageTransaction::take_changes() {
 }
 
 PageNumber PageTransaction::reserve_page() {
-  return purpose_ == Purpose::kInstall ? store_.get_allocator().allocate_page() : ++last_local_page_;
+  if (purpose_ == Purpose::kLocal) return ++last_local_page_;
+  const size_t position = reserved_pages_.size();
+  if (position < borrowed_pages_.size()) return reserved_pages_.emplace_back(borrowed_pages_[position]);
+  return reserved_pages_.emplace_back(may_allocate_ ? store_.get_allocator().allocate_page()
+                                                    : ++last_local_page_);
 }
 
 PageNumber PageTransaction::get_or_reserve_first_trunk() {
@@ -188,6 +200,7 @@ PageNumber PageTransaction::get_or_reserve_first_trunk() {
 }
 
 PageNumber PageTransaction::pop_free_page() {
+  has_used_reserved_page_ = true;
   const PageNumber number = get_or_reserve_first_trunk();
   const auto link = next_trunks_.extract(number);
   first_trunk_ = link.empty() ? 0 : link.mapped();
@@ -213,11 +226,8 @@ void PageTransaction::record_read(PageNumber number) {
 void PageTransaction::drain_freelist(PageNumber first_trunk, PageChanges& changes) {
   const auto drain_page = [&](PageNumber number) {
     overlay_.erase_page(number);
-    if (next_trunks_.erase(number) > 0 || allocated_pages_.erase(number) > 0) {
-      store_.get_allocator().release_pages({&number, 1});
-    } else {
+    if (next_trunks_.erase(number) == 0 && allocated_pages_.erase(number) == 0)
       changes.freed.push_back(number);
-    }
   };
   std::vector<PageNumber> leaves;
   for (PageNumber trunk = first_trunk; trunk != 0;) {

@@ -44,8 +44,13 @@ class PageTransaction {
   // it. It has no snapshot of its own.
   PageTransaction(PageTransaction& parent, StatementPages& statement);
   PageTransaction(const PageTransaction&) = delete;
-  // Returns the allocated pages that take_changes did not hand over.
+  // Returns the reserved pages that take_changes did not hand over.
   ~PageTransaction();
+
+  // Takes `numbers`, which must outlive the transaction, for its first new pages. Without `may_allocate`,
+  // later ones get numbers that cannot be installed. Requires Purpose::kInstall, and that no page has been
+  // read.
+  void borrow_pages(std::span<const PageNumber> numbers, bool may_allocate);
 
   const Snapshot& get_snapshot() const { return snapshot_; }
 
@@ -89,7 +94,7 @@ class PageTransaction {
   void push_free_page(PageNumber number);
   PageWrite& add_to_overlay(PageNumber number);
   void record_read(PageNumber number);
-  // Removes the pages of the private freelist from the overlay and from the reserved pages.
+  // Removes the pages of the private freelist from the overlay and from the allocated pages.
   void drain_freelist(PageNumber first_trunk, PageChanges& changes);
 
   PageStore& store_;
@@ -104,6 +109,10 @@ class PageTransaction {
   // transactions allocate nothing, so the first is added only when SQLite uses it.
   absl::flat_hash_map<PageNumber, PageNumber> next_trunks_;
   PageNumber first_trunk_ = 0;  // 0 until it is needed, and after take_changes has drained the freelist.
+  std::span<const PageNumber> borrowed_pages_;
+  bool may_allocate_ = true;
+  absl::InlinedVector<PageNumber, 4> reserved_pages_;  // See PageChanges::reserved.
+  bool has_used_reserved_page_ = false;  // Until then, no written byte depends on their numbers.
   PageNumber last_local_page_ = kMaxPageCount;
   // By StatementPages. The freed pages are the snapshot's.
   absl::flat_hash_set<PageNumber> allocated_pages_;

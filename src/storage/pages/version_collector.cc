@@ -49,7 +49,7 @@ void VersionCollector::discard_after(Index index) {
     installed_versions_.pop_back();
   }
   while (!installed_allocations_.empty() && installed_allocations_.back().index > index) {
-    allocator_.release_pages(installed_allocations_.back().allocated);
+    allocator_.discard_changes(installed_allocations_.back().allocated, installed_allocations_.back().freed);
     installed_allocations_.pop_back();
   }
   cache_.retire(std::move(garbage));

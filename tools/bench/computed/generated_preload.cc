@@ -57,7 +57,8 @@ void write_root(File& file, const LedgerPages& pages, LedgerTree tree, PageNumbe
 void write_header(File& file, const storage::CheckpointManifest& manifest) {
   AlignedPage page{};
   file.read_at(0, page.bytes);
-  const auto free_page_count = static_cast<uint32_t>(storage::PageSet(manifest.free_ranges).get_page_count());
+  const auto free_page_count =
+      static_cast<uint32_t>(storage::PageSet::deserialize(manifest.free_pages).get_page_count());
   storage::set_header_fields(page.bytes, {manifest.checkpoint_number, manifest.page_count,
                                           storage::get_first_trunk(page.bytes), free_page_count});
   storage::seal_page(page.bytes, {storage::kHeaderPage, manifest.checkpoint_number});

@@ -1,0 +1,45 @@
+# Identical pages
+
+Each node chose its own page numbers, so two replicas had equal rows in different files. A damaged page could only be replaced by walking both b-trees, a catch-up
+or a backup had to copy everything, and votes could not see a wrong index entry.
+
+| option | verdict |
+| --- | --- |
+| Ship pages instead of commands | About four pages a command would fill the links. |
+| A last-written index for each page | Useless between nodes whose numbers differ. |
+| The master logs the numbers that each transaction reserved | Chosen. A prototype ran 128,000 entries with three failovers, and no page differed. |
+
+The prototype also showed two traps. Without a check of each allocation against the node's own free pages, one failover corrupted all replicas alike, while their digests
+matched. And two sizes of SQLite's cache made up to 22 of 2,690 pages differ, because a page from the freelist keeps its cached bytes. `allocated-page-is-zero.patch` ends that.
+
+## What an entry holds
+
+It lists every number that the transaction reserved, in order, and not only those that stay allocated: SQLite sorts siblings by number, and a freed overflow page's number
+stays in unused bytes. A transaction that never used its freelist lists nothing. No field names the execution path, since that is a function of the command and the pages.
+
+Digests do not compress, so the page hash is folded into the last four bytes of the existing eight. A hash for each batch would have been as cheap, but could not name the command to drop.
+
+## Holds
+
+A follower can install a page's reuse before its own collector has released that page, and a former master has free numbers in its threads' caches. Special cases for each
+were error-prone, so the allocator counts holds: a reservation, the installed state and an unreleased free each hold a page. Only second holds take memory.
+
+The same count serves long commands. After a conflict, the master announces a command before it knows how many pages the next attempt needs. So the task holds its numbers with a
+margin of a quarter, and is announced again if it outgrows them.
+
+## Other layouts
+
+The first plan was that an upgrade draws one layout and the other nodes copy it before they serve. At 2 TB that is an outage of hours. It also loops when a library changes:
+the node rebuilds its indexes, differs, copies a peer, and rebuilds again. So each batch carries its master's layout ID, and a node with another ID works as all nodes did before.
+It draws a new ID for each such batch, so two nodes can never claim one layout for different pages. The copy then happens in the background, one node at a time.
+
+Its cost: if such a node becomes master, the others lose their common layout, and all must copy. Rebuilding indexes through the log would remove the only routine cause.
+
+## Free pages
+
+Ranges took 64 bytes each across their copies, and dropping an index freed 2,073 pages in 2,047 ranges: 2.7 GB at 2 TB. A Roaring bitmap takes at most two bytes for each free page and one
+bit for each page of the file, or 64 MB at 2 TB, in six copies during a checkpoint. It has no run containers in memory, because CRoaring leaves them fragmented at 16 bits a page.
+
+Still open: the manifest holds the whole bitmap, and is written twice for each checkpoint. A snapshot sends it in one message of at most 256 MiB, which evenly scattered free pages would exceed at 8 TiB.
+
+SQLite works with page numbers past 2^31 once `DROP` compares them unsigned. An interactive block numbers its private pages from the top, so every block tests that.
