@@ -6,6 +6,7 @@
 #include "dialect/functions/functions.h"
 #include "dialect/functions/key_casts.h"
 #include "sqlite/memory_budget.h"
+#include "sqlite/row_function_binding.h"
 #include "sqlite/sqlite_value.h"
 
 namespace quorate::sql {
@@ -119,7 +120,7 @@ int bind_dialect(sqlite3* handle, std::exception_ptr* exception) {
   }
   for (const AggregateFunction& function : get_aggregate_functions()) {
     const int code = sqlite3_create_window_function(
-        handle, function.name, function.argument_count, kFlags,
+        handle, function.name.c_str(), function.argument_count, kFlags,
         new Binding{exception, nullptr, function.create_state}, step_aggregate<&Aggregate::add_row>,
         finish_aggregate, read_aggregate, step_aggregate<&Aggregate::remove_row>, delete_binding);
     if (code != SQLITE_OK) return code;
@@ -137,7 +138,7 @@ int bind_dialect(sqlite3* handle, std::exception_ptr* exception) {
     const int code = sqlite3_set_clientdata(handle, name, reinterpret_cast<void*>(find), nullptr);
     if (code != SQLITE_OK) return code;
   }
-  return SQLITE_OK;
+  return bind_row_functions(handle, exception);
 }
 
 ScalarCall find_scalar_call(void* user_data, void (*destroy_user_data)(void*)) {

@@ -8,6 +8,8 @@
 #include "dialect/resolve/resolver.h"
 #include "dialect/syntax/table_names.h"
 #include "dialect/types/conversion.h"
+#include "dialect/types/datetime.h"
+#include "dialect/types/interval.h"
 
 namespace quorate::sql {
 namespace {
@@ -129,9 +131,27 @@ Expression& Resolver::resolve_key(Expression& term, const Scope& scope) {
   return term;
 }
 
-void Resolver::resolve_ordering(QueryBlock& block, const Scope& scope) {
+void Resolver::resolve_aggregate_ordering(Expression& call, const Scope& scope) {
+  for (OrderingTerm& term : call.ordering_terms) {
+    if (call.window != nullptr)
+      cursor_.throw_unsupported(term.range.begin, "ORDER BY inside a window function's call");
+    resolve_expression(term.expression, scope);
+    const auto is_key = [&](Expression& argument) {
+      return get_identity(argument, cursor_) == get_identity(term.expression, cursor_);
+    };
+    if (call.is_distinct && std::ranges::none_of(call.operands, is_key))
+      cursor_.throw_error(term.range.begin, sqlstate::kInvalidColumnReference,
+                          "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
+    coercer_.make_comparable(term.expression);
+    order_nulls(term, term.expression.type.is_not_null);
+  }
+}
+
+std::vector<Expression*> Resolver::resolve_ordering(QueryBlock& block, const Scope& scope) {
+  std::vector<Expression*> keys;
   for (OrderingTerm& term : block.ordering_terms) {
     Expression& key = resolve_key(term.expression, scope);
+    keys.push_back(&key);
     const size_t identity = get_identity(key, cursor_);
     const auto is_key = [&](const OutputColumn& output) {
       return get_identity(*output.expression, cursor_) == identity;
@@ -148,6 +168,7 @@ void Resolver::resolve_ordering(QueryBlock& block, const Scope& scope) {
     if (key.kind == ExpressionKind::kColumn) term.column_identity = identity;
     order_nulls(term, !term.is_nullable);
   }
+  return keys;
 }
 
 // The ORDER BY of a set operation or of VALUES sees only the result columns.
@@ -205,6 +226,8 @@ void Resolver::resolve_frame_offsets(Window& window, const Scope& scope) {
     }
     const Expression& key = ordered->ordering_terms.front().expression;
     if (key.get_type() == Type::kNumeric && ordered == &window) return scale_numeric_range(window);
+    if ((is_datetime_type(key.get_type()) || key.get_type() == Type::kInterval) && ordered == &window)
+      return scale_time_range(window);
     if (key.type.is_untyped() || is_float_type(key.get_type())) {
       offset_type = {Type::kFloat8};
     } else if (!is_integer_type(key.get_type())) {
@@ -233,6 +256,28 @@ void Resolver::scale_numeric_range(Window& window) {
     offset.constant = fmt::format("{}e{}", std::get<std::string>(*offset.constant), scale);
     coercer_.cast_to(offset, {Type::kInt8});
   }
+}
+
+// The key and the offsets become microseconds, which is exact unless the length of an offset depends on the
+// key.
+void Resolver::scale_time_range(Window& window) {
+  Expression& key = window.ordering_terms.front().expression;
+  const Type type = key.get_type();
+  for (Expression& offset : window.frame_offsets) {
+    coercer_.convert_to(offset, {Type::kInterval}, CastContext::kImplicit);
+    if (!offset.constant || *offset.constant == Value())
+      cursor_.throw_unsupported(offset.range.begin, "an interval offset of RANGE that is not a literal");
+    const Interval interval = parse_interval(std::get<std::string>(*offset.constant));
+    if (type != Type::kInterval &&
+        (interval.month_count != 0 ||
+         (interval.day_count != 0 && type == Type::kTimestampTz && !coercer_.runs_in_utc())))
+      cursor_.throw_unsupported(
+          offset.range.begin, "an offset of RANGE with months, or with days in a time zone other than UTC,");
+    rewriter_.overwrite_range(
+        offset.range, std::to_string(Interval::make_checked(0, 0, interval.get_span_us()).duration_us));
+  }
+  coercer_.wrap_value(key, "quorate_microseconds(", fmt::format(", {})", get_type_oid(type)),
+                      {{Type::kInt8}});
 }
 
 // SQLite takes a negative count for none, and refuses NULL. PostgreSQL does the reverse.
