@@ -26,12 +26,14 @@ std::string encode_command(sql::Command command) {
 
 }  // namespace
 
-ClientGateway::ClientGateway(execution::Replica& replica, WriteRouter& writes, ReadBarrier& reads)
+ClientGateway::ClientGateway(execution::Replica& replica, WriteRouter& writes, ReadBarrier& reads, LockRouter& locks, ActivityService& activity)
     : replica_(replica),
       writes_(writes),
       reads_(reads),
+      locks_(locks),
+      activity_(activity),
       sequences_(std::bind_front(&ClientGateway::reserve_sequence_values, this)),
-      readers_(replica, sequences_) {}
+      readers_(replica, sequences_, activity) {}
 
 void ClientGateway::submit_write(WriteRequest request, Callback<WriteOutcome> on_outcome) {
   if (is_stopping_)
@@ -48,7 +50,7 @@ void ClientGateway::submit_write(WriteRequest request, Callback<WriteOutcome> on
     return on_outcome({.result = {.error = Error{sqlstate::kProgramLimitExceeded, message}}});
   }
   writes_.submit({request.connection_id, request.priority, Clock::now(), request.deadline,
-                  make_shared_bytes(std::move(work)), std::move(on_outcome), request.is_idempotent});
+                  make_shared_bytes(std::move(work)), std::move(on_outcome), request.is_idempotent && !request.lock_fence, std::move(request.lock_fence)});
 }
 
 void ClientGateway::reserve_sequence_values(execution::ReserveSequence reservation,

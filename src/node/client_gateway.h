@@ -1,6 +1,8 @@
 #pragma once
 
+#include "node/activity/activity_service.h"
 #include "node/cluster_change_tracker.h"
+#include "node/locks/lock_router.h"
 #include "node/read/read_barrier.h"
 #include "node/read/reader_pool.h"
 #include "node/write/write_router.h"
@@ -10,19 +12,23 @@ namespace quorate::node {
 // The Database of a node: writes go to the router, and reads through the barrier to the reader threads.
 class ClientGateway final : public Database {
  public:
-  ClientGateway(execution::Replica& replica, WriteRouter& writes, ReadBarrier& reads);
+  ClientGateway(execution::Replica& replica, WriteRouter& writes, ReadBarrier& reads, LockRouter& locks, ActivityService& activity);
 
   void submit_write(WriteRequest request, Callback<WriteOutcome> on_outcome) override;
   bool must_pause_writes(Priority priority, const ClientLoad& load) const override {
     return writes_.get_admission().must_pause(priority, load);
   }
   void cancel_writes(ConnectionId connection_id) override { writes_.cancel(connection_id); }
+  void submit_lock_request(LockRequest request, Callback<LockOutcome> on_outcome) override {
+    locks_.submit(std::move(request), std::move(on_outcome));
+  }
   void begin_local(SnapshotRequest request, Callback<LocalTransactionOrError> on_ready) override;
   void run_on_reader(Callback<> task) override { readers_.post(std::move(task)); }
   void change_cluster(ClusterChange change, Interrupt interrupt,
                       Callback<ClusterChangeOutcome> on_outcome) override {
     cluster_changes_.submit_change(std::move(change), std::move(interrupt), std::move(on_outcome));
   }
+  void set_session_directory(SessionDirectory* directory) override { activity_.set_directory(directory); }
   uint64_t get_schema_version() const override { return replica_.get_committed_schema_version(); }
 
   ClusterChangeTracker& get_cluster_changes() { return cluster_changes_; }
@@ -36,6 +42,8 @@ class ClientGateway final : public Database {
   execution::Replica& replica_;
   WriteRouter& writes_;
   ReadBarrier& reads_;
+  LockRouter& locks_;
+  ActivityService& activity_;
   std::atomic<bool> is_stopping_ = false;
   ClusterChangeTracker cluster_changes_;
   SequenceCache sequences_;

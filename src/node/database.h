@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <future>
 #include <memory>
 #include <optional>
 #include <variant>
@@ -11,6 +12,8 @@
 #include "dialect/command.h"
 #include "node/admission/client_load.h"
 #include "node/cluster_change.h"
+#include "node/locks/lock_operation.h"
+#include "sql/activity/activity.h"
 #include "sql/executor.h"
 
 namespace quorate::node {
@@ -26,6 +29,7 @@ struct WriteRequest {
   // Every statement has a request ID, so an equal command has the same result and no further effect.
   bool is_idempotent = false;
   ClientLoad load;
+  std::shared_ptr<const LockFence> lock_fence;  // Null unless the connection holds locks.
 };
 
 struct WriteOutcome {
@@ -37,6 +41,19 @@ struct WriteOutcome {
 struct Interrupt {
   TimePoint deadline = TimePoint::max();
   std::shared_ptr<const std::atomic<bool>> is_cancelled;  // May be null.
+};
+
+struct LockRequest {
+  ConnectionId connection_id = 0;
+  LockLeasePointer lease;  // Of the connection's locks, or null if it has none.
+  LockOperation operation;
+  Interrupt interrupt;  // It ends only the wait for the outcome. A ReleaseLocks must follow.
+};
+
+struct LockOutcome {
+  LockResult result;
+  LockLeasePointer lease;  // Null after an error, or if the lease has ended.
+  std::optional<Error> error;
 };
 
 enum class SnapshotUse : uint8_t {
@@ -83,6 +100,11 @@ class LocalTransaction {
                                              const std::vector<sql::Type>& parameter_types) = 0;
   virtual sql::StatementResult read(const std::string& user, const sql::Statement& statement) = 0;
   virtual sql::StatementResult execute(const std::string& user, sql::Statement& statement) = 0;
+  virtual void replay(const std::string& /*user*/, const sql::Statement& /*statement*/) {}
+  // Throws 22023 if the ID has committed. A later setval of the block depends on that.
+  virtual void check_request_id(const std::string& user, const std::string& request_id) = 0;
+  // For the following statements. It may be null.
+  virtual void set_lock_probe(sql::LockProbe* /*probe*/) {}
   virtual std::optional<sql::User> find_user(const std::string& name) = 0;
   virtual std::vector<sql::Statement> list_sequence_updates() const { return {}; }
   virtual bool has_attempted_write() const { return false; }
@@ -91,6 +113,15 @@ class LocalTransaction {
 };
 
 using LocalTransactionOrError = std::variant<std::unique_ptr<LocalTransaction>, Error>;
+
+// A front end's sessions. Thread-safe.
+class SessionDirectory {
+ public:
+  virtual ~SessionDirectory() = default;
+  // Describes all sessions, or sends `signal` and describes the one that has got it. Does not block.
+  virtual std::vector<std::future<std::vector<sql::SessionActivity>>> visit_sessions(
+      std::optional<sql::SessionSignal> signal) = 0;
+};
 
 // Thread-safe. No method blocks, and every callback is called exactly once.
 class Database {
@@ -105,6 +136,9 @@ class Database {
   // Tries to stop the connection's unfinished writes, after a cancel request or a disconnection.
   virtual void cancel_writes(ConnectionId connection_id) = 0;
 
+  // One connection's operations take effect in order. `on_outcome` may be empty, and must not block.
+  virtual void submit_lock_request(LockRequest request, Callback<LockOutcome> on_outcome) = 0;
+
   // Waits for a snapshot that satisfies `request`, then calls `on_ready` in a reader task. An Error
   // may be delivered on any thread.
   virtual void begin_local(SnapshotRequest request, Callback<LocalTransactionOrError> on_ready) = 0;
@@ -115,6 +149,9 @@ class Database {
   // promoted. After 40003 it may still finish. The callback may come on any thread, and must not block.
   virtual void change_cluster(ClusterChange change, Interrupt interrupt,
                               Callback<ClusterChangeOutcome> on_outcome) = 0;
+
+  // For pg_stat_activity. `directory` must stay valid until a call with null has returned.
+  virtual void set_session_directory(SessionDirectory* /*directory*/) {}
 
   // Changes whenever the committed schema, a procedure or a user does, so that it can key caches.
   virtual uint64_t get_schema_version() const = 0;

@@ -10,8 +10,10 @@
 namespace quorate::node {
 namespace {
 
+enum class FrameKind : uint8_t { kSnapshotRequest, kReply, kActivityRequest };
+
 struct Frame {
-  bool is_reply = false;
+  FrameKind kind = FrameKind::kSnapshotRequest;
   uint64_t call_id = 0;
   std::string_view body;
 };
@@ -25,27 +27,28 @@ uint64_t draw_first_call_id() {
 }  // namespace
 
 RpcEndpoint::RpcEndpoint(boost::asio::io_context& network, transport::Transport& transport,
-                         boost::asio::io_context& server_context, Handler handler)
+                         boost::asio::io_context& server_context, Handler handler, Handler activity_handler)
     : network_(network),
       transport_(transport),
       server_context_(server_context),
-      handler_(std::move(handler)),
+      handlers_{std::move(handler), std::move(activity_handler)},
       last_call_id_(draw_first_call_id()) {}
 
-std::future<std::string> RpcEndpoint::call(NodeId peer, std::string request) {
+std::future<std::string> RpcEndpoint::call(NodeId peer, std::string request, Service service) {
   std::promise<std::string> promise;
   std::future<std::string> reply = promise.get_future();
   if (peer == kSelf) {
     boost::asio::post(server_context_,
-                      [this, request = std::move(request), promise = std::move(promise)]() mutable {
-                        promise.set_value(handler_(kSelf, request));
+                      [this, service, request = std::move(request), promise = std::move(promise)]() mutable {
+                        promise.set_value(handlers_.at(static_cast<size_t>(service))(kSelf, request));
                       });
     return reply;
   }
   boost::asio::post(
-      network_, [this, peer, request = std::move(request), promise = std::move(promise)]() mutable {
+      network_, [this, peer, service, request = std::move(request), promise = std::move(promise)]() mutable {
         calls_.emplace(std::pair(peer, ++last_call_id_), std::move(promise));
-        transport_.send(peer, transport::Channel::kSnapshot, encode(Frame{false, last_call_id_, request}));
+        const FrameKind kind = service == Service::kActivity ? FrameKind::kActivityRequest : FrameKind::kSnapshotRequest;
+        transport_.send(peer, transport::Channel::kSnapshot, encode(Frame{kind, last_call_id_, request}));
       });
   return reply;
 }
@@ -58,20 +61,23 @@ void RpcEndpoint::abandon_calls(NodeId peer) {
 
 void RpcEndpoint::receive_message(NodeId peer, std::string_view message) {
   const auto frame = decode<Frame>(message);
-  if (!frame.is_reply) {
+  if (frame.kind != FrameKind::kReply) {
+    const Service service = frame.kind == FrameKind::kActivityRequest ? Service::kActivity : Service::kSnapshot;
     boost::asio::post(server_context_,
-                      [this, peer, call_id = frame.call_id, request = std::string(frame.body)] {
-                        serve_request(peer, call_id, request);
+                      [this, peer, service, call_id = frame.call_id, request = std::string(frame.body)] {
+                        serve_request(peer, service, call_id, request);
                       });
   } else if (auto call = calls_.extract(std::pair(peer, frame.call_id))) {
     call.mapped().set_value(std::string(frame.body));
   }
 }
 
-void RpcEndpoint::serve_request(NodeId peer, uint64_t call_id, std::string_view request) {
+void RpcEndpoint::serve_request(NodeId peer, Service service, uint64_t call_id, std::string_view request) {
+  const Handler& handler = handlers_.at(static_cast<size_t>(service));
+  if (!handler) return;
   try {
     SharedBytes message =
-        std::make_shared<const std::string>(encode(Frame{true, call_id, handler_(peer, request)}));
+        std::make_shared<const std::string>(encode(Frame{FrameKind::kReply, call_id, handler(peer, request)}));
     boost::asio::post(network_, [this, peer, message = std::move(message)] {
       transport_.send(peer, transport::Channel::kSnapshot, message);
     });

@@ -66,16 +66,18 @@ Runtime::Runtime(ClusterConfig config, const std::string& node_name, DataDirecto
                     if (consensus_ && channel == Channel::kReplication)
                       consensus_->report_transfer_progress(peer);
                   }}),
+      locks_(request_turn_, transport_, make_node_id(self_), engine_),
       writes_(request_turn_, transport_, make_node_id(self_), engine_.get_origin(),
-              [this](Term term) { return consensus_->find_master(term); }),
-      gateway_(engine_.get_replica(), writes_, reads_),
+              [this](Term term) { return consensus_->find_master(term); },
+ std::bind_front(&LockRouter::apply_fence, &locks_)),
+      gateway_(engine_.get_replica(), writes_, reads_, locks_, activity_),
       monitor_(self_, engine_),
       snapshot_source_(engine_.get_replica(), log_, directory, reads_,
                        [this](const auto& visitor) {
                          visit_driver([&](ConsensusDriver& driver) { visitor(driver.get_core()); });
                        }),
       rpc_(network_, transport_, snapshots_,
-           std::bind_front(&SnapshotSource::answer_request, &snapshot_source_)),
+           std::bind_front(&SnapshotSource::answer_request, &snapshot_source_), std::bind_front(&ActivityService::answer_request, &activity_)),
       replay_(log_, engine_, directory) {
   sql::get_working_memory_pool().set_limit(get_memory_shares().working_bytes);
   sql::TemporaryFileBudget::set_limit(config_.memory_limit_bytes);
@@ -103,6 +105,7 @@ execution::Engine::Options Runtime::make_engine_options() {
 TimePoint Runtime::run_turn(TimePoint now) {
   if (now - polled_at_ >= kPollInterval || now >= next_sample_at_) poll(now);
   process_engine_events();
+  run_lock_turn(now);
   const TimePoint read_time = read_index_pacer_.run_if_due(now, Duration(), kMaxReadRequestDelay);
   const TimePoint core_time = consensus_ ? consensus_->process_output_if_due(now) : TimePoint::max();
   if (consensus_) update_sole_commit_index();
@@ -246,6 +249,12 @@ void Runtime::remove_recovered_files() {
       });
 }
 
+void Runtime::run_lock_turn(TimePoint now) {
+  std::optional<LockClient::Master> master;
+  if (const std::optional<WriteRouter::Target>& target = writes_.get_target()) master = {target->master, target->term};
+  locks_.run_turn(consensus_ ? &consensus_->get_core() : nullptr, master, now);
+}
+
 void Runtime::request_read_index() {
   if (consensus_) reads_.start_request(consensus_->use_core().request_read_index().value);
 }
@@ -274,20 +283,29 @@ void Runtime::receive_message(NodeId peer, Channel channel, std::string_view mes
     case Channel::kReplication:
       return consensus_->receive_message(peer, message, attachments);
     case Channel::kEscalation:
-      if (take_upstream_kind(message) == UpstreamKind::kConsensus)
-        return receive_message(peer, Channel::kControl, message, attachments);
-      worked_at_ = polled_at_;
-      if (consensus_->is_member(peer))
-        writes_.receive_escalation(peer, decode<Escalation>(message, attachments), consensus_->get_core());
-      return;
+      return receive_upstream_message(peer, message, attachments);
     case Channel::kSnapshot:
       return rpc_.receive_message(peer, message);
   }
 }
 
+void Runtime::receive_upstream_message(NodeId peer, std::string_view message, Attachments attachments) {
+  const UpstreamKind kind = take_upstream_kind(message);
+  if (kind == UpstreamKind::kConsensus) return consensus_->receive_message(peer, message, attachments);
+  worked_at_ = polled_at_;
+  if (!consensus_->is_member(peer)) return;
+  if (kind == UpstreamKind::kLockRequests) return locks_.receive_requests(peer, decode<LockRequests>(message));
+  if (kind == UpstreamKind::kLockReplies) return locks_.receive_replies(decode<LockReplies>(message));
+  writes_.receive_escalation(peer, decode<Escalation>(message, attachments), consensus_->get_core());
+}
+
 void Runtime::report_connected(NodeId peer, Channel channel) {
   if (!consensus_) return;
-  if (channel == Channel::kEscalation) writes_.report_connected(peer);
+  if (channel == Channel::kEscalation) {
+    locks_.report_connected(peer);
+    run_lock_turn(Clock::now());  // The new lease precedes the writes that are sent again.
+    writes_.report_connected(peer);
+  }
   if (channel == Channel::kControl || channel == Channel::kReplication) {
     consensus_->report_connected(peer);
   }
@@ -295,6 +313,21 @@ void Runtime::report_connected(NodeId peer, Channel channel) {
 
 void Runtime::visit_driver(const std::function<void(ConsensusDriver&)>& visitor) {
   boost::asio::post(network_, boost::asio::use_future([&] { visitor(*consensus_); })).get();
+}
+
+ActivityService::NodeState Runtime::read_activity_state(bool lists_locks) {
+  ActivityService::NodeState state;
+  const auto read_state = [&] {
+    if (!consensus_) return;
+    const consensus::Core& core = consensus_->get_core();
+    for (const consensus::Member& member : core.get_membership().members) {
+      if (member.id != make_node_id(self_) && transport_.is_ready(member.id, Channel::kSnapshot))
+        state.reachable_peers.push_back(member.id);
+    }
+    if (lists_locks) state.locks = locks_.list_locks();
+  };
+  boost::asio::post(network_, boost::asio::use_future(read_state)).get();
+  return state;
 }
 
 void Runtime::close_idle_snapshot_sessions() {

@@ -40,14 +40,17 @@ class Runtime {
   void update_first_readable_index();
   void record_commits(TimePoint now);
   void remove_recovered_files();
+  void run_lock_turn(TimePoint now);
   void request_read_index();
   void update_sole_commit_index();
   std::optional<Index> find_sole_read_index();  // Thread-safe.
   void receive_message(NodeId peer, transport::Channel channel, std::string_view message,
                        Attachments attachments);
+  void receive_upstream_message(NodeId peer, std::string_view message, Attachments attachments);
   void report_connected(NodeId peer, transport::Channel channel);
   // Runs `visitor` on the network thread, and waits for it. Requires that consensus has started.
   void visit_driver(const std::function<void(ConsensusDriver&)>& visitor);
+  ActivityService::NodeState read_activity_state(bool lists_locks);
   void close_idle_snapshot_sessions();
   void shorten_replay();
   void write_final_checkpoint();
@@ -81,11 +84,13 @@ class Runtime {
   execution::Engine engine_;
   MemoryGuard memory_guard_;
   transport::Transport transport_;
+  LockRouter locks_;
   WriteRouter writes_;
   ClientGateway gateway_;
   StatusMonitor monitor_;
   SnapshotSource snapshot_source_;
   RpcEndpoint rpc_;
+  ActivityService activity_{config_, self_, rpc_, std::bind_front(&Runtime::read_activity_state, this)};
 
   // Consensus starts when the replay of the log has ended.
   LogReplay replay_;

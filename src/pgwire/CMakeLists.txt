@@ -1,1 +1,1 @@
-add_module(pgwire DEPENDS quorate_dialect OpenSSL::SSL icuuc)
+add_module(pgwire DEPENDS quorate_sql OpenSSL::SSL icuuc)

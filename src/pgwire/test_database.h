@@ -40,6 +40,13 @@ class TestDatabase final : public node::Database {
       open_snapshot(snapshots.size() - 1, commit_index);
     }
   }
+  // Grants every lock.
+  void submit_lock_request(node::LockRequest request, Callback<node::LockOutcome> on_outcome) override {
+    node::LockOutcome outcome{.lease = request.lease ? request.lease : std::make_shared<node::LockLease>()};
+    if (const auto* acquire = std::get_if<node::AcquireLocks>(&request.operation))
+      outcome.result.states.assign(acquire->locks.size(), node::LockState::kGranted);
+    if (on_outcome) on_outcome(std::move(outcome));
+  }
   void run_on_reader(Callback<> task) override { task(); }
   void change_cluster(node::ClusterChange /*change*/, node::Interrupt /*interrupt*/,
                       Callback<node::ClusterChangeOutcome> on_outcome) override {
@@ -105,6 +112,9 @@ class TestDatabase final : public node::Database {
       statement.expectation.emplace();
       std::this_thread::sleep_for(database_.local_execution_time);
       return read(user_name, statement);
+    }
+    void check_request_id(const std::string& user_name, const std::string& request_id) override {
+      read(user_name, {.text = "SET LOCAL quorate.request_id = " + sql::quote_literal(request_id)});
     }
     std::optional<sql::User> find_user(const std::string& /*name*/) override { return database_.user; }
 

@@ -33,13 +33,9 @@ bool has_token_pair(std::string_view text, std::string_view first, std::string_v
                    [&](const Token& token, const Token& next) { return token.is(first) && next.is(second); });
 }
 
-// Concurrent blocks would all get the same row. A command that arrives whole overlaps with no other.
 Error make_skip_locked_error() {
-  return {
-      .sqlstate = sqlstate::kFeatureNotSupported,
-      .message =
-          "SKIP LOCKED is not supported in a transaction block or a definition: transactions take no locks",
-      .hint = "Claim a row outside a block, with UPDATE ... WHERE id = (SELECT ... LIMIT 1) RETURNING."};
+  return {.sqlstate = sqlstate::kFeatureNotSupported,
+          .message = "SKIP LOCKED is not supported in a definition, whose queries take no locks"};
 }
 
 Error make_index_predicate_error() {
@@ -56,9 +52,8 @@ CompiledStatement::CompiledStatement(TransactionContext& context, std::string_vi
     : context_(context), verb_(std::move(verb)), translation_(std::move(translation)) {
   if (translation_.text.empty()) return;
   check_internal_names_absent(translation_.text);
-  skips_locked_rows_ = has_token_pair(source_text, "skip", "locked");
   calls_setval_ = has_token_pair(source_text, "setval", "(");
-  if (skips_locked_rows_ && verb_.starts_with("CREATE")) throw SqlException(make_skip_locked_error());
+  if (verb_.starts_with("CREATE") && has_token_pair(source_text, "skip", "locked")) throw SqlException(make_skip_locked_error());
   try {
     prepared_ = context_.connection.prepare_statement(translation_.text);
   } catch (const SqlException& exception) {
@@ -125,17 +120,13 @@ uint64_t CompiledStatement::run(std::span<const Value> parameters, StatementResu
   }
   if (result != nullptr && !translation_.result_types.empty()) result->columns = translation_.columns;
 
-  // The master must not run the statement at COMMIT, where it would succeed.
-  if (skips_locked_rows_ && context_.inputs.is_recording())
-    throw NondeterministicError{make_skip_locked_error()};
-
   context_.sequences.changed.clear();
   context_.sequences.calls_setval = calls_setval_;
-  if (context_.inputs.is_recording()) record_queried_tables(context_, prepared_.queried_tables);
+  if (context_.sequences.is_in_local_block) record_queried_tables(context_, prepared_.queried_tables);
   for (const std::string& query : orphan_queries_) {
     if (!context_.connection.run_query(query).empty()) throw_key_of_other_zone();
   }
-  context_.rows.begin_statement(tracking_);
+  context_.rows.begin_statement(tracking_, context_.inputs.find_lock_probe());
   uint64_t row_count = run_to_end(result_query_ ? result_query_.get() : statement, parameters, result);
   // The rows of a replayed statement are dropped.
   if (result != nullptr && !result->columns.empty() && !context_.inputs.is_replaying()) {

@@ -34,7 +34,6 @@ class CompiledStatement {
   StatementHandle result_query_;  // See WritePlan.
   std::vector<std::string> orphan_queries_;
   TrackingOptions tracking_;
-  bool skips_locked_rows_ = false;
   bool calls_setval_ = false;
   bool exposes_page_numbers_ = false;
 };

@@ -178,6 +178,14 @@ StatementResult Executor::execute_local(const std::string& user, Statement& stat
   return call_session(*journaled_session_, &Session::execute_local, user, statement);
 }
 
+StatementResult Executor::replay_local(const std::string& user, const Statement& statement) {
+  return call_session(*journaled_session_, &Session::replay_local, user, statement);
+}
+
+void Executor::check_request_id_local(const std::string& user, const std::string& request_id) {
+  call_session(*journaled_session_, &Session::check_request_id_local, user, request_id);
+}
+
 std::optional<User> Executor::find_user_local(const std::string& name) {
   return call_session(*journaled_session_, &Session::find_user_local, name);
 }

@@ -57,9 +57,12 @@ class Executor {
   // Fails with 25006 if the statement writes.
   StatementResult read_local(const std::string& user, const Statement& statement);
   // Runs any statement of a block, savepoint statements too, and sets `statement.expectation`, even if it
-  // throws. After an error, only ROLLBACK TO may follow. SET LOCAL quorate.request_id has no effect, but
-  // fails with 22023 if the ID has committed.
+  // throws. After an error, only ROLLBACK TO may follow.
   StatementResult execute_local(const std::string& user, Statement& statement);
+  // Repeats a statement that has its expectation, as the master does. Another result gives 40001.
+  StatementResult replay_local(const std::string& user, const Statement& statement);
+  // For SET LOCAL quorate.request_id. Fails with 22023 if the ID has committed.
+  void check_request_id_local(const std::string& user, const std::string& request_id);
   std::optional<User> find_user_local(const std::string& name);
   // See sequence_functions.h. Does not throw.
   std::vector<Statement> list_sequence_updates() const;

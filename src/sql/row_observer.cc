@@ -1,6 +1,9 @@
 #include "sql/row_observer.h"
 
 #include "base/sqlstate.h"
+#include "dialect/syntax/ascii.h"
+#include "sql/locks/lock_functions.h"
+#include "sql/locks/lock_probe.h"
 #include "sql/schema/schema_cache.h"
 #include "sqlite/authorizer.h"
 #include "sqlite/sqlite_error.h"
@@ -70,13 +73,15 @@ RowObserver::RowObserver(Connection& connection, Schema& schema, Hasher& effects
   });
 }
 
-void RowObserver::begin_statement(TrackingOptions tracking) {
+void RowObserver::begin_statement(TrackingOptions tracking, LockProbe* lock_probe) {
+  lock_probe_ = lock_probe;
   tracker_.begin_statement(tracking);
   violation_.reset();
   tables_at_max_rowid_.clear();
 }
 
 void RowObserver::end_statement() {
+  lock_probe_ = nullptr;
   if (violation_) throw SqlException(*violation_);
   for (const TableLayout* layout : std::exchange(tables_at_max_rowid_, {})) create_rowid_trigger(*layout);
 }
@@ -107,6 +112,8 @@ void RowObserver::on_change(void* observer, sqlite3* handle, int operation, cons
       self.observe_old_key(layout);
     }
     if (operation != SQLITE_DELETE) self.observe_new_values(layout);
+    if (self.lock_probe_ != nullptr && self.lock_probe_->locks_changed_rows() && sqlite3_preupdate_depth(handle) == 0)
+      self.lock_changed_row(layout, operation, operation == SQLITE_INSERT ? new_rowid : old_rowid);
     if (!self.tracker_.is_tracking()) return;
     self.tracker_.track_change(
         {operation, sqlite3_preupdate_depth(handle), layout.name,
@@ -146,6 +153,16 @@ Row RowObserver::read_key(const TableLayout& layout, decltype(sqlite3_preupdate_
       key.push_back(copy_value(get_changed_value(connection_.get_handle(), getter, column.table_index)));
   }
   return key;
+}
+
+void RowObserver::lock_changed_row(const TableLayout& layout, int operation, int64_t rowid) {
+  const auto getter = operation == SQLITE_INSERT ? sqlite3_preupdate_new : sqlite3_preupdate_old;
+  Row key;
+  for (const StoredColumn& column : layout.columns) {
+    if (column.is_key) key.push_back(copy_value(get_changed_value(connection_.get_handle(), getter, column.table_index)));
+  }
+  if (key.empty()) key.emplace_back(rowid);
+  lock_probe_->lock_changed_row({{LockKind::kRow, to_lower(layout.name), hash_row_key(key)}, LockMode::kNoKeyUpdate});
 }
 
 void RowObserver::observe_old_key(const TableLayout& layout) {

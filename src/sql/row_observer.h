@@ -24,7 +24,7 @@ class RowObserver {
 
   // These enclose each statement. The hook cannot stop a statement, so end_statement throws the first
   // violation, and the caller must roll the statement back.
-  void begin_statement(TrackingOptions tracking = {});
+  void begin_statement(TrackingOptions tracking = {}, LockProbe* lock_probe = nullptr);
   void end_statement();
 
   // Refuses a table whose rows the hook would misreport.
@@ -55,6 +55,7 @@ class RowObserver {
 
   const TableLayout& get_layout(const char* table);
   Row read_key(const TableLayout& layout, decltype(sqlite3_preupdate_new) getter, int64_t rowid);
+  void lock_changed_row(const TableLayout& layout, int operation, int64_t rowid);
   void observe_old_key(const TableLayout& layout);
   void observe_new_values(const TableLayout& layout);
   void observe_new_rowid(const TableLayout& layout, int64_t rowid);
@@ -68,6 +69,7 @@ class RowObserver {
   Hasher& effects_;
   ChangeTracker tracker_;
   absl::node_hash_map<std::string, TableLayout> layouts_;
+  LockProbe* lock_probe_ = nullptr;  // Of the running statement.
   bool is_update_ = false;  // The change that is being observed.
   std::optional<Error> violation_;
   std::vector<const TableLayout*> tables_at_max_rowid_;  // Those that this statement took there.

@@ -9,7 +9,9 @@
 #include "base/metrics.h"
 #include "base/sqlstate.h"
 #include "dialect/memory_size.h"
+#include "sql/activity/activity_views.h"
 #include "sql/jobs/jobs.h"
+#include "sql/locks/lock_answers.h"
 #include "sql/request_ids/former_tables.h"
 #include "sql/schema/constraint_names.h"
 #include "sql/sequence_functions.h"
@@ -21,7 +23,6 @@
 namespace quorate::sql {
 namespace {
 
-constexpr std::string_view kBlockRequestIdSetting = "quorate.request_id";
 // The copies of a running job's arguments, in its records and in the log entry.
 constexpr size_t kRunningJobCopyCount = 8;
 
@@ -75,6 +76,7 @@ Session::Session(storage::PageTransaction& pages, JournalMode journal_mode)
   register_job_functions(context_);
   register_job_view(context_);
   register_statement_view(context_);
+  register_activity_views(context_);
   context_.connection.detach();
 }
 
@@ -156,7 +158,7 @@ Execution Session::execute_command(const Command& command) {
     // A retry changes nothing, and neither does the replay of what a block has done.
     const size_t failed_index = result.statements.size();
     const bool has_replay_failed =
-        failed_index < command.statements.size() && command.statements[failed_index].expectation;
+        failed_index < command.statements.size() && !has_unsent_result(command.statements[failed_index]);
     if (result.error->sqlstate != sqlstate::kRequestIdReused && !has_replay_failed) keep_sequence_changes();
     if (!command.is_block && command.statements.size() == 1 && is_final_error(*result.error)) {
       runner_.record_request_error(*result.error);
@@ -211,13 +213,9 @@ StatementResult Session::run_block_statement(const Statement& statement) {
   if (follows_failure && parsed.kind != StatementKind::kRollbackTo) throw make_failed_transaction_error();
 
   StatementResult result;
-  const auto* setting = std::get_if<SettingDetails>(&parsed.details);
   if (parsed.kind == StatementKind::kSavepoint || parsed.kind == StatementKind::kRelease ||
       parsed.kind == StatementKind::kRollbackTo) {
     run_savepoint_statement(parsed);
-    result.tag = parsed.verb;
-  } else if (parsed.kind == StatementKind::kSet && setting->name == kBlockRequestIdSetting) {
-    context_.sequences.block_request_key = check_block_request_id(setting->value.value_or(""));
     result.tag = parsed.verb;
   } else {
     retry_guard_.begin_statement(parsed, /*has_savepoint=*/!savepoints_.empty());
@@ -239,6 +237,11 @@ StatementResult Session::verify_statement(const Statement& statement, bool is_in
   if (expectation.result_digest == Digest{}) {
     has_failed_statement_ = true;
     return {};
+  }
+  if (has_unsent_result(statement)) {
+    context_.inputs.replay_statement(expectation);
+    const absl::Cleanup end_replay = [&] { context_.inputs.end_statement(); };
+    return run_block_statement(statement);
   }
   const size_t earlier_result_bytes = std::exchange(context_.result_bytes, 0);
   context_.inputs.replay_statement(expectation);
@@ -411,16 +414,31 @@ StatementResult Session::read_local(const std::string& user, const Statement& st
                                statement);
 }
 
-StatementResult Session::execute_local(const std::string& user, Statement& statement) {
-  Expectation& expectation = statement.expectation.emplace();
+void Session::begin_local_statement(const std::string& user, const Statement& statement) {
   context_.is_read_only = statement.is_read_only.value;
   context_.result_bytes = 0;
   // The user keeps the role with which the block began, as on the master.
   if (!has_begun_local_block_) {
     set_user(user);
     context_.connection.begin_transaction();
-    has_begun_local_block_ = true;
+    has_begun_local_block_ = context_.sequences.is_in_local_block = true;
   }
+}
+
+std::monostate Session::check_request_id_local(const std::string& user, const std::string& request_id) {
+  begin_local_statement(user, {});
+  context_.sequences.block_request_key = check_block_request_id(request_id);
+  return {};
+}
+
+StatementResult Session::replay_local(const std::string& user, const Statement& statement) {
+  begin_local_statement(user, statement);
+  return verify_statement(statement, /*is_in_block=*/true);
+}
+
+StatementResult Session::execute_local(const std::string& user, Statement& statement) {
+  Expectation& expectation = statement.expectation.emplace();
+  begin_local_statement(user, statement);
   context_.inputs.record_statement(expectation);
   const absl::Cleanup end_statement = [&] { context_.inputs.end_statement(); };
   SequenceChanges earlier_states = context_.sequences.stored;

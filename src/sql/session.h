@@ -30,6 +30,8 @@ class Session {
   StatementDescription describe_local(const std::string& text, const std::vector<Type>& parameter_types);
   StatementResult read_local(const std::string& user, const Statement& statement);
   StatementResult execute_local(const std::string& user, Statement& statement);
+  StatementResult replay_local(const std::string& user, const Statement& statement);
+  std::monostate check_request_id_local(const std::string& user, const std::string& request_id);
   std::optional<User> find_user_local(const std::string& name);
   const TransactionContext& get_context() const { return context_; }
 
@@ -45,6 +47,7 @@ class Session {
   void set_user(const std::string& user, std::optional<int64_t> generation = std::nullopt);
   std::string check_block_request_id(const std::string& request_id);
 
+  void begin_local_statement(const std::string& user, const Statement& statement);
   void run_command(const Command& command, CommandResult& result);
   StatementResult run_block_statement(const Statement& statement);
   StatementResult verify_statement(const Statement& statement, bool is_in_block);

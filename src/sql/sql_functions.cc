@@ -6,6 +6,7 @@
 
 #include "base/limits.h"
 #include "base/sqlstate.h"
+#include "sql/locks/lock_functions.h"
 #include "sql/sequence_functions.h"
 #include "sql/writes/copy_loader.h"
 #include "sqlite/memory_budget.h"
@@ -100,6 +101,7 @@ void register_sql_functions(TransactionContext& context) {
   add_function("gen_random_uuid", 0, [&](auto) { return make_random_uuid(context.inputs); });
   add_function("current_user", 0, [&](auto) { return context.user; });
   register_sequence_functions(context);
+  register_lock_functions(context);
   register_copy_function(context);
   add_function("quorate_fail_null", 2, raise_null_violation);
   add_function("fail", 1, raise_exception);

@@ -26,6 +26,7 @@ struct SequenceProgress {
   // In a block: by counter, the last value that nextval took from the node's cache.
   std::map<std::string, int64_t> cached_values;
   std::vector<Statement> updates;
+  bool is_in_local_block = false;
   std::vector<std::string> queried_tables;  // By the block so far.
 };
 

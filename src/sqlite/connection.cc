@@ -5,6 +5,7 @@
 #include <ctime>
 
 #include "base/check.h"
+#include "base/coarse_clock.h"
 #include "base/limits.h"
 #include "base/sqlstate.h"
 #include "dialect/signatures/volatility.h"
@@ -21,13 +22,6 @@ namespace {
 constexpr int kStepsBetweenProgressReports = 32;
 constexpr int kReportsBetweenInterruptChecks = 128;
 constexpr Duration kMaxTimeBetweenInterruptChecks = std::chrono::milliseconds(20);
-
-// It advances every few milliseconds, and is much cheaper to read than Clock.
-Duration read_coarse_clock() {
-  timespec time{};
-  clock_gettime(CLOCK_MONOTONIC_COARSE, &time);
-  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
-}
 
 // Runs before main, because sqlite3_config fails once any code has used the library.
 [[gnu::constructor]] void configure_library() {

@@ -6,6 +6,10 @@
 
 namespace quorate::sql {
 
+class LockProbe;
+struct ClusterActivity;
+struct SessionActivity;
+
 struct SequenceRange {
   int64_t first = 0;
   int64_t last = 0;
@@ -42,6 +46,14 @@ class Environment {
   // `begin` and `end` share their first byte.
   virtual std::vector<storage::Record> scan_records(std::string_view begin, std::string_view end,
                                                     size_t max_count) = 0;
+
+  // Null unless the running statement is on its client's node, and may take locks.
+  virtual LockProbe* find_lock_probe() { return nullptr; }
+
+  // Null except on a client's node. The result lasts as long as the statement. Both wait for other nodes.
+  virtual const ClusterActivity* find_activity() { return nullptr; }
+  // Cancels or terminates `session`. Returns false if it is gone.
+  virtual bool signal_session(const SessionActivity& /*session*/, bool /*terminates*/) { return false; }
 
   // Called every few thousand virtual machine steps. Throws SqlException to stop the execution.
   virtual void check_interrupt() = 0;

@@ -32,6 +32,13 @@ class Inputs {
   SequenceRange discard_cached_values(std::string_view name);
   // Adds `value` to the expectation of a recorded statement.
   void record_value(SequenceValue value);
+  // In a replay, returns the next such value of that `name`.
+  std::optional<int64_t> take_replayed_value(std::string_view name);
+  const ClusterActivity* find_activity() { return environment_->find_activity(); }
+  bool signal_session(const SessionActivity& session, bool terminates) {
+    return environment_->signal_session(session, terminates);
+  }
+  LockProbe* find_lock_probe() const { return environment_->find_lock_probe(); }
 
   // A value that a recorded statement chose for a key, and that its replay must choose too.
   struct Choice {
@@ -50,7 +57,6 @@ class Inputs {
 
  private:
   RandomGenerator& get_transaction_generator();
-  std::optional<int64_t> take_replayed_value(std::string_view name);
 
   Environment* environment_ = nullptr;
   std::optional<int64_t> time_us_;

@@ -6,7 +6,8 @@ import pytest
 
 from history.checker import CHECKS, find_violations
 from history.model import (CONFLICT, FAILING_JOB_DIVISOR, NO_REPLY, REFUSED, REQUEST_ID_USED, SUCCESS, Action,
-                           Attempt, Command, History, Observation, Replica, StatusSample, Step, load_history)
+                           Attempt, Command, History, LockSection, Observation, Replica, StatusSample, Step,
+                           load_history)
 
 
 class HistoryBuilder:
@@ -63,6 +64,11 @@ def build_correct_history():
     builder.history.statuses = [StatusSample("a1", "master", 1, "a1"),
                                 StatusSample("b1", "follower", 1, "a1"),
                                 StatusSample("b1", "master", 2, "b1")]
+    builder.history.lock_sections = [
+        LockSection("a1", 0, False, 1, 2, value=0, increments=True),
+        LockSection("a1", 0, False, 3, value=1, sqlstate=CONFLICT, message="its locks were lost"),
+        LockSection("a1", 0, True, 4, 9, value=1), LockSection("b1", 0, True, 5, 6, value=1),
+        LockSection("b1", 1, False, 5, 6)]
     return builder
 
 
@@ -277,6 +283,27 @@ def reorder_pipeline():
     builder.add_command([make_append(0, 1)], [], (0, 10), client_id=1, sqlstate="40003")
     builder.add_command([make_append(0, 2)], [1], (1, 11), client_id=1)
     return builder
+
+
+def add_lock_section(*fields, **named_fields):
+    builder = build_correct_history()
+    builder.history.lock_sections.append(LockSection("c1", 0, *fields, **named_fields))
+    return builder
+
+
+@expect_failure_of("check_lock_exclusion")
+def overlap_a_shared_lock():
+    return add_lock_section(False, 7, 8, value=1)
+
+
+@expect_failure_of("check_lock_handover")
+def miss_the_write_of_a_holder():
+    return add_lock_section(False, 10, 11, value=0)
+
+
+@expect_failure_of("check_lock_errors")
+def conflict_under_a_lock():
+    return add_lock_section(False, 10, sqlstate=CONFLICT, message="could not serialize access")
 
 
 def test_correct_history_passes():

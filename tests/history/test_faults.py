@@ -57,6 +57,7 @@ def run_faults(start_cluster, tmp_path):
         print(format_summary(history))
         assert not (violations := format_violations(find_violations(history))), violations
         assert any(attempt.sqlstate == SUCCESS for each in history.commands for attempt in each.attempts)
+        assert any(section.released_at for section in history.lock_sections)
         for node in cluster.nodes:
             assert not list(filter(DEFECT_PATTERN.search, node.log_file.read_text().splitlines()))
 

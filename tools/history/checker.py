@@ -4,7 +4,7 @@ import itertools
 from collections import Counter
 from typing import Callable, Iterator
 
-from history import effect_checks, order_checks
+from history import effect_checks, lock_checks, order_checks
 from history.analysis import Analysis
 from history.model import History
 
@@ -28,6 +28,9 @@ CHECKS: list[Callable[[Analysis], Iterator[str]]] = [
     order_checks.check_linearizable_reads,
     order_checks.check_read_your_writes,
     order_checks.check_connection_order,
+    lock_checks.check_lock_exclusion,
+    lock_checks.check_lock_handover,
+    lock_checks.check_lock_errors,
 ]
 
 
@@ -47,4 +50,6 @@ def format_summary(history: History) -> str:
     sqlstates = Counter(attempt.sqlstate for command in history.commands for attempt in command.attempts)
     term_count = len({sample.term for sample in history.statuses if sample.master})
     counts = ", ".join(f"{sqlstate}: {count}" for sqlstate, count in sqlstates.most_common())
-    return f"{len(history.commands)} commands in {term_count} terms; attempts by SQLSTATE: {counts}"
+    lock_sqlstates = Counter(section.sqlstate for section in history.lock_sections)
+    return (f"{len(history.commands)} commands in {term_count} terms; attempts by SQLSTATE: {counts}; "
+            f"lock sections by SQLSTATE: {dict(lock_sqlstates)}")

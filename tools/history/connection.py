@@ -35,10 +35,14 @@ class Connection:
 
     def execute(self, *statements: str) -> bool:
         """Runs statements that are not part of the history, and returns whether they succeeded."""
+        return self.query(*statements).sqlstate == SUCCESS
+
+    def query(self, *statements: str) -> Attempt:
+        """Runs statements that are no Command. Each of their rows must have three integers."""
         attempt = self._create_attempt()
         self._send_statements(list(statements))
         self.receive_reply(attempt)
-        return attempt.sqlstate == SUCCESS
+        return attempt
 
     def send_command(self, command: Command) -> Attempt:
         """Sends a command that is not interactive. Pass the results to receive_reply in the same order."""

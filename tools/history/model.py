@@ -87,6 +87,20 @@ class Command:
         return min(results, key=lambda attempt: attempt.ended_at) if results else None
 
 
+@dataclass
+class LockSection:
+    """One client's use of the counter `key`, under its lock."""
+    node: str
+    key: int
+    is_shared: bool
+    acquired_at: float = 0  # When the grant arrived.
+    released_at: float = 0  # When the release was sent, or 0 unless it succeeded.
+    value: int = 0  # As the holder read it.
+    increments: bool = False
+    sqlstate: str = SUCCESS  # Of its last statement.
+    message: str = ""
+
+
 class StatusSample(NamedTuple):
     node: str
     role: str
@@ -110,6 +124,7 @@ class History:
     commands: list[Command] = field(default_factory=list)
     statuses: list[StatusSample] = field(default_factory=list)
     replicas: dict[str, Replica] = field(default_factory=dict)
+    lock_sections: list[LockSection] = field(default_factory=list)
 
     def save(self, path: Path) -> None:
         path.write_text(json.dumps(asdict(self)))
@@ -124,4 +139,5 @@ def load_history(path: Path) -> History:
         command["attempts"] = [Attempt(**attempt) for attempt in command["attempts"]]
     return History([Command(**command) for command in document["commands"]],
                    [StatusSample(*values) for values in document["statuses"]],
-                   {name: Replica(**replica) for name, replica in document["replicas"].items()})
+                   {name: Replica(**replica) for name, replica in document["replicas"].items()},
+                   [LockSection(**section) for section in document["lock_sections"]])

@@ -11,6 +11,7 @@ import psycopg
 
 from history.client import Client
 from history.endpoint import Endpoint
+from history.lock_client import LockClient
 from history.model import TRANSIENT_SQLSTATES, UNKNOWN_SQLSTATES, History, Replica, StatusSample
 from history.statements import KEY_COUNT, format_schema
 
@@ -18,6 +19,7 @@ Result = TypeVar("Result")
 
 _POLL_INTERVAL_S = 0.05
 _PROGRESS_TIMEOUT_S = 60
+_LOCK_CLIENT_COUNT = 6
 
 
 def wait_for_progress(get_result: Callable[[], Optional[Result]], description: str) -> Result:
@@ -55,8 +57,10 @@ def record_history(endpoints: list[Endpoint], run_faults: Callable[[], None], se
     is_stopping = threading.Event()
     command_ids = itertools.count(1)
     clients = [Client(index, seed, endpoints, command_ids, is_stopping) for index in range(client_count)]
-    with ThreadPoolExecutor(len(clients) + len(endpoints)) as executor:
+    lock_clients = [LockClient(index, seed, endpoints, is_stopping) for index in range(_LOCK_CLIENT_COUNT)]
+    with ThreadPoolExecutor(len(clients) + len(lock_clients) + len(endpoints)) as executor:
         workloads = [executor.submit(client.run_workload, think_time_s) for client in clients]
+        workloads += [executor.submit(client.run_workload) for client in lock_clients]
         pollers = [executor.submit(_poll_status, endpoint, is_stopping) for endpoint in endpoints]
         try:
             run_faults()
@@ -66,7 +70,7 @@ def record_history(endpoints: list[Endpoint], run_faults: Callable[[], None], se
         workload.result()
     commands = [command for client in clients for command in client.commands if command.attempts]
     return History(commands, [sample for poller in pollers for sample in poller.result()],
-                   _read_final_state(endpoints))
+                   _read_final_state(endpoints), [each for client in lock_clients for each in client.sections])
 
 
 def _poll_status(endpoint: Endpoint, is_stopping: threading.Event) -> list[StatusSample]:

@@ -6,6 +6,7 @@ CREATE TABLE history_counters (key INTEGER PRIMARY KEY, total BIGINT NOT NULL, p
 CREATE TABLE history_summaries (key INTEGER PRIMARY KEY, length INTEGER NOT NULL);
 CREATE TABLE history_job_runs (element BIGINT NOT NULL);
 CREATE TABLE history_blobs (id INTEGER PRIMARY KEY, logged_bytes BLOB, generated_bytes BLOB);
+CREATE TABLE history_locks (key INTEGER PRIMARY KEY, value BIGINT NOT NULL);
 
 CREATE VIEW history_lists AS
   SELECT key, (SELECT coalesce(max(position), 0) FROM history_elements WHERE key = c.key) AS length, total
@@ -15,6 +16,7 @@ INSERT INTO history_counters
   WITH RECURSIVE keys(key) AS (SELECT 0 UNION ALL SELECT key + 1 FROM keys LIMIT {key_count})
   SELECT key, 0, zeroblob(3000) FROM keys;
 INSERT INTO history_summaries SELECT key, 0 FROM history_counters;
+INSERT INTO history_locks SELECT key, 0 FROM history_counters WHERE key < {lock_key_count};
 
 CREATE PROCEDURE history_run_job(element BIGINT) AS $$
   INSERT INTO history_job_runs VALUES (:element);

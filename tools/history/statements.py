@@ -5,6 +5,7 @@ from pathlib import Path
 from history.model import FAILING_JOB_DIVISOR, Action, Command, Step
 
 KEY_COUNT = 48
+LOCK_KEY_COUNT = 3
 
 _APPEND = """
   INSERT INTO history_elements
@@ -16,7 +17,8 @@ _APPEND = """
 
 def format_schema() -> str:
     template = Path(__file__).with_name("schema.sql").read_text()
-    return template.format(key_count=KEY_COUNT, failing_job_divisor=FAILING_JOB_DIVISOR, append=_APPEND)
+    return template.format(key_count=KEY_COUNT, lock_key_count=LOCK_KEY_COUNT,
+                           failing_job_divisor=FAILING_JOB_DIVISOR, append=_APPEND)
 
 
 def _format_step(step: Step, options: list[str]) -> str:

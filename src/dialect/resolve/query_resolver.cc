@@ -89,6 +89,7 @@ ResolvedColumns Resolver::resolve_query(Query& query, const Scope& outer, const 
   resolve_common_tables(query.common_tables, query_scope);
   const CallCounts earlier_counts = call_counts_;
   const size_t earlier_node_count = expansion_.get_node_count();
+  pass_locking_clauses_down(query);
   QueryResult result;
   for (QueryBlock& block : query.blocks) {
     if (block.items.empty() && block.rows.empty() &&
@@ -125,13 +126,14 @@ ResolvedColumns Resolver::resolve_query(Query& query, const Scope& outer, const 
   if (is_recursive) check_recursive_types(query, *use.common_table->columns, result.columns, context_);
   QueryBlock& last = query.blocks.back();
   if (query.blocks.size() > 1 || !last.rows.empty()) resolve_result_ordering(last, result);
-  write_parts(result.parts, use.is_table ? &result.columns : nullptr);
+  write_parts(result.parts, use.is_table || !result.locked_tables.empty() ? &result.columns : nullptr);
   resolve_limits(last, query_scope);
   const bool has_effect = call_counts_.effect_count != earlier_counts.effect_count || result.has_eager_effect;
   if (has_effect) check_effect_query(query, result.has_eager_effect);
   if (result.ordered_scan && call_counts_.volatile_count == earlier_counts.volatile_count)
     apply_ordered_scan(last, std::move(*result.ordered_scan),
                        expansion_.get_node_count() - earlier_node_count);
+  if (!result.locked_tables.empty()) apply_row_locks(query, result);
   query.has_at_most_one_row |= last.limit && get_integer_constant(*last.limit).value_or(2) <= 1;
   const bool may_take_condition = !last.limit && !query.has_at_most_one_row && use.common_table == nullptr;
   for (size_t index = 0; has_effect && may_take_condition && index < result.columns.size(); ++index) {
@@ -194,8 +196,9 @@ std::vector<OutputColumn> Resolver::resolve_select(Query& query, QueryBlock& blo
   }
   if (!is_grouped && !block.is_distinct && query.blocks.size() == 1 &&
       scope.progress.window_call_count == 0) {
-    result.ordered_scan = find_ordered_scan(block, scope);
-  } else if (query.has_locking_clause) {
+    result.locked_tables = list_locked_tables(query, scope);
+    if (!result.skips_locked_rows()) result.ordered_scan = find_ordered_scan(block, scope);
+  } else if (!query.locking_clauses.empty()) {
     cursor_.throw_unsupported(
         block.range.begin,
         "FOR UPDATE or FOR SHARE with grouping, DISTINCT, a window function or a set operation");

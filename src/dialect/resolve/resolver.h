@@ -76,6 +76,14 @@ class Resolver {
 
   struct SetOperand;
 
+  // A table whose rows a query locks.
+  struct LockedTable {
+    std::string name;
+    LockMode mode{};
+    LockWait wait{};
+    std::string key;  // The translation of LockKey::value.
+  };
+
   // The result columns of the blocks of a query that are resolved so far.
   struct QueryResult {
     ResolvedColumns columns;
@@ -83,8 +91,10 @@ class Resolver {
     std::vector<QueryPart> parts;
     std::optional<OrderedScan> ordered_scan;
     bool has_eager_effect = false;  // See BlockProgress.
+    std::vector<LockedTable> locked_tables;
 
     void add_row(const std::vector<OutputColumn>& outputs);
+    bool skips_locked_rows() const;
   };
 
   // The volatile calls that have been resolved so far. A view that has any counts as one.
@@ -233,6 +243,11 @@ class Resolver {
                                                    std::vector<DeclaredType> suggested_types = {});
   void select_subquery_fields(const Query& query, std::span<Expression* const> fields, RowCount row_count);
   bool may_probe_descending_index(const Query& query) const;
+
+  // locking_resolver.cc
+  void pass_locking_clauses_down(Query& query);
+  std::vector<LockedTable> list_locked_tables(Query& query, const Scope& scope);
+  void apply_row_locks(const Query& query, const QueryResult& result);
 
   // set_operand_resolver.cc
   // Call it before the columns of `result` are unified.

@@ -5,6 +5,11 @@ namespace quorate::sql {
 
 std::vector<Signature> list_general_signatures() {
   using enum Type;
+  constexpr std::string_view kWaitingLockFunctions =
+      "pg_advisory_lock pg_advisory_lock_shared pg_advisory_xact_lock pg_advisory_xact_lock_shared";
+  constexpr std::string_view kBooleanLockFunctions =
+      "pg_try_advisory_lock pg_try_advisory_lock_shared pg_try_advisory_xact_lock pg_try_advisory_xact_lock_shared "
+      "pg_advisory_unlock pg_advisory_unlock_shared";
   return {
       {"coalesce", {kCommon}, kCommon, "({0})"},
       {"coalesce", {kCommon, kCommon}, kCommon, "", kVariadic},
@@ -30,6 +35,14 @@ std::vector<Signature> list_general_signatures() {
       {"setval", {kText, kInt8}, kInt8},
       {"setval", {kText, kInt8, kBoolean}, kInt8},
       {"pg_get_serial_sequence", {kText, kText}, kText},
+
+      {kWaitingLockFunctions, {kInt8}, kText},
+      {kWaitingLockFunctions, {kInt4, kInt4}, kText},
+      {kBooleanLockFunctions, {kInt8}, kBoolean},
+      {kBooleanLockFunctions, {kInt4, kInt4}, kBoolean},
+      {"pg_advisory_unlock_all", {}, kText},
+      {"pg_cancel_backend pg_terminate_backend", {kInt4}, kBoolean},
+      {"pg_blocking_pids", {kInt4}, kInt4Array},
 
       {"fail", {kAsText}, kUntyped},
       {"job_state", {kInt8}, kText},

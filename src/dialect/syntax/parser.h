@@ -103,7 +103,8 @@ class Parser {
   void parse_where(QueryBlock& block);
   void parse_order_and_limit(QueryBlock& block);
   void parse_offset_and_fetch(QueryBlock& block);
-  void parse_locking_clause();
+  void parse_limit(QueryBlock& block);
+  LockingClause parse_locking_clause();
 
   // from_parser.cc. `table_count` counts the tables of one FROM clause.
   bool is_at_join() const;

@@ -129,8 +129,13 @@ void Parser::parse_query_blocks(Query& query) {
   // SQLite's VALUES takes no ORDER BY or LIMIT.
   if (!last.rows.empty() && cursor_.get_index() != last.range.end)
     rewriter_.wrap_range(last.range, "SELECT * FROM (", ")");
-  query.has_locking_clause = cursor_.peek_token().is("FOR");
-  parse_locking_clause();
+  const uint32_t order_end = last.ordering_terms.empty() ? last.range.end : last.ordering_terms.back().range.end;
+  query.has_limit_clause = cursor_.get_index() != order_end;
+  while (cursor_.peek_token().is("FOR")) query.locking_clauses.push_back(parse_locking_clause());
+  if (const uint32_t index = cursor_.get_index(); !query.locking_clauses.empty() && !query.has_limit_clause) {
+    parse_limit(last);
+    query.has_limit_clause = cursor_.get_index() != index;
+  }
   query.range.end = cursor_.get_index();
 }
 
@@ -224,6 +229,10 @@ void Parser::parse_ordering_terms(std::vector<Expression>& terms) {
 
 void Parser::parse_order_and_limit(QueryBlock& block) {
   if (cursor_.accept_sequence({"ORDER", "BY"})) block.ordering_terms = parse_ordering();
+  parse_limit(block);
+}
+
+void Parser::parse_limit(QueryBlock& block) {
   if (cursor_.accept_sequence({"LIMIT", "ALL"})) {
     rewriter_.replace_token(cursor_.get_index() - 1, "-1");
   } else if (cursor_.accept_token("LIMIT")) {
@@ -257,20 +266,31 @@ void Parser::parse_offset_and_fetch(QueryBlock& block) {
   rewriter_.replace_range(cursor_.get_range_from(cursor_.get_index() - 2), is_one_row ? "1" : "");
 }
 
-// Transactions are serializable, so row locks are not needed.
-void Parser::parse_locking_clause() {
+LockingClause Parser::parse_locking_clause() {
   const uint32_t begin = cursor_.get_index();
-  if (!cursor_.accept_token("FOR")) return;
-  cursor_.accept_token("NO");
-  cursor_.accept_token("KEY");
-  if (!cursor_.accept_any({"UPDATE", "SHARE"})) cursor_.throw_syntax_error();
+  LockingClause clause{.token_index = begin};
+  cursor_.expect_token("FOR");
+  if (cursor_.accept_sequence({"NO", "KEY", "UPDATE"})) {
+    clause.mode = LockMode::kNoKeyUpdate;
+  } else if (cursor_.accept_sequence({"KEY", "SHARE"})) {
+    clause.mode = LockMode::kKeyShare;
+  } else if (cursor_.accept_token("SHARE")) {
+    clause.mode = LockMode::kShare;
+  } else {
+    cursor_.expect_token("UPDATE");
+  }
   if (cursor_.accept_token("OF")) {
     do {
-      cursor_.read_name();
+      clause.table_names.push_back(cursor_.read_name());
     } while (cursor_.accept_token(","));
   }
-  if (!cursor_.accept_token("NOWAIT")) cursor_.accept_sequence({"SKIP", "LOCKED"});
+  if (cursor_.accept_token("NOWAIT")) {
+    clause.wait = LockWait::kNoWait;
+  } else if (cursor_.accept_sequence({"SKIP", "LOCKED"})) {
+    clause.wait = LockWait::kSkip;
+  }
   rewriter_.erase_range(cursor_.get_range_from(begin));
+  return clause;
 }
 
 }  // namespace quorate::sql

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 #include <boost/algorithm/string/replace.hpp>
 
 #include "base/sqlstate.h"
@@ -137,11 +139,33 @@ bool calls_writing_function(const TokenCursor& cursor) {
   return false;
 }
 
+// `set_index` is that of the keyword SET.
+bool reads_assigned_column(const TokenCursor& cursor, uint32_t set_index) {
+  std::set<std::string> assigned_names;
+  int depth = 0;
+  for (uint32_t index = set_index + 1; index + 1 < cursor.get_token_count(); ++index) {
+    const Token& token = cursor.get_token(index);
+    depth += token.is("(") ? 1 : token.is(")") ? -1 : 0;
+    if (depth == 0 && token.is_any({"FROM", "WHERE", "RETURNING"})) break;
+    if (!token.is_identifier() || cursor.get_token(index - 2).is("excluded")) continue;
+    std::string name = to_lower(unquote_token(token));
+    if (assigned_names.contains(name)) return true;
+    if (depth == 0 && cursor.get_token(index + 1).is("=")) assigned_names.insert(std::move(name));
+  }
+  return false;
+}
+
 void classify_locking(const TokenCursor& cursor, ParsedStatement& statement) {
+  bool changes_rows = false;
+  uint32_t set_index = 0;
   for (uint32_t index = 1; index < cursor.get_token_count(); ++index) {
     const Token& previous = cursor.get_token(index - 1);
     const Token& token = cursor.get_token(index);
-    statement.has_returning |= token.is("RETURNING");
+    statement.reads_activity |= token.is_any(
+        {"pg_stat_activity", "pg_locks", "pg_blocking_pids", "pg_cancel_backend", "pg_terminate_backend"});
+    if (set_index == 0 && token.is("SET")) set_index = index;
+    changes_rows |= set_index != 0 || previous.is("DELETE");
+    statement.returns_changed_rows |= changes_rows && token.is("RETURNING");
     if (previous.is("FOR") && token.is_any({"UPDATE", "SHARE", "NO", "KEY"})) {
       statement.locking = Locking::kRows;
     } else if (token.is("(") && previous.is_identifier() &&
@@ -149,6 +173,8 @@ void classify_locking(const TokenCursor& cursor, ParsedStatement& statement) {
       statement.locking = std::max(statement.locking, Locking::kAdvisory);
     }
   }
+  statement.reads_assigned_column =
+      statement.returns_changed_rows && set_index != 0 && reads_assigned_column(cursor, set_index);
 }
 
 void skip_with_clause(TokenCursor& cursor) {

@@ -141,7 +141,9 @@ struct ParsedStatement {
       details;
   size_t token_count = 0;
   Locking locking = Locking::kNone;
-  bool has_returning = false;
+  bool reads_activity = false;  // Of sessions and locks, as in pg_stat_activity.
+  bool returns_changed_rows = false;   // It can update or delete rows, and has RETURNING.
+  bool reads_assigned_column = false;  // As in SET total = total + 1.
 };
 
 // Returns the first `max_count` non-empty statements of `text`, without their semicolons.

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "dialect/lock.h"
 #include "dialect/syntax/rewriter.h"
 #include "dialect/types/value_type.h"
 
@@ -159,11 +160,20 @@ struct CommonTable {
   std::unique_ptr<Query> query;
 };
 
+// FOR UPDATE, FOR SHARE and the like.
+struct LockingClause {
+  LockMode mode = LockMode::kUpdate;
+  LockWait wait = LockWait::kWait;
+  std::vector<std::string> table_names;  // After OF.
+  uint32_t token_index = 0;
+};
+
 struct Query {
   TokenRange range;  // Empty for SQLite's "IN table", whose one block has only that table.
   std::vector<CommonTable> common_tables;
   std::vector<QueryBlock> blocks;  // The last one holds ORDER BY and LIMIT.
-  bool has_locking_clause = false;
+  bool has_limit_clause = false;   // Also LIMIT ALL, or only OFFSET.
+  std::vector<LockingClause> locking_clauses;
   // The resolver sets these.
   std::string first_column_name;
   bool has_at_most_one_row = false;

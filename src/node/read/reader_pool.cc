@@ -10,6 +10,7 @@
 #include "node/interrupt.h"
 #include "sql/request_ids/request_record.h"
 #include "sqlite/memory_budget.h"
+#include "sqlite/nondeterministic_error.h"
 
 namespace quorate::node {
 namespace {
@@ -78,13 +79,24 @@ class ReaderPool::Transaction final : public LocalTransaction, private sql::Envi
   }
   sql::StatementResult execute(const std::string& user, sql::Statement& statement) override {
     const absl::Cleanup end = [this] { end_statement(); };
-    if (std::exchange(has_block_state_, true)) return start_statement().execute_local(user, statement);
+    // A second attempt would report its calls to the lock probe twice.
+    if (std::exchange(has_block_state_, true) || lock_probe_ != nullptr) return start_statement().execute_local(user, statement);
     bool is_retry = false;
     return run_repeatable([&] {
       needs_restart_ = std::exchange(is_retry, true);
       return start_statement().execute_local(user, statement);
     });
   }
+  void replay(const std::string& user, const sql::Statement& statement) override {
+    const absl::Cleanup end = [this] { end_statement(); };
+    has_block_state_ = true;
+    start_statement().replay_local(user, statement);
+  }
+  void check_request_id(const std::string& user, const std::string& request_id) override {
+    has_block_state_ = true;
+    start_statement().check_request_id_local(user, request_id);
+  }
+  void set_lock_probe(sql::LockProbe* probe) override { lock_probe_ = probe; }
   std::optional<sql::User> find_user(const std::string& name) override {
     return start_statement().find_user_local(name);
   }
@@ -116,6 +128,7 @@ class ReaderPool::Transaction final : public LocalTransaction, private sql::Envi
 
   // An idle block holds no permit.
   void end_statement() {
+    activity_.reset();
     if (!is_read()) release_permit();
   }
 
@@ -190,6 +203,17 @@ class ReaderPool::Transaction final : public LocalTransaction, private sql::Envi
     if (error) throw SqlException(std::move(*error));
   }
 
+  sql::LockProbe* find_lock_probe() override { return lock_probe_; }
+  const sql::ClusterActivity* find_activity() override {
+    if (!activity_) {
+      sql::call_external([&] { require_permit(Clock::now()); });
+      activity_ = std::make_unique<sql::ClusterActivity>(pool_.activity_.collect_activity());
+    }
+    return activity_.get();
+  }
+  bool signal_session(const sql::SessionActivity& session, bool terminates) override {
+    return pool_.activity_.signal_session(session.node, {session.process_id, terminates});
+  }
   int64_t get_time_us() override { return get_wall_time_us(); }
   sql::RandomSeed get_random_seed() override { return execution::generate_random_seed(); }
   int64_t draw_sequence_value(std::string_view name) override {
@@ -244,6 +268,8 @@ class ReaderPool::Transaction final : public LocalTransaction, private sql::Envi
   std::shared_ptr<const storage::RecordReader> records_;
   storage::PageTransaction pages_;
   absl::flat_hash_map<std::string, int64_t> snapshot_counters_;  // By sequence.
+  sql::LockProbe* lock_probe_ = nullptr;
+  std::unique_ptr<sql::ClusterActivity> activity_;  // Of the running statement.
   Interrupt interrupt_;
   const TimePoint opened_at_ = Clock::now();
   TimePoint statement_started_at_;
@@ -255,9 +281,10 @@ class ReaderPool::Transaction final : public LocalTransaction, private sql::Envi
   bool needs_restart_ = false;
 };
 
-ReaderPool::ReaderPool(execution::Replica& replica, SequenceCache& sequences)
+ReaderPool::ReaderPool(execution::Replica& replica, SequenceCache& sequences, sql::ActivitySource& activity)
     : replica_(replica),
       sequences_(sequences),
+      activity_(activity),
       slow_reads_(kMaxSlowReadCount),
       slow_block_statements_(kMaxSlowBlockStatementCount),
       workers_({.thread_name = "read",

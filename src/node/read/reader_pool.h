@@ -14,7 +14,7 @@ namespace quorate::node {
 // permit, and there are more threads than permits, so short ones always find a thread. Thread-safe.
 class ReaderPool final : public TaskQueue {
  public:
-  ReaderPool(execution::Replica& replica, SequenceCache& sequences);
+  ReaderPool(execution::Replica& replica, SequenceCache& sequences, sql::ActivitySource& activity);
 
   ~ReaderPool() override { open_blocks_.drop_waiters(); }  // A queued task would pass its permit on to them.
 
@@ -41,6 +41,7 @@ class ReaderPool final : public TaskQueue {
 
   execution::Replica& replica_;
   SequenceCache& sequences_;
+  sql::ActivitySource& activity_;
 
   // The holder of the last permit gets the error of the limit.
   BlockPermits open_blocks_{limits::kMaxOpenTransactionCount + 1};

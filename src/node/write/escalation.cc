@@ -2,7 +2,7 @@
 
 namespace quorate::node {
 
-std::vector<execution::Task> EscalationFilter::accept_writes(const Escalation& escalation, TimePoint now) {
+std::vector<execution::Task> EscalationFilter::accept_writes(const Escalation& escalation, TimePoint now, const ApplyFence& apply_fence) {
   std::vector<execution::Task> tasks;
   uint64_t& last_number = last_numbers_[escalation.origin];
   if (escalation.previous_number > last_number) return tasks;  // After a gap; the origin will resend.
@@ -18,6 +18,7 @@ std::vector<execution::Task> EscalationFilter::accept_writes(const Escalation& e
         .deadline = write.timeout_us ? now + std::chrono::microseconds(*write.timeout_us) : TimePoint::max(),
         .work = write.work,
     });
+    if (write.lock_fence) apply_fence(escalation.term, *write.lock_fence, tasks.back());
   }
   return tasks;
 }

@@ -4,10 +4,12 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <functional>
 #include <optional>
 #include <vector>
 
 #include "execution/scheduler/command_queue.h"
+#include "node/locks/lock_operation.h"
 #include "node/admission/lag_monitor.h"
 
 namespace quorate::node {
@@ -18,6 +20,7 @@ struct EscalatedWrite {
   Priority priority = Priority::kNormal;
   std::optional<uint64_t> timeout_us;  // Relative, since clocks differ.
   SharedBytes work;
+  std::optional<LockFence> lock_fence;
 };
 
 struct Escalation {
@@ -33,11 +36,14 @@ struct Escalation {
   std::optional<uint64_t> lag_us;          // The answer.
 };
 
+// See LockRouter::apply_fence.
+using ApplyFence = std::function<void(Term, LockFence, execution::Task&)>;
+
 // The master's end, for one term. It passes on each origin's writes once and in order, although a broken
 // link loses some messages and makes the origin repeat others.
 class EscalationFilter {
  public:
-  std::vector<execution::Task> accept_writes(const Escalation& escalation, TimePoint now);
+  std::vector<execution::Task> accept_writes(const Escalation& escalation, TimePoint now, const ApplyFence& apply_fence = {});
   // False once a later write has arrived. The cancellations have preceded it, and a copy must not stop it.
   bool accepts_cancellations(const Escalation& escalation) {
     return last_numbers_[escalation.origin] <= escalation.previous_number;

@@ -15,6 +15,7 @@ struct SubmittedWrite {
   SharedBytes work;  // An encoded execution::Work.
   Callback<WriteOutcome> on_outcome;
   bool is_idempotent = false;  // See WriteRequest.
+  std::shared_ptr<const LockFence> lock_fence;
 };
 
 // Holds retries that wait for an equal attempt at the same node, so that they cost the master no execution

@@ -14,10 +14,11 @@ constexpr Duration kEscalationInterval = std::chrono::microseconds(500);
 }  // namespace
 
 WriteRouter::WriteRouter(std::function<void()> request_turn, transport::Transport& transport, NodeId self,
-                         execution::OriginId origin, std::function<execution::Master*(Term)> find_master)
+                         execution::OriginId origin, std::function<execution::Master*(Term)> find_master, ApplyFence apply_fence)
     : transport_(transport),
       self_(self),
       find_master_(std::move(find_master)),
+      apply_fence_(std::move(apply_fence)),
       pacer_(std::move(request_turn), [this] { process_requests(); }),
       tracker_(origin, [this](const Escalation& escalation) { send_escalation(escalation); }, Clock::now()) {}
 
@@ -130,7 +131,7 @@ void WriteRouter::accept_escalation(const Escalation& escalation) {
   for (const ConnectionId connection_id : escalation.cancelled_connection_ids) {
     if (filter_.accepts_cancellations(escalation)) master->cancel(escalation.origin, connection_id);
   }
-  master->submit(filter_.accept_writes(escalation, Clock::now()));
+  master->submit(filter_.accept_writes(escalation, Clock::now(), apply_fence_));
   master->poll();
 }
 

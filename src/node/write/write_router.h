@@ -23,7 +23,7 @@ class WriteRouter {
 
   // `find_master` returns this node's Master if it is the master of that term.
   WriteRouter(std::function<void()> request_turn, transport::Transport& transport, NodeId self,
-              execution::OriginId origin, std::function<execution::Master*(Term)> find_master);
+              execution::OriginId origin, std::function<execution::Master*(Term)> find_master, ApplyFence apply_fence);
 
   // Takes a write that get_admission() has admitted.
   void submit(SubmittedWrite write) { push_request(std::move(write)); }
@@ -34,6 +34,7 @@ class WriteRouter {
 
   // See WriteTracker::connect_master for when a target may be set.
   void set_target(std::optional<Target> target);
+  const std::optional<Target>& get_target() const { return target_; }
   void report_connected(NodeId peer);
   // Tells the master that this node is still executing those announced commands.
   void report_preparations(std::vector<execution::CommandId> ids);
@@ -58,6 +59,7 @@ class WriteRouter {
   transport::Transport& transport_;
   const NodeId self_;
   const std::function<execution::Master*(Term)> find_master_;
+  const ApplyFence apply_fence_;
 
   Mailbox<Request> requests_;
   Pacer pacer_;

@@ -124,6 +124,7 @@ void WriteTracker::flush(TimePoint now) {
       }
       escalation.writes.push_back(
           {number, request.connection_id, request.priority, timeout_us, request.work});
+      if (request.lock_fence) escalation.writes.back().lock_fence = *request.lock_fence;
       byte_count += request.work->size();
       flushed_bytes += request.work->size();
       last_sent_number_ = number;

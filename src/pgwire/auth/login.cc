@@ -25,7 +25,9 @@ constexpr uint32_t kMaxProcessId = std::numeric_limits<int32_t>::max();
 struct Disconnection {};
 
 CancelKey make_cancel_key(node::ConnectionId connection_id) {
-  return {static_cast<uint32_t>(connection_id % kMaxProcessId),
+  // With it, the sessions of different nodes almost never share a process ID.
+  static const uint32_t kOffset = MessageReader(make_random_bytes(sizeof(uint32_t))).read_uint32();
+  return {static_cast<uint32_t>((connection_id + kOffset) % kMaxProcessId),
           MessageReader(make_random_bytes(sizeof(uint32_t))).read_uint32()};
 }
 

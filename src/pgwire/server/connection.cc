@@ -1,5 +1,7 @@
 #include "pgwire/server/connection.h"
 
+#include <boost/asio/ip/tcp.hpp>
+
 #include "pgwire/server/io_loop.h"
 
 namespace quorate::pgwire {
@@ -18,6 +20,17 @@ Connection::Connection(IoLoop& loop, AdmittedClient client)
       descriptor_(std::move(client.descriptor)),
       socket_(std::move(client.socket)),
       session_(loop.get_resources(), std::move(client.identity), [this] { schedule_update(); }) {}
+
+sql::SessionActivity Connection::describe_activity() const {
+  sql::SessionActivity activity = session_.describe_activity();
+  boost::asio::ip::tcp::endpoint endpoint;
+  auto size = static_cast<socklen_t>(endpoint.capacity());
+  if (getpeername(descriptor_.get_number(), endpoint.data(), &size) == 0) {
+    activity.client_address = endpoint.address().to_string();
+    activity.client_port = endpoint.port();
+  }
+  return activity;
+}
 
 void Connection::schedule_update() {
   if (!std::exchange(is_update_scheduled_, true)) loop_.schedule_update(process_id_);

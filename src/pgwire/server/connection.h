@@ -29,6 +29,7 @@ class Connection {
   Connection(IoLoop& loop, AdmittedClient client);
 
   Session& get_session() { return session_; }
+  sql::SessionActivity describe_activity() const;
   bool is_closed() const { return is_closed_; }
 
   // Has the loop call run_scheduled_update after the current events, so that their results share one write.

@@ -38,6 +38,26 @@ void IoLoop::cancel(CancelKey key, Callback<> on_handled) {
   resources_.mailbox->post(std::move(on_handled));
 }
 
+std::future<std::vector<sql::SessionActivity>> IoLoop::visit_sessions(std::optional<sql::SessionSignal> signal) {
+  std::promise<std::vector<sql::SessionActivity>> promise;
+  std::future<std::vector<sql::SessionActivity>> future = promise.get_future();
+  resources_.mailbox->post([this, signal, promise = std::move(promise)]() mutable {
+    std::vector<sql::SessionActivity> sessions;
+    for (const auto& [process_id, connection] : connections_) {
+      Session& session = connection->get_session();
+      if ((signal && signal->process_id != process_id) || session.is_finished()) continue;
+      sessions.push_back(connection->describe_activity());
+      if (!signal) continue;
+      session.cancel();
+      if (signal->terminates)
+        session.end_with_error({sqlstate::kAdminShutdown, "terminating connection due to administrator command"});
+      connection->schedule_update();
+    }
+    promise.set_value(std::move(sessions));
+  });
+  return future;
+}
+
 void IoLoop::stop() {
   resources_.mailbox->post([this] {
     is_stopping_ = true;

@@ -21,6 +21,8 @@ class IoLoop {
   void add_client(AdmittedClient client);
   // Then calls `on_handled` on the loop's thread, whether or not a session has `key`.
   void cancel(CancelKey key, Callback<> on_handled);
+  // See node::SessionDirectory.
+  std::future<std::vector<sql::SessionActivity>> visit_sessions(std::optional<sql::SessionSignal> signal);
   void stop();
   void cancel_commands();
   // Destroys the connections, which cancels their reads. Returns once that is done.

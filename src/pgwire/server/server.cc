@@ -63,7 +63,7 @@ void check_tls_settings(const ClusterConfig& cluster, const NodeConfig& node) {
   resolve_sql_address(cluster, node.sql_address);
 }
 
-class Server::Impl {
+class Server::Impl final : public node::SessionDirectory {
  public:
   Impl(const ClusterConfig& cluster, const NodeConfig& node, node::Database& database)
       : memory_budget_(get_memory_shares().client_bytes),
@@ -87,9 +87,11 @@ class Server::Impl {
     accept_timer_.emplace(io_context);
     port_ = acceptor_->local_endpoint().port();
     get_accept_loop().get_mailbox()->post([this] { accept_client(); });
+    database.set_session_directory(this);
   }
 
-  ~Impl() {
+  ~Impl() override {
+    login_resources_.database.set_session_directory(nullptr);
     for (const auto& loop : login_loops_) loop->join();
     accept_timer_.reset();
     acceptor_.reset();
@@ -98,6 +100,13 @@ class Server::Impl {
   }
 
   uint16_t get_port() const { return port_; }
+
+  std::vector<std::future<std::vector<sql::SessionActivity>>> visit_sessions(
+      std::optional<sql::SessionSignal> signal) override {
+    std::vector<std::future<std::vector<sql::SessionActivity>>> parts;
+    for (const auto& loop : io_threads_->get_loops()) parts.push_back(loop->visit_sessions(signal));
+    return parts;
+  }
 
   void stop() {
     get_accept_loop().get_mailbox()->post([this] { acceptor_->close(); });

@@ -6,6 +6,7 @@
 #include "pgwire/server/callback_mailbox.h"
 #include "pgwire/session/checked_account.h"
 #include "pgwire/task.h"
+#include "sql/locks/lock_answers.h"
 
 namespace quorate::pgwire {
 
@@ -87,9 +88,7 @@ class DatabaseClient {
     request.load = load_;
     ++load_.write_count;
     last_write_priority_ = request.priority;
-    const bool may_draw_keys = !std::ranges::all_of(
-        request.command.statements,
-        [](const sql::Statement& statement) { return statement.expectation.has_value(); });
+    const bool may_draw_keys = std::ranges::any_of(request.command.statements, sql::has_unsent_result);
     database_.submit_write(std::move(request),
                            bind_to_thread([this, on_outcome, may_draw_keys](node::WriteOutcome outcome) {
                              --load_.write_count;
@@ -104,6 +103,24 @@ class DatabaseClient {
     while (!outcome) co_await event_.wait();
     observe_index(outcome->commit_index);
     co_return std::move(*outcome);
+  }
+
+  template <typename Handler>
+  void submit_lock_operation(node::LockLeasePointer lease, node::LockOperation operation, node::Interrupt interrupt,
+                             Handler on_outcome) {
+    database_.submit_lock_request({connection_id_, std::move(lease), std::move(operation), std::move(interrupt)},
+                                  bind_to_thread(std::move(on_outcome)));
+  }
+  // The same without an outcome.
+  void send_lock_operation(node::LockLeasePointer lease, node::LockOperation operation) {
+    database_.submit_lock_request({connection_id_, std::move(lease), std::move(operation)}, nullptr);
+  }
+
+  // Returns the index of a snapshot that satisfies `request`. Throws SqlException.
+  Task<Index> wait_for_snapshot(node::SnapshotRequest request) {
+    request.use = node::SnapshotUse::kLookup;
+    return run_once(std::move(request),
+                    [](node::LocalTransaction& transaction) { return transaction.get_commit_index(); });
   }
 
   // Returns the name of the node that the change concerns. Throws SqlException.

@@ -1,5 +1,7 @@
 #include "pgwire/session/local_run.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/sqlstate.h"
 #include "dialect/user.h"
 #include "pgwire/session/portal.h"
@@ -45,17 +47,26 @@ LocalRunResult execute_local_run(node::LocalTransaction& transaction, LocalRun r
   LocalRunResult result{.commit_index = transaction.get_commit_index()};
   ResultSize result_size;
   size_t executed_count = 0;
+  transaction.set_lock_probe(run.lock_probe.get());
+  const absl::Cleanup clear_probe = [&] { transaction.set_lock_probe(nullptr); };
   try {
-    if (!run.request_id.empty()) {
-      sql::Statement check{.text = "SET LOCAL quorate.request_id = " + sql::quote_literal(run.request_id)};
-      transaction.execute(run.user, check);
-    }
+    if (!run.request_id.empty()) transaction.check_request_id(run.user, run.request_id);
     for (sql::Statement& statement : run.statements) {
+      if (run.is_replay && statement.expectation) {
+        transaction.replay(run.user, statement);
+        continue;
+      }
       if (std::ranges::binary_search(run.cursor_indexes, executed_count)) {
         if (std::optional<Error> error = find_query_error(transaction, run.user, statement)) {
           result.cursor_errors.emplace_back(executed_count, std::move(*error));
           statement = {};
         }
+      }
+      if (run.is_unrepeatable) {
+        add_statement_result(result.command, transaction.read(run.user, std::exchange(statement, {})), result_size);
+        transaction.execute(run.user, statement);
+        ++executed_count;
+        continue;
       }
       sql::StatementResult rows = executed_count < run.read_count ? transaction.read(run.user, statement)
                                                                   : transaction.execute(run.user, statement);

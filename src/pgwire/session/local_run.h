@@ -2,8 +2,19 @@
 #pragma once
 
 #include "node/database.h"
+#include "sql/locks/lock_probe.h"
 
 namespace quorate::pgwire {
+
+// A statement that needs a run of its own, because it may take locks or reads the cluster's activity.
+struct LockingStatement {
+  size_t index = 0;
+  bool is_explicit = false;  // Its text asks for them.
+  bool locks_changed_rows = false;
+  bool is_read = false;
+  bool reads_activity = false;
+  std::chrono::milliseconds timeout{0};  // lock_timeout
+};
 
 struct LocalRun {
   std::string user;
@@ -14,6 +25,13 @@ struct LocalRun {
   // one.
   std::vector<size_t> cursor_indexes;
   bool can_escalate = false;  // See LocalRunResult::escalated_statements.
+  bool is_replay = false;     // The statements that have an expectation must meet it. There are no results.
+  bool is_unrepeatable = false;  // The statements are reads, which empty ones replace for the commit.
+  std::shared_ptr<sql::LockProbe> lock_probe;
+
+  // For the Transaction, which then makes one run for each attempt of each statement.
+  std::vector<LockingStatement> locking;
+  bool only_acquires_locks = false;  // The master will run the statements, and call setval.
 };
 
 struct LocalRunResult {

@@ -24,6 +24,11 @@ bool can_outlast_rollback_to(StatementKind kind) {
          kind == StatementKind::kSessionFunction || kind == StatementKind::kDeallocate;
 }
 
+bool releases_session_locks(const sql::ParsedStatement& parsed) {
+  const auto* call = std::get_if<sql::SessionFunctionDetails>(&parsed.details);
+  return call != nullptr && call->function == "pg_advisory_unlock_all";
+}
+
 bool can_be_cancelled(StatementKind kind, TransactionStatus status) {
   return is_executor_statement(kind) ||
          (kind == StatementKind::kCommit && status == TransactionStatus::kInBlock);
@@ -39,6 +44,7 @@ bool may_change_cursor_rows(StatementKind kind) {
 
 Task<> PortalRunner::execute(std::shared_ptr<Portal> portal, size_t max_row_count) {
   const sql::ParsedStatement& parsed = portal->statement->parsed;
+  context_.activity.start_statement(portal->statement, /*starts_transaction=*/!transaction_.is_open());
   check_transaction_accepts(transaction_, parsed.kind);
   portal->has_received_execute = true;
   if (!portal->has_started && must_run_open_queries(parsed.kind))
@@ -72,6 +78,7 @@ bool PortalRunner::must_wait(const sql::ParsedStatement& parsed) {
     return must_confirm_login(parsed.kind) || parsed.kind == StatementKind::kCopyFrom || has_password(parsed);
   }
   if (can_outlast_rollback_to(parsed.kind) && transaction_.can_resume_after_deferred_error()) return true;
+  if (releases_session_locks(parsed) && transaction_.has_deferred_locks()) return true;
   return is_cluster_function(parsed) || parsed.kind == StatementKind::kRollback ||
          (parsed.kind == StatementKind::kCommit && transaction_.get_status() == TransactionStatus::kFailed);
 }
@@ -98,7 +105,7 @@ Task<> PortalRunner::wait_and_execute(std::shared_ptr<Portal> portal, size_t max
   } else if (can_outlast_rollback_to(kind) && transaction_.can_resume_after_deferred_error()) {
     co_await transaction_.finish_deferred_work();
     statement_index = run_session_statement(*portal);
-  } else {  // It rolls the transaction back.
+  } else {  // It rolls the transaction back, or releases locks.
     if (transaction_.has_deferred_work()) co_await transaction_.finish_deferred_work();
     statement_index = run_session_statement(*portal);
   }
@@ -327,6 +334,7 @@ void PortalRunner::run_cleanup_statement(const sql::ParsedStatement& parsed) {
     statements_.remove_named();
     context_.portals.clear();
     context_.settings.reset_all();
+    context_.locks.release(context_.locks.drop_session_locks());
   }
 }
 

@@ -40,6 +40,24 @@ void Session::make_progress() {
   } while (context_.pipeline.render_finished_replies());
 }
 
+sql::SessionActivity Session::describe_activity() const {
+  using sql::SessionState;
+  const std::optional<TimePoint> idle_start =
+      context_.pipeline.is_empty() && !runner_.is_receiving_copy_data() ? messages_.get_idle_start() : std::nullopt;
+  const bool has_failed = transaction_.get_status() == TransactionStatus::kFailed;
+  sql::SessionActivity activity{.connection_id = context_.connection_id,
+                                .process_id = context_.cancel_key.process_id,
+                                .user = context_.user,
+                                .application_name = context_.settings.find("application_name")->second,
+                                .state = !idle_start              ? SessionState::kActive
+                                         : has_failed             ? SessionState::kIdleInFailedTransaction
+                                         : transaction_.is_open() ? SessionState::kIdleInTransaction
+                                                                  : SessionState::kIdle,
+                                .awaits_lock = context_.locks.is_acquiring()};
+  context_.activity.describe(activity, activity.state != SessionState::kIdle, idle_start);
+  return activity;
+}
+
 void Session::cancel() {
   context_.client.cancel();
   transaction_.cancel_deferred_work();
@@ -108,6 +126,7 @@ Task<> Session::process_messages() {
     while (!has_received_terminate_) {
       std::optional<Error> message_error = co_await process_until_error();
       if (message_error) co_await report_error(std::move(*message_error));
+      if (context_.locks.has_pending_release()) co_await context_.locks.wait_for_releases();
       if (needs_ready_for_query_) send_ready_for_query();
     }
   } catch (const FatalError& fatal) {
@@ -118,6 +137,7 @@ Task<> Session::process_messages() {
   }
   if (transaction_.has_deferred_work()) context_.pipeline.get_open_reply() = {};
   transaction_.roll_back();
+  context_.locks.release(context_.locks.drop_session_locks());
   if (error) append_error(context_.get_output(), *error, Severity::kFatal);
   context_.pipeline.flush_open_reply();
 }
@@ -141,6 +161,7 @@ Task<std::optional<Error>> Session::process_until_error() {
       if (!needs_ready_for_query_) continue;
       if (must_await_block()) co_await commit_block(/*ends_command=*/true);
       co_await transaction_.handle_sync();
+      if (context_.locks.has_pending_release()) co_await context_.locks.wait_for_releases();
       send_ready_for_query();
     }
   } catch (const SqlException& exception) {

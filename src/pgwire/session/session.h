@@ -26,6 +26,8 @@ class Session {
   bool is_finished() const { return task_.is_done() && context_.pipeline.is_empty(); }
 
   const CancelKey& get_cancel_key() const { return context_.cancel_key; }
+  // Leaves out the node and the client's address.
+  sql::SessionActivity describe_activity() const;
   // Stops the commands that have been received and have not entered the log.
   void cancel();
   // Whether unfinished commands precede a Terminate, so that they must run even if the client is gone.

@@ -4,8 +4,10 @@
 #include "pgwire/auth/credentials.h"
 #include "pgwire/protocol/startup_packet.h"
 #include "pgwire/server/client_memory_budget.h"
+#include "pgwire/session/activity_record.h"
 #include "pgwire/session/pipeline.h"
 #include "pgwire/session/portal_table.h"
+#include "pgwire/session/session_locks.h"
 #include "pgwire/session/statement_cache.h"
 
 namespace quorate::pgwire {
@@ -77,6 +79,8 @@ struct SessionContext : ClientIdentity {
   MemoryAccount memory;
   Pipeline pipeline;
   PortalTable portals;
+  SessionLocks locks{client, event};
+  ActivityRecord activity;
   // Rises whenever this connection's view of the schema changes through its own transactions.
   uint64_t ddl_count = 0;
   Index ddl_commit_index;

@@ -44,7 +44,10 @@ sql::Value call_function(SessionContext& context, Portal& portal, const std::str
                          const std::vector<sql::Value>& arguments) {
   if (function == "current_database") return context.resources.database_name;
   if (function == "pg_backend_pid") return int64_t{context.cancel_key.process_id};
-  if (function == "pg_advisory_unlock_all") return std::string();  // There are no advisory locks.
+  if (function == "pg_advisory_unlock_all") {
+    context.locks.release(context.locks.drop_session_locks());
+    return std::string();
+  }
 
   const auto* name = std::get_if<std::string>(&arguments.at(0));
   if (name == nullptr) {

@@ -88,6 +88,10 @@ Text apply_statement_timeout(SettingValues& values, std::string_view text) {
   return parse_duration(values.statement_timeout, text);
 }
 
+Text apply_lock_timeout(SettingValues& values, std::string_view text) {
+  return parse_duration(values.lock_timeout, text);
+}
+
 Text apply_idle_timeout(SettingValues& values, std::string_view text) {
   return parse_duration(values.idle_in_transaction_timeout, text);
 }
@@ -208,7 +212,7 @@ std::span<const SettingDefinition> get_setting_definitions() {
        kReported},
       {"is_superuser", "off", nullptr, "", kReported},
       {"jit", "off", apply_any_text},
-      {"lock_timeout", "0", apply_any_text},
+      {"lock_timeout", "0", apply_lock_timeout, kDurations},
       {"max_identifier_length", "63"},
       {"password_encryption", "scram-sha-256"},
       {"quorate.min_commit_index", "0", apply_min_commit_index, "an integer of 0 or more"},

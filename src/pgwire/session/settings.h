@@ -24,6 +24,7 @@ struct SettingValues {
   std::string request_id;
   std::string time_zone;                           // Empty for UTC under any name.
   std::chrono::milliseconds statement_timeout{0};  // 0 is no timeout.
+  std::chrono::milliseconds lock_timeout{0};
   std::chrono::milliseconds tcp_user_timeout{0};
   std::chrono::milliseconds idle_in_transaction_timeout = limits::kDefaultIdleInTransactionTimeout;
   bool is_read_only_by_default = false;

@@ -37,6 +37,7 @@ size_t Transaction::defer_statement(sql::Statement statement, const sql::ParsedS
     state_.priority = parse_priority(text == nullptr ? std::string_view() : *text);
   }
   record_access(parsed);
+  record_locking(statement, parsed);
   if (!is_savepoint_statement(parsed.kind)) {
     state_.deferred_settings.add_statement(context_.settings.get_values());
     state_.command_settings.add_statement(context_.settings.get_values());
@@ -52,10 +53,6 @@ size_t Transaction::defer_statement(sql::Statement statement, const sql::ParsedS
 void Transaction::record_access(const sql::ParsedStatement& parsed) {
   if (is_savepoint_statement(parsed.kind)) return;
   const bool is_read_only = state_.is_read_only || context_.settings.get_values().is_read_only();
-  if (is_read_only && parsed.locking == sql::Locking::kRows && parsed.kind == StatementKind::kRead) {
-    throw SqlException(sqlstate::kReadOnlySqlTransaction,
-                       "cannot execute SELECT FOR UPDATE or FOR SHARE in a read-only transaction");
-  }
   // The end of a savepoint may make the transaction writable again, and its commit must then verify these
   // reads.
   const bool is_reversible =
@@ -113,7 +110,9 @@ void Transaction::skip_begin_after_failure(const Outcome& outcome) {
 
 std::optional<size_t> Transaction::request_commit() {
   state_.is_commit_requested = true;
-  if (!state_.has_write && state_.deferred.empty()) return std::nullopt;
+  const bool can_fail = state_.has_write || !state_.deferred.empty() || context_.locks.has_locks() ||
+                        !context_.settings.get_values().request_id.empty();
+  if (!can_fail) return std::nullopt;
   return state_.executed.size() + state_.deferred.size();
 }
 
@@ -196,6 +195,7 @@ void Transaction::end_transaction(bool is_committed) {
   }
   if (state_.has_ddl) ++context_.ddl_count;
   context_.portals.clear();
+  if (context_.locks.has_locks()) context_.locks.end_transaction(state_.is_lock_fence_applied);
   state_ = {};
 }
 
@@ -227,7 +227,7 @@ Task<> Transaction::run_savepoint_statement(std::shared_ptr<Portal> portal) {
 
   if (parsed.kind == StatementKind::kSavepoint) {
     savepoints.push_back(
-        {name, context_.settings.get_state(), portal->statement->text, context_.portals.get_bind_count()});
+        {name, context_.settings.get_state(), portal->statement->text, context_.portals.get_bind_count(), context_.locks.get_transaction_lock_count()});
   } else if (parsed.kind == StatementKind::kRelease) {
     context_.settings.restore_access_mode(savepoints[depth - 1].settings);
     savepoints.resize(depth - 1);
@@ -235,6 +235,7 @@ Task<> Transaction::run_savepoint_statement(std::shared_ptr<Portal> portal) {
     savepoints.resize(depth);
     context_.portals.remove_newer(savepoints.back().bind_count);
     context_.settings.restore_state(savepoints.back().settings);
+    context_.locks.release(context_.locks.drop_transaction_locks(savepoints.back().lock_count));
     state_.status = TransactionStatus::kInBlock;
     if (state_.has_ddl) ++context_.ddl_count;
   }
@@ -310,6 +311,7 @@ void Transaction::reopen_block_if_commit_was_skipped() {
 Task<> Transaction::reject_deferred_statements(Error error) {
   co_await context_.pipeline.wait_until_empty();
   state_.deferred.clear();
+  state_.deferred_locking.clear();
   state_.deferred_cursors.clear();
   resolve_local_run({.command = {.error = std::move(error)}});
 }
@@ -327,7 +329,8 @@ Task<> Transaction::run_deferred_statements(bool ends_with_savepoint, bool can_e
   LocalRun run{.user = context_.user,
                .statements = std::exchange(state_.deferred, {}),
                .request_id = must_check_request_id ? request_id : "",
-               .can_escalate = can_escalate};
+               .can_escalate = can_escalate,
+               .locking = std::exchange(state_.deferred_locking, {})};
   if (state_.is_read_only) run.read_count = run.statements.size() - (ends_with_savepoint ? 1 : 0);
   if (must_check_request_id) state_.checked_request_id = request_id;
   const auto cursors = std::exchange(state_.deferred_cursors, {});
@@ -362,26 +365,30 @@ bool Transaction::may_snapshot_be_stale() const {
          (settings.is_linearizable && !(state_.is_snapshot_linearizable && state_.has_used_snapshot));
 }
 
-// Makes the open snapshot satisfy `request`. Throws 40001 if it is too old and has been used.
-Task<> Transaction::refresh_snapshot(node::SnapshotRequest request) {
-  LocalRun run{.user = context_.user};
-  if (state_.has_used_snapshot) {
-    request.use = node::SnapshotUse::kLookup;
-  } else {
-    run.request_id = state_.checked_request_id;
-    for (const Savepoint& savepoint : state_.savepoints)
-      run.statements.push_back({.text = savepoint.statement_text});
-  }
-  auto execute = [run = std::move(run)](node::LocalTransaction& transaction) {
-    return execute_local_run(transaction, run);
+// Brings a new snapshot to the state of a block that has run no query.
+LocalRun Transaction::make_restart_run() const {
+  LocalRun run{.user = context_.user, .request_id = state_.checked_request_id};
+  for (const Savepoint& savepoint : state_.savepoints) run.statements.push_back({.text = savepoint.statement_text});
+  return run;
+}
+
+// The open snapshot stays if `run` fails on the new one.
+Task<> Transaction::replace_snapshot(LocalRun run, node::SnapshotRequest request) {
+  auto execute = [run = std::move(run)](node::LocalTransaction& transaction) mutable {
+    return execute_local_run(transaction, std::move(run));
   };
   LocalTransactionPointer local;
-  const LocalRunResult result = co_await context_.client.run_local(local, request, std::move(execute));
+  const LocalRunResult result = co_await context_.client.run_local(local, std::move(request), std::move(execute));
   if (result.command.error) throw SqlException(*result.command.error);
+  state_.local = std::move(local);
+  state_.snapshot_index = result.commit_index;
+}
+
+// Makes the open snapshot satisfy `request`. Throws 40001 if it is too old and has been used.
+Task<> Transaction::refresh_snapshot(node::SnapshotRequest request) {
   if (!state_.has_used_snapshot) {
-    state_.local = std::move(local);
-    state_.snapshot_index = result.commit_index;
-  } else if (result.commit_index != state_.snapshot_index) {
+    co_await replace_snapshot(make_restart_run(), request);
+  } else if (const Index index = co_await context_.client.wait_for_snapshot(request); index != state_.snapshot_index) {
     throw SqlException(
         Error{.sqlstate = sqlstate::kSerializationFailure,
               .message = "the transaction's snapshot is older than quorate.min_commit_index or "
@@ -401,6 +408,29 @@ Task<LocalRunResult> Transaction::run_on_snapshot(LocalRun run, node::SnapshotRe
   return context_.client.run_local(state_.local, std::move(request), std::move(execute));
 }
 
+Task<LocalRunResult> Transaction::run_attempt(LocalRun run, node::SnapshotRequest request) {
+    if (!state_.local) {
+      state_.sequence_update_count = 0;
+      state_.is_snapshot_linearizable = request.is_linearizable;
+    } else if (may_snapshot_be_stale()) {
+      co_await refresh_snapshot(request);
+    }
+    // A view can write, and this node may not have applied the role that allows it yet.
+    std::optional<LocalRun> second_run;
+    if (context_.account.user.role == sql::Role::kReadOnly && !state_.is_snapshot_linearizable &&
+        !state_.has_used_snapshot && !run.lock_probe)
+      second_run = run;
+    LocalRunResult result = co_await run_on_snapshot(std::move(run), request);
+    if (second_run && needs_current_role(second_run->statements, result.command)) {
+      request.is_linearizable = true;
+      co_await refresh_snapshot(request);
+      result = co_await run_on_snapshot(std::move(*second_run), request);
+    }
+    state_.snapshot_index = result.commit_index;
+    state_.has_used_snapshot |= !state_.deferred_settings.is_empty;
+  co_return result;
+}
+
 Task<LocalRunResult> Transaction::run_locally(LocalRun run, Index min_commit_index) {
   co_await context_.pipeline.wait_until_empty();
   node::SnapshotRequest request = make_snapshot_request();
@@ -418,31 +448,19 @@ Task<LocalRunResult> Transaction::run_locally(LocalRun run, Index min_commit_ind
     if (!state_.is_commit_requested && (has_queries || !state_.local) && is_memory_exhausted()) {
       throw make_pool_exhausted_error();
     }
-    if (!state_.local) {
-      state_.sequence_update_count = 0;
-      state_.is_snapshot_linearizable = request.is_linearizable;
-    } else if (may_snapshot_be_stale()) {
-      co_await refresh_snapshot(request);
+    const bool only_acquires_locks = run.only_acquires_locks;
+    if (run.locking.empty()) {
+      result = co_await run_attempt(std::move(run), std::move(request));
+    } else {
+      result = co_await run_with_locks(std::move(run), std::move(request));
     }
-    // A view can write, and this node may not have applied the role that allows it yet.
-    std::optional<LocalRun> second_run;
-    if (context_.account.user.role == sql::Role::kReadOnly && !state_.is_snapshot_linearizable &&
-        !state_.has_used_snapshot)
-      second_run = run;
-    result = co_await run_on_snapshot(std::move(run), request);
-    if (second_run && needs_current_role(second_run->statements, result.command)) {
-      request.is_linearizable = true;
-      co_await refresh_snapshot(request);
-      result = co_await run_on_snapshot(std::move(*second_run), request);
-    }
-    state_.snapshot_index = result.commit_index;
-    state_.has_used_snapshot |= has_queries;
     if (result.command.error && result.command.error->sqlstate == sqlstate::kRequestIdReused) {
       // A retry changes nothing, so ROLLBACK TO must not resume a block that has used a new sequence state.
       if (state_.sequence_update_count < result.sequence_updates.size()) state_.savepoints.clear();
-    } else {
+    } else if (!only_acquires_locks) {
       co_await commit_sequence_updates(result);
     }
+    if (has_queries) context_.locks.check_lease();
   } catch (const SqlException& exception) {
     result.command.statements.clear();
     result.command.error = exception.get_error();
@@ -458,6 +476,7 @@ void Transaction::resolve_local_run(LocalRunResult result) {
   state_.has_deferred_request = false;
   state_.has_write |= result.has_attempted_write;
   if (state_.is_read_only) {
+    state_.has_unrecorded_read |= state_.has_deferred_unrecorded_read || !state_.executed.empty();
     state_.bytes = 0;
   } else {
     for (const sql::Statement& statement : result.executed_statements) {
@@ -491,7 +510,7 @@ bool Transaction::is_single_request() const {
 // before the Sync. So the master gets the failed statement with its expectation, and either records an error
 // or answers 40001.
 Task<> Transaction::flush_single_request() {
-  const LocalRun run{.user = context_.user, .statements = std::exchange(state_.deferred, {})};
+  const LocalRun run{.user = context_.user, .statements = std::exchange(state_.deferred, {}), .locking = std::exchange(state_.deferred_locking, {})};
   LocalRunResult result;
   for (int attempt_count = 0; attempt_count < kMaxFlushAttemptCount; ++attempt_count) {
     result = co_await run_locally(run, result.commit_index);
@@ -533,6 +552,7 @@ node::WriteRequest Transaction::take_write_request() {
 Task<> Transaction::commit_and_wait() {
   state_.is_commit_requested = true;
   was_block_interactive_ = is_interactive();
+  const bool had_locks = context_.locks.has_explicit_transaction_locks();
   bool has_all_results = false;
   try {
     if (has_request_id_after_setval()) co_await run_deferred_statements();  // Throws 22023 or 0A000.
@@ -542,12 +562,16 @@ Task<> Transaction::commit_and_wait() {
     }
     if (!state_.has_write && !state_.has_used_snapshot && !context_.settings.get_values().request_id.empty())
       co_await look_up_request_id(/*is_linearizable=*/true);
+    if (!state_.has_write && had_locks) co_await confirm_transaction_locks();
+    if (state_.has_write && has_deferred_locks()) co_await acquire_locks_for_command();
     if (state_.has_write) {
       co_await context_.pipeline.wait_for_reads();
       if (state_.is_cancelled) co_await reject_deferred_statements(execution::make_cancellation_error());
       node::WriteRequest request = take_write_request();
+      request.lock_fence = context_.locks.make_commit_fence();
       const size_t statement_count = request.command.statements.size();
       node::WriteOutcome written = co_await context_.client.execute_write(std::move(request));
+      state_.is_lock_fence_applied = written.commit_index != Index();
       has_all_results = written.result.statements.size() == statement_count;
       co_await context_.pipeline.wait_until_empty();
       if (state_.has_ddl)
@@ -581,7 +605,7 @@ Task<> Transaction::handle_sync() {
     return run_deferred_statements();
   // After a change of settings or schema, the meaning of later messages depends on the outcome.
   const bool can_pipeline = !state_.has_ddl && !state_.is_cancelled &&
-                            !context_.settings.has_session_changes() && !has_request_id_after_setval();
+                            !context_.settings.has_session_changes() && !has_request_id_after_setval() && !context_.locks.has_locks() && !has_deferred_locks();
   if (!can_pipeline || (!state_.has_write && (state_.deferred.empty() || is_interactive()))) {
     check_request_id_is_used();
     return commit_and_wait();

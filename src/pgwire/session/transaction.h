@@ -20,6 +20,8 @@ class Transaction {
   bool is_commit_requested() const { return state_.is_commit_requested; }
   bool has_ddl() const { return state_.has_ddl; }
   bool has_deferred_statements() const { return !state_.deferred.empty(); }
+  // Whether the text of a deferred statement asks for locks.
+  bool has_deferred_locks() const;
   // Whether the open reply cannot be rendered before finish_deferred_work or handle_sync.
   bool has_deferred_work() const { return !state_.deferred.empty() || state_.is_commit_requested; }
   // Whether ROLLBACK TO could resume the block after an error of a deferred statement.
@@ -80,6 +82,7 @@ class Transaction {
     Settings::State settings;
     std::string statement_text;
     uint64_t bind_count = 0;
+    size_t lock_count = 0;
   };
 
   struct State {
@@ -98,6 +101,10 @@ class Transaction {
     bool is_snapshot_linearizable = false;
     bool has_looked_up_request_id = false;
     bool has_used_snapshot = false;  // More than savepoint statements have run on it.
+    // A query has run without an expectation, so the transaction cannot move to a newer snapshot.
+    bool has_unrecorded_read = false;
+    bool has_deferred_unrecorded_read = false;
+    bool is_lock_fence_applied = false;  // See SessionLocks::end_transaction.
     Index snapshot_index;
     // Neither covers savepoint statements.
     StatementSettings deferred_settings;
@@ -108,6 +115,7 @@ class Transaction {
     std::vector<sql::Statement> executed;
     Duration execution_time{};  // Of `executed`.
     std::vector<sql::Statement> deferred;
+    std::vector<LockingStatement> deferred_locking;
     std::map<size_t, std::shared_ptr<Portal>> deferred_cursors;  // By the index of their query in `deferred`.
     size_t sequence_update_count = 0;  // Of the calls of setval in `local`: those that have been submitted.
     std::vector<Savepoint> savepoints;
@@ -127,8 +135,11 @@ class Transaction {
   void skip_unused_cursor_queries();
   node::SnapshotRequest make_snapshot_request() const;
   bool may_snapshot_be_stale() const;
+  LocalRun make_restart_run() const;
+  Task<> replace_snapshot(LocalRun run, node::SnapshotRequest request);
   Task<> refresh_snapshot(node::SnapshotRequest request);
   Task<LocalRunResult> run_on_snapshot(LocalRun run, node::SnapshotRequest request);
+  Task<LocalRunResult> run_attempt(LocalRun run, node::SnapshotRequest request);
   Task<LocalRunResult> run_locally(LocalRun run, Index min_commit_index);
   bool has_request_id_after_setval() const;
   Task<> commit_sequence_updates(LocalRunResult& result);
@@ -143,6 +154,17 @@ class Transaction {
   void submit_to_pipeline();
   node::WriteRequest take_write_request();
   void end_transaction(bool is_committed);
+
+  // In transaction_locks.cc.
+  void record_locking(const sql::Statement& statement, const sql::ParsedStatement& parsed);
+  Task<LocalRunResult> run_with_locks(LocalRun run, node::SnapshotRequest request);
+  Task<LocalRunResult> run_locking_statement(LocalRun run, LockingStatement locking, node::SnapshotRequest request,
+                                             const LocalRunResult& earlier);
+  Task<LocalRunResult> repeat_statement(const LocalRun& run, const LockingStatement& locking,
+                                        node::SnapshotRequest request, const LocalRunResult& previous,
+                                        const LocalRunResult& earlier);
+  Task<> acquire_locks_for_command();
+  Task<> confirm_transaction_locks();
 
   SessionContext& context_;
   State state_;

@@ -111,10 +111,10 @@ TEST_F(RequestIdTest, BatchSkipsCommittedStatementsAndRecordsNoError) {
 
 TEST_F(RequestIdTest, BlockIdCommitsOnce) {
   const Command block{user, {{"CALL put(1)"}}, /*is_block=*/true, "block"};
-  EXPECT_EQ(Block(*this).run("SET LOCAL quorate.request_id = 'block'"), "SET");
+  EXPECT_NO_THROW(Block(*this).get_executor().check_request_id_local(user, "block"));
   EXPECT_EQ(summarize_result(execute(block).result), "1");
   EXPECT_EQ(summarize_result(execute(block).result), sqlstate::kRequestIdReused);
-  EXPECT_EQ(Block(*this).run("SET LOCAL quorate.request_id = 'block'"), sqlstate::kRequestIdReused);
+  EXPECT_THROW(Block(*this).get_executor().check_request_id_local(user, "block"), SqlException);
   EXPECT_EQ(run(make_call(1, "block").text), sqlstate::kRequestIdReused);
 }
 

@@ -1,0 +1,61 @@
+# Row locks and advisory locks
+
+## Problem
+
+`FOR UPDATE` was accepted and locked nothing. Eight workers that locked, checked, paid and marked a row all paid. On a hot row four of five blocks got 40001, which Django and Rails
+do not retry, and a far site's blocks starved (`bug-far-block-starves.md`). Migration tools need advisory locks, which did not exist.
+
+A block runs on its client's node, on a snapshot, and the master repeats it at `COMMIT`. Locks had to fit that design, and cost nothing to commands that take none.
+
+## Where locks live
+
+| option | consequence |
+| --- | --- |
+| in the log | They survive a failover. But each lock and release is a commit, every node executes them, and a dead client still needs a lease. |
+| **in the master's memory, under a lease for each node** | A lock costs one round trip to the master, or none in its site. A failover loses them, which the interface allows if the client gets an error. |
+
+The lease's timeout only frees locks. Safety comes from two checks without a clock. Each write of a holder carries its lease's number, and the master refuses a write whose lease has ended.
+A release that the client relies on, by `pg_advisory_unlock` or a `COMMIT` without a write, runs beside a read index, which proves that the master was still current.
+
+Messages are never sent again: a broken link ends the lease at both ends. Resending would need numbered streams in both directions, to spare an error that clients must handle anyway.
+They share the channel of the writes. On the control channel, a release could pass an earlier write whose outcome was unknown.
+
+## How a statement gets its locks
+
+| option | consequence |
+| --- | --- |
+| wait inside the SQL function | It holds a thread for each waiter, and the rest of the statement reads the snapshot from before the wait. |
+| a second query for the keys | `ORDER BY random()` and correlated subqueries select other rows. |
+| a filter in `WHERE` | With a sort it locks every candidate, so `ORDER BY … LIMIT 1 SKIP LOCKED` locks the whole queue. |
+| **run, assume that each lock is granted, acquire them, and run again if needed** | below |
+
+The translation adds each locked table's key to the query, and wraps it in another that reports each finished row. An execution only records its calls in a `LockProbe`. The session then asks the master.
+The grant names the index of the lock's last writing holder. If the snapshot is older, the block replays its statements on a new one, as the master would, and runs the statement again.
+The master keeps those indexes in 65,536 buckets, so a block of n uncontended locks does not take n² time.
+
+A block's first statement finds its locks on a stale snapshot, and then awaits the grant and its read index together.
+
+## Release
+
+Releasing after the commit's outcome would add a round trip to each handover, and a client's `NOWAIT` could fail after the holder's `COMMIT` had returned. So the write carries the release,
+and the master applies it when the write has its log entry. The next holder then waits for that index to commit, in parallel with the first holder.
+
+## SKIP LOCKED
+
+Asking for the first free row of a stale snapshot makes all workers ask for the same one, and a far worker always asks for rows that are finished. So a second execution lists 32 further candidates, and
+the master picks the first free ones that nobody has released since that snapshot. At `COMMIT` the master skips every row that the block did not lock, so a row that arrives meanwhile is no conflict.
+
+## Blocks that update one row
+
+A block that only runs `UPDATE … SET n = n + 1` already succeeded: the master repeats it, and the tag is the same. It conflicts once the client has seen the value.
+
+| option | consequence |
+| --- | --- |
+| lock every updated row | One more round trip for each `UPDATE`. Blind increments would drop from any rate to one for each round trip. |
+| retry inside the server | Impossible after the client has the value. |
+| lock after a conflict on that row | The first clients still get errors. |
+| **lock for `RETURNING`, in the first query or if the statement reads a column that it assigns** | Free in the first query. Other updates, such as an ORM's `SET name = $1 RETURNING *`, pay nothing. |
+
+The interface says that a transaction takes only the locks that it asks for, so this lock must not be able to hang or fail a statement. It is dropped after 1 s without a handover.
+
+Not covered: `UPDATE` followed by a `SELECT` of the same row. Locking there would add a round trip to every pgbench transaction, for a conflict that is rare. Use `RETURNING` or `FOR UPDATE`.

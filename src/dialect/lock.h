@@ -1,0 +1,63 @@
+// Row locks and advisory locks, as statements name them and as they travel to the master.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string>
+
+namespace quorate::sql {
+
+// In ascending strength. An advisory lock is kShare or kUpdate.
+enum class LockMode : uint8_t { kKeyShare, kShare, kNoKeyUpdate, kUpdate };
+inline constexpr std::array kLockModes = {LockMode::kKeyShare, LockMode::kShare, LockMode::kNoKeyUpdate,
+                                          LockMode::kUpdate};
+
+// PostgreSQL's table of conflicting row locks.
+constexpr bool are_conflicting(LockMode left, LockMode right) {
+  return static_cast<int>(left) + static_cast<int>(right) >= static_cast<int>(LockMode::kUpdate);
+}
+
+// What a statement does about a lock that another client holds. Among locking clauses, the highest applies.
+enum class LockWait : uint8_t {
+  kWait,
+  kSkip,    // SKIP LOCKED
+  kNoWait,  // NOWAIT
+  kTry,     // pg_try_advisory_lock and the like
+  // The statement has not asked for the lock. It waits while the lock changes hands, and else goes on without.
+  kImplicit,
+};
+
+enum class LockKind : uint8_t { kRow, kAdvisory, kAdvisoryPair };
+
+struct LockKey {
+  LockKind kind = LockKind::kRow;
+  std::string table;  // Of a row, in lower case.
+  // A hash of the row's primary key, or the advisory key. The first of a pair of keys is the high half.
+  int64_t value = 0;
+
+  bool operator==(const LockKey&) const = default;
+  template <typename State>
+  friend State AbslHashValue(State state, const LockKey& key) {  // NOLINT(readability-identifier-naming)
+    return State::combine(std::move(state), key.kind, key.table, key.value);
+  }
+};
+
+struct Lock {
+  LockKey key;
+  LockMode mode = LockMode::kUpdate;
+
+  bool operator==(const Lock&) const = default;
+  template <typename State>
+  friend State AbslHashValue(State state, const Lock& lock) {  // NOLINT(readability-identifier-naming)
+    return State::combine(std::move(state), lock.key, lock.mode);
+  }
+};
+
+inline constexpr const char* kDeadlockDetected = "40P01";
+inline constexpr const char* kLockNotAvailable = "55P03";
+
+// Of one connection, and of the cluster.
+inline constexpr size_t kMaxConnectionLockCount = 100'000;
+inline constexpr size_t kMaxLockCount = 500'000;
+
+}  // namespace quorate::sql

@@ -1,0 +1,123 @@
+#include "node/locks/lock_server.h"
+
+namespace quorate::node {
+namespace {
+
+constexpr Duration kExpiryInterval = std::chrono::milliseconds(20);
+// For a node that answers the heartbeats of consensus. Its own may be queued behind a large write.
+constexpr Duration kReachableLeaseTimeout = std::chrono::seconds(30);
+
+}  // namespace
+
+void LockServer::receive_requests(NodeId node, LockRequests requests, TimePoint now) {
+  // The sender may already know of a write whose locks are due for release.
+  resume_writers(now);
+  Client& client = clients_[node];
+  if (client.origin != requests.origin || client.lease_number != requests.lease_number) {
+    const uint64_t former_id = std::exchange(client, {++last_client_id_, requests.origin, requests.lease_number}).id;
+    release_client(former_id, now);
+  }
+  client.heard_at = now;
+  client.is_idle = false;
+  if (client.has_expired) {
+    host_.send_replies(node, {client.origin, client.lease_number, /*has_lease_expired=*/true});
+  } else {
+    for (NumberedLockOperation& operation : requests.operations) {
+      const LockOwner owner{client.id, operation.connection_id};
+      run_operation(owner, std::move(operation), now);
+    }
+  }
+  send_results();
+}
+
+std::shared_ptr<void> LockServer::admit_write(execution::OriginId origin, uint64_t connection_id, LockFence fence) {
+  const auto client = std::ranges::find_if(clients_, [&](const auto& entry) {
+    return entry.second.origin == origin && entry.second.lease_number == fence.lease_number &&
+           !entry.second.has_expired;
+  });
+  std::shared_ptr<void> token = std::make_shared<bool>();
+  if (client == clients_.end() || !table_.has_locks({client->second.id, connection_id}))
+    return fence.is_required ? nullptr : token;
+  Writer& writer = writers_[{client->second.id, connection_id}];
+  writer.tokens.push_back(token);
+  if (!fence.released_locks.empty()) {
+    writer.operations.push_back(
+        {.operation = ReleaseLocks{.locks = std::move(fence.released_locks), .has_written = true}});
+  }
+  return token;
+}
+
+void LockServer::poll(TimePoint now) {
+  resume_writers(now);
+  if (now >= next_expiry_at_) {
+    next_expiry_at_ = now + kExpiryInterval;
+    table_.expire_waits(now);
+    expire_leases(now);
+  }
+  send_results();
+}
+
+std::vector<sql::LockActivity> LockServer::list_locks() const {
+  std::vector<sql::LockActivity> rows;
+  for (const LockTable::Row& row : table_.list_locks()) {
+    for (const auto& [node, client] : clients_) {
+      if (client.id == row.owner.client_id) rows.push_back({node, row.owner.connection_id, row.lock, row.is_granted});
+    }
+  }
+  return rows;
+}
+
+void LockServer::run_operation(LockOwner owner, NumberedLockOperation operation, TimePoint now) {
+  if (const auto writer = writers_.find(owner); writer != writers_.end())
+    return writer->second.operations.push_back(std::move(operation));
+  if (auto* acquire = std::get_if<AcquireLocks>(&operation.operation))
+    return table_.acquire(owner, operation.request_id, std::move(*acquire), now);
+  table_.release(owner, std::get<ReleaseLocks>(operation.operation), host_.get_installed_index(), now);
+  if (operation.request_id != 0) add_result(owner, {operation.request_id});
+}
+
+void LockServer::release_client(uint64_t client_id, TimePoint now) {
+  for (const LockOwner owner : table_.list_owners(client_id))
+    run_operation(owner, {.operation = ReleaseLocks{.releases_all = true, .has_written = true}}, now);
+}
+
+void LockServer::resume_writers(TimePoint now) {
+  for (auto next = writers_.begin(); next != writers_.end();) {
+    const auto current = next++;
+    if (!std::ranges::all_of(current->second.tokens, &std::weak_ptr<void>::expired)) continue;
+    auto writer = writers_.extract(current);
+    for (NumberedLockOperation& operation : writer.mapped().operations)
+      run_operation(writer.key(), std::move(operation), now);
+  }
+}
+
+// A lease without locks does not expire, so its next request needs no second attempt.
+void LockServer::expire_leases(TimePoint now) {
+  for (auto& [node, client] : clients_) {
+    const Duration silence = now - client.heard_at;
+    if (client.is_idle || client.has_expired || silence < kLockLeaseTimeout) continue;
+    client.is_idle = table_.list_owners(client.id).empty();
+    if (client.is_idle || (silence < kReachableLeaseTimeout && host_.is_reachable(node))) continue;
+    client.has_expired = true;
+    release_client(client.id, now);
+    host_.send_replies(node, {client.origin, client.lease_number, /*has_lease_expired=*/true});
+  }
+}
+
+void LockServer::add_result(LockOwner owner, NumberedLockResult result) {
+  for (auto& [node, client] : clients_) {
+    if (client.id == owner.client_id && !client.has_expired) return client.results.push_back(std::move(result));
+  }
+}
+
+void LockServer::send_results() {
+  for (LockTable::Reply& reply : table_.take_replies())
+    add_result(reply.owner, {reply.request_id, std::move(reply.result)});
+  for (auto& [node, client] : clients_) {
+    if (client.results.empty()) continue;
+    host_.send_replies(node, {client.origin, client.lease_number, /*has_lease_expired=*/false,
+                              std::exchange(client.results, {})});
+  }
+}
+
+}  // namespace quorate::node

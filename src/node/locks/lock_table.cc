@@ -1,0 +1,297 @@
+#include "node/locks/lock_table.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <ranges>
+
+namespace quorate::node {
+namespace {
+
+using sql::LockMode;
+using sql::LockWait;
+
+constexpr size_t kReleaseIndexCount = 65'536;
+
+}  // namespace
+
+LockTable::LockTable(Index first_index, size_t max_lock_count)
+    : max_lock_count_(max_lock_count), release_indexes_(kReleaseIndexCount, first_index) {}
+
+void LockTable::acquire(LockOwner owner_id, uint64_t request_id, AcquireLocks request, TimePoint now) {
+  release(owner_id, {}, Index(), now);  // Ends a wait that its client has abandoned.
+  Owner& owner = owners_.try_emplace(owner_id, Owner{.id = owner_id}).first->second;
+  const size_t lock_count = request.locks.size();
+  const LockWait wait = request.wait;
+  owner.request = {request_id, std::move(request), {.states = std::vector(lock_count, LockState::kUntried)}};
+  if (entries_.size() + lock_count > max_lock_count_) return finish_request(owner, LockStatus::kTableFull);
+  if (wait != LockWait::kWait && wait != LockWait::kImplicit) return try_groups(owner, now);
+  resumable_owners_.push_back(&owner);
+  resume_requests(now);
+}
+
+void LockTable::release(LockOwner owner_id, const ReleaseLocks& request, Index index, TimePoint now) {
+  const auto found = owners_.find(owner_id);
+  if (found == owners_.end()) return;
+  Owner& owner = found->second;
+  if (!request.has_written) index = Index();
+  if (owner.request) serve_waiters(end_wait(owner), now);
+  if (request.releases_all) {
+    for (Slot* slot : std::vector(owner.held.begin(), owner.held.end()))
+      remove_holder(owner, *slot, std::nullopt, index, now);
+  }
+  for (const sql::Lock& lock : request.locks) {
+    const auto slot = entries_.find(lock.key);
+    if (slot != entries_.end() && owner.held.contains(&*slot)) remove_holder(owner, *slot, lock.mode, index, now);
+  }
+  if (owner.request) {
+    finish_request(owner, LockStatus::kCancelled);
+  } else {
+    remove_if_unused(owner);
+  }
+  resume_requests(now);
+}
+
+bool LockTable::Request::has_timed_out(TimePoint now) const {
+  return (is_implicit() && now - awaited->second.granted_at >= kImplicitWaitTimeout) ||
+         (operation.timeout_ms != 0 && now - wait_started_at >= std::chrono::milliseconds(operation.timeout_ms));
+}
+
+void LockTable::expire_waits(TimePoint now) {
+  for (Owner* owner : std::vector(timed_waiters_.begin(), timed_waiters_.end())) {
+    if (!timed_waiters_.contains(owner) || !owner->request->has_timed_out(now)) continue;
+    Slot& slot = end_wait(*owner);
+    finish_request(*owner, LockStatus::kTimeout);
+    serve_waiters(slot, now);
+  }
+  resume_requests(now);
+}
+
+bool LockTable::has_locks(LockOwner owner) const {
+  const auto found = owners_.find(owner);
+  return found != owners_.end() && !found->second.held.empty();
+}
+
+std::vector<LockOwner> LockTable::list_owners(uint64_t client_id) const {
+  std::vector<LockOwner> owners;
+  for (const auto& [id, owner] : owners_) {
+    if (id.client_id == client_id) owners.push_back(id);
+  }
+  return owners;
+}
+
+std::vector<LockTable::Row> LockTable::list_locks() const {
+  std::vector<Row> rows;
+  for (const auto& [key, entry] : entries_) {
+    for (const Holder& holder : entry.holders) rows.push_back({holder.owner->id, {key, holder.mode}, true});
+    for (const Owner* waiter : entry.waiters)
+      rows.push_back({waiter->id, {key, waiter->request->get_next_mode()}, false});
+  }
+  return rows;
+}
+
+bool LockTable::has_conflicting_holder(const Entry& entry, const Owner& owner, LockMode mode) {
+  return std::ranges::any_of(entry.holders, [&](const Holder& holder) {
+    return holder.owner != &owner && sql::are_conflicting(holder.mode, mode);
+  });
+}
+
+bool LockTable::can_grant_at_once(Owner& owner, const sql::Lock& lock) {
+  const auto slot = entries_.find(lock.key);
+  if (slot == entries_.end()) return true;
+  const auto conflicts = [&](const Owner* waiter) {
+    return sql::are_conflicting(waiter->request->get_next_mode(), lock.mode);
+  };
+  return !has_conflicting_holder(slot->second, owner, lock.mode) &&
+         (owner.held.contains(&*slot) || std::ranges::none_of(slot->second.waiters, conflicts));
+}
+
+Index& LockTable::get_release_index(const sql::LockKey& key) {
+  return release_indexes_[absl::Hash<sql::LockKey>()(key) % kReleaseIndexCount];
+}
+
+void LockTable::grant(Owner& owner, size_t lock_index, TimePoint now) {
+  Request& request = *owner.request;
+  const sql::Lock& lock = request.operation.locks[lock_index];
+  Slot& slot = *entries_.try_emplace(lock.key).first;
+  const auto is_same = [&](const Holder& holder) { return holder.owner == &owner && holder.mode == lock.mode; };
+  if (owner.held.insert(&slot).second || std::ranges::none_of(slot.second.holders, is_same))
+    slot.second.holders.push_back({&owner, lock.mode});
+  slot.second.granted_at = now;
+  request.result.states[lock_index] = LockState::kGranted;
+  request.result.release_index = std::max(request.result.release_index, get_release_index(lock.key));
+}
+
+void LockTable::try_groups(Owner& owner, TimePoint now) {
+  const AcquireLocks& operation = owner.request->operation;
+  LockResult& result = owner.request->result;
+  const size_t group_size = std::max<size_t>(operation.group_size, 1);
+  size_t missing_count = operation.group_count;
+  for (const bool accepts_released_groups : {operation.wait != LockWait::kSkip, true}) {
+    for (size_t first = 0; first + group_size <= operation.locks.size() && missing_count != 0; first += group_size) {
+      if (result.states[first] != LockState::kUntried) continue;
+      const auto indexes = std::views::iota(first, first + group_size);
+      Index release_index;
+      bool is_free = true;
+      for (const size_t index : indexes) {
+        release_index = std::max(release_index, get_release_index(operation.locks[index].key));
+        if (can_grant_at_once(owner, operation.locks[index])) continue;
+        result.states[index] = LockState::kRefused;
+        is_free = false;
+      }
+      if (!is_free) continue;
+      // The client's next snapshot shows whether a row that was passed over is still wanted.
+      result.release_index = std::max(result.release_index, release_index);
+      if (!accepts_released_groups && release_index > operation.snapshot_index) continue;
+      for (const size_t index : indexes) grant(owner, index, now);
+      --missing_count;
+    }
+  }
+  finish_request(owner, LockStatus::kDone);
+}
+
+void LockTable::continue_request(Owner& owner, TimePoint now) {
+  Request& request = *owner.request;
+  for (; request.next_index < request.operation.locks.size(); ++request.next_index) {
+    if (!can_grant_at_once(owner, request.operation.locks[request.next_index])) return start_wait(owner, now);
+    grant(owner, request.next_index, now);
+  }
+  finish_request(owner, LockStatus::kDone);
+}
+
+void LockTable::start_wait(Owner& owner, TimePoint now) {
+  Request& request = *owner.request;
+  Slot& slot = *entries_.find(request.operation.locks[request.next_index].key);
+  std::list<Owner*>& waiters = slot.second.waiters;
+  ++waiter_count_;
+  request.awaited = &slot;
+  request.position = waiters.insert(owner.held.contains(&slot) ? waiters.begin() : waiters.end(), &owner);
+  request.wait_started_at = now;
+  if (request.is_implicit() || request.operation.timeout_ms != 0) timed_waiters_.insert(&owner);
+  resolve_deadlocks(owner, now);
+}
+
+LockTable::Slot& LockTable::end_wait(Owner& owner) {
+  Slot& slot = *std::exchange(owner.request->awaited, nullptr);
+  slot.second.waiters.erase(owner.request->position);
+  timed_waiters_.erase(&owner);
+  --waiter_count_;
+  return slot;
+}
+
+// An implicit request never fails. It goes on without its remaining locks.
+void LockTable::finish_request(Owner& owner, LockStatus status) {
+  LockResult& result = owner.request->result;
+  if (owner.request->is_implicit() && status != LockStatus::kCancelled) {
+    std::ranges::replace(result.states, LockState::kUntried, LockState::kRefused);
+  } else {
+    result.status = status;
+  }
+  replies_.push_back({owner.id, owner.request->id, std::move(result)});
+  owner.request.reset();
+  remove_if_unused(owner);
+}
+
+// Without `mode`, removes all of the owner's modes.
+void LockTable::remove_holder(Owner& owner, Slot& slot, std::optional<LockMode> mode, Index index, TimePoint now) {
+  auto& holders = slot.second.holders;
+  const auto removed = std::ranges::remove_if(
+      holders, [&](const Holder& holder) { return holder.owner == &owner && (!mode || holder.mode == mode); });
+  holders.erase(removed.begin(), removed.end());
+  if (std::ranges::count(holders, &owner, &Holder::owner) == 0) owner.held.erase(&slot);
+  Index& release_index = get_release_index(slot.first);
+  release_index = std::max(release_index, index);
+  serve_waiters(slot, now);
+}
+
+// Destroys `slot` if it is unused.
+void LockTable::serve_waiters(Slot& slot, TimePoint now) {
+  Entry& entry = slot.second;
+  std::optional<LockMode> strongest_blocked_mode;
+  for (auto next = entry.waiters.begin(); next != entry.waiters.end() && strongest_blocked_mode != LockMode::kUpdate;) {
+    Owner& waiter = **next++;
+    const LockMode mode = waiter.request->get_next_mode();
+    if (has_conflicting_holder(entry, waiter, mode) ||
+        (strongest_blocked_mode && sql::are_conflicting(*strongest_blocked_mode, mode))) {
+      strongest_blocked_mode = std::max(strongest_blocked_mode.value_or(mode), mode);
+    } else {
+      grant_awaited_lock(waiter, now);
+    }
+  }
+  if (entry.holders.empty() && entry.waiters.empty()) entries_.erase(entries_.find(slot.first));
+}
+
+void LockTable::grant_awaited_lock(Owner& owner, TimePoint now) {
+  end_wait(owner);
+  grant(owner, owner.request->next_index++, now);
+  resumable_owners_.push_back(&owner);
+}
+
+void LockTable::resume_requests(TimePoint now) {
+  while (!resumable_owners_.empty()) {
+    Owner& owner = *resumable_owners_.front();
+    resumable_owners_.pop_front();
+    continue_request(owner, now);
+  }
+}
+
+void LockTable::remove_if_unused(Owner& owner) {
+  if (owner.held.empty() && !owner.request) owners_.erase(LockOwner(owner.id));
+}
+
+// Leaves out those that an earlier exclusive waiter also waits for, so a queue of n has n edges.
+std::vector<LockTable::Owner*> LockTable::list_blockers(const Owner& waiter) {
+  std::vector<Owner*> blockers;
+  if (!waiter.request || waiter.request->awaited == nullptr) return blockers;
+  const Entry& entry = waiter.request->awaited->second;
+  const LockMode mode = waiter.request->get_next_mode();
+  for (const Holder& holder : entry.holders) {
+    if (holder.owner != &waiter && sql::are_conflicting(holder.mode, mode)) blockers.push_back(holder.owner);
+  }
+  for (auto earlier = waiter.request->position; earlier != entry.waiters.begin();) {
+    const LockMode earlier_mode = (*--earlier)->request->get_next_mode();
+    if (sql::are_conflicting(earlier_mode, mode)) blockers.push_back(*earlier);
+    if (earlier_mode == LockMode::kUpdate) break;
+  }
+  return blockers;
+}
+
+// Returns the owners of a shortest cycle of waits through `start`, or none.
+std::vector<LockTable::Owner*> LockTable::find_cycle(Owner& start) {
+  if (std::ranges::all_of(start.held, [](const Slot* slot) { return slot->second.waiters.empty(); })) return {};
+  absl::flat_hash_map<Owner*, Owner*> predecessors;
+  for (std::deque<Owner*> pending = {&start}; !pending.empty() && !predecessors.contains(&start); pending.pop_front()) {
+    for (Owner* blocker : list_blockers(*pending.front())) {
+      if (predecessors.try_emplace(blocker, pending.front()).second) pending.push_back(blocker);
+    }
+  }
+  if (!predecessors.contains(&start)) return {};
+  std::vector<Owner*> cycle = {&start};
+  while (predecessors.at(cycle.back()) != &start) cycle.push_back(predecessors.at(cycle.back()));
+  return cycle;
+}
+
+// Every cycle passes through `owner`, whose wait is the newest.
+void LockTable::resolve_deadlocks(Owner& owner, TimePoint now) {
+  while (owner.request->awaited != nullptr) {
+    const std::vector<Owner*> cycle = find_cycle(owner);
+    if (cycle.empty()) return;
+    const auto queued = std::ranges::find_if(cycle, [](const Owner* waiter) {
+      return !has_conflicting_holder(waiter->request->awaited->second, *waiter, waiter->request->get_next_mode());
+    });
+    if (queued != cycle.end()) {
+      grant_awaited_lock(**queued, now);
+      continue;
+    }
+    const auto implicit =
+        std::ranges::find_if(cycle, [](const Owner* waiter) { return waiter->request->is_implicit(); });
+    Owner& victim = implicit != cycle.end() ? **implicit : owner;
+    const bool is_own_request = &victim == &owner;
+    Slot& slot = end_wait(victim);
+    finish_request(victim, LockStatus::kDeadlock);
+    serve_waiters(slot, now);
+    if (is_own_request) return;
+  }
+}
+
+}  // namespace quorate::node

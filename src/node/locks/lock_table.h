@@ -1,0 +1,128 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/container/inlined_vector.h>
+#include <absl/container/node_hash_map.h>
+
+#include <deque>
+#include <list>
+#include <optional>
+
+#include "node/locks/lock_operation.h"
+
+namespace quorate::node {
+
+struct LockOwner {
+  uint64_t client_id = 0;  // Stands for a node's lease.
+  uint64_t connection_id = 0;
+
+  auto operator<=>(const LockOwner&) const = default;
+  template <typename State>
+  friend State AbslHashValue(State state, const LockOwner& owner) {  // NOLINT(readability-identifier-naming)
+    return State::combine(std::move(state), owner.client_id, owner.connection_id);
+  }
+};
+
+// The master's locks. Waiters are served in the order of their arrival, except that a holder's upgrade goes
+// first, and that a waiter passes others if that resolves a deadlock. A request that closes any other cycle fails.
+// It has no I/O and no clock. Not thread-safe.
+class LockTable {
+ public:
+  // An implicit lock is refused once it has not changed hands for this long.
+  static constexpr Duration kImplicitWaitTimeout = std::chrono::seconds(1);
+
+  struct Reply {
+    LockOwner owner;
+    uint64_t request_id = 0;
+    LockResult result;
+  };
+
+  struct Row {
+    LockOwner owner;
+    sql::Lock lock;
+    bool is_granted = false;
+  };
+
+  // The holders of earlier terms wrote at or below `first_index`.
+  explicit LockTable(Index first_index, size_t max_lock_count = sql::kMaxLockCount);
+
+  // Leads to exactly one Reply. After an error, the locks that it has granted stay granted.
+  void acquire(LockOwner owner, uint64_t request_id, AcquireLocks request, TimePoint now);
+  // `index` is at least that of the owner's last write.
+  void release(LockOwner owner, const ReleaseLocks& request, Index index, TimePoint now);
+  // Call every few milliseconds.
+  void expire_waits(TimePoint now);
+  std::vector<Reply> take_replies() { return std::exchange(replies_, {}); }
+
+  bool has_locks(LockOwner owner) const;
+  // Those that hold or await a lock. Both scan the table.
+  std::vector<LockOwner> list_owners(uint64_t client_id) const;
+  std::vector<Row> list_locks() const;
+  size_t get_key_count() const { return entries_.size(); }
+  size_t get_waiter_count() const { return waiter_count_; }
+  bool is_empty() const { return owners_.empty() && entries_.empty(); }
+
+ private:
+  struct Owner;
+
+  struct Holder {
+    Owner* owner = nullptr;
+    sql::LockMode mode{};
+  };
+  struct Entry {
+    absl::InlinedVector<Holder, 1> holders;
+    std::list<Owner*> waiters;
+    TimePoint granted_at;
+  };
+  using Slot = std::pair<const sql::LockKey, Entry>;
+
+  struct Request {
+    uint64_t id = 0;
+    AcquireLocks operation;
+    LockResult result;
+    size_t next_index = 0;  // In `operation.locks`.
+    Slot* awaited = nullptr;
+    TimePoint wait_started_at;
+    std::list<Owner*>::iterator position;  // Among the waiters of `awaited`.
+
+    bool is_implicit() const { return operation.wait == sql::LockWait::kImplicit; }
+    bool has_timed_out(TimePoint now) const;
+    sql::LockMode get_next_mode() const { return operation.locks[next_index].mode; }
+  };
+  struct Owner {
+    LockOwner id;
+    absl::flat_hash_set<Slot*> held;
+    std::optional<Request> request;
+  };
+
+  static bool has_conflicting_holder(const Entry& entry, const Owner& owner, sql::LockMode mode);
+  bool can_grant_at_once(Owner& owner, const sql::Lock& lock);
+  Index& get_release_index(const sql::LockKey& key);
+  void grant(Owner& owner, size_t lock_index, TimePoint now);
+  void try_groups(Owner& owner, TimePoint now);
+  void continue_request(Owner& owner, TimePoint now);
+  void start_wait(Owner& owner, TimePoint now);
+  Slot& end_wait(Owner& owner);
+  void finish_request(Owner& owner, LockStatus status);
+  void remove_holder(Owner& owner, Slot& slot, std::optional<sql::LockMode> mode, Index index, TimePoint now);
+  void serve_waiters(Slot& slot, TimePoint now);
+  void grant_awaited_lock(Owner& owner, TimePoint now);
+  void resume_requests(TimePoint now);
+  void remove_if_unused(Owner& owner);
+
+  static std::vector<Owner*> list_blockers(const Owner& waiter);
+  static std::vector<Owner*> find_cycle(Owner& start);
+  void resolve_deadlocks(Owner& owner, TimePoint now);
+
+  const size_t max_lock_count_;
+  absl::node_hash_map<sql::LockKey, Entry> entries_;
+  absl::node_hash_map<LockOwner, Owner> owners_;
+  absl::flat_hash_set<Owner*> timed_waiters_;
+  std::deque<Owner*> resumable_owners_;  // They have a request, and await no lock.
+  // By the hash of a key. A collision only makes a statement run again on a newer snapshot.
+  std::vector<Index> release_indexes_;
+  std::vector<Reply> replies_;
+  size_t waiter_count_ = 0;
+};
+
+}  // namespace quorate::node

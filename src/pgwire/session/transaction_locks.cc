@@ -1,0 +1,221 @@
+// How a Transaction runs the statements that take locks. See sql::LockProbe and journal/locks.md.
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/ascii.h>
+
+#include "pgwire/session/transaction.h"
+#include "sql/locks/lock_answers.h"
+
+namespace quorate::pgwire {
+namespace {
+
+using sql::StatementKind;
+
+// The rows that SKIP LOCKED first offers to the master beyond those that it needs. Each further attempt doubles it.
+constexpr size_t kExtraCandidateCount = 32;
+
+bool may_read_table(const sql::ParsedStatement& parsed, std::string_view text) {
+  return parsed.locking != sql::Locking::kAdvisory ||
+         !std::ranges::search(text, std::string_view("from"), {}, absl::ascii_tolower).empty();
+}
+
+// Whether the master could not give a more definite answer than this error of a run that only acquires locks.
+bool ends_lock_run(const Error& error) {
+  return is_retry_error(error) || error.sqlstate == sql::kLockNotAvailable ||
+         error.sqlstate == sqlstate::kProgramLimitExceeded;
+}
+
+}  // namespace
+
+// Call before `statement` joins the deferred ones.
+void Transaction::record_locking(const sql::Statement& statement, const sql::ParsedStatement& parsed) {
+  if (is_savepoint_statement(parsed.kind)) return;
+  context_.locks.check_lease();
+  if (state_.is_read_only && may_read_table(parsed, statement.text)) state_.has_deferred_unrecorded_read = true;
+  const bool is_read_only_role = context_.account.user.role == sql::Role::kReadOnly;
+  if (parsed.locking == sql::Locking::kRows && parsed.kind == StatementKind::kRead) {
+    if (context_.settings.get_values().is_read_only()) {
+      throw SqlException(sqlstate::kReadOnlySqlTransaction,
+                         "cannot execute SELECT FOR UPDATE or FOR SHARE in a read-only transaction");
+    }
+    if (is_read_only_role) {
+      throw SqlException(sqlstate::kInsufficientPrivilege,
+                         "permission denied: FOR UPDATE and FOR SHARE need the role read_write");
+    }
+  }
+  const bool is_writable_block =
+      state_.status == TransactionStatus::kInBlock && !state_.is_read_only && !is_read_only_role;
+  // The lock of a block's first statement shares the round trip of its snapshot.
+  const bool is_first = !state_.has_used_snapshot && state_.deferred_settings.is_empty;
+  const LockingStatement locking{
+      .index = state_.deferred.size(),
+      .is_explicit = parsed.locking != sql::Locking::kNone,
+      .locks_changed_rows =
+          is_writable_block && parsed.returns_changed_rows && (is_first || parsed.reads_assigned_column),
+      .is_read = parsed.kind == StatementKind::kRead,
+      .reads_activity = parsed.reads_activity && parsed.kind == StatementKind::kRead && parsed.locking == sql::Locking::kNone,
+      .timeout = context_.settings.get_values().lock_timeout};
+  if (locking.is_explicit || locking.locks_changed_rows || locking.reads_activity || (is_writable_block && parsed.kind == StatementKind::kCall))
+    state_.deferred_locking.push_back(locking);
+}
+
+bool Transaction::has_deferred_locks() const {
+  return std::ranges::any_of(state_.deferred_locking, &LockingStatement::is_explicit);
+}
+
+// Runs one statement at a time, each with an expectation, since a later one may have to replay it.
+Task<LocalRunResult> Transaction::run_with_locks(LocalRun run, node::SnapshotRequest request) {
+  LocalRunResult total;
+  ResultSize result_size;
+  auto locking = run.locking.begin();
+  for (size_t index = 0; index < run.statements.size() && !total.command.error; ++index) {
+    LocalRun single{.user = run.user, .request_id = std::exchange(run.request_id, "")};
+    single.statements.push_back(std::move(run.statements[index]));
+    single.statements[0].is_read_only.value |= index < run.read_count;
+    LocalRunResult part;
+    try {
+      const LockingStatement* entry = locking != run.locking.end() && locking->index == index ? &*locking++ : nullptr;
+      single.is_unrepeatable = entry != nullptr && entry->reads_activity;
+      if (entry != nullptr && !entry->reads_activity) {
+        part = co_await run_locking_statement(std::move(single), *entry, request, total);
+      } else {
+        if (std::ranges::binary_search(run.cursor_indexes, index)) single.cursor_indexes = {0};
+        part = co_await run_attempt(std::move(single), request);
+      }
+      total.commit_index = part.commit_index;
+      total.sequence_updates = std::move(part.sequence_updates);
+      total.has_attempted_write = part.has_attempted_write;
+      total.execution_time += part.execution_time;
+      total.command.error = std::move(part.command.error);
+      std::ranges::move(part.executed_statements, std::back_inserter(total.executed_statements));
+      for (auto& [cursor_index, error] : part.cursor_errors) total.cursor_errors.emplace_back(index, std::move(error));
+      for (sql::StatementResult& rows : part.command.statements)
+        add_statement_result(total.command, std::move(rows), result_size);
+    } catch (const SqlException& exception) {
+      total.command.error = exception.get_error();
+    }
+  }
+  co_return total;
+}
+
+// `earlier` holds the statements of the same round trip that precede the one of `run`.
+Task<LocalRunResult> Transaction::run_locking_statement(LocalRun run, LockingStatement locking,
+                                                        node::SnapshotRequest request,
+                                                        const LocalRunResult& earlier) {
+  SessionLocks& locks = context_.locks;
+  const bool is_first = !state_.has_used_snapshot;
+  // A first statement finds its locks on whatever this node has, and then awaits them and its read index together.
+  bool needs_read_index = is_first && request.is_linearizable && (locking.is_explicit || locking.locks_changed_rows);
+  const node::SnapshotRequest barrier = request;
+  request.is_linearizable &= !needs_read_index;
+  run.lock_probe = locks.make_probe(locking.locks_changed_rows);
+  const absl::Cleanup release = [&] { locks.release_statement_locks(); };
+  absl::Cleanup forget_snapshot_use = [&] { state_.has_used_snapshot = !is_first; };
+  LocalRunResult result = co_await run_attempt(run, request);
+  request.is_linearizable = false;
+
+  for (size_t extra_count = kExtraCandidateCount;; extra_count = std::min(extra_count * 2, sql::kMaxConnectionLockCount / 8)) {
+    locks.check_lease();
+    std::optional<node::AcquireLocks> missing = locks.find_missing_locks(*run.lock_probe);
+    if (!missing && !needs_read_index) break;
+    bool must_repeat = missing && missing->wait == sql::LockWait::kSkip;
+    if (must_repeat) {
+      const auto row_count = static_cast<uint32_t>(missing->locks.size() / missing->group_size);
+      run.lock_probe = locks.make_probe(/*locks_changed_rows=*/false, row_count + extra_count);
+      result = co_await repeat_statement(run, locking, request, result, earlier);
+      std::optional<node::AcquireLocks> candidates = locks.find_missing_locks(*run.lock_probe);
+      if (candidates && candidates->wait == sql::LockWait::kSkip) missing = std::move(candidates);
+      missing->group_count = row_count;
+      missing->snapshot_index = state_.snapshot_index;
+    }
+    const bool is_optional = !missing || missing->wait == sql::LockWait::kImplicit;
+    if (missing) {
+      missing->timeout_ms = locking.timeout.count();
+      locks.start_acquisition(std::move(*missing), request.interrupt);
+      // A queue of first statements holds no snapshots.
+      if (is_first && state_.savepoints.empty()) state_.local.reset();
+    }
+    if (std::exchange(needs_read_index, false)) {
+      const Index read_index = co_await context_.client.wait_for_snapshot(barrier);
+      request.min_commit_index = std::max(request.min_commit_index, read_index);
+    }
+    if (missing) {
+      const SessionLocks::Acquisition acquisition = co_await locks.finish_acquisition();
+      request.min_commit_index = std::max(request.min_commit_index, acquisition.release_index);
+      must_repeat |= !acquisition.has_all_locks && !is_optional;
+    }
+    if (must_repeat || !state_.local || request.min_commit_index > state_.snapshot_index) {
+      run.lock_probe = locks.make_probe(locking.locks_changed_rows);
+      result = co_await repeat_statement(run, locking, request, result, earlier);
+    }
+  }
+  const std::shared_ptr<sql::LockProbe> probe = std::move(run.lock_probe);
+  probe->drop_knowledge();
+  if (std::vector<sql::Lock> unlocked = locks.apply_calls(*probe); !unlocked.empty())
+    co_await locks.confirm_release(std::move(unlocked), barrier, /*is_session_level=*/true);
+  std::move(forget_snapshot_use).Cancel();
+  state_.is_snapshot_linearizable |= is_first && barrier.is_linearizable;
+  co_return result;
+}
+
+// Undoes the attempt that gave `previous`, and runs it again on a snapshot that satisfies `request`.
+Task<LocalRunResult> Transaction::repeat_statement(const LocalRun& run, const LockingStatement& locking,
+                                                   node::SnapshotRequest request, const LocalRunResult& previous,
+                                                   const LocalRunResult& earlier) {
+  const bool has_left_no_trace = locking.is_read && !previous.command.error && !previous.has_attempted_write;
+  if (!state_.local || !has_left_no_trace || request.min_commit_index > state_.snapshot_index) {
+    if (state_.has_unrecorded_read || !earlier.sequence_updates.empty() || state_.sequence_update_count != 0) {
+      throw SqlException(Error{.sqlstate = sqlstate::kSerializationFailure,
+                               .message = "could not serialize access: the lock needs a newer snapshot",
+                               .hint = "Retry the transaction, and take its locks first."});
+    }
+    LocalRun replay = make_restart_run();
+    if (!state_.executed.empty()) replay.statements = state_.executed;
+    replay.statements.insert(replay.statements.end(), earlier.executed_statements.begin(),
+                             earlier.executed_statements.end());
+    replay.is_replay = true;
+    co_await replace_snapshot(std::move(replay), request);
+  }
+  co_return co_await run_on_snapshot(run, std::move(request));
+}
+
+// The master runs the deferred statements and returns their results, as for any command. So they get no 40001.
+Task<> Transaction::acquire_locks_for_command() {
+  skip_unused_cursor_queries();
+  const std::vector<LockingStatement> locking = std::exchange(state_.deferred_locking, {});
+  const auto end = state_.deferred.begin() + static_cast<ptrdiff_t>(locking.back().index) + 1;
+  LocalRun run{.user = context_.user,
+               .statements = {state_.deferred.begin(), end},
+               .request_id = context_.settings.get_values().request_id,
+               .locking = locking,
+               .only_acquires_locks = true};
+  state_.checked_request_id = run.request_id;
+  state_.deferred_settings.is_linearizable |= !state_.has_used_snapshot;
+  LocalRunResult result = co_await run_locally(std::move(run), Index{});
+  if (result.command.error && ends_lock_run(*result.command.error)) {
+    state_.deferred.clear();
+    resolve_local_run(std::move(result));  // Throws the error.
+  }
+  for (const LockingStatement& entry : locking) {
+    if (entry.reads_activity) continue;
+    sql::Statement& statement = state_.deferred[entry.index];
+    if (entry.index < result.executed_statements.size())
+      statement.expectation = std::move(result.executed_statements[entry.index].expectation);
+    sql::keep_only_lock_answers(statement);
+  }
+}
+
+// For the commit of a block that has not written. Its client may have acted on its locks.
+Task<> Transaction::confirm_transaction_locks() {
+  co_await context_.pipeline.wait_until_empty();
+  LocalRunResult result;
+  try {
+    context_.locks.check_lease();
+    co_await context_.locks.confirm_release(context_.locks.drop_transaction_locks(), context_.make_snapshot_request(),
+                                            /*is_session_level=*/false);
+  } catch (const SqlException& exception) {
+    result.command.error = exception.get_error();
+  }
+  resolve_local_run(std::move(result));
+}
+
+}  // namespace quorate::pgwire

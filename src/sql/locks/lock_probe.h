@@ -1,0 +1,80 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "dialect/lock.h"
+
+namespace quorate::sql {
+
+// Why a connection holds a lock. With no reason, the running statement has acquired it.
+struct LockHold {
+  uint32_t session_count = 0;  // Of the calls of pg_advisory_lock that have had no pg_advisory_unlock.
+  bool is_in_transaction = false;
+  bool is_explicit = false;  // A statement of the transaction has asked for it.
+
+  bool is_needed() const { return session_count != 0 || is_in_transaction; }
+};
+using HeldLocks = absl::flat_hash_map<Lock, LockHold>;
+using LockSet = absl::flat_hash_set<Lock>;
+
+// Returns `lock`, or a stronger lock of the same row, or the end.
+HeldLocks::const_iterator find_held_lock(const HeldLocks& held, Lock lock);
+
+// Records what one execution of a statement does with locks. An execution never waits for the master. It assumes
+// that it gets each lock of which nothing is known, and the session then acquires those. If the assumption was
+// wrong, or the snapshot is too old, the statement runs again. Errors are SqlException.
+class LockProbe {
+ public:
+  enum class Action : uint8_t { kLockForTransaction, kLockForSession, kUnlock, kUnlockAll };
+
+  struct Call {
+    Action action = Action::kLockForTransaction;
+    Lock lock;
+    LockWait wait = LockWait::kWait;
+    uint32_t group_size = 1;  // The number of tables in a joined row, which has one call for each.
+  };
+
+  struct Options {
+    std::shared_ptr<const HeldLocks> held;
+    std::shared_ptr<const LockSet> refused;  // Since the statement began.
+    bool locks_changed_rows = false;
+    // If it is not 0, the execution only lists this many unknown rows of SKIP LOCKED, by skipping them.
+    size_t candidate_count = 0;
+  };
+
+  explicit LockProbe(Options options) : options_(std::move(options)) {}
+
+  // Each returns whether the statement has the locks.
+  bool lock_row(std::span<const Lock> locks, LockWait wait);
+  bool lock_advisory(Action action, const Lock& lock, LockWait wait);
+  // Returns whether the session held `lock`.
+  bool unlock(const Lock& lock);
+  void unlock_all();
+
+  bool locks_changed_rows() const { return options_.locks_changed_rows; }
+  void lock_changed_row(Lock lock);
+
+  // In the order of the execution.
+  const std::vector<Call>& get_calls() const { return calls_; }
+  bool is_known(const Lock& lock) const;
+  // Afterwards only get_calls may be called.
+  void drop_knowledge() { options_ = {}; }
+
+ private:
+  void add_call(Call call);
+  int64_t& get_session_count(const Lock& lock);
+
+  Options options_;
+  std::vector<Call> calls_;
+  size_t changed_row_count_ = 0;
+  size_t listed_candidate_count_ = 0;
+  absl::flat_hash_map<Lock, int64_t> session_counts_;  // Of the locks that calls have named.
+  bool has_unlocked_all_ = false;
+};
+
+}  // namespace quorate::sql

@@ -1,0 +1,345 @@
+"""Row locks and advisory locks, between clients of different nodes."""
+
+import contextlib
+import itertools
+import zlib
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+
+from support.sql import expect_sqlstate
+from support.waiting import wait_until
+
+MODES = ["KEY SHARE", "SHARE", "NO KEY UPDATE", "UPDATE"]
+COMPATIBLE_MODES = {("KEY SHARE", "KEY SHARE"), ("KEY SHARE", "SHARE"), ("KEY SHARE", "NO KEY UPDATE"),
+                    ("SHARE", "SHARE")}
+
+
+@pytest.fixture
+def other(cluster):
+    """A connection to a node of the master's site."""
+    with cluster.nodes[0].connect() as open_connection:
+        yield open_connection
+
+
+@pytest.fixture
+def rows(connection, table):
+    connection.execute(f"INSERT INTO {table} VALUES (1, 'new'), (2, 'new'), (3, 'new')")
+    return table
+
+
+@pytest.fixture
+def key(unique_name):
+    return zlib.crc32(unique_name.encode())
+
+
+@pytest.fixture
+def pool():
+    with ThreadPoolExecutor(16) as executor:
+        yield executor
+
+
+def fetch_value(connection, statement, parameters=None):
+    return connection.execute(statement, parameters).fetchone()[0]
+
+
+def list_free_ids(connection, table):
+    return [row[0] for row in connection.execute(f"SELECT id FROM {table} ORDER BY id FOR UPDATE SKIP LOCKED")]
+
+
+def wait_for_waiters(cluster, count):
+    master = cluster.wait_for_master()
+    wait_until(lambda: master.get_metric("quorate_lock_waiters") == count, f"{count} clients wait for a lock")
+
+
+@pytest.mark.parametrize("held_mode, requested_mode", itertools.product(MODES, MODES))
+def test_row_lock_modes_conflict_as_in_postgres(connection, other, rows, held_mode, requested_mode):
+    connection.execute(f"BEGIN; SELECT * FROM {rows} WHERE id = 1 FOR {held_mode}")
+    is_compatible = {(held_mode, requested_mode), (requested_mode, held_mode)} & COMPATIBLE_MODES
+    with contextlib.nullcontext() if is_compatible else expect_sqlstate("55P03"):
+        other.execute(f"SELECT * FROM {rows} WHERE id = 1 FOR {requested_mode} NOWAIT")
+    assert other.execute(f"SELECT * FROM {rows} WHERE id = 2 FOR UPDATE NOWAIT").fetchall() == [(2, "new")]
+
+
+@pytest.mark.parametrize("query, free_ids", [
+    ("SELECT value FROM {t} WHERE id > 1 FOR UPDATE", [1]),
+    ("SELECT * FROM {t} ORDER BY value, -id LIMIT 1 FOR UPDATE", [1, 2]),
+    ("SELECT id AS n FROM {t} ORDER BY n FOR UPDATE SKIP LOCKED LIMIT 2", [3]),
+    ("SELECT count(*) FROM (SELECT id FROM {t} WHERE id = 2 FOR SHARE) AS locked", [1, 3]),
+    ("SELECT * FROM (SELECT id FROM {t} WHERE id = 2) AS inner_query FOR UPDATE", [1, 3]),
+    ("WITH locked AS (SELECT id FROM {t} WHERE id = 3 FOR UPDATE) SELECT * FROM locked", [1, 2]),
+    ("SELECT EXISTS (SELECT FROM {t} WHERE id = 3 FOR UPDATE)", [1, 2]),
+    ("SELECT a.id, b.id FROM {t} a JOIN {t} b ON b.id = a.id + 2 FOR UPDATE", [2]),
+    ("SELECT a.id FROM {t} a LEFT JOIN {t} b ON b.id = a.id + 1 WHERE a.id = 1 FOR UPDATE OF a", [2, 3]),
+    ("INSERT INTO {t} SELECT id + 10, value FROM {t} WHERE id = 1 FOR SHARE", [2, 3]),
+    ("UPDATE {t} SET value = 'x' WHERE id = (SELECT id FROM {t} ORDER BY id LIMIT 1 FOR UPDATE)", [2, 3])])
+def test_statement_locks_the_rows_that_its_query_returns(connection, other, rows, query, free_ids):
+    connection.execute("BEGIN")
+    connection.execute(query.format(t=rows))
+    assert list_free_ids(other, rows) == free_ids
+    connection.execute("ROLLBACK")
+    assert list_free_ids(other, rows) == [1, 2, 3]
+
+
+@pytest.mark.parametrize("definition", ["(id INT, value TEXT)", "(id INT, value TEXT, PRIMARY KEY (value, id))",
+                                        "(id INT PRIMARY KEY, value TEXT) WITHOUT ROWID"])
+@pytest.mark.parametrize("statement", ["SELECT * FROM {} WHERE id = 1 FOR UPDATE",
+                                       "UPDATE {} SET id = id WHERE id = 1 RETURNING id"])
+def test_any_kind_of_key_identifies_a_row(connection, other, unique_name, definition, statement):
+    connection.execute(f"CREATE TABLE {unique_name} {definition}")
+    connection.execute(f"INSERT INTO {unique_name} VALUES (1, 'a'), (2, 'a')")
+    connection.execute("BEGIN")
+    connection.execute(statement.format(unique_name))
+    assert list_free_ids(other, unique_name) == [2]
+
+
+@pytest.mark.parametrize("query, sqlstate", [
+    ("SELECT 1 FROM {t} a LEFT JOIN {t} b ON false FOR UPDATE", "0A000"),
+    ("SELECT 1 FROM {t} FOR UPDATE OF missing", "42P01"),
+    ("SELECT count(*) FROM {t} FOR UPDATE", "0A000")])
+def test_invalid_locking_clause_is_refused(connection, rows, query, sqlstate):
+    with expect_sqlstate(sqlstate):
+        connection.execute(query.format(t=rows))
+
+
+@pytest.mark.parametrize("earlier_statement", ["SET LOCAL app.a = 1", "SAVEPOINT s", "SELECT * FROM {} WHERE id = 2",
+                                               "INSERT INTO {} VALUES (4, now()::text || random()) RETURNING *"])
+def test_waiter_reads_the_commit_of_the_holder(cluster, connection, other, pool, rows, earlier_statement):
+    other.execute(f"BEGIN; SELECT * FROM {rows} WHERE id = 1 FOR UPDATE")
+    connection.execute("BEGIN")
+    connection.execute(earlier_statement.format(rows))
+    waiter = pool.submit(fetch_value, connection, f"SELECT value FROM {rows} WHERE id = 1 FOR UPDATE")
+    wait_for_waiters(cluster, 1)
+    other.execute(f"UPDATE {rows} SET value = 'paid' WHERE id = 1; COMMIT")
+    assert waiter.result() == "paid"
+    connection.execute(f"UPDATE {rows} SET value = value || '!' WHERE id = 1")
+    connection.execute("COMMIT")
+    assert fetch_value(other, f"SELECT value FROM {rows} WHERE id = 1 FOR UPDATE NOWAIT") == "paid!"
+
+
+def test_waiter_that_has_read_the_old_value_gets_a_conflict(connection, other, rows):
+    connection.execute(f"BEGIN; SELECT value FROM {rows} WHERE id = 1")
+    other.execute(f"BEGIN; SELECT 1 FROM {rows} WHERE id = 1 FOR UPDATE")
+    other.execute(f"UPDATE {rows} SET value = 'paid' WHERE id = 1; COMMIT")
+    with expect_sqlstate("40001"):
+        connection.execute(f"SELECT value FROM {rows} WHERE id = 1 FOR UPDATE")
+    assert list_free_ids(other, rows) == [1, 2, 3]
+
+
+@pytest.mark.parametrize("statements", [
+    ["SELECT n + 1 FROM {0} FOR UPDATE", "UPDATE {0} SET n = n + 1"],
+    ["UPDATE {0} SET n = n + 1 RETURNING n"],
+    ["SELECT 1", "INSERT INTO {0} VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET n = {0}.n + 1 RETURNING n"],
+    ["SELECT pg_advisory_xact_lock({1})", "SELECT n + 1 FROM {0}", "UPDATE {0} SET n = n + 1"]])
+def test_clients_at_all_sites_draw_gapless_numbers(cluster, connection, pool, unique_name, key, statements):
+    connection.execute(f"CREATE TABLE {unique_name} (id INT PRIMARY KEY, n INT)")
+    connection.execute(f"INSERT INTO {unique_name} VALUES (1, 0)")
+
+    def draw_number(client):
+        with client.transaction():
+            cursors = [client.execute(statement.format(unique_name, key)) for statement in statements]
+            return [cursor.fetchone()[0] for cursor in cursors if cursor.description][-1]
+
+    def draw_numbers(node):
+        with node.connect() as client:
+            return [draw_number(client) for _ in range(10)]
+
+    numbers = itertools.chain(*pool.map(draw_numbers, (cluster.nodes * 2)[:8]))
+    assert sorted(numbers) == list(range(1, 81))
+
+
+@pytest.mark.parametrize("is_in_block", [True, False])
+def test_workers_claim_each_row_once_while_rows_arrive(cluster, connection, pool, table, is_in_block):
+    claim = f"SELECT id FROM {table} WHERE value = 'new' ORDER BY id DESC LIMIT 2 FOR UPDATE SKIP LOCKED"
+
+    def claim_rows(client):
+        if not is_in_block:
+            return client.execute(f"UPDATE {table} SET value = 'done' WHERE id IN ({claim}) RETURNING id").fetchall()
+        with client.transaction():
+            claimed = client.execute(claim).fetchall()
+            client.execute(f"UPDATE {table} SET value = 'done' WHERE id = ANY(%s)", [[row[0] for row in claimed]])
+            return claimed
+
+    def work(node):
+        claimed = []
+        with node.connect() as client:
+            while fetch_value(client, f"SELECT count(*) FROM {table} WHERE value = 'done'") < 100:
+                claimed += claim_rows(client)
+        return claimed
+
+    workers = [pool.submit(work, node) for node in cluster.nodes]
+    for first_id in range(0, 100, 5):
+        connection.execute(f"INSERT INTO {table} VALUES " + ", ".join(f"({first_id + i}, 'new')" for i in range(5)))
+    assert sorted(itertools.chain(*(worker.result() for worker in workers))) == [(i,) for i in range(100)]
+
+
+def test_command_skips_a_locked_row_and_records_its_result(connection, other, rows):
+    other.execute(f"BEGIN; SELECT 1 FROM {rows} WHERE id = 1 FOR UPDATE")
+    claim = (f"UPDATE {rows} SET value = 'done' WHERE id = (SELECT id FROM {rows} WHERE value = 'new' ORDER BY id "
+             f"LIMIT 1 FOR UPDATE SKIP LOCKED) RETURNING id WITH (request_id = '{rows}')")
+    assert [fetch_value(connection, claim), fetch_value(connection, claim)] == [2, 2]
+    assert list_free_ids(connection, rows) == [2, 3]
+
+
+def test_write_that_asks_for_no_lock_is_not_stopped_by_one(connection, other, rows):
+    other.execute(f"BEGIN; SELECT value FROM {rows} WHERE id = 1 FOR UPDATE")
+    connection.execute(f"UPDATE {rows} SET value = 'a' WHERE id = 1")
+    with connection.transaction():
+        connection.execute(f"UPDATE {rows} SET value = value || 'b' WHERE id = 1 RETURNING value")
+    other.execute(f"UPDATE {rows} SET value = 'c' WHERE id = 1")
+    with expect_sqlstate("40001"):
+        other.execute("COMMIT")
+    assert fetch_value(connection, f"SELECT value FROM {rows} WHERE id = 1 FOR UPDATE NOWAIT") == "ab"
+
+
+def test_deadlock_fails_the_request_that_closes_it(cluster, connection, other, pool, rows, key):
+    connection.execute(f"BEGIN; SELECT 1 FROM {rows} WHERE id = 1 FOR UPDATE")
+    other.execute(f"BEGIN; SELECT pg_advisory_xact_lock({key})")
+    waiter = pool.submit(fetch_value, other, f"SELECT id FROM {rows} WHERE id = 1 FOR UPDATE")
+    wait_for_waiters(cluster, 1)
+    with expect_sqlstate("40P01"):
+        connection.execute(f"SELECT pg_advisory_xact_lock({key})")
+    assert waiter.result() == 1
+
+
+@pytest.mark.parametrize("setting, sqlstate", [("lock_timeout", "55P03"), ("statement_timeout", "57014")])
+def test_timeout_ends_a_wait_and_a_savepoint_recovers(cluster, connection, other, rows, setting, sqlstate):
+    other.execute(f"BEGIN; SELECT 1 FROM {rows} WHERE id = 2 FOR UPDATE")
+    connection.execute(f"BEGIN; UPDATE {rows} SET value = 'kept' WHERE id = 3; SAVEPOINT s")
+    connection.execute(f"SET LOCAL {setting} = 200")
+    with expect_sqlstate(sqlstate):
+        connection.execute(f"SELECT 1 FROM {rows} ORDER BY id FOR UPDATE")
+    connection.execute("ROLLBACK TO s")
+    wait_for_waiters(cluster, 0)
+    assert list_free_ids(other, rows) == [1, 2, 3]
+    connection.execute("COMMIT")
+    assert fetch_value(connection, f"SELECT value FROM {rows} WHERE id = 3") == "kept"
+
+
+def test_cancel_request_ends_a_wait(cluster, connection, other, pool, key):
+    other.execute(f"SELECT pg_advisory_lock({key})")
+    waiter = pool.submit(connection.execute, f"SELECT pg_advisory_lock({key})")
+    wait_for_waiters(cluster, 1)
+    connection.cancel()
+    with expect_sqlstate("57014"):
+        waiter.result()
+    wait_for_waiters(cluster, 0)
+
+
+def test_rollback_to_releases_the_later_locks(connection, other, rows):
+    connection.execute(f"BEGIN; SELECT 1 FROM {rows} WHERE id = 1 FOR UPDATE; SAVEPOINT s")
+    connection.execute(f"SELECT 1 FROM {rows} WHERE id < 3 FOR UPDATE")
+    assert list_free_ids(other, rows) == [3]
+    connection.execute("ROLLBACK TO s")
+    assert list_free_ids(other, rows) == [2, 3]
+    with expect_sqlstate("22012"):
+        connection.execute("RELEASE s; SELECT 1 / 0")
+    assert list_free_ids(other, rows) == [1, 2, 3]
+
+
+def test_session_lock_counts_its_calls_and_outlasts_transactions(connection, other, key):
+    is_free = f"SELECT pg_try_advisory_xact_lock({key})"
+    assert fetch_value(connection, "SELECT pg_advisory_lock(%s)", [key]) == ""
+    connection.execute(f"BEGIN; SELECT pg_try_advisory_lock({key}), pg_advisory_xact_lock({key}); ROLLBACK")
+    assert fetch_value(other, f"SELECT pg_advisory_unlock({key})") is False
+    assert fetch_value(other, f"SELECT pg_try_advisory_xact_lock(0, {key % 2**31})") is True
+    for expected_freedom in (False, True):
+        assert fetch_value(connection, f"SELECT pg_advisory_unlock({key})") is True
+        assert fetch_value(other, is_free) is expected_freedom
+    assert fetch_value(connection, f"SELECT pg_advisory_unlock({key})") is False
+    assert fetch_value(connection, "SELECT pg_advisory_lock(NULL::bigint)") is None
+
+
+@pytest.mark.parametrize("release", ["SELECT pg_advisory_unlock_all()", "DISCARD ALL", None,
+                                     "SELECT 1, pg_advisory_unlock_all()"])
+def test_shared_session_locks_end_together(cluster, other, key, release):
+    with cluster.nodes[-1].connect() as client:
+        client.execute(f"SELECT pg_advisory_lock_shared({key}), pg_advisory_lock({key} + 1)")
+        assert other.execute(f"SELECT pg_try_advisory_xact_lock_shared({key}), pg_try_advisory_xact_lock({key}), "
+                             f"pg_try_advisory_xact_lock_shared({key} + 1)").fetchall() == [(True, False, False)]
+        if release:
+            client.execute(release)
+            assert fetch_value(other, f"SELECT pg_try_advisory_xact_lock({key})")
+    other.execute(f"SELECT pg_advisory_xact_lock({key}), pg_advisory_xact_lock({key} + 1)")
+
+
+def test_migrations_under_a_session_lock_run_once(cluster, pool, unique_name, key):
+    def migrate(node):
+        with node.connect() as client:
+            client.execute("SELECT pg_advisory_lock(%s)", [key])
+            client.execute(f"CREATE TABLE IF NOT EXISTS {unique_name} (version INT)")
+            is_needed = fetch_value(client, f"SELECT count(*) = 0 FROM {unique_name}")
+            if is_needed:
+                with client.transaction():
+                    client.execute(f"ALTER TABLE {unique_name} ADD note TEXT")
+                    client.execute(f"INSERT INTO {unique_name} VALUES (1, 'done')")
+            assert fetch_value(client, "SELECT pg_advisory_unlock(%s)", [key])
+            return is_needed
+
+    assert sum(pool.map(migrate, cluster.nodes)) == 1
+
+
+def test_commit_repeats_the_answers_of_advisory_functions(cluster, connection, other, rows, key):
+    other.execute(f"SELECT pg_advisory_lock({key} + 2)")
+    mark = f"UPDATE {rows} SET value = value || '+' WHERE pg_try_advisory_xact_lock({key} + id)"
+    with connection.transaction():
+        assert connection.execute(mark).rowcount == 2
+    assert connection.execute(mark).rowcount == 2
+    assert cluster.query_replicas(f"SELECT value FROM {rows} ORDER BY id") == [("new++",), ("new",), ("new++",)]
+
+
+def test_procedure_locks_in_an_interactive_block(connection, other, rows):
+    connection.execute(f"CREATE PROCEDURE {rows}(n INT) AS $$ SELECT id FROM {rows} WHERE id = :n FOR UPDATE $$")
+    connection.execute("BEGIN")
+    assert fetch_value(connection, f"CALL {rows}(2)") == 2
+    assert list_free_ids(other, rows) == [1, 3]
+
+
+def test_read_only_role_cannot_lock_rows(cluster, connection, rows, key):
+    connection.execute(f"CREATE USER {rows} PASSWORD 'secret' ROLE read_only")
+    with cluster.nodes[-1].connect(user=rows, password="secret") as reader:
+        assert fetch_value(reader, f"SELECT pg_try_advisory_lock({key})")
+        with expect_sqlstate("42501"):
+            reader.execute(f"SELECT 1 FROM {rows} FOR SHARE")
+
+
+@pytest.fixture
+def three_sites(start_cluster):
+    cluster = start_cluster("--layout", "1,1,1", "--preferred-master-site", "a", "--far-round-trip-ms", "10",
+                            needs_emulation=True)
+    cluster.wait_for_master_in("a").query("CREATE TABLE t AS SELECT 1 AS id")
+    return cluster
+
+
+def test_holders_get_errors_after_a_failover_and_a_waiter_gets_the_lock(three_sites, pool):
+    holder_node, waiter_node = three_sites.get_node("b1"), three_sites.get_node("c1")
+    with (holder_node.connect() as session_holder, holder_node.connect() as writer,
+          holder_node.connect() as reader, waiter_node.connect() as waiter):
+        session_holder.execute("SELECT pg_advisory_lock(1)")
+        writer.execute("BEGIN; SELECT * FROM t FOR UPDATE; UPDATE t SET id = 2")
+        reader.execute("BEGIN; SELECT pg_advisory_xact_lock(2)")
+        acquisition = pool.submit(waiter.execute, "SELECT pg_advisory_lock(1)")
+        wait_for_waiters(three_sites, 1)
+        three_sites.control("kill a1")
+        acquisition.result()
+        for client in (writer, reader):
+            with expect_sqlstate("40001"):
+                client.execute("COMMIT")
+        with expect_sqlstate("57P01"):
+            session_holder.execute("SELECT 1")
+        assert writer.execute("SELECT id FROM t FOR UPDATE NOWAIT").fetchall() == [(1,)]
+
+
+@pytest.mark.parametrize("fault, repair", [("cut c all", "heal"), ("pause c1", "resume c1")])
+def test_write_of_a_holder_that_was_cut_off_fails(three_sites, pool, fault, repair):
+    with three_sites.get_node("c1").connect() as holder, three_sites.get_node("a1").connect() as successor:
+        holder.execute("SELECT pg_advisory_lock(1)")
+        three_sites.control(fault)
+        write = pool.submit(holder.execute, "UPDATE t SET id = 2")
+        successor.execute("SELECT pg_advisory_lock(1)")
+        three_sites.control(repair)
+        with pytest.raises(psycopg.Error):
+            write.result()
+        three_sites.get_node("c1").query("INSERT INTO t VALUES (3)")
+        assert successor.execute("SELECT id FROM t ORDER BY id").fetchall() == [(1,), (3,)]
