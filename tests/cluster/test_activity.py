@@ -31,7 +31,7 @@ def test_activity_follows_a_session_at_another_node(cluster, connection, observe
         connection.execute("SELECT 1 / 0")
     assert describe_session(observer, connection, "state") == ("idle in transaction (aborted)",)
     connection.execute(f"ROLLBACK; CREATE USER {unique_name} PASSWORD 'secret'")
-    assert describe_session(observer, connection, "query") == ("CREATE USER",)
+    assert describe_session(observer, connection, "query") == ("CREATE ROLE",)
     connection.execute(f"SELECT '{'é' * 1000}'")
     assert describe_session(observer, connection, "query") == (f"SELECT '{'é' * 507}",)
     assert describe_session(observer, observer, "state") == ("active",)

@@ -326,7 +326,7 @@ def test_holders_get_errors_after_a_failover_and_a_waiter_gets_the_lock(three_si
         for client in (writer, reader):
             with expect_sqlstate("40001"):
                 client.execute("COMMIT")
-        with expect_sqlstate("57P01"):
+        with pytest.raises(psycopg.OperationalError, match="advisory locks were lost"):
             session_holder.execute("SELECT 1")
         assert writer.execute("SELECT id FROM t FOR UPDATE NOWAIT").fetchall() == [(1,)]
 

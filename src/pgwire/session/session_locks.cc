@@ -110,8 +110,9 @@ void SessionLocks::start_acquisition(node::AcquireLocks request, node::Interrupt
 
 Task<SessionLocks::Acquisition> SessionLocks::finish_acquisition() {
   while (!*acquisition_) co_await event_.wait();
-  node::LockOutcome outcome = std::move(**std::exchange(acquisition_, nullptr));
+  node::LockOutcome outcome = std::move(**acquisition_);
   if (outcome.error) throw SqlException(std::move(*outcome.error));
+  acquisition_.reset();
   const std::vector<Lock> requested_locks(statement_locks_.begin() + static_cast<ptrdiff_t>(request_offset_),
                                           statement_locks_.end());
   statement_locks_.resize(request_offset_);
@@ -161,12 +162,18 @@ std::vector<Lock> SessionLocks::apply_calls(const sql::LockProbe& probe) {
   return unlocked;
 }
 
-void SessionLocks::release_statement_locks() {
+void SessionLocks::release_statement_locks(bool has_failed) {
   std::vector<Lock> locks = std::exchange(statement_locks_, {});
+  // After an error, the client may rely on the release. But a wait that has timed out must not wait again.
+  const bool must_await_release = has_failed && !is_acquiring() && !locks.empty();
   erase_unneeded(locks);
   acquisition_.reset();
   if (!refused_->empty()) refused_ = std::make_shared<sql::LockSet>();
-  if (!locks.empty()) client_.send_lock_operation(lease_, node::ReleaseLocks{.locks = std::move(locks)});
+  if (must_await_release) {
+    release(std::move(locks));
+  } else if (!locks.empty()) {
+    client_.send_lock_operation(lease_, node::ReleaseLocks{.locks = std::move(locks)});
+  }
   drop_unused_lease();
 }
 

@@ -34,7 +34,7 @@ class SessionLocks {
   // statement has unlocked, for confirm_release.
   std::vector<sql::Lock> apply_calls(const sql::LockProbe& probe);
   // Releases what the statement has requested and does not need.
-  void release_statement_locks();
+  void release_statement_locks(bool has_failed);
 
   // Releases `locks`, and throws unless they were held until now. `barrier` proves that the master is current.
   Task<> confirm_release(std::vector<sql::Lock> locks, node::SnapshotRequest barrier, bool is_session_level);

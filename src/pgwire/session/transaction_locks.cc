@@ -108,8 +108,11 @@ Task<LocalRunResult> Transaction::run_locking_statement(LocalRun run, LockingSta
   const node::SnapshotRequest barrier = request;
   request.is_linearizable &= !needs_read_index;
   run.lock_probe = locks.make_probe(locking.locks_changed_rows);
-  const absl::Cleanup release = [&] { locks.release_statement_locks(); };
-  absl::Cleanup forget_snapshot_use = [&] { state_.has_used_snapshot = !is_first; };
+  bool has_failed = true;
+  const absl::Cleanup end_statement = [&] {
+    locks.release_statement_locks(has_failed);
+    if (has_failed) state_.has_used_snapshot = !is_first;  // Its snapshot may be older than a query needs.
+  };
   LocalRunResult result = co_await run_attempt(run, request);
   request.is_linearizable = false;
 
@@ -152,7 +155,7 @@ Task<LocalRunResult> Transaction::run_locking_statement(LocalRun run, LockingSta
   probe->drop_knowledge();
   if (std::vector<sql::Lock> unlocked = locks.apply_calls(*probe); !unlocked.empty())
     co_await locks.confirm_release(std::move(unlocked), barrier, /*is_session_level=*/true);
-  std::move(forget_snapshot_use).Cancel();
+  has_failed = false;
   state_.is_snapshot_linearizable |= is_first && barrier.is_linearizable;
   co_return result;
 }
