@@ -36,6 +36,7 @@ def stop_loaded_nodes(deploy, names=THREE_NODES):
     deployment = deploy(*names)
     deployment.start_nodes()
     deployment.nodes[0].query(SCHEMA)
+    deployment.nodes[0].query("UPDATE counter SET value = value WITH (request_id = 'first')")
     expected_rows = [node.query(QUERY) for node in deployment.nodes][0]
     for node in deployment.nodes:
         deployment.stop_node(node)
@@ -92,7 +93,7 @@ def damage_record_file(node, pattern):
         file.write(b"damage")
 
 
-@pytest.mark.parametrize("pattern", ["MANIFEST-*", "*.sst"])
+@pytest.mark.parametrize("pattern", ["MANIFEST-*", "*.sst", "*.ids", "*.idx"])
 def test_backup_avoids_a_source_with_damaged_records(deploy, tmp_path, pattern):
     deployment, expected_rows = stop_loaded_nodes(deploy)
     deployment.set_keys(preferred_master_site="a")
