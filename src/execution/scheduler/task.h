@@ -27,13 +27,11 @@ struct Task {
   Priority priority = Priority::kNormal;
   TimePoint received_at;
   TimePoint deadline = TimePoint::max();
-  SharedBytes work;            // An encoded Work.
-  int64_t enqueued_at_us = 0;  // Of a job.
-  // While it exists, the task's connection keeps its locks. It must last until the task has its log entry.
-  std::shared_ptr<void> lock_token;
   SharedBytes work;                             // An encoded Work.
   int64_t enqueued_at_us = 0;                   // Of a job.
   std::shared_ptr<const void> prefetch_ticket;  // Its pages count as loaded ahead until it is destroyed.
+  // While it exists, the task's connection keeps its locks. It must last until the task has its log entry.
+  std::shared_ptr<void> lock_token;
 
   // The rest belongs to the TaskScheduler.
   uint64_t reservation_ticket = 0;  // Orders tasks that need a reservation; 0 until this one does.
