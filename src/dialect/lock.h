@@ -23,7 +23,8 @@ enum class LockWait : uint8_t {
   kSkip,    // SKIP LOCKED
   kNoWait,  // NOWAIT
   kTry,     // pg_try_advisory_lock and the like
-  // The statement has not asked for the lock. It waits while the lock changes hands, and else goes on without.
+  // The statement has not asked for the lock. It waits while the lock changes hands, and else goes on
+  // without.
   kImplicit,
 };
 

@@ -26,7 +26,8 @@ std::string encode_command(sql::Command command) {
 
 }  // namespace
 
-ClientGateway::ClientGateway(execution::Replica& replica, WriteRouter& writes, ReadBarrier& reads, LockRouter& locks, ActivityService& activity)
+ClientGateway::ClientGateway(execution::Replica& replica, WriteRouter& writes, ReadBarrier& reads,
+                             LockRouter& locks, ActivityService& activity)
     : replica_(replica),
       writes_(writes),
       reads_(reads),
@@ -50,7 +51,8 @@ void ClientGateway::submit_write(WriteRequest request, Callback<WriteOutcome> on
     return on_outcome({.result = {.error = Error{sqlstate::kProgramLimitExceeded, message}}});
   }
   writes_.submit({request.connection_id, request.priority, Clock::now(), request.deadline,
-                  make_shared_bytes(std::move(work)), std::move(on_outcome), request.is_idempotent && !request.lock_fence, std::move(request.lock_fence)});
+                  make_shared_bytes(std::move(work)), std::move(on_outcome),
+                  request.is_idempotent && !request.lock_fence, std::move(request.lock_fence)});
 }
 
 void ClientGateway::reserve_sequence_values(execution::ReserveSequence reservation,

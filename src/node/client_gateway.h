@@ -12,7 +12,8 @@ namespace quorate::node {
 // The Database of a node: writes go to the router, and reads through the barrier to the reader threads.
 class ClientGateway final : public Database {
  public:
-  ClientGateway(execution::Replica& replica, WriteRouter& writes, ReadBarrier& reads, LockRouter& locks, ActivityService& activity);
+  ClientGateway(execution::Replica& replica, WriteRouter& writes, ReadBarrier& reads, LockRouter& locks,
+                ActivityService& activity);
 
   void submit_write(WriteRequest request, Callback<WriteOutcome> on_outcome) override;
   bool must_pause_writes(Priority priority, const ClientLoad& load) const override {

@@ -47,7 +47,8 @@ std::future<std::string> RpcEndpoint::call(NodeId peer, std::string request, Ser
   boost::asio::post(
       network_, [this, peer, service, request = std::move(request), promise = std::move(promise)]() mutable {
         calls_.emplace(std::pair(peer, ++last_call_id_), std::move(promise));
-        const FrameKind kind = service == Service::kActivity ? FrameKind::kActivityRequest : FrameKind::kSnapshotRequest;
+        const FrameKind kind =
+            service == Service::kActivity ? FrameKind::kActivityRequest : FrameKind::kSnapshotRequest;
         transport_.send(peer, transport::Channel::kSnapshot, encode(Frame{kind, last_call_id_, request}));
       });
   return reply;
@@ -62,7 +63,8 @@ void RpcEndpoint::abandon_calls(NodeId peer) {
 void RpcEndpoint::receive_message(NodeId peer, std::string_view message) {
   const auto frame = decode<Frame>(message);
   if (frame.kind != FrameKind::kReply) {
-    const Service service = frame.kind == FrameKind::kActivityRequest ? Service::kActivity : Service::kSnapshot;
+    const Service service =
+        frame.kind == FrameKind::kActivityRequest ? Service::kActivity : Service::kSnapshot;
     boost::asio::post(server_context_,
                       [this, peer, service, call_id = frame.call_id, request = std::string(frame.body)] {
                         serve_request(peer, service, call_id, request);
@@ -76,8 +78,8 @@ void RpcEndpoint::serve_request(NodeId peer, Service service, uint64_t call_id, 
   const Handler& handler = handlers_.at(static_cast<size_t>(service));
   if (!handler) return;
   try {
-    SharedBytes message =
-        std::make_shared<const std::string>(encode(Frame{FrameKind::kReply, call_id, handler(peer, request)}));
+    SharedBytes message = std::make_shared<const std::string>(
+        encode(Frame{FrameKind::kReply, call_id, handler(peer, request)}));
     boost::asio::post(network_, [this, peer, message = std::move(message)] {
       transport_.send(peer, transport::Channel::kSnapshot, message);
     });

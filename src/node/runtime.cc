@@ -67,9 +67,10 @@ Runtime::Runtime(ClusterConfig config, const std::string& node_name, DataDirecto
                       consensus_->report_transfer_progress(peer);
                   }}),
       locks_(request_turn_, transport_, make_node_id(self_), engine_),
-      writes_(request_turn_, transport_, make_node_id(self_), engine_.get_origin(),
-              [this](Term term) { return consensus_->find_master(term); },
- std::bind_front(&LockRouter::apply_fence, &locks_)),
+      writes_(
+          request_turn_, transport_, make_node_id(self_), engine_.get_origin(),
+          [this](Term term) { return consensus_->find_master(term); },
+          std::bind_front(&LockRouter::apply_fence, &locks_)),
       gateway_(engine_.get_replica(), writes_, reads_, locks_, activity_),
       monitor_(self_, engine_),
       snapshot_source_(engine_.get_replica(), log_, directory, reads_,
@@ -77,7 +78,8 @@ Runtime::Runtime(ClusterConfig config, const std::string& node_name, DataDirecto
                          visit_driver([&](ConsensusDriver& driver) { visitor(driver.get_core()); });
                        }),
       rpc_(network_, transport_, snapshots_,
-           std::bind_front(&SnapshotSource::answer_request, &snapshot_source_), std::bind_front(&ActivityService::answer_request, &activity_)),
+           std::bind_front(&SnapshotSource::answer_request, &snapshot_source_),
+           std::bind_front(&ActivityService::answer_request, &activity_)),
       replay_(log_, engine_, directory) {
   sql::get_working_memory_pool().set_limit(get_memory_shares().working_bytes);
   sql::TemporaryFileBudget::set_limit(config_.memory_limit_bytes);
@@ -252,7 +254,8 @@ void Runtime::remove_recovered_files() {
 
 void Runtime::run_lock_turn(TimePoint now) {
   std::optional<LockClient::Master> master;
-  if (const std::optional<WriteRouter::Target>& target = writes_.get_target()) master = {target->master, target->term};
+  if (const std::optional<WriteRouter::Target>& target = writes_.get_target())
+    master = {target->master, target->term};
   locks_.run_turn(consensus_ ? &consensus_->get_core() : nullptr, master, now);
 }
 
@@ -295,7 +298,8 @@ void Runtime::receive_upstream_message(NodeId peer, std::string_view message, At
   if (kind == UpstreamKind::kConsensus) return consensus_->receive_message(peer, message, attachments);
   worked_at_ = polled_at_;
   if (!consensus_->is_member(peer)) return;
-  if (kind == UpstreamKind::kLockRequests) return locks_.receive_requests(peer, decode<LockRequests>(message));
+  if (kind == UpstreamKind::kLockRequests)
+    return locks_.receive_requests(peer, decode<LockRequests>(message));
   if (kind == UpstreamKind::kLockReplies) return locks_.receive_replies(decode<LockReplies>(message));
   writes_.receive_escalation(peer, decode<Escalation>(message, attachments), consensus_->get_core());
 }

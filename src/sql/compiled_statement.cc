@@ -53,7 +53,8 @@ CompiledStatement::CompiledStatement(TransactionContext& context, std::string_vi
   if (translation_.text.empty()) return;
   check_internal_names_absent(translation_.text);
   calls_setval_ = has_token_pair(source_text, "setval", "(");
-  if (verb_.starts_with("CREATE") && has_token_pair(source_text, "skip", "locked")) throw SqlException(make_skip_locked_error());
+  if (verb_.starts_with("CREATE") && has_token_pair(source_text, "skip", "locked"))
+    throw SqlException(make_skip_locked_error());
   try {
     prepared_ = context_.connection.prepare_statement(translation_.text);
   } catch (const SqlException& exception) {

@@ -156,7 +156,8 @@ void RowObserver::observe_change(const TableLayout& layout, const Change& change
       check_new_value(layout, index, change);
     hash_value(new_values[index]);
   }
-  if (lock_probe_ != nullptr && lock_probe_->locks_changed_rows() && depth == 0) lock_changed_row(layout, change);
+  if (lock_probe_ != nullptr && lock_probe_->locks_changed_rows() && depth == 0)
+    lock_changed_row(layout, change);
   if (!tracker_.is_tracking()) return;
   tracker_.track_change({operation, depth, layout.name,
                          operation == SQLITE_UPDATE ? copy_key(layout, old_rowid, old_values) : Row(),
@@ -193,16 +194,18 @@ const std::shared_ptr<const RowObserver::TableLayout>& RowObserver::get_layout(c
   return layouts_.emplace(table, std::make_shared<TableLayout>(std::move(layout))).first->second;
 }
 
-// A deletion from a table with rowids has no old values, so its lock excludes only other deletions unless the rowid
-// is the key. That suffices for an implicit lock.
+// A deletion from a table with rowids has no old values, so its lock excludes only other deletions unless the
+// rowid is the key. That suffices for an implicit lock.
 void RowObserver::lock_changed_row(const TableLayout& layout, const Change& change) {
   const bool is_deletion = change.operation == SQLITE_DELETE;
   Row key;
   for (size_t index = 0; index < layout.columns.size() && !(is_deletion && layout.has_rowid); ++index) {
-    if (layout.columns[index].is_key) key.push_back(copy_datum((is_deletion ? change.old_values : change.new_values)[index]));
+    if (layout.columns[index].is_key)
+      key.push_back(copy_datum((is_deletion ? change.old_values : change.new_values)[index]));
   }
   if (key.empty()) key.emplace_back(is_deletion ? change.old_rowid : change.new_rowid);
-  lock_probe_->lock_changed_row({{LockKind::kRow, to_lower(layout.name), hash_row_key(key)}, LockMode::kNoKeyUpdate});
+  lock_probe_->lock_changed_row(
+      {{LockKind::kRow, to_lower(layout.name), hash_row_key(key)}, LockMode::kNoKeyUpdate});
 }
 
 // The hook cannot tell an assigned rowid from an explicit one, but a BEFORE INSERT trigger can. That

@@ -56,7 +56,8 @@ def test_terminating_the_blocker_frees_its_waiter(cluster, connection, observer,
             "Lock", [holder_pid]), "the waiter is blocked")
         assert observer.execute("SELECT locktype, classid, objid, objsubid, table_name, pid, granted "
                                 "FROM pg_locks ORDER BY locktype, granted DESC").fetchall() == [
-            ("advisory", 3, 4, 2, None, holder_pid, True), ("tuple", None, None, None, table, holder_pid, True),
+            ("advisory", 3, 4, 2, None, holder_pid, True),
+            ("tuple", None, None, None, table, holder_pid, True),
             ("tuple", None, None, None, table, waiter_pid, False)]
         assert describe_session(observer, connection, "pg_terminate_backend(pid)") == (True,)
         assert acquisition.result().fetchall() == [(1,)]
@@ -72,7 +73,8 @@ def test_cancel_stops_a_query_and_keeps_its_session(connection, observer):
         assert describe_session(observer, connection, "pg_cancel_backend(pid)") == (True,)
         with expect_sqlstate("57014"):
             query.result()
-    assert connection.execute("SELECT pg_cancel_backend(-1), pg_cancel_backend(NULL)").fetchall() == [(False, None)]
+    results = connection.execute("SELECT pg_cancel_backend(-1), pg_cancel_backend(NULL)").fetchall()
+    assert results == [(False, None)]
 
 
 def test_only_an_admin_sees_and_signals_other_users(cluster, connection, unique_name):

@@ -45,7 +45,8 @@ def fetch_value(connection, statement, parameters=None):
 
 
 def list_free_ids(connection, table):
-    return [row[0] for row in connection.execute(f"SELECT id FROM {table} ORDER BY id FOR UPDATE SKIP LOCKED")]
+    query = f"SELECT id FROM {table} ORDER BY id FOR UPDATE SKIP LOCKED"
+    return [row[0] for row in connection.execute(query)]
 
 
 def wait_for_waiters(cluster, count):
@@ -82,7 +83,8 @@ def test_statement_locks_the_rows_that_its_query_returns(connection, other, rows
     assert list_free_ids(other, rows) == [1, 2, 3]
 
 
-@pytest.mark.parametrize("definition", ["(id INT, value TEXT)", "(id INT, value TEXT, PRIMARY KEY (value, id))",
+@pytest.mark.parametrize("definition", ["(id INT, value TEXT)",
+                                        "(id INT, value TEXT, PRIMARY KEY (value, id))",
                                         "(id INT PRIMARY KEY, value TEXT) WITHOUT ROWID"])
 @pytest.mark.parametrize("statement", ["SELECT * FROM {} WHERE id = 1 FOR UPDATE",
                                        "UPDATE {} SET id = id WHERE id = 1 RETURNING id"])
@@ -103,8 +105,9 @@ def test_invalid_locking_clause_is_refused(connection, rows, query, sqlstate):
         connection.execute(query.format(t=rows))
 
 
-@pytest.mark.parametrize("earlier_statement", ["SET LOCAL app.a = 1", "SAVEPOINT s", "SELECT * FROM {} WHERE id = 2",
-                                               "INSERT INTO {} VALUES (4, now()::text || random()) RETURNING *"])
+@pytest.mark.parametrize("earlier_statement", [
+    "SET LOCAL app.a = 1", "SAVEPOINT s", "SELECT * FROM {} WHERE id = 2",
+    "INSERT INTO {} VALUES (4, now()::text || random()) RETURNING *"])
 def test_waiter_reads_the_commit_of_the_holder(cluster, connection, other, pool, rows, earlier_statement):
     other.execute(f"BEGIN; SELECT * FROM {rows} WHERE id = 1 FOR UPDATE")
     connection.execute("BEGIN")
@@ -152,13 +155,14 @@ def test_clients_at_all_sites_draw_gapless_numbers(cluster, connection, pool, un
 @pytest.mark.parametrize("is_in_block", [True, False])
 def test_workers_claim_each_row_once_while_rows_arrive(cluster, connection, pool, table, is_in_block):
     claim = f"SELECT id FROM {table} WHERE value = 'new' ORDER BY id DESC LIMIT 2 FOR UPDATE SKIP LOCKED"
+    finish = f"UPDATE {table} SET value = 'done' WHERE id"
 
     def claim_rows(client):
         if not is_in_block:
-            return client.execute(f"UPDATE {table} SET value = 'done' WHERE id IN ({claim}) RETURNING id").fetchall()
+            return client.execute(f"{finish} IN ({claim}) RETURNING id").fetchall()
         with client.transaction():
             claimed = client.execute(claim).fetchall()
-            client.execute(f"UPDATE {table} SET value = 'done' WHERE id = ANY(%s)", [[row[0] for row in claimed]])
+            client.execute(f"{finish} = ANY(%s)", [[row[0] for row in claimed]])
             return claimed
 
     def work(node):
@@ -170,14 +174,15 @@ def test_workers_claim_each_row_once_while_rows_arrive(cluster, connection, pool
 
     workers = [pool.submit(work, node) for node in cluster.nodes]
     for first_id in range(0, 100, 5):
-        connection.execute(f"INSERT INTO {table} VALUES " + ", ".join(f"({first_id + i}, 'new')" for i in range(5)))
+        new_rows = ", ".join(f"({first_id + offset}, 'new')" for offset in range(5))
+        connection.execute(f"INSERT INTO {table} VALUES {new_rows}")
     assert sorted(itertools.chain(*(worker.result() for worker in workers))) == [(i,) for i in range(100)]
 
 
 def test_command_skips_a_locked_row_and_records_its_result(connection, other, rows):
     other.execute(f"BEGIN; SELECT 1 FROM {rows} WHERE id = 1 FOR UPDATE")
-    claim = (f"UPDATE {rows} SET value = 'done' WHERE id = (SELECT id FROM {rows} WHERE value = 'new' ORDER BY id "
-             f"LIMIT 1 FOR UPDATE SKIP LOCKED) RETURNING id WITH (request_id = '{rows}')")
+    claim = (f"UPDATE {rows} SET value = 'done' WHERE id = (SELECT id FROM {rows} WHERE value = 'new' "
+             f"ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED) RETURNING id WITH (request_id = '{rows}')")
     assert [fetch_value(connection, claim), fetch_value(connection, claim)] == [2, 2]
     assert list_free_ids(connection, rows) == [2, 3]
 
@@ -256,8 +261,9 @@ def test_session_lock_counts_its_calls_and_outlasts_transactions(connection, oth
 def test_shared_session_locks_end_together(cluster, other, key, release):
     with cluster.nodes[-1].connect() as client:
         client.execute(f"SELECT pg_advisory_lock_shared({key}), pg_advisory_lock({key} + 1)")
-        assert other.execute(f"SELECT pg_try_advisory_xact_lock_shared({key}), pg_try_advisory_xact_lock({key}), "
-                             f"pg_try_advisory_xact_lock_shared({key} + 1)").fetchall() == [(True, False, False)]
+        attempts = [f"_shared({key})", f"({key})", f"_shared({key} + 1)"]
+        query = "SELECT " + ", ".join(f"pg_try_advisory_xact_lock{attempt}" for attempt in attempts)
+        assert other.execute(query).fetchall() == [(True, False, False)]
         if release:
             client.execute(release)
             assert fetch_value(other, f"SELECT pg_try_advisory_xact_lock({key})")
@@ -286,11 +292,13 @@ def test_commit_repeats_the_answers_of_advisory_functions(cluster, connection, o
     with connection.transaction():
         assert connection.execute(mark).rowcount == 2
     assert connection.execute(mark).rowcount == 2
-    assert cluster.query_replicas(f"SELECT value FROM {rows} ORDER BY id") == [("new++",), ("new",), ("new++",)]
+    values = cluster.query_replicas(f"SELECT value FROM {rows} ORDER BY id")
+    assert values == [("new++",), ("new",), ("new++",)]
 
 
 def test_procedure_locks_in_an_interactive_block(connection, other, rows):
-    connection.execute(f"CREATE PROCEDURE {rows}(n INT) AS $$ SELECT id FROM {rows} WHERE id = :n FOR UPDATE $$")
+    connection.execute(f"CREATE PROCEDURE {rows}(n INT) AS "
+                       f"$$ SELECT id FROM {rows} WHERE id = :n FOR UPDATE $$")
     connection.execute("BEGIN")
     assert fetch_value(connection, f"CALL {rows}(2)") == 2
     assert list_free_ids(other, rows) == [1, 3]

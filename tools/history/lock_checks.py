@@ -20,7 +20,8 @@ def check_lock_exclusion(analysis: Analysis) -> Iterator[str]:
             if earlier and earlier.released_at > section.acquired_at:
                 yield f"{section} overlaps {earlier}"
         slot = (section.key, section.is_shared)
-        last_sections[slot] = max(section, last_sections.get(slot, section), key=lambda each: each.released_at)
+        if section.released_at >= last_sections.get(slot, section).released_at:
+            last_sections[slot] = section
 
 
 def check_lock_handover(analysis: Analysis) -> Iterator[str]:

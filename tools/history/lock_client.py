@@ -21,7 +21,8 @@ _LONG_HOLD_PROBABILITY = 0.01
 class LockClient:
     """Key 0 is guarded by its row's lock, and each other key by the advisory lock of that number."""
 
-    def __init__(self, client_id: int, seed: int, endpoints: list[Endpoint], is_stopping: threading.Event) -> None:
+    def __init__(self, client_id: int, seed: int, endpoints: list[Endpoint],
+                 is_stopping: threading.Event) -> None:
         self.sections: list[LockSection] = []
         self._random = random.Random(f"{seed} lock {client_id}")
         self._endpoints = endpoints

@@ -70,7 +70,8 @@ def record_history(endpoints: list[Endpoint], run_faults: Callable[[], None], se
         workload.result()
     commands = [command for client in clients for command in client.commands if command.attempts]
     return History(commands, [sample for poller in pollers for sample in poller.result()],
-                   _read_final_state(endpoints), [each for client in lock_clients for each in client.sections])
+                   _read_final_state(endpoints),
+                   [each for client in lock_clients for each in client.sections])
 
 
 def _poll_status(endpoint: Endpoint, is_stopping: threading.Event) -> list[StatusSample]:

@@ -58,11 +58,13 @@ void Resolver::pass_locking_clauses_down(Query& query) {
   const std::vector<FromItem> items = list_from_items(query.blocks.front());
   for (const LockingClause& clause : query.locking_clauses) {
     for (const std::string& name : clause.table_names) {
-      if (std::ranges::any_of(items, [&](const FromItem& item) { return equals_ignoring_case(name, item.get_name()); }))
+      if (std::ranges::any_of(
+              items, [&](const FromItem& item) { return equals_ignoring_case(name, item.get_name()); }))
         continue;
-      cursor_.throw_error(clause.token_index, sqlstate::kUndefinedTable,
-                          fmt::format("relation {} in FOR UPDATE or FOR SHARE clause not found in FROM clause",
-                                      quote_for_message(name)));
+      cursor_.throw_error(
+          clause.token_index, sqlstate::kUndefinedTable,
+          fmt::format("relation {} in FOR UPDATE or FOR SHARE clause not found in FROM clause",
+                      quote_for_message(name)));
     }
   }
   for (const FromItem& item : items) {
@@ -83,9 +85,10 @@ std::vector<Resolver::LockedTable> Resolver::list_locked_tables(Query& query, co
       cursor_.throw_unsupported(clause->token_index, "FOR UPDATE or FOR SHARE of a join with an alias");
     const bool is_user_schema = table.schema.empty() || table.schema == "public" || table.schema == "main";
     const bool is_common_table = table.schema.empty() && scope.has_common_table(table.name);
-    const Table* definition = table.query == nullptr && table.arguments.empty() && is_user_schema && !is_common_table
-                                  ? context_.schema.find_table(table.name)
-                                  : nullptr;
+    const Table* definition =
+        table.query == nullptr && table.arguments.empty() && is_user_schema && !is_common_table
+            ? context_.schema.find_table(table.name)
+            : nullptr;
     if (item.is_nullable && (definition != nullptr || table.query != nullptr)) {
       cursor_.throw_error(clause->token_index, sqlstate::kFeatureNotSupported,
                           "FOR UPDATE or FOR SHARE cannot be applied to the nullable side of an outer join");
@@ -102,7 +105,8 @@ std::vector<Resolver::LockedTable> Resolver::list_locked_tables(Query& query, co
 }
 
 bool Resolver::QueryResult::skips_locked_rows() const {
-  return !locked_tables.empty() && std::ranges::max(locked_tables, {}, &LockedTable::wait).wait == LockWait::kSkip;
+  return !locked_tables.empty() &&
+         std::ranges::max(locked_tables, {}, &LockedTable::wait).wait == LockWait::kSkip;
 }
 
 // The columns of `result` must have their sql_name in the translation.
@@ -114,8 +118,8 @@ void Resolver::apply_row_locks(const Query& query, const QueryResult& result) {
   for (size_t index = 0; index < result.locked_tables.size(); ++index) {
     const LockedTable& table = result.locked_tables[index];
     key_items += fmt::format(", {} AS quorate_lock_key_{} ", table.key, index);
-    arguments +=
-        fmt::format(", {}, {}, quorate_lock_key_{}", quote_literal(table.name), fmt::underlying(table.mode), index);
+    arguments += fmt::format(", {}, {}, quorate_lock_key_{}", quote_literal(table.name),
+                             fmt::underlying(table.mode), index);
   }
   const uint32_t from_index = block.items.empty() ? block.range.begin + 1 : block.items.back().range.end;
   rewriter_.wrap_range({from_index, from_index + 1}, key_items, "");
@@ -123,8 +127,8 @@ void Resolver::apply_row_locks(const Query& query, const QueryResult& result) {
   std::vector<std::string> items;
   for (const ResolvedColumn& column : result.columns)
     items.push_back(block.items.empty() ? "1" : quote_identifier(column.sql_name));
-  // A skipped row must not count toward LIMIT, so the outer query keeps that clause. Either LIMIT keeps SQLite
-  // from merging the two queries, after which it could lock a row before it has tested or sorted it.
+  // A skipped row must not count toward LIMIT, so the outer query keeps that clause. Either LIMIT keeps
+  // SQLite from merging the two queries, after which it could lock a row before it has tested or sorted it.
   const bool has_inner_limit = query.has_limit_clause && !result.skips_locked_rows();
   const uint32_t order_end =
       block.ordering_terms.empty() ? block.range.end : block.ordering_terms.back().range.end;

@@ -8,7 +8,8 @@ std::vector<Signature> list_general_signatures() {
   constexpr std::string_view kWaitingLockFunctions =
       "pg_advisory_lock pg_advisory_lock_shared pg_advisory_xact_lock pg_advisory_xact_lock_shared";
   constexpr std::string_view kBooleanLockFunctions =
-      "pg_try_advisory_lock pg_try_advisory_lock_shared pg_try_advisory_xact_lock pg_try_advisory_xact_lock_shared "
+      "pg_try_advisory_lock pg_try_advisory_lock_shared pg_try_advisory_xact_lock "
+      "pg_try_advisory_xact_lock_shared "
       "pg_advisory_unlock pg_advisory_unlock_shared";
   return {
       {"coalesce", {kCommon}, kCommon, "({0})"},

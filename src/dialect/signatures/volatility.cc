@@ -6,7 +6,8 @@ namespace quorate::sql {
 
 Volatility get_function_volatility(std::string_view name) {
   const Token token{.text = name};
-  if (token.is_any({"enqueue", "enqueue_unique", "retry_job", "delete_job", "setval", "pg_cancel_backend", "pg_terminate_backend"}))
+  if (token.is_any({"enqueue", "enqueue_unique", "retry_job", "delete_job", "setval", "pg_cancel_backend",
+                    "pg_terminate_backend"}))
     return Volatility::kEffect;
   if (name.starts_with("pg_advisory_") || name.starts_with("pg_try_advisory_")) return Volatility::kValue;
   return token.is_any({"random", "quorate_random", "randomblob", "gen_random_uuid", "nextval",

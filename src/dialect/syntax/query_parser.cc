@@ -129,7 +129,8 @@ void Parser::parse_query_blocks(Query& query) {
   // SQLite's VALUES takes no ORDER BY or LIMIT.
   if (!last.rows.empty() && cursor_.get_index() != last.range.end)
     rewriter_.wrap_range(last.range, "SELECT * FROM (", ")");
-  const uint32_t order_end = last.ordering_terms.empty() ? last.range.end : last.ordering_terms.back().range.end;
+  const uint32_t order_end =
+      last.ordering_terms.empty() ? last.range.end : last.ordering_terms.back().range.end;
   query.has_limit_clause = cursor_.get_index() != order_end;
   while (cursor_.peek_token().is("FOR")) query.locking_clauses.push_back(parse_locking_clause());
   if (const uint32_t index = cursor_.get_index(); !query.locking_clauses.empty() && !query.has_limit_clause) {

@@ -2,9 +2,8 @@
 
 #include <fmt/format.h>
 
-#include <set>
-
 #include <boost/algorithm/string/replace.hpp>
+#include <set>
 
 #include "base/sqlstate.h"
 #include "dialect/syntax/ascii.h"

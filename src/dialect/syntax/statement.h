@@ -141,7 +141,7 @@ struct ParsedStatement {
       details;
   size_t token_count = 0;
   Locking locking = Locking::kNone;
-  bool reads_activity = false;  // Of sessions and locks, as in pg_stat_activity.
+  bool reads_activity = false;         // Of sessions and locks, as in pg_stat_activity.
   bool returns_changed_rows = false;   // It can update or delete rows, and has RETURNING.
   bool reads_assigned_column = false;  // As in SET total = total + 1.
 };

@@ -39,13 +39,15 @@ std::string ActivityService::answer_request(NodeId peer, std::string_view reques
 
 sql::ClusterActivity ActivityService::report_activity(std::optional<sql::SessionSignal> signal) {
   std::vector<std::future<std::vector<sql::SessionActivity>>> parts;
-  if (const std::lock_guard lock(directory_mutex_); directory_ != nullptr) parts = directory_->visit_sessions(signal);
+  if (const std::lock_guard lock(directory_mutex_); directory_ != nullptr)
+    parts = directory_->visit_sessions(signal);
   sql::ClusterActivity activity;
   if (!signal) activity.locks = read_node_state_(true).locks;
   const TimePoint deadline = Clock::now() + kDirectoryTimeout;
   for (auto& part : parts) {
     try {
-      if (part.wait_until(deadline) == std::future_status::ready) append_elements(activity.sessions, part.get());
+      if (part.wait_until(deadline) == std::future_status::ready)
+        append_elements(activity.sessions, part.get());
     } catch (const std::future_error&) {
       continue;  // Its thread has stopped, and has no sessions.
     }
@@ -64,9 +66,11 @@ sql::ClusterActivity ActivityService::call_nodes(std::span<const NodeId> nodes,
   const TimePoint deadline = Clock::now() + kPeerTimeout;
   std::vector<std::future<std::string>> replies;
   for (const NodeId node : nodes) {
-    if (node != make_node_id(self_)) replies.push_back(rpc_.call(node, encode(signal), RpcEndpoint::Service::kActivity));
+    if (node != make_node_id(self_))
+      replies.push_back(rpc_.call(node, encode(signal), RpcEndpoint::Service::kActivity));
   }
-  sql::ClusterActivity activity = replies.size() < nodes.size() ? report_activity(signal) : sql::ClusterActivity();
+  sql::ClusterActivity activity =
+      replies.size() < nodes.size() ? report_activity(signal) : sql::ClusterActivity();
   activity.database_name = config_.name;
   for (std::future<std::string>& reply : replies) {
     try {

@@ -9,8 +9,8 @@
 
 namespace quorate::node {
 
-// A node's end of the locks. It passes its connections' operations to the master, and renews their lease. It has no
-// I/O and no clock. Not thread-safe.
+// A node's end of the locks. It passes its connections' operations to the master, and renews their lease. It
+// has no I/O and no clock. Not thread-safe.
 class LockClient {
  public:
   struct Master {

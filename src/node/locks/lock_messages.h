@@ -1,5 +1,5 @@
-// The messages between a node's LockClient and the master's LockServer. They travel on the escalation channel, in
-// order with the node's writes. None is ever sent again: a broken link ends the lease.
+// The messages between a node's LockClient and the master's LockServer. They travel on the escalation
+// channel, in order with the node's writes. None is ever sent again: a broken link ends the lease.
 #pragma once
 
 #include "execution/entry.h"

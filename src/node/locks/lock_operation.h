@@ -17,8 +17,9 @@ namespace quorate::node {
 struct AcquireLocks {
   std::vector<sql::Lock> locks;
   sql::LockWait wait = sql::LockWait::kWait;
-  // For SKIP LOCKED: `locks` holds rows of `group_size` locks, of which `group_count` are wanted. The rows that
-  // nobody has released after `snapshot_index` are preferred, since the others have probably been dealt with.
+  // For SKIP LOCKED: `locks` holds rows of `group_size` locks, of which `group_count` are wanted. The rows
+  // that nobody has released after `snapshot_index` are preferred, since the others have probably been dealt
+  // with.
   uint32_t group_size = 1;
   uint32_t group_count = UINT32_MAX;
   Index snapshot_index;
@@ -50,8 +51,8 @@ struct LockResult {
   Index release_index;            // At least that of the last write by their earlier holders.
 };
 
-// The period in which one master keeps a node's locks. It ends with the term, when their link breaks, or when the
-// master stops hearing from the node. The node renews it for as long as a session refers to it.
+// The period in which one master keeps a node's locks. It ends with the term, when their link breaks, or when
+// the master stops hearing from the node. The node renews it for as long as a session refers to it.
 struct LockLease {
   uint64_t number = 0;  // Rises within a run of the node.
   std::atomic<bool> is_lost = false;

@@ -17,22 +17,27 @@ void LockRouter::submit(LockRequest request, Callback<LockOutcome> on_outcome) {
   if (requests_.push({std::move(request), std::move(on_outcome)})) request_turn_();
 }
 
-void LockRouter::run_turn(const consensus::Core* core, std::optional<LockClient::Master> master, TimePoint now) {
+void LockRouter::run_turn(const consensus::Core* core, std::optional<LockClient::Master> master,
+                          TimePoint now) {
   core_ = core;
   if (core != nullptr) client_.report_term(core->get_term());
   if (master && master->term != core->get_term()) master.reset();
-  for (auto& [request, on_outcome] : requests_.take_all()) client_.submit(std::move(request), std::move(on_outcome));
+  for (auto& [request, on_outcome] : requests_.take_all())
+    client_.submit(std::move(request), std::move(on_outcome));
   client_.flush(master, now);
   if (server_ && find_server(server_term_) == nullptr) server_.reset();
   if (server_) server_->poll(now);
-  static auto& key_gauge = metrics::get_gauge("quorate_locked_keys", "Locked rows and advisory keys, on the master");
-  static auto& waiter_gauge = metrics::get_gauge("quorate_lock_waiters", "Clients that wait for a lock, on the master");
+  static auto& key_gauge =
+      metrics::get_gauge("quorate_locked_keys", "Locked rows and advisory keys, on the master");
+  static auto& waiter_gauge =
+      metrics::get_gauge("quorate_lock_waiters", "Clients that wait for a lock, on the master");
   key_gauge.Set(server_ ? static_cast<double>(server_->get_table().get_key_count()) : 0);
   waiter_gauge.Set(server_ ? static_cast<double>(server_->get_table().get_waiter_count()) : 0);
 }
 
 void LockRouter::receive_requests(NodeId peer, LockRequests requests) {
-  if (LockServer* server = find_server(requests.term)) server->receive_requests(peer, std::move(requests), Clock::now());
+  if (LockServer* server = find_server(requests.term))
+    server->receive_requests(peer, std::move(requests), Clock::now());
 }
 
 void LockRouter::apply_fence(Term term, LockFence fence, execution::Task& task) {
@@ -43,7 +48,8 @@ void LockRouter::apply_fence(Term term, LockFence fence, execution::Task& task) 
 }
 
 LockServer* LockRouter::find_server(Term term) {
-  if (core_ == nullptr || core_->get_term() != term || core_->get_role() != consensus::Role::kMaster) return nullptr;
+  if (core_ == nullptr || core_->get_term() != term || core_->get_role() != consensus::Role::kMaster)
+    return nullptr;
   if (!server_ || server_term_ != term) {
     server_term_ = term;
     server_.emplace(LockServer::Host{
@@ -56,12 +62,14 @@ LockServer* LockRouter::find_server(Term term) {
 
 void LockRouter::send_requests(NodeId master, LockRequests requests) {
   if (master == self_) return receive_requests(self_, std::move(requests));
-  transport_.send(master, transport::Channel::kEscalation, encode(UpstreamKind::kLockRequests) + encode(requests));
+  transport_.send(master, transport::Channel::kEscalation,
+                  encode(UpstreamKind::kLockRequests) + encode(requests));
 }
 
 void LockRouter::send_replies(NodeId node, const LockReplies& replies) {
   if (node == self_) return client_.receive_replies(replies);
-  transport_.send(node, transport::Channel::kEscalation, encode(UpstreamKind::kLockReplies) + encode(replies));
+  transport_.send(node, transport::Channel::kEscalation,
+                  encode(UpstreamKind::kLockReplies) + encode(replies));
 }
 
 }  // namespace quorate::node

@@ -9,8 +9,8 @@
 
 namespace quorate::node {
 
-// Connects this node's LockClient to the master's LockServer, and runs that server while this node is the master.
-// submit is thread-safe; the rest runs on the network thread.
+// Connects this node's LockClient to the master's LockServer, and runs that server while this node is the
+// master. submit is thread-safe; the rest runs on the network thread.
 class LockRouter {
  public:
   LockRouter(std::function<void()> request_turn, transport::Transport& transport, NodeId self,
@@ -19,14 +19,17 @@ class LockRouter {
   // See Database::submit_lock_request.
   void submit(LockRequest request, Callback<LockOutcome> on_outcome);
 
-  // Call in every turn, before the output of `core` lets a read of a later term pass. `master` is where writes go.
+  // Call in every turn, before the output of `core` lets a read of a later term pass. `master` is where
+  // writes go.
   void run_turn(const consensus::Core* core, std::optional<LockClient::Master> master, TimePoint now);
   void receive_requests(NodeId peer, LockRequests requests);
   void receive_replies(LockReplies replies) { client_.receive_replies(std::move(replies)); }
   void report_connected(NodeId peer) { client_.report_connected(peer); }
 
   // Empty unless this node is the master.
-  std::vector<sql::LockActivity> list_locks() const { return server_ ? server_->list_locks() : std::vector<sql::LockActivity>(); }
+  std::vector<sql::LockActivity> list_locks() const {
+    return server_ ? server_->list_locks() : std::vector<sql::LockActivity>();
+  }
 
   // Makes `task`, which has arrived in `term`, keep its connection's locks, or fail if they are lost.
   void apply_fence(Term term, LockFence fence, execution::Task& task);

@@ -14,7 +14,8 @@ void LockServer::receive_requests(NodeId node, LockRequests requests, TimePoint 
   resume_writers(now);
   Client& client = clients_[node];
   if (client.origin != requests.origin || client.lease_number != requests.lease_number) {
-    const uint64_t former_id = std::exchange(client, {++last_client_id_, requests.origin, requests.lease_number}).id;
+    const uint64_t former_id =
+        std::exchange(client, {++last_client_id_, requests.origin, requests.lease_number}).id;
     release_client(former_id, now);
   }
   client.heard_at = now;
@@ -30,7 +31,8 @@ void LockServer::receive_requests(NodeId node, LockRequests requests, TimePoint 
   send_results();
 }
 
-std::shared_ptr<void> LockServer::admit_write(execution::OriginId origin, uint64_t connection_id, LockFence fence) {
+std::shared_ptr<void> LockServer::admit_write(execution::OriginId origin, uint64_t connection_id,
+                                              LockFence fence) {
   const auto client = std::ranges::find_if(clients_, [&](const auto& entry) {
     return entry.second.origin == origin && entry.second.lease_number == fence.lease_number &&
            !entry.second.has_expired;
@@ -61,7 +63,8 @@ std::vector<sql::LockActivity> LockServer::list_locks() const {
   std::vector<sql::LockActivity> rows;
   for (const LockTable::Row& row : table_.list_locks()) {
     for (const auto& [node, client] : clients_) {
-      if (client.id == row.owner.client_id) rows.push_back({node, row.owner.connection_id, row.lock, row.is_granted});
+      if (client.id == row.owner.client_id)
+        rows.push_back({node, row.owner.connection_id, row.lock, row.is_granted});
     }
   }
   return rows;
@@ -106,7 +109,8 @@ void LockServer::expire_leases(TimePoint now) {
 
 void LockServer::add_result(LockOwner owner, NumberedLockResult result) {
   for (auto& [node, client] : clients_) {
-    if (client.id == owner.client_id && !client.has_expired) return client.results.push_back(std::move(result));
+    if (client.id == owner.client_id && !client.has_expired)
+      return client.results.push_back(std::move(result));
   }
 }
 

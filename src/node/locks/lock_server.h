@@ -11,8 +11,8 @@
 
 namespace quorate::node {
 
-// The master's end of the locks, for one term. It tracks the nodes' leases, and keeps a connection's locks until its
-// writes have their log entries. It has no I/O and no clock. Not thread-safe.
+// The master's end of the locks, for one term. It tracks the nodes' leases, and keeps a connection's locks
+// until its writes have their log entries. It has no I/O and no clock. Not thread-safe.
 class LockServer {
  public:
   struct Host {
@@ -24,7 +24,8 @@ class LockServer {
   explicit LockServer(Host host) : host_(std::move(host)), table_(host_.get_installed_index()) {}
 
   void receive_requests(NodeId node, LockRequests requests, TimePoint now);
-  // Returns a token, which the caller keeps until the write has its log entry. Returns null if the write must fail.
+  // Returns a token, which the caller keeps until the write has its log entry. Returns null if the write must
+  // fail.
   std::shared_ptr<void> admit_write(execution::OriginId origin, uint64_t connection_id, LockFence fence);
   // Call after a write has got its entry, and every few milliseconds.
   void poll(TimePoint now);

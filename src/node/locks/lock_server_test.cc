@@ -23,8 +23,10 @@ class LockLeaseTest : public testing::Test {
   };
 
   Node make_node(uint64_t number) {
-    return {NodeId{number}, LockClient(execution::OriginId{number}, [this, number](NodeId, LockRequests requests) {
-              if (get_node(NodeId{number}).is_connected) server_.receive_requests(NodeId{number}, std::move(requests), now_);
+    return {NodeId{number},
+            LockClient(execution::OriginId{number}, [this, number](NodeId, LockRequests requests) {
+              if (get_node(NodeId{number}).is_connected)
+                server_.receive_requests(NodeId{number}, std::move(requests), now_);
             })};
   }
   Node& get_node(NodeId id) { return id == first_.id ? first_ : second_; }
@@ -36,8 +38,9 @@ class LockLeaseTest : public testing::Test {
     node.client.flush(kMaster, now_);
   }
   std::shared_ptr<void> admit_write(const Node& node, std::vector<sql::Lock> released_locks = {}) {
-    return server_.admit_write(execution::OriginId{node.id.value}, 1,
-                               {node.outcome->lease->number, /*is_required=*/true, std::move(released_locks)});
+    return server_.admit_write(
+        execution::OriginId{node.id.value}, 1,
+        {node.outcome->lease->number, /*is_required=*/true, std::move(released_locks)});
   }
   void advance_time(Duration duration) {
     for (const TimePoint end = now_ + duration; now_ < end; now_ += milliseconds(10)) {

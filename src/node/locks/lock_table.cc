@@ -42,7 +42,8 @@ void LockTable::release(LockOwner owner_id, const ReleaseLocks& request, Index i
   }
   for (const sql::Lock& lock : request.locks) {
     const auto slot = entries_.find(lock.key);
-    if (slot != entries_.end() && owner.held.contains(&*slot)) remove_holder(owner, *slot, lock.mode, index, now);
+    if (slot != entries_.end() && owner.held.contains(&*slot))
+      remove_holder(owner, *slot, lock.mode, index, now);
   }
   if (owner.request) {
     finish_request(owner, LockStatus::kCancelled);
@@ -54,7 +55,8 @@ void LockTable::release(LockOwner owner_id, const ReleaseLocks& request, Index i
 
 bool LockTable::Request::has_timed_out(TimePoint now) const {
   return (is_implicit() && now - awaited->second.granted_at >= kImplicitWaitTimeout) ||
-         (operation.timeout_ms != 0 && now - wait_started_at >= std::chrono::milliseconds(operation.timeout_ms));
+         (operation.timeout_ms != 0 &&
+          now - wait_started_at >= std::chrono::milliseconds(operation.timeout_ms));
 }
 
 void LockTable::expire_waits(TimePoint now) {
@@ -114,7 +116,9 @@ void LockTable::grant(Owner& owner, size_t lock_index, TimePoint now) {
   Request& request = *owner.request;
   const sql::Lock& lock = request.operation.locks[lock_index];
   Slot& slot = *entries_.try_emplace(lock.key).first;
-  const auto is_same = [&](const Holder& holder) { return holder.owner == &owner && holder.mode == lock.mode; };
+  const auto is_same = [&](const Holder& holder) {
+    return holder.owner == &owner && holder.mode == lock.mode;
+  };
   if (owner.held.insert(&slot).second || std::ranges::none_of(slot.second.holders, is_same))
     slot.second.holders.push_back({&owner, lock.mode});
   slot.second.granted_at = now;
@@ -128,7 +132,8 @@ void LockTable::try_groups(Owner& owner, TimePoint now) {
   const size_t group_size = std::max<size_t>(operation.group_size, 1);
   size_t missing_count = operation.group_count;
   for (const bool accepts_released_groups : {operation.wait != LockWait::kSkip, true}) {
-    for (size_t first = 0; first + group_size <= operation.locks.size() && missing_count != 0; first += group_size) {
+    for (size_t first = 0; first + group_size <= operation.locks.size() && missing_count != 0;
+         first += group_size) {
       if (result.states[first] != LockState::kUntried) continue;
       const auto indexes = std::views::iota(first, first + group_size);
       Index release_index;
@@ -193,10 +198,12 @@ void LockTable::finish_request(Owner& owner, LockStatus status) {
 }
 
 // Without `mode`, removes all of the owner's modes.
-void LockTable::remove_holder(Owner& owner, Slot& slot, std::optional<LockMode> mode, Index index, TimePoint now) {
+void LockTable::remove_holder(Owner& owner, Slot& slot, std::optional<LockMode> mode, Index index,
+                              TimePoint now) {
   auto& holders = slot.second.holders;
-  const auto removed = std::ranges::remove_if(
-      holders, [&](const Holder& holder) { return holder.owner == &owner && (!mode || holder.mode == mode); });
+  const auto removed = std::ranges::remove_if(holders, [&](const Holder& holder) {
+    return holder.owner == &owner && (!mode || holder.mode == mode);
+  });
   holders.erase(removed.begin(), removed.end());
   if (std::ranges::count(holders, &owner, &Holder::owner) == 0) owner.held.erase(&slot);
   Index& release_index = get_release_index(slot.first);
@@ -208,7 +215,8 @@ void LockTable::remove_holder(Owner& owner, Slot& slot, std::optional<LockMode> 
 void LockTable::serve_waiters(Slot& slot, TimePoint now) {
   Entry& entry = slot.second;
   std::optional<LockMode> strongest_blocked_mode;
-  for (auto next = entry.waiters.begin(); next != entry.waiters.end() && strongest_blocked_mode != LockMode::kUpdate;) {
+  for (auto next = entry.waiters.begin();
+       next != entry.waiters.end() && strongest_blocked_mode != LockMode::kUpdate;) {
     Owner& waiter = **next++;
     const LockMode mode = waiter.request->get_next_mode();
     if (has_conflicting_holder(entry, waiter, mode) ||
@@ -258,9 +266,11 @@ std::vector<LockTable::Owner*> LockTable::list_blockers(const Owner& waiter) {
 
 // Returns the owners of a shortest cycle of waits through `start`, or none.
 std::vector<LockTable::Owner*> LockTable::find_cycle(Owner& start) {
-  if (std::ranges::all_of(start.held, [](const Slot* slot) { return slot->second.waiters.empty(); })) return {};
+  if (std::ranges::all_of(start.held, [](const Slot* slot) { return slot->second.waiters.empty(); }))
+    return {};
   absl::flat_hash_map<Owner*, Owner*> predecessors;
-  for (std::deque<Owner*> pending = {&start}; !pending.empty() && !predecessors.contains(&start); pending.pop_front()) {
+  for (std::deque<Owner*> pending = {&start}; !pending.empty() && !predecessors.contains(&start);
+       pending.pop_front()) {
     for (Owner* blocker : list_blockers(*pending.front())) {
       if (predecessors.try_emplace(blocker, pending.front()).second) pending.push_back(blocker);
     }
@@ -277,7 +287,8 @@ void LockTable::resolve_deadlocks(Owner& owner, TimePoint now) {
     const std::vector<Owner*> cycle = find_cycle(owner);
     if (cycle.empty()) return;
     const auto queued = std::ranges::find_if(cycle, [](const Owner* waiter) {
-      return !has_conflicting_holder(waiter->request->awaited->second, *waiter, waiter->request->get_next_mode());
+      return !has_conflicting_holder(waiter->request->awaited->second, *waiter,
+                                     waiter->request->get_next_mode());
     });
     if (queued != cycle.end()) {
       grant_awaited_lock(**queued, now);

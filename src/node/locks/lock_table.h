@@ -24,8 +24,8 @@ struct LockOwner {
 };
 
 // The master's locks. Waiters are served in the order of their arrival, except that a holder's upgrade goes
-// first, and that a waiter passes others if that resolves a deadlock. A request that closes any other cycle fails.
-// It has no I/O and no clock. Not thread-safe.
+// first, and that a waiter passes others if that resolves a deadlock. A request that closes any other cycle
+// fails. It has no I/O and no clock. Not thread-safe.
 class LockTable {
  public:
   // An implicit lock is refused once it has not changed hands for this long.

@@ -24,7 +24,8 @@ class LockTableTest : public testing::Test {
     table_.acquire({1, owner}, 1, std::move(request), now_);
     return format_replies();
   }
-  std::string lock(uint64_t owner, int64_t value, LockMode mode = LockMode::kUpdate, LockWait wait = LockWait::kWait) {
+  std::string lock(uint64_t owner, int64_t value, LockMode mode = LockMode::kUpdate,
+                   LockWait wait = LockWait::kWait) {
     return acquire(owner, {.locks = {make_lock(value, mode)}, .wait = wait});
   }
   std::string release_all(uint64_t owner, Index index = {}) {
@@ -46,7 +47,8 @@ class LockTableTest : public testing::Test {
       release_index_ = reply.result.release_index;
       if (reply.result.status != LockStatus::kDone) continue;
       for (const LockState state : reply.result.states)
-        text += fmt::format("{}{}", text.back() == ':' ? "" : ",", kStateNames.at(static_cast<size_t>(state)));
+        text +=
+            fmt::format("{}{}", text.back() == ':' ? "" : ",", kStateNames.at(static_cast<size_t>(state)));
     }
     return text;
   }
@@ -172,8 +174,8 @@ TEST(LockTableRandomTest, KeepsExclusionAndProgress) {
       const std::vector<LockTable::Row> rows = table.list_locks();
       for (const LockTable::Row& left : rows) {
         ASSERT_TRUE(std::ranges::none_of(rows, [&](const LockTable::Row& right) {
-          return left.is_granted && right.is_granted && left.owner != right.owner && left.lock.key == right.lock.key &&
-                 sql::are_conflicting(left.lock.mode, right.lock.mode);
+          return left.is_granted && right.is_granted && left.owner != right.owner &&
+                 left.lock.key == right.lock.key && sql::are_conflicting(left.lock.mode, right.lock.mode);
         }));
       }
     };

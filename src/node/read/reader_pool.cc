@@ -80,7 +80,8 @@ class ReaderPool::Transaction final : public LocalTransaction, private sql::Envi
   sql::StatementResult execute(const std::string& user, sql::Statement& statement) override {
     const absl::Cleanup end = [this] { end_statement(); };
     // A second attempt would report its calls to the lock probe twice.
-    if (std::exchange(has_block_state_, true) || lock_probe_ != nullptr) return start_statement().execute_local(user, statement);
+    if (std::exchange(has_block_state_, true) || lock_probe_ != nullptr)
+      return start_statement().execute_local(user, statement);
     bool is_retry = false;
     return run_repeatable([&] {
       needs_restart_ = std::exchange(is_retry, true);

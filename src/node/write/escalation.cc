@@ -2,7 +2,8 @@
 
 namespace quorate::node {
 
-std::vector<execution::Task> EscalationFilter::accept_writes(const Escalation& escalation, TimePoint now, const ApplyFence& apply_fence) {
+std::vector<execution::Task> EscalationFilter::accept_writes(const Escalation& escalation, TimePoint now,
+                                                             const ApplyFence& apply_fence) {
   std::vector<execution::Task> tasks;
   uint64_t& last_number = last_numbers_[escalation.origin];
   if (escalation.previous_number > last_number) return tasks;  // After a gap; the origin will resend.

@@ -9,8 +9,8 @@
 #include <vector>
 
 #include "execution/scheduler/command_queue.h"
-#include "node/locks/lock_operation.h"
 #include "node/admission/lag_monitor.h"
+#include "node/locks/lock_operation.h"
 
 namespace quorate::node {
 
@@ -43,7 +43,8 @@ using ApplyFence = std::function<void(Term, LockFence, execution::Task&)>;
 // link loses some messages and makes the origin repeat others.
 class EscalationFilter {
  public:
-  std::vector<execution::Task> accept_writes(const Escalation& escalation, TimePoint now, const ApplyFence& apply_fence = {});
+  std::vector<execution::Task> accept_writes(const Escalation& escalation, TimePoint now,
+                                             const ApplyFence& apply_fence = {});
   // False once a later write has arrived. The cancellations have preceded it, and a copy must not stop it.
   bool accepts_cancellations(const Escalation& escalation) {
     return last_numbers_[escalation.origin] <= escalation.previous_number;

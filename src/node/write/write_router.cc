@@ -14,7 +14,8 @@ constexpr Duration kEscalationInterval = std::chrono::microseconds(500);
 }  // namespace
 
 WriteRouter::WriteRouter(std::function<void()> request_turn, transport::Transport& transport, NodeId self,
-                         execution::OriginId origin, std::function<execution::Master*(Term)> find_master, ApplyFence apply_fence)
+                         execution::OriginId origin, std::function<execution::Master*(Term)> find_master,
+                         ApplyFence apply_fence)
     : transport_(transport),
       self_(self),
       find_master_(std::move(find_master)),

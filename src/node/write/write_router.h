@@ -23,7 +23,8 @@ class WriteRouter {
 
   // `find_master` returns this node's Master if it is the master of that term.
   WriteRouter(std::function<void()> request_turn, transport::Transport& transport, NodeId self,
-              execution::OriginId origin, std::function<execution::Master*(Term)> find_master, ApplyFence apply_fence);
+              execution::OriginId origin, std::function<execution::Master*(Term)> find_master,
+              ApplyFence apply_fence);
 
   // Takes a write that get_admission() has admitted.
   void submit(SubmittedWrite write) { push_request(std::move(write)); }

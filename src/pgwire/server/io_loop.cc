@@ -38,7 +38,8 @@ void IoLoop::cancel(CancelKey key, Callback<> on_handled) {
   resources_.mailbox->post(std::move(on_handled));
 }
 
-std::future<std::vector<sql::SessionActivity>> IoLoop::visit_sessions(std::optional<sql::SessionSignal> signal) {
+std::future<std::vector<sql::SessionActivity>> IoLoop::visit_sessions(
+    std::optional<sql::SessionSignal> signal) {
   std::promise<std::vector<sql::SessionActivity>> promise;
   std::future<std::vector<sql::SessionActivity>> future = promise.get_future();
   resources_.mailbox->post([this, signal, promise = std::move(promise)]() mutable {
@@ -50,7 +51,8 @@ std::future<std::vector<sql::SessionActivity>> IoLoop::visit_sessions(std::optio
       if (!signal) continue;
       session.cancel();
       if (signal->terminates)
-        session.end_with_error({sqlstate::kAdminShutdown, "terminating connection due to administrator command"});
+        session.end_with_error(
+            {sqlstate::kAdminShutdown, "terminating connection due to administrator command"});
       connection->schedule_update();
     }
     promise.set_value(std::move(sessions));

@@ -33,7 +33,8 @@ void ActivityRecord::describe(sql::SessionActivity& activity, bool is_in_transac
     return now_us - (now - time) / std::chrono::microseconds(1);
   };
   activity.connected_at_us = convert_time(connected_at_);
-  activity.state_changed_at_us = convert_time(idle_start.value_or(std::max(statement_started_at_, connected_at_)));
+  activity.state_changed_at_us =
+      convert_time(idle_start.value_or(std::max(statement_started_at_, connected_at_)));
   if (!statement_) return;
   activity.query = statement_->text;
   activity.query_started_at_us = convert_time(statement_started_at_);

@@ -106,10 +106,11 @@ class DatabaseClient {
   }
 
   template <typename Handler>
-  void submit_lock_operation(node::LockLeasePointer lease, node::LockOperation operation, node::Interrupt interrupt,
-                             Handler on_outcome) {
-    database_.submit_lock_request({connection_id_, std::move(lease), std::move(operation), std::move(interrupt)},
-                                  bind_to_thread(std::move(on_outcome)));
+  void submit_lock_operation(node::LockLeasePointer lease, node::LockOperation operation,
+                             node::Interrupt interrupt, Handler on_outcome) {
+    database_.submit_lock_request(
+        {connection_id_, std::move(lease), std::move(operation), std::move(interrupt)},
+        bind_to_thread(std::move(on_outcome)));
   }
   // The same without an outcome.
   void send_lock_operation(node::LockLeasePointer lease, node::LockOperation operation) {

@@ -63,7 +63,8 @@ LocalRunResult execute_local_run(node::LocalTransaction& transaction, LocalRun r
         }
       }
       if (run.is_unrepeatable) {
-        add_statement_result(result.command, transaction.read(run.user, std::exchange(statement, {})), result_size);
+        add_statement_result(result.command, transaction.read(run.user, std::exchange(statement, {})),
+                             result_size);
         transaction.execute(run.user, statement);
         ++executed_count;
         continue;

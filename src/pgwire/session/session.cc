@@ -43,7 +43,8 @@ void Session::make_progress() {
 sql::SessionActivity Session::describe_activity() const {
   using sql::SessionState;
   const std::optional<TimePoint> idle_start =
-      context_.pipeline.is_empty() && !runner_.is_receiving_copy_data() ? messages_.get_idle_start() : std::nullopt;
+      context_.pipeline.is_empty() && !runner_.is_receiving_copy_data() ? messages_.get_idle_start()
+                                                                        : std::nullopt;
   const bool has_failed = transaction_.get_status() == TransactionStatus::kFailed;
   sql::SessionActivity activity{.connection_id = context_.connection_id,
                                 .process_id = context_.cancel_key.process_id,

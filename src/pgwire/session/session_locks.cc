@@ -9,7 +9,8 @@ using sql::Lock;
 using sql::LockWait;
 using Action = sql::LockProbe::Action;
 
-// A release that the master has not confirmed by then takes effect when it arrives, or with the end of the lease.
+// A release that the master has not confirmed by then takes effect when it arrives, or with the end of the
+// lease.
 constexpr Duration kReleaseTimeout = std::chrono::seconds(2);
 
 [[noreturn]] void throw_lost_session_lock() {
@@ -39,11 +40,15 @@ void check_status(node::LockStatus status) {
 }  // namespace
 
 SessionLocks::~SessionLocks() {
-  if (lease_) client_.send_lock_operation(lease_, node::ReleaseLocks{.releases_all = true, .has_written = has_written_});
+  if (lease_)
+    client_.send_lock_operation(lease_,
+                                node::ReleaseLocks{.releases_all = true, .has_written = has_written_});
 }
 
 bool SessionLocks::has_explicit_transaction_locks() const {
-  return has_lost_transaction_locks_ || std::ranges::any_of(transaction_locks_, [&](const Lock& lock) { return held_->at(lock).is_explicit; });
+  return has_lost_transaction_locks_ || std::ranges::any_of(transaction_locks_, [&](const Lock& lock) {
+           return held_->at(lock).is_explicit;
+         });
 }
 
 void SessionLocks::check_lease() {
@@ -100,7 +105,8 @@ SessionLocks::OutcomeSlot SessionLocks::submit(node::LockOperation operation, no
 }
 
 void SessionLocks::start_acquisition(node::AcquireLocks request, node::Interrupt interrupt) {
-  const size_t new_count = std::min<size_t>(request.locks.size(), size_t{request.group_count} * request.group_size);
+  const size_t new_count =
+      std::min<size_t>(request.locks.size(), size_t{request.group_count} * request.group_size);
   check_limit(held_->size() + new_count, sql::kMaxConnectionLockCount, "lock count of the connection",
               "kMaxConnectionLockCount");
   request_offset_ = statement_locks_.size();
@@ -116,7 +122,8 @@ Task<SessionLocks::Acquisition> SessionLocks::finish_acquisition() {
   const std::vector<Lock> requested_locks(statement_locks_.begin() + static_cast<ptrdiff_t>(request_offset_),
                                           statement_locks_.end());
   statement_locks_.resize(request_offset_);
-  if (!outcome.lease) co_return Acquisition();  // The next check_lease decides whether the statement may go on.
+  if (!outcome.lease)
+    co_return Acquisition();  // The next check_lease decides whether the statement may go on.
   lease_ = std::move(outcome.lease);
   Acquisition acquisition{.release_index = outcome.result.release_index, .has_all_locks = true};
   for (size_t index = 0; index < requested_locks.size(); ++index) {
@@ -197,7 +204,8 @@ void SessionLocks::drop_unused_lease() {
   has_written_ = false;
 }
 
-Task<> SessionLocks::confirm_release(std::vector<Lock> locks, node::SnapshotRequest barrier, bool is_session_level) {
+Task<> SessionLocks::confirm_release(std::vector<Lock> locks, node::SnapshotRequest barrier,
+                                     bool is_session_level) {
   const node::LockLeasePointer lease = lease_;
   const OutcomeSlot outcome =
       submit(node::ReleaseLocks{.locks = std::move(locks), .has_written = has_written_}, barrier.interrupt);
@@ -212,7 +220,8 @@ Task<> SessionLocks::confirm_release(std::vector<Lock> locks, node::SnapshotRequ
 
 std::vector<Lock> SessionLocks::drop_transaction_locks(size_t kept_count) {
   if (transaction_locks_.size() <= kept_count) return {};
-  std::vector<Lock> locks(transaction_locks_.begin() + static_cast<ptrdiff_t>(kept_count), transaction_locks_.end());
+  std::vector<Lock> locks(transaction_locks_.begin() + static_cast<ptrdiff_t>(kept_count),
+                          transaction_locks_.end());
   transaction_locks_.resize(kept_count);
   for (const Lock& lock : locks) {
     sql::LockHold& hold = held_->at(lock);
@@ -235,14 +244,16 @@ std::vector<Lock> SessionLocks::drop_session_locks() {
 void SessionLocks::release(std::vector<Lock> locks) {
   if (locks.empty()) return;
   ++pending_release_count_;
-  client_.submit_lock_operation(lease_, node::ReleaseLocks{.locks = std::move(locks), .has_written = has_written_},
+  client_.submit_lock_operation(lease_,
+                                node::ReleaseLocks{.locks = std::move(locks), .has_written = has_written_},
                                 {.deadline = Clock::now() + kReleaseTimeout},
                                 [this](const node::LockOutcome& /*outcome*/) { --pending_release_count_; });
   drop_unused_lease();
 }
 
 std::shared_ptr<const node::LockFence> SessionLocks::make_commit_fence() {
-  if (has_lost_transaction_locks_) return std::make_shared<const node::LockFence>(node::LockFence{.is_required = true});
+  if (has_lost_transaction_locks_)
+    return std::make_shared<const node::LockFence>(node::LockFence{.is_required = true});
   if (!lease_) return nullptr;
   has_written_ = true;
   node::LockFence fence{.lease_number = lease_->number};

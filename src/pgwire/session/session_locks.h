@@ -5,8 +5,9 @@
 
 namespace quorate::pgwire {
 
-// The locks that one connection holds on the master, and why. Errors are SqlException, or FatalError once a lock
-// of the session is lost. While a LockProbe is in use on a reader thread, only the destructor may be called.
+// The locks that one connection holds on the master, and why. Errors are SqlException, or FatalError once a
+// lock of the session is lost. While a LockProbe is in use on a reader thread, only the destructor may be
+// called.
 class SessionLocks {
  public:
   SessionLocks(DatabaseClient& client, Event& event) : client_(client), event_(event) {}
@@ -36,7 +37,8 @@ class SessionLocks {
   // Releases what the statement has requested and does not need.
   void release_statement_locks(bool has_failed);
 
-  // Releases `locks`, and throws unless they were held until now. `barrier` proves that the master is current.
+  // Releases `locks`, and throws unless they were held until now. `barrier` proves that the master is
+  // current.
   Task<> confirm_release(std::vector<sql::Lock> locks, node::SnapshotRequest barrier, bool is_session_level);
 
   size_t get_transaction_lock_count() const { return transaction_locks_.size(); }

@@ -226,8 +226,8 @@ Task<> Transaction::run_savepoint_statement(std::shared_ptr<Portal> portal) {
   state_.has_failed_rollback_to = false;
 
   if (parsed.kind == StatementKind::kSavepoint) {
-    savepoints.push_back(
-        {name, context_.settings.get_state(), portal->statement->text, context_.portals.get_bind_count(), context_.locks.get_transaction_lock_count()});
+    savepoints.push_back({name, context_.settings.get_state(), portal->statement->text,
+                          context_.portals.get_bind_count(), context_.locks.get_transaction_lock_count()});
   } else if (parsed.kind == StatementKind::kRelease) {
     context_.settings.restore_access_mode(savepoints[depth - 1].settings);
     savepoints.resize(depth - 1);
@@ -368,7 +368,8 @@ bool Transaction::may_snapshot_be_stale() const {
 // Brings a new snapshot to the state of a block that has run no query.
 LocalRun Transaction::make_restart_run() const {
   LocalRun run{.user = context_.user, .request_id = state_.checked_request_id};
-  for (const Savepoint& savepoint : state_.savepoints) run.statements.push_back({.text = savepoint.statement_text});
+  for (const Savepoint& savepoint : state_.savepoints)
+    run.statements.push_back({.text = savepoint.statement_text});
   return run;
 }
 
@@ -378,7 +379,8 @@ Task<> Transaction::replace_snapshot(LocalRun run, node::SnapshotRequest request
     return execute_local_run(transaction, std::move(run));
   };
   LocalTransactionPointer local;
-  const LocalRunResult result = co_await context_.client.run_local(local, std::move(request), std::move(execute));
+  const LocalRunResult result =
+      co_await context_.client.run_local(local, std::move(request), std::move(execute));
   if (result.command.error) throw SqlException(*result.command.error);
   state_.local = std::move(local);
   state_.snapshot_index = result.commit_index;
@@ -388,7 +390,8 @@ Task<> Transaction::replace_snapshot(LocalRun run, node::SnapshotRequest request
 Task<> Transaction::refresh_snapshot(node::SnapshotRequest request) {
   if (!state_.has_used_snapshot) {
     co_await replace_snapshot(make_restart_run(), request);
-  } else if (const Index index = co_await context_.client.wait_for_snapshot(request); index != state_.snapshot_index) {
+  } else if (const Index index = co_await context_.client.wait_for_snapshot(request);
+             index != state_.snapshot_index) {
     throw SqlException(
         Error{.sqlstate = sqlstate::kSerializationFailure,
               .message = "the transaction's snapshot is older than quorate.min_commit_index or "
@@ -409,25 +412,25 @@ Task<LocalRunResult> Transaction::run_on_snapshot(LocalRun run, node::SnapshotRe
 }
 
 Task<LocalRunResult> Transaction::run_attempt(LocalRun run, node::SnapshotRequest request) {
-    if (!state_.local) {
-      state_.sequence_update_count = 0;
-      state_.is_snapshot_linearizable = request.is_linearizable;
-    } else if (may_snapshot_be_stale()) {
-      co_await refresh_snapshot(request);
-    }
-    // A view can write, and this node may not have applied the role that allows it yet.
-    std::optional<LocalRun> second_run;
-    if (context_.account.user.role == sql::Role::kReadOnly && !state_.is_snapshot_linearizable &&
-        !state_.has_used_snapshot && !run.lock_probe)
-      second_run = run;
-    LocalRunResult result = co_await run_on_snapshot(std::move(run), request);
-    if (second_run && needs_current_role(second_run->statements, result.command)) {
-      request.is_linearizable = true;
-      co_await refresh_snapshot(request);
-      result = co_await run_on_snapshot(std::move(*second_run), request);
-    }
-    state_.snapshot_index = result.commit_index;
-    state_.has_used_snapshot |= !state_.deferred_settings.is_empty;
+  if (!state_.local) {
+    state_.sequence_update_count = 0;
+    state_.is_snapshot_linearizable = request.is_linearizable;
+  } else if (may_snapshot_be_stale()) {
+    co_await refresh_snapshot(request);
+  }
+  // A view can write, and this node may not have applied the role that allows it yet.
+  std::optional<LocalRun> second_run;
+  if (context_.account.user.role == sql::Role::kReadOnly && !state_.is_snapshot_linearizable &&
+      !state_.has_used_snapshot && !run.lock_probe)
+    second_run = run;
+  LocalRunResult result = co_await run_on_snapshot(std::move(run), request);
+  if (second_run && needs_current_role(second_run->statements, result.command)) {
+    request.is_linearizable = true;
+    co_await refresh_snapshot(request);
+    result = co_await run_on_snapshot(std::move(*second_run), request);
+  }
+  state_.snapshot_index = result.commit_index;
+  state_.has_used_snapshot |= !state_.deferred_settings.is_empty;
   co_return result;
 }
 
@@ -510,7 +513,9 @@ bool Transaction::is_single_request() const {
 // before the Sync. So the master gets the failed statement with its expectation, and either records an error
 // or answers 40001.
 Task<> Transaction::flush_single_request() {
-  const LocalRun run{.user = context_.user, .statements = std::exchange(state_.deferred, {}), .locking = std::exchange(state_.deferred_locking, {})};
+  const LocalRun run{.user = context_.user,
+                     .statements = std::exchange(state_.deferred, {}),
+                     .locking = std::exchange(state_.deferred_locking, {})};
   LocalRunResult result;
   for (int attempt_count = 0; attempt_count < kMaxFlushAttemptCount; ++attempt_count) {
     result = co_await run_locally(run, result.commit_index);
@@ -605,7 +610,8 @@ Task<> Transaction::handle_sync() {
     return run_deferred_statements();
   // After a change of settings or schema, the meaning of later messages depends on the outcome.
   const bool can_pipeline = !state_.has_ddl && !state_.is_cancelled &&
-                            !context_.settings.has_session_changes() && !has_request_id_after_setval() && !context_.locks.has_locks() && !has_deferred_locks();
+                            !context_.settings.has_session_changes() && !has_request_id_after_setval() &&
+                            !context_.locks.has_locks() && !has_deferred_locks();
   if (!can_pipeline || (!state_.has_write && (state_.deferred.empty() || is_interactive()))) {
     check_request_id_is_used();
     return commit_and_wait();

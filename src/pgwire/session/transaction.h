@@ -158,8 +158,8 @@ class Transaction {
   // In transaction_locks.cc.
   void record_locking(const sql::Statement& statement, const sql::ParsedStatement& parsed);
   Task<LocalRunResult> run_with_locks(LocalRun run, node::SnapshotRequest request);
-  Task<LocalRunResult> run_locking_statement(LocalRun run, LockingStatement locking, node::SnapshotRequest request,
-                                             const LocalRunResult& earlier);
+  Task<LocalRunResult> run_locking_statement(LocalRun run, LockingStatement locking,
+                                             node::SnapshotRequest request, const LocalRunResult& earlier);
   Task<LocalRunResult> repeat_statement(const LocalRun& run, const LockingStatement& locking,
                                         node::SnapshotRequest request, const LocalRunResult& previous,
                                         const LocalRunResult& earlier);

@@ -10,7 +10,8 @@ namespace {
 
 using sql::StatementKind;
 
-// The rows that SKIP LOCKED first offers to the master beyond those that it needs. Each further attempt doubles it.
+// The rows that SKIP LOCKED first offers to the master beyond those that it needs. Each further attempt
+// doubles it.
 constexpr size_t kExtraCandidateCount = 32;
 
 bool may_read_table(const sql::ParsedStatement& parsed, std::string_view text) {
@@ -30,7 +31,8 @@ bool ends_lock_run(const Error& error) {
 void Transaction::record_locking(const sql::Statement& statement, const sql::ParsedStatement& parsed) {
   if (is_savepoint_statement(parsed.kind)) return;
   context_.locks.check_lease();
-  if (state_.is_read_only && may_read_table(parsed, statement.text)) state_.has_deferred_unrecorded_read = true;
+  if (state_.is_read_only && may_read_table(parsed, statement.text))
+    state_.has_deferred_unrecorded_read = true;
   const bool is_read_only_role = context_.account.user.role == sql::Role::kReadOnly;
   if (parsed.locking == sql::Locking::kRows && parsed.kind == StatementKind::kRead) {
     if (context_.settings.get_values().is_read_only()) {
@@ -46,15 +48,17 @@ void Transaction::record_locking(const sql::Statement& statement, const sql::Par
       state_.status == TransactionStatus::kInBlock && !state_.is_read_only && !is_read_only_role;
   // The lock of a block's first statement shares the round trip of its snapshot.
   const bool is_first = !state_.has_used_snapshot && state_.deferred_settings.is_empty;
-  const LockingStatement locking{
-      .index = state_.deferred.size(),
-      .is_explicit = parsed.locking != sql::Locking::kNone,
-      .locks_changed_rows =
-          is_writable_block && parsed.returns_changed_rows && (is_first || parsed.reads_assigned_column),
-      .is_read = parsed.kind == StatementKind::kRead,
-      .reads_activity = parsed.reads_activity && parsed.kind == StatementKind::kRead && parsed.locking == sql::Locking::kNone,
-      .timeout = context_.settings.get_values().lock_timeout};
-  if (locking.is_explicit || locking.locks_changed_rows || locking.reads_activity || (is_writable_block && parsed.kind == StatementKind::kCall))
+  const LockingStatement locking{.index = state_.deferred.size(),
+                                 .is_explicit = parsed.locking != sql::Locking::kNone,
+                                 .locks_changed_rows = is_writable_block && parsed.returns_changed_rows &&
+                                                       (is_first || parsed.reads_assigned_column),
+                                 .is_read = parsed.kind == StatementKind::kRead,
+                                 .reads_activity = parsed.reads_activity &&
+                                                   parsed.kind == StatementKind::kRead &&
+                                                   parsed.locking == sql::Locking::kNone,
+                                 .timeout = context_.settings.get_values().lock_timeout};
+  if (locking.is_explicit || locking.locks_changed_rows || locking.reads_activity ||
+      (is_writable_block && parsed.kind == StatementKind::kCall))
     state_.deferred_locking.push_back(locking);
 }
 
@@ -73,7 +77,8 @@ Task<LocalRunResult> Transaction::run_with_locks(LocalRun run, node::SnapshotReq
     single.statements[0].is_read_only.value |= index < run.read_count;
     LocalRunResult part;
     try {
-      const LockingStatement* entry = locking != run.locking.end() && locking->index == index ? &*locking++ : nullptr;
+      const LockingStatement* entry =
+          locking != run.locking.end() && locking->index == index ? &*locking++ : nullptr;
       single.is_unrepeatable = entry != nullptr && entry->reads_activity;
       if (entry != nullptr && !entry->reads_activity) {
         part = co_await run_locking_statement(std::move(single), *entry, request, total);
@@ -87,7 +92,8 @@ Task<LocalRunResult> Transaction::run_with_locks(LocalRun run, node::SnapshotReq
       total.execution_time += part.execution_time;
       total.command.error = std::move(part.command.error);
       std::ranges::move(part.executed_statements, std::back_inserter(total.executed_statements));
-      for (auto& [cursor_index, error] : part.cursor_errors) total.cursor_errors.emplace_back(index, std::move(error));
+      for (auto& [cursor_index, error] : part.cursor_errors)
+        total.cursor_errors.emplace_back(index, std::move(error));
       for (sql::StatementResult& rows : part.command.statements)
         add_statement_result(total.command, std::move(rows), result_size);
     } catch (const SqlException& exception) {
@@ -103,8 +109,10 @@ Task<LocalRunResult> Transaction::run_locking_statement(LocalRun run, LockingSta
                                                         const LocalRunResult& earlier) {
   SessionLocks& locks = context_.locks;
   const bool is_first = !state_.has_used_snapshot;
-  // A first statement finds its locks on whatever this node has, and then awaits them and its read index together.
-  bool needs_read_index = is_first && request.is_linearizable && (locking.is_explicit || locking.locks_changed_rows);
+  // A first statement finds its locks on whatever this node has, and then awaits them and its read index
+  // together.
+  bool needs_read_index =
+      is_first && request.is_linearizable && (locking.is_explicit || locking.locks_changed_rows);
   const node::SnapshotRequest barrier = request;
   request.is_linearizable &= !needs_read_index;
   run.lock_probe = locks.make_probe(locking.locks_changed_rows);
@@ -116,7 +124,8 @@ Task<LocalRunResult> Transaction::run_locking_statement(LocalRun run, LockingSta
   LocalRunResult result = co_await run_attempt(run, request);
   request.is_linearizable = false;
 
-  for (size_t extra_count = kExtraCandidateCount;; extra_count = std::min(extra_count * 2, sql::kMaxConnectionLockCount / 8)) {
+  for (size_t extra_count = kExtraCandidateCount;;
+       extra_count = std::min(extra_count * 2, sql::kMaxConnectionLockCount / 8)) {
     locks.check_lease();
     std::optional<node::AcquireLocks> missing = locks.find_missing_locks(*run.lock_probe);
     if (!missing && !needs_read_index) break;
@@ -162,11 +171,13 @@ Task<LocalRunResult> Transaction::run_locking_statement(LocalRun run, LockingSta
 
 // Undoes the attempt that gave `previous`, and runs it again on a snapshot that satisfies `request`.
 Task<LocalRunResult> Transaction::repeat_statement(const LocalRun& run, const LockingStatement& locking,
-                                                   node::SnapshotRequest request, const LocalRunResult& previous,
+                                                   node::SnapshotRequest request,
+                                                   const LocalRunResult& previous,
                                                    const LocalRunResult& earlier) {
   const bool has_left_no_trace = locking.is_read && !previous.command.error && !previous.has_attempted_write;
   if (!state_.local || !has_left_no_trace || request.min_commit_index > state_.snapshot_index) {
-    if (state_.has_unrecorded_read || !earlier.sequence_updates.empty() || state_.sequence_update_count != 0) {
+    if (state_.has_unrecorded_read || !earlier.sequence_updates.empty() ||
+        state_.sequence_update_count != 0) {
       throw SqlException(Error{.sqlstate = sqlstate::kSerializationFailure,
                                .message = "could not serialize access: the lock needs a newer snapshot",
                                .hint = "Retry the transaction, and take its locks first."});
@@ -181,7 +192,8 @@ Task<LocalRunResult> Transaction::repeat_statement(const LocalRun& run, const Lo
   co_return co_await run_on_snapshot(run, std::move(request));
 }
 
-// The master runs the deferred statements and returns their results, as for any command. So they get no 40001.
+// The master runs the deferred statements and returns their results, as for any command. So they get no
+// 40001.
 Task<> Transaction::acquire_locks_for_command() {
   skip_unused_cursor_queries();
   const std::vector<LockingStatement> locking = std::exchange(state_.deferred_locking, {});
@@ -213,7 +225,8 @@ Task<> Transaction::confirm_transaction_locks() {
   LocalRunResult result;
   try {
     context_.locks.check_lease();
-    co_await context_.locks.confirm_release(context_.locks.drop_transaction_locks(), context_.make_snapshot_request(),
+    co_await context_.locks.confirm_release(context_.locks.drop_transaction_locks(),
+                                            context_.make_snapshot_request(),
                                             /*is_session_level=*/false);
   } catch (const SqlException& exception) {
     result.command.error = exception.get_error();

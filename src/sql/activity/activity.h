@@ -40,7 +40,8 @@ struct LockActivity {
 struct ClusterActivity {
   std::string database_name;
   std::vector<SessionActivity> sessions;
-  std::vector<LockActivity> locks;  // Those of one key are adjacent: its holders, and then its waiters in order.
+  std::vector<LockActivity>
+      locks;  // Those of one key are adjacent: its holders, and then its waiters in order.
 };
 
 struct SessionSignal {

@@ -29,7 +29,8 @@ bool may_access(const TransactionContext& context, const SessionActivity& sessio
 
 SessionsByConnection index_sessions(const ClusterActivity& activity) {
   SessionsByConnection sessions;
-  for (const SessionActivity& session : activity.sessions) sessions[{session.node, session.connection_id}] = &session;
+  for (const SessionActivity& session : activity.sessions)
+    sessions[{session.node, session.connection_id}] = &session;
   return sessions;
 }
 
@@ -39,7 +40,8 @@ Value format_time(std::optional<int64_t> time_us) {
 
 Row make_session_row(const TransactionContext& context, const ClusterActivity& activity,
                      const SessionActivity& session) {
-  constexpr std::array kStateNames = {"active", "idle", "idle in transaction", "idle in transaction (aborted)"};
+  constexpr std::array kStateNames = {"active", "idle", "idle in transaction",
+                                      "idle in transaction (aborted)"};
   const bool is_idle = session.state != SessionState::kActive;
   const auto show = [&](Value value) { return may_access(context, session) ? std::move(value) : Value(); };
   return {activity.database_name,
@@ -54,8 +56,12 @@ Row make_session_row(const TransactionContext& context, const ClusterActivity& a
           show(format_time(session.transaction_started_at_us)),
           show(format_time(session.query_started_at_us)),
           show(format_time(session.state_changed_at_us)),
-          show(session.awaits_lock ? "Lock" : is_idle ? "Client" : Value()),
-          show(session.awaits_lock ? "lock" : is_idle ? "ClientRead" : Value()),
+          show(session.awaits_lock ? "Lock"
+               : is_idle           ? "Client"
+                                   : Value()),
+          show(session.awaits_lock ? "lock"
+               : is_idle           ? "ClientRead"
+                                   : Value()),
           show(kStateNames.at(static_cast<size_t>(session.state))),
           Null(),
           Null(),
@@ -67,21 +73,24 @@ Row make_session_row(const TransactionContext& context, const ClusterActivity& a
 struct SessionRows {
   static constexpr const char* kDeclaration =
       "CREATE TABLE x (datname TEXT, pid INT4, leader_pid INT4, usename TEXT, application_name TEXT, "
-      "client_addr TEXT, client_hostname TEXT, client_port INT4, backend_start TIMESTAMPTZ, xact_start TIMESTAMPTZ, "
+      "client_addr TEXT, client_hostname TEXT, client_port INT4, backend_start TIMESTAMPTZ, xact_start "
+      "TIMESTAMPTZ, "
       "query_start TIMESTAMPTZ, state_change TIMESTAMPTZ, wait_event_type TEXT, wait_event TEXT, state TEXT, "
       "backend_xid INT8, backend_xmin INT8, query TEXT, backend_type TEXT, node TEXT)";
 
   static std::vector<Row> list_rows(TransactionContext& context) {
     const ClusterActivity& activity = get_activity(context);
     std::vector<Row> rows;
-    for (const SessionActivity& session : activity.sessions) rows.push_back(make_session_row(context, activity, session));
+    for (const SessionActivity& session : activity.sessions)
+      rows.push_back(make_session_row(context, activity, session));
     return rows;
   }
 };
 
 Row make_lock_row(const LockActivity& entry, const SessionActivity* session) {
   // PostgreSQL's names for the lock of a row that is awaited.
-  constexpr std::array kRowModeNames = {"AccessShareLock", "RowShareLock", "ExclusiveLock", "AccessExclusiveLock"};
+  constexpr std::array kRowModeNames = {"AccessShareLock", "RowShareLock", "ExclusiveLock",
+                                        "AccessExclusiveLock"};
   const LockKey& key = entry.lock.key;
   const bool is_row = key.kind == LockKind::kRow;
   const auto bits = static_cast<uint64_t>(key.value);
@@ -102,7 +111,8 @@ Row make_lock_row(const LockActivity& entry, const SessionActivity* session) {
 
 struct LockRows {
   static constexpr const char* kDeclaration =
-      "CREATE TABLE x (locktype TEXT, classid OID, objid OID, objsubid INT2, pid INT4, mode TEXT, granted BOOLEAN, "
+      "CREATE TABLE x (locktype TEXT, classid OID, objid OID, objsubid INT2, pid INT4, mode TEXT, granted "
+      "BOOLEAN, "
       "fastpath BOOLEAN, table_name TEXT, row_hash INT8)";
 
   static std::vector<Row> list_rows(TransactionContext& context) {
@@ -142,10 +152,13 @@ class ActivityCursor {
 // Returns null if there is none. Nodes draw their process IDs independently.
 const SessionActivity* find_session(const ClusterActivity& activity, Value& process_id) {
   convert_value(process_id, Type::kInt4);
-  const auto has_id = [&](const SessionActivity& session) { return process_id == Value(int64_t{session.process_id}); };
+  const auto has_id = [&](const SessionActivity& session) {
+    return process_id == Value(int64_t{session.process_id});
+  };
   if (std::ranges::count_if(activity.sessions, has_id) > 1) {
-    throw SqlException(sqlstate::kCardinalityViolation,
-                       fmt::format("sessions at two nodes have the process ID {}", std::get<int64_t>(process_id)));
+    throw SqlException(
+        sqlstate::kCardinalityViolation,
+        fmt::format("sessions at two nodes have the process ID {}", std::get<int64_t>(process_id)));
   }
   const auto found = std::ranges::find_if(activity.sessions, has_id);
   return found == activity.sessions.end() ? nullptr : &*found;
@@ -157,11 +170,13 @@ Value list_blocking_process_ids(TransactionContext& context, Value& process_id) 
   const auto is_own = [&](const LockActivity& entry) {
     return session != nullptr && entry.node == session->node && entry.connection_id == session->connection_id;
   };
-  const auto awaited = std::ranges::find_if(activity.locks, [&](const LockActivity& entry) { return !entry.is_granted && is_own(entry); });
+  const auto awaited = std::ranges::find_if(
+      activity.locks, [&](const LockActivity& entry) { return !entry.is_granted && is_own(entry); });
   if (awaited == activity.locks.end()) return "[]";
   SessionsByConnection sessions = index_sessions(activity);
   std::set<uint32_t> process_ids;
-  for (auto earlier = awaited; earlier != activity.locks.begin() && (--earlier)->lock.key == awaited->lock.key;) {
+  for (auto earlier = awaited;
+       earlier != activity.locks.begin() && (--earlier)->lock.key == awaited->lock.key;) {
     const SessionActivity* blocker = sessions[{earlier->node, earlier->connection_id}];
     if (blocker != nullptr && !is_own(*earlier) && are_conflicting(earlier->lock.mode, awaited->lock.mode))
       process_ids.insert(blocker->process_id);
@@ -190,8 +205,10 @@ void register_activity_views(TransactionContext& context) {
     });
   };
   add_function("pg_blocking_pids", list_blocking_process_ids);
-  add_function("pg_cancel_backend", [](auto& caller, Value& id) { return signal_session(caller, id, false); });
-  add_function("pg_terminate_backend", [](auto& caller, Value& id) { return signal_session(caller, id, true); });
+  add_function("pg_cancel_backend",
+               [](auto& caller, Value& id) { return signal_session(caller, id, false); });
+  add_function("pg_terminate_backend",
+               [](auto& caller, Value& id) { return signal_session(caller, id, true); });
 }
 
 }  // namespace quorate::sql

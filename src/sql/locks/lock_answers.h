@@ -15,8 +15,8 @@ inline constexpr Digest kUnsentResultDigest = {1};
 inline void keep_only_lock_answers(Statement& statement) {
   std::vector<SequenceValue> values;
   if (statement.expectation) values = std::move(statement.expectation->sequence_values);
-  std::erase_if(values,
-                [](const SequenceValue& entry) { return !entry.sequence_name.starts_with(kLockAnswerPrefix); });
+  std::erase_if(
+      values, [](const SequenceValue& entry) { return !entry.sequence_name.starts_with(kLockAnswerPrefix); });
   statement.expectation = {.sequence_values = std::move(values), .result_digest = kUnsentResultDigest};
 }
 

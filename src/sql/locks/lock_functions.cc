@@ -54,7 +54,8 @@ Value lock_row(Inputs& inputs, std::span<Value> arguments) {
   }
   const auto ask = [&](LockProbe& probe) { return probe.lock_row(locks, wait); };
   // A replay also skips the rows that have appeared since, as if they were locked. So they are no conflict.
-  if (wait == LockWait::kSkip) return int64_t{find_answer(inputs, locks, ask).value_or(!inputs.is_replaying())};
+  if (wait == LockWait::kSkip)
+    return int64_t{find_answer(inputs, locks, ask).value_or(!inputs.is_replaying())};
   if (LockProbe* probe = inputs.find_lock_probe(); probe != nullptr && !inputs.is_replaying())
     call_external([&] { return ask(*probe); });
   return int64_t{1};
@@ -80,8 +81,9 @@ Lock make_advisory_lock(std::span<Value> arguments, LockMode mode) {
                              .hint = "The transaction might succeed if retried."});
   }
   throw SqlException(Error{.sqlstate = sqlstate::kFeatureNotSupported,
-                           .message = "advisory locks are not supported in a view, a trigger, a default, a job, or "
-                                      "a procedure outside an interactive block",
+                           .message =
+                               "advisory locks are not supported in a view, a trigger, a default, a job, or "
+                               "a procedure outside an interactive block",
                            .hint = "Call the function in a statement of its own."});
 }
 

@@ -25,9 +25,9 @@ using LockSet = absl::flat_hash_set<Lock>;
 // Returns `lock`, or a stronger lock of the same row, or the end.
 HeldLocks::const_iterator find_held_lock(const HeldLocks& held, Lock lock);
 
-// Records what one execution of a statement does with locks. An execution never waits for the master. It assumes
-// that it gets each lock of which nothing is known, and the session then acquires those. If the assumption was
-// wrong, or the snapshot is too old, the statement runs again. Errors are SqlException.
+// Records what one execution of a statement does with locks. An execution never waits for the master. It
+// assumes that it gets each lock of which nothing is known, and the session then acquires those. If the
+// assumption was wrong, or the snapshot is too old, the statement runs again. Errors are SqlException.
 class LockProbe {
  public:
   enum class Action : uint8_t { kLockForTransaction, kLockForSession, kUnlock, kUnlockAll };
